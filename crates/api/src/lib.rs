@@ -1,0 +1,11 @@
+//! What clients ask of a device, and what it answers. The HTTP API, the command line, the pages and
+//! the lab all speak in these types.
+
+mod reply;
+mod request;
+mod status;
+
+pub use floodline_record::{DeviceId, Kind, RecordId, UpdateId};
+pub use reply::*;
+pub use request::*;
+pub use status::*;

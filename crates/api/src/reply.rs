@@ -1,0 +1,214 @@
+//! What a device answers.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use utoipa::ToSchema;
+
+use crate::{Kind, RecordId, Session, Status, UpdateId};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Response {
+    pub session: Session,
+    pub result: Result<Reply, Refusal>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reply {
+    Written(Written),
+    Reading(Reading),
+    Found(Found),
+    Listing(Listing),
+    Stage(Stage),
+    Status(Box<Status>),
+    Done,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum Refusal {
+    #[error("{0}")]
+    Invalid(String),
+    #[error("{0}")]
+    TooLarge(String),
+    #[error("this device is full, and nothing was written: bring it in range of a shelter or a vehicle, and try again")]
+    Full,
+    #[error("this device is catching up with what it knew before: try again once it has met its camp or a vehicle")]
+    CatchingUp,
+    #[error("this device did not make that write: ask the device that did")]
+    NotWrittenHere,
+    #[error("a write to that record is not yet safe elsewhere: release it later")]
+    NotCustodied,
+    #[error("only a shelter can do that")]
+    NotAShelter,
+    #[error("this device has too many requests under way: try again shortly")]
+    Busy,
+}
+
+/// How safe a write is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Stage {
+    /// On the writer's disk.
+    Saved,
+    /// Whole on 3 disks, one of them a shelter's.
+    Custodied,
+    /// Whole at 3 shelters in different camps, or in all the camps that have one.
+    Lasting,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Written {
+    #[schema(value_type = String)]
+    pub record: RecordId,
+    #[schema(value_type = String)]
+    pub update: UpdateId,
+    /// The updates whose values this one took the place of.
+    #[schema(value_type = Vec<String>)]
+    pub replaced: Vec<UpdateId>,
+    /// The key had been used: this is the earlier write, and nothing new was written.
+    pub retried: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "availability", rename_all = "snake_case")]
+pub enum Reading {
+    Whole(RecordView),
+    /// Some fields, or the record's create, are still on their way.
+    Partial(RecordView),
+    /// Says nothing of whether the record exists.
+    UnavailableHere,
+}
+
+impl Reading {
+    pub fn view(&self) -> Option<&RecordView> {
+        match self {
+            Self::Whole(view) | Self::Partial(view) => Some(view),
+            Self::UnavailableHere => None,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RecordView {
+    #[schema(value_type = String)]
+    pub id: RecordId,
+    /// Missing until the record's create has arrived.
+    #[schema(value_type = Option<String>)]
+    pub kind: Option<Kind>,
+    #[schema(value_type = Option<String>)]
+    pub about: Option<RecordId>,
+    pub version: VersionView,
+    pub age: Age,
+    /// Seconds since the latest news from the camp of the version's writer, if there has been any.
+    pub news_age_s: Option<u64>,
+    /// The neighbour whose copy this is. Missing when it is from this device's own disk.
+    pub copy_of: Option<String>,
+    /// Each field's values. There are several where writers disagreed, in the same order everywhere.
+    pub fields: BTreeMap<String, Vec<ValueView>>,
+    /// Fields with a value still on its way. They are left out of `fields`.
+    pub pending: Vec<String>,
+}
+
+impl RecordView {
+    /// The first value of a field.
+    pub fn value(&self, field: &str) -> Option<&Value> {
+        self.fields.get(field)?.first().map(|first| &first.value)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct VersionView {
+    /// How many updates it includes. It never falls on one device.
+    pub updates: u32,
+    /// Tells apart versions with as many updates: the wrapping sum, over the updates' ids, of the first
+    /// four bytes (little-endian) of the BLAKE3 hash of the id's three numbers as big-endian 32-bit words.
+    pub digest: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Age {
+    /// Since the latest timestamp among the version's updates.
+    pub seconds: u64,
+    /// A writer's clock, or this device's, is evidently wrong.
+    pub clock_suspect: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ValueView {
+    /// For a count, with every amount added. Null for a removal.
+    pub value: Value,
+    /// The field was unset, concurrently with its other values.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub removed: bool,
+    /// The update that set it. Missing for a count that has only been added to.
+    #[schema(value_type = Option<String>)]
+    pub by: Option<UpdateId>,
+    /// The name of that update's device.
+    pub device: Option<String>,
+    /// Seconds since 1970, by that device's clock.
+    pub at: i64,
+    /// That device has since been revoked.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub revoked: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Found {
+    /// Best first, and newest first among equals.
+    pub hits: Vec<Hit>,
+    pub coverage: Coverage,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Hit {
+    #[schema(value_type = String)]
+    pub record: RecordId,
+    /// `name`, or a roster's `guest/ID`.
+    pub field: String,
+    pub name: String,
+    /// 1 for the same name, and towards 0 for less alike.
+    pub score: f32,
+    /// The record's short values; of a roster's guests, only this one. Long values are `pending`.
+    /// Missing for a lead: the name has passed by, but the record must be fetched.
+    pub summary: Option<RecordView>,
+}
+
+/// How much a search or a list covered, so that "no match" is not taken for "not found anywhere".
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Coverage {
+    pub scope: Scope,
+    /// The neighbour that answered, if one did.
+    pub copy_of: Option<String>,
+    pub news: Vec<CampNews>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Scope {
+    /// Every record that has reached this camp.
+    AllArrived,
+    /// Recent records, and this camp's own.
+    Recent,
+    /// Only records that this device wrote.
+    OwnRecords,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct CampNews {
+    pub camp: String,
+    /// Seconds since the latest news from it was written. Missing if none has arrived.
+    pub age_s: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Listing {
+    /// Short values only: long ones are `pending`. A page may be short, or empty, before the end.
+    pub records: Vec<RecordView>,
+    /// Where the next page starts, unless this is the last.
+    #[schema(value_type = Option<String>)]
+    pub next: Option<RecordId>,
+    pub coverage: Coverage,
+}

@@ -1,0 +1,94 @@
+//! What clients ask.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use utoipa::ToSchema;
+
+use crate::{DeviceId, Kind, RecordId, UpdateId};
+
+/// Names what a client has seen of a device. Every reply carries one, and the client sends the
+/// latest back, so that a device restored from an old disk can tell that it is behind.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Session(pub String);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Request {
+    /// Answered by `Written`.
+    Create(Create),
+    /// Answered by `Written`.
+    Edit(RecordId, Edit),
+    /// Answered by `Reading`. It sends for nothing.
+    Read(RecordId),
+    /// As `Read`, but whatever is missing is sent for.
+    Fetch(RecordId),
+    /// Answered by `Found`.
+    Search(Search),
+    /// Answered by `Listing`.
+    List(List),
+    /// Answered by `Stage`.
+    Stage(UpdateId),
+    /// Stop keeping a record that this device wrote. Answered by `Done`.
+    Release(RecordId),
+    /// At a shelter: that device is gone for good, so its copies must be made again. Answered by `Done`.
+    DeclareLost(DeviceId),
+    /// At a shelter: as `DeclareLost`, and its links and receipts are refused. Answered by `Done`.
+    Revoke(DeviceId),
+    /// Answered by `Status`.
+    Status,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Create {
+    /// `person`, `sighting`, `roster` or `supply`.
+    #[schema(value_type = String)]
+    pub kind: Kind,
+    /// The record that this one refers to.
+    #[serde(default)]
+    #[schema(value_type = Option<String>)]
+    pub about: Option<RecordId>,
+    pub fields: BTreeMap<String, Value>,
+    /// Any text that the client picks. A retry with the same key does not apply twice.
+    #[serde(default)]
+    pub key: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Edit {
+    pub set: BTreeMap<String, Value>,
+    pub unset: Vec<String>,
+    pub add: BTreeMap<String, i64>,
+    /// The `by` of each value that the person saw. Any other value stays beside the new one.
+    /// Without it, the edit replaces the values that the device has now, and the reply lists them.
+    #[schema(value_type = Option<Vec<String>>)]
+    pub seen: Option<Vec<UpdateId>>,
+    /// Any text that the client picks. A retry with the same key does not apply twice.
+    pub key: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Search {
+    pub name: String,
+    /// At most `MAX_RESULTS`.
+    pub limit: u32,
+    /// Where no shelter is in range, also send the search out to one. Its results join later searches.
+    #[serde(default)]
+    pub send_out: bool,
+}
+
+pub const MAX_RESULTS: u32 = 2000;
+
+/// A page of the records of one kind, in id order.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct List {
+    #[schema(value_type = String)]
+    pub kind: Kind,
+    #[schema(value_type = Option<String>)]
+    pub after: Option<RecordId>,
+    /// At most `MAX_RESULTS`.
+    pub limit: u32,
+}

@@ -1,0 +1,85 @@
+//! How a device is doing.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::CampNews;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Status {
+    pub device: u32,
+    pub name: String,
+    pub role: String,
+    pub camp: Option<String>,
+    /// `hub`, `keeper`, `member`, `carrier`, or `searching` for a hub.
+    pub duty: String,
+    pub catching_up: bool,
+    /// How many entries of the valley's log this device has been through. It grows whenever news arrives.
+    pub entries: u64,
+    /// Devices with an open link to this one.
+    pub neighbours: Vec<Neighbour>,
+    pub capacity_bytes: u64,
+    pub room_bytes: u64,
+    /// Bytes on disk, by purpose.
+    pub disk: BTreeMap<String, u64>,
+    /// This device's writes that are only saved, and the age of the oldest.
+    pub uncustodied: u64,
+    pub oldest_uncustodied_s: Option<u64>,
+    /// This device's writes that are not yet lasting.
+    pub not_lasting: u64,
+    /// Since this start: own writes, and others' updates, refused for lack of room.
+    pub refused_writes: u64,
+    pub refused_carries: u64,
+    /// Since this start, over all links but those inside a camp.
+    pub contact_traffic: Traffic,
+    /// Since this start, inside a camp.
+    pub camp_traffic: Traffic,
+    pub recent_contacts: Vec<Contact>,
+    pub news: Vec<CampNews>,
+    /// The delivery score for each camp, from 0 to 1.
+    pub scores: BTreeMap<String, f32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Neighbour {
+    pub name: String,
+    pub role: String,
+    pub open_s: u64,
+    /// Bytes that are known to be left to exchange, in both directions.
+    pub backlog_bytes: u64,
+    pub received_bytes: u64,
+    pub sent_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Contact {
+    pub name: String,
+    pub ended_s_ago: u64,
+    pub lasted_s: u64,
+    pub bytes: u64,
+    /// Nothing was left to exchange.
+    pub finished: bool,
+}
+
+/// Bytes received, framing and encryption included, by what they were for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Traffic {
+    pub handshakes: u64,
+    /// Working out what to send: vectors, offers, acknowledgements.
+    pub bookkeeping: u64,
+    pub scores: u64,
+    /// Receipts, and other notices.
+    pub receipts: u64,
+    pub summaries: u64,
+    pub bodies: u64,
+    /// Questions to a neighbour, and its answers.
+    pub lookups: u64,
+    /// What the device already had.
+    pub duplicates: u64,
+    /// What was cut short and could not be resumed.
+    pub cut: u64,
+    /// Not bytes: how many new updates the `summaries` brought.
+    pub updates: u64,
+}

@@ -1,0 +1,110 @@
+//! The storage interface that a replica is handed: ordered tables of bytes, changed in atomic batches.
+//!
+//! Reads and writes do not return errors. A disk that meets one, such as a damaged row, behaves as
+//! if the row were absent and fails every later [`Disk::commit`]. A replica lets nothing out before
+//! a commit has succeeded, so nothing that rests on a bad read is ever shown or passed on.
+
+mod memory;
+
+pub use memory::MemoryDisk;
+
+/// What the rows are for. The numbers are part of the disk format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[repr(u8)]
+pub enum Table {
+    /// Small singletons: vectors, scores, clocks.
+    State = 0,
+    /// This device's own writes, whole, until they are safe elsewhere.
+    Outbox = 1,
+    /// Keys of recent writes, so that a retry does not apply twice.
+    Retries = 2,
+    /// Records that this device wrote, as last heard.
+    Pocket = 3,
+    /// News for the pocket that is not yet folded into it.
+    PocketJournal = 4,
+    /// The long values of the pocket's records.
+    PocketBodies = 5,
+    /// Entries of the log that are not yet sealed into a slice, whole.
+    Loose = 6,
+    /// Sealed summaries.
+    Slices = 7,
+    /// What is known of each slice without opening it.
+    Shelf = 8,
+    /// Sealed bodies.
+    Parcels = 9,
+    /// What is known of each parcel without opening it.
+    Manifest = 10,
+    /// Which parcel each body is in.
+    BodyIndex = 11,
+    /// Others' writes, whole, whose dependencies have not arrived.
+    Waiting = 12,
+    /// Every record's merged summaries.
+    Records = 13,
+    /// The name index.
+    Names = 14,
+    /// Signed notices: receipts, requests, rulings.
+    Notices = 15,
+    /// Spare copies on their way to whoever asked for them.
+    Answers = 16,
+    /// What the desk keeps on this device alone: staff, standing searches, imported ids.
+    Desk = 17,
+}
+
+impl Table {
+    pub const ALL: [Table; 18] = [
+        Self::State,
+        Self::Outbox,
+        Self::Retries,
+        Self::Pocket,
+        Self::PocketJournal,
+        Self::PocketBodies,
+        Self::Loose,
+        Self::Slices,
+        Self::Shelf,
+        Self::Parcels,
+        Self::Manifest,
+        Self::BodyIndex,
+        Self::Waiting,
+        Self::Records,
+        Self::Names,
+        Self::Notices,
+        Self::Answers,
+        Self::Desk,
+    ];
+}
+
+#[derive(Clone, Debug, thiserror::Error, PartialEq, Eq)]
+pub enum DiskError {
+    #[error("the disk is full: free some space, and start the device again")]
+    Full,
+    #[error("the data folder is damaged ({0}): start the device again, and it will repair itself from other holders")]
+    Damaged(String),
+    #[error("the disk failed ({0}): check the drive, and start the device again")]
+    Failed(String),
+}
+
+pub trait Disk: Send {
+    /// Sees this batch's uncommitted changes, as `scan` does.
+    fn get(&self, table: Table, key: &[u8]) -> Option<Vec<u8>>;
+
+    /// Visits the rows from `from` on, in key order, until `visit` returns false.
+    /// `visit` must not use the disk.
+    fn scan(&self, table: Table, from: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool);
+
+    fn put(&mut self, table: Table, key: &[u8], value: &[u8]);
+
+    fn delete(&mut self, table: Table, key: &[u8]);
+
+    /// Makes every change since the last commit survive a power cut: all of them, or none.
+    /// It costs nothing when there are none. After an error the disk must be opened again.
+    fn commit(&mut self) -> Result<(), DiskError>;
+
+    /// The bytes of keys and values in a table, uncommitted ones included. Cheap.
+    fn bytes(&self, table: Table) -> u64;
+
+    /// The room that an empty disk has: the device's cap, less what the engine and other files need.
+    fn capacity(&self) -> u64;
+
+    /// How much of `capacity` is free, counting the engine's overhead and uncommitted changes. Cheap.
+    fn room(&self) -> u64;
+}

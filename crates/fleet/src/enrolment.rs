@@ -1,0 +1,95 @@
+//! Founding a fleet, and what each device is given when it joins.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use floodline_record::{DeviceId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::{CampId, Certificate, Claims, PublicKey, Role, SecretKey};
+
+/// What every member knows of its fleet.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Fleet {
+    pub name: String,
+    /// No honest clock reads earlier than this.
+    pub founded: Timestamp,
+    pub root: PublicKey,
+    /// Keeps strangers from even starting a handshake. Nothing else rests on it.
+    pub password: [u8; 32],
+    pub camps: Vec<String>,
+    /// The devices enrolled so far. Later ones are announced by notice.
+    pub members: BTreeMap<DeviceId, Certificate>,
+}
+
+/// All that a device needs to take part.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Enrolment {
+    pub fleet: Arc<Fleet>,
+    pub certificate: Certificate,
+    pub secret: SecretKey,
+}
+
+/// The coordinator's side: the fleet and its root key.
+#[derive(Serialize, Deserialize)]
+pub struct Authority {
+    pub fleet: Fleet,
+    secret: SecretKey,
+}
+
+pub struct Applicant {
+    pub name: String,
+    pub role: Role,
+    pub camp: Option<String>,
+    /// Random bytes that become the device's keys.
+    pub seed: [u8; 32],
+}
+
+impl Authority {
+    pub fn found(name: &str, founded: Timestamp, seed: [u8; 32]) -> Self {
+        let secret = SecretKey::from(seed);
+        let fleet = Fleet {
+            name: name.into(),
+            founded,
+            root: secret.signing_key(),
+            password: blake3::derive_key("floodline 1 fleet password", &seed),
+            camps: Vec::new(),
+            members: BTreeMap::new(),
+        };
+        Self { fleet, secret }
+    }
+
+    /// Numbers the devices in order, from 1. Those enrolled together know of each other from the start.
+    pub fn enrol(&mut self, applicants: impl IntoIterator<Item = Applicant>) -> Vec<Enrolment> {
+        let admitted: Vec<_> = applicants.into_iter().map(|applicant| self.admit(applicant)).collect();
+        let fleet = Arc::new(self.fleet.clone());
+        admitted
+            .into_iter()
+            .map(|(certificate, secret)| Enrolment { fleet: fleet.clone(), certificate, secret })
+            .collect()
+    }
+
+    fn admit(&mut self, applicant: Applicant) -> (Certificate, SecretKey) {
+        let secret = SecretKey::from(applicant.seed);
+        let claims = Claims {
+            device: DeviceId(self.fleet.members.len() as u32 + 1),
+            name: applicant.name,
+            role: applicant.role,
+            camp: applicant.camp.map(|camp| self.camp(camp)),
+            signing_key: secret.signing_key(),
+            link_key: secret.link_key(),
+        };
+        let certificate = Certificate::issue(claims, &self.secret);
+        self.fleet.members.insert(certificate.claims.device, certificate.clone());
+        (certificate, secret)
+    }
+
+    fn camp(&mut self, name: String) -> CampId {
+        let camps = &mut self.fleet.camps;
+        let index = camps.iter().position(|camp| *camp == name).unwrap_or_else(|| {
+            camps.push(name);
+            camps.len() - 1
+        });
+        CampId(index as u16)
+    }
+}

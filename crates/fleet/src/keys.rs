@@ -1,0 +1,63 @@
+//! Signing and link keys.
+
+use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PublicKey(pub [u8; 32]);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signature([[u8; 32]; 2]);
+
+/// A seed, from which a signing key and a link key are derived.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(from = "[u8; 32]", into = "[u8; 32]")]
+pub struct SecretKey {
+    seed: [u8; 32],
+    signing: SigningKey,
+}
+
+/// `purpose` is signed along with the message, so that a signature on one kind of thing is never good for another.
+fn statement(purpose: &str, message: &[u8]) -> blake3::Hash {
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(purpose.as_bytes()).update(&[0]).update(message).finalize()
+}
+
+impl SecretKey {
+    pub fn sign(&self, purpose: &str, message: &[u8]) -> Signature {
+        let signature = self.signing.sign(statement(purpose, message).as_bytes());
+        Signature([*signature.r_bytes(), *signature.s_bytes()])
+    }
+
+    pub fn signing_key(&self) -> PublicKey {
+        PublicKey(self.signing.verifying_key().to_bytes())
+    }
+
+    pub fn link_secret(&self) -> [u8; 32] {
+        blake3::derive_key("floodline 1 link key", &self.seed)
+    }
+
+    pub fn link_key(&self) -> [u8; 32] {
+        x25519_dalek::x25519(self.link_secret(), x25519_dalek::X25519_BASEPOINT_BYTES)
+    }
+}
+
+impl From<[u8; 32]> for SecretKey {
+    fn from(seed: [u8; 32]) -> Self {
+        Self { seed, signing: SigningKey::from_bytes(&blake3::derive_key("floodline 1 signing key", &seed)) }
+    }
+}
+
+impl From<SecretKey> for [u8; 32] {
+    fn from(key: SecretKey) -> Self {
+        key.seed
+    }
+}
+
+impl PublicKey {
+    pub fn verifies(&self, purpose: &str, message: &[u8], signature: &Signature) -> bool {
+        let signature = ed25519_dalek::Signature::from_components(signature.0[0], signature.0[1]);
+        VerifyingKey::from_bytes(&self.0)
+            .is_ok_and(|key| key.verify_strict(statement(purpose, message).as_bytes(), &signature).is_ok())
+    }
+}

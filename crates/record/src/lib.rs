@@ -1,0 +1,16 @@
+//! What a record is: ids, updates, merging, and the compact form in which updates travel.
+//!
+//! Nothing here knows of devices meeting, disks or clocks.
+
+mod columns;
+mod id;
+mod merge;
+mod pack;
+mod update;
+
+pub use id::{BadId, DeviceId, RecordId, Timestamp, UpdateId, Writer};
+pub use merge::{Field, Origin, Record, Slot, Value, Version};
+pub use pack::{Malformed, pack, unpack};
+pub use update::{
+    About, Action, BadWrite, Body, Change, Digest, Draft, Json, Kind, MAX_FIELDS, MAX_WRITE_BYTES, Target, Update,
+};

@@ -1,0 +1,160 @@
+//! A record's state, and how updates merge into it.
+//!
+//! Each update must be applied once, and after the updates that it replaces. Given that, any order
+//! gives the same state, and the state keeps no history.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::update::name_in;
+use crate::{About, Action, Digest, Json, Kind, Target, Timestamp, Update, UpdateId};
+
+/// Which updates a record includes, in constant space.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Version {
+    /// How many.
+    pub updates: u32,
+    /// The wrapping sum, over their ids, of the first four bytes (little-endian) of the BLAKE3 hash of the id's key.
+    #[serde(with = "postcard::fixint::le")]
+    pub digest: u32,
+}
+
+/// What a record's create said.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    pub kind: Kind,
+    pub about: Option<About>,
+    pub at: Timestamp,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Slot {
+    Short(Json),
+    /// The `index`-th value in its update's body.
+    Long {
+        index: u16,
+        digest: Digest,
+        name: Option<Json>,
+    },
+    /// Kept, so that a concurrent value is seen to disagree with the removal.
+    Removed,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Value {
+    pub by: UpdateId,
+    pub at: Timestamp,
+    pub slot: Slot,
+    /// How much of the field's `added` this value already takes into account.
+    pub absorbed: i64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Field {
+    /// Concurrent values, in the same order on every device: removals last, and otherwise by id.
+    pub values: Vec<Value>,
+    /// The sum of every amount ever added.
+    pub added: i64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    /// Missing while edits have outrun the create.
+    pub origin: Option<Origin>,
+    pub version: Version,
+    /// The update with the latest timestamp.
+    pub latest: (Timestamp, UpdateId),
+    /// The earliest timestamp. One from before the create shows that some writer's clock was wrong.
+    pub earliest: Timestamp,
+    pub fields: BTreeMap<Box<str>, Field>,
+}
+
+impl Record {
+    pub fn apply(&mut self, update: &Update) {
+        if let Target::Create { kind, about } = update.target {
+            self.origin = Some(Origin { kind, about, at: update.at });
+        }
+        let first = self.version.updates == 0;
+        self.latest = if first { (update.at, update.id) } else { self.latest.max((update.at, update.id)) };
+        self.earliest = if first { update.at } else { self.earliest.min(update.at) };
+        let [a, b, c, d, ..] = *blake3::hash(&update.id.to_key()).as_bytes();
+        self.version.updates = self.version.updates.saturating_add(1);
+        self.version.digest = self.version.digest.wrapping_add(u32::from_le_bytes([a, b, c, d]));
+
+        self.drop_replaced(update);
+        let mut indexes = 0..;
+        for change in &update.changes {
+            let field = self.fields.entry(change.field.clone()).or_default();
+            let slot = match (&change.action, update.body) {
+                (Action::Add(amount), _) => {
+                    field.added = field.added.wrapping_add(*amount);
+                    continue;
+                }
+                (Action::Set(json), _) => Slot::Short(json.clone()),
+                (Action::SetLong(name), Some(digest)) => {
+                    Slot::Long { index: indexes.next().unwrap_or_default(), digest, name: name.clone() }
+                }
+                (Action::Unset | Action::SetLong(_), _) => Slot::Removed,
+            };
+            field.values.reserve_exact(1);
+            field.values.push(Value { by: update.id, at: update.at, slot, absorbed: change.absorbed });
+            field.values.sort_by_key(|value| (value.slot == Slot::Removed, value.by));
+        }
+    }
+
+    /// Takes out the values that `update` replaces, without putting its own in.
+    pub fn drop_replaced(&mut self, update: &Update) {
+        for change in update.changes.iter().filter(|change| !matches!(change.action, Action::Add(_))) {
+            if let Some(field) = self.fields.get_mut(&change.field) {
+                field.values.retain(|value| !update.replaces.contains(&value.by));
+            }
+        }
+    }
+
+    /// The bodies that the record needs to be whole.
+    pub fn bodies(&self) -> BTreeMap<UpdateId, Digest> {
+        let values = self.fields.values().flat_map(|field| &field.values);
+        values
+            .filter_map(|value| match value.slot {
+                Slot::Long { digest, .. } => Some((value.by, digest)),
+                _ => None,
+            })
+            .collect()
+    }
+
+    /// The names of the people in the record, each with its field.
+    pub fn names(&self) -> impl Iterator<Item = (&str, String)> {
+        self.fields.keys().flat_map(|field| self.names_in(field).map(move |name| (&**field, name)))
+    }
+
+    /// The names in one field. There are several if writers disagreed.
+    pub fn names_in<'a>(&'a self, field: &'a str) -> impl Iterator<Item = String> + 'a {
+        let values = self.fields.get(field).into_iter().flat_map(|field| &field.values);
+        values.filter_map(move |value| match &value.slot {
+            Slot::Short(json) | Slot::Long { name: Some(json), .. } => name_in(field, json),
+            _ => None,
+        })
+    }
+}
+
+impl Field {
+    /// The count that `value` stands for once later amounts are added, if it is a count.
+    pub fn count(&self, value: &Value) -> Option<i64> {
+        let since = self.added.wrapping_sub(value.absorbed);
+        match &value.slot {
+            Slot::Short(json) => json.as_integer().map(|base| base.wrapping_add(since)),
+            Slot::Removed if since != 0 => Some(since),
+            _ => None,
+        }
+    }
+
+    /// Unset, with nothing to set against that.
+    pub fn is_gone(&self) -> bool {
+        !self.values.is_empty() && self.values.iter().all(|v| v.slot == Slot::Removed && v.absorbed == self.added)
+    }
+
+    pub(crate) fn takes_amounts(&self) -> bool {
+        self.values.first().is_none_or(|value| value.slot == Slot::Removed || self.count(value).is_some())
+    }
+}

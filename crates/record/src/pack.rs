@@ -1,0 +1,3 @@
+pub struct Malformed;
+pub fn pack() {}
+pub fn unpack() {}

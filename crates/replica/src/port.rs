@@ -1,0 +1,119 @@
+//! What goes into a replica and what comes out of it.
+
+use std::ops::{Add, Sub};
+
+use floodline_api::{Response, Stage};
+use floodline_record::{Timestamp, UpdateId};
+use serde::{Deserialize, Serialize};
+
+use crate::Checks;
+
+/// A time on a clock that never jumps, or a span of time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Millis(pub u64);
+
+impl Millis {
+    pub const fn seconds(seconds: u64) -> Self {
+        Self(seconds * 1000)
+    }
+
+    pub const fn minutes(minutes: u64) -> Self {
+        Self::seconds(minutes * 60)
+    }
+
+    pub const fn hours(hours: u64) -> Self {
+        Self::minutes(hours * 60)
+    }
+
+    pub const fn as_seconds(self) -> u64 {
+        self.0 / 1000
+    }
+}
+
+impl Add for Millis {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self(self.0.saturating_add(other.0))
+    }
+}
+
+impl Sub for Millis {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        Self(self.0.saturating_sub(other.0))
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Now {
+    /// May be wrong, and may jump. It only stamps writes and gives ages.
+    pub wall: Timestamp,
+    /// From any origin, but never going back while the replica is open.
+    pub steady: Millis,
+}
+
+/// Where a neighbour can be dialled. Only the host knows what it means.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Address(pub u64);
+
+/// A beacon that can be heard now.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heard {
+    pub address: Address,
+    pub beacon: Vec<u8>,
+}
+
+/// One reliable, ordered byte stream to a neighbour. It may be cut at any byte.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LinkId(pub u64);
+
+/// Pairs a client's request with its response.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Ticket(pub u64);
+
+/// What the host must do. Everything that an action rests on is already synced to disk.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Action {
+    /// From now on, announce these bytes to everyone in range, or nothing.
+    Beacon(Option<Vec<u8>>),
+    /// Connect. The link may be used at once; if connecting fails, call `closed`.
+    Dial {
+        link: LinkId,
+        address: Address,
+    },
+    /// The link has bytes to send: call `transmit` whenever there is room, until it returns none.
+    Sendable(LinkId),
+    /// Drop the link. There is no need to call `closed`.
+    Close(LinkId),
+    Respond {
+        ticket: Ticket,
+        response: Response,
+    },
+    /// One of this device's writes has reached a further stage, as `Request::Stage` now says.
+    Staged {
+        update: UpdateId,
+        stage: Stage,
+    },
+    /// The device's log has grown, so a search may find more than before.
+    News,
+}
+
+/// How bodies choose their carriers. All but the first are there to be compared with it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Policy {
+    #[default]
+    Score,
+    Flood,
+    Random,
+    Spray,
+}
+
+#[derive(Clone, Default)]
+pub struct Options {
+    pub policy: Policy,
+    /// Replicas in one process may share this, to check each signature once between them.
+    pub checks: Checks,
+}
