@@ -1,0 +1,228 @@
+//! The record of a run. Values and names are kept only as hashes, so it holds no personal data.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use floodline_api::{Age, DeviceId, Kind, RecordId, Scope, Stage, UpdateId, VersionView};
+use floodline_fleet::Role;
+use floodline_replica::Millis;
+use serde::{Deserialize, Serialize};
+
+const FORMAT: &[u8] = b"floodline history 1\n";
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct History {
+    /// What a right clock reads at time 0, in seconds since 1970.
+    pub start: i64,
+    /// One record in this many is followed, with all its updates.
+    pub one_record_in: u32,
+    /// Every commit was seen. Otherwise the disks are known only at each [`What::Census`].
+    pub every_commit: bool,
+    /// In the order of their ids, from 1.
+    pub devices: Vec<Device>,
+    /// Each distinct disk row that holds part of a followed update.
+    pub rows: Vec<Vec<Piece>>,
+    pub events: Vec<Event>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Device {
+    pub name: String,
+    pub role: Role,
+    pub capacity_bytes: u64,
+    /// Where it starts.
+    pub camp: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Event {
+    pub at: Millis,
+    pub device: DeviceId,
+    pub what: What,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum What {
+    Wrote(Box<Write>),
+    /// A write to this record, or a create, was never answered: it may or may not have been made.
+    Unanswered(Option<RecordId>),
+    /// No view means "unavailable here".
+    Read {
+        record: RecordId,
+        view: Option<Box<View>>,
+    },
+    Searched(Box<Search>),
+    Listed(Vec<View>),
+    /// The device answered a client that had no session token to send.
+    NewSession,
+    Reached(UpdateId, Stage),
+    Released(RecordId),
+    /// This shelter declared that device lost, or revoked it.
+    Ruled {
+        on: DeviceId,
+        revoked: bool,
+    },
+    RefusedAsFull,
+    RefusedAsCatchingUp,
+    Befell(Fate),
+    /// It came in range of that device, and of its camp.
+    Met(DeviceId),
+    /// Rows, by their place in [`History::rows`], that one commit or inspection showed to have come and gone.
+    Disk {
+        gained: Vec<u32>,
+        dropped: Vec<u32>,
+        bytes: u64,
+    },
+    /// Every disk has just been inspected, at one instant.
+    Census,
+    /// Writes stopped long ago. The requests from here on ask how things ended.
+    Closing,
+}
+
+/// What the world does to a device.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fate {
+    /// Killed, cut from power or frozen.
+    Down,
+    Up,
+    /// Destroyed, with its disk.
+    Destroyed,
+    /// Its disk was wiped, rolled back or damaged. What is left shows at the next inspection.
+    DiskLost,
+    /// Its clock is off by this many seconds from now on.
+    Skew(i64),
+    Moved(Option<String>),
+    /// It stopped by itself, for this reason.
+    Stopped(String),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Write {
+    pub id: UpdateId,
+    pub record: RecordId,
+    /// Missing for a record that existed when the run began.
+    pub asked: Option<Millis>,
+    /// Only a create has these.
+    pub kind: Option<Kind>,
+    pub about: Option<RecordId>,
+    pub changes: Vec<(Box<str>, Change)>,
+    pub seen: Option<Vec<UpdateId>>,
+    pub replaced: Vec<UpdateId>,
+    pub key: Option<u64>,
+    pub retried: bool,
+    /// The sum of the marks of the pieces that make it whole.
+    pub mark: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// With the hash of the person's name that it brings, if it does.
+    Set(Value, Option<u64>),
+    Unset,
+    Add(i64),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Value {
+    Count(i64),
+    Hashed(u64),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct View {
+    pub record: RecordId,
+    pub extent: Extent,
+    pub kind: Option<Kind>,
+    pub about: Option<RecordId>,
+    pub version: VersionView,
+    pub age: Age,
+    pub news_age_s: Option<u64>,
+    pub copy_of: Option<DeviceId>,
+    pub fields: Vec<(Box<str>, Vec<Shown>)>,
+    pub pending: Vec<Box<str>>,
+}
+
+/// How much of its record a view claims to be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Extent {
+    Whole,
+    Partial,
+    /// A search hit or a row of a list, which may leave out a roster's other guests.
+    Summary,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shown {
+    pub value: Value,
+    pub removed: bool,
+    pub by: Option<UpdateId>,
+    pub at: i64,
+    pub revoked: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Search {
+    pub name: u64,
+    pub scope: Scope,
+    pub copy_of: Option<DeviceId>,
+    /// There were as many hits as were asked for, so there may be more.
+    pub cut_short: bool,
+    pub views: Vec<View>,
+    pub leads: Vec<RecordId>,
+}
+
+/// An update's summary or its body, as found on a disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Piece {
+    pub id: UpdateId,
+    pub part: Part,
+    /// The sum of the hashes of the fields and values in it.
+    pub mark: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Part {
+    /// A summary that is all of its update.
+    Whole,
+    /// A summary that announces a body.
+    Summary,
+    Body,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum HistoryError {
+    #[error("cannot use {0}: {1}. Give the folder that `run` or `sim` wrote")]
+    File(PathBuf, #[source] io::Error),
+    #[error("{0} is damaged, or from another version of the lab: run the scenario again")]
+    Unreadable(PathBuf),
+}
+
+impl History {
+    /// Its name in a result folder.
+    pub const FILE: &str = "history.bin";
+
+    pub fn save(&self, path: &Path) -> Result<(), HistoryError> {
+        let bytes = postcard::to_extend(self, FORMAT.to_vec()).expect("a history always encodes");
+        let written = zstd::encode_all(&*bytes, 1).and_then(|packed| std::fs::write(path, packed));
+        written.map_err(|error| HistoryError::File(path.into(), error))
+    }
+
+    pub fn load(path: &Path) -> Result<Self, HistoryError> {
+        let packed = std::fs::read(path).map_err(|error| HistoryError::File(path.into(), error))?;
+        let decode = || postcard::from_bytes(zstd::decode_all(&*packed).ok()?.strip_prefix(FORMAT)?).ok();
+        decode().ok_or_else(|| HistoryError::Unreadable(path.into()))
+    }
+
+    pub fn device(&self, id: DeviceId) -> &Device {
+        &self.devices[index(id)]
+    }
+
+    pub fn device_ids(&self) -> impl Iterator<Item = DeviceId> + use<> {
+        (1..=self.devices.len() as u32).map(DeviceId)
+    }
+}
+
+/// A device's place in a list of all of them.
+pub(crate) fn index(device: DeviceId) -> usize {
+    device.0 as usize - 1
+}

@@ -1,0 +1,48 @@
+//! The questions that are asked at the end of a run, to see whether it converged.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use floodline_api::{DeviceId, RecordId, Request, Stage};
+use floodline_fleet::Role;
+use floodline_replica::Millis;
+
+use super::{Recorder, lock};
+use crate::history::{Fate, What};
+
+/// Records are sampled further until their reads number about this many.
+const MOST_READS: usize = 200_000;
+
+impl Recorder {
+    /// Reads of each record at every shelter and at every device that has written or read it, and the stage
+    /// of each write that is not known to be lasting. The lab asks them all, and then calls `finish`.
+    pub fn closing_requests(&self, at: Millis) -> Vec<(DeviceId, Request)> {
+        let Some(recording) = &self.0 else { return Vec::new() };
+        let shelters = recording.devices.iter().zip(1..).filter(|(device, _)| device.role == Role::Shelter);
+        let shelters: BTreeSet<_> = shelters.map(|(_, id)| DeviceId(id)).collect();
+
+        let mut readers = BTreeMap::<RecordId, BTreeSet<DeviceId>>::new();
+        let (mut unsettled, mut destroyed) = (BTreeSet::new(), BTreeSet::new());
+        for event in lock(&recording.events).iter() {
+            match &event.what {
+                What::Wrote(write) => {
+                    readers.entry(write.record).or_default().insert(event.device);
+                    unsettled.extend(write.asked.map(|_| write.id));
+                }
+                What::Read { record, .. } => _ = readers.entry(*record).or_default().insert(event.device),
+                What::Reached(update, Stage::Lasting) => _ = unsettled.remove(update),
+                What::Befell(Fate::Destroyed) => _ = destroyed.insert(event.device),
+                _ => {}
+            }
+        }
+        recording.note(at, DeviceId(1), What::Closing);
+
+        let reads: usize = readers.values().map(|devices| devices.len() + shelters.len()).sum();
+        let mut requests = Vec::new();
+        for (record, devices) in readers.into_iter().step_by(reads.div_ceil(MOST_READS).max(1)) {
+            requests.extend(devices.union(&shelters).map(|device| (*device, Request::Read(record))));
+        }
+        requests.extend(unsettled.into_iter().map(|update| (update.writer.device, Request::Stage(update))));
+        requests.retain(|(device, _)| !destroyed.contains(device));
+        requests
+    }
+}
