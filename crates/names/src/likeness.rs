@@ -1,0 +1,84 @@
+//! How alike two whole names are.
+
+use crate::spelling::{Word, resemblance, slips, words};
+
+/// Below this, two names are no match. One part in common out of two or three is just above it.
+pub const THRESHOLD: f32 = 0.3;
+/// From here on, two names may well be one person's: every part of one has a close fellow in the other.
+pub const LIKELY: f32 = 0.76;
+
+/// How much of a score is for accounting for the query. The rest is for accounting for the name.
+pub(crate) const QUERY_SHARE: f32 = 0.6;
+
+/// How alike two names are: 1 for the same name, and below `THRESHOLD` for no match.
+pub fn similarity(query: &str, name: &str) -> f32 {
+    let words = words(query);
+    let weights = words.iter().map(|word| (word.len().min(8) + 8) as f32).collect();
+    Sought::new(query, words, weights).likeness(name)
+}
+
+/// A name, ready to be compared with many others.
+pub(crate) struct Sought {
+    as_written: Vec<char>,
+    words: Vec<Word>,
+    /// How much each word says about who is meant.
+    weights: Vec<f32>,
+    run_together: Word,
+}
+
+impl Sought {
+    pub fn new(name: &str, words: Vec<Word>, weights: Vec<f32>) -> Self {
+        Self { as_written: as_written(name), run_together: words.concat(), words, weights }
+    }
+
+    pub fn likeness(&self, name: &str) -> f32 {
+        let written = as_written(name);
+        if written == self.as_written {
+            return 1.0;
+        }
+        let theirs = words(name);
+        let in_plain_letters = self.part_by_part(&theirs).max(self.ignoring_spaces(&theirs));
+        // Plain letters lose accents, and make one of many Chinese characters. Those break ties.
+        let shared = self.as_written.iter().filter(|letter| written.contains(letter)).count();
+        in_plain_letters * (0.97 + 0.02 * shared as f32 / self.as_written.len().max(written.len()) as f32)
+    }
+
+    /// Pairs off the words, the most alike first.
+    fn part_by_part(&self, theirs: &[Word]) -> f32 {
+        let mut pairs = Vec::new();
+        for (i, ours) in self.words.iter().enumerate() {
+            let alike = theirs.iter().enumerate().map(|(j, word)| (resemblance(ours, word), i, j));
+            pairs.extend(alike.filter(|pair| pair.0 > 0.0));
+        }
+        pairs.sort_by(|a, b| b.0.total_cmp(&a.0));
+        let (mut of_query, mut of_name, mut swapped) = (0.0, 0.0, false);
+        let mut paired: Vec<(usize, usize)> = Vec::new();
+        for (alike, i, j) in pairs {
+            if paired.iter().all(|taken| taken.0 != i && taken.1 != j) {
+                swapped |= paired.iter().any(|taken| (taken.0 < i) != (taken.1 < j));
+                paired.push((i, j));
+                of_query += alike * self.weights[i];
+                of_name += alike;
+            }
+        }
+        let score = QUERY_SHARE * of_query / self.weights.iter().sum::<f32>()
+            + (1.0 - QUERY_SHARE) * of_name / theirs.len() as f32;
+        if swapped { score * 0.96 } else { score }
+    }
+
+    /// For a slip that joins two words, or splits one.
+    fn ignoring_spaces(&self, theirs: &[Word]) -> f32 {
+        if theirs.len() == self.words.len() {
+            return 0.0;
+        }
+        let together = theirs.concat();
+        let length = together.len().max(self.run_together.len());
+        let slips = slips(&self.run_together, &together, (length / 5).min(2));
+        slips.map_or(0.0, |slips| 0.98 - slips as f32 / length as f32)
+    }
+}
+
+/// Case and spacing do not make a different name.
+fn as_written(name: &str) -> Vec<char> {
+    name.split_whitespace().flat_map(|part| part.chars().flat_map(char::to_lowercase).chain([' '])).collect()
+}

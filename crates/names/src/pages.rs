@@ -1,0 +1,111 @@
+//! The mentions themselves, by number, a few to a row.
+
+use floodline_disk::{Disk, Table};
+use floodline_record::RecordId;
+
+use crate::{Mention, Row};
+
+/// About 900 bytes: enough to spread a row's overhead, and little to read for the sake of one mention.
+const PAGE_MENTIONS: u32 = 32;
+
+/// The commonest field is saved as an empty one.
+const USUAL_FIELD: &str = "name";
+
+type Saved<'a> = (RecordId, &'a [u8], &'a [u8]);
+
+#[derive(Default)]
+pub(crate) struct Pages {
+    /// Mentions before this one have been trimmed.
+    first: u32,
+    /// Mentions from this one on are in `fresh`.
+    flushed: u32,
+    fresh: Vec<Mention>,
+}
+
+impl Pages {
+    pub fn open(disk: &dyn Disk) -> Self {
+        let extent = disk.get(Table::Names, &Row::Extent.key(0)).and_then(|row| postcard::from_bytes(&row).ok());
+        let (first, flushed) = extent.unwrap_or_default();
+        Self { first, flushed, fresh: Vec::new() }
+    }
+
+    pub fn first(&self) -> u32 {
+        self.first
+    }
+
+    pub fn end(&self) -> u32 {
+        self.flushed + self.fresh.len() as u32
+    }
+
+    pub fn push(&mut self, mention: Mention) {
+        self.fresh.push(mention);
+    }
+
+    pub fn get(&self, disk: &dyn Disk, number: u32) -> Option<Mention> {
+        if let Some(at) = number.checked_sub(self.flushed) {
+            return self.fresh.get(at as usize).cloned();
+        }
+        let page = disk.get(Table::Names, &Row::Page.key(number / PAGE_MENTIONS))?;
+        let (record, field, name) = decode(&page).nth((number % PAGE_MENTIONS) as usize)?;
+        let field = if field.is_empty() { USUAL_FIELD.into() } else { String::from_utf8_lossy(field).into() };
+        Some(Mention { record, field, name: String::from_utf8_lossy(name).into() })
+    }
+
+    /// Visits the name of every flushed mention from number `from` on. One that is lost has an empty name.
+    pub fn names_from(&self, disk: &dyn Disk, from: u32, mut visit: impl FnMut(&str)) {
+        for page in from / PAGE_MENTIONS..self.flushed.div_ceil(PAGE_MENTIONS) {
+            let row = disk.get(Table::Names, &Row::Page.key(page)).unwrap_or_default();
+            let mut saved = decode(&row);
+            for number in (page * PAGE_MENTIONS..self.flushed).take(PAGE_MENTIONS as usize) {
+                let name = saved.next().map_or(&[][..], |saved| saved.2);
+                if number >= from {
+                    visit(&String::from_utf8_lossy(name));
+                }
+            }
+        }
+    }
+
+    pub fn flush(&mut self, disk: &mut dyn Disk) {
+        if self.fresh.is_empty() {
+            return;
+        }
+        let mut fresh = std::mem::take(&mut self.fresh).into_iter();
+        while fresh.len() > 0 {
+            let (key, held) = (Row::Page.key(self.flushed / PAGE_MENTIONS), self.flushed % PAGE_MENTIONS);
+            let mut page = if held > 0 { disk.get(Table::Names, &key).unwrap_or_default() } else { Vec::new() };
+            for mention in fresh.by_ref().take((PAGE_MENTIONS - held) as usize) {
+                let field = if mention.field == USUAL_FIELD { "" } else { &mention.field };
+                page =
+                    postcard::to_extend(&(mention.record, field, &mention.name), page).expect("a Vec takes anything");
+                self.flushed += 1;
+            }
+            disk.put(Table::Names, &key, &page);
+        }
+        self.save_extent(disk);
+    }
+
+    /// Drops the oldest page, and says whether there was one. Everything must have been flushed.
+    pub fn drop_oldest(&mut self, disk: &mut dyn Disk) -> bool {
+        if self.first == self.flushed {
+            return false;
+        }
+        disk.delete(Table::Names, &Row::Page.key(self.first / PAGE_MENTIONS));
+        self.first += PAGE_MENTIONS;
+        self.flushed = self.flushed.max(self.first);
+        self.save_extent(disk);
+        true
+    }
+
+    fn save_extent(&self, disk: &mut dyn Disk) {
+        let row = postcard::to_stdvec(&(self.first, self.flushed)).expect("a Vec takes anything");
+        disk.put(Table::Names, &Row::Extent.key(0), &row);
+    }
+}
+
+fn decode(mut page: &[u8]) -> impl Iterator<Item = Saved<'_>> {
+    std::iter::from_fn(move || {
+        let (saved, rest) = postcard::take_from_bytes(page).ok()?;
+        page = rest;
+        Some(saved)
+    })
+}

@@ -1,0 +1,200 @@
+//! From a query to the mentions that are worth reading, by the postings alone.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::likeness::{QUERY_SHARE, THRESHOLD};
+use crate::postings::Block;
+use crate::spelling::Word;
+use crate::vocabulary::{Term, Vocabulary, term};
+
+/// A longer query is narrowed down by its longest words, and the rest count when mentions are read.
+const MAX_PARTS: usize = 4;
+/// How many spellings of each word are looked up.
+const MAX_SPELLINGS: usize = 96;
+/// The most other ways of putting spaces in a query that are tried.
+const MAX_RESPACINGS: usize = 4;
+
+/// The resemblance of a word to itself, in the postings' arithmetic.
+const SAME: u8 = 255;
+/// The estimate for a mention with the same words as the query. Every exact namesake has it.
+pub(crate) const SAME_WORDS: u32 = u32::MAX;
+
+/// A mention's estimated likeness, then its number: the greater is the better.
+pub(crate) type Candidate = (u32, u32);
+
+/// One way to divide the query into words.
+pub(crate) struct Reading {
+    parts: Vec<Word>,
+    /// Each term stands for the one part that it most resembles, so that one word cannot answer for two.
+    spellings: BTreeMap<Term, (usize, u8)>,
+    /// A respaced query is a guess, which counts only where all of it is borne out.
+    guessed: bool,
+}
+
+impl Reading {
+    /// The query as it was typed, and then with a space taken out or put in.
+    pub fn all(words: &[Word], vocabulary: &Vocabulary) -> Vec<Self> {
+        let mut known: BTreeMap<Word, Vec<(Term, f32)>> = BTreeMap::new();
+        let mut read = |mut parts: Vec<Word>, guessed| {
+            parts.sort_by(|a, b| b.len().cmp(&a.len()).then(a.cmp(b)));
+            parts.dedup();
+            parts.truncate(MAX_PARTS);
+            let mut spellings = BTreeMap::new();
+            for (at, part) in parts.iter().enumerate() {
+                let alike = known.entry(part.clone()).or_insert_with(|| {
+                    if guessed { vec![(term(part), 1.0)] } else { vocabulary.resembling(part, MAX_SPELLINGS) }
+                });
+                for &(term, alike) in &*alike {
+                    let spelling = (at, (alike * SAME as f32) as u8);
+                    let best: &mut (usize, u8) = spellings.entry(term).or_insert(spelling);
+                    if spelling.1 > best.1 {
+                        *best = spelling;
+                    }
+                }
+            }
+            Self { parts, spellings, guessed }
+        };
+        let mut readings = vec![read(words.to_vec(), false)];
+        readings.extend(respacings(words, vocabulary).into_iter().map(|parts| read(parts, true)));
+        readings
+    }
+
+    pub fn terms(&self) -> impl Iterator<Item = Term> {
+        self.spellings.keys().copied()
+    }
+
+    /// Looks up every spelling in every block.
+    pub fn look_up<'a>(&'a self, blocks: &[&'a Block]) -> Lookup<'a> {
+        let mut bearers = [0.0; MAX_PARTS];
+        let mut runs_in = |block: &'a Block| {
+            let runs = self.spellings.iter().map(|(&term, &(part, alike))| (part, alike, block.members(term)));
+            let runs: Vec<_> = runs.filter(|run| !run.2.is_empty()).collect();
+            for &(part, alike, members) in &runs {
+                let alike = alike as f32 / SAME as f32;
+                bearers[part] += members.len() as f32 * (0..4).fold(alike, |power, _| power * power);
+            }
+            (block, runs)
+        };
+        let found = blocks.iter().rev().map(|block| runs_in(block)).collect();
+        let mentions: usize = blocks.iter().map(|block| block.lengths.len()).sum();
+        // A rare word says more about who is meant. The logarithm is a whole one, to be the same on every processor.
+        let weights =
+            bearers.map(|bearers| 16.0 + ((mentions as f32 / (bearers + 1.0)) as u64 + 1).pow(2).ilog2() as f32);
+        Lookup { reading: self, found, weights }
+    }
+}
+
+fn respacings(words: &[Word], vocabulary: &Vocabulary) -> Vec<Vec<Word>> {
+    let mut found = Vec::new();
+    let mut replace = |at: usize, count: usize, with: &[&[u8]]| {
+        if with.iter().all(|word| vocabulary.knows(word)) {
+            let with = with.iter().map(|word| word.to_vec()).collect::<Vec<_>>();
+            found.push([&words[..at], &with, &words[at + count..]].concat());
+        }
+    };
+    for (at, pair) in words.windows(2).enumerate() {
+        replace(at, 2, &[&pair.concat()]);
+    }
+    let mut cuts = BTreeSet::new();
+    for (at, word) in words.iter().enumerate() {
+        // In a word that nobody has, another letter may have been typed for the space.
+        for gap in 0..=!vocabulary.knows(word) as usize {
+            let ends = (2..word.len().saturating_sub(1 + gap)).map(|end| (end, word.len() - end - gap));
+            cuts.extend(ends.map(|(left, right)| (vocabulary.knows(word), gap, left.abs_diff(right), at, left)));
+        }
+    }
+    for (_, gap, _, at, left) in cuts {
+        replace(at, 1, &[&words[at][..left], &words[at][left + gap..]]);
+    }
+    found.truncate(MAX_RESPACINGS);
+    found
+}
+
+/// A part, how much a spelling resembles it, and a block's mentions with that spelling.
+type Bearers<'a> = (usize, u8, &'a [[u8; 2]]);
+
+pub(crate) struct Lookup<'a> {
+    reading: &'a Reading,
+    /// Newest block first.
+    found: Vec<(&'a Block, Vec<Bearers<'a>>)>,
+    weights: [f32; MAX_PARTS],
+}
+
+impl Lookup<'_> {
+    pub fn weight(&self, word: &Word) -> f32 {
+        self.reading.parts.iter().position(|part| part == word).map_or(16.0, |at| self.weights[at])
+    }
+
+    /// Offers every mention that has any of the spellings.
+    pub fn offer(&self, best: &mut Best) {
+        let parts = self.reading.parts.len();
+        let total = self.weights[..parts].iter().sum::<f32>() * SAME as f32;
+        let shares = self.weights.map(|weight| QUERY_SHARE * weight / total);
+        let per_word: [f32; 16] =
+            std::array::from_fn(|words| (1.0 - QUERY_SHARE) / (words.max(1) as f32 * SAME as f32));
+        let all_same: [u8; MAX_PARTS] = std::array::from_fn(|at| if at < parts { SAME } else { 0 });
+
+        let longest = self.found.iter().map(|found| found.0.lengths.len()).max().unwrap_or(0);
+        let mut matched = vec![[0u8; MAX_PARTS]; longest];
+        for (block, runs) in &self.found {
+            for &(part, alike, members) in runs {
+                for &member in members {
+                    let best = &mut matched[u16::from_le_bytes(member) as usize][part];
+                    *best = alike.max(*best);
+                }
+            }
+            for &member in runs.iter().flat_map(|run| run.2) {
+                let member = u16::from_le_bytes(member) as usize;
+                let alike = std::mem::take(&mut matched[member]);
+                let words = block.lengths[member] as usize;
+                let per_word = per_word[words % 16];
+                let estimate: f32 =
+                    alike.iter().zip(shares).map(|(&alike, share)| alike as f32 * (share + per_word)).sum();
+                let number = block.start + member as u32;
+                if self.reading.guessed {
+                    if !alike[..parts].contains(&0) {
+                        best.offer(((estimate * 0.97).to_bits(), number));
+                    }
+                } else if alike == all_same && words.min(MAX_PARTS) == parts {
+                    best.offer((SAME_WORDS, number));
+                } else {
+                    // The bits of positive floats sort as the floats do.
+                    best.offer((estimate.to_bits(), number));
+                }
+            }
+        }
+    }
+}
+
+/// The best candidates so far.
+pub(crate) struct Best {
+    room: usize,
+    /// Mentions before this number are gone.
+    first: u32,
+    floor: Candidate,
+    kept: Vec<Candidate>,
+}
+
+impl Best {
+    pub fn new(room: usize, first: u32) -> Self {
+        Self { room, first, floor: (THRESHOLD.to_bits(), 0), kept: Vec::new() }
+    }
+
+    #[inline]
+    fn offer(&mut self, candidate: Candidate) {
+        if candidate >= self.floor && candidate.1 >= self.first {
+            self.kept.push(candidate);
+            if self.kept.len() / 2 > self.room {
+                self.floor = *self.kept.select_nth_unstable_by(self.room, |a, b| b.cmp(a)).1;
+                self.kept.truncate(self.room);
+            }
+        }
+    }
+
+    /// Best first.
+    pub fn into_sorted(mut self) -> Vec<Candidate> {
+        self.kept.sort_unstable_by(|a, b| b.cmp(a));
+        self.kept.truncate(self.room);
+        self.kept
+    }
+}

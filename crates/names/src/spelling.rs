@@ -1,0 +1,147 @@
+//! From a name in any script to words in plain letters, and how alike two such words are.
+
+use any_ascii::any_ascii_char;
+
+/// Longer words and names are cut, which bounds the cost of comparing them.
+const MAX_LETTERS: usize = 48;
+const MAX_WORDS: usize = 12;
+
+/// A word is ASCII letters and digits. It is in capitals if its script leaves vowels unwritten.
+pub(crate) type Word = Vec<u8>;
+
+/// A name's words. There is always at least one.
+pub(crate) fn words(name: &str) -> Vec<Word> {
+    // Chinese and Korean names are written as one run, of which the first syllable is the family's.
+    let mut family_first = name.trim().chars().all(is_syllable);
+    let mut words = Vec::new();
+    let mut word = Word::new();
+    let mut unvowelled = false;
+    for letter in name.trim().chars().chain([' ']) {
+        word.extend(any_ascii_char(letter).bytes().filter(u8::is_ascii_alphanumeric));
+        unvowelled |= omits_vowels(letter);
+        if (parts_words(letter) || std::mem::take(&mut family_first)) && !word.is_empty() {
+            word.truncate(MAX_LETTERS);
+            if std::mem::take(&mut unvowelled) {
+                word.make_ascii_uppercase()
+            } else {
+                word.make_ascii_lowercase()
+            }
+            words.push(std::mem::take(&mut word));
+        }
+    }
+    words.truncate(MAX_WORDS);
+    if words.is_empty() {
+        words.push(b"0".to_vec());
+    }
+    words
+}
+
+fn parts_words(letter: char) -> bool {
+    letter.is_whitespace() || "-‐–—,./_()\"،、，・·".contains(letter)
+}
+
+/// Han and Hangul.
+fn is_syllable(letter: char) -> bool {
+    matches!(letter, '\u{3400}'..='\u{9fff}' | '\u{ac00}'..='\u{d7af}')
+}
+
+/// Hebrew and Arabic, and the scripts of India and South-East Asia, where one vowel is implied.
+fn omits_vowels(letter: char) -> bool {
+    matches!(letter, '\u{590}'..='\u{77f}' | '\u{900}'..='\u{eff}' | '\u{fb1d}'..='\u{fdff}' | '\u{fe70}'..='\u{fefc}')
+}
+
+/// FNV-1a, mixed. It is part of the disk format.
+pub(crate) fn hash(bytes: impl IntoIterator<Item = u8>) -> u64 {
+    let sum =
+        bytes.into_iter().fold(0xcbf2_9ce4_8422_2325, |sum, byte| (sum ^ byte as u64).wrapping_mul(0x100_0000_01b3));
+    sum ^ (sum >> 32)
+}
+
+/// What is left of a word's sound in every romanisation: its consonants, with those that
+/// transliterations confuse made the same. Mohammed, Muhammad and محمد all give `md`.
+pub(crate) fn sound(word: &[u8]) -> u32 {
+    let mut last = 0;
+    let consonants = word.iter().enumerate().filter_map(|(at, letter)| {
+        let next = word.get(at + 1).map(u8::to_ascii_lowercase);
+        let class = match (letter.to_ascii_lowercase(), next) {
+            (b'a' | b'e' | b'i' | b'o' | b'u' | b'y' | b'w' | b'v' | b'h', _) => return None,
+            (b'c', Some(b'e' | b'i' | b'h')) | (b'z' | b'x', _) => b's',
+            (b'c' | b'q' | b'g' | b'j', _) => b'k',
+            (b'f', _) => b'p',
+            (other, _) => other,
+        };
+        (std::mem::replace(&mut last, class) != class).then_some(class)
+    });
+    hash(consonants) as u32
+}
+
+/// A bit for each letter that occurs, and another if it occurs again. One slip changes at most one
+/// bit each way, so most pairs of words can be told apart without comparing them.
+pub(crate) fn letters(word: &[u8]) -> u64 {
+    word.iter().fold(0, |seen, letter| {
+        let bit = 1 << (letter & 31);
+        seen | bit | (seen & bit) << 32
+    })
+}
+
+/// How many slips still leave a word of this length recognisable.
+pub(crate) fn slips_allowed(length: usize) -> usize {
+    match length {
+        0..=4 => 1,
+        5..=7 => 2,
+        _ => 3,
+    }
+}
+
+/// Letters added, dropped, changed or swapped with a neighbour, if there are at most `limit`.
+pub(crate) fn slips(a: &[u8], b: &[u8], limit: usize) -> Option<usize> {
+    if a.len().abs_diff(b.len()) > limit {
+        return None;
+    }
+    let shared = a.iter().zip(b).take_while(|(a, b)| a.eq_ignore_ascii_case(b)).count();
+    let (a, b) = (&a[shared..], &b[shared..]);
+    if a.is_empty() || b.is_empty() {
+        return Some(a.len() + b.len());
+    }
+    let swapped = a.len() > 1 && b.len() > 1 && [a[1], a[0]].eq_ignore_ascii_case(&b[..2]);
+    let mut best = None;
+    for (from_a, from_b) in [(1, 1), (1, 0), (0, 1), (2, 2)].into_iter().take(3 + swapped as usize) {
+        let Some(left) = best.map_or(limit, |best: usize| best - 1).checked_sub(1) else { break };
+        best = slips(&a[from_a..], &b[from_b..], left).map(|rest| rest + 1).or(best);
+    }
+    best
+}
+
+/// 1 for the same word, and 0 for words that have nothing to do with each other.
+pub(crate) fn resemblance(a: &[u8], b: &[u8]) -> f32 {
+    if a == b {
+        return 1.0;
+    }
+    let (short, long) = if a.len() <= b.len() { (a, b) } else { (b, a) };
+    let spelt = match slips(a, b, slips_allowed(long.len())) {
+        Some(0) => return 0.97,
+        Some(slips) if long.len() > 1 => 1.0 - slips as f32 / (long.len() + 1) as f32,
+        _ => 0.0,
+    };
+    // An initial, or a short form such as Chris.
+    let begun = if short.len() != 2 && long.starts_with(short) {
+        0.5 + 0.3 * short.len() as f32 / long.len() as f32
+    } else {
+        0.0
+    };
+    let written = spelt.max(begun);
+    if sound(a) != sound(b) {
+        return written;
+    }
+    let capitals = |word: &[u8]| word.first().is_some_and(u8::is_ascii_uppercase);
+    let shared = (letters(a) & letters(b)).count_ones() as f32;
+    if capitals(a) != capitals(b) {
+        // The unwritten vowels are no evidence either way, so only the capitals have to be accounted for.
+        let unvowelled = if capitals(a) { a } else { b };
+        let extra = long.len().saturating_sub(2 * unvowelled.len()) as f32;
+        return written
+            .max(0.55 + 0.3 * shared / (unvowelled.len() as f32 + extra) + 0.08 * shared / long.len() as f32);
+    }
+    let heard = if 2.0 * shared >= long.len() as f32 { 0.4 + 0.35 * shared / long.len() as f32 } else { 0.0 };
+    heard.max(if written > 0.0 { written + 0.15 * (1.0 - written) } else { 0.0 })
+}

@@ -1,0 +1,129 @@
+//! What a family can type, and what the index keeps.
+
+use floodline_disk::{Disk, MemoryDisk, Table};
+use floodline_names::{LIKELY, Mention, NameIndex, THRESHOLD, similarity};
+use floodline_record::RecordId;
+
+fn mention(seq: u32, name: &str) -> Mention {
+    Mention { record: RecordId { seq, ..Default::default() }, field: "name".into(), name: name.into() }
+}
+
+/// A different made-up name for each number.
+fn stranger(number: u32) -> String {
+    let word = |mut digits: u32| -> String {
+        let syllables = ["ba", "ko", "ti", "ren", "mus", "del", "fi", "go", "pra", "zu"];
+        (0..3).map(|_| (syllables[digits as usize % 10], digits /= 10).0).collect()
+    };
+    format!("{} {}n", word(number % 1000), word(number / 1000))
+}
+
+fn crowd(count: u32) -> (NameIndex, MemoryDisk) {
+    let disk = MemoryDisk::new(u64::MAX);
+    let mut index = NameIndex::open(&disk);
+    (0..count).for_each(|number| index.add(mention(number, &stranger(number))));
+    (index, disk)
+}
+
+fn records(index: &NameIndex, disk: &MemoryDisk, query: &str, limit: usize) -> Vec<u32> {
+    index.search(disk, query, limit).into_iter().map(|found| found.0.record.seq).collect()
+}
+
+#[test]
+fn a_name_is_found_however_it_is_typed() {
+    let pairs = [
+        ("Ana Ruiz", "Ana Ruis"),
+        ("Ana Ruiz", "Ruiz, Ana"),
+        ("Ana Ruiz", "AnaRuiz"),
+        ("Tobias Lindqvist", "Tobais Lindkvist"),
+        ("María José Fernández", "maria fernandez"),
+        ("Nguyễn Thị Hương", "Nguyen Thi Huong"),
+        ("Maryann O'Neill", "Mary Ann ONeill"),
+        ("Christopher Okafor", "Chris Okafor"),
+        ("Дмитрий Кузнецов", "Dmitry Kuznetsov"),
+        ("Γιώργος Παπαδόπουλος", "Giorgos Papadopoulos"),
+        ("محمد حسن", "Mohammed Hassan"),
+        ("Fatima Khalil", "فاطمة خليل"),
+        ("दीपक शर्मा", "Deepak Sharma"),
+        ("王秀英", "Xiuying Wang"),
+        ("김민준", "Kim Minjun"),
+    ];
+    let (mut index, disk) = crowd(3000);
+    pairs.iter().zip(5000..).for_each(|(pair, seq)| index.add(mention(seq, pair.0)));
+    for (name, typed) in pairs {
+        assert_eq!(index.search(&disk, typed, 1)[0].0.name, name, "{typed}");
+        assert!(similarity(typed, name) >= LIKELY, "{typed}: {}", similarity(typed, name));
+    }
+    assert!(similarity("Ana Ruiz", "Ana Okafor") < LIKELY);
+    assert!(similarity("Ana Ruiz", "Tobias Lindqvist") < THRESHOLD);
+}
+
+#[test]
+fn exact_namesakes_come_first_and_newest_first_however_many_others_are_close() {
+    let (mut index, disk) = crowd(0);
+    (0..300).for_each(|seq| index.add(mention(seq, "Ana Ruiz")));
+    (300..5000).for_each(|seq| index.add(mention(seq, ["Ruiz Ana", "Ána Ruiz"][seq as usize % 2])));
+    let found = index.search(&disk, "ana  RUIZ", 301);
+    assert!(found[..300].iter().map(|found| (found.0.record.seq, found.1)).eq((0..300).rev().map(|seq| (seq, 1.0))));
+    assert!(found[300].1 < 1.0);
+}
+
+#[test]
+fn any_text_at_all_finds_itself() {
+    let (mut index, disk) = crowd(100);
+    let names = ["", "?", "🙂", "Li Li", "a b c d e f g h i j k l m n o p", &"x".repeat(300), "李"];
+    names.iter().zip(500..).for_each(|(name, seq)| index.add(mention(seq, name)));
+    for name in names {
+        let (found, score) = index.search(&disk, name, 1).remove(0);
+        assert_eq!((&*found.name, score), (name, 1.0));
+    }
+}
+
+#[test]
+fn a_mention_repeated_many_times_hides_nobody() {
+    let (mut index, disk) = crowd(0);
+    index.add(mention(1, "Ana Ruiz"));
+    (0..5000).for_each(|_| index.add(mention(2, "Ana Ruiz")));
+    assert_eq!(records(&index, &disk, "Ana Ruiz", 10), [2, 1]);
+}
+
+#[test]
+fn what_was_committed_is_found_after_a_power_cut() {
+    let (mut index, mut disk) = crowd(70_001);
+    index.flush(&mut disk);
+    disk.commit().unwrap();
+    let typed = [0, 65_535, 65_536, 70_000].map(|number| stranger(number) + "e");
+    let before = typed.clone().map(|name| index.search(&disk, &name, 20));
+    index.add(mention(1, "Ana Ruiz"));
+    index.flush(&mut disk);
+    disk.cut_power();
+
+    let mut index = NameIndex::open(&disk);
+    assert_eq!(before.clone().map(|found| found[0].0.record.seq), [0, 65_535, 65_536, 70_000]);
+    assert_eq!(typed.map(|name| index.search(&disk, &name, 20)), before);
+    assert!(records(&index, &disk, "Ana Ruiz", 1).is_empty());
+    index.add(mention(2, "Ana Ruiz"));
+    index.flush(&mut disk);
+    assert_eq!(records(&NameIndex::open(&disk), &disk, "Ana Ruiz", 1), [2]);
+}
+
+#[test]
+fn trimming_keeps_the_newest_within_any_size() {
+    for (bytes, kept) in [(3_000_000, 70_000), (20_000, 500), (100, 0)] {
+        let (mut index, mut disk) = crowd(0);
+        for number in 0..210_000 {
+            index.add(mention(number, &stranger(number)));
+            if number % 777 == 0 || number == 209_999 {
+                index.trim(&mut disk, bytes);
+                assert!(disk.bytes(Table::Names) <= bytes);
+            }
+        }
+        index.add(mention(210_000, &stranger(210_000)));
+        index.flush(&mut disk);
+        for index in [NameIndex::open(&disk), index] {
+            assert!(!records(&index, &disk, &stranger(5), 50).contains(&5));
+            for number in [210_000 - kept, 210_000] {
+                assert_eq!(records(&index, &disk, &(stranger(number) + "e"), 1), [number], "{bytes}");
+            }
+        }
+    }
+}
