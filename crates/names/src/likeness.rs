@@ -1,6 +1,6 @@
 //! How alike two whole names are.
 
-use crate::spelling::{Word, resemblance, slips, words};
+use crate::spelling::{Word, resemblance, slips, sound, words};
 
 /// Below this, two names are no match. One part in common out of two or three is just above it.
 pub const THRESHOLD: f32 = 0.3;
@@ -47,7 +47,8 @@ impl Sought {
     fn part_by_part(&self, theirs: &[Word]) -> f32 {
         let mut pairs = Vec::new();
         for (i, ours) in self.words.iter().enumerate() {
-            let alike = theirs.iter().enumerate().map(|(j, word)| (resemblance(ours, word), i, j));
+            let alike =
+                theirs.iter().enumerate().map(|(j, word)| (resemblance(ours, word, sound(ours) == sound(word)), i, j));
             pairs.extend(alike.filter(|pair| pair.0 > 0.0));
         }
         pairs.sort_by(|a, b| b.0.total_cmp(&a.0));
@@ -66,15 +67,12 @@ impl Sought {
         if swapped { score * 0.96 } else { score }
     }
 
-    /// For a slip that joins two words, or splits one.
+    /// For slips that join two words, or split one.
     fn ignoring_spaces(&self, theirs: &[Word]) -> f32 {
-        if theirs.len() == self.words.len() {
-            return 0.0;
-        }
         let together = theirs.concat();
         let length = together.len().max(self.run_together.len());
-        let slips = slips(&self.run_together, &together, (length / 5).min(2));
-        slips.map_or(0.0, |slips| 0.98 - slips as f32 / length as f32)
+        let slips = slips(&self.run_together, &together, (length / 3).min(3));
+        slips.map_or(0.0, |slips| 0.98 - 1.2 * slips as f32 / length as f32)
     }
 }
 

@@ -1,6 +1,7 @@
 //! From a query to the mentions that are worth reading, by the postings alone.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use crate::likeness::{QUERY_SHARE, THRESHOLD};
 use crate::postings::Block;
@@ -9,8 +10,9 @@ use crate::vocabulary::{Term, Vocabulary, term};
 
 /// A longer query is narrowed down by its longest words, and the rest count when mentions are read.
 const MAX_PARTS: usize = 4;
-/// How many spellings of each word are looked up.
-const MAX_SPELLINGS: usize = 96;
+/// How many spellings of each word are looked up: fewer where there are more blocks to look in.
+const SPELLINGS: (usize, usize) = (48, 256);
+const LOOKUPS_A_WORD: usize = 2048;
 /// The most other ways of putting spaces in a query that are tried.
 const MAX_RESPACINGS: usize = 4;
 
@@ -33,7 +35,8 @@ pub(crate) struct Reading {
 
 impl Reading {
     /// The query as it was typed, and then with a space taken out or put in.
-    pub fn all(words: &[Word], vocabulary: &Vocabulary) -> Vec<Self> {
+    pub fn all(words: &[Word], vocabulary: &Vocabulary, blocks: usize) -> Vec<Self> {
+        let most = (LOOKUPS_A_WORD / (blocks + 1)).clamp(SPELLINGS.0, SPELLINGS.1);
         let mut known: BTreeMap<Word, Vec<(Term, f32)>> = BTreeMap::new();
         let mut read = |mut parts: Vec<Word>, guessed| {
             parts.sort_by(|a, b| b.len().cmp(&a.len()).then(a.cmp(b)));
@@ -41,8 +44,9 @@ impl Reading {
             parts.truncate(MAX_PARTS);
             let mut spellings = BTreeMap::new();
             for (at, part) in parts.iter().enumerate() {
-                let alike = known.entry(part.clone()).or_insert_with(|| {
-                    if guessed { vec![(term(part), 1.0)] } else { vocabulary.resembling(part, MAX_SPELLINGS) }
+                let alike = known.entry(part.clone()).or_insert_with(|| match guessed && vocabulary.knows(part) {
+                    true => vec![(term(part), 1.0)],
+                    false => vocabulary.resembling(part, most),
                 });
                 for &(term, alike) in &*alike {
                     let spelling = (at, (alike * SAME as f32) as u8);
@@ -84,30 +88,37 @@ impl Reading {
     }
 }
 
+/// A word that somebody has is respaced only into other such words. One that nobody has must be a
+/// slip, so there the search goes further.
 fn respacings(words: &[Word], vocabulary: &Vocabulary) -> Vec<Vec<Word>> {
     let mut found = Vec::new();
     let mut replace = |at: usize, count: usize, with: &[&[u8]]| {
-        if with.iter().all(|word| vocabulary.knows(word)) {
+        let known = with.iter().filter(|word| vocabulary.knows(word)).map(|word| word.len()).sum::<usize>();
+        let unknown = with.iter().map(|word| word.len()).sum::<usize>() - known;
+        let slipped = words[at..at + count].iter().any(|word| word.len() < 3 || !vocabulary.knows(word));
+        if unknown == 0 || (slipped && (count == 2 || known >= 3)) {
             let with = with.iter().map(|word| word.to_vec()).collect::<Vec<_>>();
-            found.push([&words[..at], &with, &words[at + count..]].concat());
+            found.push((unknown > 0, Reverse(known), [&words[..at], &with, &words[at + count..]].concat()));
         }
     };
     for (at, pair) in words.windows(2).enumerate() {
         replace(at, 2, &[&pair.concat()]);
     }
-    let mut cuts = BTreeSet::new();
     for (at, word) in words.iter().enumerate() {
-        // In a word that nobody has, another letter may have been typed for the space.
-        for gap in 0..=!vocabulary.knows(word) as usize {
-            let ends = (2..word.len().saturating_sub(1 + gap)).map(|end| (end, word.len() - end - gap));
-            cuts.extend(ends.map(|(left, right)| (vocabulary.knows(word), gap, left.abs_diff(right), at, left)));
+        let misspelt = !vocabulary.knows(word);
+        // Another letter may have been typed for the space.
+        for gap in 0..=misspelt as usize {
+            for end in 2..word.len().saturating_sub(1 + gap) {
+                let halves = [&word[..end], &word[end + gap..]];
+                let fits = |half: &&[u8]| vocabulary.knows(half) || (gap == 0 && half.len() >= 3);
+                if halves.iter().all(fits) {
+                    replace(at, 1, &halves);
+                }
+            }
         }
     }
-    for (_, gap, _, at, left) in cuts {
-        replace(at, 1, &[&words[at][..left], &words[at][left + gap..]]);
-    }
-    found.truncate(MAX_RESPACINGS);
-    found
+    found.sort();
+    found.into_iter().take(MAX_RESPACINGS).map(|found| found.2).collect()
 }
 
 /// A part, how much a spelling resembles it, and a block's mentions with that spelling.

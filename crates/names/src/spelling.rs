@@ -113,7 +113,7 @@ pub(crate) fn slips(a: &[u8], b: &[u8], limit: usize) -> Option<usize> {
 }
 
 /// 1 for the same word, and 0 for words that have nothing to do with each other.
-pub(crate) fn resemblance(a: &[u8], b: &[u8]) -> f32 {
+pub(crate) fn resemblance(a: &[u8], b: &[u8], same_sound: bool) -> f32 {
     if a == b {
         return 1.0;
     }
@@ -124,13 +124,9 @@ pub(crate) fn resemblance(a: &[u8], b: &[u8]) -> f32 {
         _ => 0.0,
     };
     // An initial, or a short form such as Chris.
-    let begun = if short.len() != 2 && long.starts_with(short) {
-        0.5 + 0.3 * short.len() as f32 / long.len() as f32
-    } else {
-        0.0
-    };
+    let begun = if long.starts_with(short) { 0.58 + 0.25 * short.len() as f32 / long.len() as f32 } else { 0.0 };
     let written = spelt.max(begun);
-    if sound(a) != sound(b) {
+    if !same_sound {
         return written;
     }
     let capitals = |word: &[u8]| word.first().is_some_and(u8::is_ascii_uppercase);

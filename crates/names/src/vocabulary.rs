@@ -59,7 +59,11 @@ impl Vocabulary {
             let close = at_most(lacks, allowed) & at_most(adds, allowed);
             if close | (sound == our_sound) | (lacks == 0) | (adds == 0) {
                 let other = self.word(at);
-                let alike = resemblance(word, other);
+                let near = close && other.len().abs_diff(word.len()) <= allowed;
+                if !near && sound != our_sound && other.first() != word.first() {
+                    continue;
+                }
+                let alike = resemblance(word, other, sound == our_sound);
                 if alike > 0.0 && alike < 1.0 {
                     found.push((term(other), alike));
                 }
