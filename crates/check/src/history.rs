@@ -2,10 +2,10 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use floodline_api::{Age, DeviceId, Kind, RecordId, Scope, Stage, UpdateId, VersionView};
 use floodline_fleet::Role;
-use floodline_replica::Millis;
 use serde::{Deserialize, Serialize};
 
 const FORMAT: &[u8] = b"floodline history 1\n";
@@ -23,6 +23,8 @@ pub struct History {
     /// Each distinct disk row that holds part of a followed update.
     pub rows: Vec<Vec<Piece>>,
     pub events: Vec<Event>,
+    /// When each contact began, and the device or camp on each side of it.
+    pub contacts: Vec<(Duration, String, String)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -36,7 +38,7 @@ pub struct Device {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Event {
-    pub at: Millis,
+    pub at: Duration,
     pub device: DeviceId,
     pub what: What,
 }
@@ -65,8 +67,6 @@ pub enum What {
     RefusedAsFull,
     RefusedAsCatchingUp,
     Befell(Fate),
-    /// It came in range of that device, and of its camp.
-    Met(DeviceId),
     /// Rows, by their place in [`History::rows`], that one commit or inspection showed to have come and gone.
     Disk {
         gained: Vec<u32>,
@@ -89,6 +89,8 @@ pub enum Fate {
     Destroyed,
     /// Its disk was wiped, rolled back or damaged. What is left shows at the next inspection.
     DiskLost,
+    /// It has come upon the damage, and starts again with what it can save. This is no further loss.
+    Salvaged,
     /// Its clock is off by this many seconds from now on.
     Skew(i64),
     Moved(Option<String>),
@@ -101,7 +103,7 @@ pub struct Write {
     pub id: UpdateId,
     pub record: RecordId,
     /// Missing for a record that existed when the run began.
-    pub asked: Option<Millis>,
+    pub asked: Option<Duration>,
     /// Only a create has these.
     pub kind: Option<Kind>,
     pub about: Option<RecordId>,
@@ -110,6 +112,8 @@ pub struct Write {
     pub replaced: Vec<UpdateId>,
     pub key: Option<u64>,
     pub retried: bool,
+    /// The size of its values, as JSON.
+    pub bytes: u32,
     /// The sum of the marks of the pieces that make it whole.
     pub mark: u64,
 }

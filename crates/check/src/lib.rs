@@ -4,7 +4,11 @@
 //! and takes no device's word for what it holds. It borrows only the decoder of disk rows.
 
 pub mod history;
+mod judging;
 mod recording;
+mod verdict;
 
 pub use history::{Device, Fate, History, HistoryError};
-pub use recording::{Call, Recorder};
+pub use judging::judge;
+pub use recording::Recorder;
+pub use verdict::{Clause, Tally, Verdict};

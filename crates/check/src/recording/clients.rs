@@ -1,22 +1,17 @@
 //! Recording what clients send and get back.
 
-use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use floodline_api::{
     Create, DeviceId, Found, Reading, RecordId, RecordView, Refusal, Reply, Request, Response, Stage, UpdateId,
 };
-use floodline_replica::Millis;
 
-use super::{Recorder, Recording, lock, reduce};
-use crate::history::{Event, Extent, Search, View, What, Write};
+use super::{Recorder, lock, reduce};
+use crate::history::{Event, Extent, Search, View, What, Write, index};
 
-/// A request that is under way. One that is dropped was never answered.
-pub struct Call(Option<Asked>);
-
-struct Asked {
-    number: u64,
-    at: Millis,
-    device: DeviceId,
+/// A request that is under way.
+pub struct Asked {
+    at: Duration,
     request: Request,
     with_session: bool,
 }
@@ -24,57 +19,62 @@ struct Asked {
 impl Recorder {
     /// A record that exists when the run begins.
     pub fn staged(&self, device: DeviceId, create: &Create, id: RecordId) {
-        if let Some(recording) = self.0.as_ref().filter(|recording| recording.follows(id)) {
-            recording.follow(id);
-            recording.note(Millis(0), device, What::Wrote(Box::new(reduce::create(create, id))));
+        if self.follows(id) {
+            self.follow(id);
+            self.note(Duration::ZERO, device, What::Wrote(Box::new(reduce::create(create, id))));
         }
     }
 
-    pub fn asked(&self, at: Millis, device: DeviceId, request: &Request, with_session: bool) -> Call {
-        let Some(recording) = &self.0 else { return Call(None) };
-        let record = match request {
-            Request::Edit(record, _) | Request::Read(record) | Request::Fetch(record) => Some(*record),
-            _ => None,
+    /// No two requests to one device have the same ticket.
+    pub fn asked(&self, at: Duration, device: DeviceId, ticket: u64, request: &Request, with_session: bool) {
+        let ignored = match request {
+            Request::Edit(record, _) | Request::Read(record) | Request::Fetch(record) => !self.follows(*record),
+            _ => false,
         };
-        if with_session && record.is_some_and(|record| !recording.follows(record)) {
-            return Call(None);
+        if !ignored || !with_session {
+            lock(&self.open[index(device)]).insert(ticket, Asked { at, request: request.clone(), with_session });
         }
-        let number = recording.next_call.fetch_add(1, Ordering::Relaxed);
-        if matches!(request, Request::Create(_) | Request::Edit(..)) {
-            lock(&recording.open_writes).insert(number, Event { at, device, what: What::Unanswered(record) });
-        }
-        Call(Some(Asked { number, at, device, request: request.clone(), with_session }))
     }
 
     /// Call it in the order in which the device answered.
-    pub fn answered(&self, at: Millis, call: Call, response: &Response) {
-        let (Some(recording), Some(asked)) = (&self.0, call.0) else { return };
-        if matches!(asked.request, Request::Create(_) | Request::Edit(..)) {
-            lock(&recording.open_writes).remove(&asked.number);
-        }
+    pub fn answered(&self, at: Duration, device: DeviceId, ticket: u64, response: &Response) {
+        let Some(asked) = lock(&self.open[index(device)]).remove(&ticket) else { return };
         if !asked.with_session {
-            recording.note(at, asked.device, What::NewSession);
+            self.note(at, device, What::NewSession);
         }
         let what = match &response.result {
-            Ok(reply) => recording.reply(&asked, reply),
+            Ok(reply) => self.reply(&asked, reply),
             Err(Refusal::Full) => Some(What::RefusedAsFull),
             Err(Refusal::CatchingUp) => Some(What::RefusedAsCatchingUp),
             Err(_) => None,
         };
         if let Some(what) = what {
-            recording.note(at, asked.device, what);
+            self.note(at, device, what);
         }
     }
 
     /// The device has announced that one of its writes has reached this stage.
-    pub fn reached(&self, at: Millis, device: DeviceId, update: UpdateId, stage: Stage) {
-        if let Some(recording) = self.0.as_ref().filter(|recording| recording.follows_update(update)) {
-            recording.note(at, device, What::Reached(update, stage));
+    pub fn reached(&self, at: Duration, device: DeviceId, update: UpdateId, stage: Stage) {
+        if self.follows_update(update) {
+            self.note(at, device, What::Reached(update, stage));
         }
     }
-}
 
-impl Recording {
+    pub(super) fn unanswered(&self) -> Vec<Event> {
+        let mut events = Vec::new();
+        for (open, device) in self.open.iter().zip((1..).map(DeviceId)) {
+            for asked in lock(open).values() {
+                let record = match asked.request {
+                    Request::Create(_) => None,
+                    Request::Edit(record, _) => Some(record),
+                    _ => continue,
+                };
+                events.push(Event { at: asked.at, device, what: What::Unanswered(record) });
+            }
+        }
+        events
+    }
+
     fn reply(&self, asked: &Asked, reply: &Reply) -> Option<What> {
         match (&asked.request, reply) {
             (Request::Create(create), Reply::Written(written)) => self.follows(written.update).then(|| {

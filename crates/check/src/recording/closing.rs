@@ -1,10 +1,10 @@
 //! The questions that are asked at the end of a run, to see whether it converged.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use floodline_api::{DeviceId, RecordId, Request, Stage};
 use floodline_fleet::Role;
-use floodline_replica::Millis;
 
 use super::{Recorder, lock};
 use crate::history::{Fate, What};
@@ -15,14 +15,13 @@ const MOST_READS: usize = 200_000;
 impl Recorder {
     /// Reads of each record at every shelter and at every device that has written or read it, and the stage
     /// of each write that is not known to be lasting. The lab asks them all, and then calls `finish`.
-    pub fn closing_requests(&self, at: Millis) -> Vec<(DeviceId, Request)> {
-        let Some(recording) = &self.0 else { return Vec::new() };
-        let shelters = recording.devices.iter().zip(1..).filter(|(device, _)| device.role == Role::Shelter);
+    pub fn closing_requests(&self, at: Duration) -> Vec<(DeviceId, Request)> {
+        let shelters = self.devices.iter().zip(1..).filter(|(device, _)| device.role == Role::Shelter);
         let shelters: BTreeSet<_> = shelters.map(|(_, id)| DeviceId(id)).collect();
 
         let mut readers = BTreeMap::<RecordId, BTreeSet<DeviceId>>::new();
         let (mut unsettled, mut destroyed) = (BTreeSet::new(), BTreeSet::new());
-        for event in lock(&recording.events).iter() {
+        for event in lock(&self.events).iter() {
             match &event.what {
                 What::Wrote(write) => {
                     readers.entry(write.record).or_default().insert(event.device);
@@ -34,7 +33,7 @@ impl Recorder {
                 _ => {}
             }
         }
-        recording.note(at, DeviceId(1), What::Closing);
+        self.note(at, DeviceId(1), What::Closing);
 
         let reads: usize = readers.values().map(|devices| devices.len() + shelters.len()).sum();
         let mut requests = Vec::new();

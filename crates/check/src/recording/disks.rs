@@ -1,15 +1,15 @@
-//! Recording what is durably on each disk: at every commit through a tap, or by inspection.
+//! Recording what is durably on each disk: at every commit or by inspection.
 
 use std::collections::{BTreeMap, HashMap};
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use floodline_api::DeviceId;
-use floodline_disk::{Disk, DiskError, Table};
-use floodline_replica::{Millis, audit};
+use floodline_disk::{Disk, Table};
+use floodline_replica::audit;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
-use super::{Recorder, Recording, lock, reduce};
+use super::{Recorder, lock, reduce};
 use crate::history::{Piece, What, index};
 
 type Key = (Table, Vec<u8>);
@@ -30,45 +30,41 @@ pub struct Known {
 }
 
 impl Recorder {
-    /// The time of this device's next commits.
-    pub fn clock(&self, device: DeviceId, at: Millis) {
-        if let Some(recording) = &self.0 {
-            recording.clocks[index(device)].store(at.0, Ordering::Relaxed);
-        }
-    }
-
-    /// The same disk, with every commit recorded.
-    pub fn tap(&self, device: DeviceId, disk: Box<dyn Disk>) -> Box<dyn Disk> {
-        let Some(recording) = self.0.clone() else { return disk };
-        recording.every_commit.store(true, Ordering::Relaxed);
-        Box::new(Tap { recording, device, disk, changes: Vec::new(), dirty: false })
+    /// Rows that one commit has put, or with no value deleted. `bytes` is how much the disk then holds.
+    pub fn committed<'a>(
+        &self,
+        at: Duration,
+        device: DeviceId,
+        rows: impl Iterator<Item = (Table, &'a [u8], Option<&'a [u8]>)>,
+        bytes: u64,
+    ) {
+        self.every_commit.store(true, Ordering::Relaxed);
+        let holding = rows.filter(|(table, ..)| audit::HOLDING.contains(table));
+        let row = |table, value: Option<&[u8]>| self.row(table, value?);
+        let changes: Vec<_> = holding.map(|(table, key, value)| ((table, key.to_vec()), row(table, value))).collect();
+        self.changed(at, device, changes, bytes);
     }
 
     /// Looks through a disk that has nothing uncommitted. `bytes` is the size of all the device's files.
-    pub fn inspected(&self, at: Millis, device: DeviceId, disk: &dyn Disk, bytes: u64) {
-        let Some(recording) = &self.0 else { return };
-        let before: Vec<_> = lock(&recording.disks[index(device)]).rows.keys().cloned().collect();
+    pub fn inspected(&self, at: Duration, device: DeviceId, disk: &dyn Disk, bytes: u64) {
+        let before: Vec<_> = lock(&self.disks[index(device)]).rows.keys().cloned().collect();
         let mut changes: BTreeMap<_, _> = before.into_iter().map(|key| (key, None)).collect();
         for table in audit::HOLDING {
             disk.scan(table, &[], &mut |key, value| {
-                if let Some(row) = recording.row(table, value) {
+                if let Some(row) = self.row(table, value) {
                     changes.insert((table, key.to_vec()), Some(row));
                 }
                 true
             });
         }
-        recording.changed(at, device, changes, bytes);
+        self.changed(at, device, changes, bytes);
     }
 
-    /// Every disk has just been inspected, with no device running in between.
-    pub fn census(&self, at: Millis) {
-        if let Some(recording) = &self.0 {
-            recording.note(at, DeviceId(1), What::Census);
-        }
+    /// Every disk is inspected at this instant.
+    pub fn census(&self, at: Duration) {
+        lock(&self.censuses).insert(at);
     }
-}
 
-impl Recording {
     /// The row's number, if it holds part of a followed update.
     fn row(&self, table: Table, value: &[u8]) -> Option<u32> {
         let hash = xxh3_128_with_seed(value, table as u64);
@@ -91,7 +87,13 @@ impl Recording {
         })
     }
 
-    fn changed(&self, at: Millis, device: DeviceId, changes: impl IntoIterator<Item = (Key, Option<u32>)>, bytes: u64) {
+    fn changed(
+        &self,
+        at: Duration,
+        device: DeviceId,
+        changes: impl IntoIterator<Item = (Key, Option<u32>)>,
+        bytes: u64,
+    ) {
         let known = &mut *lock(&self.disks[index(device)]);
         let (mut gained, mut dropped) = (Vec::new(), Vec::new());
         for (key, new) in changes {
@@ -108,65 +110,5 @@ impl Recording {
         if std::mem::replace(&mut known.level, level) != level || !gained.is_empty() || !dropped.is_empty() {
             self.note(at, device, What::Disk { gained, dropped, bytes });
         }
-    }
-}
-
-struct Tap {
-    recording: Arc<Recording>,
-    device: DeviceId,
-    disk: Box<dyn Disk>,
-    changes: Vec<(Key, Option<u32>)>,
-    dirty: bool,
-}
-
-impl Tap {
-    fn change(&mut self, table: Table, key: &[u8], value: Option<&[u8]>) {
-        self.dirty = true;
-        if audit::HOLDING.contains(&table) {
-            self.changes.push(((table, key.to_vec()), value.and_then(|value| self.recording.row(table, value))));
-        }
-    }
-}
-
-impl Disk for Tap {
-    fn get(&self, table: Table, key: &[u8]) -> Option<Vec<u8>> {
-        self.disk.get(table, key)
-    }
-
-    fn scan(&self, table: Table, from: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
-        self.disk.scan(table, from, visit);
-    }
-
-    fn put(&mut self, table: Table, key: &[u8], value: &[u8]) {
-        self.change(table, key, Some(value));
-        self.disk.put(table, key, value);
-    }
-
-    fn delete(&mut self, table: Table, key: &[u8]) {
-        self.change(table, key, None);
-        self.disk.delete(table, key);
-    }
-
-    fn commit(&mut self) -> Result<(), DiskError> {
-        let changes = std::mem::take(&mut self.changes);
-        self.disk.commit()?;
-        if std::mem::take(&mut self.dirty) {
-            let at = Millis(self.recording.clocks[index(self.device)].load(Ordering::Relaxed));
-            let bytes = Table::ALL.into_iter().map(|table| self.disk.bytes(table)).sum();
-            self.recording.changed(at, self.device, changes, bytes);
-        }
-        Ok(())
-    }
-
-    fn bytes(&self, table: Table) -> u64 {
-        self.disk.bytes(table)
-    }
-
-    fn capacity(&self) -> u64 {
-        self.disk.capacity()
-    }
-
-    fn room(&self) -> u64 {
-        self.disk.room()
     }
 }

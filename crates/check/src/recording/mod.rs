@@ -5,25 +5,21 @@ mod closing;
 mod disks;
 mod reduce;
 
-use std::collections::{BTreeMap, HashMap, HashSet};
-use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, Mutex, MutexGuard, RwLock, atomic::Ordering};
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Mutex, MutexGuard, RwLock};
+use std::time::Duration;
 
 use floodline_api::{DeviceId, RecordId, UpdateId};
 use floodline_record::Timestamp;
-use floodline_replica::Millis;
 
-pub use self::clients::Call;
 use crate::history::{Device, Event, Fate, History, What, index};
 
 /// Beyond this many writes, only a sample of the records is followed.
 const MOST_WRITES_FOLLOWED: u64 = 150_000;
 
-/// Clones write to the same history, from any thread. Events are ordered by their time, and then as they were told.
-#[derive(Clone, Default)]
-pub struct Recorder(Option<Arc<Recording>>);
-
-struct Recording {
+/// Any thread may tell it things. Events are ordered by their time from the start, and then as they were told.
+pub struct Recorder {
     start: Timestamp,
     one_record_in: u32,
     devices: Vec<Device>,
@@ -31,12 +27,12 @@ struct Recording {
     /// The updates of the followed records.
     followed: RwLock<HashSet<UpdateId>>,
     events: Mutex<Vec<Event>>,
-    next_call: AtomicU64,
-    /// Writes that are not yet answered, by call.
-    open_writes: Mutex<BTreeMap<u64, Event>>,
+    /// For each device, its unanswered requests by ticket.
+    open: Vec<Mutex<HashMap<u64, clients::Asked>>>,
+    censuses: Mutex<BTreeSet<Duration>>,
+    contacts: Mutex<Vec<(Duration, String, String)>>,
     rows: Mutex<disks::Rows>,
     disks: Vec<Mutex<disks::Known>>,
-    clocks: Vec<AtomicU64>,
     every_commit: AtomicBool,
 }
 
@@ -48,61 +44,52 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 impl Recorder {
     /// `devices` are in the order of their ids. `writes` is about how many there will be, staged ones included.
     pub fn new(devices: Vec<Device>, start: Timestamp, writes: u64) -> Self {
-        Self(Some(Arc::new(Recording {
+        Self {
             start,
             one_record_in: writes.div_ceil(MOST_WRITES_FOLLOWED).max(1) as u32,
             by_name: devices.iter().zip(1..).map(|(device, id)| (device.name.clone(), DeviceId(id))).collect(),
             followed: RwLock::default(),
             events: Mutex::default(),
-            next_call: AtomicU64::default(),
-            open_writes: Mutex::default(),
+            open: devices.iter().map(|_| Mutex::default()).collect(),
+            censuses: Mutex::default(),
+            contacts: Mutex::default(),
             rows: Mutex::default(),
             disks: devices.iter().map(|_| Mutex::default()).collect(),
-            clocks: devices.iter().map(|_| AtomicU64::default()).collect(),
             every_commit: AtomicBool::default(),
             devices,
-        })))
-    }
-
-    /// A recorder that keeps nothing.
-    pub fn off() -> Self {
-        Self(None)
-    }
-
-    pub fn befell(&self, at: Millis, device: DeviceId, fate: Fate) {
-        let Some(recording) = &self.0 else { return };
-        if matches!(fate, Fate::DiskLost | Fate::Destroyed) {
-            *lock(&recording.disks[index(device)]) = disks::Known::default();
-        }
-        recording.note(at, device, What::Befell(fate));
-    }
-
-    /// Two devices, and with them their camps, have come in range of each other.
-    pub fn met(&self, at: Millis, a: DeviceId, b: DeviceId) {
-        if let Some(recording) = &self.0 {
-            recording.note(at, a, What::Met(b));
         }
     }
 
-    /// Takes the history. A recorder that is off gives an empty one.
+    pub fn befell(&self, at: Duration, device: DeviceId, fate: Fate) {
+        if matches!(fate, Fate::DiskLost | Fate::Salvaged | Fate::Destroyed) {
+            *lock(&self.disks[index(device)]) = disks::Known::default();
+        }
+        self.note(at, device, What::Befell(fate));
+    }
+
+    /// A contact begins. Each side is a device or a camp.
+    pub fn met(&self, at: Duration, a: &str, b: &str) {
+        lock(&self.contacts).push((at, a.into(), b.into()));
+    }
+
+    /// Takes the history.
     pub fn finish(&self) -> History {
-        let Some(recording) = &self.0 else { return History::default() };
-        let mut events = std::mem::take(&mut *lock(&recording.events));
-        events.extend(std::mem::take(&mut *lock(&recording.open_writes)).into_values());
+        let mut events = std::mem::take(&mut *lock(&self.events));
+        events.extend(self.unanswered());
+        events.extend(lock(&self.censuses).iter().map(|&at| Event { at, device: DeviceId(1), what: What::Census }));
         events.sort_by_key(|event| event.at);
         History {
-            start: recording.start.0,
-            one_record_in: recording.one_record_in,
-            every_commit: recording.every_commit.load(Ordering::Relaxed),
-            devices: recording.devices.clone(),
-            rows: std::mem::take(&mut *lock(&recording.rows)).pieces,
+            start: self.start.0,
+            one_record_in: self.one_record_in,
+            every_commit: self.every_commit.load(Ordering::Relaxed),
+            devices: self.devices.clone(),
+            rows: std::mem::take(&mut *lock(&self.rows)).pieces,
             events,
+            contacts: std::mem::take(&mut *lock(&self.contacts)),
         }
     }
-}
 
-impl Recording {
-    fn note(&self, at: Millis, device: DeviceId, what: What) {
+    fn note(&self, at: Duration, device: DeviceId, what: What) {
         lock(&self.events).push(Event { at, device, what });
     }
 

@@ -1,5 +1,7 @@
 //! Reduces requests, replies and disk rows to the little that the judge needs of them.
 
+use std::collections::BTreeMap;
+
 use floodline_api::{Create, DeviceId, Edit, RecordId, RecordView, UpdateId, ValueView, Written};
 use floodline_record::{Action, Body, Json, Update};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -23,6 +25,10 @@ fn set((field, json): (&String, &serde_json::Value)) -> (Box<str>, Change) {
     (field.as_str().into(), Change::Set(value(json), name.map(|name| hash(name.as_bytes()))))
 }
 
+fn bytes(fields: &BTreeMap<String, serde_json::Value>) -> u32 {
+    fields.iter().map(|(field, json)| (field.len() + json.to_string().len()) as u32).sum()
+}
+
 pub fn create(create: &Create, id: RecordId) -> Write {
     let changes: Vec<_> = create.fields.iter().map(set).collect();
     Write {
@@ -35,6 +41,7 @@ pub fn create(create: &Create, id: RecordId) -> Write {
         replaced: Vec::new(),
         key: create.key.as_ref().map(|key| hash(key.as_bytes())),
         retried: false,
+        bytes: bytes(&create.fields),
         mark: mark_of_write(id, &changes),
         changes,
     }
@@ -54,6 +61,7 @@ pub fn edit(record: RecordId, edit: &Edit, written: &Written) -> Write {
         replaced: written.replaced.clone(),
         key: edit.key.as_ref().map(|key| hash(key.as_bytes())),
         retried: written.retried,
+        bytes: bytes(&edit.set),
         mark: mark_of_write(record, &changes),
         changes,
     }

@@ -1,0 +1,57 @@
+//! Holds a view's age against the clocks that the lab set.
+
+use floodline_api::DeviceId;
+
+use super::Judge;
+use super::ledger::Chronicle;
+use super::versions::Bounds;
+use crate::history::View;
+use crate::{Clause, Verdict};
+
+/// A round trip to a neighbour, and rounding.
+const SLACK_SECONDS: i64 = 5;
+/// A clock is evidently wrong if it stamps a write this far in the reader's future,
+const FUTURE_SECONDS: i64 = 3600;
+/// or this long before the run began.
+const ANCIENT_SECONDS: i64 = 365 * 86_400;
+
+impl Judge<'_> {
+    pub(super) fn check_age(
+        &self,
+        device: DeviceId,
+        record: &Chronicle,
+        view: &View,
+        bounds: &Bounds,
+        verdict: &mut Verdict,
+    ) {
+        let entries = |set: &'_ [bool]| -> Vec<_> {
+            self.ledger.entries_of(record).map(|(_, entry)| entry).filter(|entry| set[entry.slot]).collect()
+        };
+        let (surely, perhaps) = (entries(&bounds.surely), entries(&bounds.perhaps));
+        let Some(latest) = perhaps.iter().map(|entry| entry.clock.1).max() else { return };
+        let earliest = surely.iter().map(|entry| entry.clock.0).max().unwrap_or(i64::MIN / 2);
+        let readers = [device, view.copy_of.unwrap_or(device)];
+
+        let honest = if view.age.clock_suspect {
+            let mut clocks = readers.into_iter().chain(perhaps.iter().map(|entry| entry.device));
+            clocks.any(|device| self.standing(device).ever_skewed)
+        } else {
+            readers.into_iter().any(|reader| {
+                let clock = self.history.start + self.now.as_secs() as i64 + self.standing(reader).skew;
+                let evidently_wrong =
+                    earliest > clock + FUTURE_SECONDS || latest < self.history.start - ANCIENT_SECONDS;
+                let ages = (clock - latest - SLACK_SECONDS)..=(clock - earliest + SLACK_SECONDS).max(0);
+                !evidently_wrong && ages.contains(&(view.age.seconds as i64))
+            })
+        };
+        verdict.expect(Clause::Age, honest, || {
+            let last = perhaps.iter().max_by_key(|entry| entry.clock.1).map(|entry| record.writes[entry.slot]);
+            let mut story: Vec<_> = last.map(|number| self.tell_write(number)).into_iter().collect();
+            let (skew, written) = (self.standing(device).skew, latest - self.history.start);
+            let complaint =
+                format!(", with {:?}. Its clock is {skew:+} s off, and the write is stamped {written} s", view.age);
+            story.push(self.tell_view(self.now, device, view, complaint));
+            story
+        });
+    }
+}

@@ -1,0 +1,257 @@
+//! What must be true once writes have stopped, among devices that have stayed in touch.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::time::Duration;
+
+use floodline_api::{DeviceId, RecordId, Stage};
+
+use super::ledger::WriteNo;
+use super::versions::Bounds;
+use super::{Judge, LOSSES_COVERED, Ruling};
+use crate::history::{Extent, Fate, View, What, index};
+use crate::{Clause, Verdict};
+
+/// "Unavailable here", or a view, with its updates if they could be judged.
+type Answer<'h> = Option<(&'h View, Option<Bounds>)>;
+
+pub struct Closing<'h> {
+    /// For each device that is up, a number that it shares with those that it is connected to.
+    groups: Vec<Option<usize>>,
+    answers: BTreeMap<RecordId, BTreeMap<DeviceId, Answer<'h>>>,
+}
+
+impl<'h> Closing<'h> {
+    pub fn answer(&mut self, record: RecordId, device: DeviceId, answer: Answer<'h>) {
+        self.answers.entry(record).or_default().insert(device, answer);
+    }
+}
+
+/// Connected devices, with a shelter among them.
+struct Group {
+    members: BTreeSet<DeviceId>,
+    shelters: Vec<DeviceId>,
+    /// Shelters that the group cannot reach, and has not been told are lost. Copies may be meant for them.
+    absent_shelters: usize,
+}
+
+impl<'h> Judge<'h> {
+    /// Devices count as connected by their camps, and by the contacts in the second half of the quiet time.
+    pub(super) fn begin_closing(&self) -> Closing<'h> {
+        let events = &self.history.events[..self.event];
+        let busy = |what: &What| matches!(what, What::Wrote(_) | What::Befell(Fate::Destroyed));
+        let since =
+            (events.iter().rfind(|event| busy(&event.what)).map_or(Duration::ZERO, |event| event.at) + self.now) / 2;
+
+        let present = |device: &DeviceId| !self.standing(*device).down && !self.is_ruled_out(*device);
+        let mut groups: Vec<_> =
+            self.history.device_ids().map(|device| present(&device).then_some(index(device))).collect();
+        let mut join = |a: DeviceId, b: DeviceId| {
+            if let (Some(from), Some(to)) = (groups[index(a)], groups[index(b)])
+                && from != to
+            {
+                groups.iter_mut().filter(|group| **group == Some(from)).for_each(|group| *group = Some(to));
+            }
+        };
+        // One device stands for each camp, and each for itself.
+        let mut stands_for = HashMap::<&str, DeviceId>::new();
+        for device in self.history.device_ids().filter(present) {
+            stands_for.insert(&self.history.device(device).name, device);
+            self.standing(device).camp.inspect(|camp| join(device, *stands_for.entry(camp).or_insert(device)));
+        }
+        for event in events.iter().filter(|event| event.at >= since) {
+            if let What::Befell(Fate::Moved(Some(camp))) = &event.what {
+                stands_for.get(&**camp).inspect(|host| join(event.device, **host));
+            }
+        }
+        for (_, a, b) in self.history.contacts.iter().filter(|(at, ..)| *at >= since) {
+            stands_for.get(&**a).zip(stands_for.get(&**b)).inspect(|(a, b)| join(**a, **b));
+        }
+        Closing { groups, answers: BTreeMap::new() }
+    }
+
+    fn are_connected(&self, a: DeviceId, b: DeviceId) -> bool {
+        self.closing.as_ref().is_some_and(|closing| {
+            closing.groups[index(a)].is_some_and(|group| closing.groups[index(b)] == Some(group))
+        })
+    }
+
+    /// A ruling can go down with the shelter that made it.
+    pub(super) fn must_have_heard(&self, device: DeviceId, ruling: &Ruling) -> bool {
+        self.are_connected(device, ruling.by)
+            && self.standing(ruling.by).disk_lost_at.is_none_or(|lost| lost < ruling.at)
+    }
+
+    fn knows_is_lost(&self, device: DeviceId, lost: DeviceId) -> bool {
+        self.rulings.iter().any(|ruling| ruling.on == lost && self.must_have_heard(device, ruling))
+    }
+
+    pub(super) fn refused_as_catching_up(&self, device: DeviceId, verdict: &mut Verdict) {
+        let overdue = self.shelters.iter().any(|shelter| *shelter != device && self.are_connected(device, *shelter));
+        let lost_at = self.standing(device).disk_lost_at;
+        verdict.expect(Clause::Running, lost_at.is_some() && !overdue, || {
+            let mut story = self.tell_fates(device, lost_at.unwrap_or(self.now));
+            let words = if lost_at.is_some() {
+                "is still catching up at the end"
+            } else {
+                "is catching up, but has lost nothing"
+            };
+            story.push(self.line(self.now, device, words));
+            story
+        });
+    }
+
+    pub(super) fn check_ending(&self, verdict: &mut Verdict) {
+        let Some(closing) = &self.closing else { return };
+        self.check_none_stranded(verdict);
+        let numbers: BTreeSet<_> = self.shelters.iter().filter_map(|shelter| closing.groups[index(*shelter)]).collect();
+        for number in numbers {
+            let members: BTreeSet<_> =
+                self.history.device_ids().filter(|id| closing.groups[index(*id)] == Some(number)).collect();
+            let (shelters, absent): (Vec<_>, Vec<_>) =
+                self.shelters.iter().partition(|shelter| members.contains(shelter));
+            let absent_shelters = absent.into_iter().filter(|lost| !self.knows_is_lost(shelters[0], *lost)).count();
+            let group = Group { members, shelters, absent_shelters };
+            for number in (0..self.ledger.entries.len()).filter(|number| self.is_due(&group, *number)) {
+                self.check_copies(&group, number, verdict);
+            }
+            for (record, answers) in &closing.answers {
+                self.check_record(&group, *record, answers, verdict);
+            }
+        }
+    }
+
+    fn check_none_stranded(&self, verdict: &mut Verdict) {
+        let shelters_lost = self.losses.iter().filter(|device| self.is_shelter(**device)).count();
+        for (number, stage) in self.holders.stages.iter().enumerate() {
+            let covered = match stage {
+                Stage::Saved => false,
+                Stage::Custodied => self.losses.len() <= LOSSES_COVERED,
+                Stage::Lasting => self.losses.len() <= LOSSES_COVERED || shelters_lost < self.homes_needed(),
+            };
+            if covered {
+                let whole = self.holders.holds[number].iter().any(|hold| hold.is_whole());
+                verdict.expect(Clause::Survives, whole && !self.pasts.stranded[number], || {
+                    let writer = self.ledger.entries[number].device;
+                    self.tell_travels(
+                        number,
+                        writer,
+                        "wrote it, and it or an update that it depends on is now on no disk",
+                    )
+                });
+            }
+        }
+    }
+
+    fn whole_holders(&self, group: &Group, number: WriteNo) -> impl Iterator<Item = DeviceId> {
+        let holds = self.holders.holds[number].iter();
+        holds.filter(|hold| hold.is_whole() && group.members.contains(&hold.device)).map(|hold| hold.device)
+    }
+
+    /// The group has the write, and all that it depends on.
+    fn is_due(&self, group: &Group, number: WriteNo) -> bool {
+        !self.pasts.stranded[number] && self.whole_holders(group, number).next().is_some()
+    }
+
+    fn homes_due(&self, group: &Group) -> usize {
+        let reachable = self.sheltered_camps(group.shelters.iter().copied());
+        self.homes_needed().saturating_sub(group.absent_shelters).clamp(1, reachable)
+    }
+
+    fn check_copies(&self, group: &Group, number: WriteNo, verdict: &mut Verdict) {
+        let (entry, holders) = (&self.ledger.entries[number], || self.whole_holders(group, number));
+        let still_counted = self.holders.holds[number].iter().filter(|hold| {
+            (hold.lost || hold.is_whole())
+                && !group.members.contains(&hold.device)
+                && !self.knows_is_lost(group.shelters[0], hold.device)
+        });
+        let copies = holders().count() + still_counted.count();
+        let elsewhere = self.sheltered_camps(
+            self.holders.holds[number].iter().filter(|hold| hold.lost || hold.is_whole()).map(|hold| hold.device),
+        );
+        let homes = self.sheltered_camps(holders());
+        // With all its homes out of reach, a write may be here only on the device that wrote it.
+        let homed = homes >= self.homes_due(group) || (group.absent_shelters >= self.homes_needed() && elsewhere > 0);
+        verdict.expect(Clause::Remade, homed && copies >= group.members.len().min(3), || {
+            self.tell_travels(
+                number,
+                entry.device,
+                format!("wrote it, and in the end only {} hold it", self.names(holders())),
+            )
+        });
+
+        if entry.write.asked.is_some()
+            && group.members.contains(&entry.device)
+            && !self.lost_disk_since(number)
+            && group.members.len() >= 3
+        {
+            let due = if group.absent_shelters == 0 { Stage::Lasting } else { Stage::Custodied };
+            let stage = self.holders.stages[number];
+            verdict.expect(Clause::Running, stage >= due, || {
+                self.tell_travels(number, entry.device, format!("still calls it {stage:?}"))
+            });
+        }
+    }
+
+    fn check_record(&self, group: &Group, id: RecordId, answers: &BTreeMap<DeviceId, Answer>, verdict: &mut Verdict) {
+        let Some(record) = self.ledger.records.get(&id) else { return };
+        let at_shelters = || group.shelters.iter().filter_map(|shelter| Some((*shelter, answers.get(shelter)?)));
+        for number in record.writes.iter().copied().filter(|number| self.is_due(group, *number)) {
+            let slot = self.ledger.entries[number].slot;
+            let lacks = |answer: &Answer| {
+                answer.as_ref().is_none_or(|(_, bounds)| bounds.as_ref().is_some_and(|b| !b.perhaps[slot]))
+            };
+            let behind = at_shelters().find(|(_, answer)| lacks(answer)).map(|(shelter, _)| shelter);
+            verdict.expect(Clause::Arrives, behind.is_none(), || {
+                self.tell_travels(number, behind.unwrap_or_default(), "does not show it in the end")
+            });
+        }
+
+        let views = || {
+            answers
+                .iter()
+                .filter(|(device, _)| group.members.contains(device))
+                .filter_map(|(device, answer)| Some((*device, answer.as_ref()?)))
+        };
+        let Some((shelter, (reference, _))) = views().find(|(device, _)| self.is_shelter(*device)) else { return };
+        let has_stranded = |bounds: &Option<Bounds>| {
+            self.ledger.entries_of(record).any(|(number, entry)| {
+                self.pasts.stranded[number] && bounds.as_ref().is_none_or(|b| b.perhaps[entry.slot])
+            })
+        };
+        for (device, (view, bounds)) in views().filter(|(device, _)| *device != shelter) {
+            // A device must still show its own writes, even those that can never be shown anywhere else.
+            let excused = !self.is_shelter(device) && has_stranded(bounds);
+            verdict.expect(Clause::Identical, excused || are_alike(reference, view), || {
+                let mut story = self.tell_fates(device, Duration::ZERO);
+                story.push(self.tell_view(self.now, shelter, reference, " in the end"));
+                story.push(self.tell_view(self.now, device, view, " in the end, which differs"));
+                story
+            });
+        }
+
+        if self.ledger.by_id.contains_key(&id)
+            && record.writes.iter().all(|number| self.is_due(group, *number))
+            && group.absent_shelters < self.homes_needed()
+        {
+            let is_whole = |view: &View| view.extent == Extent::Whole && view.copy_of.is_none();
+            let whole = || {
+                views()
+                    .filter(|(device, (view, _))| self.is_shelter(*device) && is_whole(view))
+                    .map(|(device, _)| device)
+            };
+            verdict.expect(Clause::WholeAtThree, whole().count() >= self.homes_due(group), || {
+                let mut story: Vec<_> = record.writes.iter().map(|number| self.tell_write(*number)).collect();
+                story.push(format!("in the end {id} reads as whole only at {}", self.names(whole())));
+                story
+            });
+        }
+    }
+}
+
+/// The same version, and the same values but for those that either still awaits.
+fn are_alike(a: &View, b: &View) -> bool {
+    let values = |view: &View, other: &View| -> Vec<_> {
+        view.fields.iter().filter(|(field, _)| !other.pending.contains(field)).cloned().collect()
+    };
+    a.version == b.version && values(a, b) == values(b, a)
+}

@@ -1,0 +1,248 @@
+//! Who holds each write on disk, and the promises of durability and eviction that rest on that.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use floodline_api::{DeviceId, Stage, UpdateId};
+
+use super::Judge;
+use super::ledger::{Ledger, WriteNo};
+use crate::history::Part;
+use crate::{Clause, Verdict};
+
+const THREE_DISKS_WITHIN: Duration = Duration::from_secs(120);
+
+/// How many of one device's rows have each part of one write.
+#[derive(Clone, Copy)]
+pub struct Hold {
+    pub device: DeviceId,
+    rows: [u8; 3],
+    /// It held the write when it lost a disk. Nobody else need know yet, so its receipt may still be relied on.
+    pub lost: bool,
+}
+
+impl Hold {
+    pub fn is_whole(&self) -> bool {
+        self.has(Part::Whole) || (self.has(Part::Summary) && self.has(Part::Body))
+    }
+
+    fn has(&self, part: Part) -> bool {
+        self.rows[part as usize] > 0
+    }
+}
+
+/// Something to check as soon as every disk is known.
+enum Claim {
+    Acknowledged,
+    ThreeDisks,
+    Marked(Stage),
+    Dropped(DeviceId),
+}
+
+pub struct Holders {
+    pub holds: Vec<Vec<Hold>>,
+    pub stages: Vec<Stage>,
+    claims: Vec<(WriteNo, Claim)>,
+    /// Writes whose two minutes are running, oldest first.
+    spreading: VecDeque<WriteNo>,
+}
+
+impl Holders {
+    pub fn new(ledger: &Ledger) -> Self {
+        let writes = ledger.entries.len();
+        Self {
+            holds: vec![Vec::new(); writes],
+            stages: vec![Stage::Saved; writes],
+            claims: Vec::new(),
+            spreading: VecDeque::new(),
+        }
+    }
+
+    pub fn acknowledged(&mut self, number: WriteNo) {
+        self.claims.push((number, Claim::Acknowledged));
+        self.spreading.push_back(number);
+    }
+
+    pub fn lose(&mut self, device: DeviceId) {
+        for hold in self.holds.iter_mut().flatten().filter(|hold| hold.device == device) {
+            hold.lost |= hold.is_whole();
+            hold.rows = [0; 3];
+        }
+    }
+
+    pub fn has_summary(&self, device: DeviceId, number: WriteNo) -> bool {
+        self.holds[number]
+            .iter()
+            .any(|hold| hold.device == device && (hold.has(Part::Whole) || hold.has(Part::Summary)))
+    }
+
+    fn hold(&mut self, device: DeviceId, number: WriteNo) -> &mut Hold {
+        let holds = &mut self.holds[number];
+        let at = holds.iter().position(|hold| hold.device == device).unwrap_or_else(|| {
+            holds.push(Hold { device, rows: [0; 3], lost: false });
+            holds.len() - 1
+        });
+        &mut holds[at]
+    }
+
+    /// Those who hold it, or would but for the loss of their disk.
+    fn counted(&self, number: WriteNo) -> impl Iterator<Item = DeviceId> + Clone {
+        self.holds[number].iter().filter(|hold| hold.is_whole() || hold.lost).map(|hold| hold.device)
+    }
+}
+
+impl Judge<'_> {
+    /// However a write is split, every piece of it on every disk must add up to what the client sent.
+    pub(super) fn check_rows(&self, verdict: &mut Verdict) {
+        let mut summary_marks = vec![None; self.ledger.entries.len()];
+        for piece in self.history.rows.iter().flatten() {
+            let Some(&number) = self.ledger.by_id.get(&piece.id) else {
+                let excused = self.ledger.interrupted.contains(&piece.id.writer.device);
+                verdict.expect(Clause::Intact, excused, || {
+                    vec![format!("a disk has {}, which no client wrote", piece.id)]
+                });
+                continue;
+            };
+            let sent = self.ledger.entries[number].write.mark;
+            let intact = match piece.part {
+                Part::Whole => piece.mark == sent,
+                Part::Summary => piece.mark == *summary_marks[number].get_or_insert(piece.mark),
+                Part::Body => {
+                    let rest = sent.wrapping_sub(piece.mark);
+                    rest == *summary_marks[number].get_or_insert(rest)
+                }
+            };
+            let complaint = || format!("a disk has something else under that id, as its {:?}", piece.part);
+            verdict.expect(Clause::Intact, intact, || vec![self.tell_write(number), complaint()]);
+        }
+    }
+
+    pub(super) fn disk_changed(
+        &mut self,
+        device: DeviceId,
+        gained: &[u32],
+        dropped: &[u32],
+        bytes: u64,
+        verdict: &mut Verdict,
+    ) {
+        let capacity = self.history.device(device).capacity_bytes;
+        let story = || vec![self.line(self.now, device, format!("has {bytes} bytes on a disk of {capacity}"))];
+        verdict.expect(Clause::Cap, bytes <= capacity, story);
+        self.standing_mut(device).disk_bytes = bytes;
+
+        for (rows, is_gain) in [(gained, true), (dropped, false)] {
+            for piece in rows.iter().flat_map(|row| &self.history.rows[*row as usize]) {
+                let Some(&number) = self.ledger.by_id.get(&piece.id) else { continue };
+                let hold = self.holders.hold(device, number);
+                let was_whole = hold.is_whole();
+                let copies = &mut hold.rows[piece.part as usize];
+                *copies = if is_gain { copies.saturating_add(1) } else { copies.saturating_sub(1) };
+                if was_whole && !hold.is_whole() {
+                    self.holders.claims.push((number, Claim::Dropped(device)));
+                }
+            }
+        }
+    }
+
+    pub(super) fn reached(&mut self, update: UpdateId, stage: Stage) {
+        let Some(&number) = self.ledger.by_id.get(&update) else { return };
+        for further in [Stage::Custodied, Stage::Lasting] {
+            if self.holders.stages[number] < further && further <= stage {
+                self.holders.stages[number] = further;
+                self.holders.claims.push((number, Claim::Marked(further)));
+            }
+        }
+    }
+
+    pub(super) fn pass_time(&mut self, now: Duration) {
+        let is_due = |number: &mut WriteNo| self.ledger.entries[*number].at + THREE_DISKS_WITHIN < now;
+        while let Some(number) = self.holders.spreading.pop_front_if(is_due) {
+            if self.had_company(number) {
+                self.holders.claims.push((number, Claim::ThreeDisks));
+            }
+        }
+        self.now = now;
+    }
+
+    /// Whether the writer, and two others with room, have been up and in one camp ever since the write.
+    fn had_company(&self, number: WriteNo) -> bool {
+        let entry = &self.ledger.entries[number];
+        let stayed = |device: DeviceId| {
+            let standing = self.standing(device);
+            standing.camp == entry.camp
+                && !standing.down
+                && standing.steady_since <= entry.at
+                && !self.is_ruled_out(device)
+        };
+        let has_room = |device| self.standing(device).disk_bytes < self.history.device(device).capacity_bytes / 2;
+        let mut others =
+            self.history.device_ids().filter(|&other| other != entry.device && stayed(other) && has_room(other));
+        entry.camp.is_some() && stayed(entry.device) && others.nth(1).is_some()
+    }
+
+    /// Call it only when every disk is known.
+    pub(super) fn check_holders(&mut self, verdict: &mut Verdict) {
+        for (number, claim) in std::mem::take(&mut self.holders.claims) {
+            let (holders, writer) = (self.holders.counted(number), self.ledger.entries[number].device);
+            let mut expect = |clause, holds, device, words: &str| {
+                verdict.expect(clause, holds, || {
+                    self.tell_travels(
+                        number,
+                        device,
+                        format!("{words}, and its holders are {}", self.names(holders.clone())),
+                    )
+                });
+            };
+            match claim {
+                // Between two censuses, the writer may have had time to hand it over and let go.
+                Claim::Acknowledged => {
+                    let handed_over = !self.history.every_commit && self.is_custody(holders.clone());
+                    let synced = holders.clone().any(|holder| holder == writer);
+                    expect(Clause::Acknowledged, synced || handed_over, writer, "has acknowledged it");
+                }
+                Claim::ThreeDisks => {
+                    expect(Clause::ThreeDisks, holders.clone().count() >= 3, writer, "has had company for 2 minutes")
+                }
+                Claim::Marked(Stage::Lasting) => {
+                    expect(Clause::Lasting, self.is_lasting(holders.clone()), writer, "has called it lasting")
+                }
+                Claim::Marked(_) => {
+                    expect(Clause::Custodied, self.is_custody(holders.clone()), writer, "has called it custodied")
+                }
+                Claim::Dropped(device) => {
+                    let others = holders.clone().filter(|holder| *holder != device);
+                    expect(Clause::Eviction, self.is_custody(others.clone()), device, "has let go");
+                    match self.holders.stages[number] {
+                        Stage::Saved => {}
+                        Stage::Custodied => expect(Clause::Pledged, self.is_custody(others), device, "has let go"),
+                        Stage::Lasting => expect(Clause::Pledged, self.is_lasting(others), device, "has let go"),
+                    }
+                }
+            }
+        }
+    }
+
+    pub(super) fn lost_disk_since(&self, number: WriteNo) -> bool {
+        let entry = &self.ledger.entries[number];
+        self.standing(entry.device).disk_lost_at.is_some_and(|lost| lost >= entry.at)
+    }
+
+    fn is_custody(&self, mut holders: impl Iterator<Item = DeviceId> + Clone) -> bool {
+        holders.clone().count() >= 3 && holders.any(|holder| self.is_shelter(holder))
+    }
+
+    fn is_lasting(&self, holders: impl Iterator<Item = DeviceId> + Clone) -> bool {
+        self.is_custody(holders.clone()) && self.sheltered_camps(holders) >= self.homes_needed()
+    }
+
+    /// 3, or all the camps that have a shelter.
+    pub(super) fn homes_needed(&self) -> usize {
+        let shelters = self.shelters.iter().copied().filter(|shelter| !self.is_ruled_out(*shelter));
+        self.sheltered_camps(shelters).min(3)
+    }
+
+    pub(super) fn sheltered_camps(&self, devices: impl Iterator<Item = DeviceId>) -> usize {
+        let camps = devices.filter(|device| self.is_shelter(*device)).map(|shelter| &self.history.device(shelter).camp);
+        camps.collect::<BTreeSet<_>>().len()
+    }
+}

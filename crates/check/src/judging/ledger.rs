@@ -1,0 +1,171 @@
+//! Every acknowledged write of a run, arranged by writer and by record.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::time::Duration;
+
+use floodline_api::{DeviceId, RecordId, UpdateId};
+use floodline_record::Writer;
+
+use crate::history::{Change, Fate, History, Part, What, Write, index};
+
+/// A write's place in [`Ledger::entries`].
+pub type WriteNo = usize;
+
+/// How long before the start the first records may have been written.
+const STAGING_SECONDS: i64 = 60 * 86_400;
+
+pub struct Entry<'h> {
+    pub write: &'h Write,
+    pub device: DeviceId,
+    /// When it was acknowledged, and by which event.
+    pub at: Duration,
+    pub event: usize,
+    /// Its writer's number, and its place among that writer's writes, from 1.
+    pub writer: usize,
+    pub place: u32,
+    /// Its place among its record's writes.
+    pub slot: usize,
+    /// Its share of a version's digest.
+    pub digest: u32,
+    /// The least and the most that its device's clock can have read.
+    pub clock: (i64, i64),
+    pub camp: Option<&'h str>,
+    /// At the end, no surviving disk has even its summary.
+    pub perished: bool,
+}
+
+/// What one write did to one field.
+pub struct Touch {
+    pub slot: usize,
+    pub change: Change,
+    /// The slots of the writes that say they took its place.
+    pub replaced_by: Vec<usize>,
+}
+
+#[derive(Default)]
+pub struct Chronicle<'h> {
+    /// In the order in which they were acknowledged.
+    pub writes: Vec<WriteNo>,
+    pub fields: BTreeMap<&'h str, Vec<Touch>>,
+    /// A write to it was made but never answered, so not all of its updates are known.
+    pub uncertain: bool,
+}
+
+#[derive(Default)]
+pub struct Ledger<'h> {
+    pub entries: Vec<Entry<'h>>,
+    pub by_id: HashMap<UpdateId, WriteNo>,
+    pub by_writer: Vec<Vec<WriteNo>>,
+    pub records: HashMap<RecordId, Chronicle<'h>>,
+    /// The writes that bring each name, with the field.
+    pub by_name: HashMap<u64, Vec<(WriteNo, &'h str)>>,
+    /// Devices that left a write unanswered.
+    pub interrupted: HashSet<DeviceId>,
+}
+
+impl<'h> Ledger<'h> {
+    pub fn new(history: &'h History) -> Self {
+        let mut ledger = Self::default();
+        let mut writers = HashMap::<Writer, usize>::new();
+        let mut skews = vec![0; history.devices.len()];
+        let mut camps: Vec<_> = history.devices.iter().map(|device| device.camp.as_deref()).collect();
+        for (number, event) in history.events.iter().enumerate() {
+            let device = index(event.device);
+            match &event.what {
+                What::Befell(Fate::Skew(seconds)) => skews[device] = *seconds,
+                What::Befell(Fate::Moved(camp)) => camps[device] = camp.as_deref(),
+                What::Wrote(write) if !ledger.by_id.contains_key(&write.id) => {
+                    let next = writers.len();
+                    let writer = *writers.entry(write.id.writer).or_insert(next);
+                    ledger.by_writer.resize(writers.len(), Vec::new());
+                    let clock = |at: Duration| history.start + at.as_secs() as i64 + skews[device];
+                    ledger.add(Entry {
+                        write,
+                        device: event.device,
+                        at: event.at,
+                        event: number,
+                        writer,
+                        place: ledger.by_writer[writer].len() as u32 + 1,
+                        slot: ledger.records.get(&write.record).map_or(0, |record| record.writes.len()),
+                        digest: digest(write.id),
+                        clock: (write.asked.map_or(history.start - STAGING_SECONDS, clock), clock(event.at)),
+                        camp: camps[device],
+                        perished: true,
+                    });
+                }
+                _ => {}
+            }
+        }
+        ledger.find_survivors(history);
+        ledger.find_interruptions(history);
+        ledger
+    }
+
+    fn add(&mut self, entry: Entry<'h>) {
+        let (number, write) = (self.entries.len(), entry.write);
+        let record = self.records.entry(write.record).or_default();
+        for (field, change) in &write.changes {
+            let touches = record.fields.entry(field).or_default();
+            if !matches!(change, Change::Add(_)) && !write.replaced.is_empty() {
+                let replaced =
+                    |touch: &&mut Touch| write.replaced.contains(&self.entries[record.writes[touch.slot]].write.id);
+                touches.iter_mut().filter(replaced).for_each(|touch| touch.replaced_by.push(entry.slot));
+            }
+            touches.push(Touch { slot: entry.slot, change: *change, replaced_by: Vec::new() });
+            if let Change::Set(_, Some(name)) = change {
+                self.by_name.entry(*name).or_default().push((number, field));
+            }
+        }
+        record.writes.push(number);
+        self.by_id.insert(write.id, number);
+        self.by_writer[entry.writer].push(number);
+        self.entries.push(entry);
+    }
+
+    fn find_survivors(&mut self, history: &History) {
+        let mut disks = vec![HashMap::<u32, i32>::new(); history.devices.len()];
+        for event in &history.events {
+            let disk = &mut disks[index(event.device)];
+            match &event.what {
+                What::Befell(Fate::DiskLost | Fate::Salvaged | Fate::Destroyed) => disk.clear(),
+                What::Disk { gained, dropped, .. } => {
+                    gained.iter().for_each(|row| *disk.entry(*row).or_default() += 1);
+                    dropped.iter().for_each(|row| *disk.entry(*row).or_default() -= 1);
+                }
+                _ => {}
+            }
+        }
+        let rows: HashSet<_> = disks.iter().flatten().filter(|(_, copies)| **copies > 0).map(|(row, _)| *row).collect();
+        for piece in rows.into_iter().flat_map(|row| &history.rows[row as usize]) {
+            if let Some(&number) = self.by_id.get(&piece.id).filter(|_| piece.part != Part::Body) {
+                self.entries[number].perished = false;
+            }
+        }
+    }
+
+    /// An unanswered write matters only if it left a trace on some disk.
+    fn find_interruptions(&mut self, history: &History) {
+        let unknown = history.rows.iter().flatten().filter(|piece| !self.by_id.contains_key(&piece.id));
+        let authors: HashSet<_> = unknown.map(|piece| piece.id.writer.device).collect();
+        for event in history.events.iter().filter(|event| authors.contains(&event.device)) {
+            if let What::Unanswered(record) = event.what {
+                self.interrupted.insert(event.device);
+                record.inspect(|record| self.records.entry(*record).or_default().uncertain = true);
+            }
+        }
+    }
+
+    pub fn entries_of<'a>(
+        &'a self,
+        record: &'a Chronicle,
+    ) -> impl DoubleEndedIterator<Item = (WriteNo, &'a Entry<'h>)> {
+        record.writes.iter().map(|&number| (number, &self.entries[number]))
+    }
+}
+
+/// As `VersionView::digest` documents it.
+fn digest(id: UpdateId) -> u32 {
+    let words = [id.writer.device.0, id.writer.incarnation, id.seq].map(u32::to_be_bytes);
+    let [a, b, c, d, ..] = *blake3::hash(words.as_flattened()).as_bytes();
+    u32::from_le_bytes([a, b, c, d])
+}

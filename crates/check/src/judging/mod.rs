@@ -1,0 +1,201 @@
+//! The judge: one pass through a history, in which each event is held against the clauses that it bears on.
+
+mod ages;
+mod ending;
+mod holders;
+mod ledger;
+mod order;
+mod past;
+mod stories;
+mod values;
+mod versions;
+mod writes;
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use floodline_api::{DeviceId, RecordId, UpdateId};
+use floodline_fleet::Role;
+
+use self::ledger::{Ledger, WriteNo};
+use crate::history::{Event, Fate, History, What, index};
+use crate::{Clause, Verdict};
+
+/// The promises cover this many lost disks.
+const LOSSES_COVERED: usize = 2;
+
+pub fn judge(history: &History) -> Verdict {
+    let ledger = Ledger::new(history);
+    let mut judge = Judge::new(history, &ledger);
+    let mut verdict = Verdict::default();
+    judge.check_rows(&mut verdict);
+    for (number, event) in history.events.iter().enumerate() {
+        judge.pass_time(event.at);
+        judge.event = number;
+        judge.consider(event, &mut verdict);
+        if history.every_commit || matches!(event.what, What::Census) {
+            judge.check_holders(&mut verdict);
+        }
+    }
+    judge.check_ending(&mut verdict);
+    verdict.remarks = judge.remarks();
+    verdict
+}
+
+struct Judge<'h> {
+    history: &'h History,
+    ledger: &'h Ledger<'h>,
+    now: Duration,
+    event: usize,
+    devices: Vec<Standing<'h>>,
+    shelters: Vec<DeviceId>,
+    /// Disks destroyed, wiped, rolled back or damaged so far.
+    losses: Vec<DeviceId>,
+    /// When anything last befell any device.
+    last_upset: Duration,
+    rulings: Vec<Ruling>,
+    pasts: past::Pasts,
+    holders: holders::Holders,
+    sights: order::Sights<'h>,
+    values: values::Memory<'h>,
+    versions: versions::Memory<'h>,
+    origins: Vec<writes::Origin>,
+    closing: Option<ending::Closing<'h>>,
+}
+
+/// How things stand with one device.
+#[derive(Clone, Default)]
+struct Standing<'h> {
+    camp: Option<&'h str>,
+    down: bool,
+    destroyed: bool,
+    /// It has been up, and in the same place, since then.
+    steady_since: Duration,
+    skew: i64,
+    ever_skewed: bool,
+    disk_lost_at: Option<Duration>,
+    /// It has lost its disk, and not yet answered a client.
+    amnesiac: bool,
+    disk_bytes: u64,
+    bytes_written: u64,
+    /// The write that each retry key was first used for.
+    keys: HashMap<u64, UpdateId>,
+    /// The records that it has written, and must keep readable.
+    keeps: HashMap<RecordId, WriteNo>,
+}
+
+struct Ruling {
+    at: Duration,
+    by: DeviceId,
+    on: DeviceId,
+    revoked: bool,
+}
+
+impl<'h> Judge<'h> {
+    fn new(history: &'h History, ledger: &'h Ledger<'h>) -> Self {
+        let standing = |device: &'h crate::Device| Standing { camp: device.camp.as_deref(), ..Standing::default() };
+        Self {
+            history,
+            ledger,
+            now: Duration::ZERO,
+            event: 0,
+            devices: history.devices.iter().map(standing).collect(),
+            shelters: history.device_ids().filter(|id| history.device(*id).role == Role::Shelter).collect(),
+            losses: Vec::new(),
+            last_upset: Duration::ZERO,
+            rulings: Vec::new(),
+            pasts: past::Pasts::new(ledger, history.devices.len()),
+            holders: holders::Holders::new(ledger),
+            sights: order::Sights::new(history.devices.len()),
+            values: values::Memory::default(),
+            versions: versions::Memory::default(),
+            origins: vec![writes::Origin::default(); ledger.entries.len()],
+            closing: None,
+        }
+    }
+
+    fn consider(&mut self, event: &'h Event, verdict: &mut Verdict) {
+        let device = event.device;
+        match &event.what {
+            What::Wrote(write) => self.wrote(device, write, verdict),
+            What::Read { record, view: None } => self.unavailable(device, *record, verdict),
+            What::Read { record, view: Some(view) } => self.read(device, *record, view, verdict),
+            What::Searched(search) => self.searched(device, search, verdict),
+            What::Listed(views) => views.iter().for_each(|view| _ = self.shown(device, view, verdict)),
+            // Alone, and with no token, a device cannot tell an old disk from a restart.
+            What::NewSession if self.standing(device).amnesiac => {
+                self.pasts.forget_all(device);
+                self.sights.forget(device);
+            }
+            What::Reached(update, stage) => self.reached(*update, *stage),
+            What::Released(record) => _ = self.standing_mut(device).keeps.remove(record),
+            &What::Ruled { on, revoked } => self.rulings.push(Ruling { at: self.now, by: device, on, revoked }),
+            What::RefusedAsFull => self.refused_as_full(device, verdict),
+            What::RefusedAsCatchingUp => self.refused_as_catching_up(device, verdict),
+            What::Befell(fate) => self.befell(device, fate, verdict),
+            What::Disk { gained, dropped, bytes } => self.disk_changed(device, gained, dropped, *bytes, verdict),
+            What::Closing => self.closing = Some(self.begin_closing()),
+            What::NewSession | What::Unanswered(_) | What::Census => {}
+        }
+    }
+
+    fn befell(&mut self, device: DeviceId, fate: &'h Fate, verdict: &mut Verdict) {
+        let now = self.now;
+        self.last_upset = now;
+        let standing = self.standing_mut(device);
+        match fate {
+            Fate::Down => standing.down = true,
+            Fate::Up => (standing.down, standing.steady_since) = (false, now),
+            Fate::Moved(camp) => (standing.camp, standing.steady_since) = (camp.as_deref(), now),
+            Fate::Skew(seconds) => (standing.skew, standing.ever_skewed) = (*seconds, true),
+            Fate::Stopped(why) => {
+                verdict.broken(Clause::Running, || vec![self.line(now, device, format!("stops: {why}"))])
+            }
+            Fate::Destroyed | Fate::DiskLost | Fate::Salvaged => {
+                standing.destroyed = *fate == Fate::Destroyed;
+                standing.down |= standing.destroyed;
+                (standing.disk_lost_at, standing.amnesiac) = (Some(now), true);
+                standing.keys.clear();
+                standing.keeps.clear();
+                self.losses.extend((*fate != Fate::Salvaged).then_some(device));
+                self.holders.lose(device);
+                if self.pasts.forget_stranded(self.ledger, device, now) {
+                    self.sights.forget(device);
+                }
+            }
+        }
+    }
+
+    fn standing(&self, device: DeviceId) -> &Standing<'h> {
+        &self.devices[index(device)]
+    }
+
+    fn standing_mut(&mut self, device: DeviceId) -> &mut Standing<'h> {
+        &mut self.devices[index(device)]
+    }
+
+    fn is_shelter(&self, device: DeviceId) -> bool {
+        self.history.device(device).role == Role::Shelter
+    }
+
+    fn is_ruled_out(&self, device: DeviceId) -> bool {
+        self.rulings.iter().any(|ruling| ruling.on == device)
+    }
+
+    fn remarks(&self) -> Vec<String> {
+        let (writes, records) = (self.ledger.entries.len(), self.ledger.records.len());
+        let sample = match self.history.one_record_in {
+            1 => "every record".into(),
+            n => format!("a sample of 1 record in {n}"),
+        };
+        let censuses = self.history.events.iter().filter(|event| matches!(event.what, What::Census)).count();
+        let disks = if self.history.every_commit { "every commit".into() } else { format!("{censuses} censuses") };
+        let perished = self.ledger.entries.iter().filter(|entry| entry.perished).count();
+        let (exact, bounded) = (self.versions.exact, self.versions.bounded);
+        vec![
+            format!("Followed {sample}: {writes} writes to {records} records. Disks were seen at {disks}."),
+            format!("{} disks were lost, and with them every copy of {perished} writes.", self.losses.len()),
+            format!("{exact} versions were resolved into their exact updates, and {bounded} only held to bounds."),
+        ]
+    }
+}

@@ -1,0 +1,237 @@
+//! What devices show: that it is a real version, and never behind their past.
+
+use std::collections::{HashMap, HashSet};
+use std::time::Duration;
+
+use floodline_api::{DeviceId, RecordId, Scope};
+
+use super::ledger::{Chronicle, WriteNo};
+use super::versions::Bounds;
+use super::{Judge, LOSSES_COVERED};
+use crate::history::{Extent, Search, View, index};
+use crate::{Clause, Verdict};
+
+/// Following a link from one record to another takes no longer than this.
+const ONE_CLICK: Duration = Duration::from_secs(10);
+
+/// The last time that a device showed a record.
+#[derive(Clone)]
+pub struct Sight<'h> {
+    pub device: DeviceId,
+    pub at: Duration,
+    pub view: &'h View,
+    pub bounds: Bounds,
+    /// It has said "unavailable here" since.
+    pub withdrawn: bool,
+}
+
+#[derive(Clone, Default)]
+struct Screen<'h> {
+    last: HashMap<RecordId, Sight<'h>>,
+    creates: HashSet<RecordId>,
+    /// Records that others it has shown are about: when, and which other.
+    subjects: HashMap<RecordId, (Duration, &'h View)>,
+}
+
+pub struct Sights<'h> {
+    screens: Vec<Screen<'h>>,
+}
+
+impl<'h> Sights<'h> {
+    pub fn new(devices: usize) -> Self {
+        Self { screens: vec![Screen::default(); devices] }
+    }
+
+    pub fn last(&self, device: DeviceId, record: RecordId) -> Option<&Sight<'h>> {
+        self.screens[index(device)].last.get(&record)
+    }
+
+    pub fn has_shown_create(&self, device: DeviceId, record: RecordId) -> bool {
+        self.screens[index(device)].creates.contains(&record)
+    }
+
+    pub fn created(&mut self, device: DeviceId, record: RecordId) {
+        self.screens[index(device)].creates.insert(record);
+    }
+
+    pub fn forget(&mut self, device: DeviceId) {
+        self.screens[index(device)] = Screen::default();
+    }
+}
+
+impl<'h> Judge<'h> {
+    pub(super) fn read(&mut self, device: DeviceId, record: RecordId, view: &'h View, verdict: &mut Verdict) {
+        let complete = view.kind.is_some() && view.pending.is_empty();
+        let honest = view.record == record && (view.extent == Extent::Whole) == complete;
+        let complaint =
+            || format!(" when asked for {record}, with kind {:?} and {:?} pending", view.kind, view.pending);
+        verdict.expect(Clause::Availability, honest, || vec![self.tell_view(self.now, device, view, complaint())]);
+        if self.expected_subject(device, record).is_some() {
+            verdict.held(Clause::About);
+        }
+        let bounds = self.shown(device, view, verdict);
+        if let Some(closing) = &mut self.closing {
+            closing.answer(record, device, Some((view, bounds)));
+        }
+    }
+
+    pub(super) fn unavailable(&mut self, device: DeviceId, record: RecordId, verdict: &mut Verdict) {
+        let ending = |judge: &Self| judge.line(judge.now, device, format!("says that {record} is unavailable here"));
+        if let Some(&own) = self.standing(device).keeps.get(&record).filter(|own| !self.is_excused(**own)) {
+            verdict.broken(Clause::OwnWrites, || self.tell_past(device, own, ending(self)));
+        }
+        if let Some((at, view)) = self.expected_subject(device, record) {
+            verdict.broken(Clause::About, || {
+                vec![self.tell_view(at, device, view, format!(", about {record}")), ending(self)]
+            });
+        }
+        // A handheld may let go of what it has seen. A shelter has every summary in its past.
+        let mut writes = self.ledger.records.get(&record).into_iter().flat_map(|record| &record.writes);
+        match writes.find(|number| self.is_shelter(device) && self.is_owed(device, **number)) {
+            Some(&known) => verdict.broken(Clause::Availability, || self.tell_past(device, known, ending(self))),
+            None => verdict.held(Clause::Availability),
+        }
+        if let Some(sight) = self.sights.screens[index(device)].last.get_mut(&record) {
+            sight.withdrawn = true;
+        }
+        if let Some(closing) = &mut self.closing {
+            closing.answer(record, device, None);
+        }
+    }
+
+    fn expected_subject(&self, device: DeviceId, record: RecordId) -> Option<(Duration, &'h View)> {
+        let subject = self.sights.screens[index(device)].subjects.get(&record).copied();
+        // A neighbour's copy goes when the neighbour does.
+        subject.filter(|(at, _)| self.now - *at <= ONE_CLICK && self.last_upset < *at)
+    }
+
+    pub(super) fn searched(&mut self, device: DeviceId, search: &'h Search, verdict: &mut Verdict) {
+        let namesakes = self.ledger.by_name.get(&search.name).into_iter().flatten().filter(|_| !search.cut_short);
+        for &(number, field) in namesakes {
+            let entry = &self.ledger.entries[number];
+            let (id, record) = (entry.write.record, &self.ledger.records[&entry.write.record]);
+            let own = entry.device == device
+                && self.standing(device).keeps.contains_key(&id)
+                && !self.lost_disk_since(number);
+            let replaced = record.fields[field].iter().any(|touch| {
+                touch.slot == entry.slot && touch.replaced_by.iter().any(|by| self.is_made(record.writes[*by]))
+            });
+            if (own || search.scope == Scope::AllArrived)
+                && self.is_owed(device, number)
+                && !replaced
+                && !record.uncertain
+            {
+                let listed = search.leads.contains(&id) || search.views.iter().any(|view| view.record == id);
+                let words = || format!("searches {:?} for the name in {field}, and does not list {id}", search.scope);
+                verdict.expect(Clause::Coverage, listed, || {
+                    self.tell_past(device, number, self.line(self.now, device, words()))
+                });
+            }
+        }
+        for view in &search.views {
+            self.shown(device, view, verdict);
+        }
+    }
+
+    /// Judges any view, whether of a read, a search or a list, and adds it to the device's past.
+    pub(super) fn shown(&mut self, device: DeviceId, view: &'h View, verdict: &mut Verdict) -> Option<Bounds> {
+        let ledger = self.ledger;
+        self.standing_mut(device).amnesiac = false;
+        let interrupted =
+            ledger.interrupted.contains(&view.record.writer.device) && !ledger.by_id.contains_key(&view.record);
+        let record = match ledger.records.get(&view.record) {
+            Some(record) if !record.uncertain && !interrupted && view.copy_of != Some(DeviceId::default()) => record,
+            other => {
+                let excused = interrupted || other.is_some_and(|record| record.uncertain);
+                verdict.expect(Clause::Version, excused, || {
+                    vec![self.tell_view(self.now, device, view, ", which does not exist")]
+                });
+                return None;
+            }
+        };
+        self.check_count_has_not_fallen(device, record, view, verdict);
+        let bounds = self.resolve(device, record, view, verdict)?;
+        for (number, entry) in ledger.entries_of(record).rev() {
+            if bounds.surely[entry.slot] {
+                self.pasts.learn(ledger, device, number, self.now);
+                self.versions.heard(view.copy_of.unwrap_or(device), entry);
+            }
+        }
+        self.check_past_is_included(device, record, view, &bounds, verdict);
+        self.check_values(device, record, view, &bounds, verdict);
+        self.check_age(device, record, view, &bounds, verdict);
+
+        let screen = &mut self.sights.screens[index(device)];
+        screen.creates.extend(view.kind.map(|_| view.record));
+        if ledger.by_id.get(&view.record).is_some_and(|create| self.origins[*create].knew_subject) {
+            screen.subjects.extend(view.about.map(|subject| (subject, (self.now, view))));
+        }
+        screen.last.insert(view.record, Sight { device, at: self.now, view, bounds: bounds.clone(), withdrawn: false });
+        Some(bounds)
+    }
+
+    fn check_count_has_not_fallen(&self, device: DeviceId, record: &Chronicle, view: &View, verdict: &mut Verdict) {
+        let Some(last) = self.sights.last(device, view.record) else { return };
+        let onward = view.version == last.view.version || view.version.updates > last.view.version.updates;
+        verdict.expect(
+            Clause::NeverBackward,
+            onward || record.writes.iter().any(|number| self.is_excused(*number)),
+            || {
+                let mut story = vec![self.tell_view(last.at, device, last.view, "")];
+                story.extend(self.tell_fates(device, last.at));
+                story.push(self.tell_view(self.now, device, view, ", which is not that version or a later one"));
+                story
+            },
+        );
+    }
+
+    fn check_past_is_included(
+        &self,
+        device: DeviceId,
+        record: &Chronicle,
+        view: &View,
+        bounds: &Bounds,
+        verdict: &mut Verdict,
+    ) {
+        let entries = || self.ledger.entries_of(record);
+        // Edits by writers who were never shown the record do not depend on it, and may be shown without it.
+        let only_blind = view.kind.is_none()
+            && entries().all(|(number, entry)| !bounds.surely[entry.slot] || self.origins[number].blind);
+        let last = self.sights.last(device, view.record);
+        let mut owed = [(Clause::OwnWrites, None), (Clause::NeverBackward, None), (Clause::Dependencies, None)];
+        for (number, entry) in entries().filter(|(number, _)| self.is_owed(device, *number)) {
+            let kind = match last {
+                _ if entry.device == device => 0,
+                Some(last) if last.bounds.surely[entry.slot] => 1,
+                _ if only_blind => continue,
+                _ => 2,
+            };
+            let missing: &mut Option<WriteNo> = owed[kind].1.get_or_insert(None);
+            *missing = missing.or((!bounds.perhaps[entry.slot]).then_some(number));
+        }
+        for (clause, missing) in owed {
+            match missing {
+                None => {}
+                Some(None) => verdict.held(clause),
+                Some(Some(number)) => verdict.broken(clause, || {
+                    let complaint = format!(", without {}", self.ledger.entries[number].write.id);
+                    self.tell_past(device, number, self.tell_view(self.now, device, view, complaint))
+                }),
+            }
+        }
+    }
+
+    pub(super) fn is_made(&self, number: WriteNo) -> bool {
+        self.ledger.entries[number].write.asked.is_none_or(|asked| asked <= self.now)
+    }
+
+    /// It is in the device's past, so the device may not show its record without it.
+    pub(super) fn is_owed(&self, device: DeviceId, number: WriteNo) -> bool {
+        self.pasts.includes(device, &self.ledger.entries[number]) && !self.is_excused(number)
+    }
+
+    /// More disks were lost than the promises cover, and this write, or one that it depends on, went with them.
+    pub(super) fn is_excused(&self, number: WriteNo) -> bool {
+        self.pasts.stranded[number] && self.losses.len() > LOSSES_COVERED
+    }
+}

@@ -1,0 +1,124 @@
+//! What each device has written or shown, and all that those depend on.
+
+use std::collections::{HashMap, VecDeque};
+use std::time::Duration;
+
+use floodline_api::DeviceId;
+
+use super::ledger::{Entry, Ledger, WriteNo};
+use crate::history::index;
+
+/// A write that a device made or showed, and when.
+pub type Learnt = (WriteNo, Duration);
+
+pub struct Pasts {
+    devices: Vec<Past>,
+    /// For each write, what its device had learnt since its previous write, and that write.
+    depends_on: Vec<Vec<Learnt>>,
+    /// The write has perished, or depends on one that has.
+    pub stranded: Vec<bool>,
+}
+
+#[derive(Clone, Default)]
+struct Past {
+    /// For each writer, how many of its writes. A write depends on its writer's earlier ones, so these are the first.
+    counts: Vec<u32>,
+    /// What the device's next write will depend on directly.
+    lately: Vec<Learnt>,
+    has_perished: bool,
+}
+
+impl Pasts {
+    pub fn new(ledger: &Ledger, devices: usize) -> Self {
+        Self {
+            devices: vec![Past { counts: vec![0; ledger.by_writer.len()], ..Past::default() }; devices],
+            depends_on: vec![Vec::new(); ledger.entries.len()],
+            stranded: ledger.entries.iter().map(|entry| entry.perished).collect(),
+        }
+    }
+
+    pub fn includes(&self, device: DeviceId, entry: &Entry) -> bool {
+        self.devices[index(device)].counts[entry.writer] >= entry.place
+    }
+
+    pub fn wrote(&mut self, ledger: &Ledger, number: WriteNo) {
+        let entry = &ledger.entries[number];
+        let past = &mut self.devices[index(entry.device)];
+        self.depends_on[number] = std::mem::take(&mut past.lately);
+        self.stranded[number] |= past.has_perished;
+        self.learn(ledger, entry.device, number, entry.at);
+    }
+
+    pub fn learn(&mut self, ledger: &Ledger, device: DeviceId, number: WriteNo, at: Duration) {
+        if self.includes(device, &ledger.entries[number]) {
+            return;
+        }
+        let past = &mut self.devices[index(device)];
+        past.lately.push((number, at));
+        let mut left = vec![number];
+        while let Some(next) = left.pop() {
+            let Entry { writer, place, .. } = ledger.entries[next];
+            let had = past.counts[writer];
+            for &new in ledger.by_writer[writer].iter().take(place as usize).skip(had as usize) {
+                past.has_perished |= ledger.entries[new].perished;
+                left.extend(self.depends_on[new].iter().map(|(earlier, _)| *earlier));
+            }
+            past.counts[writer] = had.max(place);
+        }
+    }
+
+    /// A device that has lost its disk cannot be held to what no longer exists anywhere. Says if there was any.
+    pub fn forget_stranded(&mut self, ledger: &Ledger, device: DeviceId, at: Duration) -> bool {
+        if !self.devices[index(device)].has_perished {
+            return false;
+        }
+        let counts = self.devices[index(device)].counts.clone();
+        self.forget_all(device);
+        for (writes, count) in ledger.by_writer.iter().zip(counts) {
+            if let Some(&last) = writes[..count as usize].iter().take_while(|number| !self.stranded[**number]).last() {
+                self.learn(ledger, device, last, at);
+            }
+        }
+        true
+    }
+
+    pub fn forget_all(&mut self, device: DeviceId) {
+        let past = &mut self.devices[index(device)];
+        *past = Past { counts: vec![0; past.counts.len()], ..Past::default() };
+    }
+
+    /// What a device had learnt lately, and before each of its earlier writes.
+    fn all_learnt<'a>(&'a self, ledger: &Ledger, device: DeviceId, mut lately: &'a [Learnt]) -> Vec<Learnt> {
+        let mut all = lately.to_vec();
+        while let Some((own, _)) = lately.first().filter(|(own, _)| ledger.entries[*own].device == device) {
+            lately = &self.depends_on[*own];
+            all.extend_from_slice(lately);
+        }
+        all
+    }
+
+    /// The shortest way in which `target` came into a device's past: who learnt what and when, oldest first.
+    pub fn explain(&self, ledger: &Ledger, device: DeviceId, target: WriteNo) -> Vec<(DeviceId, Learnt)> {
+        let mut reached = HashMap::<WriteNo, (DeviceId, Duration, Option<WriteNo>)>::new();
+        let mut queue = VecDeque::from([None]);
+        while let Some(from) = queue.pop_front().filter(|_| !reached.contains_key(&target)) {
+            let (who, lately) = match from {
+                None => (device, &self.devices[index(device)].lately),
+                Some(number) => (ledger.entries[number as WriteNo].device, &self.depends_on[number]),
+            };
+            for (number, at) in self.all_learnt(ledger, who, lately).into_iter().filter(|(number, _)| *number >= target)
+            {
+                reached.entry(number).or_insert_with(|| {
+                    queue.push_back(Some(number));
+                    (who, at, from)
+                });
+            }
+        }
+        let (mut steps, mut next) = (Vec::new(), Some(target));
+        while let Some((number, &(who, at, from))) = next.and_then(|number| Some((number, reached.get(&number)?))) {
+            steps.push((who, (number, at)));
+            next = from;
+        }
+        steps
+    }
+}
