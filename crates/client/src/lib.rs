@@ -1,0 +1,133 @@
+//! A blocking client of a device's HTTP API.
+//!
+//! [`Call::of`] and [`decode`] are the mapping alone, for those who bring their own HTTP.
+
+use std::time::Duration;
+
+use floodline_api::{Refusal, Reply, Request, Response, Session, Stage};
+use serde::{Deserialize, Serialize};
+
+pub const SESSION_HEADER: &str = "floodline-session";
+const MAX_REPLY_BYTES: u64 = 256 << 20;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    #[error("no device answers at {url} ({cause}): start it with `floodline serve`")]
+    Unreachable { url: String, cause: ureq::Error },
+    /// Not a [`Refusal`]: the request never got as far as the device's records, or its disk has failed.
+    #[error("{message}")]
+    Failed { code: String, message: String },
+    #[error("that address answers, but not as a Floodline device of this version does ({0}): check it")]
+    Garbled(#[from] serde_json::Error),
+}
+
+/// A request, as HTTP.
+pub struct Call {
+    pub method: &'static str,
+    pub path: String,
+    /// JSON, or empty.
+    pub body: Vec<u8>,
+}
+
+impl Call {
+    pub fn of(request: &Request) -> Self {
+        fn json(value: impl Serialize) -> Vec<u8> {
+            serde_json::to_vec(&value).expect("requests always encode")
+        }
+        let (method, path, body) = match request {
+            Request::Create(create) => ("POST", "records".into(), json(create)),
+            Request::Edit(id, edit) => ("PATCH", format!("records/{id}"), json(edit)),
+            Request::Read(id) => ("GET", format!("records/{id}"), Vec::new()),
+            Request::Fetch(id) => ("POST", format!("records/{id}/fetch"), Vec::new()),
+            Request::Release(id) => ("POST", format!("records/{id}/release"), Vec::new()),
+            Request::Search(search) => ("POST", "search".into(), json(search)),
+            Request::List(list) => {
+                let kind = String::from_utf8_lossy(&json(list.kind)).replace('"', "");
+                let after = list.after.map(|id| format!("&after={id}")).unwrap_or_default();
+                ("GET", format!("records?kind={kind}&limit={}{after}", list.limit), Vec::new())
+            }
+            Request::Stage(id) => ("GET", format!("updates/{id}/stage"), Vec::new()),
+            Request::DeclareLost(device) => ("POST", format!("devices/{device}/lost"), Vec::new()),
+            Request::Revoke(device) => ("POST", format!("devices/{device}/revoke"), Vec::new()),
+            Request::Status => ("GET", "status".into(), Vec::new()),
+        };
+        Self { method, path: format!("/v1/{path}"), body }
+    }
+}
+
+#[derive(Deserialize)]
+struct Envelope {
+    session: Option<Session>,
+    error: Option<String>,
+    message: Option<String>,
+    stage: Option<Stage>,
+}
+
+/// Reads the body that came back for `request`, whatever its HTTP status.
+pub fn decode(request: &Request, body: &[u8]) -> Result<Response, ClientError> {
+    use serde_json::from_slice;
+
+    let Envelope { session, error, message, stage } = from_slice(body)?;
+    let (session, message) = (session.unwrap_or_default(), message.unwrap_or_default());
+    let result = match error.as_deref() {
+        None => Ok(match request {
+            Request::Create(_) | Request::Edit(..) => Reply::Written(from_slice(body)?),
+            Request::Read(_) | Request::Fetch(_) => Reply::Reading(from_slice(body)?),
+            Request::Search(_) => Reply::Found(from_slice(body)?),
+            Request::List(_) => Reply::Listing(from_slice(body)?),
+            Request::Stage(_) => Reply::Stage(stage.ok_or(<serde_json::Error as serde::de::Error>::missing_field("stage"))?),
+            Request::Status => Reply::Status(from_slice(body)?),
+            Request::Release(_) | Request::DeclareLost(_) | Request::Revoke(_) => Reply::Done,
+        }),
+        Some("invalid") => Err(Refusal::Invalid(message)),
+        Some("too_large") => Err(Refusal::TooLarge(message)),
+        Some("full") => Err(Refusal::Full),
+        Some("catching_up") => Err(Refusal::CatchingUp),
+        Some("not_written_here") => Err(Refusal::NotWrittenHere),
+        Some("not_custodied") => Err(Refusal::NotCustodied),
+        Some("not_a_shelter") => Err(Refusal::NotAShelter),
+        Some("busy") => Err(Refusal::Busy),
+        Some(code) => return Err(ClientError::Failed { code: code.into(), message }),
+    };
+    Ok(Response { session, result })
+}
+
+/// One client of one device. It sends back the latest session that it was given.
+pub struct Client {
+    agent: ureq::Agent,
+    url: String,
+    token: String,
+    pub session: Option<Session>,
+}
+
+impl Client {
+    /// `url` is as in `http://127.0.0.1:7350`.
+    pub fn new(url: &str, token: &str) -> Self {
+        let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
+        let agent = config.timeout_global(Some(Duration::from_secs(60))).build().into();
+        Self { agent, url: url.trim_end_matches('/').into(), token: token.into(), session: None }
+    }
+
+    pub fn ask(&mut self, request: &Request) -> Result<Response, ClientError> {
+        let response = decode(request, &self.call(Call::of(request))?)?;
+        if !response.session.0.is_empty() {
+            self.session = Some(response.session.clone());
+        }
+        Ok(response)
+    }
+
+    /// Returns the body that comes back, whatever its HTTP status.
+    pub fn call(&self, call: Call) -> Result<Vec<u8>, ClientError> {
+        let attempt = || {
+            let request = ureq::http::Request::builder()
+                .method(call.method)
+                .uri(format!("{}{}", self.url, call.path))
+                .header("authorization", format!("Bearer {}", self.token))
+                .header("content-type", "application/json")
+                .header(SESSION_HEADER, self.session.as_ref().map_or("", |session| &session.0));
+            let mut response = self.agent.run(request.body(call.body)?)?;
+            response.body_mut().with_config().limit(MAX_REPLY_BYTES).read_to_vec()
+        };
+        attempt().map_err(|cause| ClientError::Unreachable { url: self.url.clone(), cause })
+    }
+}

@@ -1,0 +1,152 @@
+//! The thread that owns the replica.
+
+use std::collections::HashMap;
+use std::ops::ControlFlow;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use floodline_api::Response;
+use floodline_disk::{DiskError, Table};
+use floodline_fleet::Enrolment;
+use floodline_replica::{Action, Options, Replica, Ticket};
+use floodline_store::{OpenError, Settings, Store};
+use tokio::sync::{broadcast, mpsc};
+
+use crate::handle::{AfterSync, Answer, Errand};
+use crate::{Bell, DeskRows, Event, Surroundings, Unavailable};
+
+/// How many clients may wait for the next turn, and so how many one sync can serve.
+pub const MAX_ERRANDS: usize = 256;
+/// A disk that has failed is not tried more often than this.
+const REOPEN_EVERY: Duration = Duration::from_secs(1);
+
+/// What a repair keeps, most precious first. All else is rebuilt from it, or fetched again.
+const IRREPLACEABLE: [Table; 7] =
+    [Table::Outbox, Table::Retries, Table::Desk, Table::Waiting, Table::Loose, Table::Parcels, Table::Slices];
+
+/// Opens a store, repairing it if it has to.
+pub fn open_store(folder: &std::path::Path, settings: Settings) -> Result<Store, OpenError> {
+    match Store::open(folder, settings) {
+        Err(OpenError::Disk(DiskError::Damaged(damage))) => repair(folder, settings, &damage),
+        opened => opened,
+    }
+}
+
+fn repair(folder: &std::path::Path, settings: Settings, damage: &str) -> Result<Store, OpenError> {
+    tracing::error!(damage, "the store is damaged, and is being repaired");
+    let rescued = floodline_store::repair(folder, settings, &IRREPLACEABLE, |_| {})?;
+    tracing::warn!(rescued.rows, rescued.gaps, "the store is repaired; other holders will supply the rest");
+    Store::open(folder, settings)
+}
+
+pub struct Device {
+    pub folder: PathBuf,
+    pub settings: Settings,
+    pub enrolment: Enrolment,
+    pub options: Options,
+    pub surroundings: Box<dyn Surroundings>,
+    pub bell: Bell,
+    pub errands: mpsc::Receiver<Errand>,
+    pub events: broadcast::Sender<Event>,
+}
+
+/// The clients that one replica has yet to answer.
+#[derive(Default)]
+struct Clients {
+    requests: HashMap<Ticket, Answer<Response>>,
+    desk: Vec<AfterSync>,
+}
+
+impl Device {
+    /// Runs until it is told to stop. A disk that fails costs the replica, and another is opened.
+    pub fn run(mut self, store: Store) {
+        let mut opened = Ok(store);
+        loop {
+            let since = Instant::now();
+            let failure = match opened.map(|store| self.serve(store)) {
+                Ok(Ok(())) => return,
+                Ok(Err(failure)) | Err(OpenError::Disk(failure)) => failure,
+                Err(other) => DiskError::Failed(other.to_string()),
+            };
+            tracing::error!(%failure, "the disk has failed");
+            self.surroundings.reset();
+            if self.refuse_until(since + REOPEN_EVERY, &failure).is_break() {
+                return;
+            }
+            opened = match failure {
+                DiskError::Damaged(damage) => repair(&self.folder, self.settings, &damage),
+                _ => open_store(&self.folder, self.settings),
+            };
+        }
+    }
+
+    fn serve(&mut self, store: Store) -> Result<(), DiskError> {
+        let (enrolment, options, now) = (self.enrolment.clone(), self.options.clone(), self.surroundings.now());
+        let mut replica = Replica::open(enrolment, Box::new(store), options, crate::random(), now)?;
+        let mut clients = Clients::default();
+        loop {
+            match self.turn(&mut replica, &mut clients) {
+                Ok(ControlFlow::Continue(())) => self.bell.wait(self.surroundings.patience(replica.next_wake())),
+                Ok(ControlFlow::Break(())) => return Ok(()),
+                Err(failure) => {
+                    let unavailable = Unavailable::Disk(failure.clone());
+                    clients.requests.into_values().for_each(|answer| drop(answer.send(Err(unavailable.clone()))));
+                    clients.desk.into_iter().for_each(|tell| tell(Err(unavailable.clone())));
+                    return Err(failure);
+                }
+            }
+        }
+    }
+
+    fn turn(&mut self, replica: &mut Replica, clients: &mut Clients) -> Result<ControlFlow<()>, DiskError> {
+        let mut flow = ControlFlow::Continue(());
+        self.surroundings.deliver(replica);
+        // Whoever sends an errand rings afterwards, so any that come later get a turn of their own.
+        for _ in 0..self.errands.len() {
+            match self.errands.try_recv() {
+                Ok(Errand::Request(request, session, answer)) => {
+                    clients.requests.insert(replica.request(request, session.as_ref()), answer);
+                }
+                Ok(Errand::Desk(work)) => clients.desk.extend(work(Ok(DeskRows(replica.disk())))),
+                Ok(Errand::Stop) => flow = ControlFlow::Break(()),
+                Err(_) => break,
+            }
+        }
+
+        let actions = replica.poll()?;
+
+        clients.desk.drain(..).for_each(|tell| tell(Ok(())));
+        for action in actions {
+            match action {
+                Action::Respond { ticket, response } => {
+                    if let Some(answer) = clients.requests.remove(&ticket) {
+                        let _ = answer.send(Ok(response));
+                    }
+                    continue;
+                }
+                Action::Staged { update, stage } => drop(self.events.send(Event::Staged { update, stage })),
+                Action::News => drop(self.events.send(Event::News)),
+                _ => {}
+            }
+            self.surroundings.act(action);
+        }
+        self.surroundings.transmit(replica)?;
+        Ok(flow)
+    }
+
+    fn refuse_until(&mut self, deadline: Instant, failure: &DiskError) -> ControlFlow<()> {
+        loop {
+            while let Ok(errand) = self.errands.try_recv() {
+                match errand {
+                    Errand::Request(_, _, answer) => drop(answer.send(Err(failure.clone().into()))),
+                    Errand::Desk(work) => drop(work(Err(failure.clone().into()))),
+                    Errand::Stop => return ControlFlow::Break(()),
+                }
+            }
+            match deadline.checked_duration_since(Instant::now()) {
+                Some(left) => self.bell.wait(Some(left)),
+                None => return ControlFlow::Continue(()),
+            }
+        }
+    }
+}

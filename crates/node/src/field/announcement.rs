@@ -1,0 +1,81 @@
+//! The datagram that carries a beacon. A stranger learns from it only that some Floodline device is near.
+
+use floodline_fleet::Fleet;
+use floodline_replica::Address;
+
+const MAGIC: &[u8] = b"Fl";
+const VERSION: u8 = 1;
+const TAG_BYTES: usize = 8;
+pub const MAX_BYTES: usize = 512;
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct Announcement {
+    /// Drawn at each start. It tells one device heard on two networks from two devices.
+    pub sender: Address,
+    /// The sender has this device among its fixed peers, and cannot hear its broadcasts.
+    pub wants_answer: bool,
+    /// Empty if the sender has none.
+    pub beacon: Vec<u8>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Foreign {
+    Noise,
+    UnknownVersion(u8),
+    AnotherFleet,
+}
+
+/// Keeps other fleets and strangers out of the list of who is in range. Links do not rest on it.
+#[derive(Clone, Copy)]
+pub struct Seal([u8; 32]);
+
+impl Seal {
+    pub fn of(fleet: &Fleet) -> Self {
+        Self(blake3::derive_key("floodline 1 announcement", &fleet.password))
+    }
+
+    fn tag(self, bytes: &[u8]) -> [u8; TAG_BYTES] {
+        *blake3::keyed_hash(&self.0, bytes).as_bytes().first_chunk().expect("a hash is longer than a tag")
+    }
+
+    pub fn close(self, announcement: &Announcement) -> Vec<u8> {
+        let Announcement { sender, wants_answer, beacon } = announcement;
+        let mut bytes = [MAGIC, &[VERSION, u8::from(*wants_answer)], &sender.0.to_le_bytes(), beacon].concat();
+        bytes.extend(self.tag(&bytes));
+        bytes
+    }
+
+    pub fn open(self, datagram: &[u8]) -> Result<Announcement, Foreign> {
+        let (tagged, tag) = datagram.split_last_chunk().ok_or(Foreign::Noise)?;
+        match tagged.strip_prefix(MAGIC) {
+            Some([VERSION, ..]) if *tag != self.tag(tagged) => Err(Foreign::AnotherFleet),
+            Some([VERSION, wants_answer, rest @ ..]) => {
+                let (sender, beacon) = rest.split_first_chunk().ok_or(Foreign::Noise)?;
+                let sender = Address(u64::from_le_bytes(*sender));
+                Ok(Announcement { sender, wants_answer: *wants_answer != 0, beacon: beacon.to_vec() })
+            }
+            Some([version, ..]) if *version != VERSION => Err(Foreign::UnknownVersion(*version)),
+            _ => Err(Foreign::Noise),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_unaltered_announcement_of_the_same_fleet_opens() {
+        let announcement = Announcement { sender: Address(7), wants_answer: true, beacon: b"hub".to_vec() };
+        let (ours, theirs) = (Seal([1; 32]), Seal([2; 32]));
+        let datagram = ours.close(&announcement);
+        assert_eq!(ours.open(&datagram), Ok(announcement));
+        assert_eq!(theirs.open(&datagram), Err(Foreign::AnotherFleet));
+        for at in 0..datagram.len() {
+            let mut altered = datagram.clone();
+            altered[at] ^= 2;
+            assert!(ours.open(&altered).is_err() && ours.open(&datagram[..at]).is_err());
+        }
+        assert_eq!(ours.open(b"Fl\x09 of some later kind"), Err(Foreign::UnknownVersion(9)));
+    }
+}

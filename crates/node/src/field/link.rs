@@ -1,0 +1,190 @@
+//! One TCP connection. The replica encrypts, so these are plain bytes.
+//!
+//! The replica chooses what to send at the moment that it is asked, most urgent first. That choice is worth little
+//! if seconds' worth of bytes are already queued, so it is asked only when the socket has nearly run dry.
+
+use std::convert::Infallible;
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
+
+use socket2::{SockRef, TcpKeepalive};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{broadcast, mpsc};
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::{sleep, timeout};
+
+use super::{Reporter, Serial};
+
+/// 65 ms of a 2 Mbps link.
+pub const CHUNK: usize = 16 * 1024;
+/// Enough to keep 2 Mbps busy over a satellite's round trip, once the kernel has doubled it.
+const SEND_BUFFER: usize = 96 * 1024;
+const CONNECT_WITHIN: Duration = Duration::from_secs(4);
+/// The head start that each of a device's routes has over the next.
+const NEXT_ROUTE_AFTER: Duration = Duration::from_millis(250);
+
+/// When to probe an idle link, and when to give up on one that acknowledges nothing.
+struct Patience {
+    probe_after: Duration,
+    give_up_after: Duration,
+}
+
+/// Two hundred idle links at this rate take a third of one percent of 2 Mbps.
+const TRUSTING: Patience = Patience { probe_after: Duration::from_secs(30), give_up_after: Duration::from_secs(36) };
+/// For a link whose far end's beacon has fallen silent, which is how a dead link is noticed promptly at no cost.
+const DOUBTFUL: Patience = Patience { probe_after: Duration::from_secs(1), give_up_after: Duration::from_secs(3) };
+const DOUBT_FOR: Duration = Duration::from_secs(8);
+
+pub enum End {
+    Accepted(TcpStream),
+    Dial(Vec<SocketAddr>),
+}
+
+pub enum Report {
+    Received(Vec<u8>),
+    /// The socket wants another chunk.
+    Room,
+    Closed,
+}
+
+/// The replica's thread's side. Dropping it closes the connection.
+pub struct Link {
+    pub has_room: bool,
+    pub has_bytes: bool,
+    chunks: mpsc::Sender<Vec<u8>>,
+    task: AbortHandle,
+}
+
+impl Link {
+    pub(super) fn spawn(end: End, serial: Serial, reporter: Reporter, silenced: broadcast::Receiver<IpAddr>) -> Self {
+        let (chunks, to_send) = mpsc::channel(1);
+        let task = tokio::spawn(async move {
+            if let Err(error) = carry(end, to_send, silenced, serial, &reporter).await {
+                tracing::debug!(%error, "a link has ended");
+            }
+            reporter.report(super::Report::Link(serial, Report::Closed)).await;
+        });
+        Self { has_room: true, has_bytes: true, chunks, task: task.abort_handle() }
+    }
+
+    pub fn send(&mut self, chunk: Vec<u8>) {
+        if !chunk.is_empty() {
+            self.has_room = false;
+            // The one place in the queue is free, or else the link has ended and is about to say so.
+            let _ = self.chunks.try_send(chunk);
+        }
+    }
+}
+
+impl Drop for Link {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+pub(super) async fn listen(listener: TcpListener, reporter: Reporter) {
+    loop {
+        match listener.accept().await {
+            Ok((stream, _)) => reporter.report(super::Report::Accepted(stream)).await,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a link");
+                sleep(Duration::from_millis(200)).await;
+            }
+        }
+    }
+}
+
+async fn carry(
+    end: End,
+    chunks: mpsc::Receiver<Vec<u8>>,
+    silenced: broadcast::Receiver<IpAddr>,
+    serial: Serial,
+    reporter: &Reporter,
+) -> io::Result<()> {
+    let stream = match end {
+        End::Accepted(stream) => stream,
+        End::Dial(routes) => timeout(CONNECT_WITHIN, connect(routes)).await??,
+    };
+    stream.set_nodelay(true)?;
+    SockRef::from(&stream).set_send_buffer_size(SEND_BUFFER)?;
+    #[cfg(any(target_os = "linux", target_os = "android"))]
+    SockRef::from(&stream).set_tcp_notsent_lowat(CHUNK as u32)?;
+    tokio::select! {
+        ended = read(&stream, serial, reporter) => ended,
+        ended = write(&stream, chunks, serial, reporter) => ended,
+        Err(error) = watch(&stream, silenced) => Err(error),
+    }
+}
+
+async fn connect(routes: Vec<SocketAddr>) -> io::Result<TcpStream> {
+    let mut attempts = JoinSet::new();
+    for (place, route) in (0..).zip(routes) {
+        attempts.spawn(async move {
+            sleep(NEXT_ROUTE_AFTER * place).await;
+            TcpStream::connect(route).await
+        });
+    }
+    let mut outcome = Err(io::ErrorKind::NotFound.into());
+    while outcome.is_err()
+        && let Some(attempt) = attempts.join_next().await
+    {
+        outcome = attempt?;
+    }
+    outcome
+}
+
+async fn read(stream: &TcpStream, serial: Serial, reporter: &Reporter) -> io::Result<()> {
+    loop {
+        // The buffer is made only when there are bytes for it, so that hundreds of idle links cost nothing.
+        stream.readable().await?;
+        let mut bytes = Vec::with_capacity(CHUNK);
+        match stream.try_read_buf(&mut bytes) {
+            Ok(0) => return Ok(()),
+            Ok(_) => reporter.report(super::Report::Link(serial, Report::Received(bytes))).await,
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+            Err(error) => return Err(error),
+        }
+    }
+}
+
+async fn write(
+    stream: &TcpStream,
+    mut chunks: mpsc::Receiver<Vec<u8>>,
+    serial: Serial,
+    reporter: &Reporter,
+) -> io::Result<()> {
+    while let Some(chunk) = chunks.recv().await {
+        let mut rest = chunk.as_slice();
+        while !rest.is_empty() {
+            stream.writable().await?;
+            match stream.try_write(rest) {
+                Ok(written) => rest = &rest[written..],
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                Err(error) => return Err(error),
+            }
+        }
+        reporter.report(super::Report::Link(serial, Report::Room)).await;
+    }
+    Ok(())
+}
+
+async fn watch(stream: &TcpStream, mut silenced: broadcast::Receiver<IpAddr>) -> io::Result<Infallible> {
+    let host = stream.peer_addr()?.ip().to_canonical();
+    loop {
+        set_patience(stream, &TRUSTING)?;
+        while silenced.recv().await.is_ok_and(|silent| silent != host) {}
+        set_patience(stream, &DOUBTFUL)?;
+        sleep(DOUBT_FOR).await;
+    }
+}
+
+fn set_patience(stream: &TcpStream, patience: &Patience) -> io::Result<()> {
+    let socket = SockRef::from(stream);
+    let probes = (patience.give_up_after - patience.probe_after).as_secs() as u32;
+    let keepalive = TcpKeepalive::new().with_time(patience.probe_after).with_interval(Duration::from_secs(1));
+    socket.set_tcp_keepalive(&keepalive.with_retries(probes))?;
+    #[cfg(any(target_os = "linux", target_os = "android"))]
+    socket.set_tcp_user_timeout(Some(patience.give_up_after))?;
+    Ok(())
+}

@@ -1,0 +1,199 @@
+//! The real surroundings: the system's clocks, beacons over UDP, and links over TCP.
+
+mod announcement;
+mod discovery;
+mod earshot;
+mod link;
+mod ports;
+
+use std::collections::{BTreeMap, HashMap};
+use std::net::{IpAddr, SocketAddr};
+use std::time::{Duration, Instant};
+
+use floodline_disk::DiskError;
+use floodline_fleet::Fleet;
+use floodline_replica::{Action, Address, Heard, LinkId, Millis, Now, Replica};
+use tokio::net::TcpStream;
+use tokio::runtime;
+use tokio::sync::{broadcast, mpsc, watch};
+
+use self::discovery::Discovery;
+use self::earshot::InRange;
+use self::link::{CHUNK, Link};
+use self::ports::Ports;
+use crate::{Bell, Config, StartError, Surroundings};
+
+/// Bounds the bytes that have been read and not yet given to the replica, at this many chunks.
+const MAX_REPORTS: usize = 64;
+const MAX_LINKS: usize = 512;
+
+/// What the sockets' thread tells the replica's.
+enum Report {
+    Accepted(TcpStream),
+    Link(Serial, link::Report),
+}
+
+/// Names a link. A replica's own ids start again when it is reopened, and so could be mistaken.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Serial(u64);
+
+#[derive(Clone)]
+struct Reporter {
+    reports: mpsc::Sender<Report>,
+    bell: Bell,
+}
+
+impl Reporter {
+    async fn report(&self, report: Report) {
+        let _ = self.reports.send(report).await;
+        self.bell.ring();
+    }
+}
+
+pub struct Field {
+    started: Instant,
+    address: SocketAddr,
+    runtime: runtime::Handle,
+    reporter: Reporter,
+    reports: mpsc::Receiver<Report>,
+    beacon: watch::Sender<Option<Vec<u8>>>,
+    in_range: watch::Receiver<BTreeMap<Address, InRange>>,
+    /// The hosts whose beacons stop being heard.
+    silenced: broadcast::Sender<IpAddr>,
+    links: BTreeMap<Serial, (LinkId, Link)>,
+    serials: HashMap<LinkId, Serial>,
+    last_serial: Serial,
+    /// Dials that could not even be started.
+    stillborn: Vec<LinkId>,
+}
+
+impl Field {
+    pub fn start(config: &Config, fleet: &Fleet, bell: Bell) -> Result<Self, StartError> {
+        let Ports { address, listener, own, shared } = Ports::bind(config)?;
+        let (sender, reports) = mpsc::channel(MAX_REPORTS);
+        let reporter = Reporter { reports: sender, bell: bell.clone() };
+        let (beacon, silenced) = (watch::Sender::new(None), broadcast::Sender::new(64));
+        let discovery = Discovery::new(config, fleet, own, shared, beacon.subscribe(), silenced.clone(), bell);
+        let in_range = discovery.in_range();
+        tokio::spawn(discovery.run());
+        tokio::spawn(link::listen(listener, reporter.clone()));
+        Ok(Self {
+            started: Instant::now(),
+            address,
+            runtime: runtime::Handle::current(),
+            reporter,
+            reports,
+            beacon,
+            in_range,
+            silenced,
+            links: BTreeMap::new(),
+            serials: HashMap::new(),
+            last_serial: Serial::default(),
+            stillborn: Vec::new(),
+        })
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    fn open(&mut self, id: LinkId, end: link::End) {
+        self.last_serial.0 += 1;
+        let _context = self.runtime.enter();
+        let link = Link::spawn(end, self.last_serial, self.reporter.clone(), self.silenced.subscribe());
+        self.links.insert(self.last_serial, (id, link));
+        self.serials.insert(id, self.last_serial);
+    }
+
+    fn close(&mut self, id: LinkId) {
+        if let Some(serial) = self.serials.remove(&id) {
+            self.links.remove(&serial);
+        }
+    }
+
+    fn take(&mut self, report: Report, replica: &mut Replica) {
+        match report {
+            Report::Accepted(_) if self.links.len() >= MAX_LINKS => tracing::debug!("too many links to accept another"),
+            Report::Accepted(stream) => self.open(replica.accept(), link::End::Accepted(stream)),
+            Report::Link(serial, report) => {
+                let Some(&mut (id, ref mut link)) = self.links.get_mut(&serial) else { return };
+                match report {
+                    link::Report::Received(bytes) => replica.receive(id, &bytes),
+                    link::Report::Room => link.has_room = true,
+                    link::Report::Closed => {
+                        self.close(id);
+                        replica.closed(id);
+                    }
+                }
+            }
+        }
+    }
+}
+
+impl Surroundings for Field {
+    fn now(&mut self) -> Now {
+        Now { wall: crate::wall_clock(), steady: Millis(self.started.elapsed().as_millis() as u64) }
+    }
+
+    fn deliver(&mut self, replica: &mut Replica) {
+        replica.tick(self.now());
+        self.stillborn.drain(..).for_each(|id| replica.closed(id));
+        if self.in_range.has_changed().unwrap_or(false) {
+            let heard = |(address, peer): (&Address, &InRange)| Heard { address: *address, beacon: peer.beacon.clone() };
+            let heard = self.in_range.borrow_and_update().iter().map(heard).collect();
+            replica.hear(heard);
+        }
+        for _ in 0..self.reports.len() {
+            let Ok(report) = self.reports.try_recv() else { break };
+            self.take(report, replica);
+        }
+    }
+
+    fn act(&mut self, action: Action) {
+        match action {
+            Action::Beacon(beacon) => drop(self.beacon.send_replace(beacon)),
+            Action::Dial { link, address } => {
+                let routes = self.in_range.borrow().get(&address).map(|peer| peer.routes.clone());
+                match routes {
+                    Some(routes) => self.open(link, link::End::Dial(routes)),
+                    None => self.stillborn.push(link),
+                }
+            }
+            Action::Sendable(id) => {
+                if let Some((_, link)) = self.serials.get(&id).and_then(|serial| self.links.get_mut(serial)) {
+                    link.has_bytes = true;
+                }
+            }
+            Action::Close(id) => self.close(id),
+            Action::Respond { .. } | Action::Staged { .. } | Action::News => {}
+        }
+    }
+
+    fn transmit(&mut self, replica: &mut Replica) -> Result<(), DiskError> {
+        for (id, link) in self.links.values_mut().filter(|(_, link)| link.has_bytes && link.has_room) {
+            let mut chunk = Vec::new();
+            while link.has_bytes && chunk.len() < CHUNK / 2 {
+                let bytes = replica.transmit(*id, CHUNK - chunk.len())?;
+                link.has_bytes = !bytes.is_empty();
+                chunk.extend(bytes);
+            }
+            link.send(chunk);
+        }
+        Ok(())
+    }
+
+    fn patience(&mut self, wake: Option<Millis>) -> Option<Duration> {
+        if !self.stillborn.is_empty() {
+            return Some(Duration::ZERO);
+        }
+        wake.map(|wake| Duration::from_millis((wake - self.now().steady).0))
+    }
+
+    fn reset(&mut self) {
+        self.links.clear();
+        self.serials.clear();
+        self.stillborn.clear();
+        self.beacon.send_replace(None);
+        self.in_range.mark_changed();
+    }
+}

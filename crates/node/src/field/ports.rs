@@ -1,0 +1,72 @@
+//! Binding the sockets that other devices reach this one by.
+
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+
+use socket2::{Domain, Socket, Type};
+use tokio::net::{TcpListener, UdpSocket};
+
+use crate::{Config, StartError};
+
+pub struct Ports {
+    pub address: SocketAddr,
+    pub listener: TcpListener,
+    /// Has the listener's address, so an announcement's sender is also where to dial.
+    pub own: UdpSocket,
+    /// Hears broadcasts, as may other devices on the same computer.
+    pub shared: Option<UdpSocket>,
+}
+
+impl Ports {
+    pub fn bind(config: &Config) -> Result<Self, StartError> {
+        // A TCP port that the system picks may happen to be taken for UDP.
+        let mut tries = if config.links.port() == 0 { 20 } else { 1 };
+        let (listener, own) = loop {
+            tries -= 1;
+            match pair(config.links) {
+                Err(_) if tries > 0 => {}
+                bound => break bound.map_err(StartError::listening(config.links, "links"))?,
+            }
+        };
+        let address = listener.local_addr().map_err(StartError::listening(config.links, "links"))?;
+        let everywhere = (Ipv6Addr::UNSPECIFIED, config.discovery_port).into();
+        let shared = config.discovery.then(|| udp(everywhere, true)).transpose();
+        Ok(Self { address, listener, own, shared: shared.map_err(StartError::listening(everywhere, "discovery_port"))? })
+    }
+}
+
+fn pair(address: SocketAddr) -> io::Result<(TcpListener, UdpSocket)> {
+    let socket = bind(address, Type::STREAM, |socket| socket.set_reuse_address(true))?;
+    socket.listen(256)?;
+    let listener = TcpListener::from_std(socket.into())?;
+    let own = udp(listener.local_addr()?, false)?;
+    Ok((listener, own))
+}
+
+fn udp(address: SocketAddr, shared: bool) -> io::Result<UdpSocket> {
+    let prepare = |socket: &Socket| socket.set_broadcast(true).and(socket.set_reuse_port(shared));
+    UdpSocket::from_std(bind(address, Type::DGRAM, prepare)?.into())
+}
+
+/// `[::]` takes IPv4 too, and means `0.0.0.0` on a system without IPv6.
+fn bind(address: SocketAddr, kind: Type, prepare: impl Fn(&Socket) -> io::Result<()>) -> io::Result<Socket> {
+    let socket = match Socket::new(Domain::for_address(address), kind, None) {
+        Err(_) if address.ip() == IpAddr::from(Ipv6Addr::UNSPECIFIED) => {
+            return bind((Ipv4Addr::UNSPECIFIED, address.port()).into(), kind, prepare);
+        }
+        socket => socket?,
+    };
+    if address.is_ipv6() {
+        socket.set_only_v6(false)?;
+    }
+    prepare(&socket)?;
+    socket.set_nonblocking(true)?;
+    socket.bind(&address.into())?;
+    Ok(socket)
+}
+
+/// Undoes the IPv6 disguise that a socket of both kinds gives an IPv4 address.
+pub fn plain(mut address: SocketAddr) -> SocketAddr {
+    address.set_ip(address.ip().to_canonical());
+    address
+}

@@ -1,0 +1,156 @@
+//! A device's data folder: who it is, its settings, and its store.
+
+use std::fs::{self, DirBuilder};
+use std::net::SocketAddr;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use floodline_fleet::{Certificate, Enrolment, Fleet, SecretKey};
+use floodline_store::{OpenError, Settings, Store};
+use serde::{Deserialize, Serialize};
+
+use crate::stamped::{self, FileError};
+use crate::{Config, config};
+
+/// The same on every device that was enrolled at the same time.
+const FLEET: &str = "fleet";
+const KEY: &str = "device.key";
+const CONFIG: &str = "floodline.toml";
+const TOKEN: &str = "token";
+const ADDRESSES: &str = "addresses.json";
+
+#[derive(Debug, thiserror::Error)]
+pub enum FolderError {
+    #[error(
+        "{} is not a device's data folder: name one with --data, or make one with `floodline enrol` or `floodline join`",
+        .0.display()
+    )]
+    NotEnrolled(PathBuf),
+    #[error("{} already belongs to a device: name an empty folder", .0.display())]
+    Taken(PathBuf),
+    #[error("the device's key in {} is from another fleet than the fleet file beside it: copy both again", .0.display())]
+    Mismatched(PathBuf),
+    #[error("{} has a mistake in it: {problem}", path.display())]
+    Config { path: PathBuf, problem: String },
+    #[error(transparent)]
+    File(#[from] FileError),
+    #[error(transparent)]
+    Store(#[from] OpenError),
+}
+
+/// Where the device was listening when it last started.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Addresses {
+    pub api: Option<SocketAddr>,
+    pub links: Option<SocketAddr>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Folder(PathBuf);
+
+impl Folder {
+    pub fn open(path: impl Into<PathBuf>) -> Result<Self, FolderError> {
+        let path = path.into();
+        match fs::metadata(path.join(KEY)).map_err(FileError::at(&path)) {
+            Err(error) if error.is_missing() => Err(FolderError::NotEnrolled(path)),
+            Err(error) => Err(error.into()),
+            Ok(_) => Ok(Self(path)),
+        }
+    }
+
+    /// Makes a folder that a device can be started on.
+    pub fn create(path: impl Into<PathBuf>, enrolment: &Enrolment, capacity: u64) -> Result<Self, FolderError> {
+        Self::create_with(path.into(), enrolment, capacity, None)
+    }
+
+    /// As `create`, for a device that was enrolled together with this one. Where the file system allows, the two
+    /// share one fleet file, which for thousands of devices is most of a folder.
+    pub fn create_sibling(
+        &self,
+        path: impl Into<PathBuf>,
+        enrolment: &Enrolment,
+        capacity: u64,
+    ) -> Result<Self, FolderError> {
+        Self::create_with(path.into(), enrolment, capacity, Some(self))
+    }
+
+    fn create_with(
+        path: PathBuf,
+        enrolment: &Enrolment,
+        capacity: u64,
+        sibling: Option<&Self>,
+    ) -> Result<Self, FolderError> {
+        if path.join(KEY).exists() {
+            return Err(FolderError::Taken(path));
+        }
+        DirBuilder::new().recursive(true).mode(0o700).create(&path).map_err(FileError::at(&path))?;
+        if sibling.is_none_or(|sibling| fs::hard_link(sibling.0.join(FLEET), path.join(FLEET)).is_err()) {
+            stamped::write(&path.join(FLEET), "fleet", &*enrolment.fleet)?;
+        }
+        if !path.join(CONFIG).exists() {
+            fs::write(path.join(CONFIG), config::template(capacity)).map_err(FileError::at(&path))?;
+        }
+        // Last, because it is what makes the folder a device's.
+        stamped::write(&path.join(KEY), "device key", &(&enrolment.certificate, &enrolment.secret))?;
+        Ok(Self(path))
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
+    pub fn enrolment(&self) -> Result<Enrolment, FolderError> {
+        let fleet: Fleet = stamped::read(&self.0.join(FLEET), "fleet")?;
+        let (certificate, secret): (Certificate, SecretKey) = stamped::read(&self.0.join(KEY), "device key")?;
+        if !certificate.is_issued_by(&fleet.root) {
+            return Err(FolderError::Mismatched(self.0.clone()));
+        }
+        Ok(Enrolment { fleet: Arc::new(fleet), certificate, secret })
+    }
+
+    /// A folder that was copied here may have come open to everyone. Some file systems cannot close it.
+    pub(crate) fn make_private(&self) {
+        let close = |path: &Path, mode| fs::set_permissions(path, fs::Permissions::from_mode(mode));
+        let files = [FLEET, KEY].iter().try_for_each(|name| close(&self.0.join(name), 0o600));
+        if let Err(error) = files.and(close(&self.0, 0o700)) {
+            tracing::warn!(%error, "other users of this computer may be able to read the device's key");
+        }
+    }
+
+    pub fn config(&self) -> Result<Config, FolderError> {
+        let path = self.0.join(CONFIG);
+        match fs::read_to_string(&path).map_err(FileError::at(&path)) {
+            Err(error) if error.is_missing() => Ok(Config::default()),
+            text => Config::parse(&text?).map_err(|problem| FolderError::Config { path, problem }),
+        }
+    }
+
+    /// What clients of the API must present. It is made when first asked for.
+    pub fn token(&self) -> Result<String, FolderError> {
+        let path = self.0.join(TOKEN);
+        match fs::read_to_string(&path) {
+            Ok(token) if !token.trim().is_empty() => Ok(token.trim().to_owned()),
+            _ => {
+                let token = format!("{:032x}", u128::from_le_bytes(crate::random()));
+                stamped::replace(&path, token.as_bytes())?;
+                Ok(token)
+            }
+        }
+    }
+
+    pub fn addresses(&self) -> Option<Addresses> {
+        serde_json::from_slice(&fs::read(self.0.join(ADDRESSES)).ok()?).ok()
+    }
+
+    pub(crate) fn note_addresses(&self, addresses: Addresses) -> Result<(), FolderError> {
+        let (path, text) = (self.0.join(ADDRESSES), serde_json::to_vec(&addresses).expect("addresses always encode"));
+        Ok(fs::write(&path, text).map_err(FileError::at(&path))?)
+    }
+
+    /// The store of a device that is not running.
+    pub fn store(&self) -> Result<Store, FolderError> {
+        let cap = self.config()?.capacity_for(self.enrolment()?.certificate.claims.role);
+        Ok(Store::open(&self.0, Settings::capped(cap))?)
+    }
+}

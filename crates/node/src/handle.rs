@@ -1,0 +1,135 @@
+//! How code in the same process asks things of a running device.
+
+use std::sync::Arc;
+
+use floodline_api::{Request, Response, Session, Stage, UpdateId};
+use floodline_disk::{Disk, DiskError, Table};
+use floodline_fleet::{Claims, Enrolment, Fleet};
+use tokio::sync::{broadcast, mpsc, oneshot};
+
+use crate::Bell;
+
+/// Why a device could give no answer at all. A write that gets this may or may not have been made: retry it with
+/// the same key.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unavailable {
+    #[error(transparent)]
+    Disk(#[from] DiskError),
+    #[error("the device has stopped: start it again")]
+    Stopped,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// The device's log has grown, so a search may find more than before.
+    News,
+    /// One of this device's writes has reached a further stage.
+    Staged { update: UpdateId, stage: Stage },
+}
+
+pub(crate) type Answer<T> = oneshot::Sender<Result<T, Unavailable>>;
+/// Is told whether the sync that followed a piece of work succeeded.
+pub(crate) type AfterSync = Box<dyn FnOnce(Result<(), Unavailable>)>;
+pub(crate) type DeskWork = Box<dyn FnOnce(Result<DeskRows, Unavailable>) -> Option<AfterSync> + Send>;
+
+pub(crate) enum Errand {
+    Request(Request, Option<Session>, Answer<Response>),
+    Desk(DeskWork),
+    Stop,
+}
+
+/// Cheap to clone. Its futures work on any async runtime.
+#[derive(Clone)]
+pub struct Handle {
+    pub(crate) errands: mpsc::Sender<Errand>,
+    pub(crate) events: broadcast::Sender<Event>,
+    pub(crate) bell: Bell,
+    pub(crate) enrolment: Arc<Enrolment>,
+    pub(crate) token: Arc<str>,
+}
+
+impl Handle {
+    /// `session` is the one from this client's latest response, if it has had one.
+    pub async fn request(&self, request: Request, session: Option<Session>) -> Result<Response, Unavailable> {
+        let (answer, answered) = oneshot::channel();
+        self.send(Errand::Request(request, session, answer)).await?;
+        answered.await.unwrap_or(Err(Unavailable::Stopped))
+    }
+
+    /// A subscriber that falls behind is told that it has lagged, which it should take as [`Event::News`].
+    pub fn subscribe(&self) -> broadcast::Receiver<Event> {
+        self.events.subscribe()
+    }
+
+    /// Reads and changes the rows that the desk keeps on this device, atomically, and returns once that is synced.
+    /// `work` runs on the replica's thread, so it must be quick.
+    pub async fn desk<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut DeskRows) -> T + Send + 'static,
+    ) -> Result<T, Unavailable> {
+        let (answer, answered) = oneshot::channel();
+        let work: DeskWork = Box::new(move |rows| match rows.map(|mut rows| work(&mut rows)) {
+            Ok(value) => Some(Box::new(move |synced| drop(answer.send(synced.map(|()| value))))),
+            Err(error) => {
+                let _ = answer.send(Err(error));
+                None
+            }
+        });
+        self.send(Errand::Desk(work)).await?;
+        answered.await.unwrap_or(Err(Unavailable::Stopped))
+    }
+
+    /// Who this device is.
+    pub fn claims(&self) -> &Claims {
+        &self.enrolment.certificate.claims
+    }
+
+    pub fn fleet(&self) -> &Fleet {
+        &self.enrolment.fleet
+    }
+
+    /// Whether this is the token in the data folder. The time taken says nothing of how near it was.
+    pub fn is_token(&self, candidate: &str) -> bool {
+        blake3::hash(candidate.as_bytes()) == blake3::hash(self.token.as_bytes())
+    }
+
+    /// Completes when the device has stopped, whether it was asked to or not.
+    pub async fn stopped(&self) {
+        self.errands.closed().await;
+    }
+
+    pub(crate) async fn send(&self, errand: Errand) -> Result<(), Unavailable> {
+        self.errands.send(errand).await.map_err(|_| Unavailable::Stopped)?;
+        self.bell.ring();
+        Ok(())
+    }
+}
+
+/// The rows of [`Table::Desk`], which never leave this device.
+pub struct DeskRows<'a>(pub(crate) &'a mut dyn Disk);
+
+impl DeskRows<'_> {
+    pub fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
+        self.0.get(Table::Desk, key)
+    }
+
+    /// Visits the rows whose keys start with `prefix`, in order, until `visit` returns false.
+    pub fn scan(&self, prefix: &[u8], mut visit: impl FnMut(&[u8], &[u8]) -> bool) {
+        self.0.scan(Table::Desk, prefix, &mut |key, value| key.starts_with(prefix) && visit(key, value));
+    }
+
+    /// The desk may have a sixteenth of the device, so that it never crowds out a write.
+    pub fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), DiskError> {
+        let growth = (key.len() + value.len()).saturating_sub(self.get(key).map_or(0, |old| key.len() + old.len()));
+        let allowed = (self.0.capacity() / 16).saturating_sub(self.0.bytes(Table::Desk)).min(self.0.room());
+        if growth as u64 > allowed {
+            return Err(DiskError::Full);
+        }
+        self.0.put(Table::Desk, key, value);
+        Ok(())
+    }
+
+    pub fn delete(&mut self, key: &[u8]) {
+        self.0.delete(Table::Desk, key);
+    }
+}

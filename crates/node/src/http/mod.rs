@@ -1,0 +1,63 @@
+//! The HTTP/JSON API.
+
+mod metrics;
+mod reply;
+mod routes;
+
+use std::net::SocketAddr;
+
+use axum::extract::{DefaultBodyLimit, Request, State};
+use axum::http::{StatusCode, header};
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use axum::serve::ListenerExt;
+use axum::{Json, Router};
+use tokio::net::TcpListener;
+
+use self::reply::Problem;
+pub use self::routes::openapi;
+use crate::{Config, Handle, StartError};
+
+/// Room for the largest write even if every character of it is escaped.
+const MAX_BODY_BYTES: usize = 8 * floodline_record::MAX_WRITE_BYTES;
+
+pub fn serve(config: &Config, handle: Handle, pages: Router) -> Result<SocketAddr, StartError> {
+    let bind = || {
+        let listener = std::net::TcpListener::bind(config.api)?;
+        listener.set_nonblocking(true)?;
+        Ok((listener.local_addr()?, TcpListener::from_std(listener)?))
+    };
+    let (address, listener) = bind().map_err(StartError::listening(config.api, "api"))?;
+
+    let mut api = Router::new().nest("/v1", routes::v1()).route("/metrics", get(metrics::metrics));
+    api = match config.require_token {
+        true => api.route_layer(from_fn_with_state(handle.clone(), require_token)),
+        false => api.route_layer(axum::middleware::from_fn(refuse_browsers)),
+    };
+    let api = api.route("/openapi.json", get(async || Json(openapi()))).layer(DefaultBodyLimit::max(MAX_BODY_BYTES));
+    let service = api.with_state(handle).merge(pages).into_make_service_with_connect_info::<SocketAddr>();
+    let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
+    tokio::spawn(axum::serve(listener, service).into_future());
+    Ok(address)
+}
+
+async fn require_token(State(handle): State<Handle>, request: Request, next: Next) -> Response {
+    let header = request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
+    if header.and_then(|value| value.strip_prefix("Bearer ")).is_some_and(|token| handle.is_token(token)) {
+        return next.run(request).await;
+    }
+    let advice = "send `Authorization: Bearer TOKEN`, with the token in the file `token` in the device's data folder";
+    let problem = Problem::new(StatusCode::UNAUTHORIZED, "unauthorized", advice);
+    ([(header::WWW_AUTHENTICATE, "Bearer")], problem).into_response()
+}
+
+/// With no token to stop it, any web page that is open on this computer could call the API.
+async fn refuse_browsers(request: Request, next: Next) -> Response {
+    let agent = request.headers().get(header::USER_AGENT);
+    if request.headers().contains_key(header::ORIGIN) || agent.is_some_and(|agent| agent.as_bytes().starts_with(b"Mozilla/")) {
+        let advice = "a browser may use the API only with a token: set `require_token = true` in floodline.toml";
+        return Problem::new(StatusCode::FORBIDDEN, "unauthorized", advice).into_response();
+    }
+    next.run(request).await
+}

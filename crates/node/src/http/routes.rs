@@ -1,0 +1,153 @@
+//! One route for each request, and their OpenAPI description.
+
+use axum::Router;
+use axum::http::StatusCode;
+use axum::routing::{get, post};
+use floodline_api::{
+    Create, DeviceId, Edit, Found, Kind, List, Listing, Reading, RecordId, Request, Search, Status, UpdateId, Written,
+};
+use serde::Deserialize;
+use utoipa::openapi::path::{ParameterBuilder, ParameterIn};
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa::openapi::{Content, Ref, ResponseBuilder};
+use utoipa::{IntoParams, OpenApi, PartialSchema};
+
+use super::reply::{Answer, Body, Client, Done, Outcome, Path, Problem, Query, StageNow};
+use crate::Handle;
+
+pub fn v1() -> Router<Handle> {
+    let lost_way = |status| async move { Problem::new(status, "no_such_route", "no such route: see /openapi.json") };
+    Router::new()
+        .route("/records", post(create).get(list))
+        .route("/records/{id}", get(read).patch(edit))
+        .route("/records/{id}/fetch", post(fetch))
+        .route("/records/{id}/release", post(release))
+        .route("/search", post(search))
+        .route("/updates/{id}/stage", get(stage))
+        .route("/devices/{number}/lost", post(lost))
+        .route("/devices/{number}/revoke", post(revoke))
+        .route("/status", get(status))
+        .method_not_allowed_fallback(move || lost_way(StatusCode::METHOD_NOT_ALLOWED))
+        .fallback(move || lost_way(StatusCode::NOT_FOUND))
+}
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "Floodline", description = "One device's view of the valley's records."),
+    paths(create, list, read, edit, fetch, release, search, stage, lost, revoke, status),
+    components(schemas(Problem)),
+    security(("token" = []))
+)]
+struct Description;
+
+pub fn openapi() -> utoipa::openapi::OpenApi {
+    let mut description = Description::openapi();
+    let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    description.components.get_or_insert_default().add_security_scheme("token", bearer);
+
+    let session = ParameterBuilder::new()
+        .name("Floodline-Session")
+        .parameter_in(ParameterIn::Header)
+        .description(Some("The `session` of this client's latest reply. A device that is behind it says `catching_up`."))
+        .schema(Some(String::schema()))
+        .build();
+    let problem = ResponseBuilder::new()
+        .description("What went wrong, and what to do")
+        .content("application/json", Content::new(Some(Ref::from_schema_name("Problem"))))
+        .build();
+    let paths = description.paths.paths.values_mut();
+    for operation in paths.flat_map(|path| [&mut path.get, &mut path.post, &mut path.patch]).flatten() {
+        operation.tags = None;
+        operation.parameters.get_or_insert_default().push(session.clone());
+        operation.responses.responses.insert("default".into(), problem.clone().into());
+    }
+    description
+}
+
+/// Make a record
+///
+/// The answer comes once the write is synced to this device's disk.
+#[utoipa::path(post, path = "/v1/records", request_body = Create, responses((status = OK, body = Answer<Written>)))]
+async fn create(client: Client, Body(create): Body<Create>) -> Outcome {
+    client.ask(Request::Create(create)).await
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Page {
+    /// `person`, `sighting`, `roster` or `supply`.
+    #[param(value_type = String)]
+    kind: Kind,
+    /// The `next` of the page before.
+    #[param(value_type = Option<String>)]
+    after: Option<RecordId>,
+    /// 100 if left out.
+    limit: Option<u32>,
+}
+
+/// List the records of one kind
+#[utoipa::path(get, path = "/v1/records", params(Page), responses((status = OK, body = Answer<Listing>)))]
+async fn list(client: Client, Query(Page { kind, after, limit }): Query<Page>) -> Outcome {
+    client.ask(Request::List(List { kind, after, limit: limit.unwrap_or(100) })).await
+}
+
+/// Read a record
+///
+/// It is whole, partial or unavailable here. The last says nothing of whether it exists, and so is not a 404.
+#[utoipa::path(get, path = "/v1/records/{id}", params(("id" = String, Path)), responses((status = OK, body = Answer<Reading>)))]
+async fn read(client: Client, Path(id): Path<RecordId>) -> Outcome {
+    client.ask(Request::Read(id)).await
+}
+
+/// Set, unset or add to some fields of a record
+#[utoipa::path(
+    patch, path = "/v1/records/{id}", params(("id" = String, Path)), request_body = Edit,
+    responses((status = OK, body = Answer<Written>))
+)]
+async fn edit(client: Client, Path(id): Path<RecordId>, Body(edit): Body<Edit>) -> Outcome {
+    client.ask(Request::Edit(id, edit)).await
+}
+
+/// Read a record, and send for whatever is missing
+#[utoipa::path(post, path = "/v1/records/{id}/fetch", params(("id" = String, Path)), responses((status = OK, body = Answer<Reading>)))]
+async fn fetch(client: Client, Path(id): Path<RecordId>) -> Outcome {
+    client.ask(Request::Fetch(id)).await
+}
+
+/// Stop keeping a record that this device wrote, once it is safe elsewhere
+#[utoipa::path(post, path = "/v1/records/{id}/release", params(("id" = String, Path)), responses((status = OK, body = Answer<Done>)))]
+async fn release(client: Client, Path(id): Path<RecordId>) -> Outcome {
+    client.ask(Request::Release(id)).await
+}
+
+/// Find people by name
+///
+/// A POST, so that names stay out of URLs and the logs that keep them.
+#[utoipa::path(post, path = "/v1/search", request_body = Search, responses((status = OK, body = Answer<Found>)))]
+async fn search(client: Client, Body(search): Body<Search>) -> Outcome {
+    client.ask(Request::Search(search)).await
+}
+
+/// Ask how safe one of this device's writes is
+#[utoipa::path(get, path = "/v1/updates/{id}/stage", params(("id" = String, Path)), responses((status = OK, body = Answer<StageNow>)))]
+async fn stage(client: Client, Path(id): Path<UpdateId>) -> Outcome {
+    client.ask(Request::Stage(id)).await
+}
+
+/// At a shelter: declare a device gone for good, so that its copies are made again
+#[utoipa::path(post, path = "/v1/devices/{number}/lost", params(("number" = u32, Path)), responses((status = OK, body = Answer<Done>)))]
+async fn lost(client: Client, Path(number): Path<u32>) -> Outcome {
+    client.ask(Request::DeclareLost(DeviceId(number))).await
+}
+
+/// At a shelter: declare a device lost, and have every device refuse its links and receipts
+#[utoipa::path(post, path = "/v1/devices/{number}/revoke", params(("number" = u32, Path)), responses((status = OK, body = Answer<Done>)))]
+async fn revoke(client: Client, Path(number): Path<u32>) -> Outcome {
+    client.ask(Request::Revoke(DeviceId(number))).await
+}
+
+/// Ask how the device is doing
+#[utoipa::path(get, path = "/v1/status", responses((status = OK, body = Answer<Status>)))]
+async fn status(client: Client) -> Outcome {
+    client.ask(Request::Status).await
+}

@@ -1,0 +1,39 @@
+//! A running Floodline device, as a library. The `floodline` program is a thin shell around it, and a phone
+//! app can be another: see `examples/embed.rs`.
+//!
+//! A [`Node`] has two threads. One owns the replica and its store, and turns a loop: take every input that is
+//! waiting, sync once, and act. The other does the waiting on sockets. Clients reach the first through a
+//! [`Handle`], as the HTTP API does, and other devices reach it through its [`Surroundings`].
+
+mod config;
+mod device;
+mod field;
+mod folder;
+mod handle;
+mod http;
+mod node;
+pub mod stamped;
+mod surroundings;
+
+pub use config::Config;
+pub use floodline_store::Syncing;
+pub use folder::{Addresses, Folder, FolderError};
+pub use handle::{DeskRows, Event, Handle, Unavailable};
+pub use http::openapi;
+pub use node::{Node, Setup, StartError};
+pub use surroundings::{Bell, Surroundings};
+
+/// Fresh randomness from the operating system.
+pub fn random<const N: usize>() -> [u8; N] {
+    let mut bytes = [0; N];
+    getrandom::fill(&mut bytes).expect("the operating system has a source of randomness");
+    bytes
+}
+
+/// What this device's clock says.
+pub fn wall_clock() -> floodline_record::Timestamp {
+    floodline_record::Timestamp(match std::time::SystemTime::UNIX_EPOCH.elapsed() {
+        Ok(since) => since.as_secs() as i64,
+        Err(before) => -(before.duration().as_secs() as i64),
+    })
+}

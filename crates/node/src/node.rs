@@ -1,0 +1,176 @@
+//! Starting and stopping a device.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+
+use axum::Router;
+use floodline_replica::Options;
+use floodline_store::{OpenError, Settings, Syncing};
+use tokio::runtime::Runtime;
+use tokio::sync::{broadcast, mpsc};
+
+use crate::device::{Device, MAX_ERRANDS, open_store};
+use crate::field::Field;
+use crate::handle::Errand;
+use crate::{Addresses, Bell, Config, Folder, FolderError, Handle, Surroundings, http};
+
+/// How far a subscriber may fall behind before it is told that it has lagged.
+const MAX_EVENTS: usize = 1024;
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error(transparent)]
+    Folder(#[from] FolderError),
+    #[error(transparent)]
+    Store(#[from] OpenError),
+    #[error("{address} is in use: stop the program that has it, or set `{key}` in floodline.toml to another port")]
+    PortInUse { address: SocketAddr, key: &'static str },
+    #[error("cannot listen on {address} ({cause}): check `{key}` in floodline.toml")]
+    CannotListen { address: SocketAddr, key: &'static str, cause: io::Error },
+    #[error("cannot start a thread: {0}")]
+    Thread(io::Error),
+}
+
+impl StartError {
+    pub(crate) fn listening(address: SocketAddr, key: &'static str) -> impl FnOnce(io::Error) -> Self {
+        move |cause| match cause.kind() {
+            io::ErrorKind::AddrInUse => Self::PortInUse { address, key },
+            _ => Self::CannotListen { address, key, cause },
+        }
+    }
+}
+
+type Pages = Box<dyn FnOnce(Handle) -> Router>;
+type MakeSurroundings = Box<dyn FnOnce(Bell) -> Box<dyn Surroundings>>;
+
+/// A device that is about to start. The defaults are those of the field.
+pub struct Setup {
+    folder: Folder,
+    /// As read from the folder.
+    pub config: Config,
+    pub options: Options,
+    pub syncing: Syncing,
+    /// Off for an app that uses only its [`Handle`].
+    pub serves_http: bool,
+    pages: Option<Pages>,
+    surroundings: Option<MakeSurroundings>,
+}
+
+impl Setup {
+    pub fn new(folder: Folder) -> Result<Self, FolderError> {
+        Ok(Self {
+            config: folder.config()?,
+            folder,
+            options: Options::default(),
+            syncing: Syncing::Real,
+            serves_http: true,
+            pages: None,
+            surroundings: None,
+        })
+    }
+
+    /// Serves these routes beside the API, without its token. `pages` may spawn tokio tasks.
+    pub fn with_pages(self, pages: impl FnOnce(Handle) -> Router + 'static) -> Self {
+        Self { pages: Some(Box::new(pages)), ..self }
+    }
+
+    /// Takes the place of the real clock and network, which are then never touched. `make` may spawn tokio tasks.
+    pub fn with_surroundings(self, make: impl FnOnce(Bell) -> Box<dyn Surroundings> + 'static) -> Self {
+        Self { surroundings: Some(Box::new(make)), ..self }
+    }
+
+    /// Blocks while the store is opened, and repaired if need be.
+    pub fn start(self) -> Result<Node, StartError> {
+        let Self { folder, config, .. } = &self;
+        let enrolment = folder.enrolment()?;
+        let token = folder.token()?.into();
+        let settings = Settings { cap: config.capacity_for(enrolment.certificate.claims.role), syncing: self.syncing };
+        let store = open_store(folder.path(), settings)?;
+        folder.make_private();
+
+        let sockets = Sockets::start().map_err(StartError::Thread)?;
+        let _context = sockets.runtime().enter();
+        let (errands, errands_to_run) = mpsc::channel(MAX_ERRANDS);
+        let (events, bell) = (broadcast::Sender::new(MAX_EVENTS), Bell::default());
+        let handle =
+            Handle { errands, events: events.clone(), bell: bell.clone(), enrolment: Arc::new(enrolment.clone()), token };
+
+        let mut addresses = Addresses { api: None, links: None };
+        let surroundings = match self.surroundings {
+            Some(make) => make(bell.clone()),
+            None => {
+                let field = Field::start(config, &enrolment.fleet, bell.clone())?;
+                addresses.links = Some(field.address());
+                Box::new(field)
+            }
+        };
+        if self.serves_http {
+            let pages = self.pages.map(|pages| pages(handle.clone())).unwrap_or_default();
+            addresses.api = Some(http::serve(config, handle.clone(), pages)?);
+        }
+        folder.note_addresses(addresses)?;
+
+        let (folder, options) = (folder.path().to_owned(), self.options);
+        let device = Device { folder, settings, enrolment, options, surroundings, bell, errands: errands_to_run, events };
+        let thread = std::thread::Builder::new().name("replica".into()).spawn(move || device.run(store));
+        Ok(Node { handle, addresses, thread: Some(thread.map_err(StartError::Thread)?), sockets })
+    }
+}
+
+/// The thread that waits on sockets. Unlike a bare runtime, it may be dropped inside another.
+struct Sockets(Option<Runtime>);
+
+impl Sockets {
+    fn start() -> io::Result<Self> {
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        builder.worker_threads(1).max_blocking_threads(4).thread_name("sockets").enable_all();
+        builder.build().map(|runtime| Self(Some(runtime)))
+    }
+
+    fn runtime(&self) -> &Runtime {
+        self.0.as_ref().expect("it is taken only when dropped")
+    }
+}
+
+impl Drop for Sockets {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.0.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+/// A running device. Dropping it finishes the requests that have been sent, closes the store, and unlocks the folder.
+pub struct Node {
+    handle: Handle,
+    addresses: Addresses,
+    thread: Option<JoinHandle<()>>,
+    sockets: Sockets,
+}
+
+impl Node {
+    pub fn handle(&self) -> &Handle {
+        &self.handle
+    }
+
+    pub fn addresses(&self) -> Addresses {
+        self.addresses
+    }
+
+    /// For callers that have no async runtime of their own.
+    pub fn block_on<T>(&self, future: impl Future<Output = T>) -> T {
+        self.sockets.runtime().block_on(future)
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        let handle = self.handle.clone();
+        self.sockets.runtime().spawn(async move { handle.send(Errand::Stop).await });
+        if let Some(thread) = self.thread.take() {
+            let _ = thread.join();
+        }
+    }
+}

@@ -1,0 +1,60 @@
+//! Small private files that say what they are: a line of text with a version, a value, and a checksum.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+const VERSION: &str = "1";
+
+#[derive(Debug, thiserror::Error)]
+pub enum FileError {
+    #[error("cannot use {}: {cause}", path.display())]
+    Io { path: PathBuf, cause: io::Error },
+    #[error("{} is damaged, or is not a Floodline {kind} file: copy it again from where it came from", path.display())]
+    Damaged { path: PathBuf, kind: &'static str },
+    #[error("{} was written by a later floodline: upgrade this one (nothing was changed)", path.display())]
+    UnknownVersion { path: PathBuf },
+}
+
+impl FileError {
+    pub fn at(path: &Path) -> impl FnOnce(io::Error) -> Self {
+        move |cause| Self::Io { path: path.to_owned(), cause }
+    }
+
+    pub fn is_missing(&self) -> bool {
+        matches!(self, Self::Io { cause, .. } if cause.kind() == io::ErrorKind::NotFound)
+    }
+}
+
+pub fn write(path: &Path, kind: &'static str, value: &impl Serialize) -> Result<(), FileError> {
+    let heading = format!("floodline {kind} {VERSION}\n").into_bytes();
+    let mut bytes = postcard::to_extend(value, heading).expect("values always encode");
+    bytes.extend(blake3::hash(&bytes).as_bytes());
+    replace(path, &bytes)
+}
+
+pub fn read<T: DeserializeOwned>(path: &Path, kind: &'static str) -> Result<T, FileError> {
+    let bytes = fs::read(path).map_err(FileError::at(path))?;
+    let damaged = || FileError::Damaged { path: path.to_owned(), kind };
+    let (summed, _) = bytes.split_last_chunk().filter(|(summed, sum)| blake3::hash(summed) == **sum).ok_or_else(damaged)?;
+    let versioned = summed.strip_prefix(format!("floodline {kind} ").as_bytes()).ok_or_else(damaged)?;
+    let value = versioned.strip_prefix(format!("{VERSION}\n").as_bytes());
+    postcard::from_bytes(value.ok_or(FileError::UnknownVersion { path: path.to_owned() })?).map_err(|_| damaged())
+}
+
+/// Writes a file that only its owner can read. After a power cut it is whole, or as it was before.
+pub fn replace(path: &Path, bytes: &[u8]) -> Result<(), FileError> {
+    let draft = path.with_extension("draft");
+    let attempt = || {
+        let mut file = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+        file.write_all(bytes)?;
+        file.sync_all()?;
+        fs::rename(&draft, path)?;
+        File::open(path.parent().filter(|folder| *folder != Path::new("")).unwrap_or(Path::new(".")))?.sync_all()
+    };
+    attempt().map_err(FileError::at(path))
+}

@@ -1,0 +1,47 @@
+//! Where a device's time, beacons and links come from. It is all that differs between the field and the lab.
+
+use std::sync::{Arc, Condvar, Mutex, PoisonError};
+use std::time::Duration;
+
+use floodline_disk::DiskError;
+use floodline_replica::{Action, Millis, Now, Replica};
+
+/// Each turn of the device's loop calls `deliver`, hands the replica its clients' requests, syncs, calls `act` for
+/// each action, and then `transmit` and `patience`. All calls are on the replica's thread.
+pub trait Surroundings: Send {
+    /// The time at which to open a replica.
+    fn now(&mut self) -> Now;
+
+    /// Sets the replica's clock, and gives it the beacons, links and bytes that have come since the last turn.
+    fn deliver(&mut self, replica: &mut Replica);
+
+    /// Is shown every action but responses. `Staged` and `News` have already gone to subscribers.
+    fn act(&mut self, action: Action);
+
+    /// Takes from the replica as much as each link has room for.
+    fn transmit(&mut self, replica: &mut Replica) -> Result<(), DiskError>;
+
+    /// How long the loop may sleep, if the replica's next timer is at `wake`. None is until the [`Bell`] rings.
+    fn patience(&mut self, wake: Option<Millis>) -> Option<Duration>;
+
+    /// The disk has failed, and the replica with it. Its links and its beacon are void, and the one that is
+    /// opened next has heard nothing.
+    fn reset(&mut self);
+}
+
+/// Has the loop take another turn.
+#[derive(Clone, Default)]
+pub struct Bell(Arc<(Mutex<bool>, Condvar)>);
+
+impl Bell {
+    pub fn ring(&self) {
+        *self.0.0.lock().unwrap_or_else(PoisonError::into_inner) = true;
+        self.0.1.notify_one();
+    }
+
+    pub(crate) fn wait(&self, patience: Option<Duration>) {
+        let rung = self.0.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let waited = self.0.1.wait_timeout_while(rung, patience.unwrap_or(Duration::MAX), |rung| !*rung);
+        *waited.unwrap_or_else(PoisonError::into_inner).0 = false;
+    }
+}

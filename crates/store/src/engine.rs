@@ -1,0 +1,309 @@
+//! The database: one ordered map from keys to checksummed values, changed a batch at a time.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{BufReader, Read};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use floodline_disk::DiskError;
+use rusqlite::config::DbConfig;
+use rusqlite::types::ValueRef;
+use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, ffi, params};
+
+use crate::files::{Files, page_is_sound};
+use crate::plan::{PAGE_SIZES, Plan};
+use crate::vfs::{Vfs, reserve_page_sums};
+use crate::{OpenError, Syncing, drive_error};
+
+pub const FORMAT: u32 = 1;
+
+/// A short value sits beside its key, so that finding it walks one tree. A long one would make that tree deep
+/// and every comparison slow, so it goes in `long`, and `value` holds its id.
+const SCHEMA: &str = "
+    CREATE TABLE rows (key BLOB PRIMARY KEY, sum INTEGER, value) WITHOUT ROWID;
+    CREATE TABLE long (id INTEGER PRIMARY KEY, value BLOB);";
+
+/// What a key has in the database now.
+#[derive(Clone, Copy)]
+pub struct Stored {
+    pub length: usize,
+    long: Option<i64>,
+}
+
+pub struct Change {
+    pub old: Option<Stored>,
+    pub new: Option<Vec<u8>>,
+}
+
+pub type Batch = BTreeMap<Vec<u8>, Change>;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Direction {
+    Up,
+    Down,
+}
+
+pub struct Engine {
+    // Dropped in this order: the connection uses the file system.
+    connection: Connection,
+    vfs: Vfs,
+    path: PathBuf,
+    page_size: u64,
+}
+
+fn disk_error(error: rusqlite::Error) -> DiskError {
+    let Some(failure) = error.sqlite_error() else { return DiskError::Damaged(error.to_string()) };
+    match (failure.code, failure.extended_code.get()) {
+        (ErrorCode::DiskFull, _) => DiskError::Full,
+        (_, ffi::SQLITE_IOERR_DATA) => DiskError::Damaged("a page fails its checksum".into()),
+        (ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase | ErrorCode::Unknown, _)
+        | (_, ffi::SQLITE_IOERR_SHORT_READ) => DiskError::Damaged(error.to_string()),
+        _ => DiskError::Failed(error.to_string()),
+    }
+}
+
+fn row_sum(key: &[u8], value: &[u8]) -> i32 {
+    let mut hasher = crc32fast::Hasher::new_with_initial(key.len() as u32);
+    hasher.update(key);
+    hasher.update(value);
+    hasher.finalize() as i32
+}
+
+pub fn bad_row() -> DiskError {
+    DiskError::Damaged("a row fails its checksum".into())
+}
+
+/// A database's first page, if it has one and that is sound. Its length is the page size.
+pub fn first_page(path: &Path) -> Option<Vec<u8>> {
+    let file = File::open(path).ok()?;
+    PAGE_SIZES.into_iter().find_map(|size| {
+        let mut page = vec![0; size as usize];
+        file.read_exact_at(&mut page, 0).ok()?;
+        (page[16..18] == (size as u16).to_be_bytes() && page_is_sound(&page, 0)).then_some(page)
+    })
+}
+
+impl Engine {
+    /// Makes the database if there is none.
+    pub fn open(path: &Path, plan: Plan, syncing: Syncing) -> Result<Self, OpenError> {
+        let engine = Self::connect(path, plan, syncing, true)?;
+        match engine.number("PRAGMA user_version")? as u32 {
+            0 if engine.number("PRAGMA page_count")? <= 1 => engine.create()?,
+            FORMAT => {}
+            found => return Err(OpenError::UnknownFormat { found }),
+        }
+        engine.run(&format!(
+            "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA secure_delete = OFF;
+             PRAGMA cache_size = -{}; PRAGMA max_page_count = {};
+             PRAGMA wal_autocheckpoint = {}; PRAGMA journal_size_limit = {};",
+            plan.cache_bytes() / 1024,
+            plan.database_limit() / engine.page_size,
+            plan.log_limit() / engine.page_size,
+            plan.log_limit() * 5 / 4,
+        ))?;
+        engine.vfs.files().promise(engine.length()?);
+        Ok(engine)
+    }
+
+    /// Opens a damaged database, to read whatever can be read.
+    pub fn open_damaged(path: &Path, plan: Plan) -> Result<Self, DiskError> {
+        let engine = Self::connect(path, plan, Syncing::Real, false)?;
+        for setting in [DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, DbConfig::SQLITE_DBCONFIG_WRITABLE_SCHEMA] {
+            engine.connection.set_db_config(setting, true).map_err(disk_error)?;
+        }
+        engine.run("PRAGMA cell_size_check = ON")?;
+        Ok(engine)
+    }
+
+    fn connect(path: &Path, plan: Plan, syncing: Syncing, checks_pages: bool) -> Result<Self, DiskError> {
+        let page_size = first_page(path).map_or(plan.page_size(), |page| page.len() as u64);
+        let vfs = Vfs::register(Files::new(plan.budget, page_size, syncing, checks_pages));
+        let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_CREATE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+        let connection = Connection::open_with_flags_and_vfs(path, flags, vfs.name()).map_err(disk_error)?;
+        connection.set_prepared_statement_cache_capacity(32);
+        let engine = Self { connection, vfs, path: path.to_owned(), page_size };
+        engine.run("PRAGMA locking_mode = EXCLUSIVE; PRAGMA temp_store = MEMORY;")?;
+        engine.run(&format!("PRAGMA page_size = {page_size}"))?;
+        if path.metadata().map_err(drive_error)?.len() == 0 {
+            reserve_page_sums(&engine.connection);
+        }
+        Ok(engine)
+    }
+
+    fn create(&self) -> Result<(), DiskError> {
+        self.run(&format!("BEGIN; {SCHEMA} PRAGMA user_version = {FORMAT}; COMMIT;"))
+    }
+
+    pub fn stored(&self, key: &[u8]) -> Result<Option<Stored>, DiskError> {
+        let sql = "SELECT iif(typeof(value) = 'integer', value, NULL),
+                          iif(typeof(value) = 'integer', (SELECT length(value) FROM long WHERE id = rows.value), length(value))
+                   FROM rows WHERE key = ?";
+        let mut select = self.connection.prepare_cached(sql).map_err(disk_error)?;
+        let stored = select.query_row([key], |row| Ok(Stored { long: row.get(0)?, length: row.get::<_, u32>(1)? as usize }));
+        stored.optional().map_err(disk_error)
+    }
+
+    pub fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, DiskError> {
+        let mut found = Ok(None);
+        self.select("SELECT key, sum, value FROM rows WHERE key = ?", key, &mut |_, value| {
+            found = value.map(|value| Some(value.to_vec())).ok_or_else(bad_row);
+            false
+        })?;
+        found
+    }
+
+    /// Visits rows from `from` on, until `visit` returns false. A damaged row has no value.
+    pub fn scan(
+        &self,
+        from: &[u8],
+        direction: Direction,
+        visit: &mut dyn FnMut(&[u8], Option<&[u8]>) -> bool,
+    ) -> Result<(), DiskError> {
+        let sql = match direction {
+            Direction::Up => "SELECT key, sum, value FROM rows WHERE key >= ? ORDER BY key",
+            Direction::Down => "SELECT key, sum, value FROM rows WHERE key < ? ORDER BY key DESC",
+        };
+        self.select(sql, from, visit)
+    }
+
+    fn select(
+        &self,
+        sql: &str,
+        key: &[u8],
+        visit: &mut dyn FnMut(&[u8], Option<&[u8]>) -> bool,
+    ) -> Result<(), DiskError> {
+        let mut select = self.connection.prepare_cached(sql).map_err(disk_error)?;
+        let mut rows = select.query([key]).map_err(disk_error)?;
+        while let Some(row) = rows.next().map_err(disk_error)? {
+            let key = row.get_ref_unwrap(0).as_blob().unwrap_or_default();
+            let long;
+            let value = match row.get_ref_unwrap(2) {
+                ValueRef::Integer(id) => {
+                    long = self.long(id)?;
+                    long.as_deref()
+                }
+                short => short.as_blob().ok(),
+            };
+            let sum = row.get::<_, i32>(1).ok();
+            if !visit(key, value.filter(|value| sum == Some(row_sum(key, value)))) {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// None if it is damaged.
+    fn long(&self, id: i64) -> Result<Option<Vec<u8>>, DiskError> {
+        let mut select = self.connection.prepare_cached("SELECT value FROM long WHERE id = ?").map_err(disk_error)?;
+        match select.query_row([id], |row| row.get(0)).map_err(disk_error) {
+            Err(DiskError::Damaged(_)) => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    /// The write-ahead log needs one sync, but holds every new page twice for a moment. A batch that is too
+    /// large for that goes through a rollback journal, which needs three syncs and copies only overwritten pages.
+    pub fn commit(&self, batch: &Batch) -> Result<(), DiskError> {
+        match self.transact(batch) {
+            Err(DiskError::Full) => {}
+            done => return done,
+        }
+        self.run("PRAGMA journal_mode = TRUNCATE")?;
+        let done = self.transact(batch);
+        done.and(self.run("PRAGMA journal_mode = WAL"))
+    }
+
+    fn transact(&self, batch: &Batch) -> Result<(), DiskError> {
+        let before = self.length()?;
+        let attempt = || {
+            self.execute("BEGIN", [])?;
+            self.apply(batch)?;
+            if !self.vfs.files().promise(self.length()?) {
+                return Err(DiskError::Full);
+            }
+            self.execute("COMMIT", [])
+        };
+        let done = attempt();
+        if done.is_err() {
+            self.vfs.files().promise(before);
+            if !self.connection.is_autocommit() {
+                self.run("ROLLBACK")?;
+            }
+        }
+        done
+    }
+
+    fn apply(&self, batch: &Batch) -> Result<(), DiskError> {
+        // What goes, goes first, so that its pages can be used again.
+        for (key, change) in batch {
+            let Some(old) = change.old else { continue };
+            if let Some(id) = old.long {
+                self.execute("DELETE FROM long WHERE id = ?", [id])?;
+            }
+            if change.new.is_none() {
+                self.execute("DELETE FROM rows WHERE key = ?", [key])?;
+            }
+        }
+        // The most that SQLite keeps of a row inside a page of keys, less the row's header.
+        let short = self.page_size as usize / 4 - 40;
+        for (key, change) in batch {
+            let Some(value) = &change.new else { continue };
+            let (put, sum) = ("REPLACE INTO rows VALUES (?, ?, ?)", row_sum(key, value));
+            if key.len() + value.len() <= short {
+                self.execute(put, params![key, sum, value])?;
+            } else {
+                self.execute("INSERT INTO long (value) VALUES (?)", [value])?;
+                self.execute(put, params![key, sum, self.connection.last_insert_rowid()])?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The bytes of the pages that are in use.
+    pub fn used(&self) -> Result<u64, DiskError> {
+        Ok(self.length()?.saturating_sub(self.number("PRAGMA freelist_count")? * self.page_size))
+    }
+
+    /// How long the database's file is at this moment, without what is still in the log.
+    pub fn file_length(&self) -> u64 {
+        self.vfs.files().database_length()
+    }
+
+    /// Reads every page from the drive.
+    pub fn check_pages(&self) -> Result<(), DiskError> {
+        // A power cut may have torn a page that the log is about to replace.
+        self.run("PRAGMA wal_checkpoint(TRUNCATE)")?;
+        let mut file = BufReader::with_capacity(1 << 16, File::open(&self.path).map_err(drive_error)?);
+        let mut page = vec![0; self.page_size as usize];
+        for offset in (0..self.file_length()).step_by(page.len()) {
+            if file.read_exact(&mut page).is_err() || !page_is_sound(&page, offset) {
+                return Err(DiskError::Damaged(format!("the page at byte {offset} fails its checksum")));
+            }
+        }
+        Ok(())
+    }
+
+    /// Leaves the whole database in its one file.
+    pub fn close(self) -> Result<(), DiskError> {
+        self.run("PRAGMA wal_checkpoint(TRUNCATE)")
+    }
+
+    fn length(&self) -> Result<u64, DiskError> {
+        Ok(self.number("PRAGMA page_count")? * self.page_size)
+    }
+
+    fn number(&self, sql: &str) -> Result<u64, DiskError> {
+        let mut select = self.connection.prepare_cached(sql).map_err(disk_error)?;
+        select.query_row([], |row| row.get::<_, i64>(0)).map(|number| number as u64).map_err(disk_error)
+    }
+
+    fn execute(&self, sql: &str, values: impl rusqlite::Params) -> Result<(), DiskError> {
+        let mut statement = self.connection.prepare_cached(sql).map_err(disk_error)?;
+        statement.execute(values).map(drop).map_err(disk_error)
+    }
+
+    fn run(&self, sql: &str) -> Result<(), DiskError> {
+        self.connection.execute_batch(sql).map_err(disk_error)
+    }
+}

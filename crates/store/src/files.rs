@@ -1,0 +1,268 @@
+//! The files under SQLite. Every byte that it writes passes through here, which is what makes the cap hard.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::fs::{File, OpenOptions};
+use std::io;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use crate::Syncing;
+
+/// SQLite is told to leave this much free at the end of each page.
+pub const PAGE_SUM_BYTES: usize = 4;
+
+/// The files of one database, and the rules that they share.
+pub struct Files {
+    pub page_size: usize,
+    pub syncing: Syncing,
+    /// Off only to rescue rows, which have checksums of their own.
+    pub checks_pages: bool,
+    ledger: Mutex<Ledger>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    Database,
+    /// The write-ahead log or the rollback journal. There is only one at a time.
+    Journal,
+}
+
+struct Ledger {
+    budget: u64,
+    database: u64,
+    /// The length that the database will have once the log is folded into it, which must never be refused.
+    promised: u64,
+    journal: u64,
+}
+
+impl Files {
+    pub fn new(budget: u64, page_size: u64, syncing: Syncing, checks_pages: bool) -> Arc<Self> {
+        let ledger = Mutex::new(Ledger { budget, database: 0, promised: 0, journal: 0 });
+        Arc::new(Self { page_size: page_size as usize, syncing, checks_pages, ledger })
+    }
+
+    /// Sets aside room for the database to grow to `length`, if there is any.
+    pub fn promise(&self, length: u64) -> bool {
+        let mut ledger = self.ledger();
+        let fits = length <= ledger.database || length + ledger.journal <= ledger.budget;
+        if fits {
+            ledger.promised = length;
+        }
+        fits
+    }
+
+    pub fn database_length(&self) -> u64 {
+        self.ledger().database
+    }
+
+    pub fn open(self: &Arc<Self>, path: &Path, purpose: Purpose) -> io::Result<OpenFile> {
+        let file = OpenOptions::new().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)?;
+        let length = file.metadata()?.len();
+        self.record(purpose, length);
+        let held = (self.syncing == Syncing::Simulated).then(|| Held { blocks: BTreeMap::new(), intact: length });
+        let unsynced_name = (length == 0).then(|| path.to_owned());
+        Ok(OpenFile { files: self.clone(), purpose, file, length, held, unsynced_name })
+    }
+
+    /// Only journals are ever removed.
+    pub fn remove(&self, path: &Path) -> io::Result<()> {
+        std::fs::remove_file(path)?;
+        self.record(Purpose::Journal, 0);
+        self.sync_name(path)
+    }
+
+    fn sync_name(&self, path: &Path) -> io::Result<()> {
+        match (self.syncing, path.parent()) {
+            (Syncing::Real, Some(folder)) => File::open(folder)?.sync_all(),
+            _ => Ok(()),
+        }
+    }
+
+    fn grow(&self, purpose: Purpose, length: u64) -> io::Result<()> {
+        let ledger = self.ledger();
+        let fits = match purpose {
+            Purpose::Database => length + ledger.journal <= ledger.budget,
+            Purpose::Journal => length + ledger.database.max(ledger.promised) <= ledger.budget,
+        };
+        drop(ledger);
+        if !fits {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        self.record(purpose, length);
+        Ok(())
+    }
+
+    fn record(&self, purpose: Purpose, length: u64) {
+        match purpose {
+            Purpose::Database => self.ledger().database = length,
+            Purpose::Journal => self.ledger().journal = length,
+        }
+    }
+
+    fn ledger(&self) -> MutexGuard<'_, Ledger> {
+        self.ledger.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// The offset is summed too, so that a page written to the wrong place is caught.
+fn page_sum(page: &[u8], offset: u64) -> [u8; PAGE_SUM_BYTES] {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(&offset.to_le_bytes());
+    hasher.update(&page[..page.len() - PAGE_SUM_BYTES]);
+    hasher.finalize().to_le_bytes()
+}
+
+/// A free page may never have been written. SQLite itself rejects a page of zeros that is in use.
+pub fn page_is_sound(page: &[u8], offset: u64) -> bool {
+    page.ends_with(&page_sum(page, offset)) || page.iter().all(|byte| *byte == 0)
+}
+
+pub struct OpenFile {
+    files: Arc<Files>,
+    purpose: Purpose,
+    file: File,
+    length: u64,
+    held: Option<Held>,
+    /// A new file is not safe until its folder has been synced too.
+    unsynced_name: Option<PathBuf>,
+}
+
+impl OpenFile {
+    pub fn length(&self) -> u64 {
+        self.length
+    }
+
+    /// Fills with zeros what lies past the end, and says whether all of `buffer` lay before it.
+    pub fn read(&self, buffer: &mut [u8], offset: u64) -> io::Result<bool> {
+        match &self.held {
+            Some(held) => held.read(&self.file, buffer, offset)?,
+            None => read_below(&self.file, self.length, buffer, offset)?,
+        }
+        if self.files.checks_pages && self.is_page(buffer) && !page_is_sound(buffer, offset) {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
+        Ok(offset + buffer.len() as u64 <= self.length)
+    }
+
+    pub fn write(&mut self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        let end = offset + bytes.len() as u64;
+        if end > self.length {
+            self.files.grow(self.purpose, end)?;
+            self.length = end;
+        }
+        let summed;
+        let bytes = if self.is_page(bytes) {
+            summed = [&bytes[..bytes.len() - PAGE_SUM_BYTES], &page_sum(bytes, offset)].concat();
+            &summed
+        } else {
+            bytes
+        };
+        match &mut self.held {
+            Some(held) => held.write(&self.file, bytes, offset),
+            None => self.file.write_all_at(bytes, offset),
+        }
+    }
+
+    pub fn set_length(&mut self, length: u64) -> io::Result<()> {
+        if length == self.length {
+            return Ok(());
+        }
+        if length > self.length {
+            self.files.grow(self.purpose, length)?;
+        }
+        // Even a simulated drive shrinks at once, or the room could not be given to the other file.
+        self.file.set_len(length)?;
+        self.files.record(self.purpose, length);
+        self.length = length;
+        if let Some(held) = &mut self.held {
+            held.cut(length);
+        }
+        Ok(())
+    }
+
+    pub fn sync(&mut self) -> io::Result<()> {
+        match &mut self.held {
+            Some(held) => held.release(&self.file, self.length)?,
+            None => self.file.sync_data()?,
+        }
+        self.unsynced_name.take().map_or(Ok(()), |path| self.files.sync_name(&path))
+    }
+
+    fn is_page(&self, bytes: &[u8]) -> bool {
+        self.purpose == Purpose::Database && bytes.len() == self.files.page_size
+    }
+}
+
+/// Reads the part of the range that is below `length`, and zeroes the rest.
+fn read_below(file: &File, length: u64, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+    let (present, absent) = buffer.split_at_mut(length.saturating_sub(offset).min(buffer.len() as u64) as usize);
+    absent.fill(0);
+    file.read_exact_at(present, offset)
+}
+
+const BLOCK: u64 = 4096;
+
+/// Writes that have not been synced, which die with the process.
+struct Held {
+    blocks: BTreeMap<u64, Vec<u8>>,
+    /// How much of the real file there is to read.
+    intact: u64,
+}
+
+/// Splits a range at the edges of blocks: each block's offset, the range within it, and the range within the whole.
+fn pieces(offset: u64, length: usize) -> impl Iterator<Item = (u64, std::ops::Range<usize>, std::ops::Range<usize>)> {
+    let end = offset + length as u64;
+    (offset / BLOCK..end.div_ceil(BLOCK)).map(move |number| {
+        let block = number * BLOCK;
+        let (from, to) = (offset.max(block), end.min(block + BLOCK));
+        (block, (from - block) as usize..(to - block) as usize, (from - offset) as usize..(to - offset) as usize)
+    })
+}
+
+impl Held {
+    fn read(&self, file: &File, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        for (block, inside, part) in pieces(offset, buffer.len()) {
+            match self.blocks.get(&block) {
+                Some(bytes) => buffer[part].copy_from_slice(&bytes[inside]),
+                None => read_below(file, self.intact, &mut buffer[part], block + inside.start as u64)?,
+            }
+        }
+        Ok(())
+    }
+
+    fn write(&mut self, file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
+        for (block, inside, part) in pieces(offset, bytes.len()) {
+            let held = match self.blocks.entry(block) {
+                Entry::Occupied(entry) => entry.into_mut(),
+                Entry::Vacant(entry) => {
+                    let mut old = vec![0; BLOCK as usize];
+                    if inside.len() < old.len() {
+                        read_below(file, self.intact, &mut old, block)?;
+                    }
+                    entry.insert(old)
+                }
+            };
+            held[inside].copy_from_slice(&bytes[part]);
+        }
+        Ok(())
+    }
+
+    fn cut(&mut self, length: u64) {
+        self.intact = length;
+        self.blocks.retain(|block, bytes| {
+            bytes[length.saturating_sub(*block).min(BLOCK) as usize..].fill(0);
+            *block < length
+        });
+    }
+
+    fn release(&mut self, file: &File, length: u64) -> io::Result<()> {
+        for (block, bytes) in &self.blocks {
+            file.write_all_at(&bytes[..(length - block).min(BLOCK) as usize], *block)?;
+        }
+        self.blocks.clear();
+        self.intact = length;
+        Ok(())
+    }
+}

@@ -1,0 +1,42 @@
+//! A note, outside the database, of how far the database has got.
+//!
+//! SQLite takes a log that is cut short or has a flipped bit for one that a power cut interrupted, and silently
+//! opens an earlier state. The mark tells the two apart. It is written after each commit and never synced,
+//! so it may lag behind the database but is never ahead of a sound one.
+
+use std::fs::{File, OpenOptions};
+use std::io;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Progress {
+    pub commits: u64,
+    pub database_length: u64,
+}
+
+pub struct Mark(File);
+
+impl Mark {
+    pub fn open(path: &Path) -> io::Result<Self> {
+        OpenOptions::new().read(true).write(true).create(true).truncate(false).mode(0o600).open(path).map(Self)
+    }
+
+    /// A mark that is itself damaged claims nothing.
+    pub fn read(&self) -> Progress {
+        let mut words = [[0; 8]; 3];
+        let whole = self.0.read_exact_at(words.as_flattened_mut(), 0).is_ok();
+        let [commits, database_length, _] = words.map(u64::from_le_bytes);
+        let progress = Progress { commits, database_length };
+        if whole && encode(progress) == words { progress } else { Progress::default() }
+    }
+
+    pub fn write(&self, progress: Progress) -> io::Result<()> {
+        self.0.write_all_at(encode(progress).as_flattened(), 0)
+    }
+}
+
+fn encode(progress: Progress) -> [[u8; 8]; 3] {
+    let words = [progress.commits.to_le_bytes(), progress.database_length.to_le_bytes()];
+    [words[0], words[1], u64::from(crc32fast::hash(words.as_flattened())).to_le_bytes()]
+}
