@@ -75,7 +75,9 @@ pub fn decode(request: &Request, body: &[u8]) -> Result<Response, ClientError> {
             Request::Read(_) | Request::Fetch(_) => Reply::Reading(from_slice(body)?),
             Request::Search(_) => Reply::Found(from_slice(body)?),
             Request::List(_) => Reply::Listing(from_slice(body)?),
-            Request::Stage(_) => Reply::Stage(stage.ok_or(<serde_json::Error as serde::de::Error>::missing_field("stage"))?),
+            Request::Stage(_) => {
+                Reply::Stage(stage.ok_or(<serde_json::Error as serde::de::Error>::missing_field("stage"))?)
+            }
             Request::Status => Reply::Status(from_slice(body)?),
             Request::Release(_) | Request::DeclareLost(_) | Request::Revoke(_) => Reply::Done,
         }),

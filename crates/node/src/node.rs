@@ -83,7 +83,7 @@ impl Setup {
 
     /// Blocks while the store is opened, and repaired if need be.
     pub fn start(self) -> Result<Node, StartError> {
-        let Self { folder, config, .. } = &self;
+        let (folder, config) = (&self.folder, &self.config);
         let enrolment = folder.enrolment()?;
         let token = folder.token()?.into();
         let settings = Settings { cap: config.capacity_for(enrolment.certificate.claims.role), syncing: self.syncing };
@@ -94,8 +94,13 @@ impl Setup {
         let _context = sockets.runtime().enter();
         let (errands, errands_to_run) = mpsc::channel(MAX_ERRANDS);
         let (events, bell) = (broadcast::Sender::new(MAX_EVENTS), Bell::default());
-        let handle =
-            Handle { errands, events: events.clone(), bell: bell.clone(), enrolment: Arc::new(enrolment.clone()), token };
+        let handle = Handle {
+            errands,
+            events: events.clone(),
+            bell: bell.clone(),
+            enrolment: Arc::new(enrolment.clone()),
+            token,
+        };
 
         let mut addresses = Addresses { api: None, links: None };
         let surroundings = match self.surroundings {
@@ -113,7 +118,8 @@ impl Setup {
         folder.note_addresses(addresses)?;
 
         let (folder, options) = (folder.path().to_owned(), self.options);
-        let device = Device { folder, settings, enrolment, options, surroundings, bell, errands: errands_to_run, events };
+        let device =
+            Device { folder, settings, enrolment, options, surroundings, bell, errands: errands_to_run, events };
         let thread = std::thread::Builder::new().name("replica".into()).spawn(move || device.run(store));
         Ok(Node { handle, addresses, thread: Some(thread.map_err(StartError::Thread)?), sockets })
     }

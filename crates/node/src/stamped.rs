@@ -40,7 +40,8 @@ pub fn write(path: &Path, kind: &'static str, value: &impl Serialize) -> Result<
 pub fn read<T: DeserializeOwned>(path: &Path, kind: &'static str) -> Result<T, FileError> {
     let bytes = fs::read(path).map_err(FileError::at(path))?;
     let damaged = || FileError::Damaged { path: path.to_owned(), kind };
-    let (summed, _) = bytes.split_last_chunk().filter(|(summed, sum)| blake3::hash(summed) == **sum).ok_or_else(damaged)?;
+    let (summed, _) =
+        bytes.split_last_chunk().filter(|(summed, sum)| blake3::hash(summed) == **sum).ok_or_else(damaged)?;
     let versioned = summed.strip_prefix(format!("floodline {kind} ").as_bytes()).ok_or_else(damaged)?;
     let value = versioned.strip_prefix(format!("{VERSION}\n").as_bytes());
     postcard::from_bytes(value.ok_or(FileError::UnknownVersion { path: path.to_owned() })?).map_err(|_| damaged())

@@ -140,7 +140,8 @@ impl Engine {
                           iif(typeof(value) = 'integer', (SELECT length(value) FROM long WHERE id = rows.value), length(value))
                    FROM rows WHERE key = ?";
         let mut select = self.connection.prepare_cached(sql).map_err(disk_error)?;
-        let stored = select.query_row([key], |row| Ok(Stored { long: row.get(0)?, length: row.get::<_, u32>(1)? as usize }));
+        let stored =
+            select.query_row([key], |row| Ok(Stored { long: row.get(0)?, length: row.get::<_, u32>(1)? as usize }));
         stored.optional().map_err(disk_error)
     }
 

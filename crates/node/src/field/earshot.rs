@@ -58,7 +58,10 @@ impl Earshot {
     }
 
     pub fn in_range(&self) -> BTreeMap<Address, InRange> {
-        let view = |device: &Device| InRange { beacon: device.beacon.clone(), routes: device.routes.keys().copied().collect() };
+        let view = |device: &Device| InRange {
+            beacon: device.beacon.clone(),
+            routes: device.routes.keys().copied().collect(),
+        };
         self.0.iter().map(|(address, device)| (*address, view(device))).collect()
     }
 }

@@ -139,7 +139,8 @@ impl Surroundings for Field {
         replica.tick(self.now());
         self.stillborn.drain(..).for_each(|id| replica.closed(id));
         if self.in_range.has_changed().unwrap_or(false) {
-            let heard = |(address, peer): (&Address, &InRange)| Heard { address: *address, beacon: peer.beacon.clone() };
+            let heard =
+                |(address, peer): (&Address, &InRange)| Heard { address: *address, beacon: peer.beacon.clone() };
             let heard = self.in_range.borrow_and_update().iter().map(heard).collect();
             replica.hear(heard);
         }

@@ -31,7 +31,12 @@ impl Ports {
         let address = listener.local_addr().map_err(StartError::listening(config.links, "links"))?;
         let everywhere = (Ipv6Addr::UNSPECIFIED, config.discovery_port).into();
         let shared = config.discovery.then(|| udp(everywhere, true)).transpose();
-        Ok(Self { address, listener, own, shared: shared.map_err(StartError::listening(everywhere, "discovery_port"))? })
+        Ok(Self {
+            address,
+            listener,
+            own,
+            shared: shared.map_err(StartError::listening(everywhere, "discovery_port"))?,
+        })
     }
 }
 

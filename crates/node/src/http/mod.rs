@@ -55,7 +55,9 @@ async fn require_token(State(handle): State<Handle>, request: Request, next: Nex
 /// With no token to stop it, any web page that is open on this computer could call the API.
 async fn refuse_browsers(request: Request, next: Next) -> Response {
     let agent = request.headers().get(header::USER_AGENT);
-    if request.headers().contains_key(header::ORIGIN) || agent.is_some_and(|agent| agent.as_bytes().starts_with(b"Mozilla/")) {
+    if request.headers().contains_key(header::ORIGIN)
+        || agent.is_some_and(|agent| agent.as_bytes().starts_with(b"Mozilla/"))
+    {
         let advice = "a browser may use the API only with a token: set `require_token = true` in floodline.toml";
         return Problem::new(StatusCode::FORBIDDEN, "unauthorized", advice).into_response();
     }

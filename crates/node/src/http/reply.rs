@@ -89,7 +89,8 @@ impl From<JsonRejection> for Problem {
         match rejection.status() {
             StatusCode::PAYLOAD_TOO_LARGE => {
                 let most = floodline_record::MAX_WRITE_BYTES / 1024;
-                let advice = format!("the request is too large: one write holds at most {most} KB, so split it into edits");
+                let advice =
+                    format!("the request is too large: one write holds at most {most} KB, so split it into edits");
                 Self::new(rejection.status(), "too_large", advice)
             }
             _ => Self::new(StatusCode::BAD_REQUEST, "invalid", rejection.body_text()),

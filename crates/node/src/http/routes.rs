@@ -48,7 +48,9 @@ pub fn openapi() -> utoipa::openapi::OpenApi {
     let session = ParameterBuilder::new()
         .name("Floodline-Session")
         .parameter_in(ParameterIn::Header)
-        .description(Some("The `session` of this client's latest reply. A device that is behind it says `catching_up`."))
+        .description(Some(
+            "The `session` of this client's latest reply. A device that is behind it says `catching_up`.",
+        ))
         .schema(Some(String::schema()))
         .build();
     let problem = ResponseBuilder::new()

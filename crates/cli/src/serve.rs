@@ -1,0 +1,71 @@
+//! `floodline serve`: runs the device until it is told to stop.
+
+use std::io::IsTerminal;
+use std::net::SocketAddr;
+use std::path::Path;
+
+use anyhow::{Result, bail};
+use clap::{Args, ValueEnum};
+use floodline_node::{Folder, Node, Setup};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing::Level;
+
+#[derive(Args)]
+pub struct Serve {
+    /// Where the API and the pages listen, instead of `api` in floodline.toml
+    #[arg(long, value_name = "ADDRESS:PORT")]
+    api: Option<SocketAddr>,
+    /// Where other devices reach this one, instead of `links` in floodline.toml
+    #[arg(long, value_name = "ADDRESS:PORT")]
+    links: Option<SocketAddr>,
+    /// The least serious messages to log: error, warn, info, debug or trace
+    #[arg(long, env = "FLOODLINE_LOG", default_value = "info", value_name = "LEVEL")]
+    log: Level,
+    #[arg(long, value_enum, default_value = "text", value_name = "FORMAT")]
+    log_format: LogFormat,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum LogFormat {
+    Text,
+    Json,
+}
+
+impl Serve {
+    pub fn run(self, data: &Path) -> Result<()> {
+        self.start_logging();
+        let mut setup = Setup::new(Folder::open(data)?)?;
+        setup.config.api = self.api.unwrap_or(setup.config.api);
+        setup.config.links = self.links.unwrap_or(setup.config.links);
+        let node = setup.start()?;
+        node.block_on(until_told_to_stop(&node))?;
+        drop(node);
+        tracing::info!("stopped");
+        Ok(())
+    }
+
+    fn start_logging(&self) {
+        let logs = tracing_subscriber::fmt().with_max_level(self.log).with_writer(std::io::stderr);
+        match self.log_format {
+            LogFormat::Text => logs.with_target(false).with_ansi(std::io::stderr().is_terminal()).init(),
+            LogFormat::Json => logs.json().flatten_event(true).init(),
+        }
+    }
+}
+
+async fn until_told_to_stop(node: &Node) -> Result<()> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let (claims, addresses) = (node.handle().claims(), node.addresses());
+    tracing::info!(
+        device = claims.device.0,
+        role = claims.role.name(),
+        api = addresses.api.map(|address| format!("http://{address}")),
+        links = addresses.links.map(|address| address.to_string()),
+        "started"
+    );
+    tokio::select! {
+        _ = interrupt.recv() => Ok(()),
+        _ = terminate.recv() => Ok(()),
+        () = node.handle().stopped() => bail!("the device met a fault in floodline itself, and stopped: start it again"),
+    }
+}

@@ -1,0 +1,338 @@
+//! The store against a model, a cap, power cuts and damage.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use floodline_disk::{Disk, DiskError, MemoryDisk, Table};
+use floodline_store::{OpenError, Settings, Store, Syncing, repair};
+use rand_chacha::ChaCha8Rng;
+use rand_chacha::rand_core::{RngCore, SeedableRng};
+use tempfile::{TempDir, tempdir};
+
+const MB: u64 = 1_000_000;
+const TABLES: [Table; 3] = [Table::Outbox, Table::Slices, Table::Desk];
+
+type Rows = BTreeMap<(Table, Vec<u8>), Vec<u8>>;
+
+struct Dice(ChaCha8Rng);
+
+impl Dice {
+    fn new(seed: u64) -> Self {
+        Self(ChaCha8Rng::seed_from_u64(seed))
+    }
+
+    fn below(&mut self, bound: u64) -> u64 {
+        self.0.next_u64() % bound
+    }
+
+    fn bytes(&mut self, length: u64) -> Vec<u8> {
+        let mut bytes = vec![0; length as usize];
+        self.0.fill_bytes(&mut bytes);
+        bytes
+    }
+
+    /// Mostly small, sometimes up to `most`.
+    fn value(&mut self, most: u64) -> Vec<u8> {
+        let bound = [40, 40, 300, 3000, most][self.below(5) as usize];
+        let length = self.below(bound);
+        self.bytes(length)
+    }
+
+    fn place(&mut self, keys: u64) -> (Table, [u8; 8]) {
+        (TABLES[self.below(3) as usize], self.below(keys).to_be_bytes())
+    }
+}
+
+/// The tests that are not about syncing skip the wait for the drive.
+fn settings(cap: u64) -> Settings {
+    Settings { cap, syncing: Syncing::Simulated }
+}
+
+fn rows(disk: &dyn Disk) -> Rows {
+    let mut rows = Rows::new();
+    for table in TABLES {
+        disk.scan(table, &[], &mut |key, value| rows.insert((table, key.to_vec()), value.to_vec()).is_none());
+    }
+    rows
+}
+
+fn folder_bytes(folder: &Path) -> u64 {
+    let lengths = || -> Vec<u64> {
+        fs::read_dir(folder).unwrap().filter_map(|entry| Some(entry.ok()?.metadata().ok()?.len())).collect()
+    };
+    // Files are measured one after another, so only a measurement that holds still is of one moment.
+    let first = lengths();
+    if first == lengths() { first.iter().sum() } else { 0 }
+}
+
+/// Does `work`, and returns the most that the folder was seen to hold meanwhile.
+fn peak_during(folder: &Path, work: impl FnOnce() + Send) -> u64 {
+    std::thread::scope(|scope| {
+        let work = scope.spawn(work);
+        let mut peak = 0;
+        while !work.is_finished() {
+            peak = peak.max(folder_bytes(folder));
+        }
+        work.join().unwrap();
+        peak.max(folder_bytes(folder))
+    })
+}
+
+/// With simulated syncing, the files as they stand are what a power cut would leave.
+fn copy(folder: &Path) -> TempDir {
+    let copy = tempdir().unwrap();
+    for entry in fs::read_dir(folder).unwrap().map(Result::unwrap) {
+        fs::copy(entry.path(), copy.path().join(entry.file_name())).unwrap();
+    }
+    copy
+}
+
+#[test]
+fn behaves_as_the_disk_in_memory_does_across_power_cuts() {
+    for (seed, cap, syncing) in
+        [(1, 64 * MB, Syncing::Simulated), (2, 1000 * MB, Syncing::Simulated), (3, 64 * MB, Syncing::Real)]
+    {
+        let (mut dice, mut folder, settings) = (Dice::new(seed), tempdir().unwrap(), Settings { cap, syncing });
+        let (mut store, mut model) = (Store::open(folder.path(), settings).unwrap(), MemoryDisk::new(cap));
+        for _ in 0..6000 {
+            let (table, key) = dice.place(200);
+            match dice.below(200) {
+                0 => {
+                    let survivor = copy(folder.path());
+                    store = Store::open(survivor.path(), settings).unwrap();
+                    folder = survivor;
+                    model.cut_power();
+                    assert_eq!(rows(&store), rows(&model));
+                }
+                1..10 => assert_eq!(store.commit(), model.commit()),
+                10..40 => {
+                    let [found, expected] = [&store as &dyn Disk, &model].map(|disk| {
+                        let mut seen = Vec::new();
+                        disk.scan(table, &key, &mut |key, value| {
+                            seen.push((key.to_vec(), value.to_vec()));
+                            seen.len() < 7
+                        });
+                        seen
+                    });
+                    assert_eq!(found, expected);
+                }
+                40..90 => {
+                    [&mut store as &mut dyn Disk, &mut model].into_iter().for_each(|disk| disk.delete(table, &key))
+                }
+                _ => {
+                    let value = dice.value(60_000);
+                    store.put(table, &key, &value);
+                    model.put(table, &key, &value);
+                }
+            }
+            assert_eq!(store.get(table, &key), model.get(table, &key));
+            assert_eq!(store.bytes(table), model.bytes(table));
+        }
+    }
+}
+
+#[test]
+fn a_store_that_is_kept_full_commits_what_it_has_room_for_and_never_passes_its_cap() {
+    for (cap, largest, batch_bytes) in
+        [(MB, 60_000, 100_000), (8 * MB, 200_000, 800_000), (64 * MB, 200_000, 4_000_000)]
+    {
+        let (mut dice, folder) = (Dice::new(cap), tempdir().unwrap());
+        fs::write(folder.path().join("enrolment"), dice.bytes(cap / 50)).unwrap();
+        let peak = peak_during(folder.path(), || {
+            let mut store = Store::open(folder.path(), settings(cap)).unwrap();
+            let (mut oldest, mut next) = (0u64, 0u64);
+            for _ in 0..60 {
+                let mut written = 0;
+                while written < batch_bytes {
+                    let value = dice.value(largest);
+                    while store.room() < value.len() as u64 {
+                        store.delete(Table::Parcels, &oldest.to_be_bytes());
+                        oldest += 1;
+                    }
+                    store.put(Table::Parcels, &next.to_be_bytes(), &value);
+                    (next, written) = (next + 1, written + value.len());
+                }
+                store.commit().unwrap();
+            }
+            assert!(oldest > 0 && store.bytes(Table::Parcels) > store.capacity() * 8 / 10);
+        });
+        assert!(peak <= cap && peak > cap * 6 / 10, "{peak} of {cap}");
+    }
+}
+
+#[test]
+fn one_commit_can_fill_an_empty_store() {
+    let folder = tempdir().unwrap();
+    let peak = peak_during(folder.path(), || {
+        let (mut store, mut dice) = (Store::open(folder.path(), settings(16 * MB)).unwrap(), Dice::new(1));
+        while store.room() > 100_000 {
+            store.put(Table::Slices, &dice.bytes(8), &dice.value(100_000));
+        }
+        store.commit().unwrap();
+    });
+    assert!(peak <= 16 * MB);
+}
+
+#[test]
+fn a_commit_that_cannot_fit_fails_and_touches_nothing() {
+    let folder = tempdir().unwrap();
+    let peak = peak_during(folder.path(), || {
+        let mut store = Store::open(folder.path(), settings(MB)).unwrap();
+        store.put(Table::Outbox, b"kept", b"acknowledged");
+        store.commit().unwrap();
+        store.delete(Table::Outbox, b"kept");
+        (0..20u8).for_each(|key| store.put(Table::Slices, &[key], &[key; 100_000]));
+        assert_eq!(store.commit(), Err(DiskError::Full));
+    });
+    assert!(peak <= MB);
+    let store = Store::open(folder.path(), settings(MB)).unwrap();
+    assert_eq!(rows(&store), Rows::from([((Table::Outbox, b"kept".to_vec()), b"acknowledged".to_vec())]));
+}
+
+#[test]
+fn a_folder_has_one_user_at_a_time() {
+    let folder = tempdir().unwrap();
+    let first = Store::open(folder.path(), settings(MB)).unwrap();
+    assert!(matches!(Store::open(folder.path(), settings(MB)), Err(OpenError::InUse(_))));
+    assert!(matches!(repair(folder.path(), settings(MB), &[], |_| {}), Err(OpenError::InUse(_))));
+    drop(first);
+    Store::open(folder.path(), settings(MB)).unwrap();
+}
+
+#[test]
+fn a_later_format_is_refused_and_left_as_it_is() {
+    let folder = tempdir().unwrap();
+    Store::open(folder.path(), settings(MB)).unwrap().close().unwrap();
+    let path = folder.path().join("store.db");
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[63] = 9;
+    let sum = crc32fast::hash(&[&[0; 8], &bytes[..1020]].concat());
+    bytes[1020..1024].copy_from_slice(&sum.to_le_bytes());
+    fs::write(&path, &bytes).unwrap();
+    assert!(matches!(Store::open(folder.path(), settings(MB)), Err(OpenError::UnknownFormat { found: 9 })));
+    assert_eq!(fs::read(&path).unwrap(), bytes);
+}
+
+/// A closed store that is about `share` full.
+fn filled(cap: u64, share: f64) -> (TempDir, Rows) {
+    let (mut dice, folder) = (Dice::new(7), tempdir().unwrap());
+    let mut store = Store::open(folder.path(), settings(cap)).unwrap();
+    while store.room() as f64 > store.capacity() as f64 * (1.0 - share) {
+        let (table, key) = dice.place(u64::MAX);
+        store.put(table, &key, &dice.value(5000));
+    }
+    let rows = rows(&store);
+    store.close().unwrap();
+    (folder, rows)
+}
+
+fn alter(path: &Path, change: impl FnOnce(&mut Vec<u8>)) {
+    let mut bytes = fs::read(path).unwrap();
+    change(&mut bytes);
+    fs::write(path, bytes).unwrap();
+}
+
+fn is_damaged(folder: &Path, cap: u64) -> bool {
+    matches!(Store::open(folder, settings(cap)), Err(OpenError::Disk(DiskError::Damaged(_))))
+}
+
+/// Repairs the store, and returns how many of `before` it has lost. It must have nothing else.
+fn lost_in_repair(folder: &Path, cap: u64, before: &Rows) -> usize {
+    repair(folder, settings(cap), &TABLES, |_| {}).unwrap();
+    let store = Store::open(folder, settings(cap)).unwrap();
+    store.verify().unwrap();
+    let after = rows(&store);
+    assert!(after.iter().all(|(key, value)| before.get(key) == Some(value)));
+    before.len() - after.len()
+}
+
+#[test]
+fn any_flipped_bit_is_noticed_and_usually_costs_one_row_at_most() {
+    let (original, before) = filled(2 * MB, 0.4);
+    let (mut dice, mut losses) = (Dice::new(1), Vec::new());
+    for round in 0..400 {
+        let folder = copy(original.path());
+        alter(&folder.path().join("store.db"), |bytes| {
+            // The first page is the one that everything else hangs from.
+            let at = if round < 100 { round } else { dice.below(bytes.len() as u64) as usize };
+            bytes[at] ^= 1 << dice.below(8);
+        });
+        assert!(is_damaged(folder.path(), 2 * MB), "round {round}");
+        losses.push(lost_in_repair(folder.path(), 2 * MB, &before));
+    }
+    losses.sort();
+    assert!(losses[395] <= 1 && losses[399] < before.len() / 10, "{:?} of {}", &losses[390..], before.len());
+}
+
+#[test]
+fn a_bit_that_flips_while_the_store_is_open_is_never_returned() {
+    let (folder, before) = filled(1000 * MB, 0.002);
+    let mut store = Store::open(folder.path(), settings(1000 * MB)).unwrap();
+    let ((table, key), value) = before.iter().find(|(_, value)| value.len() > 2000).unwrap();
+    alter(&folder.path().join("store.db"), |bytes| {
+        let at = bytes.windows(16).position(|window| window == &value[100..116]).unwrap();
+        bytes[at] ^= 4;
+    });
+    assert_eq!(store.get(*table, key), None);
+    assert!(matches!(store.commit(), Err(DiskError::Damaged(_))));
+}
+
+#[test]
+fn a_lost_page_costs_only_its_own_rows_and_the_repair_of_a_full_store_stays_inside_the_cap() {
+    let (folder, before) = filled(8 * MB, 0.95);
+    let key = &before.keys().nth(before.len() / 2).unwrap().1;
+    alter(&folder.path().join("store.db"), |bytes| {
+        let page = bytes.windows(8).position(|window| window == key).unwrap() / 1024 * 1024;
+        bytes[page..page + 1024].fill(0xaa);
+    });
+    assert!(is_damaged(folder.path(), 8 * MB));
+    let peak =
+        peak_during(folder.path(), || assert!((1..60).contains(&lost_in_repair(folder.path(), 8 * MB, &before))));
+    assert!(peak <= 8 * MB);
+}
+
+#[test]
+fn a_truncated_database_is_noticed_and_the_rest_is_rescued() {
+    let (original, before) = filled(4 * MB, 0.5);
+    for (kept, least) in [(0.0, 0.0), (0.9, 0.5), (0.999, 0.9)] {
+        let folder = copy(original.path());
+        alter(&folder.path().join("store.db"), |bytes| bytes.truncate((bytes.len() as f64 * kept) as usize));
+        assert!(is_damaged(folder.path(), 4 * MB));
+        let rescued = before.len() - lost_in_repair(folder.path(), 4 * MB, &before);
+        assert!(rescued as f64 >= before.len() as f64 * least, "{rescued} of {} from {kept}", before.len());
+    }
+}
+
+#[test]
+fn damage_to_the_log_is_not_taken_for_a_power_cut() {
+    let original = tempdir().unwrap();
+    let mut store = Store::open(original.path(), settings(64 * MB)).unwrap();
+    for key in 0..20 {
+        store.put(Table::Outbox, &[key], &[key; 50]);
+        store.commit().unwrap();
+    }
+    let damages: [fn(&mut Vec<u8>); 2] = [|bytes| bytes.truncate(bytes.len() - 9), |bytes| bytes[9000] ^= 1];
+    for damage in damages {
+        let folder = copy(original.path());
+        alter(&folder.path().join("store.db-wal"), damage);
+        assert!(is_damaged(folder.path(), 64 * MB));
+        assert!(lost_in_repair(folder.path(), 64 * MB, &rows(&store)) < 20);
+    }
+}
+
+#[test]
+fn an_interrupted_repair_is_finished_by_the_next() {
+    static INTERRUPT: AtomicBool = AtomicBool::new(true);
+    let (folder, before) = filled(4 * MB, 0.3);
+    let rebuild = |disk: &mut dyn Disk| {
+        assert!(!INTERRUPT.swap(false, Ordering::SeqCst), "the battery dies");
+        disk.put(Table::State, b"rebuilt", b"yes");
+    };
+    assert!(std::panic::catch_unwind(|| repair(folder.path(), settings(4 * MB), &TABLES, rebuild)).is_err());
+    assert!(is_damaged(folder.path(), 4 * MB));
+    repair(folder.path(), settings(4 * MB), &TABLES, rebuild).unwrap();
+    let store = Store::open(folder.path(), settings(4 * MB)).unwrap();
+    assert!(rows(&store) == before && store.get(Table::State, b"rebuilt").is_some());
+}
