@@ -1,0 +1,108 @@
+//! Where each device is when, and which places are in contact, with names resolved to numbers.
+
+use std::collections::HashMap;
+
+use crate::scenario::{Contact, Move};
+use crate::{LabError, Scenario, Time};
+
+/// An index into `Geography::camps`.
+pub type Camp = usize;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Side {
+    Camp(Camp),
+    Device(usize),
+}
+
+impl Side {
+    pub fn holds(self, device: usize, camp: Option<Camp>) -> bool {
+        self == Self::Device(device) || Some(self) == camp.map(Self::Camp)
+    }
+}
+
+pub struct Meeting {
+    pub start: Time,
+    pub end: Time,
+    pub sides: [Side; 2],
+    pub bits_per_s: f64,
+}
+
+#[derive(Default)]
+pub struct Geography {
+    names: HashMap<String, Side>,
+    pub devices: Vec<String>,
+    pub camps: Vec<String>,
+    pub homes: Vec<Option<Camp>>,
+    pub moves: Vec<(Time, usize, Option<Camp>)>,
+    /// In the order of the scenario's contacts.
+    pub meetings: Vec<Meeting>,
+    pub camp_bits_per_s: f64,
+}
+
+fn invalid<T>(problem: String) -> Result<T, LabError> {
+    Err(LabError::Scenario(problem))
+}
+
+fn is_rate(bits_per_s: f64) -> bool {
+    bits_per_s.is_finite() && bits_per_s > 0.0
+}
+
+impl Geography {
+    pub fn new(scenario: &Scenario) -> Result<Self, LabError> {
+        let mut geography = Self { camp_bits_per_s: scenario.heading.camp_bits_per_s, ..Self::default() };
+        if !is_rate(geography.camp_bits_per_s) {
+            return invalid("camp_bits_per_s must be above zero".into());
+        }
+        for (index, spec) in scenario.devices.iter().enumerate() {
+            if geography.names.insert(spec.device.clone(), Side::Device(index)).is_some() {
+                return invalid(format!("devices.csv lists {:?} twice", spec.device));
+            }
+            geography.devices.push(spec.device.clone());
+        }
+        for spec in &scenario.devices {
+            let home = geography.camp(spec.camp.as_deref())?;
+            geography.homes.push(home);
+        }
+        scenario.moves.iter().try_for_each(|step| geography.add_move(step))?;
+        scenario.contacts.iter().try_for_each(|contact| geography.add_contact(contact))?;
+        Ok(geography)
+    }
+
+    pub fn device(&self, name: &str) -> Result<usize, LabError> {
+        match self.names.get(name) {
+            Some(Side::Device(index)) => Ok(*index),
+            _ => invalid(format!("there is no device {name:?}: add it to devices.csv")),
+        }
+    }
+
+    pub fn add_move(&mut self, step: &Move) -> Result<(), LabError> {
+        let step = (step.t, self.device(&step.device)?, self.camp(step.camp.as_deref())?);
+        self.moves.push(step);
+        Ok(())
+    }
+
+    pub fn add_contact(&mut self, contact: &Contact) -> Result<(), LabError> {
+        let Contact { start, end, ref a, ref b, bits_per_s } = *contact;
+        let side = |name: &String| match self.names.get(name) {
+            Some(side) => Ok(*side),
+            None => invalid(format!("the contact at {start} names {name:?}, which is neither a device nor a camp")),
+        };
+        if end < start || !is_rate(bits_per_s) {
+            return invalid(format!("the contact at {start} must end after it starts, and have a rate above zero"));
+        }
+        self.meetings.push(Meeting { start, end, sides: [side(a)?, side(b)?], bits_per_s });
+        Ok(())
+    }
+
+    fn camp(&mut self, name: Option<&str>) -> Result<Option<Camp>, LabError> {
+        let Some(name) = name else { return Ok(None) };
+        let side = self.names.entry(name.into()).or_insert_with(|| {
+            self.camps.push(name.into());
+            Side::Camp(self.camps.len() - 1)
+        });
+        match *side {
+            Side::Camp(camp) => Ok(Some(camp)),
+            Side::Device(_) => invalid(format!("{name:?} names both a device and a camp")),
+        }
+    }
+}

@@ -1,0 +1,249 @@
+//! Times the watched writes as a client would see them arrive.
+//!
+//! Looking for every write at every shelter all the time would cost more than the run. So each write
+//! also spreads as a rumour, at infinite speed, and a device is asked about it only once the rumour is
+//! there. That moment is the physical limit, and a write that is there before any link has opened is a leak.
+
+use std::collections::BTreeMap;
+
+use floodline_api::{Found, MAX_RESULTS, Reading, RecordId, RecordView, Reply, Request, Search};
+
+use super::client::Errand;
+use super::island::{Island, Slot};
+use super::station::Due;
+use super::watches::ProbeWatch;
+use crate::Time;
+use crate::outcome::Arrival;
+
+const FIRST_PAGE: u32 = 20;
+/// Enough for most names' namesakes. If it is not, the search is made again for as many as there can be.
+const FIRST_LIMIT: u32 = 60;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Step {
+    Read,
+    Search { limit: u32 },
+    Fetch,
+    Open,
+    SearchAtEnd { limit: u32 },
+}
+
+#[derive(Clone, Copy)]
+pub struct Look {
+    watch: usize,
+    step: Step,
+}
+
+struct Awaited {
+    next: Step,
+    asking: bool,
+    /// The rumour has only now come into range, so nothing can have brought the write.
+    too_soon: bool,
+}
+
+/// Stands at every shelter, and at one handheld of each camp that has none.
+pub struct Lookout {
+    at_shelter: bool,
+    awaited: BTreeMap<usize, Awaited>,
+    /// When something last happened that could bring news. Looks grow rarer from then on.
+    stirred: Time,
+    has_news: bool,
+    next_sweep: Option<Time>,
+}
+
+impl Lookout {
+    pub fn new(at_shelter: bool) -> Self {
+        Self { at_shelter, awaited: BTreeMap::new(), stirred: Time::ZERO, has_news: false, next_sweep: None }
+    }
+
+    /// A read is cheaper than a search, but a handheld may know a name without its record.
+    fn first_step(&self) -> Step {
+        if self.at_shelter { Step::Read } else { Step::Search { limit: FIRST_LIMIT } }
+    }
+}
+
+impl Island<'_> {
+    pub fn start_rumour(&mut self, watch: usize) {
+        for slot in 0..self.stations.len() {
+            if self.stations[slot].is_up() {
+                self.stations[slot].rumours.grow_and_insert(watch);
+                self.await_watch(slot, watch, false);
+                self.stir(slot);
+            }
+        }
+    }
+
+    pub fn spread_rumours(&mut self) {
+        let mut all = fixedbitset::FixedBitSet::new();
+        self.stations.iter().filter(|station| station.is_up()).for_each(|station| all.union_with(&station.rumours));
+        for slot in 0..self.stations.len() {
+            let station = &mut self.stations[slot];
+            if station.is_up() {
+                let before = std::mem::replace(&mut station.rumours, all.clone());
+                if station.lookout.is_some() {
+                    all.difference(&before).for_each(|watch| self.await_watch(slot, watch, true));
+                    self.stir(slot);
+                }
+            }
+        }
+    }
+
+    fn await_watch(&mut self, slot: Slot, watch: usize, too_soon: bool) {
+        let station = &mut self.stations[slot];
+        let is_probe = self.stage.watches[watch].probe.is_some();
+        if let Some(lookout) = station.lookout.as_mut().filter(|lookout| lookout.at_shelter || is_probe) {
+            let too_soon = too_soon && lookout.at_shelter;
+            lookout.awaited.insert(watch, Awaited { next: lookout.first_step(), asking: false, too_soon });
+            lookout.has_news = true;
+            station.tally.arrivals.insert(watch, Arrival::possible_at(self.now));
+        }
+    }
+
+    fn stir(&mut self, slot: Slot) {
+        if let Some(lookout) = self.stations[slot].lookout.as_mut().filter(|lookout| !lookout.awaited.is_empty()) {
+            (lookout.stirred, lookout.next_sweep) = (self.now, Some(self.now));
+            self.schedule(self.now, slot, Due::Sweep);
+        }
+    }
+
+    pub fn note_news(&mut self, slot: Slot) {
+        if let Some(lookout) = &mut self.stations[slot].lookout {
+            lookout.has_news = true;
+        }
+    }
+
+    /// The device has started again, and may have forgotten what it was asked for.
+    pub fn ask_again_for_opens(&mut self, slot: Slot) {
+        self.note_news(slot);
+        let awaited = self.stations[slot].lookout.iter_mut().flat_map(|lookout| lookout.awaited.values_mut());
+        awaited.filter(|awaited| awaited.next == Step::Open).for_each(|awaited| awaited.next = Step::Fetch);
+    }
+
+    pub fn sweep(&mut self, slot: Slot) {
+        let (now, station) = (self.now, &mut self.stations[slot]);
+        let is_up = station.is_up();
+        let Some(lookout) = station.lookout.as_mut().filter(|lookout| lookout.next_sweep == Some(now)) else { return };
+        if !is_up || lookout.awaited.is_empty() {
+            lookout.next_sweep = None;
+            return;
+        }
+        let has_news = std::mem::take(&mut lookout.has_news);
+        let due = lookout.awaited.iter().filter(|(_, it)| !it.asking && (has_news || it.next != Step::Read));
+        let looks: Vec<Look> = due.map(|(&watch, awaited)| Look { watch, step: awaited.next }).collect();
+        let next = now + Time((now - lookout.stirred).0 / 3).clamp(Time::seconds(1), Time::hours(1));
+        lookout.next_sweep = Some(next);
+        self.schedule(next, slot, Due::Sweep);
+        looks.into_iter().for_each(|look| self.look(slot, look));
+    }
+
+    /// At the scenario's end, for each probe that was found here.
+    pub fn search_again(&mut self, slot: Slot) {
+        let arrivals = self.stations[slot].tally.arrivals.iter().filter(|(_, arrival)| arrival.rank.is_some());
+        for watch in arrivals.map(|(&watch, _)| watch).collect::<Vec<_>>() {
+            self.look(slot, Look { watch, step: Step::SearchAtEnd { limit: FIRST_LIMIT } });
+        }
+    }
+
+    fn record_of(&self, watch: usize) -> RecordId {
+        self.stage.labels.known(&self.stage.watches[watch].label).id().expect("a rumour starts once its write is made")
+    }
+
+    fn look(&mut self, slot: Slot, look: Look) {
+        let request = match look.step {
+            Step::Read | Step::Open => Request::Read(self.record_of(look.watch)),
+            Step::Fetch => Request::Fetch(self.record_of(look.watch)),
+            Step::Search { limit } | Step::SearchAtEnd { limit } => {
+                let probe = self.stage.watches[look.watch].probe.as_ref().expect("only probes are searched for");
+                Request::Search(Search { name: probe.typed.clone(), limit, send_out: false })
+            }
+        };
+        if let Some(awaited) = self.stations[slot].lookout.as_mut().and_then(|it| it.awaited.get_mut(&look.watch)) {
+            awaited.asking = true;
+        }
+        self.measure(slot, Errand::Look(look), request);
+    }
+
+    pub fn look_answered(&mut self, slot: Slot, look: Look, reply: Option<Reply>) {
+        let (now, watch, record) = (self.now, &self.stage.watches[look.watch], self.record_of(look.watch));
+        let station = &mut self.stations[slot];
+        let (Some(lookout), Some(arrival)) = (&mut station.lookout, station.tally.arrivals.get_mut(&look.watch)) else {
+            return;
+        };
+        let mut too_soon = false;
+        if let Some(awaited) = lookout.awaited.get_mut(&look.watch) {
+            awaited.asking = false;
+            too_soon = std::mem::take(&mut awaited.too_soon) && now == arrival.possible;
+        }
+        let mut then = None;
+        match (look.step, reply, &watch.probe) {
+            (Step::Read, Some(Reply::Reading(reading)), probe) => {
+                let own = reading.view().filter(|view| view.copy_of.is_none() && view.kind.is_some());
+                if own.is_some_and(|view| view.version.updates >= watch.updates) {
+                    arrival.leaked |= too_soon;
+                    if probe.is_some() {
+                        then = Some(Step::Search { limit: FIRST_LIMIT });
+                    } else {
+                        arrival.found = Some(now);
+                        lookout.awaited.remove(&look.watch);
+                    }
+                }
+            }
+            (Step::Search { limit }, Some(Reply::Found(found)), Some(probe)) => {
+                match rank(&found, record, probe, lookout.at_shelter) {
+                    Some(rank) => {
+                        (arrival.found, arrival.rank) = (Some(now), Some(rank));
+                        lookout.awaited.remove(&look.watch);
+                        if probe.open_at == station.index {
+                            lookout.awaited.insert(look.watch, Awaited { next: Step::Fetch, asking: false, too_soon });
+                            then = Some(Step::Fetch);
+                        }
+                    }
+                    None => then = wider(&found, probe, limit).map(|limit| Step::Search { limit }),
+                }
+            }
+            (Step::SearchAtEnd { limit }, Some(Reply::Found(found)), Some(probe)) => {
+                arrival.at_end = rank(&found, record, probe, lookout.at_shelter).is_some();
+                then = wider(&found, probe, limit).filter(|_| !arrival.at_end).map(|limit| Step::SearchAtEnd { limit });
+            }
+            (Step::Fetch | Step::Open, Some(Reply::Reading(reading)), Some(probe)) => match &reading {
+                Reading::Whole(view) if probe.fields.keys().all(|field| is_right(view, probe, field)) => {
+                    arrival.opened = Some(now);
+                    lookout.awaited.remove(&look.watch);
+                }
+                _ => drop(lookout.awaited.entry(look.watch).and_modify(|awaited| awaited.next = Step::Open)),
+            },
+            // Refused or unanswered: it says nothing of whether the write is there.
+            _ => lookout.has_news = true,
+        }
+        if let Some(step) = then {
+            self.look(slot, Look { step, ..look });
+        }
+    }
+}
+
+/// The value that was written, unless a later edit has replaced it.
+fn is_right(view: &RecordView, probe: &ProbeWatch, field: &str) -> bool {
+    let edited = || view.version.updates > 1 && view.fields.get(field).is_none_or(|it| it[0].by != Some(view.id));
+    view.value(field) == probe.fields.get(field) || edited()
+}
+
+fn strangers(hits: &[floodline_api::Hit], probe: &ProbeWatch) -> u32 {
+    let name = probe.fields.get("name").and_then(|name| name.as_str());
+    hits.iter().filter(|hit| Some(&*hit.name) != name).count() as u32
+}
+
+/// One more than the results ahead of the probe that are not its exact namesakes, if it is on the first page.
+fn rank(found: &Found, record: RecordId, probe: &ProbeWatch, at_shelter: bool) -> Option<u32> {
+    let position = found.hits.iter().position(|hit| hit.record == record && hit.field == "name")?;
+    let shown = found.hits[position].summary.as_ref().is_some_and(|view| {
+        let own = view.copy_of.is_none() && found.coverage.copy_of.is_none();
+        own && is_right(view, probe, "status") && is_right(view, probe, "place")
+    });
+    Some(1 + strangers(&found.hits[..position], probe)).filter(|&rank| rank <= FIRST_PAGE && (shown || !at_shelter))
+}
+
+/// A greater limit, if namesakes crowded the first page out of these results.
+fn wider(found: &Found, probe: &ProbeWatch, limit: u32) -> Option<u32> {
+    let crowded = found.hits.len() >= limit as usize && strangers(&found.hits, probe) < FIRST_PAGE;
+    (crowded && limit < MAX_RESULTS).then_some((limit * 6).min(MAX_RESULTS))
+}

@@ -1,0 +1,277 @@
+//! Plays a scenario: the same engine for simulated devices and for real processes.
+//!
+//! Between passes, camps cannot affect each other. So `plan` cuts time into spells, in each of which one
+//! `island` of devices is played on its own clock, and a `crew` of threads plays the spells as they
+//! become ready. Nothing depends on which thread gets there first, so a seed replays any run.
+
+mod client;
+mod crew;
+mod faults;
+mod geography;
+mod island;
+mod labels;
+mod lookout;
+mod people;
+mod plan;
+mod radio;
+mod station;
+mod watches;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::atomic::AtomicU64;
+
+use floodline_api::{DeviceId, RecordId, Request, Response};
+use floodline_disk::Disk;
+use floodline_fleet::Role;
+use floodline_record::Timestamp;
+
+use self::geography::Geography;
+use self::labels::Labels;
+use self::lookout::Lookout;
+use self::people::Cue;
+use self::station::{Due, Station};
+use self::watches::Watch;
+use crate::device::Trouble;
+use crate::founding::Founder;
+use crate::observer::{Happening, Occasion};
+use crate::outcome::Watched;
+use crate::scenario::{Contact, DeviceSpec, Event, Fault, FaultKind, Heading, Move, Op};
+use crate::{Host, LabError, Outcome, Scenario, Settings, Time};
+
+/// Time enough for any request to be answered.
+const ANSWER_WITHIN: Time = Time::seconds(10);
+
+/// A scenario being played. After an error it is of no further use.
+pub struct Valley {
+    heading: Heading,
+    specs: Vec<DeviceSpec>,
+    stage: Stage,
+    stations: Vec<Station>,
+    now: Time,
+    images: u32,
+}
+
+/// What all islands share.
+struct Stage {
+    settings: Settings,
+    start: Timestamp,
+    geography: Geography,
+    labels: Labels,
+    watches: Vec<Watch>,
+    contact_bytes: Vec<AtomicU64>,
+    camp_bytes: AtomicU64,
+}
+
+impl Valley {
+    /// Checks the scenario, enrols the fleet, and puts the existing records on its disks.
+    pub fn new(scenario: &Scenario, host: &dyn Host, settings: Settings) -> Result<Self, LabError> {
+        let geography = Geography::new(scenario)?;
+        let mut labels = Labels::default();
+        let mut cues: Vec<VecDeque<Cue>> = scenario.devices.iter().map(|_| VecDeque::new()).collect();
+        let mut founder = Founder::new(scenario, &settings);
+        let mut latest = Time::ZERO;
+        scenario.events.for_each(|event| {
+            let device = admit(&geography, &mut labels, &event)?;
+            if settings.progress.is_interrupted() {
+                return Err(LabError::Interrupted);
+            } else if event.t < Time::ZERO {
+                return founder.add(device, event);
+            } else if event.t < std::mem::replace(&mut latest, event.t) {
+                return Err(LabError::Scenario(format!("the event at {} is out of time order", event.t)));
+            }
+            cues[device].push_back(Cue { t: event.t, op: event.op, watch: None });
+            Ok(())
+        })?;
+        let watches = watches::choose(scenario, &geography, &mut cues, settings.samples)?;
+        let (founding, existing) = founder.finish();
+        existing.into_iter().for_each(|(label, id)| labels.known(&label).decide(Some(id)));
+
+        let mut stations = Vec::new();
+        for (index, (device, cues)) in host.devices(&founding, &settings)?.into_iter().zip(cues).enumerate() {
+            let mut station = Station::new(index, device, geography.homes[index], settings.draw("starts", index));
+            station.agenda.extend(cues.front().map(|first| (first.t, Due::Events)));
+            station.people.cues = cues;
+            stations.push(station);
+        }
+        post_lookouts(scenario, &mut stations);
+        let stage = Stage {
+            settings,
+            start: Timestamp(scenario.heading.start.as_second()),
+            contact_bytes: geography.meetings.iter().map(|_| AtomicU64::new(0)).collect(),
+            camp_bytes: AtomicU64::new(0),
+            geography,
+            labels,
+            watches,
+        };
+        let (heading, specs) = (scenario.heading.clone(), scenario.devices.clone());
+        let mut valley = Self { heading, specs, stage, stations, now: Time::ZERO, images: 0 };
+        scenario.faults.iter().try_for_each(|fault| valley.add_fault(fault.clone()))?;
+        valley.show_disks(Occasion::Start)?;
+        Ok(valley)
+    }
+
+    pub fn now(&self) -> Time {
+        self.now
+    }
+
+    /// Plays everything before `t`.
+    pub fn run_until(&mut self, t: Time) -> Result<(), LabError> {
+        if t > self.now {
+            let spells = plan::spells(&self.stage.geography, self.now, t);
+            self.stations = crew::play(&self.stage, &spells, std::mem::take(&mut self.stations))?;
+            self.now = t;
+        }
+        Ok(())
+    }
+
+    /// Plays to the scenario's end, and takes the last measurements.
+    pub fn finish(mut self) -> Result<Outcome, LabError> {
+        let end = self.heading.end.max(self.now);
+        for meeting in &mut self.stage.geography.meetings {
+            meeting.end = meeting.end.min(end);
+        }
+        self.stations.iter_mut().for_each(|station| station.agenda.push((end, Due::Closing)));
+        self.run_until(end + Time::minutes(1))?;
+        self.show_disks(Occasion::End)?;
+        let tallies = self.stations.iter_mut().map(|station| {
+            station.tally.peak_disk = station.tally.peak_disk.max(station.device.disk_use().peak_bytes);
+            std::mem::take(&mut station.tally)
+        });
+        let watched = |Watch { sort, label, written, writer, .. }| Watched { sort, label, written, writer };
+        Ok(Outcome {
+            tallies: tallies.collect(),
+            heading: self.heading,
+            devices: self.specs,
+            watched: self.stage.watches.into_iter().map(watched).collect(),
+            contact_bytes: self.stage.contact_bytes.into_iter().map(AtomicU64::into_inner).collect(),
+            camp_bytes: self.stage.camp_bytes.into_inner(),
+        })
+    }
+
+    /// An event in the past happens now.
+    pub fn add_event(&mut self, mut event: Event) -> Result<(), LabError> {
+        event.t = event.t.max(self.now);
+        let station = &mut self.stations[admit(&self.stage.geography, &mut self.stage.labels, &event)?];
+        let at = station.people.cues.partition_point(|cue| cue.t <= event.t);
+        station.people.cues.insert(at, Cue { t: event.t, op: event.op, watch: None });
+        station.agenda.push((event.t, Due::Events));
+        Ok(())
+    }
+
+    /// A rollback goes no further back than the time at which it is added.
+    pub fn add_fault(&mut self, Fault { t, device, kind, span }: Fault) -> Result<(), LabError> {
+        if span < Time::ZERO && kind != FaultKind::Skew {
+            return Err(LabError::Scenario(format!("the fault at {t} lasts a negative time")));
+        }
+        let agenda = &mut self.stations[self.stage.geography.device(&device)?].agenda;
+        if kind == FaultKind::Rollback {
+            self.images += 1;
+            agenda.push((t - span, Due::KeepImage(self.images)));
+        }
+        agenda.push((t, Due::Fault { kind, span, image: self.images }));
+        Ok(())
+    }
+
+    pub fn add_contact(&mut self, contact: Contact) -> Result<(), LabError> {
+        self.stage.geography.add_contact(&contact)?;
+        self.stage.contact_bytes.push(AtomicU64::new(0));
+        Ok(())
+    }
+
+    pub fn add_move(&mut self, step: Move) -> Result<(), LabError> {
+        self.stage.geography.add_move(&step)
+    }
+
+    /// Makes one request now, and plays on until it is answered. A device that is down gives no answer.
+    pub fn ask(&mut self, device: DeviceId, request: Request) -> Result<Option<Response>, LabError> {
+        let (index, asked) = (self.index_of(device)?, self.now);
+        self.stations[index].people.answer = None;
+        self.add_event(Event { t: asked, device: self.specs[index].device.clone(), op: Op::Ask(Box::new(request)) })?;
+        let mut stride = Time(1);
+        while self.stations[index].people.answer.is_none() && self.now < asked + ANSWER_WITHIN {
+            self.run_until((asked + stride).min(asked + ANSWER_WITHIN))?;
+            stride = Time::millis(20).max(stride + stride);
+        }
+        Ok(self.stations[index].people.answer.take())
+    }
+
+    /// The id of a labelled record, once it has been made.
+    pub fn record(&self, label: &str) -> Option<RecordId> {
+        self.stage.labels.get(label)?.id()
+    }
+
+    pub fn device(&self, name: &str) -> Result<DeviceId, LabError> {
+        Ok(self.stations[self.stage.geography.device(name)?].id())
+    }
+
+    pub fn is_up(&self, device: DeviceId) -> bool {
+        self.index_of(device).is_ok_and(|index| self.stations[index].is_up())
+    }
+
+    /// Shows what is durably on a device's disk.
+    pub fn inspect(&mut self, device: DeviceId, visit: &mut dyn FnMut(&dyn Disk)) -> Result<(), LabError> {
+        let index = self.index_of(device)?;
+        let station = &mut self.stations[index];
+        station.device.inspect(visit).map_err(|trouble| self.stage.breakdown(station, self.now, trouble))
+    }
+
+    fn index_of(&self, device: DeviceId) -> Result<usize, LabError> {
+        let index = (device.0 as usize).checked_sub(1).filter(|&index| index < self.stations.len());
+        index.ok_or_else(|| LabError::Scenario(format!("there is no device number {device}")))
+    }
+
+    fn show_disks(&mut self, occasion: Occasion) -> Result<(), LabError> {
+        let (stage, now) = (&self.stage, self.now);
+        let stations: Vec<_> = self.stations.iter_mut().map(parking_lot::Mutex::new).collect();
+        stage
+            .settings
+            .map(&stations, |station| stage.show_disk(&mut station.lock(), now, occasion))
+            .into_iter()
+            .collect()
+    }
+}
+
+impl Stage {
+    fn show_disk(&self, station: &mut Station, at: Time, occasion: Occasion) -> Result<(), LabError> {
+        let id = station.id();
+        if let Some(observer) = self.settings.observer.as_ref().filter(|it| it.wants_disk(at, id, occasion)) {
+            let bytes = station.device.disk_use().bytes;
+            let mut show = |disk: &dyn Disk| observer.observe(at, id, Happening::Disk { occasion, disk, bytes });
+            let shown = station.device.inspect(&mut show);
+            shown.map_err(|trouble| self.breakdown(station, at, trouble))?;
+        }
+        Ok(())
+    }
+
+    fn breakdown(&self, station: &Station, at: Time, trouble: Trouble) -> LabError {
+        if self.settings.progress.is_interrupted() {
+            return LabError::Interrupted;
+        }
+        LabError::Breakdown { device: self.geography.devices[station.index].clone(), at, problem: trouble.to_string() }
+    }
+}
+
+/// Checks an event, and returns its device.
+fn admit(geography: &Geography, labels: &mut Labels, event: &Event) -> Result<usize, LabError> {
+    if let Op::DeclareLost { lost } = &event.op {
+        geography.device(lost)?;
+    }
+    let device = geography.device(&event.device)?;
+    labels.admit(device, event)?;
+    Ok(device)
+}
+
+fn post_lookouts(scenario: &Scenario, stations: &mut [Station]) {
+    let shelters = scenario.devices.iter().filter(|spec| spec.role == Role::Shelter);
+    let mut watched: BTreeSet<_> = shelters.map(|spec| &spec.camp).chain([&None]).collect();
+    let faulty = scenario.faults.iter().map(|fault| &fault.device);
+    let unsteady: BTreeSet<_> = faulty.chain(scenario.moves.iter().map(|step| &step.device)).collect();
+    // The last of a camp's handhelds, since the first may be likelier to become its hub.
+    for (spec, station) in scenario.devices.iter().zip(stations).rev() {
+        if spec.role == Role::Shelter {
+            station.lookout = Some(Lookout::new(true));
+        } else if spec.role == Role::Handheld && !unsteady.contains(&spec.device) && watched.insert(&spec.camp) {
+            station.lookout = Some(Lookout::new(false));
+        }
+    }
+}

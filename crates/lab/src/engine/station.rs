@@ -1,0 +1,118 @@
+//! A device, and all that the engine keeps about it from one spell to the next.
+
+use std::collections::BTreeMap;
+
+use fixedbitset::FixedBitSet;
+use floodline_api::DeviceId;
+use floodline_replica::{Heard, LinkId};
+use rand_chacha::ChaCha8Rng;
+use rand_chacha::rand_core::SeedableRng;
+
+use super::client::Client;
+use super::geography::Camp;
+use super::lookout::Lookout;
+use super::people::People;
+use super::radio::{Arrival, LinkEnd, Wire};
+use crate::Time;
+use crate::device::{Device, FIRST_ACCEPTED_LINK, Input};
+use crate::outcome::Tally;
+use crate::scenario::FaultKind;
+
+/// Something that is to happen at one device.
+pub enum Due {
+    Wake,
+    Arrival(Wire, Arrival),
+    /// A dialled link has connected, and its bytes may go.
+    Connected(Wire),
+    /// A link's send buffer has room again.
+    Drained(Wire),
+    /// The scenario's next events.
+    Events,
+    Visit(u64),
+    GiveUp(u64),
+    Sweep,
+    /// `image` names the disk image of a rollback.
+    Fault {
+        kind: FaultKind,
+        span: Time,
+        image: u32,
+    },
+    KeepImage(u32),
+    /// One of its outages ends.
+    ComeBack,
+    Hourly,
+    /// The scenario has ended: take the last measurements.
+    Closing,
+}
+
+pub struct Station {
+    /// Its row in the scenario's devices.
+    pub index: usize,
+    pub device: Box<dyn Device>,
+    pub rng: ChaCha8Rng,
+    /// What is due, while it is between spells.
+    pub agenda: Vec<(Time, Due)>,
+    pub camp: Option<Camp>,
+    /// Running or paused.
+    pub started: bool,
+    /// How many faults keep it down now.
+    pub outages: u32,
+    /// How often its disk has stopped it.
+    pub failures: u32,
+    pub skew: Time,
+    /// When it last said that it wants a step.
+    pub wake: Option<Time>,
+    /// The earliest `Due::Wake` that is on the agenda.
+    pub alarm: Option<Time>,
+    /// For its next step.
+    pub inputs: Vec<Input>,
+    pub awaits_step: bool,
+    pub beacon: Option<Vec<u8>>,
+    pub heard: Vec<Heard>,
+    pub links: BTreeMap<LinkId, LinkEnd>,
+    pub next_accepted: u64,
+    pub client: Client,
+    pub people: People,
+    /// The watched writes that a perfect store would have brought here by now.
+    pub rumours: FixedBitSet,
+    pub lookout: Option<Lookout>,
+    pub tally: Tally,
+}
+
+impl Station {
+    /// It starts at time zero, as if an outage had ended.
+    pub fn new(index: usize, device: Box<dyn Device>, camp: Option<Camp>, seed: [u8; 32]) -> Self {
+        Self {
+            index,
+            device,
+            rng: ChaCha8Rng::from_seed(seed),
+            agenda: vec![(Time::ZERO, Due::ComeBack), (Time::ZERO, Due::Hourly)],
+            camp,
+            started: false,
+            outages: 1,
+            failures: 0,
+            skew: Time::ZERO,
+            wake: None,
+            alarm: None,
+            inputs: Vec::new(),
+            awaits_step: false,
+            beacon: None,
+            heard: Vec::new(),
+            links: BTreeMap::new(),
+            next_accepted: FIRST_ACCEPTED_LINK,
+            client: Client::default(),
+            people: People::default(),
+            rumours: FixedBitSet::new(),
+            lookout: None,
+            tally: Tally::default(),
+        }
+    }
+
+    pub fn id(&self) -> DeviceId {
+        DeviceId(self.index as u32 + 1)
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.started && self.outages == 0
+    }
+}

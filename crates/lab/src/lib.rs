@@ -1,0 +1,25 @@
+//! The lab plays a [`Scenario`] on a fleet of devices, and measures what happens.
+//!
+//! One engine, the [`Valley`], decides who is in range, carries every byte, plays what people do and
+//! strikes with faults. Its devices come from a [`Host`]: the [`Simulator`], or real processes.
+
+pub mod device;
+mod engine;
+mod error;
+mod founding;
+pub mod observer;
+pub mod outcome;
+pub mod scenario;
+mod settings;
+mod sim;
+mod time;
+
+pub use device::Host;
+pub use engine::Valley;
+pub use error::LabError;
+pub use founding::Founding;
+pub use outcome::Outcome;
+pub use scenario::Scenario;
+pub use settings::{Progress, Settings};
+pub use sim::Simulator;
+pub use time::Time;

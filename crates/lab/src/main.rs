@@ -1,0 +1,131 @@
+//! `floodline-lab`: plays scenarios, and measures them.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::mpsc::{RecvTimeoutError, channel};
+use std::time::{Duration, Instant};
+
+use clap::{Args, Parser, Subcommand, ValueEnum};
+use floodline_lab::scenario::Recipe;
+use floodline_lab::{Host, LabError, Progress, Scenario, Settings, Simulator, Time, Valley};
+use floodline_replica::Policy;
+use indicatif::{ProgressBar, ProgressStyle};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Plays scenarios on simulated devices or real processes, and measures what happens.
+#[derive(Parser)]
+#[command(version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Play a scenario in this process: the same protocol and wire bytes, and the same result from the same seed.
+    Sim(Play),
+    /// Write a small scenario.
+    Make {
+        preset: Preset,
+        /// The folder to write.
+        out: PathBuf,
+        #[arg(long, default_value_t = 1)]
+        seed: u64,
+    },
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Preset {
+    /// Five camps, with trucks and drones.
+    Brook,
+    /// The same, but only two walking responders serve the last camp.
+    Walkers,
+}
+
+#[derive(Args)]
+struct Play {
+    /// A scenario's folder.
+    scenario: PathBuf,
+    /// The folder for the result files.
+    #[arg(long)]
+    out: PathBuf,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// How bodies choose their carriers: score, flood, random or spray.
+    #[arg(long, default_value = "score", value_parser = parse_policy)]
+    policy: Policy,
+    /// The round trip on every link.
+    #[arg(long, default_value_t = 0)]
+    round_trip_ms: u32,
+    /// How many reports, check-ins, corrections and counts to time, of each.
+    #[arg(long, default_value_t = 200)]
+    samples: usize,
+    /// All cores, unless given.
+    #[arg(long)]
+    threads: Option<usize>,
+}
+
+fn parse_policy(name: &str) -> Result<Policy, serde_json::Error> {
+    serde_json::from_value(name.into())
+}
+
+fn main() -> ExitCode {
+    let done = match Cli::parse().command {
+        Command::Sim(arguments) => play(arguments, &Simulator::default()),
+        Command::Make { preset: Preset::Brook, out, seed } => {
+            Recipe { seed, ..Recipe::default() }.scenario("brook").write(&out)
+        }
+        Command::Make { preset: Preset::Walkers, out, seed } => {
+            Recipe { seed, walkers: 2, ..Recipe::default() }.scenario("walkers").write(&out)
+        }
+    };
+    done.map(|()| ExitCode::SUCCESS).unwrap_or_else(|error| {
+        eprintln!("error: {error}");
+        ExitCode::FAILURE
+    })
+}
+
+fn play(arguments: Play, host: &dyn Host) -> Result<(), LabError> {
+    let scenario = Scenario::read(&arguments.scenario)?;
+    std::fs::create_dir_all(&arguments.out).map_err(LabError::in_file(&arguments.out))?;
+    let mut settings = Settings {
+        seed: arguments.seed,
+        policy: arguments.policy,
+        latency: Time(i64::from(arguments.round_trip_ms) * 500),
+        samples: arguments.samples,
+        ..Settings::default()
+    };
+    settings.threads = arguments.threads.unwrap_or(settings.threads).max(1);
+
+    let (began, progress) = (Instant::now(), settings.progress.clone());
+    let valley = Valley::new(&scenario, host, settings)?;
+    let setup = began.elapsed().as_secs_f64();
+    eprintln!("{} devices ready in {setup:.1} s", scenario.devices.len());
+    let outcome = showing_progress(&progress, scenario.heading.end, || valley.finish())?;
+    println!("{}", outcome.write(&arguments.out)?);
+    println!("took {:.1} s, {setup:.1} s of it to set up", began.elapsed().as_secs_f64());
+    Ok(())
+}
+
+/// A bar on a terminal, and a line now and then elsewhere.
+fn showing_progress<T>(progress: &Progress, end: Time, work: impl FnOnce() -> T) -> T {
+    let style = ProgressStyle::with_template("{elapsed_precise} {wide_bar} hour {pos} of {len}").expect("a fixed text");
+    let bar = ProgressBar::new(end.as_hours() as u64).with_style(style);
+    let (working, ended) = channel::<()>();
+    std::thread::scope(|scope| {
+        scope.spawn(move || {
+            let pause = Duration::from_millis(if bar.is_hidden() { 30_000 } else { 200 });
+            while ended.recv_timeout(pause) == Err(RecvTimeoutError::Timeout) {
+                bar.set_position(progress.reached().as_hours() as u64);
+                if bar.is_hidden() {
+                    eprintln!("hour {} of {:.0}, after {} s", bar.position(), end.as_hours(), bar.elapsed().as_secs());
+                }
+            }
+            bar.finish_and_clear();
+        });
+        let _working = working;
+        work()
+    })
+}

@@ -1,0 +1,151 @@
+//! What a run measured, and the result files.
+
+mod summary;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
+
+use floodline_api::{Stage, Status, Traffic, UpdateId};
+use floodline_fleet::Role;
+use serde::{Deserialize, Serialize};
+pub use summary::{Summary, Timing, Waits};
+
+use crate::device::DiskUse;
+use crate::scenario::{DeviceSpec, Heading, write_csv};
+use crate::{LabError, Time};
+
+pub struct Outcome {
+    pub heading: Heading,
+    pub devices: Vec<DeviceSpec>,
+    /// One for each device.
+    pub tallies: Vec<Tally>,
+    pub watched: Vec<Watched>,
+    /// For each of the scenario's contacts, as the lab counted them.
+    pub contact_bytes: Vec<u64>,
+    pub camp_bytes: u64,
+}
+
+/// A write that was timed on its way to every shelter.
+pub struct Watched {
+    pub sort: Sort,
+    pub label: String,
+    pub written: Time,
+    pub writer: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Sort {
+    /// One of the scenario's own, timed by searching.
+    Probe,
+    Report,
+    CheckIn,
+    /// Of a status.
+    Correction,
+    Count,
+}
+
+/// What was measured at one device.
+#[derive(Default)]
+pub struct Tally {
+    pub writes: BTreeMap<UpdateId, Write>,
+    pub lookups: u64,
+    /// What did not go as the scenario said, and how often.
+    pub mishaps: BTreeMap<String, u64>,
+    /// By index into `Outcome::watched`.
+    pub arrivals: BTreeMap<usize, Arrival>,
+    /// One for each time that the device ran.
+    pub contact_traffic: Vec<Traffic>,
+    pub refused_carries: u64,
+    pub hourly_disk: Vec<u64>,
+    pub peak_disk: u64,
+    pub steps: u64,
+    pub lost: bool,
+}
+
+/// An acknowledged write, and when its device first said that it had reached each stage.
+pub struct Write {
+    pub made: Time,
+    pub custodied: Option<Time>,
+    pub lasting: Option<Time>,
+    /// An index into `Outcome::watched`.
+    pub probe: Option<usize>,
+}
+
+/// A watched write, at a device that was looking out for it.
+pub struct Arrival {
+    /// The physical limit.
+    pub possible: Time,
+    pub found: Option<Time>,
+    /// Of a probe.
+    pub rank: Option<u32>,
+    pub at_end: bool,
+    pub opened: Option<Time>,
+    /// It was there before any link could have brought it.
+    pub leaked: bool,
+}
+
+impl Write {
+    pub(crate) fn new(made: Time, probe: Option<usize>) -> Self {
+        Self { made, custodied: None, lasting: None, probe }
+    }
+}
+
+impl Arrival {
+    pub(crate) fn possible_at(possible: Time) -> Self {
+        Self { possible, found: None, rank: None, at_end: false, opened: None, leaked: false }
+    }
+}
+
+impl Tally {
+    pub(crate) fn count(&mut self, mishap: String) {
+        *self.mishaps.entry(mishap).or_default() += 1;
+    }
+
+    pub(crate) fn confirm_stage(&mut self, update: UpdateId, stage: Stage, now: Time) {
+        let Some(write) = self.writes.get_mut(&update) else { return };
+        for (reached, first) in [(Stage::Custodied, &mut write.custodied), (Stage::Lasting, &mut write.lasting)] {
+            if stage >= reached {
+                first.get_or_insert(now);
+            }
+        }
+    }
+
+    pub(crate) fn note_status(&mut self, status: &Status) {
+        self.contact_traffic.push(status.contact_traffic);
+        self.refused_carries += status.refused_carries;
+    }
+
+    pub(crate) fn note_disk(&mut self, used: DiskUse) {
+        self.hourly_disk.push(used.bytes);
+        self.peak_disk = self.peak_disk.max(used.peak_bytes);
+    }
+}
+
+impl Outcome {
+    /// Writes the result files, with the summary as `summary.json`.
+    pub fn write(&self, folder: &Path) -> Result<Summary, LabError> {
+        fs::create_dir_all(folder).map_err(LabError::in_file(folder))?;
+        let label = |watch: usize| &self.watched[watch].label;
+        let shelters = self.devices.iter().zip(&self.tallies).filter(|(spec, _)| spec.role == Role::Shelter);
+        let arrivals = shelters.flat_map(|(spec, tally)| tally.arrivals.iter().map(move |(&w, it)| (w, spec, it)));
+        let finds = arrivals.clone().filter_map(|(watch, shelter, arrival)| {
+            // Dated to the write, a leak is one that the benchmark's scorer will see too.
+            let t = if arrival.leaked { self.watched[watch].written } else { arrival.found? };
+            Some((label(watch), &shelter.device, t, arrival.rank?, u8::from(arrival.at_end)))
+        });
+        let opens = arrivals.filter_map(|(watch, _, arrival)| Some((label(watch), arrival.opened?)));
+        let writes = self.tallies.iter().flat_map(|tally| tally.writes.values());
+        let custody = writes.filter_map(|write| Some((label(write.probe?), write.custodied?)));
+        write_csv(&folder.join("finds.csv"), "record,shelter,t,rank,at_end", finds)?;
+        write_csv(&folder.join("opens.csv"), "record,t", opens)?;
+        write_csv(&folder.join("custody.csv"), "record,t", custody)?;
+        write_csv(&folder.join("links.csv"), "contact,bytes", self.contact_bytes.iter().enumerate())?;
+
+        let (summary, path) = (self.summary(), folder.join(Summary::FILE));
+        let json = serde_json::to_string_pretty(&summary).expect("a summary always encodes");
+        fs::write(&path, json + "\n").map_err(LabError::in_file(&path))?;
+        Ok(summary)
+    }
+}

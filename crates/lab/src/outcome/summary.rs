@@ -1,0 +1,239 @@
+//! A run in a page of figures.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use floodline_api::Traffic;
+use floodline_fleet::Role;
+use serde::{Deserialize, Serialize};
+
+use super::{Arrival, Outcome, Sort, Watched, Write};
+use crate::Time;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Summary {
+    pub scenario: String,
+    pub writes: u64,
+    pub lookups: u64,
+    pub mishaps: BTreeMap<String, u64>,
+    pub refused_carries: u64,
+    pub leaks: u64,
+    /// At shelters that were out of range of the write.
+    pub find: BTreeMap<Sort, Timing>,
+    /// Of the probes, at one handheld in each camp with no shelter.
+    pub find_without_laptop: Timing,
+    pub open: Waits,
+    /// Until the writer's device said so, for every write of every device that was not lost.
+    pub custodied: Waits,
+    pub lasting: Waits,
+    pub contacts: usize,
+    pub contact_bytes: u64,
+    pub camp_bytes: u64,
+    /// What the devices say that the contacts' bytes were for.
+    pub contact_bytes_by_use: BTreeMap<String, u64>,
+    /// All of the contacts' bytes but those of bodies, for each update that a contact brought as news.
+    pub flooded_bytes_an_update: f64,
+    pub disk: BTreeMap<Role, DiskByRole>,
+    pub steps: u64,
+}
+
+/// In hours. What never happened counts as waiting for ever, which is written as null.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Waits {
+    pub count: usize,
+    pub never: usize,
+    pub p50: Option<f64>,
+    pub p95: Option<f64>,
+    pub p99: Option<f64>,
+    pub max: Option<f64>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Timing {
+    pub measured: Waits,
+    pub limit: Waits,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct DiskByRole {
+    pub peak_bytes: u64,
+    /// Of the fullest device, at each hour.
+    pub hourly_max_bytes: Vec<u64>,
+    pub hourly_mean_bytes: Vec<u64>,
+}
+
+impl FromIterator<Option<Time>> for Waits {
+    fn from_iter<I: IntoIterator<Item = Option<Time>>>(waits: I) -> Self {
+        let mut count = 0;
+        let mut ended: Vec<Time> = waits.into_iter().inspect(|_| count += 1).flatten().collect();
+        ended.sort_unstable();
+        let at = |percent: usize| Some(ended.get(usize::div_ceil(count * percent, 100).checked_sub(1)?)?.as_hours());
+        Self { count, never: count - ended.len(), p50: at(50), p95: at(95), p99: at(99), max: at(100) }
+    }
+}
+
+impl Outcome {
+    pub fn summary(&self) -> Summary {
+        let mut summary = Summary {
+            scenario: self.heading.name.clone(),
+            contacts: self.contact_bytes.len(),
+            contact_bytes: self.contact_bytes.iter().sum(),
+            camp_bytes: self.camp_bytes,
+            find_without_laptop: self.timing(Role::Handheld, Sort::Probe),
+            custodied: self.stage_waits(|write| write.custodied),
+            lasting: self.stage_waits(|write| write.lasting),
+            disk: self.devices.iter().map(|spec| (spec.role, DiskByRole::default())).collect(),
+            ..Summary::default()
+        };
+        let probes = self.watched.iter().filter(|watched| watched.sort == Sort::Probe).count();
+        let opens = self.arrivals(Role::Shelter).filter_map(|(watched, at)| Some(at.opened? - watched.written));
+        summary.open = opens.map(Some).chain(std::iter::repeat(None)).take(probes).collect();
+        for watched in &self.watched {
+            summary.find.entry(watched.sort).or_insert_with(|| self.timing(Role::Shelter, watched.sort));
+        }
+        summary.disk.iter_mut().for_each(|(role, disk)| *disk = self.disk(*role));
+        let mut news = 0;
+        for tally in &self.tallies {
+            summary.writes += tally.writes.len() as u64;
+            summary.lookups += tally.lookups;
+            summary.refused_carries += tally.refused_carries;
+            summary.steps += tally.steps;
+            summary.leaks += tally.arrivals.values().filter(|arrival| arrival.leaked).count() as u64;
+            for (mishap, count) in &tally.mishaps {
+                *summary.mishaps.entry(mishap.clone()).or_default() += count;
+            }
+            for traffic in &tally.contact_traffic {
+                news += traffic.updates;
+                for (purpose, bytes) in uses(traffic) {
+                    *summary.contact_bytes_by_use.entry(purpose.into()).or_default() += bytes;
+                }
+            }
+        }
+        let bodies = summary.contact_bytes_by_use.get("bodies").copied().unwrap_or(0);
+        summary.flooded_bytes_an_update = summary.contact_bytes.saturating_sub(bodies) as f64 / news.max(1) as f64;
+        summary
+    }
+
+    fn arrivals(&self, role: Role) -> impl Iterator<Item = (&Watched, &Arrival)> {
+        let tallies = self.devices.iter().zip(&self.tallies).filter(move |(spec, it)| spec.role == role && !it.lost);
+        tallies.flat_map(|(_, tally)| &tally.arrivals).map(|(&watch, arrival)| (&self.watched[watch], arrival))
+    }
+
+    fn timing(&self, role: Role, sort: Sort) -> Timing {
+        // A write takes a moment to be acknowledged, and only then does its rumour start.
+        let is_far = |watched: &Watched, at: &Arrival| at.possible - watched.written > Time::seconds(10);
+        let far = || self.arrivals(role).filter(|(watched, at)| watched.sort == sort && is_far(watched, at));
+        Timing {
+            measured: far().map(|(watched, at)| Some(at.found? - watched.written)).collect(),
+            limit: far().map(|(watched, at)| Some(at.possible - watched.written)).collect(),
+        }
+    }
+
+    fn stage_waits(&self, reached: impl Fn(&Write) -> Option<Time>) -> Waits {
+        let writes = self.tallies.iter().filter(|tally| !tally.lost).flat_map(|tally| tally.writes.values());
+        writes.map(|write| Some(reached(write)? - write.made)).collect()
+    }
+
+    fn disk(&self, role: Role) -> DiskByRole {
+        let tallies = self.devices.iter().zip(&self.tallies).filter(|(spec, _)| spec.role == role);
+        let tallies: Vec<_> = tallies.map(|(_, tally)| tally).collect();
+        let hours = 0..tallies.iter().map(|tally| tally.hourly_disk.len()).min().unwrap_or(0);
+        let at = |hour: usize| tallies.iter().map(move |tally| tally.hourly_disk[hour]);
+        DiskByRole {
+            peak_bytes: tallies.iter().map(|tally| tally.peak_disk).max().unwrap_or(0),
+            hourly_max_bytes: hours.clone().map(|hour| at(hour).max().unwrap_or(0)).collect(),
+            hourly_mean_bytes: hours.map(|hour| at(hour).sum::<u64>() / tallies.len() as u64).collect(),
+        }
+    }
+}
+
+fn uses(traffic: &Traffic) -> [(&'static str, u64); 9] {
+    [
+        ("handshakes", traffic.handshakes),
+        ("bookkeeping", traffic.bookkeeping),
+        ("scores", traffic.scores),
+        ("receipts", traffic.receipts),
+        ("summaries", traffic.summaries),
+        ("bodies", traffic.bodies),
+        ("lookups", traffic.lookups),
+        ("duplicates", traffic.duplicates),
+        ("cut", traffic.cut),
+    ]
+}
+
+impl Summary {
+    pub const FILE: &str = "summary.json";
+}
+
+impl Waits {
+    fn percentiles(&self) -> [Option<f64>; 4] {
+        [self.p50, self.p95, self.p99, self.max]
+    }
+}
+
+impl fmt::Display for Waits {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:>8} {:>7}", self.count, self.never)?;
+        self.percentiles().into_iter().try_for_each(|hours| match hours {
+            Some(hours) if hours < 0.1 => write!(f, " {:>7.1} s", hours * 3600.0),
+            Some(hours) => write!(f, " {hours:>7.1} h"),
+            None => write!(f, " {:>9}", "-"),
+        })
+    }
+}
+
+impl fmt::Display for Timing {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}  ", self.measured)?;
+        let pairs = self.measured.percentiles().into_iter().zip(self.limit.percentiles());
+        pairs.take(3).try_for_each(|(measured, limit)| match measured.zip(limit) {
+            Some((measured, limit)) => write!(f, " {:.3}", measured / limit),
+            None => write!(f, " {:>5}", "-"),
+        })
+    }
+}
+
+fn megabytes(bytes: u64) -> f64 {
+    bytes as f64 / 1e6
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{}: {} writes and {} lookups, in {} steps", self.scenario, self.writes, self.lookups, self.steps)?;
+        for (mishap, count) in &self.mishaps {
+            writeln!(f, "  {count} {mishap}")?;
+        }
+        writeln!(f, "  {} refused carries, {} leaks\n", self.refused_carries, self.leaks)?;
+
+        let columns = "   count   never       p50       p95       p99       max   over the physical limit";
+        writeln!(f, "{:<24}{columns}", "time to")?;
+        for (sort, timing) in &self.find {
+            let name = match sort {
+                Sort::Probe => "find a probe",
+                Sort::Report => "see a report",
+                Sort::CheckIn => "see a check-in",
+                Sort::Correction => "see a corrected status",
+                Sort::Count => "see a count",
+            };
+            writeln!(f, "{name:<24}{timing}")?;
+        }
+        writeln!(f, "{:<24}{}", "find with no laptop", self.find_without_laptop)?;
+        writeln!(f, "{:<24}{}", "open a probe", self.open)?;
+        writeln!(f, "{:<24}{}", "be told: custodied", self.custodied)?;
+        writeln!(f, "{:<24}{}", "be told: lasting", self.lasting)?;
+
+        let (crossed, inside) = (megabytes(self.contact_bytes), megabytes(self.camp_bytes));
+        writeln!(f, "\n{} contacts moved {crossed:.1} MB, and camps {inside:.1} MB", self.contacts)?;
+        let unclaimed = self.contact_bytes.saturating_sub(self.contact_bytes_by_use.values().sum());
+        let mut uses: Vec<_> = self.contact_bytes_by_use.iter().map(|(purpose, bytes)| (*bytes, &**purpose)).collect();
+        uses.sort_unstable_by(|a, b| b.cmp(a));
+        for (bytes, purpose) in uses.into_iter().chain([(unclaimed, "beacons and others")]) {
+            let share = 100.0 * bytes as f64 / self.contact_bytes.max(1) as f64;
+            writeln!(f, "  {purpose:<20}{:>10.2} MB {share:>5.1}%", megabytes(bytes))?;
+        }
+        writeln!(f, "a flooded update cost {:.1} bytes, all in", self.flooded_bytes_an_update)?;
+        let peaks =
+            self.disk.iter().map(|(role, disk)| format!("{} {:.1} MB", role.name(), megabytes(disk.peak_bytes)));
+        write!(f, "fullest disks: {}", peaks.collect::<Vec<_>>().join(", "))
+    }
+}

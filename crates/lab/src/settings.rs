@@ -1,0 +1,83 @@
+//! How a scenario is played.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
+
+use floodline_replica::Policy;
+use rayon::prelude::*;
+
+use crate::Time;
+use crate::observer::Observer;
+
+#[derive(Clone)]
+pub struct Settings {
+    /// Decides every key and every random choice. The number of threads decides nothing.
+    pub seed: u64,
+    /// With 1, everything happens on the calling thread.
+    pub threads: usize,
+    pub policy: Policy,
+    /// One way, on every link.
+    pub latency: Time,
+    /// Simulated devices hand over their bytes in small pieces of random sizes.
+    pub ragged: bool,
+    /// An edit names the values that its person read, and replaces only those.
+    pub careful_edits: bool,
+    /// How many writes of each sort to time on their way to every shelter, besides the probes.
+    pub samples: usize,
+    pub observer: Option<Arc<dyn Observer>>,
+    pub progress: Arc<Progress>,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            seed: 1,
+            threads: std::thread::available_parallelism().map_or(1, usize::from),
+            policy: Policy::default(),
+            latency: Time::ZERO,
+            ragged: false,
+            careful_edits: false,
+            samples: 0,
+            observer: None,
+            progress: Arc::default(),
+        }
+    }
+}
+
+impl Settings {
+    /// Random bytes that depend only on the seed, the purpose and the number.
+    pub(crate) fn draw(&self, purpose: &str, number: usize) -> [u8; 32] {
+        *blake3::hash(format!("{} {purpose} {number}", self.seed).as_bytes()).as_bytes()
+    }
+
+    /// Maps in order, in parallel if that is allowed.
+    pub(crate) fn map<T: Sync, U: Send>(&self, items: &[T], make: impl Fn(&T) -> U + Sync + Send) -> Vec<U> {
+        if self.threads > 1 { items.par_iter().map(make).collect() } else { items.iter().map(make).collect() }
+    }
+}
+
+/// Lets another thread follow a run, and stop it.
+#[derive(Default)]
+pub struct Progress {
+    reached: AtomicI64,
+    interrupted: AtomicBool,
+}
+
+impl Progress {
+    /// The time that the slowest camp has reached.
+    pub fn reached(&self) -> Time {
+        Time(self.reached.load(Relaxed))
+    }
+
+    pub(crate) fn reach(&self, time: Time) {
+        self.reached.store(time.0, Relaxed);
+    }
+
+    pub fn interrupt(&self) {
+        self.interrupted.store(true, Relaxed);
+    }
+
+    pub fn is_interrupted(&self) -> bool {
+        self.interrupted.load(Relaxed)
+    }
+}

@@ -1,0 +1,308 @@
+//! A disk in memory that loses what was not committed, can be copied and damaged, and charges for its rows.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+use std::sync::Arc;
+
+use floodline_api::DeviceId;
+use floodline_disk::{Disk, DiskError, Table};
+use floodline_replica::audit;
+use parking_lot::Mutex;
+use smallvec::SmallVec;
+
+use super::values::Values;
+use crate::Time;
+use crate::device::DiskUse;
+use crate::observer::{Happening, Observer, RowChange};
+
+const TABLES: usize = Table::ALL.len();
+
+type Key = SmallVec<[u8; 16]>;
+type Layer = [BTreeMap<Key, Cell>; TABLES];
+
+#[derive(Clone)]
+enum Cell {
+    Value(Arc<[u8]>),
+    /// Hides a row of the base.
+    Deleted,
+    /// Its checksum fails.
+    Damaged,
+}
+
+/// A disk's rows. Shelters start with millions in common, so those are in a base that is never changed.
+#[derive(Clone, Default)]
+pub struct Image {
+    base: Arc<Layer>,
+    own: Layer,
+    bytes: [u64; TABLES],
+    /// With what the storage engine adds.
+    used: u64,
+}
+
+/// What a row takes in a B-tree's pages: its header, and its share of their slack.
+fn footprint(bytes: u64) -> u64 {
+    bytes + 12 + (bytes / 4).min(256) + bytes / 64
+}
+
+impl Image {
+    fn cell(&self, table: Table, key: &[u8]) -> Option<&Cell> {
+        self.own[table as usize].get(key).or_else(|| self.base[table as usize].get(key))
+    }
+
+    /// Returns what this disk's own layer had before.
+    fn set(&mut self, table: Table, key: &[u8], cell: Option<Cell>) -> Option<Cell> {
+        let size = |cell: Option<&Cell>| match cell {
+            Some(Cell::Value(value)) => Some((key.len() + value.len()) as u64),
+            _ => None,
+        };
+        let (own, base) = (&mut self.own[table as usize], &self.base[table as usize]);
+        let added = size(cell.as_ref().or_else(|| base.get(key)));
+        let old = match cell {
+            Some(Cell::Deleted) if !base.contains_key(key) => own.remove(key),
+            Some(cell) => own.insert(Key::from_slice(key), cell),
+            None => own.remove(key),
+        };
+        let removed = size(old.as_ref().or_else(|| base.get(key)));
+        self.bytes[table as usize] = self.bytes[table as usize] + added.unwrap_or(0) - removed.unwrap_or(0);
+        self.used = self.used + added.map_or(0, footprint) - removed.map_or(0, footprint);
+        old
+    }
+
+    fn rows(&self, table: Table, from: &[u8]) -> impl Iterator<Item = (&Key, &Cell)> {
+        let range = (Bound::Included(from), Bound::Unbounded);
+        let mut own = self.own[table as usize].range::<[u8], _>(range).peekable();
+        let mut base = self.base[table as usize].range::<[u8], _>(range).peekable();
+        let merged = std::iter::from_fn(move || match own.peek() {
+            Some(&(next, _)) => base.next_if(|(key, _)| *key < next).or_else(|| {
+                base.next_if(|(key, _)| *key == next);
+                own.next()
+            }),
+            None => base.next(),
+        });
+        merged.filter(|(_, cell)| !matches!(cell, Cell::Deleted))
+    }
+
+    fn keys(&self) -> impl Iterator<Item = (Table, Key)> {
+        Table::ALL.into_iter().flat_map(|table| self.rows(table, &[]).map(move |(key, _)| (table, key.clone())))
+    }
+}
+
+/// Clones are handles to one disk: the replica has one, and the lab another.
+#[derive(Clone)]
+pub struct SimDisk {
+    state: Arc<Mutex<State>>,
+    values: Arc<Values>,
+    capacity: u64,
+}
+
+#[derive(Default)]
+struct State {
+    image: Image,
+    /// What each uncommitted change overwrote.
+    undo: Vec<(Table, Key, Option<Cell>)>,
+    /// A damaged row has been read.
+    found_damaged: bool,
+    peak: u64,
+    now: Time,
+    observer: Option<(Arc<dyn Observer>, DeviceId)>,
+}
+
+impl SimDisk {
+    /// As the real store does, it keeps an eighth of the cap for its journal.
+    pub fn new(cap: u64, values: Arc<Values>) -> Self {
+        Self { state: Arc::default(), values, capacity: cap - cap / 8 }
+    }
+
+    pub fn report_to(&self, observer: Arc<dyn Observer>, device: DeviceId) {
+        self.state.lock().observer = Some((observer, device));
+    }
+
+    pub fn set_time(&self, now: Time) {
+        self.state.lock().now = now;
+    }
+
+    pub fn used(&self) -> DiskUse {
+        let state = self.state.lock();
+        DiskUse { bytes: state.image.used, peak_bytes: state.peak }
+    }
+
+    pub fn cut_power(&self) {
+        let state = &mut *self.state.lock();
+        for (table, key, old) in state.undo.drain(..).rev() {
+            state.image.set(table, &key, old);
+        }
+    }
+
+    /// The committed rows.
+    pub fn image(&self) -> Image {
+        let state = self.state.lock();
+        let mut image = state.image.clone();
+        for (table, key, old) in state.undo.iter().rev() {
+            image.set(*table, key, old.clone());
+        }
+        image
+    }
+
+    /// An image that costs nothing to copy.
+    pub fn into_shared_image(self) -> Image {
+        let image = std::mem::take(&mut self.state.lock().image);
+        Image { base: Arc::new(image.own), own: Layer::default(), ..image }
+    }
+
+    pub fn restore(&self, image: Image) {
+        let mut state = self.state.lock();
+        (state.image, state.undo, state.found_damaged) = (image, Vec::new(), false);
+    }
+
+    /// A copy to look at: looking must not make the device find damage that it has not met itself.
+    pub fn as_synced(&self) -> Self {
+        let state = State { image: self.image(), ..State::default() };
+        Self { state: Arc::new(Mutex::new(state)), ..self.clone() }
+    }
+
+    /// Damages up to `rows` rows in a run. `pick` chooses the first.
+    pub fn damage(&self, pick: u64, rows: usize) {
+        let image = &mut self.state.lock().image;
+        let keys: Vec<_> = image.keys().collect();
+        for (table, key) in keys.iter().skip((pick % keys.len().max(1) as u64) as usize).take(rows) {
+            image.set(*table, key, Some(Cell::Damaged));
+        }
+    }
+
+    /// Keeps only the intact rows that hold updates.
+    pub fn repair_if_found_damaged(&self) {
+        let state = &mut *self.state.lock();
+        if std::mem::take(&mut state.found_damaged) {
+            let damaged = std::mem::take(&mut state.image);
+            for table in audit::HOLDING {
+                for (key, cell) in damaged.rows(table, &[]).filter(|(_, cell)| matches!(cell, Cell::Value(_))) {
+                    state.image.set(table, key, Some(cell.clone()));
+                }
+            }
+        }
+    }
+
+    fn change(&self, table: Table, key: &[u8], cell: Cell) {
+        let mut state = self.state.lock();
+        let old = state.image.set(table, key, Some(cell));
+        state.undo.push((table, Key::from_slice(key), old));
+    }
+}
+
+impl Disk for SimDisk {
+    fn get(&self, table: Table, key: &[u8]) -> Option<Vec<u8>> {
+        let mut state = self.state.lock();
+        match state.image.cell(table, key)? {
+            Cell::Value(value) => return Some(value.to_vec()),
+            Cell::Deleted => {}
+            Cell::Damaged => state.found_damaged = true,
+        }
+        None
+    }
+
+    fn scan(&self, table: Table, from: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
+        let state = &mut *self.state.lock();
+        for (key, cell) in state.image.rows(table, from) {
+            match cell {
+                Cell::Value(value) if !visit(key, value) => break,
+                Cell::Damaged => state.found_damaged = true,
+                _ => {}
+            }
+        }
+    }
+
+    fn put(&mut self, table: Table, key: &[u8], value: &[u8]) {
+        // Each device's own bookkeeping is like no other's, and changes all the time.
+        let is_private = matches!(table, Table::State | Table::Outbox | Table::Pocket | Table::PocketJournal);
+        self.change(table, key, Cell::Value(if is_private { value.into() } else { self.values.share(value) }));
+    }
+
+    fn delete(&mut self, table: Table, key: &[u8]) {
+        self.change(table, key, Cell::Deleted);
+    }
+
+    fn commit(&mut self) -> Result<(), DiskError> {
+        let state = &mut *self.state.lock();
+        if state.found_damaged {
+            return Err(DiskError::Damaged("a row's checksum is wrong".into()));
+        } else if state.undo.is_empty() {
+            return Ok(());
+        } else if state.image.used > self.capacity {
+            return Err(DiskError::Full);
+        }
+        state.peak = state.peak.max(state.image.used);
+        let changed = std::mem::take(&mut state.undo);
+        if let Some((observer, device)) = &state.observer {
+            let rows = changed.iter().map(|(table, key, _)| {
+                let value = state.image.cell(*table, key).and_then(|cell| match cell {
+                    Cell::Value(value) => Some(&**value),
+                    _ => None,
+                });
+                RowChange { table: *table, key, value }
+            });
+            let rows: Vec<_> = rows.collect();
+            observer.observe(state.now, *device, Happening::Commit { rows: &rows, bytes: state.image.used });
+        }
+        Ok(())
+    }
+
+    fn bytes(&self, table: Table) -> u64 {
+        self.state.lock().image.bytes[table as usize]
+    }
+
+    fn capacity(&self) -> u64 {
+        self.capacity
+    }
+
+    fn room(&self) -> u64 {
+        self.capacity.saturating_sub(self.state.lock().image.used)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_disk::MemoryDisk;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    fn rows(disk: &dyn Disk, from: &[u8]) -> Vec<(Vec<u8>, Vec<u8>)> {
+        let mut rows = Vec::new();
+        disk.scan(Table::Records, from, &mut |key, value| {
+            rows.push((key.to_vec(), value.to_vec()));
+            true
+        });
+        rows
+    }
+
+    #[test]
+    fn over_a_shared_base_it_behaves_as_a_plain_disk_does() {
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let (mut plain, mut base) = (MemoryDisk::new(1 << 20), SimDisk::new(1 << 20, Arc::default()));
+        for disk in [&mut plain as &mut dyn Disk, &mut base] {
+            (0..20).step_by(2).for_each(|key| disk.put(Table::Records, &[key], &[key; 200]));
+            disk.commit().unwrap();
+        }
+        let mut layered = SimDisk::new(1 << 20, Arc::default());
+        layered.restore(base.into_shared_image());
+        for _ in 0..5000 {
+            let (key, value) = ([rng.gen_range(0..20)], vec![rng.r#gen(); rng.gen_range(0..300)]);
+            let choice = rng.gen_range(0..10);
+            for disk in [&mut plain as &mut dyn Disk, &mut layered] {
+                match choice {
+                    0..4 => disk.put(Table::Records, &key, &value),
+                    4..8 => disk.delete(Table::Records, &key),
+                    8 => disk.commit().unwrap(),
+                    _ => {}
+                }
+            }
+            if choice == 9 {
+                plain.cut_power();
+                layered.cut_power();
+            }
+            assert_eq!(rows(&layered, &key), rows(&plain, &key));
+            assert_eq!(layered.get(Table::Records, &key), plain.get(Table::Records, &key));
+            assert_eq!(layered.bytes(Table::Records), plain.bytes(Table::Records));
+        }
+    }
+}
