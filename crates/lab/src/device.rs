@@ -9,6 +9,11 @@ use crate::{Founding, LabError, Settings, Time};
 /// Makes a scenario's devices, in order, stopped, with the existing records on their disks.
 pub trait Host {
     fn devices(&self, founding: &Founding, settings: &Settings) -> Result<Vec<Box<dyn Device>>, LabError>;
+
+    /// Whether its disks can tell an observer of each commit.
+    fn reports_commits(&self) -> bool {
+        false
+    }
 }
 
 /// A device moves in lockstep with the engine: it does nothing between steps.

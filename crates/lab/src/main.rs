@@ -1,13 +1,16 @@
 //! `floodline-lab`: plays scenarios, and measures them.
 
+mod checking;
+
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::time::{Duration, Instant};
 
 use clap::{Args, Parser, Subcommand, ValueEnum};
+use floodline_check::History;
 use floodline_lab::scenario::Recipe;
-use floodline_lab::{Host, LabError, Progress, Scenario, Settings, Simulator, Time, Valley};
+use floodline_lab::{Host, LabError, Progress, Scenario, Settings, Simulator, Time, Valley, Witness};
 use floodline_replica::Policy;
 use indicatif::{ProgressBar, ProgressStyle};
 
@@ -26,6 +29,15 @@ struct Cli {
 enum Command {
     /// Play a scenario in this process: the same protocol and wire bytes, and the same result from the same seed.
     Sim(Play),
+    /// Judge a run's history against each promise. Exits 1 with the shortest story of a violation.
+    Check {
+        /// The folder that `run` or `sim` wrote.
+        result: PathBuf,
+    },
+    /// Draw small hostile worlds from seeds, play them in the simulator, and check each.
+    Hostile(checking::Hostile),
+    /// Play a story, and check it.
+    Story { file: PathBuf },
     /// Write a small scenario.
     Make {
         preset: Preset,
@@ -74,6 +86,9 @@ fn parse_policy(name: &str) -> Result<Policy, serde_json::Error> {
 fn main() -> ExitCode {
     let done = match Cli::parse().command {
         Command::Sim(arguments) => play(arguments, &Simulator::default()),
+        Command::Check { result } => return judged(checking::check(&result)),
+        Command::Hostile(arguments) => return judged(checking::hostile(arguments)),
+        Command::Story { file } => return judged(checking::story(&file, &Simulator::default())),
         Command::Make { preset: Preset::Brook, out, seed } => {
             Recipe { seed, ..Recipe::default() }.scenario("brook").write(&out)
         }
@@ -81,7 +96,11 @@ fn main() -> ExitCode {
             Recipe { seed, walkers: 2, ..Recipe::default() }.scenario("walkers").write(&out)
         }
     };
-    done.map(|()| ExitCode::SUCCESS).unwrap_or_else(|error| {
+    judged(done.map(|()| true))
+}
+
+fn judged(passed: Result<bool, LabError>) -> ExitCode {
+    passed.map(|passed| if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }).unwrap_or_else(|error| {
         eprintln!("error: {error}");
         ExitCode::FAILURE
     })
@@ -90,7 +109,9 @@ fn main() -> ExitCode {
 fn play(arguments: Play, host: &dyn Host) -> Result<(), LabError> {
     let scenario = Scenario::read(&arguments.scenario)?;
     std::fs::create_dir_all(&arguments.out).map_err(LabError::in_file(&arguments.out))?;
+    let witness = Witness::new(&scenario, host);
     let mut settings = Settings {
+        observer: Some(witness.clone()),
         seed: arguments.seed,
         policy: arguments.policy,
         latency: Time(i64::from(arguments.round_trip_ms) * 500),
@@ -103,7 +124,8 @@ fn play(arguments: Play, host: &dyn Host) -> Result<(), LabError> {
     let valley = Valley::new(&scenario, host, settings)?;
     let setup = began.elapsed().as_secs_f64();
     eprintln!("{} devices ready in {setup:.1} s", scenario.devices.len());
-    let outcome = showing_progress(&progress, scenario.heading.end, || valley.finish())?;
+    let outcome = showing_progress(&progress, scenario.heading.end, || witness.finish(valley))?;
+    witness.history().save(&arguments.out.join(History::FILE)).map_err(|error| LabError::Setup(error.to_string()))?;
     println!("{}", outcome.write(&arguments.out)?);
     println!("took {:.1} s, {setup:.1} s of it to set up", began.elapsed().as_secs_f64());
     Ok(())

@@ -52,6 +52,10 @@ impl Host for Simulator {
         });
         devices.into_iter().collect()
     }
+
+    fn reports_commits(&self) -> bool {
+        true
+    }
 }
 
 struct Simulated {

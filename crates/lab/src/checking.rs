@@ -1,0 +1,65 @@
+//! The commands that hold the store to its promises: `check`, `hostile` and `story`.
+
+use std::path::{Path, PathBuf};
+
+use clap::Args;
+use floodline_check::{History, judge};
+use floodline_lab::hostile::{self, Harm};
+use floodline_lab::{Host, LabError, Story};
+use indicatif::ProgressBar;
+
+#[derive(Args)]
+pub struct Hostile {
+    /// The first seed.
+    #[arg(long, default_value_t = 0)]
+    from: u64,
+    /// How many worlds to play.
+    #[arg(long, default_value_t = 1000)]
+    seeds: u64,
+    /// The worst that happens in them. Each seed picks for itself, unless given.
+    #[arg(long)]
+    harm: Option<Harm>,
+    /// Print the first seed's world as a story, and play nothing.
+    #[arg(long)]
+    print: bool,
+    /// For each broken clause, cut its first world down to the lines that matter, and write that to this folder.
+    #[arg(long)]
+    shrink: Option<PathBuf>,
+}
+
+/// Each of these says whether the promises held.
+pub fn check(result: &Path) -> Result<bool, LabError> {
+    let history = History::load(&result.join(History::FILE)).map_err(|error| LabError::Setup(error.to_string()))?;
+    let verdict = judge(&history);
+    print!("{verdict}");
+    Ok(verdict.passed())
+}
+
+pub fn story(file: &Path, host: &dyn Host) -> Result<bool, LabError> {
+    let ending = std::fs::read_to_string(file).map_err(LabError::in_file(file))?.parse::<Story>()?.play(host)?;
+    print!("{ending}");
+    Ok(ending.is_happy())
+}
+
+pub fn hostile(Hostile { from, seeds, harm, print, shrink }: Hostile) -> Result<bool, LabError> {
+    if print {
+        print!("{}", hostile::world(from, harm));
+        return Ok(true);
+    }
+    let bar = ProgressBar::new(seeds);
+    let trial = hostile::trial(from..from.saturating_add(seeds), harm, || bar.inc(1))?;
+    bar.finish_and_clear();
+    println!("{}\n{} worlds, from seed {from}", trial.verdict, trial.worlds);
+    for (clause, seeds) in &trial.failures {
+        println!("{clause:?} broke in {} of them, first with seeds {:?}", seeds.len(), &seeds[..seeds.len().min(8)]);
+        if let Some(folder) = &shrink {
+            let file = folder.join(format!("{clause:?}-{}.story", seeds[0]).to_lowercase());
+            let story = hostile::shrink(&hostile::world(seeds[0], harm), *clause);
+            std::fs::create_dir_all(folder)
+                .and_then(|()| std::fs::write(&file, &story))
+                .map_err(LabError::in_file(&file))?;
+            println!("  in {} lines: floodline-lab story {}", story.lines().count(), file.display());
+        }
+    }
+    Ok(trial.failures.is_empty())
+}

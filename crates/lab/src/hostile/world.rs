@@ -1,0 +1,288 @@
+//! Draws a world: a few camps, bursts of writes to a few hot records with faults among them, and then healing.
+//!
+//! Steps in a burst are from microseconds to seconds apart, so that faults and cuts land inside exchanges.
+
+use std::fmt::Write;
+
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+const NAMES: [&str; 6] = ["Ana_Ruiz", "Omar_Haddad", "Mei_Lin", "Kofi_Mensah", "Ivana_Horvat", "Tomas_Berg"];
+const KINDS: [&str; 4] = ["person", "sighting", "roster", "supply"];
+
+/// The worst that happens to a world's devices.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
+pub enum Harm {
+    /// Only cut contacts, moves and small disks.
+    None,
+    /// Also crashes, power cuts, pauses and wrong clocks.
+    Passing,
+    /// Also 2 disks destroyed, wiped, rolled back or damaged, or devices revoked.
+    TwoLosses,
+    /// More such losses than the promise of survival covers. All the others still hold.
+    ManyLosses,
+}
+
+struct World {
+    rng: ChaCha8Rng,
+    story: String,
+    harm: Harm,
+    losses_left: u32,
+    /// The most characters in a long value.
+    prose: u32,
+    camps: Vec<String>,
+    /// Each device that is not gone, and where it is.
+    devices: Vec<(String, Option<String>)>,
+    /// Destroyed, and not yet declared lost.
+    missed: Vec<String>,
+    /// Each record's kind and subject. The first few are hot.
+    records: Vec<(&'static str, Option<usize>)>,
+    serial: u32,
+}
+
+macro_rules! tell {
+    ($world:expr, $($words:tt)*) => {{
+        let line = format!($($words)*);
+        _ = writeln!($world.story, "{line}");
+    }};
+}
+
+/// The story of the world that this seed draws.
+pub fn world(seed: u64, harm: Option<Harm>) -> String {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let drawn = match rng.gen_range(0..10) {
+        0 => Harm::None,
+        1..4 => Harm::Passing,
+        4..8 => Harm::TwoLosses,
+        _ => Harm::ManyLosses,
+    };
+    let harm = harm.unwrap_or(drawn);
+    let losses_left = [0, 0, 2, 6][harm as usize];
+    let story = format!("seed {seed}  # {harm:?}\n");
+    let (camps, devices, missed, records) = Default::default();
+    let mut world = World { rng, story, harm, losses_left, prose: 1500, camps, devices, missed, records, serial: 0 };
+    world.settle();
+    for _ in 0..world.rng.gen_range(4..16) {
+        world.burst();
+    }
+    world.heal();
+    world.story
+}
+
+impl World {
+    /// As likely to be small as large.
+    fn between(&mut self, least: f64, most: f64) -> u64 {
+        self.rng.gen_range(least.ln()..most.ln()).exp() as u64
+    }
+
+    fn pick<T: Clone>(&mut self, items: &[T]) -> T {
+        items.choose(&mut self.rng).expect("there is always a choice").clone()
+    }
+
+    fn device(&mut self, suits: impl Fn(&str, Option<&str>) -> bool) -> Option<String> {
+        let fit: Vec<_> = self.devices.iter().filter(|(name, camp)| suits(name, camp.as_deref())).collect();
+        fit.choose(&mut self.rng).map(|(name, _)| name.clone())
+    }
+
+    /// Mostly someone in this camp.
+    fn person(&mut self, camp: &str) -> String {
+        let anywhere = self.rng.gen_bool(0.15);
+        self.device(|name, at| (anywhere || at == Some(camp)) && name.starts_with(['h', 's'])).unwrap_or("s0".into())
+    }
+
+    fn enrol(&mut self, letter: char, camp: Option<&str>) {
+        let name = format!("{letter}{}", self.devices.iter().filter(|(name, _)| name.starts_with(letter)).count());
+        tell!(self, "{} {name}", camp.map_or("alone".into(), |camp| format!("camp {camp}")));
+        self.devices.push((name, camp.map(String::from)));
+    }
+
+    /// `s0` and `t0` are never destroyed, so that there is something to heal with.
+    fn settle(&mut self) {
+        for option in ["ragged", "careful"] {
+            if self.rng.gen_bool(0.5) {
+                tell!(self, "{option}");
+            }
+        }
+        tell!(self, "latency {}us", self.between(100.0, 200_000.0));
+        tell!(self, "radio {}", self.pick(&["250KB", "250KB", "30KB"]));
+        for number in 0..self.rng.gen_range(1..=5) {
+            let camp = format!("c{number}");
+            let shelters = self.pick(&[0, 0, 0, 1, 1, 1, 1, 1, 1, 2]).max(u32::from(number == 0));
+            let handhelds =
+                self.pick(&[0, 1, 1, 2, 2, 3, 4, 6]).max(if number == 0 { 2 } else { u32::from(shelters == 0) });
+            (0..shelters).for_each(|_| self.enrol('s', Some(&camp)));
+            (0..handhelds).for_each(|_| self.enrol('h', Some(&camp)));
+            self.camps.push(camp);
+        }
+        for letter in ['t', 'd', 't'].into_iter().take(self.rng.gen_range(1..=3)) {
+            self.enrol(letter, None);
+        }
+        if self.rng.gen_bool(0.2) {
+            self.prose = 30_000;
+            for (name, _) in self.devices.clone().iter().filter(|(name, _)| name.starts_with(['h', 'd'])) {
+                tell!(self, "capacity {}KB {name}", self.between(400.0, 2000.0));
+            }
+        }
+        for _ in 0..self.pick(&[0, 0, 2, 4]) {
+            let camp = self.pick(&self.camps.clone());
+            self.create("existing", &camp);
+        }
+        tell!(self, "wait {}ms", self.between(1000.0, 120_000.0));
+    }
+
+    fn burst(&mut self) {
+        let mut camp = self.pick(&self.camps.clone());
+        let longest_gap = self.pick(&[1e5, 3e6, 3e7]);
+        for _ in 0..self.rng.gen_range(3..20) {
+            match self.rng.gen_range(0..100) {
+                0..12 => self.create("create", &camp),
+                12..42 => self.edit(&camp),
+                42..64 => self.look(&camp),
+                64..80 => self.meet(&camp),
+                80..85 => self.walk(&camp),
+                85..88 => camp = self.pick(&self.camps.clone()),
+                88..95 if self.harm >= Harm::Passing => self.interrupt(&camp),
+                95..99 if self.losses_left > 0 => self.destroy(&camp),
+                _ => self.declare_lost(),
+            }
+            tell!(self, "wait {}us", self.between(100.0, longest_gap));
+        }
+        tell!(self, "wait {}s", self.between(1.0, 6.0 * 3600.0));
+    }
+
+    fn prose(&mut self) -> u64 {
+        self.between(f64::from(self.prose) / 20.0, self.prose.into())
+    }
+
+    fn hot_record(&mut self) -> Option<usize> {
+        (!self.records.is_empty()).then(|| self.between(1.0, self.records.len() as f64 + 1.0) as usize - 1)
+    }
+
+    fn create(&mut self, verb: &str, camp: &str) {
+        let (device, kind, name) = (self.person(camp), self.pick(&KINDS), self.pick(&NAMES));
+        let subject = self.hot_record().filter(|_| verb == "create" && kind == "sighting");
+        let mut fields = match kind {
+            "roster" => format!("guest/0={name}"),
+            "supply" => "quantity=1000".into(),
+            _ => format!("name={name} status=missing"),
+        };
+        fields.extend(subject.map(|subject| format!(" about=r{subject}")));
+        if self.rng.gen_bool(0.85) {
+            fields += &format!(" text=~{}", self.prose());
+        }
+        tell!(self, "{verb} {device} r{} {kind} {fields}", self.records.len());
+        self.records.push((kind, subject));
+    }
+
+    fn edit(&mut self, camp: &str) {
+        let Some(record) = self.hot_record() else { return self.create("create", camp) };
+        self.serial += 1;
+        let (device, serial, guest) = (self.person(camp), self.serial, self.rng.gen_range(0..3));
+        let change = match (self.records[record].0, self.rng.gen_range(0..10)) {
+            (_, 0..2) => format!("text=~{} round={serial}", self.prose()),
+            ("supply", 2) => format!("quantity={}", serial * 1000),
+            ("supply", _) => format!("quantity+={}", self.pick(&[-1, 1]) * self.rng.gen_range(1..500)),
+            ("roster", 2..5) => format!("-guest/{guest}"),
+            ("roster", _) => format!("guest/{guest}={}", self.pick(&NAMES)),
+            (_, 2) => "-text".into(),
+            (_, 3) => format!("name={}", self.pick(&NAMES)),
+            (_, 4) => format!("notes=~{} status=noted_{serial}", self.prose()),
+            _ => format!("status=seen_{serial}"),
+        };
+        tell!(self, "edit {device} r{record} {change}");
+    }
+
+    fn look(&mut self, camp: &str) {
+        let Some(hot) = self.hot_record() else { return };
+        let (device, any) = (self.person(camp), self.rng.gen_range(0..self.records.len()));
+        let record = self.pick(&[hot, any]);
+        match self.rng.gen_range(0..20) {
+            0..4 => tell!(self, "search {device} {}", self.pick(&NAMES).replace('_', " ")),
+            4..6 => tell!(self, "list {device} {}", self.pick(&KINDS)),
+            6..9 => tell!(self, "fetch {device} r{record}"),
+            9 => tell!(self, "release {device} r{record}"),
+            _ => {
+                tell!(self, "read {device} r{record}");
+                if let Some(subject) = self.records[record].1 {
+                    tell!(self, "wait 1s\nread {device} r{subject}");
+                }
+            }
+        }
+    }
+
+    /// Mostly a vehicle passing the camp, but any device or camp may come in range of any other.
+    fn meet(&mut self, camp: &str) {
+        let vehicle = self.device(|name, at| name.starts_with(['t', 'd']) && at.is_none()).unwrap_or("t0".into());
+        let (a, b) = match self.rng.gen_range(0..12) {
+            0 => (self.pick(&self.camps.clone()), camp.into()),
+            1 => (self.device(|_, at| at != Some(camp)).unwrap_or(vehicle), camp.into()),
+            2 => (self.device(|_, at| at.is_none()).unwrap_or_default(), vehicle),
+            _ => (vehicle, camp.into()),
+        };
+        let (millis, bytes) = match self.rng.gen_bool(0.5) {
+            true => (30_000, 7_500_000),
+            false => (self.between(200.0, 30_000.0), self.between(100.0, 20.0 * f64::from(self.prose))),
+        };
+        if a != b {
+            tell!(self, "meet {a} {b} {millis}ms {bytes}B");
+        }
+    }
+
+    fn walk(&mut self, from: &str) {
+        let arrives = self.rng.gen_bool(0.3);
+        let walks = |name: &str, at: Option<&str>| {
+            name.starts_with(['h', 'd']) && if arrives { at.is_none() } else { at == Some(from) }
+        };
+        let Some(walker) = self.device(walks) else { return };
+        let to = Some(self.pick(&self.camps.clone())).filter(|_| arrives || self.rng.gen_bool(0.7));
+        tell!(self, "move {walker} {}", to.as_deref().unwrap_or_default());
+        self.devices.iter_mut().filter(|(name, _)| *name == walker).for_each(|(_, camp)| camp.clone_from(&to));
+    }
+
+    /// Someone in the camp, or on the road.
+    fn victim(&mut self, camp: &str) -> String {
+        self.device(|_, at| at.is_none_or(|at| at == camp)).expect("t0 is on the road")
+    }
+
+    fn interrupt(&mut self, camp: &str) {
+        match (self.victim(camp), self.pick(&["crash", "power", "power", "pause", "skew"])) {
+            (victim, "skew") => tell!(self, "skew {victim} {}{}s", self.pick(&["", "-"]), self.between(10.0, 3e8)),
+            (victim, fault) => tell!(self, "{fault} {victim} {}ms", self.between(10.0, 7.2e6)),
+        }
+    }
+
+    fn destroy(&mut self, camp: &str) {
+        self.losses_left -= 1;
+        let victim = self.victim(camp);
+        let is_spared = victim == "s0" || victim == "t0" || self.devices.len() <= 4;
+        match self.pick(&["lose", "lose", "lose", "wipe", "wipe", "rollback", "rollback", "flip", "truncate", "revoke"])
+        {
+            "lose" | "revoke" if is_spared => tell!(self, "wipe {victim} 1s"),
+            "lose" => {
+                tell!(self, "lose {victim}");
+                self.devices.retain(|(name, _)| *name != victim);
+                self.missed.push(victim);
+            }
+            "revoke" => {
+                tell!(self, "revoke s0 {victim}");
+                self.devices.retain(|(name, _)| *name != victim);
+            }
+            fault => tell!(self, "{fault} {victim} {}ms", self.between(10.0, 3e7)),
+        }
+    }
+
+    fn declare_lost(&mut self) {
+        if let (Some(lost), Some(shelter)) = (self.missed.pop(), self.device(|name, _| name.starts_with('s'))) {
+            tell!(self, "declare-lost {shelter} {lost}");
+        }
+    }
+
+    fn heal(&mut self) {
+        tell!(self, "wait 9h");
+        while !self.missed.is_empty() && self.rng.gen_bool(0.8) {
+            self.declare_lost();
+        }
+        tell!(self, "heal");
+    }
+}

@@ -1,0 +1,76 @@
+//! The `expect` lines of a story: what a client should get at that point.
+
+use floodline_api::{DeviceId, Reading, Refusal, Reply, Request, Search, Stage};
+
+use super::words;
+use crate::{LabError, Time, Valley};
+
+pub struct Expectation {
+    at: Time,
+    device: DeviceId,
+    claim: Claim,
+    line: String,
+}
+
+enum Claim {
+    Finds(String),
+    Whole(String),
+    Partial(String),
+    Unavailable(String),
+    CatchingUp(String),
+    /// The stage of a record's create.
+    Stage(String, Stage),
+    RefusedWrites,
+    RefusedCarries,
+    /// None of its writes is only saved.
+    Drained,
+}
+
+impl Expectation {
+    pub fn new(at: Time, device: DeviceId, claim: &[&str], line: &str) -> Result<Self, String> {
+        let claim = match *claim {
+            ["finds", ref name @ ..] => Claim::Finds(name.join(" ")),
+            ["whole", record] => Claim::Whole(record.into()),
+            ["partial", record] => Claim::Partial(record.into()),
+            ["unavailable", record] => Claim::Unavailable(record.into()),
+            ["catching-up", record] => Claim::CatchingUp(record.into()),
+            ["refused-writes"] => Claim::RefusedWrites,
+            ["refused-carries"] => Claim::RefusedCarries,
+            ["drained"] => Claim::Drained,
+            [stage, record] => Claim::Stage(record.into(), words::variant(stage).ok_or("that is no stage or reading")?),
+            _ => return Err("nothing like that can be expected".into()),
+        };
+        Ok(Self { at, device, claim, line: line.into() })
+    }
+
+    /// Plays up to it, and asks. Says what came instead, if it is not so.
+    pub fn surprise(&self, valley: &mut Valley) -> Result<Option<String>, LabError> {
+        valley.run_until(self.at)?;
+        let id = |label: &str| valley.record(label).unwrap_or_default();
+        let request = match &self.claim {
+            Claim::Finds(name) => Request::Search(Search { name: name.clone(), limit: 20, send_out: false }),
+            Claim::Whole(label) | Claim::Partial(label) | Claim::Unavailable(label) | Claim::CatchingUp(label) => {
+                Request::Read(id(label))
+            }
+            Claim::Stage(label, _) => Request::Stage(id(label)),
+            Claim::RefusedWrites | Claim::RefusedCarries | Claim::Drained => Request::Status,
+        };
+        let answer = valley.ask(self.device, request)?.map(|response| response.result);
+        let is_so = match (&self.claim, &answer) {
+            (Claim::Finds(name), Some(Ok(Reply::Found(found)))) => {
+                found.hits.iter().any(|hit| hit.name == *name && hit.summary.is_some())
+            }
+            (Claim::Whole(_), Some(Ok(Reply::Reading(Reading::Whole(_)))))
+            | (Claim::Partial(_), Some(Ok(Reply::Reading(Reading::Partial(_)))))
+            | (Claim::Unavailable(_), Some(Ok(Reply::Reading(Reading::UnavailableHere))))
+            | (Claim::CatchingUp(_), Some(Err(Refusal::CatchingUp))) => true,
+            (Claim::Stage(_, expected), Some(Ok(Reply::Stage(stage)))) => stage == expected,
+            (Claim::RefusedWrites, Some(Ok(Reply::Status(status)))) => status.refused_writes > 0,
+            (Claim::RefusedCarries, Some(Ok(Reply::Status(status)))) => status.refused_carries > 0,
+            (Claim::Drained, Some(Ok(Reply::Status(status)))) => status.uncustodied == 0,
+            _ => false,
+        };
+        let answer: String = format!("{answer:?}").chars().take(400).collect();
+        Ok((!is_so).then(|| format!("At {}, \"{}\" got {answer}", self.at, self.line)))
+    }
+}

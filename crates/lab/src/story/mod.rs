@@ -1,0 +1,59 @@
+//! Small scenarios written as transcripts, one step a line. `docs/stories.md` describes the language.
+//!
+//! Hostile worlds are drawn as stories too, so that a failing one can be cut down and kept as a test.
+
+mod expect;
+mod parse;
+mod words;
+
+use floodline_check::{Verdict, judge};
+
+use self::expect::Expectation;
+use crate::{Host, LabError, Scenario, Settings, Valley, Witness};
+
+pub struct Story {
+    scenario: Scenario,
+    settings: Settings,
+    expectations: Vec<Expectation>,
+}
+
+/// How a story turned out.
+pub struct Ending {
+    pub verdict: Verdict,
+    /// Each `expect` line that was not so, with what was found instead.
+    pub surprises: Vec<String>,
+}
+
+impl Ending {
+    pub fn is_happy(&self) -> bool {
+        self.verdict.passed() && self.surprises.is_empty()
+    }
+}
+
+impl std::fmt::Display for Ending {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{}", self.verdict)?;
+        self.surprises.iter().try_for_each(|surprise| writeln!(f, "\n{surprise}"))
+    }
+}
+
+impl Story {
+    /// Plays it, and judges its history against the promises.
+    pub fn play(&self, host: &dyn Host) -> Result<Ending, LabError> {
+        let witness = Witness::new(&self.scenario, host);
+        let settings = Settings { observer: Some(witness.clone()), ..self.settings.clone() };
+        let mut surprises = Vec::new();
+        let played = Valley::new(&self.scenario, host, settings).and_then(|mut valley| {
+            for expectation in &self.expectations {
+                surprises.extend(expectation.surprise(&mut valley)?);
+            }
+            witness.finish(valley)
+        });
+        match played {
+            Ok(_) => {}
+            Err(LabError::Breakdown { device, at, problem }) => witness.broke_down(&device, at, &problem),
+            Err(error) => return Err(error),
+        }
+        Ok(Ending { verdict: judge(&witness.history()), surprises })
+    }
+}

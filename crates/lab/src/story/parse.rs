@@ -1,0 +1,201 @@
+//! Turns a story's lines into a scenario.
+
+use std::collections::BTreeSet;
+use std::str::FromStr;
+
+use floodline_api::{DeviceId, List, Request};
+
+use super::expect::Expectation;
+use super::{Story, words};
+use crate::scenario::{Contact, DeviceSpec, Event, Events, Fault, FaultKind, Move, Op};
+use crate::{LabError, Scenario, Settings, Time};
+
+const PASS: Time = Time::seconds(30);
+const PASS_BYTES: u64 = 7_500_000;
+/// In healing, every vehicle passes every camp and every lone device once a round.
+const HEALING_ROUNDS: usize = 12;
+const BETWEEN_ROUNDS: Time = Time::hours(3);
+
+#[derive(Default)]
+struct Teller {
+    scenario: Scenario,
+    settings: Settings,
+    events: Vec<Event>,
+    expectations: Vec<Expectation>,
+    now: Time,
+    /// Destroyed, declared lost or revoked.
+    gone: BTreeSet<String>,
+    healed: bool,
+}
+
+impl FromStr for Story {
+    type Err = LabError;
+
+    fn from_str(text: &str) -> Result<Self, LabError> {
+        let mut teller = Teller { settings: Settings { threads: 1, ..Settings::default() }, ..Teller::default() };
+        for (number, line) in unroll(text) {
+            let complain = |problem| LabError::Scenario(format!("line {number} ({line}): {problem}"));
+            teller.step(&line).map_err(complain)?;
+        }
+        let Teller { mut scenario, settings, mut events, expectations, now, healed, .. } = teller;
+        scenario.heading.end = now + Time::seconds(10);
+        if !healed {
+            scenario.heading.writes_end = scenario.heading.end;
+        }
+        events.sort_by_key(|event| event.t);
+        scenario.events = Events::Listed(events);
+        Ok(Self { scenario, settings, expectations })
+    }
+}
+
+/// The numbered lines, without comments. Those between `repeat N` and `end` come N times, with `$` counting from 0.
+fn unroll(text: &str) -> Vec<(usize, String)> {
+    let (mut lines, mut open) = (Vec::<(usize, String)>::new(), None);
+    for (line, number) in text.lines().map(|line| line.split('#').next().unwrap_or_default().trim()).zip(1..) {
+        if let Some(times) = line.strip_prefix("repeat ").and_then(|times| times.parse::<u16>().ok()) {
+            open = Some((lines.len(), times));
+        } else if let Some((from, times)) = open.take_if(|_| line == "end") {
+            let body = lines.split_off(from);
+            for turn in 0..times {
+                lines.extend(body.iter().map(|(number, line)| (*number, line.replace('$', &turn.to_string()))));
+            }
+        } else if !line.is_empty() {
+            lines.push((number, line.into()));
+        }
+    }
+    lines
+}
+
+impl Teller {
+    fn step(&mut self, line: &str) -> Result<(), String> {
+        let parts: Vec<_> = line.split_whitespace().collect();
+        match parts[..] {
+            ["seed", seed] => self.settings.seed = seed.parse().map_err(|_| "a seed is a whole number")?,
+            ["latency", span] => self.settings.latency = words::span(span)?,
+            ["ragged"] => self.settings.ragged = true,
+            ["careful"] => self.settings.careful_edits = true,
+            ["radio", size] => self.scenario.heading.camp_bits_per_s = 8.0 * words::size(size)? as f64,
+            ["camp", camp, ref devices @ ..] => self.enrol(devices, Some(camp))?,
+            ["alone", ref devices @ ..] => self.enrol(devices, None)?,
+            ["capacity", size, ref devices @ ..] => {
+                for device in devices {
+                    let number = self.device(device)?.0 as usize;
+                    self.scenario.devices[number - 1].capacity_bytes = words::size(size)?;
+                }
+            }
+            ["wait", span] => self.now = self.now + words::span(span)?.max(Time::ZERO),
+            ["pass", a, b] => self.pass(a, b),
+            ["meet", a, b, span, size] => self.meet(a, b, words::span(span)?, words::size(size)?),
+            ["move", device, ref camp @ ..] if camp.len() <= 1 => {
+                let camp = camp.first().map(|camp| camp.to_string());
+                self.scenario.moves.push(Move { t: self.now, device: device.into(), camp });
+            }
+            ["heal"] => self.heal()?,
+            ["expect", device, ref claim @ ..] => {
+                self.expectations.push(Expectation::new(self.now, self.device(device)?, claim, line)?);
+            }
+            [verb, device, ref rest @ ..] => match (words::variant(verb), rest) {
+                (Some(FaultKind::Lose), []) => self.strike(device, FaultKind::Lose, Time::ZERO),
+                (Some(kind), [span]) => self.strike(device, kind, words::span(span)?),
+                _ => {
+                    let t = if verb == "existing" { Time::seconds(-1) } else { self.now };
+                    let op = self.op(verb, rest, line)?;
+                    self.events.push(Event { t, device: device.into(), op });
+                }
+            },
+            _ => return Err("no step begins like that".into()),
+        }
+        Ok(())
+    }
+
+    fn op(&mut self, verb: &str, rest: &[&str], line: &str) -> Result<Op, String> {
+        Ok(match (verb, rest) {
+            ("create" | "existing", [record, kind, changes @ ..]) => {
+                let words::Changes { about, set, .. } = words::changes(changes, line)?;
+                Op::Create { record: record.to_string(), kind: words::kind(kind)?, about, fields: set }
+            }
+            ("edit", [record, changes @ ..]) => {
+                let words::Changes { set, unset, add, .. } = words::changes(changes, line)?;
+                Op::Edit { record: record.to_string(), set, unset, add }
+            }
+            ("read", [record]) => Op::Read { record: record.to_string() },
+            ("fetch", [record]) => Op::Fetch { record: record.to_string() },
+            ("release", [record]) => Op::Release { record: record.to_string() },
+            ("search", name) => Op::Search { name: name.join(" ") },
+            ("list", [kind]) => {
+                Op::Ask(Box::new(Request::List(List { kind: words::kind(kind)?, after: None, limit: 50 })))
+            }
+            ("declare-lost", [lost]) => {
+                self.gone.insert(lost.to_string());
+                Op::DeclareLost { lost: lost.to_string() }
+            }
+            ("revoke", [device]) => {
+                self.gone.insert(device.to_string());
+                Op::Ask(Box::new(Request::Revoke(self.device(device)?)))
+            }
+            _ => return Err("no step is like that".into()),
+        })
+    }
+
+    fn device(&self, name: &str) -> Result<DeviceId, String> {
+        let index = self.scenario.devices.iter().position(|spec| spec.device == name);
+        index.map(|index| DeviceId(index as u32 + 1)).ok_or_else(|| format!("no `camp` or `alone` line has {name}"))
+    }
+
+    fn enrol(&mut self, devices: &[&str], camp: Option<&str>) -> Result<(), String> {
+        for device in devices {
+            let (role, capacity_bytes) = words::role(device)?;
+            let (device, camp) = (device.to_string(), camp.map(String::from));
+            self.scenario.devices.push(DeviceSpec { device, role, capacity_bytes, camp });
+        }
+        Ok(())
+    }
+
+    fn strike(&mut self, device: &str, kind: FaultKind, span: Time) {
+        self.gone.extend((kind == FaultKind::Lose).then(|| device.into()));
+        self.scenario.faults.push(Fault { t: self.now, device: device.into(), kind, span });
+    }
+
+    /// The contact goes on beside the steps that follow, and is cut after exactly that many bytes.
+    fn meet(&mut self, a: &str, b: &str, span: Time, bytes: u64) {
+        let bits_per_s = 8.0 * bytes as f64 / span.as_seconds();
+        self.scenario.contacts.push(Contact {
+            start: self.now,
+            end: self.now + span,
+            a: a.into(),
+            b: b.into(),
+            bits_per_s,
+        });
+    }
+
+    fn pass(&mut self, a: &str, b: &str) {
+        self.meet(a, b, PASS, PASS_BYTES);
+        self.now = self.now + Time::minutes(2);
+    }
+
+    fn heal(&mut self) -> Result<(), String> {
+        let outages =
+            self.scenario.faults.iter().filter(|fault| !matches!(fault.kind, FaultKind::Skew | FaultKind::Rollback));
+        let ends =
+            outages.map(|fault| fault.t + fault.span).chain(self.scenario.contacts.iter().map(|contact| contact.end));
+        self.now = ends.fold(self.now, Time::max) + Time::minutes(10);
+        (self.scenario.heading.writes_end, self.healed) = (self.now, true);
+
+        let (mut vehicles, mut stops) = (Vec::new(), BTreeSet::new());
+        for spec in self.scenario.devices.iter().filter(|spec| !self.gone.contains(&spec.device)) {
+            let moved = self.scenario.moves.iter().rfind(|step| step.device == spec.device);
+            match moved.map_or(&spec.camp, |step| &step.camp) {
+                None if spec.role.is_vehicle() => vehicles.push(spec.device.clone()),
+                camp => _ = stops.insert(camp.clone().unwrap_or_else(|| spec.device.clone())),
+            }
+        }
+        if vehicles.is_empty() {
+            return Err("healing needs a vehicle that is on the road".into());
+        }
+        for _ in 0..HEALING_ROUNDS {
+            vehicles.iter().for_each(|vehicle| stops.iter().for_each(|stop| self.pass(vehicle, stop)));
+            self.now = self.now + BETWEEN_ROUNDS;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,86 @@
+//! The small words of a story: spans of time, sizes, kinds, and changes to fields.
+
+use floodline_api::Kind;
+use floodline_fleet::Role;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+
+use crate::Time;
+use crate::scenario::Fields;
+
+/// As in `250us`, `1.5s`, `2m`, `-3h` or `400d`.
+pub fn span(word: &str) -> Result<Time, String> {
+    let units = [("us", 1e-6), ("ms", 1e-3), ("s", 1.0), ("m", 60.0), ("h", 3600.0), ("d", 86_400.0)];
+    let seconds =
+        units.iter().find_map(|(unit, seconds)| Some(word.strip_suffix(unit)?.parse::<f64>().ok()? * seconds));
+    let sensible = seconds.filter(|seconds| seconds.abs() < 1e10);
+    sensible.map(Time::from_seconds).ok_or_else(|| format!("{word:?} is not a span of time, such as 30s or 2h"))
+}
+
+/// As in `300B`, `64KB` or `7.5MB`.
+pub fn size(word: &str) -> Result<u64, String> {
+    let units = [("KB", 1e3), ("MB", 1e6), ("GB", 1e9), ("B", 1.0)];
+    let bytes = units.iter().find_map(|(unit, bytes)| Some(word.strip_suffix(unit)?.parse::<f64>().ok()? * bytes));
+    bytes.map(|bytes| bytes as u64).ok_or_else(|| format!("{word:?} is not a size, such as 300B or 64MB"))
+}
+
+pub fn kind(word: &str) -> Result<Kind, String> {
+    variant(word).ok_or_else(|| format!("{word:?} is not person, sighting, roster or supply"))
+}
+
+/// The case of an enum that has this name in JSON.
+pub fn variant<T: DeserializeOwned>(word: &str) -> Option<T> {
+    serde_json::from_value(word.into()).ok()
+}
+
+/// A device's first letter gives its role, and the capacity that goes with that.
+pub fn role(device: &str) -> Result<(Role, u64), String> {
+    match device.chars().next() {
+        Some('h') => Ok((Role::Handheld, 64_000_000)),
+        Some('d') => Ok((Role::Drone, 512_000_000)),
+        Some('t') => Ok((Role::Truck, 8_000_000_000)),
+        Some('s') => Ok((Role::Shelter, 32_000_000_000)),
+        _ => Err(format!("{device:?} must begin with h, d, t or s, for handheld, drone, truck or shelter")),
+    }
+}
+
+#[derive(Default)]
+pub struct Changes {
+    pub about: Option<String>,
+    pub set: Fields,
+    pub unset: Vec<String>,
+    pub add: Vec<(String, i64)>,
+}
+
+/// `field=value`, `-field`, `field+=amount` and `about=label`.
+pub fn changes(words: &[&str], line: &str) -> Result<Changes, String> {
+    let (mut changes, mut set) = (Changes::default(), Vec::new());
+    for word in words {
+        if let Some(field) = word.strip_prefix('-') {
+            changes.unset.push(field.into());
+        } else if let Some(label) = word.strip_prefix("about=") {
+            changes.about = Some(label.into());
+        } else if let Some((field, amount)) = word.split_once("+=") {
+            changes.add.push((field.into(), amount.parse().map_err(|_| format!("{amount:?} is not a whole number"))?));
+        } else {
+            let (field, text) = word.split_once('=').ok_or_else(|| format!("{word:?} is not a change to a field"))?;
+            set.push((field, value(field, text, line)));
+        }
+    }
+    Ok(Changes { set: set.into_iter().collect(), ..changes })
+}
+
+/// `~900` is that many characters that do not compress, the same whenever the line is.
+fn value(field: &str, text: &str, line: &str) -> Value {
+    if let Some(length) = text.strip_prefix('~').and_then(|length| length.parse::<u16>().ok()) {
+        let mut noise = vec![0; length.into()];
+        blake3::Hasher::new().update(line.as_bytes()).update(field.as_bytes()).finalize_xof().fill(&mut noise);
+        return noise.iter().map(|byte| char::from(b'(' + byte % 52)).collect::<String>().into();
+    }
+    let words = text.replace('_', " ");
+    match text.parse::<i64>() {
+        Ok(number) => number.into(),
+        Err(_) if field.starts_with("guest/") => json!({ "name": words }),
+        Err(_) => words.into(),
+    }
+}
