@@ -2,6 +2,7 @@
 
 use std::io::IsTerminal;
 use std::net::SocketAddr;
+use std::os::fd::AsFd;
 use std::path::Path;
 
 use anyhow::{Result, bail};
@@ -23,6 +24,9 @@ pub struct Serve {
     log: Level,
     #[arg(long, value_enum, default_value = "text", value_name = "FORMAT")]
     log_format: LogFormat,
+    /// For floodline-lab, which gives the clock and the links over a socket on standard input
+    #[arg(long, hide = true, value_name = "POLICY")]
+    driven: Option<String>,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -37,6 +41,10 @@ impl Serve {
         let mut setup = Setup::new(Folder::open(data)?)?;
         setup.config.api = self.api.unwrap_or(setup.config.api);
         setup.config.links = self.links.unwrap_or(setup.config.links);
+        if let Some(policy) = self.driven {
+            let socket = std::io::stdin().as_fd().try_clone_to_owned()?;
+            setup = setup.driven(socket.into(), serde_json::from_value(policy.into())?);
+        }
         let node = setup.start()?;
         node.block_on(until_told_to_stop(&node))?;
         drop(node);

@@ -73,7 +73,7 @@ impl Table {
     ];
 }
 
-#[derive(Clone, Debug, thiserror::Error, PartialEq, Eq)]
+#[derive(Clone, Debug, thiserror::Error, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum DiskError {
     #[error("the disk is full: free some space, and start the device again")]
     Full,

@@ -1,8 +1,9 @@
 //! All that the engine needs of a device, be it simulated or a real process.
 
-use floodline_api::{Request, Response, Session, Stage, UpdateId};
+use floodline_api::{Request, Response, Session};
 use floodline_disk::{Disk, DiskError};
-use floodline_replica::{Address, Heard, LinkId, Now, Ticket};
+pub use floodline_node::driven::{Input, Output};
+use floodline_replica::{Millis, Now, Ticket};
 
 use crate::{Founding, LabError, Settings, Time};
 
@@ -21,10 +22,10 @@ pub trait Device: Send {
     fn start(&mut self, at: Time, now: Now, seed: [u8; 32]) -> Result<(), Trouble>;
 
     /// Gives the device the time and its inputs, and returns once it has done all that it can.
-    fn step(&mut self, at: Time, now: Now, inputs: Vec<Input>) -> Result<Turn, Trouble>;
+    fn step(&mut self, at: Time, now: Now, inputs: Vec<Input>, calls: Vec<Call>) -> Result<Turn, Trouble>;
 
-    /// Kills it. With `power`, what was not synced is lost.
-    fn stop(&mut self, power: bool);
+    /// Kills it, and loses what was not synced.
+    fn stop(&mut self);
 
     /// Only `KeepImage` is done to a device that is running.
     fn tamper(&mut self, tampering: Tampering) -> Result<(), Trouble>;
@@ -35,57 +36,21 @@ pub trait Device: Send {
     fn inspect(&mut self, visit: &mut dyn FnMut(&dyn Disk)) -> Result<(), Trouble>;
 }
 
-/// The most that a device hands over for one link at a time, as a socket's buffer would allow.
-pub const SEND_BUFFER_BYTES: usize = 16 * 1024;
-
-/// The engine numbers the links that a device accepts, from here up. The device numbers those that it dials.
-pub const FIRST_ACCEPTED_LINK: u64 = 1 << 63;
-
+/// A client's request.
 #[derive(Debug)]
-pub enum Input {
-    Hear(Vec<Heard>),
-    Accept(LinkId),
-    Receive(LinkId, Vec<u8>),
-    /// The link's last `Send`, which had `more`, has all gone out.
-    Drained(LinkId),
-    Closed(LinkId),
-    Request {
-        ticket: Ticket,
-        request: Request,
-        session: Option<Session>,
-    },
-}
-
-#[derive(Debug)]
-pub enum Output {
-    Beacon(Option<Vec<u8>>),
-    Dial {
-        link: LinkId,
-        address: Address,
-    },
-    /// With `more`, the buffer is full, and the device sends nothing else on the link until it is `Drained`.
-    Send {
-        link: LinkId,
-        bytes: Vec<u8>,
-        more: bool,
-    },
-    Close(LinkId),
-    Respond {
-        ticket: Ticket,
-        response: Response,
-    },
-    Staged {
-        update: UpdateId,
-        stage: Stage,
-    },
-    News,
+pub struct Call {
+    pub ticket: Ticket,
+    pub request: Request,
+    pub session: Option<Session>,
 }
 
 #[derive(Debug, Default)]
 pub struct Turn {
     pub outputs: Vec<Output>,
+    /// To this step's calls, or earlier ones.
+    pub responses: Vec<(Ticket, Response)>,
     /// When it next wants a step, on its steady clock.
-    pub wake: Option<floodline_replica::Millis>,
+    pub wake: Option<Millis>,
 }
 
 #[derive(Clone, Copy, Debug)]

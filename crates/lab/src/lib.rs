@@ -1,7 +1,7 @@
 //! The lab plays a [`Scenario`] on a fleet of devices, and measures what happens.
 //!
 //! One engine, the [`Valley`], decides who is in range, carries every byte, plays what people do and
-//! strikes with faults. Its devices come from a [`Host`]: the [`Simulator`], or real processes.
+//! strikes with faults. Its devices come from a [`Host`]: the [`Simulator`], or real [`Processes`].
 
 pub mod device;
 mod engine;
@@ -10,6 +10,7 @@ mod founding;
 pub mod hostile;
 pub mod observer;
 pub mod outcome;
+mod run;
 pub mod scenario;
 mod settings;
 mod sim;
@@ -22,6 +23,7 @@ pub use engine::Valley;
 pub use error::LabError;
 pub use founding::Founding;
 pub use outcome::Outcome;
+pub use run::{Processes, find_program};
 pub use scenario::Scenario;
 pub use settings::{Progress, Settings};
 pub use sim::Simulator;

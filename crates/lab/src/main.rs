@@ -4,13 +4,16 @@ mod checking;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::Arc;
 use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::time::{Duration, Instant};
 
 use clap::{Args, Parser, Subcommand, ValueEnum};
 use floodline_check::History;
 use floodline_lab::scenario::Recipe;
-use floodline_lab::{Host, LabError, Progress, Scenario, Settings, Simulator, Time, Valley, Witness};
+use floodline_lab::{
+    Host, LabError, Processes, Progress, Scenario, Settings, Simulator, Time, Valley, Witness, find_program,
+};
 use floodline_replica::Policy;
 use indicatif::{ProgressBar, ProgressStyle};
 
@@ -27,6 +30,13 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Play a scenario on real `floodline` processes, one for each device.
+    Run {
+        #[command(flatten)]
+        play: Play,
+        #[command(flatten)]
+        site: Site,
+    },
     /// Play a scenario in this process: the same protocol and wire bytes, and the same result from the same seed.
     Sim(Play),
     /// Judge a run's history against each promise. Exits 1 with the shortest story of a violation.
@@ -79,12 +89,33 @@ struct Play {
     threads: Option<usize>,
 }
 
+#[derive(Args)]
+struct Site {
+    /// The program to run, if not the one that was built beside this.
+    #[arg(long)]
+    floodline: Option<PathBuf>,
+    /// Where to put the devices' data folders, if not in the system's temporary folder.
+    #[arg(long)]
+    scratch: Option<PathBuf>,
+    /// Leave the data folders there afterwards.
+    #[arg(long)]
+    keep: bool,
+}
+
+impl Site {
+    fn processes(self) -> Result<Processes, LabError> {
+        let program = self.floodline.map_or_else(find_program, Ok)?;
+        Processes::new(&program, &self.scratch.unwrap_or_else(std::env::temp_dir), self.keep)
+    }
+}
+
 fn parse_policy(name: &str) -> Result<Policy, serde_json::Error> {
     serde_json::from_value(name.into())
 }
 
 fn main() -> ExitCode {
     let done = match Cli::parse().command {
+        Command::Run { play: arguments, site } => site.processes().and_then(|host| play(arguments, &host)),
         Command::Sim(arguments) => play(arguments, &Simulator::default()),
         Command::Check { result } => return judged(checking::check(&result)),
         Command::Hostile(arguments) => return judged(checking::hostile(arguments)),
@@ -121,6 +152,7 @@ fn play(arguments: Play, host: &dyn Host) -> Result<(), LabError> {
     settings.threads = arguments.threads.unwrap_or(settings.threads).max(1);
 
     let (began, progress) = (Instant::now(), settings.progress.clone());
+    stop_on_ctrl_c(progress.clone())?;
     let valley = Valley::new(&scenario, host, settings)?;
     let setup = began.elapsed().as_secs_f64();
     eprintln!("{} devices ready in {setup:.1} s", scenario.devices.len());
@@ -129,6 +161,11 @@ fn play(arguments: Play, host: &dyn Host) -> Result<(), LabError> {
     println!("{}", outcome.write(&arguments.out)?);
     println!("took {:.1} s, {setup:.1} s of it to set up", began.elapsed().as_secs_f64());
     Ok(())
+}
+
+/// Unwinding ends the devices and removes their folders. Even if the lab is killed outright, they end by themselves.
+fn stop_on_ctrl_c(progress: Arc<Progress>) -> Result<(), LabError> {
+    ctrlc::set_handler(move || progress.interrupt()).map_err(|error| LabError::Setup(error.to_string()))
 }
 
 /// A bar on a terminal, and a line now and then elsewhere.

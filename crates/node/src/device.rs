@@ -21,7 +21,7 @@ pub const MAX_ERRANDS: usize = 256;
 const REOPEN_EVERY: Duration = Duration::from_secs(1);
 
 /// What a repair keeps, most precious first. All else is rebuilt from it, or fetched again.
-const IRREPLACEABLE: [Table; 7] =
+pub const IRREPLACEABLE: [Table; 7] =
     [Table::Outbox, Table::Retries, Table::Desk, Table::Waiting, Table::Loose, Table::Parcels, Table::Slices];
 
 /// Opens a store, repairing it if it has to.
@@ -53,7 +53,7 @@ pub struct Device {
 /// The clients that one replica has yet to answer.
 #[derive(Default)]
 struct Clients {
-    requests: HashMap<Ticket, Answer<Response>>,
+    requests: HashMap<Ticket, (Answer<Response>, Option<u64>)>,
     desk: Vec<AfterSync>,
 }
 
@@ -69,7 +69,7 @@ impl Device {
                 Err(other) => DiskError::Failed(other.to_string()),
             };
             tracing::error!(%failure, "the disk has failed");
-            self.surroundings.reset();
+            self.surroundings.reset(&failure);
             if self.refuse_until(since + REOPEN_EVERY, &failure).is_break() {
                 return;
             }
@@ -90,7 +90,7 @@ impl Device {
                 Ok(ControlFlow::Break(())) => return Ok(()),
                 Err(failure) => {
                     let unavailable = Unavailable::Disk(failure.clone());
-                    clients.requests.into_values().for_each(|answer| drop(answer.send(Err(unavailable.clone()))));
+                    clients.requests.into_values().for_each(|(answer, _)| drop(answer.send(Err(unavailable.clone()))));
                     clients.desk.into_iter().for_each(|tell| tell(Err(unavailable.clone())));
                     return Err(failure);
                 }
@@ -102,14 +102,24 @@ impl Device {
         let mut flow = ControlFlow::Continue(());
         self.surroundings.deliver(replica);
         // Whoever sends an errand rings afterwards, so any that come later get a turn of their own.
-        for _ in 0..self.errands.len() {
-            match self.errands.try_recv() {
-                Ok(Errand::Request(request, session, answer)) => {
-                    clients.requests.insert(replica.request(request, session.as_ref()), answer);
+        let (mut waiting, mut calls_due) = (self.errands.len(), self.surroundings.calls_due());
+        while let Some(errand) = match (waiting, calls_due) {
+            (0, 0) => None,
+            (_, 0) => self.errands.try_recv().ok(),
+            _ => self.errands.blocking_recv(),
+        } {
+            waiting = waiting.saturating_sub(1);
+            match errand {
+                Errand::Request(request, session, answer, call) => {
+                    calls_due = calls_due.saturating_sub(call.iter().len());
+                    clients.requests.insert(replica.request(request, session.as_ref()), (answer, call));
                 }
-                Ok(Errand::Desk(work)) => clients.desk.extend(work(Ok(DeskRows(replica.disk())))),
-                Ok(Errand::Stop) => flow = ControlFlow::Break(()),
-                Err(_) => break,
+                Errand::TurnedAway(call) => {
+                    calls_due = calls_due.saturating_sub(1);
+                    self.surroundings.answered(call);
+                }
+                Errand::Desk(work) => clients.desk.extend(work(Ok(DeskRows(replica.disk())))),
+                Errand::Stop => flow = ControlFlow::Break(()),
             }
         }
 
@@ -119,8 +129,9 @@ impl Device {
         for action in actions {
             match action {
                 Action::Respond { ticket, response } => {
-                    if let Some(answer) = clients.requests.remove(&ticket) {
+                    if let Some((answer, call)) = clients.requests.remove(&ticket) {
                         let _ = answer.send(Ok(response));
+                        call.into_iter().for_each(|call| self.surroundings.answered(call));
                     }
                     continue;
                 }
@@ -138,7 +149,8 @@ impl Device {
         loop {
             while let Ok(errand) = self.errands.try_recv() {
                 match errand {
-                    Errand::Request(_, _, answer) => drop(answer.send(Err(failure.clone().into()))),
+                    Errand::Request(_, _, answer, _) => drop(answer.send(Err(failure.clone().into()))),
+                    Errand::TurnedAway(_) => {}
                     Errand::Desk(work) => drop(work(Err(failure.clone().into()))),
                     Errand::Stop => return ControlFlow::Break(()),
                 }

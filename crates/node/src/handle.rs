@@ -33,7 +33,10 @@ pub(crate) type AfterSync = Box<dyn FnOnce(Result<(), Unavailable>)>;
 pub(crate) type DeskWork = Box<dyn FnOnce(Result<DeskRows, Unavailable>) -> Option<AfterSync> + Send>;
 
 pub(crate) enum Errand {
-    Request(Request, Option<Session>, Answer<Response>),
+    /// With its number, if it is one of the lab's calls.
+    Request(Request, Option<Session>, Answer<Response>, Option<u64>),
+    /// One of the lab's calls was refused before it could become a request.
+    TurnedAway(u64),
     Desk(DeskWork),
     Stop,
 }
@@ -51,8 +54,17 @@ pub struct Handle {
 impl Handle {
     /// `session` is the one from this client's latest response, if it has had one.
     pub async fn request(&self, request: Request, session: Option<Session>) -> Result<Response, Unavailable> {
+        self.call(request, session, None).await
+    }
+
+    pub(crate) async fn call(
+        &self,
+        request: Request,
+        session: Option<Session>,
+        number: Option<u64>,
+    ) -> Result<Response, Unavailable> {
         let (answer, answered) = oneshot::channel();
-        self.send(Errand::Request(request, session, answer)).await?;
+        self.send(Errand::Request(request, session, answer, number)).await?;
         answered.await.unwrap_or(Err(Unavailable::Stopped))
     }
 

@@ -7,6 +7,7 @@
 
 mod config;
 mod device;
+pub mod driven;
 mod field;
 mod folder;
 mod handle;
@@ -16,6 +17,7 @@ pub mod stamped;
 mod surroundings;
 
 pub use config::Config;
+pub use device::IRREPLACEABLE;
 pub use floodline_store::Syncing;
 pub use folder::{Addresses, Folder, FolderError};
 pub use handle::{DeskRows, Event, Handle, Unavailable};

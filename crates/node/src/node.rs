@@ -2,16 +2,18 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 
 use axum::Router;
-use floodline_replica::Options;
+use floodline_replica::{Options, Policy};
 use floodline_store::{OpenError, Settings, Syncing};
 use tokio::runtime::Runtime;
 use tokio::sync::{broadcast, mpsc};
 
 use crate::device::{Device, MAX_ERRANDS, open_store};
+use crate::driven::Driven;
 use crate::field::Field;
 use crate::handle::Errand;
 use crate::{Addresses, Bell, Config, Folder, FolderError, Handle, Surroundings, http};
@@ -79,6 +81,14 @@ impl Setup {
     /// Takes the place of the real clock and network, which are then never touched. `make` may spawn tokio tasks.
     pub fn with_surroundings(self, make: impl FnOnce(Bell) -> Box<dyn Surroundings> + 'static) -> Self {
         Self { surroundings: Some(Box::new(make)), ..self }
+    }
+
+    /// For the lab alone: its clock and its links come over this socket, and a kill is as bad as a power cut.
+    pub fn driven(mut self, socket: UnixStream, policy: Policy) -> Self {
+        self.config = Config { capacity: self.config.capacity, ..Config::on_loopback(None) };
+        self.options.policy = policy;
+        self.syncing = Syncing::Simulated;
+        self.with_surroundings(|_| Box::new(Driven::new(socket)))
     }
 
     /// Blocks while the store is opened, and repaired if need be.

@@ -15,6 +15,14 @@ pub trait Surroundings: Send {
     /// Sets the replica's clock, and gives it the beacons, links and bytes that have come since the last turn.
     fn deliver(&mut self, replica: &mut Replica);
 
+    /// How many numbered calls this turn must wait for. Only the lab numbers its calls.
+    fn calls_due(&self) -> usize {
+        0
+    }
+
+    /// A numbered call has had its answer.
+    fn answered(&mut self, _call: u64) {}
+
     /// Is shown every action but responses. `Staged` and `News` have already gone to subscribers.
     fn act(&mut self, action: Action);
 
@@ -26,7 +34,7 @@ pub trait Surroundings: Send {
 
     /// The disk has failed, and the replica with it. Its links and its beacon are void, and the one that is
     /// opened next has heard nothing.
-    fn reset(&mut self);
+    fn reset(&mut self, failure: &DiskError);
 }
 
 /// Has the loop take another turn.

@@ -7,7 +7,7 @@ use floodline_replica::Ticket;
 
 use super::island::{Island, Slot};
 use super::lookout::Look;
-use crate::device::Input;
+use crate::device::Call;
 use crate::observer::{Asker, Happening};
 use crate::outcome::Write;
 
@@ -42,7 +42,8 @@ impl Island<'_> {
         client.pending.insert(ticket, errand);
         let asker = if matches!(errand, Errand::Visit(_)) { Asker::Person } else { Asker::Lab };
         self.observe(slot, Happening::Request { ticket, request: &request, session: session.as_ref(), asker });
-        self.give(slot, Input::Request { ticket, request, session });
+        self.stations[slot].calls.push(Call { ticket, request, session });
+        self.rouse(slot);
     }
 
     pub fn measure(&mut self, slot: Slot, errand: Errand, request: Request) {
@@ -99,6 +100,7 @@ impl Island<'_> {
 
     /// A probe's stage counts only once the device has said it to a client.
     pub fn note_stage(&mut self, slot: Slot, update: UpdateId, stage: Stage) {
+        self.observe(slot, Happening::Staged { update, stage });
         let tally = &mut self.stations[slot].tally;
         if tally.writes.get(&update).is_some_and(|write| write.probe.is_some()) {
             self.measure(slot, Errand::Stage(update), Request::Stage(update));

@@ -35,7 +35,7 @@ impl Island<'_> {
         };
         self.go_down(slot);
         if kind != FaultKind::Pause {
-            self.kill(slot, kind == FaultKind::Power);
+            self.kill(slot);
         }
         if let Some(tampering) = tampering {
             self.tamper(slot, tampering)?;
@@ -62,7 +62,7 @@ impl Island<'_> {
         self.stations[slot].tally.count(format!("stopped: {error}"));
         self.stations[slot].failures += 1;
         self.go_down(slot);
-        self.kill(slot, false);
+        self.kill(slot);
         // One that fails again and again must not fill the run with its restarts.
         let wait = Time(RESTART.0 << (self.stations[slot].failures - 1).min(10));
         self.schedule(self.now + wait, slot, Due::ComeBack);
@@ -74,12 +74,13 @@ impl Island<'_> {
         self.leave_range(slot);
     }
 
-    fn kill(&mut self, slot: Slot, power: bool) {
+    fn kill(&mut self, slot: Slot) {
         let station = &mut self.stations[slot];
         if std::mem::take(&mut station.started) {
-            station.device.stop(power);
+            station.device.stop();
         }
         station.inputs.clear();
+        station.calls.clear();
         station.heard.clear();
         station.beacon = None;
         self.abandon_requests(slot);

@@ -147,28 +147,26 @@ impl<'a> Island<'a> {
             return Ok(());
         }
         station.tally.steps += 1;
-        let turn = match station.device.step(at, now, std::mem::take(&mut station.inputs)) {
+        let (inputs, calls) = (std::mem::take(&mut station.inputs), std::mem::take(&mut station.calls));
+        let turn = match station.device.step(at, now, inputs, calls) {
             Ok(turn) => turn,
             Err(trouble) => return self.fail(slot, trouble),
         };
         station.wake = turn.wake.map(|wake| Time::millis(wake.0.clamp(now.steady.0 + 1, 1 << 48) as i64));
         self.set_alarm(slot);
-        let mut staged = Vec::new();
+        // First, since a write may be acknowledged and reach a stage in one turn.
+        for (ticket, response) in turn.responses {
+            self.answered(slot, ticket, response);
+        }
         for output in turn.outputs {
             match output {
                 Output::Beacon(beacon) => self.set_beacon(slot, beacon),
                 Output::Dial { link, address } => self.dial(slot, link, address),
                 Output::Send { link, bytes, more } => self.send(slot, link, bytes, more),
                 Output::Close(link) => self.hang_up(slot, link),
-                Output::Respond { ticket, response } => self.answered(slot, ticket, response),
-                Output::Staged { update, stage } => staged.push((update, stage)),
+                Output::Staged { update, stage } => self.note_stage(slot, update, stage),
                 Output::News => self.note_news(slot),
             }
-        }
-        // A write may be acknowledged and reach a stage in one turn.
-        for (update, stage) in staged {
-            self.observe(slot, Happening::Staged { update, stage });
-            self.note_stage(slot, update, stage);
         }
         Ok(())
     }

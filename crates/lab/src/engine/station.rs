@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use fixedbitset::FixedBitSet;
 use floodline_api::DeviceId;
+use floodline_node::driven::FIRST_ACCEPTED_LINK;
 use floodline_replica::{Heard, LinkId};
 use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::SeedableRng;
@@ -14,7 +15,7 @@ use super::lookout::Lookout;
 use super::people::People;
 use super::radio::{Arrival, LinkEnd, Wire};
 use crate::Time;
-use crate::device::{Device, FIRST_ACCEPTED_LINK, Input};
+use crate::device::{Call, Device, Input};
 use crate::outcome::Tally;
 use crate::scenario::FaultKind;
 
@@ -66,6 +67,7 @@ pub struct Station {
     pub alarm: Option<Time>,
     /// For its next step.
     pub inputs: Vec<Input>,
+    pub calls: Vec<Call>,
     pub awaits_step: bool,
     pub beacon: Option<Vec<u8>>,
     pub heard: Vec<Heard>,
@@ -95,6 +97,7 @@ impl Station {
             wake: None,
             alarm: None,
             inputs: Vec::new(),
+            calls: Vec::new(),
             awaits_step: false,
             beacon: None,
             heard: Vec::new(),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use floodline_api::DeviceId;
 use floodline_disk::{Disk, DiskError, Table};
-use floodline_replica::audit;
+use floodline_node::IRREPLACEABLE;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
@@ -169,12 +169,12 @@ impl SimDisk {
         }
     }
 
-    /// Keeps only the intact rows that hold updates.
+    /// Keeps what a real device's repair keeps.
     pub fn repair_if_found_damaged(&self) {
         let state = &mut *self.state.lock();
         if std::mem::take(&mut state.found_damaged) {
             let damaged = std::mem::take(&mut state.image);
-            for table in audit::HOLDING {
+            for table in IRREPLACEABLE {
                 for (key, cell) in damaged.rows(table, &[]).filter(|(_, cell)| matches!(cell, Cell::Value(_))) {
                     state.image.set(table, key, Some(cell.clone()));
                 }

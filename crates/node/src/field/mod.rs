@@ -19,7 +19,8 @@ use tokio::sync::{broadcast, mpsc, watch};
 
 use self::discovery::Discovery;
 use self::earshot::InRange;
-use self::link::{CHUNK, Link};
+pub use self::link::CHUNK;
+use self::link::Link;
 use self::ports::Ports;
 use crate::{Bell, Config, StartError, Surroundings};
 
@@ -190,7 +191,7 @@ impl Surroundings for Field {
         wake.map(|wake| Duration::from_millis((wake - self.now().steady).0))
     }
 
-    fn reset(&mut self) {
+    fn reset(&mut self, _: &DiskError) {
         self.links.clear();
         self.serials.clear();
         self.stillborn.clear();

@@ -11,6 +11,8 @@ use floodline_disk::DiskError;
 use serde::Serialize;
 use utoipa::ToSchema;
 
+use crate::driven::CALL_HEADER;
+use crate::handle::Errand;
 use crate::{Handle, Unavailable};
 
 const SESSION_HEADER: &str = "floodline-session";
@@ -127,6 +129,16 @@ pub struct Query<T>(pub T);
 pub struct Client {
     handle: Handle,
     session: Option<Session>,
+    /// The lab's number for this call, until the device has been given it.
+    call: Option<u64>,
+}
+
+impl Drop for Client {
+    fn drop(&mut self) {
+        if let Some(call) = self.call {
+            let _ = self.handle.errands.try_send(Errand::TurnedAway(call));
+        }
+    }
 }
 
 impl FromRequestParts<Handle> for Client {
@@ -135,15 +147,16 @@ impl FromRequestParts<Handle> for Client {
     async fn from_request_parts(parts: &mut Parts, handle: &Handle) -> Result<Self, Problem> {
         let header = parts.headers.get(SESSION_HEADER).filter(|value| !value.is_empty());
         let session = header.map(|value| Session(String::from_utf8_lossy(value.as_bytes()).into()));
-        Ok(Self { handle: handle.clone(), session })
+        let call = parts.headers.get(CALL_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
+        Ok(Self { handle: handle.clone(), session, call })
     }
 }
 
 pub type Outcome = Result<Response, Problem>;
 
 impl Client {
-    pub async fn reply(self, request: Request) -> Result<(Reply, Session), Problem> {
-        let response = self.handle.request(request, self.session).await?;
+    pub async fn reply(mut self, request: Request) -> Result<(Reply, Session), Problem> {
+        let response = self.handle.call(request, self.session.take(), self.call.take()).await?;
         match response.result {
             Ok(reply) => Ok((reply, response.session)),
             Err(refusal) => Err(Problem::refused(&refusal, response.session)),

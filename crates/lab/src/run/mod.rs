@@ -1,0 +1,95 @@
+//! Devices as real `floodline` processes, each with its real store in a data folder of its own.
+
+mod api;
+mod files;
+mod process;
+mod program;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use floodline_fleet::Role;
+use floodline_node::Folder;
+use floodline_store::{Store, Syncing};
+use tempfile::TempDir;
+
+use self::process::Process;
+pub use self::program::find_program;
+use crate::device::Device;
+use crate::{Founding, Host, LabError, Settings};
+
+/// The data folders last as long as this, or any device that it has made.
+#[derive(Clone)]
+pub struct Processes {
+    site: Arc<Site>,
+}
+
+struct Site {
+    program: PathBuf,
+    scratch: TempDir,
+}
+
+impl Processes {
+    /// Makes a folder inside `scratch` for the devices' data. With `keep`, it is not removed afterwards.
+    pub fn new(program: &Path, scratch: &Path, keep: bool) -> Result<Self, LabError> {
+        fs::create_dir_all(scratch).map_err(LabError::in_file(scratch))?;
+        let made = tempfile::Builder::new().prefix("floodline-devices-").disable_cleanup(keep).tempdir_in(scratch);
+        let scratch = made.map_err(LabError::in_file(scratch))?;
+        // A device that is restarted must be the same program, even if a newer one has been built meanwhile.
+        let pinned = scratch.path().join("floodline");
+        let program = if fs::hard_link(program, &pinned).is_ok() { pinned } else { program.into() };
+        // Each device takes a few sockets. If the limit stays low, starting one will say so.
+        let _ = rlimit::increase_nofile_limit(u64::MAX);
+        Ok(Self { site: Arc::new(Site { program, scratch }) })
+    }
+
+    pub fn program(&self) -> &Path {
+        &self.site.program
+    }
+
+    /// The data folder of the scenario's n-th device, counting from 1.
+    pub fn folder(&self, device: floodline_api::DeviceId) -> PathBuf {
+        self.site.scratch.path().join(device.to_string())
+    }
+}
+
+fn setup(error: impl ToString) -> LabError {
+    LabError::Setup(format!("cannot prepare a device's data folder: {}", error.to_string()))
+}
+
+fn open_store(folder: &Path, cap: u64) -> Result<Store, LabError> {
+    Store::open(folder, floodline_store::Settings { cap, syncing: Syncing::Simulated }).map_err(setup)
+}
+
+impl Host for Processes {
+    fn devices(&self, founding: &Founding, settings: &Settings) -> Result<Vec<Box<dyn Device>>, LabError> {
+        let members: Vec<_> = founding.members.iter().zip(&founding.specs).collect();
+        let Some(&(first, _)) = members.first() else { return Ok(Vec::new()) };
+        let shelters = founding.specs.iter().filter(|spec| spec.role == Role::Shelter);
+        let cap = shelters.map(|spec| spec.capacity_bytes).max();
+        let model = Folder::create(self.site.scratch.path().join("model"), first, 0).map_err(setup)?;
+        if let Some(cap) = cap {
+            let mut store = open_store(model.path(), cap)?;
+            founding.staging.fill_common_to_shelters(&mut store);
+            store.close().map_err(setup)?;
+        }
+        let devices = settings.map(&members, |&(enrolment, spec)| {
+            if settings.progress.is_interrupted() {
+                return Err(LabError::Interrupted);
+            }
+            let path = self.folder(enrolment.certificate.claims.device);
+            let folder = model.create_sibling(&path, enrolment, spec.capacity_bytes).map_err(setup)?;
+            if spec.role == Role::Shelter {
+                files::copy_store(model.path(), &path).map_err(setup)?;
+            }
+            let mut store = open_store(&path, spec.capacity_bytes)?;
+            founding.staging.fill(enrolment, &mut store);
+            store.close().map_err(setup)?;
+            Ok(Box::new(Process::new(self.site.clone(), folder, spec.capacity_bytes, settings.policy))
+                as Box<dyn Device>)
+        });
+        fs::remove_dir_all(model.path()).map_err(setup)?;
+        devices.into_iter().collect()
+    }
+}
