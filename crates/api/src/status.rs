@@ -53,6 +53,14 @@ pub struct Neighbour {
     pub sent_bytes: u64,
 }
 
+impl Neighbour {
+    /// How much longer the two must stay in range, at the pace that they have kept so far.
+    pub fn seconds_to_finish(&self) -> Option<u64> {
+        let pace = (self.received_bytes + self.sent_bytes) / self.open_s.max(1);
+        (pace > 0).then(|| self.backlog_bytes.div_ceil(pace))
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Contact {
     pub name: String,

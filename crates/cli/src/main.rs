@@ -1,33 +1,128 @@
-//! The `floodline` program.
+//! The `floodline` program: it runs a device, sets up a fleet, and is a client of a running device.
 
+mod connection;
+mod fleet;
+mod output;
+mod reading;
+mod rulings;
 mod serve;
+mod status;
+mod verify;
+mod volunteers;
+mod writing;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use anyhow::Result;
+use clap::{Args, CommandFactory, Parser, Subcommand};
 
+use crate::connection::Connection;
+use crate::output::Output;
+
+const FIRST_STEPS: &str = "\
+First steps:
+  floodline fleet create \"Elm Valley\"
+  floodline enrol north-desk --role shelter --camp North
+  floodline serve --data devices/north-desk
+  floodline sighting \"Ana Ruiz\" --place \"North school\" --data devices/north-desk
+  floodline search \"ana ruis\" --data devices/north-desk";
+
+/// Missing-person reports, sightings, rosters and supplies, carried between camps that have no network.
 #[derive(Parser)]
-#[command(version)]
+#[command(version, after_help = FIRST_STEPS)]
 struct Arguments {
-    #[arg(long, global = true, env = "FLOODLINE_DATA", default_value = "floodline-data")]
-    data: PathBuf,
+    #[command(flatten)]
+    global: Global,
     #[command(subcommand)]
     command: Command,
+}
+
+#[derive(Args)]
+#[command(next_help_heading = "Options for every command")]
+struct Global {
+    /// The device's data folder [default: ~/.local/share/floodline]
+    #[arg(long, global = true, env = "FLOODLINE_DATA", value_name = "FOLDER")]
+    data: Option<PathBuf>,
+    /// The device's API, if its data folder is not at hand, as in http://127.0.0.1:7350
+    #[arg(long, global = true, env = "FLOODLINE_URL")]
+    url: Option<String>,
+    /// The API's token, if the data folder is not at hand
+    #[arg(long, global = true, env = "FLOODLINE_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+    /// Print JSON, for programs
+    #[arg(long, global = true)]
+    json: bool,
+    /// Forget what the device has shown before, and accept its answers even if it has lost some of that
+    #[arg(long, global = true)]
+    new_session: bool,
+}
+
+impl Global {
+    fn data(&self) -> PathBuf {
+        self.data.clone().unwrap_or_else(|| user_folder("XDG_DATA_HOME", ".local/share"))
+    }
+
+    fn output(&self) -> Output {
+        Output { json: self.json }
+    }
+}
+
+fn user_folder(variable: &str, in_home: &str) -> PathBuf {
+    let set = std::env::var_os(variable).filter(|folder| !folder.is_empty()).map(PathBuf::from);
+    set.unwrap_or_else(|| std::env::home_dir().unwrap_or_default().join(in_home)).join("floodline")
 }
 
 #[derive(Subcommand)]
 enum Command {
     /// Run this device
     Serve(serve::Serve),
+    /// Show who is in range, what is not yet safe, disk use, and news from each camp
+    Status,
+    #[command(flatten)]
+    Reading(reading::Command),
+    #[command(flatten)]
+    Writing(writing::Command),
+    #[command(flatten)]
+    Fleet(fleet::Command),
+    #[command(flatten)]
+    Volunteers(volunteers::Command),
+    #[command(flatten)]
+    Rulings(rulings::Command),
+    /// Check every file in the data folder of a device that is not running
+    Verify(verify::Verify),
+    /// Print the API's OpenAPI description
+    Openapi,
+    /// Print completions for a shell
+    Completions { shell: clap_complete::Shell },
+}
+
+fn run(command: Command, global: &Global) -> Result<()> {
+    let (output, device) = (global.output(), || Connection::open(global));
+    match command {
+        Command::Serve(serve) => serve.run(&global.data()),
+        Command::Status => status::run(&mut device()?, output),
+        Command::Reading(command) => command.run(&mut device()?, output),
+        Command::Writing(command) => command.run(&mut device()?, output),
+        Command::Fleet(command) => command.run(output),
+        Command::Volunteers(command) => command.run(global),
+        Command::Rulings(command) => command.run(global),
+        Command::Verify(verify) => verify.run(&global.data(), output),
+        Command::Openapi => output::print(&floodline_node::openapi().to_pretty_json()?),
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Arguments::command(), "floodline", &mut script);
+            output::print(&String::from_utf8(script)?)
+        }
+    }
 }
 
 fn main() -> ExitCode {
-    let Arguments { data, command: Command::Serve(serve) } = Arguments::parse();
-    match serve.run(&data) {
+    let Arguments { global, command } = Arguments::parse();
+    match run(command, &global) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error}");
+            global.output().fail(&error);
             ExitCode::FAILURE
         }
     }

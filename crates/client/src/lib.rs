@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use floodline_api::{Refusal, Reply, Request, Response, Session, Stage};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub const SESSION_HEADER: &str = "floodline-session";
@@ -116,6 +117,17 @@ impl Client {
             self.session = Some(response.session.clone());
         }
         Ok(response)
+    }
+
+    /// For the routes that are not a [`Request`].
+    pub fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T, ClientError> {
+        let body = self.call(Call { method: "POST", path: path.into(), body: serde_json::to_vec(body)? })?;
+        match serde_json::from_slice(&body)? {
+            Envelope { error: Some(code), message, .. } => {
+                Err(ClientError::Failed { code, message: message.unwrap_or_default() })
+            }
+            _ => Ok(serde_json::from_slice(&body)?),
+        }
     }
 
     /// Returns the body that comes back, whatever its HTTP status.

@@ -3,11 +3,11 @@
 use floodline_record::DeviceId;
 use serde::{Deserialize, Serialize};
 
-use crate::{PublicKey, SecretKey, Signature};
+use crate::{Delegation, PublicKey, SecretKey, Signature};
 
+/// In rising order of how firmly a device holds what it is given.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-/// In rising order of how firmly a device holds what it is given.
 pub enum Role {
     Handheld,
     Drone,
@@ -30,6 +30,19 @@ impl Role {
     }
 }
 
+impl std::str::FromStr for Role {
+    type Err = UnknownRole;
+
+    fn from_str(text: &str) -> Result<Self, UnknownRole> {
+        let roles = [Self::Handheld, Self::Drone, Self::Truck, Self::Shelter];
+        roles.into_iter().find(|role| text.eq_ignore_ascii_case(role.name())).ok_or(UnknownRole)
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("a role is handheld, shelter, truck or drone")]
+pub struct UnknownRole;
+
 /// An index into the fleet's list of camps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct CampId(pub u16);
@@ -49,9 +62,16 @@ pub struct Claims {
 pub struct Certificate {
     pub claims: Claims,
     signature: Signature,
+    /// Missing if the fleet's root key signed it.
+    delegation: Option<Box<Delegation>>,
 }
 
 const PURPOSE: &str = "certificate";
+
+/// Names are shown beside values and sent in every handshake, so they are short, and plain text.
+pub fn is_good_name(name: &str) -> bool {
+    (1..=64).contains(&name.len()) && name.trim() == name && !name.chars().any(char::is_control)
+}
 
 impl Claims {
     fn bytes(&self) -> Vec<u8> {
@@ -60,11 +80,21 @@ impl Claims {
 }
 
 impl Certificate {
-    pub(crate) fn issue(claims: Claims, issuer: &SecretKey) -> Self {
-        Self { signature: issuer.sign(PURPOSE, &claims.bytes()), claims }
+    pub(crate) fn issue(claims: Claims, issuer: &SecretKey, delegation: Option<Delegation>) -> Self {
+        Self { signature: issuer.sign(PURPOSE, &claims.bytes()), claims, delegation: delegation.map(Box::new) }
     }
 
-    pub fn is_issued_by(&self, issuer: &PublicKey) -> bool {
-        issuer.verifies(PURPOSE, &self.claims.bytes(), &self.signature)
+    /// Whether the fleet with this root key vouches for it, itself or through a shelter that it delegated.
+    pub fn is_issued_by(&self, root: &PublicKey) -> bool {
+        let signer = match &self.delegation {
+            None => Some(root),
+            Some(delegation) => delegation.signer_of(&self.claims, root),
+        };
+        signer.is_some_and(|signer| signer.verifies(PURPOSE, &self.claims.bytes(), &self.signature))
+    }
+
+    /// The shelter that enrolled this device, if the coordinator did not.
+    pub fn sponsor(&self) -> Option<DeviceId> {
+        self.delegation.as_ref().map(|delegation| delegation.shelter())
     }
 }

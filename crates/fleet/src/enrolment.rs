@@ -6,7 +6,7 @@ use std::sync::Arc;
 use floodline_record::{DeviceId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::{CampId, Certificate, Claims, PublicKey, Role, SecretKey};
+use crate::{CampId, Certificate, Claims, Delegation, DelegationError, PublicKey, Role, SecretKey};
 
 /// What every member knows of its fleet.
 #[derive(Clone, Serialize, Deserialize)]
@@ -22,6 +22,12 @@ pub struct Fleet {
     pub members: BTreeMap<DeviceId, Certificate>,
 }
 
+impl Fleet {
+    pub fn member_named(&self, name: &str) -> Option<&Claims> {
+        self.members.values().map(|certificate| &certificate.claims).find(|claims| claims.name == name)
+    }
+}
+
 /// All that a device needs to take part.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Enrolment {
@@ -35,6 +41,8 @@ pub struct Enrolment {
 pub struct Authority {
     pub fleet: Fleet,
     secret: SecretKey,
+    /// Each one's place in this list is its share of the device numbers.
+    delegates: Vec<DeviceId>,
 }
 
 pub struct Applicant {
@@ -56,7 +64,7 @@ impl Authority {
             camps: Vec::new(),
             members: BTreeMap::new(),
         };
-        Self { fleet, secret }
+        Self { fleet, secret, delegates: Vec::new() }
     }
 
     /// Numbers the devices in order, from 1. Those enrolled together know of each other from the start.
@@ -69,6 +77,15 @@ impl Authority {
             .collect()
     }
 
+    /// Lets a shelter enrol handhelds in its own camp. Asking again gives the same delegation.
+    pub fn delegate(&mut self, shelter: DeviceId) -> Result<Delegation, DelegationError> {
+        let claims = &self.fleet.members.get(&shelter).ok_or(DelegationError::NotAShelter)?.claims;
+        let known = self.delegates.iter().position(|delegate| *delegate == shelter);
+        let delegation = Delegation::grant(claims, known.unwrap_or(self.delegates.len()), &self.secret)?;
+        self.delegates.extend(known.is_none().then_some(shelter));
+        Ok(delegation)
+    }
+
     fn admit(&mut self, applicant: Applicant) -> (Certificate, SecretKey) {
         let secret = SecretKey::from(applicant.seed);
         let claims = Claims {
@@ -79,7 +96,7 @@ impl Authority {
             signing_key: secret.signing_key(),
             link_key: secret.link_key(),
         };
-        let certificate = Certificate::issue(claims, &self.secret);
+        let certificate = Certificate::issue(claims, &self.secret, None);
         self.fleet.members.insert(certificate.claims.device, certificate.clone());
         (certificate, secret)
     }

@@ -1,9 +1,11 @@
 //! Who belongs to a fleet: certificates, keys and enrolment.
 
 mod certificate;
+mod delegation;
 mod enrolment;
 mod keys;
 
-pub use certificate::{CampId, Certificate, Claims, Role};
+pub use certificate::{CampId, Certificate, Claims, Role, UnknownRole, is_good_name};
+pub use delegation::{Delegation, DelegationError, Volunteer};
 pub use enrolment::{Applicant, Authority, Enrolment, Fleet};
 pub use keys::{PublicKey, SecretKey, Signature};

@@ -6,38 +6,19 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use floodline_api::Response;
-use floodline_disk::{DiskError, Table};
+use floodline_disk::DiskError;
 use floodline_fleet::Enrolment;
 use floodline_replica::{Action, Options, Replica, Ticket};
 use floodline_store::{OpenError, Settings, Store};
 use tokio::sync::{broadcast, mpsc};
 
 use crate::handle::{AfterSync, Answer, Errand};
-use crate::{Bell, DeskRows, Event, Surroundings, Unavailable};
+use crate::{Bell, DeskRows, Event, Surroundings, Unavailable, recovery};
 
 /// How many clients may wait for the next turn, and so how many one sync can serve.
 pub const MAX_ERRANDS: usize = 256;
 /// A disk that has failed is not tried more often than this.
 const REOPEN_EVERY: Duration = Duration::from_secs(1);
-
-/// What a repair keeps, most precious first. All else is rebuilt from it, or fetched again.
-pub const IRREPLACEABLE: [Table; 7] =
-    [Table::Outbox, Table::Retries, Table::Desk, Table::Waiting, Table::Loose, Table::Parcels, Table::Slices];
-
-/// Opens a store, repairing it if it has to.
-pub fn open_store(folder: &std::path::Path, settings: Settings) -> Result<Store, OpenError> {
-    match Store::open(folder, settings) {
-        Err(OpenError::Disk(DiskError::Damaged(damage))) => repair(folder, settings, &damage),
-        opened => opened,
-    }
-}
-
-fn repair(folder: &std::path::Path, settings: Settings, damage: &str) -> Result<Store, OpenError> {
-    tracing::error!(damage, "the store is damaged, and is being repaired");
-    let rescued = floodline_store::repair(folder, settings, &IRREPLACEABLE, |_| {})?;
-    tracing::warn!(rescued.rows, rescued.gaps, "the store is repaired; other holders will supply the rest");
-    Store::open(folder, settings)
-}
 
 pub struct Device {
     pub folder: PathBuf,
@@ -73,10 +54,7 @@ impl Device {
             if self.refuse_until(since + REOPEN_EVERY, &failure).is_break() {
                 return;
             }
-            opened = match failure {
-                DiskError::Damaged(damage) => repair(&self.folder, self.settings, &damage),
-                _ => open_store(&self.folder, self.settings),
-            };
+            opened = recovery::reopen(&self.folder, self.settings, &failure);
         }
     }
 

@@ -6,17 +6,18 @@ use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use floodline_fleet::{Certificate, Enrolment, Fleet, SecretKey};
-use floodline_store::{OpenError, Settings, Store};
+use floodline_fleet::{Certificate, Delegation, Enrolment, Fleet, SecretKey};
+use floodline_store::{OpenError, Rescued, Settings, Store};
 use serde::{Deserialize, Serialize};
 
 use crate::stamped::{self, FileError};
-use crate::{Config, config};
+use crate::{Config, config, recovery};
 
 /// The same on every device that was enrolled at the same time.
 const FLEET: &str = "fleet";
 const KEY: &str = "device.key";
 const CONFIG: &str = "floodline.toml";
+const DELEGATION: &str = "delegation";
 const TOKEN: &str = "token";
 const ADDRESSES: &str = "addresses.json";
 
@@ -59,6 +60,15 @@ impl Folder {
         }
     }
 
+    /// Makes sure that `create` will find the folder there and free, and returns any settings that are already in it.
+    pub fn prepare(path: &Path) -> Result<Config, FolderError> {
+        if path.join(KEY).exists() {
+            return Err(FolderError::Taken(path.to_owned()));
+        }
+        DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(FileError::at(path))?;
+        Self(path.to_owned()).config()
+    }
+
     /// Makes a folder that a device can be started on.
     pub fn create(path: impl Into<PathBuf>, enrolment: &Enrolment, capacity: u64) -> Result<Self, FolderError> {
         Self::create_with(path.into(), enrolment, capacity, None)
@@ -81,10 +91,7 @@ impl Folder {
         capacity: u64,
         sibling: Option<&Self>,
     ) -> Result<Self, FolderError> {
-        if path.join(KEY).exists() {
-            return Err(FolderError::Taken(path));
-        }
-        DirBuilder::new().recursive(true).mode(0o700).create(&path).map_err(FileError::at(&path))?;
+        Self::prepare(&path)?;
         if sibling.is_none_or(|sibling| fs::hard_link(sibling.0.join(FLEET), path.join(FLEET)).is_err()) {
             stamped::write(&path.join(FLEET), "fleet", &*enrolment.fleet)?;
         }
@@ -107,6 +114,20 @@ impl Folder {
             return Err(FolderError::Mismatched(self.0.clone()));
         }
         Ok(Enrolment { fleet: Arc::new(fleet), certificate, secret })
+    }
+
+    /// Puts a shelter's licence to enrol volunteers in its folder, or in one from which it will be copied there.
+    pub fn save_delegation(folder: &Path, delegation: &Delegation) -> Result<PathBuf, FolderError> {
+        let path = folder.join(DELEGATION);
+        stamped::write(&path, DELEGATION, delegation)?;
+        Ok(path)
+    }
+
+    pub(crate) fn delegation(&self) -> Result<Option<Delegation>, FolderError> {
+        match stamped::read(&self.0.join(DELEGATION), DELEGATION) {
+            Err(error) if error.is_missing() => Ok(None),
+            read => Ok(Some(read?)),
+        }
     }
 
     /// A folder that was copied here may have come open to everyone. Some file systems cannot close it.
@@ -150,7 +171,15 @@ impl Folder {
 
     /// The store of a device that is not running.
     pub fn store(&self) -> Result<Store, FolderError> {
-        let cap = self.config()?.capacity_for(self.enrolment()?.certificate.claims.role);
-        Ok(Store::open(&self.0, Settings::capped(cap))?)
+        Ok(Store::open(&self.0, self.store_settings()?)?)
+    }
+
+    /// Rebuilds the store from what is intact in it. A device does this by itself when it meets damage.
+    pub fn repair(&self) -> Result<Rescued, FolderError> {
+        Ok(recovery::repair(&self.0, self.store_settings()?)?)
+    }
+
+    fn store_settings(&self) -> Result<Settings, FolderError> {
+        Ok(Settings::capped(self.config()?.capacity_for(self.enrolment()?.certificate.claims.role)))
     }
 }

@@ -1,6 +1,7 @@
 //! How code in the same process asks things of a running device.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use floodline_api::{Request, Response, Session, Stage, UpdateId};
 use floodline_disk::{Disk, DiskError, Table};
@@ -8,6 +9,7 @@ use floodline_fleet::{Claims, Enrolment, Fleet};
 use tokio::sync::{broadcast, mpsc, oneshot};
 
 use crate::Bell;
+use crate::joining::{Invitation, InviteError, Reception};
 
 /// Why a device could give no answer at all. A write that gets this may or may not have been made: retry it with
 /// the same key.
@@ -49,6 +51,7 @@ pub struct Handle {
     pub(crate) bell: Bell,
     pub(crate) enrolment: Arc<Enrolment>,
     pub(crate) token: Arc<str>,
+    pub(crate) reception: Arc<Reception>,
 }
 
 impl Handle {
@@ -89,6 +92,11 @@ impl Handle {
         });
         self.send(Errand::Desk(work)).await?;
         answered.await.unwrap_or(Err(Unavailable::Stopped))
+    }
+
+    /// At a shelter that has been delegated: a code with which one volunteer's handheld can [`crate::join`].
+    pub fn invite(&self, lifetime: Duration) -> Result<Invitation, InviteError> {
+        self.reception.invite(self, lifetime)
     }
 
     /// Who this device is.

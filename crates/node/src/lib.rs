@@ -12,17 +12,20 @@ mod field;
 mod folder;
 mod handle;
 mod http;
+mod joining;
 mod node;
+mod recovery;
 pub mod stamped;
 mod surroundings;
 
 pub use config::Config;
-pub use device::IRREPLACEABLE;
 pub use floodline_store::Syncing;
 pub use folder::{Addresses, Folder, FolderError};
 pub use handle::{DeskRows, Event, Handle, Unavailable};
 pub use http::openapi;
+pub use joining::{Code, Invitation, InviteError, JoinError, join};
 pub use node::{Node, Setup, StartError};
+pub use recovery::IRREPLACEABLE;
 pub use surroundings::{Bell, Surroundings};
 
 /// Fresh randomness from the operating system.

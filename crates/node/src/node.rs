@@ -12,11 +12,12 @@ use floodline_store::{OpenError, Settings, Syncing};
 use tokio::runtime::Runtime;
 use tokio::sync::{broadcast, mpsc};
 
-use crate::device::{Device, MAX_ERRANDS, open_store};
+use crate::device::{Device, MAX_ERRANDS};
 use crate::driven::Driven;
 use crate::field::Field;
 use crate::handle::Errand;
-use crate::{Addresses, Bell, Config, Folder, FolderError, Handle, Surroundings, http};
+use crate::joining::Reception;
+use crate::{Addresses, Bell, Config, Folder, FolderError, Handle, Surroundings, http, recovery};
 
 /// How far a subscriber may fall behind before it is told that it has lagged.
 const MAX_EVENTS: usize = 1024;
@@ -97,7 +98,7 @@ impl Setup {
         let enrolment = folder.enrolment()?;
         let token = folder.token()?.into();
         let settings = Settings { cap: config.capacity_for(enrolment.certificate.claims.role), syncing: self.syncing };
-        let store = open_store(folder.path(), settings)?;
+        let store = recovery::open(folder.path(), settings)?;
         folder.make_private();
 
         let sockets = Sockets::start().map_err(StartError::Thread)?;
@@ -110,13 +111,14 @@ impl Setup {
             bell: bell.clone(),
             enrolment: Arc::new(enrolment.clone()),
             token,
+            reception: Arc::new(Reception::new(folder.clone())),
         };
 
         let mut addresses = Addresses { api: None, links: None };
         let surroundings = match self.surroundings {
             Some(make) => make(bell.clone()),
             None => {
-                let field = Field::start(config, &enrolment.fleet, bell.clone())?;
+                let field = Field::start(config, &handle)?;
                 addresses.links = Some(field.address());
                 Box::new(field)
             }

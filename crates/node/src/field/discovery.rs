@@ -4,21 +4,20 @@
 
 use std::collections::BTreeMap;
 use std::future::pending;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV6};
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodline_fleet::Fleet;
 use floodline_replica::Address;
-use if_addrs::IfAddr;
 use tokio::net::{UdpSocket, lookup_host};
 use tokio::sync::{broadcast, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::announcement::{Announcement, Foreign, MAX_BYTES, Seal};
+use super::announcement::{Announcement, Foreign, Seal};
+use super::broadcast::{everyone, receive, send};
 use super::earshot::{Earshot, InRange};
-use super::ports::plain;
-use crate::{Bell, Config};
+use crate::joining::{ANSWER, KNOCK};
+use crate::{Config, Handle};
 
 /// Often enough that a vehicle is heard within a second even if an announcement is lost.
 const ANNOUNCE_EVERY: Duration = Duration::from_millis(400);
@@ -28,8 +27,6 @@ const SILENCE: Duration = Duration::from_secs(4);
 const ASK_EVERY: Duration = Duration::from_secs(1);
 const LOOK_UP_EVERY: Duration = Duration::from_secs(30);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(300);
-/// Every IPv6 interface is in this group, and has an address of its own without any DHCP server.
-const ALL_NODES: Ipv6Addr = Ipv6Addr::new(0xff02, 0, 0, 0, 0, 0, 0, 1);
 
 /// This device's side of every announcement.
 #[derive(Clone)]
@@ -41,22 +38,16 @@ struct Voice {
 }
 
 impl Voice {
-    /// A network that has just gone makes this fail, and there is nothing to be done about that.
-    fn say(&self, mut to: SocketAddr, wants_answer: bool) {
+    fn say(&self, to: SocketAddr, wants_answer: bool) {
         let beacon = self.beacon.borrow().clone().unwrap_or_default();
-        if let (IpAddr::V4(ip), Ok(SocketAddr::V6(_))) = (to.ip(), self.socket.local_addr()) {
-            to.set_ip(ip.to_ipv6_mapped().into());
-        }
-        let datagram = self.seal.close(&Announcement { sender: self.name, wants_answer, beacon });
-        let _ = socket2::SockRef::from(&*self.socket).send_to(&datagram, &to.into());
+        send(&self.socket, &self.seal.close(&Announcement { sender: self.name, wants_answer, beacon }), to);
     }
 
-    /// The interfaces are listed afresh each time, so one that has just come up is used at once.
-    async fn broadcast(mut self, interfaces: Vec<String>, port: u16) {
+    async fn broadcast(mut self, config: Config) {
         while self.beacon.wait_for(Option::is_some).await.is_ok() {
             loop {
                 let withdrawn = self.beacon.borrow_and_update().is_none();
-                broadcast_addresses(&interfaces, port).into_iter().for_each(|to| self.say(to, false));
+                everyone(&config).into_iter().for_each(|to| self.say(to, false));
                 if withdrawn {
                     break;
                 }
@@ -79,32 +70,13 @@ impl Voice {
     }
 }
 
-fn broadcast_addresses(allowed: &[String], port: u16) -> Vec<SocketAddr> {
-    let interfaces = if_addrs::get_if_addrs().unwrap_or_default().into_iter();
-    let mut addresses: Vec<SocketAddr> = interfaces
-        .filter(|interface| allowed.is_empty() || allowed.contains(&interface.name))
-        .filter_map(|interface| match &interface.addr {
-            IfAddr::V4(v4) if v4.prefixlen < 31 => {
-                Some((Ipv4Addr::from_bits(v4.ip.to_bits() | !v4.netmask.to_bits()), port).into())
-            }
-            IfAddr::V6(v6) if v6.ip.is_unicast_link_local() => {
-                Some(SocketAddrV6::new(ALL_NODES, port, 0, interface.index?).into())
-            }
-            _ => None,
-        })
-        .collect();
-    addresses.sort();
-    addresses.dedup();
-    addresses
-}
-
 pub struct Discovery {
     voice: Voice,
     shared: Option<UdpSocket>,
     earshot: Earshot,
     in_range: watch::Sender<BTreeMap<Address, InRange>>,
     silenced: broadcast::Sender<IpAddr>,
-    bell: Bell,
+    handle: Handle,
     next_complaint: Instant,
 }
 
@@ -112,23 +84,22 @@ impl Discovery {
     /// Starts announcing. `run` does the listening.
     pub fn new(
         config: &Config,
-        fleet: &Fleet,
+        handle: Handle,
         own: UdpSocket,
         shared: Option<UdpSocket>,
         beacon: watch::Receiver<Option<Vec<u8>>>,
         silenced: broadcast::Sender<IpAddr>,
-        bell: Bell,
     ) -> Self {
         let name = Address(u64::from_le_bytes(crate::random()));
-        let voice = Voice { socket: Arc::new(own), seal: Seal::of(fleet), name, beacon };
+        let voice = Voice { socket: Arc::new(own), seal: Seal::of(handle.fleet()), name, beacon };
         if config.discovery {
-            tokio::spawn(voice.clone().broadcast(config.interfaces.clone(), config.discovery_port));
+            tokio::spawn(voice.clone().broadcast(config.clone()));
         }
         for peer in &config.peers {
             tokio::spawn(voice.clone().ask(peer.clone()));
         }
         let (earshot, in_range) = Default::default();
-        Self { voice, shared, earshot, in_range, silenced, bell, next_complaint: Instant::now() }
+        Self { voice, shared, earshot, in_range, silenced, handle, next_complaint: Instant::now() }
     }
 
     pub fn in_range(&self) -> watch::Receiver<BTreeMap<Address, InRange>> {
@@ -141,8 +112,8 @@ impl Discovery {
             // Datagrams come first, so that a device that was frozen does not take its own silence for others'.
             let changed = tokio::select! {
                 biased;
-                (datagram, from) = receive(Some(&self.voice.socket)) => self.hear(&datagram, from),
-                (datagram, from) = receive(self.shared.as_ref()) => self.hear(&datagram, from),
+                (datagram, from) = receive(&self.voice.socket) => self.hear(&datagram, from),
+                (datagram, from) = receive_if_any(self.shared.as_ref()) => self.hear(&datagram, from),
                 () = sleep_until(expiry.unwrap_or_else(Instant::now)), if expiry.is_some() => {
                     self.earshot.expire(Instant::now()).into_iter().for_each(|host| drop(self.silenced.send(host)));
                     true
@@ -150,12 +121,15 @@ impl Discovery {
             };
             if changed {
                 self.in_range.send_replace(self.earshot.in_range());
-                self.bell.ring();
+                self.handle.bell.ring();
             }
         }
     }
 
     fn hear(&mut self, datagram: &[u8], from: SocketAddr) -> bool {
+        if datagram == KNOCK && self.handle.reception.answers_knocks() {
+            send(&self.voice.socket, ANSWER, from);
+        }
         match self.voice.seal.open(datagram) {
             Ok(Announcement { sender, wants_answer, beacon }) if sender != self.voice.name => {
                 if wants_answer {
@@ -183,13 +157,9 @@ impl Discovery {
     }
 }
 
-async fn receive(socket: Option<&UdpSocket>) -> (Vec<u8>, SocketAddr) {
-    let Some(socket) = socket else { return pending().await };
-    let mut datagram = [0; MAX_BYTES];
-    loop {
-        match socket.recv_from(&mut datagram).await {
-            Ok((length, from)) => return (datagram[..length].to_vec(), plain(from)),
-            Err(_) => sleep(ANNOUNCE_EVERY).await,
-        }
+async fn receive_if_any(socket: Option<&UdpSocket>) -> (Vec<u8>, SocketAddr) {
+    match socket {
+        Some(socket) => receive(socket).await,
+        None => pending().await,
     }
 }

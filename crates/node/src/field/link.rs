@@ -9,7 +9,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpStream;
 use tokio::sync::{broadcast, mpsc};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
@@ -80,18 +80,6 @@ impl Link {
 impl Drop for Link {
     fn drop(&mut self) {
         self.task.abort();
-    }
-}
-
-pub(super) async fn listen(listener: TcpListener, reporter: Reporter) {
-    loop {
-        match listener.accept().await {
-            Ok((stream, _)) => reporter.report(super::Report::Accepted(stream)).await,
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a link");
-                sleep(Duration::from_millis(200)).await;
-            }
-        }
     }
 }
 

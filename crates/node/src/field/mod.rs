@@ -1,7 +1,9 @@
 //! The real surroundings: the system's clocks, beacons over UDP, and links over TCP.
 
 mod announcement;
+mod broadcast;
 mod discovery;
+mod door;
 mod earshot;
 mod link;
 mod ports;
@@ -11,18 +13,18 @@ use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 
 use floodline_disk::DiskError;
-use floodline_fleet::Fleet;
 use floodline_replica::{Action, Address, Heard, LinkId, Millis, Now, Replica};
 use tokio::net::TcpStream;
 use tokio::runtime;
-use tokio::sync::{broadcast, mpsc, watch};
+use tokio::sync::{mpsc, watch};
 
+pub use self::broadcast::Knocker;
 use self::discovery::Discovery;
 use self::earshot::InRange;
 pub use self::link::CHUNK;
 use self::link::Link;
 use self::ports::Ports;
-use crate::{Bell, Config, StartError, Surroundings};
+use crate::{Bell, Config, Handle, StartError, Surroundings};
 
 /// Bounds the bytes that have been read and not yet given to the replica, at this many chunks.
 const MAX_REPORTS: usize = 64;
@@ -60,7 +62,7 @@ pub struct Field {
     beacon: watch::Sender<Option<Vec<u8>>>,
     in_range: watch::Receiver<BTreeMap<Address, InRange>>,
     /// The hosts whose beacons stop being heard.
-    silenced: broadcast::Sender<IpAddr>,
+    silenced: tokio::sync::broadcast::Sender<IpAddr>,
     links: BTreeMap<Serial, (LinkId, Link)>,
     serials: HashMap<LinkId, Serial>,
     last_serial: Serial,
@@ -69,15 +71,15 @@ pub struct Field {
 }
 
 impl Field {
-    pub fn start(config: &Config, fleet: &Fleet, bell: Bell) -> Result<Self, StartError> {
+    pub fn start(config: &Config, handle: &Handle) -> Result<Self, StartError> {
         let Ports { address, listener, own, shared } = Ports::bind(config)?;
         let (sender, reports) = mpsc::channel(MAX_REPORTS);
-        let reporter = Reporter { reports: sender, bell: bell.clone() };
-        let (beacon, silenced) = (watch::Sender::new(None), broadcast::Sender::new(64));
-        let discovery = Discovery::new(config, fleet, own, shared, beacon.subscribe(), silenced.clone(), bell);
+        let reporter = Reporter { reports: sender, bell: handle.bell.clone() };
+        let (beacon, silenced) = (watch::Sender::new(None), tokio::sync::broadcast::Sender::new(64));
+        let discovery = Discovery::new(config, handle.clone(), own, shared, beacon.subscribe(), silenced.clone());
         let in_range = discovery.in_range();
         tokio::spawn(discovery.run());
-        tokio::spawn(link::listen(listener, reporter.clone()));
+        tokio::spawn(door::answer(listener, reporter.clone(), handle.clone()));
         Ok(Self {
             started: Instant::now(),
             address,

@@ -48,7 +48,7 @@ fn pair(address: SocketAddr) -> io::Result<(TcpListener, UdpSocket)> {
     Ok((listener, own))
 }
 
-fn udp(address: SocketAddr, shared: bool) -> io::Result<UdpSocket> {
+pub fn udp(address: SocketAddr, shared: bool) -> io::Result<UdpSocket> {
     let prepare = |socket: &Socket| socket.set_broadcast(true).and(socket.set_reuse_port(shared));
     UdpSocket::from_std(bind(address, Type::DGRAM, prepare)?.into())
 }
@@ -68,10 +68,4 @@ fn bind(address: SocketAddr, kind: Type, prepare: impl Fn(&Socket) -> io::Result
     socket.set_nonblocking(true)?;
     socket.bind(&address.into())?;
     Ok(socket)
-}
-
-/// Undoes the IPv6 disguise that a socket of both kinds gives an IPv4 address.
-pub fn plain(mut address: SocketAddr) -> SocketAddr {
-    address.set_ip(address.ip().to_canonical());
-    address
 }

@@ -1,8 +1,11 @@
 //! One route for each request, and their OpenAPI description.
 
-use axum::Router;
+use std::time::Duration;
+
+use axum::extract::State;
 use axum::http::StatusCode;
 use axum::routing::{get, post};
+use axum::{Json, Router};
 use floodline_api::{
     Create, DeviceId, Edit, Found, Kind, List, Listing, Reading, RecordId, Request, Search, Status, UpdateId, Written,
 };
@@ -10,10 +13,10 @@ use serde::Deserialize;
 use utoipa::openapi::path::{ParameterBuilder, ParameterIn};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
-use utoipa::{IntoParams, OpenApi, PartialSchema};
+use utoipa::{IntoParams, OpenApi, PartialSchema, ToSchema};
 
 use super::reply::{Answer, Body, Client, Done, Outcome, Path, Problem, Query, StageNow};
-use crate::Handle;
+use crate::{Handle, Invitation, InviteError};
 
 pub fn v1() -> Router<Handle> {
     let lost_way = |status| async move { Problem::new(status, "no_such_route", "no such route: see /openapi.json") };
@@ -26,6 +29,7 @@ pub fn v1() -> Router<Handle> {
         .route("/updates/{id}/stage", get(stage))
         .route("/devices/{number}/lost", post(lost))
         .route("/devices/{number}/revoke", post(revoke))
+        .route("/invitations", post(invite))
         .route("/status", get(status))
         .method_not_allowed_fallback(move || lost_way(StatusCode::METHOD_NOT_ALLOWED))
         .fallback(move || lost_way(StatusCode::NOT_FOUND))
@@ -34,7 +38,7 @@ pub fn v1() -> Router<Handle> {
 #[derive(OpenApi)]
 #[openapi(
     info(title = "Floodline", description = "One device's view of the valley's records."),
-    paths(create, list, read, edit, fetch, release, search, stage, lost, revoke, status),
+    paths(create, list, read, edit, fetch, release, search, stage, lost, revoke, invite, status),
     components(schemas(Problem)),
     security(("token" = []))
 )]
@@ -146,6 +150,21 @@ async fn lost(client: Client, Path(number): Path<u32>) -> Outcome {
 #[utoipa::path(post, path = "/v1/devices/{number}/revoke", params(("number" = u32, Path)), responses((status = OK, body = Answer<Done>)))]
 async fn revoke(client: Client, Path(number): Path<u32>) -> Outcome {
     client.ask(Request::Revoke(DeviceId(number))).await
+}
+
+#[derive(Deserialize, ToSchema)]
+struct Invite {
+    /// How long the code lasts: at most 3600.
+    seconds: u64,
+}
+
+/// At a shelter that has been delegated: get a code with which one volunteer's handheld can join the fleet
+#[utoipa::path(post, path = "/v1/invitations", request_body = Invite, responses((status = OK, body = Invitation)))]
+async fn invite(State(handle): State<Handle>, Body(invite): Body<Invite>) -> Result<Json<Invitation>, Problem> {
+    handle.invite(Duration::from_secs(invite.seconds)).map(Json).map_err(|error| match error {
+        InviteError::Lifetime => Problem::new(StatusCode::BAD_REQUEST, "invalid", error),
+        _ => Problem::new(StatusCode::FORBIDDEN, "not_delegated", error),
+    })
 }
 
 /// Ask how the device is doing

@@ -1,0 +1,64 @@
+//! Finding the running device, and keeping this user's session with it from one command to the next.
+
+use std::fs;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+
+use anyhow::{Result, bail};
+use floodline_api::{Reply, Request, Session};
+use floodline_client::Client;
+use floodline_node::Folder;
+
+use crate::{Global, user_folder};
+
+pub struct Connection {
+    pub client: Client,
+    /// Outside the data folder, because its purpose is to outlive a restore of that folder.
+    session_file: PathBuf,
+}
+
+impl Connection {
+    pub fn open(global: &Global) -> Result<Self> {
+        let (url, token) = match (&global.url, &global.token, Folder::open(global.data())) {
+            (Some(url), Some(token), _) => (url.clone(), token.clone()),
+            (Some(url), None, Err(_)) => (url.clone(), String::new()),
+            (url, token, folder) => {
+                let folder = folder?;
+                let api = folder.addresses().and_then(|addresses| addresses.api).unwrap_or(folder.config()?.api);
+                let url = url.clone().unwrap_or_else(|| format!("http://{}", from_here(api)));
+                (url, token.clone().map_or_else(|| folder.token(), Ok)?)
+            }
+        };
+        let device = blake3::hash(if token.is_empty() { &url } else { &token }.as_bytes());
+        let session_file =
+            user_folder("XDG_STATE_HOME", ".local/state").join(format!("session-{:.16}", device.to_hex()));
+        let mut client = Client::new(&url, &token);
+        client.session = fs::read_to_string(&session_file).ok().filter(|_| !global.new_session).map(Session);
+        Ok(Self { client, session_file })
+    }
+
+    pub fn ask(&mut self, request: Request) -> Result<Reply> {
+        let before = self.client.session.clone();
+        let response = self.client.ask(&request)?;
+        // A user with no home to keep it in still gets every answer, only without the check.
+        if self.client.session != before {
+            let _ = self.keep(&response.session);
+        }
+        Ok(response.result?)
+    }
+
+    fn keep(&self, session: &Session) -> std::io::Result<()> {
+        let draft = self.session_file.with_extension(std::process::id().to_string());
+        self.session_file.parent().map_or(Ok(()), fs::create_dir_all)?;
+        fs::write(&draft, &session.0)?;
+        fs::rename(draft, &self.session_file)
+    }
+}
+
+fn from_here(address: SocketAddr) -> SocketAddr {
+    if address.ip().is_unspecified() { (Ipv4Addr::LOCALHOST, address.port()).into() } else { address }
+}
+
+pub fn unexpected<T>() -> Result<T> {
+    bail!("the device gave an answer of the wrong kind: check that it runs the same version of floodline")
+}

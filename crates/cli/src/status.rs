@@ -1,0 +1,104 @@
+//! `floodline status`.
+
+use std::cmp::Reverse;
+
+use anyhow::Result;
+use floodline_api::{Contact, Neighbour, Reply, Request, Status};
+
+use crate::connection::{Connection, unexpected};
+use crate::output::{Output, count, size, span, table};
+
+/// A hub may have two hundred.
+const MAX_NEIGHBOURS_SHOWN: usize = 12;
+
+pub fn run(device: &mut Connection, output: Output) -> Result<()> {
+    let Reply::Status(status) = device.ask(Request::Status)? else { return unexpected() };
+    let sections = [identity, writes, neighbours, contacts, news, disk];
+    output.show(&status, || {
+        sections
+            .map(|section| section(&status))
+            .into_iter()
+            .filter(|text| !text.is_empty())
+            .collect::<Vec<_>>()
+            .join("\n")
+    })
+}
+
+fn identity(status: &Status) -> String {
+    let Status { name, device, role, .. } = status;
+    let camp = status.camp.as_ref().map(|camp| format!(" of {camp}")).unwrap_or_default();
+    let duty = match status.duty.as_str() {
+        "hub" => "It is its camp's hub.",
+        "keeper" => "It is linked to its camp's hub, and keeps copies for the camp.",
+        "member" => "It is linked to its camp's hub.",
+        "searching" => "It is looking for a hub.",
+        _ => "It carries between camps.",
+    };
+    let behind = if status.catching_up { " It is CATCHING UP with what it knew before." } else { "" };
+    format!("{name} (device {device}), a {role}{camp}. {duty}{behind}\n")
+}
+
+fn writes(status: &Status) -> String {
+    let oldest = status.oldest_uncustodied_s.map(|age| format!(", the oldest for {}", span(age))).unwrap_or_default();
+    let refused = format!("{} of its own, {} of others'", status.refused_writes, status.refused_carries);
+    "Writes\n".to_owned()
+        + &table([
+            ["not yet custodied".into(), format!("{}{oldest}", status.uncustodied)],
+            ["not yet lasting".into(), status.not_lasting.to_string()],
+            ["refused for lack of room".into(), refused],
+        ])
+}
+
+fn neighbours(status: &Status) -> String {
+    if status.neighbours.is_empty() {
+        return "Nobody is in range.\n".into();
+    }
+    let row = |neighbour: &Neighbour| {
+        let left = match (neighbour.backlog_bytes, neighbour.seconds_to_finish()) {
+            (0, _) => "up to date".into(),
+            (bytes, Some(seconds)) => format!("{} left: stay {} more", size(bytes), span(seconds)),
+            (bytes, None) => format!("{} left", size(bytes)),
+        };
+        [neighbour.name.clone(), neighbour.role.clone(), format!("for {}", span(neighbour.open_s)), left]
+    };
+    let mut busiest: Vec<_> = status.neighbours.iter().collect();
+    busiest.sort_by_key(|neighbour| (neighbour.role == "handheld", Reverse(neighbour.backlog_bytes)));
+    let mut text = format!("In range: {}\n", count(busiest.len() as u64, "device"));
+    text += &table(busiest.iter().copied().take(MAX_NEIGHBOURS_SHOWN).map(row));
+    if busiest.len() > MAX_NEIGHBOURS_SHOWN {
+        text += "  (--json lists them all)\n";
+    }
+    text
+}
+
+fn contacts(status: &Status) -> String {
+    let row = |contact: &Contact| {
+        let outcome = if contact.finished { "finished" } else { "cut short" };
+        let when = format!("{} ago", span(contact.ended_s_ago));
+        [contact.name.clone(), when, format!("{} in {}", size(contact.bytes), span(contact.lasted_s)), outcome.into()]
+    };
+    titled("Recent contacts", table(status.recent_contacts.iter().map(row)))
+}
+
+fn news(status: &Status) -> String {
+    let mut camps: Vec<_> = status.news.iter().collect();
+    camps.sort_by_key(|news| Reverse(news.age_s.unwrap_or(u64::MAX)));
+    let heard = |age: Option<u64>| age.map_or("never".into(), |age| format!("{} ago", span(age)));
+    let title = if status.duty == "carrier" {
+        "Last heard from, with those that most need a visit first"
+    } else {
+        "Last heard from"
+    };
+    titled(title, table(camps.iter().map(|news| [news.camp.clone(), heard(news.age_s)])))
+}
+
+fn disk(status: &Status) -> String {
+    let mut purposes: Vec<_> = status.disk.iter().filter(|(_, bytes)| **bytes > 0).collect();
+    purposes.sort_by_key(|(_, bytes)| Reverse(**bytes));
+    let title = format!("Disk: {} free of {}\n", size(status.room_bytes), size(status.capacity_bytes));
+    title + &table(purposes.into_iter().map(|(purpose, bytes)| [purpose.clone(), size(*bytes)]))
+}
+
+fn titled(title: &str, rows: String) -> String {
+    if rows.is_empty() { rows } else { format!("{title}\n{rows}") }
+}

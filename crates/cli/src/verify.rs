@@ -1,0 +1,46 @@
+//! `floodline verify`.
+
+use std::path::Path;
+
+use anyhow::{Result, bail};
+use clap::Args;
+use floodline_disk::DiskError;
+use floodline_node::{Folder, FolderError};
+use floodline_store::OpenError;
+use serde_json::json;
+
+use crate::output::{Output, count};
+
+#[derive(Args)]
+pub struct Verify {
+    /// If the store is damaged, keep what is intact and rebuild from it. Other holders supply the rest
+    #[arg(long)]
+    repair: bool,
+}
+
+impl Verify {
+    pub fn run(self, data: &Path, output: Output) -> Result<()> {
+        let folder = Folder::open(data)?;
+        let check = || folder.store().and_then(|store| Ok(store.verify().map_err(OpenError::from)?));
+        match check() {
+            Ok(rows) => output.show(&json!({"sound": true, "rows": rows}), || {
+                format!("Sound: the key, the settings, and every page of the store's {}.", count(rows, "row"))
+            }),
+            Err(FolderError::Store(OpenError::Disk(DiskError::Damaged(damage)))) => {
+                if !self.repair {
+                    bail!("the store is damaged ({damage}): run `floodline verify --repair`");
+                }
+                let rescued = folder.repair()?;
+                check()?;
+                output.show(
+                    &json!({"sound": true, "damage": damage, "rescued": rescued.rows, "gaps": rescued.gaps}),
+                    || {
+                        let (rows, gaps) = (count(rescued.rows, "row"), count(rescued.gaps, "gap"));
+                        format!("The store was damaged ({damage}), and is repaired: {rows} rescued, with {gaps}.")
+                    },
+                )
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+}

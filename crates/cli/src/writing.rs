@@ -1,0 +1,273 @@
+//! The commands that write.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, bail};
+use clap::{Args, Subcommand};
+use floodline_api::{Create, Edit, Kind, Reading, RecordId, Reply, Request, UpdateId};
+use serde_json::{Value, json};
+
+use crate::connection::{Connection, unexpected};
+use crate::output::Output;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Report someone missing
+    Report {
+        #[command(flatten)]
+        person: Person,
+        /// What they look like, and what happened
+        #[arg(long)]
+        description: Option<String>,
+        /// How to reach whoever is looking for them
+        #[arg(long)]
+        contact: Option<String>,
+        #[command(flatten)]
+        more: More,
+    },
+    /// Log that someone has been seen
+    Sighting {
+        #[command(flatten)]
+        person: Person,
+        /// Such as alive, injured, missing or dead
+        #[arg(long, default_value = "alive")]
+        status: String,
+        /// The missing-person report that this answers
+        #[arg(long, value_name = "RECORD")]
+        about: Option<RecordId>,
+        /// What was seen
+        #[arg(long)]
+        text: Option<String>,
+        #[command(flatten)]
+        more: More,
+    },
+    /// Keep a shelter's list of guests
+    #[command(subcommand)]
+    Roster(Roster),
+    /// Keep count of supplies
+    #[command(subcommand)]
+    Supply(Supply),
+    /// Change some fields of a record, or settle values that disagree
+    Edit {
+        record: RecordId,
+        /// Remove a field
+        #[arg(long, value_name = "FIELD")]
+        unset: Vec<String>,
+        /// Add to a count. Amounts from different devices all count
+        #[arg(long, value_name = "FIELD=AMOUNT", value_parser = amount)]
+        add: Vec<(String, i64)>,
+        /// Replace only the value that this update set, as `read` shows it. Without it, all that are here now
+        #[arg(long, value_name = "UPDATE")]
+        seen: Vec<UpdateId>,
+        #[command(flatten)]
+        more: More,
+    },
+    /// Stop keeping a record that this device wrote, once it is safe elsewhere
+    Release { record: RecordId },
+}
+
+#[derive(Subcommand)]
+pub enum Roster {
+    /// Start an empty roster
+    Create {
+        place: String,
+        #[command(flatten)]
+        more: More,
+    },
+    /// Add a guest, who can then be found by name
+    CheckIn {
+        roster: RecordId,
+        name: String,
+        #[arg(long)]
+        age: Option<u8>,
+        #[arg(long)]
+        bed: Option<String>,
+        #[command(flatten)]
+        retry: Retry,
+    },
+    /// Take a guest off the roster
+    CheckOut {
+        roster: RecordId,
+        /// Their name, or their `guest/...` field
+        guest: String,
+        #[command(flatten)]
+        retry: Retry,
+    },
+}
+
+#[derive(Subcommand)]
+pub enum Supply {
+    /// Start counting an item
+    Create {
+        item: String,
+        quantity: i64,
+        #[arg(long)]
+        place: Option<String>,
+        #[command(flatten)]
+        more: More,
+    },
+    /// Count some in
+    Receive(Movement),
+    /// Count some out
+    HandOut(Movement),
+}
+
+#[derive(Args)]
+pub struct Movement {
+    supply: RecordId,
+    amount: u32,
+    #[command(flatten)]
+    retry: Retry,
+}
+
+#[derive(Args)]
+pub struct Person {
+    name: String,
+    /// Where they were last seen
+    #[arg(long)]
+    place: Option<String>,
+    #[arg(long)]
+    age: Option<u8>,
+    #[arg(long)]
+    sex: Option<String>,
+}
+
+#[derive(Args)]
+pub struct More {
+    /// Set any field: FIELD=TEXT, or FIELD:=JSON for a number or an object
+    #[arg(long, value_name = "FIELD=TEXT", value_parser = assignment)]
+    set: Vec<(String, Value)>,
+    #[command(flatten)]
+    retry: Retry,
+}
+
+#[derive(Args)]
+pub struct Retry {
+    /// Any text. Running the command again with the same key does not write twice
+    #[arg(long)]
+    key: Option<String>,
+}
+
+fn assignment(text: &str) -> Result<(String, Value), String> {
+    let (field, value) = text.split_once('=').ok_or("write it as FIELD=TEXT, or FIELD:=JSON")?;
+    match field.strip_suffix(':') {
+        Some(field) => Ok((field.into(), serde_json::from_str(value).map_err(|error| format!("not JSON: {error}"))?)),
+        None => Ok((field.into(), value.into())),
+    }
+}
+
+fn amount(text: &str) -> Result<(String, i64), &'static str> {
+    let parts = text.split_once('=').and_then(|(field, amount)| Some((field.into(), amount.parse().ok()?)));
+    parts.ok_or("write it as FIELD=AMOUNT, as in quantity=-5")
+}
+
+/// The members of a JSON object that were given.
+fn given(object: Value) -> BTreeMap<String, Value> {
+    let Value::Object(members) = object else { return BTreeMap::new() };
+    members.into_iter().filter(|(_, value)| !value.is_null()).collect()
+}
+
+impl More {
+    fn create(self, kind: Kind, about: Option<RecordId>, parts: impl IntoIterator<Item = Value>) -> Request {
+        let fields = parts.into_iter().flat_map(given).chain(self.set).collect();
+        Request::Create(Create { kind, about, fields, key: self.retry.key })
+    }
+}
+
+impl Person {
+    fn fields(self) -> Value {
+        json!({"name": self.name, "place": self.place, "age": self.age, "sex": self.sex})
+    }
+}
+
+impl Movement {
+    fn edit(self, sign: i64) -> Request {
+        let add = [("quantity".into(), sign * i64::from(self.amount))].into();
+        Request::Edit(self.supply, Edit { add, key: self.retry.key, ..Edit::default() })
+    }
+}
+
+impl Command {
+    pub fn run(self, device: &mut Connection, output: Output) -> Result<()> {
+        let request = self.request(device)?;
+        // As a person would, look before writing, so that the write comes after what this camp already knows.
+        let looked = match request {
+            Request::Edit(record, _) | Request::Create(Create { about: Some(record), .. }) => {
+                Some((record, device.ask(Request::Read(record))?))
+            }
+            _ => None,
+        };
+        let written = match device.ask(request)? {
+            Reply::Written(written) => written,
+            Reply::Done => return output.show(&json!({}), || "Released.".into()),
+            _ => return unexpected(),
+        };
+        if let Some((record, Reply::Reading(Reading::UnavailableHere))) = looked {
+            eprintln!(
+                "warning: {record} is unavailable here, so check that the id is right; the write was made anyway"
+            );
+        }
+        output.show(&written, || {
+            let (record, update) = (written.record, written.update);
+            let what =
+                if record == update { format!("record {record}") } else { format!("update {update} to {record}") };
+            match written.retried {
+                true => format!("Already saved with that key, as {what}. Nothing new was written."),
+                false => format!("Saved on this device as {what}.\nTo see how safe it is: floodline stage {update}"),
+            }
+        })
+    }
+
+    fn request(self, device: &mut Connection) -> Result<Request> {
+        Ok(match self {
+            Self::Report { person, description, contact, more } => {
+                let report = json!({"status": "missing", "description": description, "contact": contact});
+                more.create(Kind::Person, None, [person.fields(), report])
+            }
+            Self::Sighting { person, status, about, text, more } => {
+                more.create(Kind::Sighting, about, [person.fields(), json!({"status": status, "text": text})])
+            }
+            Self::Roster(Roster::Create { place, more }) => more.create(Kind::Roster, None, [json!({"place": place})]),
+            Self::Roster(Roster::CheckIn { roster, name, age, bed, retry }) => {
+                // Two desks may check guests in at once, so the field's name cannot be a count.
+                let field = format!("guest/{:08x}", u32::from_le_bytes(floodline_node::random()));
+                let set = [(field, json!(given(json!({"name": name, "age": age, "bed": bed}))))].into();
+                Request::Edit(roster, Edit { set, key: retry.key, ..Edit::default() })
+            }
+            Self::Roster(Roster::CheckOut { roster, guest, retry }) => {
+                let unset = vec![guest_field(device, roster, guest)?];
+                Request::Edit(roster, Edit { unset, key: retry.key, ..Edit::default() })
+            }
+            Self::Supply(Supply::Create { item, quantity, place, more }) => {
+                more.create(Kind::Supply, None, [json!({"item": item, "quantity": quantity, "place": place})])
+            }
+            Self::Supply(Supply::Receive(movement)) => movement.edit(1),
+            Self::Supply(Supply::HandOut(movement)) => movement.edit(-1),
+            Self::Edit { record, unset, add, seen, more } => {
+                let (set, add) = (more.set.into_iter().collect(), add.into_iter().collect());
+                let seen = (!seen.is_empty()).then_some(seen);
+                Request::Edit(record, Edit { set, unset, add, seen, key: more.retry.key })
+            }
+            Self::Release { record } => Request::Release(record),
+        })
+    }
+}
+
+fn guest_field(device: &mut Connection, roster: RecordId, guest: String) -> Result<String> {
+    if guest.starts_with("guest/") {
+        return Ok(guest);
+    }
+    let Reply::Reading(reading) = device.ask(Request::Read(roster))? else { return unexpected() };
+    let Some(view) = reading.view() else {
+        bail!("that roster is unavailable here: send for it with `floodline fetch {roster}`")
+    };
+    let is_named = |field: &&str| {
+        let name = view.value(field).and_then(|value| value["name"].as_str());
+        field.starts_with("guest/") && name.is_some_and(|name| name.to_lowercase() == guest.to_lowercase())
+    };
+    match view.fields.keys().map(String::as_str).filter(is_named).collect::<Vec<_>>()[..] {
+        [field] => Ok(field.into()),
+        [] => bail!("nobody of that name is on this device's copy of the roster: see `floodline read {roster}`"),
+        ref fields => bail!("several guests have that name: say which of {}", fields.join(", ")),
+    }
+}

@@ -1,0 +1,122 @@
+//! The handheld's side of joining.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use floodline_fleet::{Certificate, Enrolment, Fleet, SecretKey, Volunteer, is_good_name};
+use tokio::io::AsyncWriteExt;
+use tokio::net::{TcpStream, lookup_host};
+use tokio::time::timeout;
+
+use super::talk::Talk;
+use super::{Code, GREETING, Verdict};
+use crate::Config;
+use crate::field::Knocker;
+
+const KNOCKS: u32 = 8;
+const BETWEEN_KNOCKS: Duration = Duration::from_millis(400);
+const CONNECT_WITHIN: Duration = Duration::from_secs(3);
+const TALK_WITHIN: Duration = Duration::from_secs(60);
+/// Room for the certificates of 100,000 devices.
+const MAX_PAPERS_BYTES: usize = 20 << 20;
+
+#[derive(Debug, thiserror::Error)]
+pub enum JoinError {
+    #[error("a device's name is 1 to 64 bytes of plain text")]
+    BadName,
+    #[error(
+        "no shelter here is giving out codes: check that this device is on the shelter's network, \
+         or name the shelter's address with --at"
+    )]
+    NoShelter,
+    #[error("no shelter here knows that code: check how it is typed, or ask for a new one")]
+    Unknown,
+    #[error("that code has expired: ask the shelter for a new one")]
+    Expired,
+    #[error(
+        "that code has already been used: ask the shelter for a new one, and tell them if it was not you who used it"
+    )]
+    Used,
+    #[error("the shelter could not be talked to ({0}): move closer, and try again")]
+    Network(#[from] io::Error),
+}
+
+impl Verdict {
+    fn go_on(self) -> Result<(), JoinError> {
+        match self {
+            Self::Open => Ok(()),
+            Self::Unknown => Err(JoinError::Unknown),
+            Self::Expired => Err(JoinError::Expired),
+            Self::Used => Err(JoinError::Used),
+        }
+    }
+}
+
+/// Finds the shelter that gave out `code`, among `config`'s peers or else on its networks, and enrols there.
+/// It needs a tokio runtime.
+pub async fn join(code: Code, name: &str, config: &Config) -> Result<Enrolment, JoinError> {
+    if !is_good_name(name) {
+        return Err(JoinError::BadName);
+    }
+    let mut search = Search { code, name, tried: BTreeSet::new(), failure: JoinError::NoShelter };
+    for peer in &config.peers {
+        if let Some(outcome) = search.try_each(lookup_host(peer).await?).await {
+            return outcome;
+        }
+    }
+    if config.discovery {
+        let knocker = Knocker::new(config)?;
+        for _ in 0..KNOCKS {
+            if let Some(outcome) = search.try_each(knocker.knock(BETWEEN_KNOCKS).await).await {
+                return outcome;
+            }
+        }
+    }
+    Err(search.failure)
+}
+
+struct Search<'a> {
+    code: Code,
+    name: &'a str,
+    tried: BTreeSet<SocketAddr>,
+    failure: JoinError,
+}
+
+impl Search<'_> {
+    /// Ends the search at the first shelter that knows the code.
+    async fn try_each(
+        &mut self,
+        shelters: impl IntoIterator<Item = SocketAddr>,
+    ) -> Option<Result<Enrolment, JoinError>> {
+        for shelter in shelters.into_iter().filter(|shelter| self.tried.insert(*shelter)) {
+            match timeout(TALK_WITHIN, apply(shelter, self.code, self.name)).await {
+                Ok(Err(failure @ (JoinError::Unknown | JoinError::Network(_)))) => self.failure = failure,
+                Ok(outcome) => return Some(outcome),
+                Err(elapsed) => self.failure = io::Error::from(elapsed).into(),
+            }
+        }
+        None
+    }
+}
+
+async fn apply(shelter: SocketAddr, code: Code, name: &str) -> Result<Enrolment, JoinError> {
+    let mut stream = timeout(CONNECT_WITHIN, TcpStream::connect(shelter)).await.map_err(io::Error::from)??;
+    stream.set_nodelay(true)?;
+    stream.write_u8(GREETING).await?;
+    let mut talk = Talk::new(stream);
+    talk.say(&code.name()).await?;
+    talk.hear::<Verdict>(8).await?.go_on()?;
+
+    talk.secure(code, true).await?;
+    let secret = SecretKey::from(crate::random());
+    talk.say(&Volunteer { name: name.into(), signing_key: secret.signing_key(), link_key: secret.link_key() }).await?;
+    talk.hear::<Verdict>(8).await?.go_on()?;
+    let (certificate, fleet): (Certificate, Fleet) = talk.hear(MAX_PAPERS_BYTES).await?;
+    if !certificate.is_issued_by(&fleet.root) || certificate.claims.signing_key != secret.signing_key() {
+        return Err(io::Error::other("it sent a certificate that is not good").into());
+    }
+    Ok(Enrolment { fleet: Arc::new(fleet), certificate, secret })
+}
