@@ -19,7 +19,12 @@ fn time(what: &str, rounds: usize, mut work: impl FnMut()) {
         })
         .collect();
     times.sort();
-    println!("{what}: p50 {:.2?}, p99 {:.2?}, worst {:.2?}", times[rounds / 2], times[rounds * 99 / 100], times[rounds - 1]);
+    println!(
+        "{what}: p50 {:.2?}, p99 {:.2?}, worst {:.2?}",
+        times[rounds / 2],
+        times[rounds * 99 / 100],
+        times[rounds - 1]
+    );
 }
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
@@ -48,7 +53,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         store.put(Table::Parcels, &key(), &[1; 128 << 10]);
         store.commit().expect("there is room");
     });
-    let (rows, pages) = (Table::ALL.map(|table| store.bytes(table)).iter().sum::<u64>(), store.capacity() - store.room());
+    let (rows, pages) =
+        (Table::ALL.map(|table| store.bytes(table)).iter().sum::<u64>(), store.capacity() - store.room());
     println!("{} MB of rows take {} MB of pages", rows / 1_000_000, pages / 1_000_000);
     drop(store);
     time("open", 1, || drop(Store::open(&folder, settings)));
