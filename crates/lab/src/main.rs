@@ -2,6 +2,7 @@
 
 mod checking;
 
+use std::io::{IsTerminal, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -10,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use clap::{Args, Parser, Subcommand, ValueEnum};
 use floodline_check::History;
+use floodline_lab::demo::{self, Demo};
 use floodline_lab::scenario::Recipe;
 use floodline_lab::{
     Host, LabError, Processes, Progress, Scenario, Settings, Simulator, Time, Valley, Witness, find_program,
@@ -30,6 +32,20 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Start a small living valley of real processes, follow a sighting across it, and stay up to be explored.
+    Demo {
+        /// For the page that shows the valley.
+        #[arg(long, default_value_t = demo::Options::default().port)]
+        port: u16,
+        /// How many of the valley's seconds pass in one real one.
+        #[arg(long, default_value_t = demo::Options::default().speed)]
+        speed: f64,
+        /// Do not open a browser.
+        #[arg(long)]
+        no_open: bool,
+        #[command(flatten)]
+        site: Site,
+    },
     /// Play a scenario on real `floodline` processes, one for each device.
     Run {
         #[command(flatten)]
@@ -116,6 +132,9 @@ fn parse_policy(name: &str) -> Result<Policy, serde_json::Error> {
 fn main() -> ExitCode {
     let done = match Cli::parse().command {
         Command::Run { play: arguments, site } => site.processes().and_then(|host| play(arguments, &host)),
+        Command::Demo { port, speed, no_open, site } => {
+            demonstrate(site, demo::Options { port, speed, ..demo::Options::default() }, !no_open)
+        }
         Command::Sim(arguments) => play(arguments, &Simulator::default()),
         Command::Check { result } => return judged(checking::check(&result)),
         Command::Hostile(arguments) => return judged(checking::hostile(arguments)),
@@ -161,6 +180,21 @@ fn play(arguments: Play, host: &dyn Host) -> Result<(), LabError> {
     println!("{}", outcome.write(&arguments.out)?);
     println!("took {:.1} s, {setup:.1} s of it to set up", began.elapsed().as_secs_f64());
     Ok(())
+}
+
+fn demonstrate(site: Site, options: demo::Options, open_browser: bool) -> Result<(), LabError> {
+    println!("Starting five camps, two trucks and a drone. Each device is a floodline process...");
+    stop_on_ctrl_c(options.progress.clone())?;
+    let host = site.processes()?;
+    // The story waits for this lock, and so starts below the introduction.
+    let mut out = std::io::stdout().lock();
+    let demo = Demo::start(host.clone(), options, |line| println!("{line}"))?;
+    let _ = writeln!(out, "\n{}", demo.introduction(host.program()));
+    if open_browser && out.is_terminal() {
+        let _ = open::that_detached(demo.url());
+    }
+    drop(out);
+    demo.wait()
 }
 
 /// Unwinding ends the devices and removes their folders. Even if the lab is killed outright, they end by themselves.

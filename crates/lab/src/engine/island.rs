@@ -117,6 +117,7 @@ impl<'a> Island<'a> {
                 }
             }
             Due::Wake => {}
+            Due::Rouse => self.rouse(slot),
             Due::Arrival(wire, arrival) => self.arrive(slot, wire, arrival),
             Due::Connected(wire) => self.offer(slot, wire),
             Due::Drained(wire) => self.drained(slot, wire),

@@ -182,6 +182,11 @@ impl Valley {
         self.stage.geography.add_move(&step)
     }
 
+    /// Gives every device a step now, in which it serves any clients other than the lab.
+    pub fn rouse_all(&mut self) {
+        self.stations.iter_mut().for_each(|station| station.agenda.push((self.now, Due::Rouse)));
+    }
+
     /// Makes one request now, and plays on until it is answered. A device that is down gives no answer.
     pub fn ask(&mut self, device: DeviceId, request: Request) -> Result<Option<Response>, LabError> {
         let (index, asked) = (self.index_of(device)?, self.now);

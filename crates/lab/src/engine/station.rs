@@ -22,6 +22,8 @@ use crate::scenario::FaultKind;
 /// Something that is to happen at one device.
 pub enum Due {
     Wake,
+    /// A step that the device has not asked for.
+    Rouse,
     Arrival(Wire, Arrival),
     /// A dialled link has connected, and its bytes may go.
     Connected(Wire),

@@ -11,8 +11,8 @@ use super::words::{CAMPS, ITEMS, name, place, prose};
 use super::{Contact, DeviceSpec, Event, Events, Heading, Move, Op, Probe, Scenario};
 use crate::Time;
 
-const PASS: Time = Time::seconds(30);
-const RADIO_BITS_PER_S: f64 = 2e6;
+pub const PASS: Time = Time::seconds(30);
+pub const RADIO_BITS_PER_S: f64 = 2e6;
 /// How long a walker stays at each end of the walk.
 const VISIT: Time = Time::minutes(20);
 
@@ -103,13 +103,7 @@ impl Recipe {
 
 impl Author<'_> {
     fn enrol(&mut self, device: String, role: Role, camp: Option<String>) {
-        let megabytes = match role {
-            Role::Handheld => 64,
-            Role::Drone => 512,
-            Role::Truck => 8000,
-            Role::Shelter => 32_000,
-        };
-        self.scenario.devices.push(DeviceSpec { device, role, capacity_bytes: megabytes * 1_000_000, camp });
+        self.scenario.devices.push(DeviceSpec::usual(&device, role, camp));
     }
 
     fn settle(&mut self) {

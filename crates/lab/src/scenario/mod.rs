@@ -8,7 +8,7 @@ mod words;
 pub use events::{Event, Events, Fields, Op};
 pub(crate) use files::write_csv;
 use floodline_fleet::Role;
-pub use generate::Recipe;
+pub use generate::{PASS, RADIO_BITS_PER_S, Recipe};
 use serde::{Deserialize, Serialize};
 
 use crate::Time;
@@ -58,6 +58,19 @@ pub struct DeviceSpec {
     pub capacity_bytes: u64,
     /// Where it starts, and its home. Missing for a device on its own.
     pub camp: Option<String>,
+}
+
+impl DeviceSpec {
+    /// With as much room as such a device has in the valley.
+    pub fn usual(device: &str, role: Role, camp: Option<String>) -> Self {
+        let megabytes = match role {
+            Role::Handheld => 64,
+            Role::Drone => 512,
+            Role::Truck => 8000,
+            Role::Shelter => 32_000,
+        };
+        Self { device: device.into(), role, capacity_bytes: megabytes * 1_000_000, camp }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,0 +1,207 @@
+//! Keeps the demonstration's valley in step with the real clock, and does what its page asks.
+
+use std::collections::VecDeque;
+use std::sync::mpsc::Receiver;
+use std::time::{Duration, Instant};
+
+use floodline_api::DeviceId;
+use floodline_fleet::Role;
+use floodline_node::Folder;
+use parking_lot::Mutex;
+
+use super::Options;
+use super::holdings::Holdings;
+use super::roads::Driver;
+use super::scene::{Control, Followed, Hold, Line, Member, Scene, Sighting};
+use crate::scenario::{Contact, DeviceSpec, Fault, FaultKind, PASS, RADIO_BITS_PER_S, Recipe};
+use crate::{LabError, Processes, Settings, Time, Valley};
+
+/// A device acts only when it is stepped, so this is also how long a person's request may wait.
+const TICK: Duration = Duration::from_millis(10);
+/// Disks are read in turn at this pace, to notice what people write, and at once after a pass.
+const READ_A_DISK_EVERY: Duration = Duration::from_millis(400);
+/// Long enough for a camp to choose its hub, or to share out what a pass has brought.
+const SETTLE: Time = Time::minutes(1);
+const MAX_SPEED: f64 = 10_000.0;
+const MAX_LINES: usize = 60;
+const MAX_SIGHTINGS: usize = 25;
+
+pub struct Living {
+    pub valley: Valley,
+    pub members: Vec<Member>,
+    pub holdings: Vec<Holdings>,
+    pub followed: Option<Followed>,
+    pub camps: Vec<String>,
+    drivers: Vec<Driver>,
+    speed: f64,
+    /// Devices whose disks are to be read, and from when.
+    unread: VecDeque<(Time, usize)>,
+    story: Vec<Line>,
+    narrate: Box<dyn Fn(&Line) + Send>,
+}
+
+pub fn id(member: usize) -> DeviceId {
+    DeviceId(member as u32 + 1)
+}
+
+impl Living {
+    pub fn start(host: &Processes, options: &Options, narrate: Box<dyn Fn(&Line) + Send>) -> Result<Self, LabError> {
+        let (writes_end, end) = (Time::hours(240), Time::hours(240));
+        let (trucks, drones, probes) = (0, 0, 0);
+        let recipe = Recipe {
+            handhelds_a_camp: 4,
+            trucks,
+            drones,
+            existing: 120,
+            writes: 2400,
+            probes,
+            writes_end,
+            end,
+            ..Recipe::default()
+        };
+        let mut scenario = recipe.scenario("Demonstration");
+        scenario.heading.start = jiff::Timestamp::now();
+        let drivers = Driver::fleet(recipe.camps);
+        scenario.devices.extend(drivers.iter().map(|driver| DeviceSpec::usual(&driver.name, driver.role(), None)));
+        let settings = Settings { progress: options.progress.clone(), threads: 1, ..Settings::default() };
+        let mut valley = Valley::new(&scenario, host, settings)?;
+        valley.run_until(SETTLE)?;
+
+        let members = scenario.devices.into_iter().enumerate().map(|(index, spec)| member(host, index, spec));
+        let members: Vec<Member> = members.collect::<Result<_, _>>()?;
+        Ok(Self {
+            valley,
+            holdings: members.iter().map(|_| Holdings::default()).collect(),
+            members,
+            followed: None,
+            camps: (0..recipe.camps).map(|camp| recipe.camp(camp)).collect(),
+            drivers,
+            speed: options.speed,
+            unread: VecDeque::new(),
+            story: Vec::new(),
+            narrate,
+        })
+    }
+
+    pub fn live(mut self, controls: &Receiver<Control>, scene: &Mutex<Scene>) -> Result<(), LabError> {
+        self.obey(Control::Log { device: "alder-phone-2".into(), name: "Ana Ruiz".into() })?;
+        let (mut ticked, mut read, mut turn) = (Instant::now(), Instant::now(), 0);
+        loop {
+            controls.try_iter().try_for_each(|control| self.obey(control))?;
+            // If this computer cannot keep up, the valley slows down, and does not leap.
+            let span = Time::from_seconds(ticked.elapsed().min(10 * TICK).as_secs_f64() * self.speed);
+            ticked = Instant::now();
+            self.advance(span.max(Time::millis(1)))?;
+            if read.elapsed() >= READ_A_DISK_EVERY {
+                (read, turn) = (Instant::now(), (turn + 1) % self.members.len());
+                self.unread.push_front((Time::ZERO, turn));
+            }
+            let now = self.valley.now();
+            if let Some((_, member)) = self.unread.pop_front_if(|(from, _)| *from <= now) {
+                self.read_disk(member)?;
+            }
+            *scene.lock() = self.scene();
+            std::thread::sleep(TICK.saturating_sub(ticked.elapsed()));
+        }
+    }
+
+    fn advance(&mut self, span: Time) -> Result<(), LabError> {
+        let now = self.valley.now();
+        for driver in 0..self.drivers.len() {
+            for (start, camp) in self.drivers[driver].drive(now, span) {
+                let (a, b) = (self.drivers[driver].name.clone(), self.camps[camp].clone());
+                self.read_soon(start + PASS, |member| member.name == a || member.camp.as_ref() == Some(&b));
+                self.valley.add_contact(Contact { start, end: start + PASS, a, b, bits_per_s: RADIO_BITS_PER_S })?;
+            }
+        }
+        self.valley.rouse_all();
+        self.valley.run_until(now + span)
+    }
+
+    pub fn read_soon(&mut self, after: Time, wanted: impl Fn(&Member) -> bool) {
+        for member in (0..self.members.len()).filter(|&member| wanted(&self.members[member])) {
+            self.unread.retain(|&(_, unread)| unread != member);
+            self.unread.push_back((after + Time::seconds(5), member));
+        }
+    }
+
+    fn read_disk(&mut self, member: usize) -> Result<(), LabError> {
+        let holdings = &mut self.holdings[member];
+        self.valley.inspect(id(member), &mut |disk| *holdings = Holdings::read(disk))?;
+        self.follow_to(member)
+    }
+
+    fn obey(&mut self, control: Control) -> Result<(), LabError> {
+        let named = |name: &str| self.members.iter().position(|member| member.name == name && !member.destroyed);
+        match control {
+            Control::Speed { speed } if speed.is_finite() => self.speed = speed.clamp(1.0, MAX_SPEED),
+            Control::Stop { vehicle, stopped } => {
+                if let Some(driver) = self.drivers.iter_mut().find(|it| it.name == vehicle && it.stopped != stopped) {
+                    driver.stopped = stopped;
+                    self.say(format!("{vehicle} {}.", if stopped { "has stopped" } else { "is on its way again" }));
+                }
+            }
+            Control::Destroy { device } if let Some(member) = named(&device) => {
+                self.say(format!("{device} is destroyed: its process is killed, and its store erased."));
+                (self.members[member].destroyed, self.members[member].holds) = (true, Hold::Nothing);
+                self.holdings[member] = Holdings::default();
+                let t = self.valley.now();
+                self.valley.add_fault(Fault { t, device, kind: FaultKind::Lose, span: Time::ZERO })?;
+            }
+            Control::Log { device, name } if let Some(member) = named(&device) => self.log_sighting(member, name)?,
+            Control::Follow { record } => {
+                if let Some(sighting) = self.sightings().into_iter().find(|sighting| sighting.record == record) {
+                    self.say(format!("Following the sighting of {}, from {}.", sighting.name, sighting.writer));
+                    self.follow(sighting);
+                }
+            }
+            Control::Speed { .. } | Control::Destroy { .. } | Control::Log { .. } => {}
+        }
+        Ok(())
+    }
+
+    pub fn say(&mut self, text: String) {
+        let line = Line { at: self.valley.now(), text };
+        (self.narrate)(&line);
+        self.story.push(line);
+        self.story.drain(..self.story.len().saturating_sub(MAX_LINES));
+    }
+
+    fn sightings(&self) -> Vec<Sighting> {
+        let mut all: Vec<_> = self.holdings.iter().flat_map(|holdings| &holdings.sightings).collect();
+        all.sort_unstable_by_key(|&(record, (at, _))| std::cmp::Reverse((at, record)));
+        all.dedup();
+        let shown = all.into_iter().take(MAX_SIGHTINGS).filter_map(|(&record, (_, name))| {
+            let writer = self.members.get(record.writer.device.0 as usize - 1)?.name.clone();
+            Some(Sighting { record, name: name.clone(), writer })
+        });
+        shown.collect()
+    }
+
+    pub fn scene(&self) -> Scene {
+        Scene {
+            now: self.valley.now(),
+            speed: self.speed,
+            camps: self.camps.clone(),
+            devices: self.members.clone(),
+            vehicles: self.drivers.iter().map(Driver::shown).collect(),
+            followed: self.followed.clone(),
+            sightings: self.sightings(),
+            story: self.story.clone(),
+        }
+    }
+
+    pub fn is_shelter(&self, member: usize) -> bool {
+        self.members[member].role == Role::Shelter
+    }
+}
+
+fn member(host: &Processes, index: usize, spec: DeviceSpec) -> Result<Member, LabError> {
+    let path = host.folder(id(index));
+    let folder = Folder::open(&path).map_err(LabError::in_file(&path))?;
+    let address = folder.addresses().and_then(|addresses| addresses.api);
+    let url = format!("http://{}", address.ok_or("its device has not started").map_err(LabError::in_file(&path))?);
+    let token = folder.token().map_err(LabError::in_file(&path))?;
+    let (name, role, camp, desk) = (spec.device, spec.role, spec.camp, format!("{url}/"));
+    Ok(Member { name, role, camp, url, desk, token, folder: path, destroyed: false, holds: Hold::Nothing })
+}
