@@ -7,6 +7,7 @@ pub mod demo;
 pub mod device;
 mod engine;
 mod error;
+pub mod field;
 mod founding;
 pub mod hostile;
 pub mod observer;

@@ -64,6 +64,8 @@ enum Command {
     Hostile(checking::Hostile),
     /// Play a story, and check it.
     Story { file: PathBuf },
+    /// Run plain `floodline` processes in two camps of network namespaces, and move a truck between them.
+    Field(floodline_lab::field::Field),
     /// Write a small scenario.
     Make {
         preset: Preset,
@@ -136,6 +138,7 @@ fn main() -> ExitCode {
             demonstrate(site, demo::Options { port, speed, ..demo::Options::default() }, !no_open)
         }
         Command::Sim(arguments) => play(arguments, &Simulator::default()),
+        Command::Field(field) => return field.run().map_or_else(|error| judged(Err(error)), ExitCode::from),
         Command::Check { result } => return judged(checking::check(&result)),
         Command::Hostile(arguments) => return judged(checking::hostile(arguments)),
         Command::Story { file } => return judged(checking::story(&file, &Simulator::default())),
