@@ -1,0 +1,99 @@
+//! The promises, held against fault stories and hostile worlds in the simulator.
+
+use std::path::Path;
+
+use floodline_check::Clause;
+use floodline_lab::{Host, Simulator, Story, hostile};
+use rayon::prelude::*;
+
+fn assert_ends_well(story: &str, host: &dyn Host) {
+    let ending = story.parse::<Story>().unwrap().play(host).unwrap();
+    assert!(ending.is_happy(), "{story}\n{ending}");
+}
+
+fn story(name: &str) -> String {
+    let file = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stories").join(name.replace('_', "-"));
+    std::fs::read_to_string(file.with_extension("story")).unwrap()
+}
+
+macro_rules! stories {
+    ($($name:ident)*) => {$(
+        #[test]
+        fn $name() {
+            assert_ends_well(&story(stringify!($name)), &Simulator::default());
+        }
+    )*};
+}
+
+stories! {
+    camp_destroyed
+    concurrent_edits
+    cut_off_camp_fills
+    damaged_disks
+    handheld_revoked
+    only_relay_destroyed
+    power_cuts
+    relay_and_writer_destroyed
+    shelter_rolled_back
+    shelter_wiped
+    shelters_declared_lost
+    summary_outlives_body
+    writer_and_laptop_destroyed
+    writer_destroyed_far_from_a_laptop
+    wrong_clocks
+}
+
+#[test]
+fn a_custodied_write_survives_any_two_losses_at_any_moment() {
+    let devices = ["s0", "h0", "h1", "h2", "h3", "s1", "s2", "t0"];
+    let steps = [
+        "wait 1ms",
+        "meet t0 north 30s 7.5MB",
+        "wait 50ms",
+        "wait 2m",
+        "pass t0 south",
+        "pass t0 east",
+        "pass t0 north",
+        "wait 2d",
+    ];
+    let pairs = devices.iter().enumerate().flat_map(|(at, a)| devices[at + 1..].iter().map(move |b| (a, b)));
+    let cases: Vec<_> = pairs.flat_map(|pair| (0..=steps.len()).map(move |moment| (pair, moment))).collect();
+    cases.into_par_iter().for_each(|((a, b), moment)| {
+        let story = format!(
+            "camp north s0 h0 h1 h2 h3
+             camp south s1 h4
+             camp east s2 h5
+             camp west s3 h6
+             alone t0 t1
+             wait 1m
+             create h3 r0 sighting name=Ana_Ruiz text=~2000
+             wait 5s
+             expect h3 custodied r0
+             {}
+             lose {a}
+             lose {b}
+             heal
+             fetch s3 r0
+             heal
+             expect s3 finds Ana Ruiz
+             expect s3 whole r0",
+            steps[..moment].join("\n")
+        );
+        assert_ends_well(&story, &Simulator::default());
+    });
+}
+
+#[test]
+fn hostile_worlds_keep_every_promise() {
+    let trial = hostile::trial(0..2000, None, || ()).unwrap();
+    assert!(trial.failures.is_empty(), "{}\nseeds: {:?}", trial.verdict, trial.failures);
+    for &clause in Clause::ALL {
+        assert!(trial.verdict.cases(clause) > 0, "no world put {clause:?} to the test");
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let play = || hostile::verdict_on(&hostile::world(7, None)).unwrap().to_string();
+    assert_eq!(play(), play());
+}
