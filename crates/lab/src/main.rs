@@ -63,7 +63,14 @@ enum Command {
     /// Draw small hostile worlds from seeds, play them in the simulator, and check each.
     Hostile(checking::Hostile),
     /// Play a story, and check it.
-    Story { file: PathBuf },
+    Story {
+        file: PathBuf,
+        /// On real processes, not in the simulator.
+        #[arg(long)]
+        real: bool,
+        #[command(flatten)]
+        site: Site,
+    },
     /// Run plain `floodline` processes in two camps of network namespaces, and move a truck between them.
     Field(floodline_lab::field::Field),
     /// Write a small scenario.
@@ -141,7 +148,10 @@ fn main() -> ExitCode {
         Command::Field(field) => return field.run().map_or_else(|error| judged(Err(error)), ExitCode::from),
         Command::Check { result } => return judged(checking::check(&result)),
         Command::Hostile(arguments) => return judged(checking::hostile(arguments)),
-        Command::Story { file } => return judged(checking::story(&file, &Simulator::default())),
+        Command::Story { file, real: true, site } => {
+            return judged(site.processes().and_then(|host| checking::story(&file, &host)));
+        }
+        Command::Story { file, .. } => return judged(checking::story(&file, &Simulator::default())),
         Command::Make { preset: Preset::Brook, out, seed } => {
             Recipe { seed, ..Recipe::default() }.scenario("brook").write(&out)
         }

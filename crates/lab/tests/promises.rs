@@ -1,9 +1,9 @@
-//! The promises, held against fault stories and hostile worlds in the simulator.
+//! The promises, held against fault stories, in the simulator and on real processes, and against hostile worlds.
 
 use std::path::Path;
 
 use floodline_check::Clause;
-use floodline_lab::{Host, Simulator, Story, hostile};
+use floodline_lab::{Host, Processes, Simulator, Story, find_program, hostile};
 use rayon::prelude::*;
 
 fn assert_ends_well(story: &str, host: &dyn Host) {
@@ -18,9 +18,19 @@ fn story(name: &str) -> String {
 
 macro_rules! stories {
     ($($name:ident)*) => {$(
-        #[test]
-        fn $name() {
-            assert_ends_well(&story(stringify!($name)), &Simulator::default());
+        mod $name {
+            use super::*;
+
+            #[test]
+            fn simulated() {
+                assert_ends_well(&story(stringify!($name)), &Simulator::default());
+            }
+
+            #[test]
+            fn on_real_processes() {
+                let processes = Processes::new(&find_program().unwrap(), &std::env::temp_dir(), false).unwrap();
+                assert_ends_well(&story(stringify!($name)), &processes);
+            }
         }
     )*};
 }

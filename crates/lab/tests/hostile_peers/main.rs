@@ -1,0 +1,94 @@
+//! A hostile peer gets nothing, crashes nothing, changes nothing, and cannot hold up an honest contact.
+//!
+//! Each test plays the same story with one trick, by a drone (`d9`) and by a handheld in the camp (`h9`).
+
+mod noise;
+mod rogue;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use floodline_lab::Story;
+use rayon::prelude::*;
+
+use self::rogue::{Haul, Rogues, Trick};
+
+/// The drone is in range for the whole of each honest pass, and for a while before it.
+const STORY: &str = "
+    camp north s0 h9 h0 h1 h2
+    camp south s1 h3 h4
+    alone t0 d9
+    wait 1m
+    create h0 r0 sighting name=Ana_Ruiz status=alive text=~3000
+    create h3 r1 supply quantity=100 text=~900
+    repeat 3
+      wait 2m
+      meet d9 north 50s 7.5MB
+      wait 10s
+      pass t0 north
+      meet d9 south 50s 7.5MB
+      wait 10s
+      pass t0 south
+      expect s1 finds Ana Ruiz
+      edit h1 r1 quantity+=1$
+      edit h4 r0 notes=~70$
+      fetch h2 r1
+      read h9 r0
+      search h9 Ana Ruiz
+      create h1 r2.$ person name=Mei_Lin text=~90$
+      wait 2m
+      expect h1 custodied r2.$
+      meet d9 south 50s 7.5MB
+      wait 1m
+    end
+    expect s1 whole r2.0
+    lose h9
+    lose d9
+    heal
+";
+
+fn play(trick: Trick, seeds: u64) -> Arc<Haul> {
+    let haul = Arc::new(Haul::default());
+    (0..seeds).into_par_iter().for_each(|seed| {
+        let story: Story = format!("seed {seed}\n{STORY}").parse().unwrap();
+        let ending = story.play(&Rogues { trick, haul: haul.clone() }).unwrap();
+        assert!(ending.is_happy(), "{trick:?}, with seed {seed}:\n{ending}");
+    });
+    assert!(haul.tries.load(Relaxed) >= seeds, "the trick was hardly tried");
+    haul
+}
+
+#[test]
+fn bytes_damaged_on_the_way() {
+    play(Trick::Garble, 32);
+}
+
+#[test]
+fn a_member_that_alters_what_it_passes_on() {
+    play(Trick::Forge, 256);
+}
+
+#[test]
+fn a_member_that_stalls() {
+    play(Trick::Stall, 32);
+}
+
+#[test]
+fn a_stranger_with_hundreds_of_idle_links() {
+    assert_eq!(play(Trick::Swarm, 2).most_bytes_on_a_link.load(Relaxed), 1, "only the wire's version");
+}
+
+#[test]
+fn a_stranger_that_repeats_the_beacons_it_hears() {
+    assert!(play(Trick::Echo, 8).most_bytes_on_a_link.load(Relaxed) <= noise::HANDSHAKE_BYTES);
+}
+
+#[test]
+fn a_replayed_session() {
+    assert!(play(Trick::Replay, 8).most_bytes_on_a_link.load(Relaxed) <= noise::HANDSHAKE_BYTES);
+}
+
+#[test]
+fn a_device_of_another_fleet_that_has_the_password() {
+    assert_eq!(play(Trick::Impostor, 8).plaintext_bytes.load(Relaxed), 0);
+}
