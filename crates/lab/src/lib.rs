@@ -12,6 +12,8 @@ mod founding;
 pub mod hostile;
 pub mod observer;
 pub mod outcome;
+#[cfg(target_os = "linux")]
+pub mod pass;
 mod run;
 pub mod scenario;
 mod settings;

@@ -1,6 +1,8 @@
 //! `floodline-lab`: plays scenarios, and measures them.
 
 mod checking;
+#[cfg(target_os = "linux")]
+mod passing;
 
 use std::io::{IsTerminal, Write};
 use std::path::PathBuf;
@@ -73,6 +75,9 @@ enum Command {
     },
     /// Run plain `floodline` processes in two camps of network namespaces, and move a truck between them.
     Field(floodline_lab::field::Field),
+    /// Time one pass in real time: plain processes and real TCP, over a radio with a rate, a delay and losses.
+    #[cfg(target_os = "linux")]
+    Pass(passing::Arguments),
     /// Write a small scenario.
     Make {
         preset: Preset,
@@ -144,6 +149,8 @@ fn main() -> ExitCode {
         Command::Demo { port, speed, no_open, site } => {
             demonstrate(site, demo::Options { port, speed, ..demo::Options::default() }, !no_open)
         }
+        #[cfg(target_os = "linux")]
+        Command::Pass(arguments) => passing::measure(arguments),
         Command::Sim(arguments) => play(arguments, &Simulator::default()),
         Command::Field(field) => return field.run().map_or_else(|error| judged(Err(error)), ExitCode::from),
         Command::Check { result } => return judged(checking::check(&result)),

@@ -96,3 +96,19 @@ pub struct RowChange<'a> {
     /// Missing for a delete.
     pub value: Option<&'a [u8]>,
 }
+
+/// Each is shown whatever either wants.
+impl<A: Observer, B: Observer> Observer for (Arc<A>, Arc<B>) {
+    fn observe(&self, at: Time, device: DeviceId, happening: Happening<'_>) {
+        self.0.observe(at, device, happening);
+        self.1.observe(at, device, happening);
+    }
+
+    fn wants_commits(&self) -> bool {
+        self.0.wants_commits() || self.1.wants_commits()
+    }
+
+    fn wants_disk(&self, at: Time, device: DeviceId, occasion: Occasion) -> bool {
+        self.0.wants_disk(at, device, occasion) || self.1.wants_disk(at, device, occasion)
+    }
+}

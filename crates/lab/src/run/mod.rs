@@ -62,8 +62,9 @@ fn open_store(folder: &Path, cap: u64) -> Result<Store, LabError> {
     Store::open(folder, floodline_store::Settings { cap, syncing: Syncing::Simulated }).map_err(setup)
 }
 
-impl Host for Processes {
-    fn devices(&self, founding: &Founding, settings: &Settings) -> Result<Vec<Box<dyn Device>>, LabError> {
+impl Processes {
+    /// Makes each device's data folder, with the existing records in its store.
+    pub(crate) fn prepare(&self, founding: &Founding, settings: &Settings) -> Result<Vec<Folder>, LabError> {
         let members: Vec<_> = founding.members.iter().zip(&founding.specs).collect();
         let Some(&(first, _)) = members.first() else { return Ok(Vec::new()) };
         let shelters = founding.specs.iter().filter(|spec| spec.role == Role::Shelter);
@@ -74,7 +75,7 @@ impl Host for Processes {
             founding.staging.fill_common_to_shelters(&mut store);
             store.close().map_err(setup)?;
         }
-        let devices = settings.map(&members, |&(enrolment, spec)| {
+        let folders = settings.map(&members, |&(enrolment, spec)| {
             if settings.progress.is_interrupted() {
                 return Err(LabError::Interrupted);
             }
@@ -86,10 +87,18 @@ impl Host for Processes {
             let mut store = open_store(&path, spec.capacity_bytes)?;
             founding.staging.fill(enrolment, &mut store);
             store.close().map_err(setup)?;
-            Ok(Box::new(Process::new(self.site.clone(), folder, spec.capacity_bytes, settings.policy))
-                as Box<dyn Device>)
+            Ok(folder)
         });
         fs::remove_dir_all(model.path()).map_err(setup)?;
-        devices.into_iter().collect()
+        folders.into_iter().collect()
+    }
+}
+
+impl Host for Processes {
+    fn devices(&self, founding: &Founding, settings: &Settings) -> Result<Vec<Box<dyn Device>>, LabError> {
+        let folders = self.prepare(founding, settings)?.into_iter().zip(&founding.specs);
+        let processes =
+            folders.map(|(folder, spec)| Process::new(self.site.clone(), folder, spec.capacity_bytes, settings.policy));
+        Ok(processes.map(|process| Box::new(process) as Box<dyn Device>).collect())
     }
 }

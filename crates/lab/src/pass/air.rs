@@ -1,0 +1,100 @@
+//! Carries frames between two networks. Both directions share one rate, as they do on a radio.
+
+use std::sync::mpsc::{Sender, channel};
+use std::sync::{Arc, Weak};
+use std::thread::{sleep, spawn};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tun_rs::SyncDevice;
+
+use super::network::Network;
+
+/// The rate is that of IP packets.
+const ETHERNET_HEADER_BYTES: usize = 14;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Radio {
+    pub bits_per_s: f64,
+    pub round_trip: Duration,
+    /// The chance that a packet is lost, after it has had its time on the air.
+    pub loss: f64,
+}
+
+struct Medium {
+    radio: Radio,
+    rng: ChaCha8Rng,
+    open_until: Instant,
+    busy_until: Instant,
+    bytes: u64,
+}
+
+pub struct Air(Arc<Mutex<Medium>>);
+
+type Flight = (Instant, Vec<u8>);
+
+fn sleep_until(time: Instant) {
+    sleep(time.saturating_duration_since(Instant::now()));
+}
+
+impl Air {
+    /// It starts out of range.
+    pub fn between(one: &Network, other: &Network, radio: Radio, seed: u64) -> Self {
+        let (now, rng) = (Instant::now(), ChaCha8Rng::seed_from_u64(seed));
+        let medium = Arc::new(Mutex::new(Medium { radio, rng, open_until: now, busy_until: now, bytes: 0 }));
+        for (from, to) in [(one, other), (other, one)] {
+            let (from, to, medium) = (from.radio.clone(), to.radio.clone(), Arc::downgrade(&medium));
+            let (launch, in_flight) = channel::<Flight>();
+            spawn(move || transmit(&from, &medium, &launch));
+            spawn(move || {
+                for (arrives, frame) in in_flight {
+                    sleep_until(arrives);
+                    let _ = to.send(&frame);
+                }
+            });
+        }
+        Self(medium)
+    }
+
+    pub fn open(&self) {
+        self.open_for(Duration::from_secs(86_400));
+    }
+
+    /// Returns the moment at which it opened.
+    pub fn open_for(&self, span: Duration) -> Instant {
+        let (mut medium, now) = (self.0.lock(), Instant::now());
+        (medium.open_until, medium.bytes) = (now + span, 0);
+        now
+    }
+
+    pub fn close(&self) {
+        self.0.lock().open_until = Instant::now();
+    }
+
+    /// Since it last opened.
+    pub fn bytes(&self) -> u64 {
+        self.0.lock().bytes
+    }
+}
+
+fn transmit(from: &SyncDevice, medium: &Weak<Mutex<Medium>>, launch: &Sender<Flight>) {
+    let mut frame = [0; 2048];
+    while let (Ok(length), Some(medium)) = (from.recv(&mut frame), medium.upgrade()) {
+        let mut medium = medium.lock();
+        let bytes = length.saturating_sub(ETHERNET_HEADER_BYTES);
+        let starts = medium.busy_until.max(Instant::now());
+        let ends = starts + Duration::from_secs_f64(bytes as f64 * 8.0 / medium.radio.bits_per_s);
+        let (arrives, loss) = (ends + medium.radio.round_trip / 2, medium.radio.loss);
+        if arrives <= medium.open_until {
+            (medium.busy_until, medium.bytes) = (ends, medium.bytes + bytes as u64);
+            if !medium.rng.gen_bool(loss) {
+                let _ = launch.send((arrives, frame[..length].to_vec()));
+            }
+            drop(medium);
+            // Each side books one frame ahead, so the two take turns and the air is never left idle.
+            sleep_until(starts);
+        }
+    }
+}

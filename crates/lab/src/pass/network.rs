@@ -1,0 +1,59 @@
+//! A network namespace with one radio, from which nothing can reach this computer's own networks.
+
+use std::fs::File;
+use std::net::Ipv4Addr;
+use std::process::Command;
+use std::sync::Arc;
+
+use nix::sched::{CloneFlags, setns, unshare};
+use tun_rs::{DeviceBuilder, Layer, SyncDevice};
+
+use crate::LabError;
+
+/// Frames that may wait for the air: about what a Wi-Fi driver allows.
+const QUEUE_FRAMES: u32 = 64;
+
+pub struct Network {
+    namespace: File,
+    home: File,
+    /// The far side of the namespace's interface.
+    pub radio: Arc<SyncDevice>,
+}
+
+fn unable(error: impl ToString) -> LabError {
+    let error = error.to_string();
+    LabError::Setup(format!(
+        "cannot make a network namespace ({error}): this needs /dev/net/tun, the `ip` command, and either root or \
+         `unshare -Urn` in front of the command"
+    ))
+}
+
+fn this_threads_namespace() -> std::io::Result<File> {
+    File::open("/proc/thread-self/ns/net")
+}
+
+impl Network {
+    pub fn new(host: u8) -> Result<Self, LabError> {
+        let home = this_threads_namespace().map_err(unable)?;
+        let make = move || -> std::io::Result<Self> {
+            unshare(CloneFlags::CLONE_NEWNET)?;
+            if !Command::new("ip").args(["link", "set", "lo", "up"]).status()?.success() {
+                return Err(std::io::Error::other("`ip link` failed"));
+            }
+            let builder =
+                DeviceBuilder::new().name("radio").layer(Layer::L2).ipv4(Ipv4Addr::new(10, 73, 0, host), 24, None);
+            let radio = builder.build_sync()?;
+            radio.set_tx_queue_len(QUEUE_FRAMES)?;
+            Ok(Self { namespace: this_threads_namespace()?, home, radio: Arc::new(radio) })
+        };
+        std::thread::spawn(make).join().expect("making a namespace does not panic").map_err(unable)
+    }
+
+    /// Sockets and processes that `work` makes belong to this network.
+    pub fn within<T>(&self, work: impl FnOnce() -> T) -> Result<T, LabError> {
+        setns(&self.namespace, CloneFlags::CLONE_NEWNET).map_err(unable)?;
+        let done = work();
+        setns(&self.home, CloneFlags::CLONE_NEWNET).map_err(unable)?;
+        Ok(done)
+    }
+}
