@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use clap::{Args, Parser, Subcommand, ValueEnum};
 use floodline_check::History;
 use floodline_lab::demo::{self, Demo};
+use floodline_lab::outcome::Spread;
 use floodline_lab::scenario::Recipe;
 use floodline_lab::{
     Host, LabError, Processes, Progress, Scenario, Settings, Simulator, Time, Valley, Witness, find_program,
@@ -180,8 +181,12 @@ fn play(arguments: Play, host: &dyn Host) -> Result<(), LabError> {
     let scenario = Scenario::read(&arguments.scenario)?;
     std::fs::create_dir_all(&arguments.out).map_err(LabError::in_file(&arguments.out))?;
     let witness = Witness::new(&scenario, host);
+    let spread = host.reports_commits().then(Arc::<Spread>::default);
     let mut settings = Settings {
-        observer: Some(witness.clone()),
+        observer: Some(match spread.clone() {
+            Some(spread) => Arc::new((witness.clone(), spread)),
+            None => witness.clone(),
+        }),
         seed: arguments.seed,
         policy: arguments.policy,
         latency: Time(i64::from(arguments.round_trip_ms) * 500),
@@ -195,7 +200,8 @@ fn play(arguments: Play, host: &dyn Host) -> Result<(), LabError> {
     let valley = Valley::new(&scenario, host, settings)?;
     let setup = began.elapsed().as_secs_f64();
     eprintln!("{} devices ready in {setup:.1} s", scenario.devices.len());
-    let outcome = showing_progress(&progress, scenario.heading.end, || witness.finish(valley))?;
+    let mut outcome = showing_progress(&progress, scenario.heading.end, || witness.finish(valley))?;
+    outcome.spread = spread.map(|spread| spread.waits(&outcome));
     witness.history().save(&arguments.out.join(History::FILE)).map_err(|error| LabError::Setup(error.to_string()))?;
     println!("{}", outcome.write(&arguments.out)?);
     println!("took {:.1} s, {setup:.1} s of it to set up", began.elapsed().as_secs_f64());

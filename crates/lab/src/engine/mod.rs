@@ -145,6 +145,7 @@ impl Valley {
             watched: self.stage.watches.into_iter().map(watched).collect(),
             contact_bytes: self.stage.contact_bytes.into_iter().map(AtomicU64::into_inner).collect(),
             camp_bytes: self.stage.camp_bytes.into_inner(),
+            spread: None,
         })
     }
 

@@ -22,7 +22,10 @@ pub struct Devices {
 }
 
 /// Returns what `look` found, and how long that took. An error counts as not yet.
-pub fn wait_for<T>(what: &str, mut look: impl FnMut() -> Result<Option<T>, LabError>) -> Result<(T, Duration), LabError> {
+pub fn wait_for<T>(
+    what: &str,
+    mut look: impl FnMut() -> Result<Option<T>, LabError>,
+) -> Result<(T, Duration), LabError> {
     let start = Instant::now();
     loop {
         match look() {
@@ -60,8 +63,10 @@ impl Devices {
     }
 
     fn output<T: DeserializeOwned>(&self, device: Option<&str>, arguments: &[&str]) -> Result<T, LabError> {
-        let failed = |problem: String| LabError::Setup(format!("`floodline {}` failed: {problem}", arguments.join(" ")));
-        let output = self.command(device, arguments).arg("--json").output().map_err(|error| failed(error.to_string()))?;
+        let failed =
+            |problem: String| LabError::Setup(format!("`floodline {}` failed: {problem}", arguments.join(" ")));
+        let output =
+            self.command(device, arguments).arg("--json").output().map_err(|error| failed(error.to_string()))?;
         if !output.status.success() {
             return Err(failed(String::from_utf8_lossy(&output.stderr).trim().into()));
         }
@@ -89,7 +94,8 @@ impl Devices {
     pub fn serve(&mut self, device: &str) -> Result<(), LabError> {
         let path = Path::new(DESK).join(device).with_extension("log");
         let log = File::create(&path).map_err(LabError::in_file(&path))?;
-        let child = self.command(Some(device), &["serve"]).stderr(log).spawn().map_err(LabError::in_file(&self.program))?;
+        let child =
+            self.command(Some(device), &["serve"]).stderr(log).spawn().map_err(LabError::in_file(&self.program))?;
         self.running.push((device.into(), child));
         wait_for(&format!("{device} serves"), || self.status(device).map(Some)).map(drop)
     }
@@ -107,7 +113,8 @@ impl Devices {
         let ids: Vec<_> = self.running.iter().map(|(_, child)| child.id().to_string()).collect();
         let _ = Command::new("sh").args(["-c", &format!("kill -TERM {}", ids.join(" "))]).status();
         for (device, child) in &mut self.running {
-            let (status, _) = wait_for(&format!("{device} stops"), || child.try_wait().map_err(LabError::in_file(&self.program)))?;
+            let (status, _) =
+                wait_for(&format!("{device} stops"), || child.try_wait().map_err(LabError::in_file(&self.program)))?;
             if !status.success() {
                 return Err(LabError::Setup(format!("{device} did not stop cleanly: {status}")));
             }

@@ -37,7 +37,8 @@ const APART: [&str; 5] = ["--net", "--mount", "--pid", "--fork", "--kill-child"]
 impl Field {
     /// Returns the code to exit with.
     pub fn run(self) -> Result<u8, LabError> {
-        let program = self.floodline.map_or_else(find_program, |path| path.canonicalize().map_err(LabError::in_file(&path)))?;
+        let program =
+            self.floodline.map_or_else(find_program, |path| path.canonicalize().map_err(LabError::in_file(&path)))?;
         if self.inside {
             return rehearsal::play(&program, self.crowd).map(|()| 0);
         }

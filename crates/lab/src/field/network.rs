@@ -60,7 +60,8 @@ impl Network {
     pub fn add(&mut self, device: &str, camp: Option<Camp>) -> Result<(), LabError> {
         let (port, inside) = (self.ports.len() + 1, format!("nsenter {}", entrance(device)));
         self.ports.insert(device.into(), (port, camp));
-        let mut script = format!("ip netns add {device}; ip link add name port{port} up type veth peer name wlan0 netns {device};");
+        let mut script =
+            format!("ip netns add {device}; ip link add name port{port} up type veth peer name wlan0 netns {device};");
         if camp == Some(Camp::North) && self.has_ipv6 {
             script += &format!("{inside} sh -c 'echo 1 > /proc/sys/net/ipv6/conf/wlan0/disable_ipv6';");
         }
@@ -80,7 +81,8 @@ impl Network {
     /// Every frame that the camp's own devices have sent so far, headers included.
     pub fn bytes_sent(&self, camp: Camp) -> Result<u64, LabError> {
         let links: Vec<serde_json::Value> = serde_json::from_str(&shell("ip -json -stats link")?).unwrap_or_default();
-        let is_of_camp = |name: &str| self.ports.values().any(|(port, home)| *home == Some(camp) && name == format!("port{port}"));
+        let is_of_camp =
+            |name: &str| self.ports.values().any(|(port, home)| *home == Some(camp) && name == format!("port{port}"));
         let ports = links.iter().filter(|link| link["ifname"].as_str().is_some_and(is_of_camp));
         Ok(ports.filter_map(|link| link["stats64"]["rx"]["bytes"].as_u64()).sum())
     }

@@ -79,7 +79,9 @@ impl Rehearsal {
         self.visit(Camp::South, |field| field.finds("south-desk", "ana ruis"))?;
         self.devices.run::<Found>("south-desk", &["search", "ana ruis"])?;
         until("a handheld in the south finds her too", || self.finds("south-1", "Ana Ruiz"))?;
-        until("the south has dropped the stolen phone", || Ok(!is_linked(&self.devices.status("south-desk")?, "stolen")))?;
+        until("the south has dropped the stolen phone", || {
+            Ok(!is_linked(&self.devices.status("south-desk")?, "stolen"))
+        })?;
 
         println!("\nThe family asks for the whole record, and the thief and the stranger try to write.");
         self.devices.run::<Reading>("south-desk", &["fetch", &record])?;
@@ -111,13 +113,23 @@ impl Rehearsal {
             Some(Camp::South) => "South",
             None => "",
         };
-        let rows: String = fleet.clone().map(|(name, role, camp)| format!("{name},{role},{}\n", camp_name(camp))).collect();
+        let rows: String =
+            fleet.clone().map(|(name, role, camp)| format!("{name},{role},{}\n", camp_name(camp))).collect();
         self.devices.write("devices.csv", &format!("name,role,camp\n{rows}"))?;
         self.devices.coordinate(&["fleet", "create", "Elm Valley"])?;
         self.devices.coordinate(&["enrol", "--csv", "devices.csv"])?;
         self.devices.coordinate(&["delegate", "north-desk"])?;
         self.devices.coordinate(&["fleet", "create", "Another", "--fleet", "another.key"])?;
-        self.devices.coordinate(&["enrol", "stranger", "--role", "shelter", "--camp", "North", "--fleet", "another.key"])?;
+        self.devices.coordinate(&[
+            "enrol",
+            "stranger",
+            "--role",
+            "shelter",
+            "--camp",
+            "North",
+            "--fleet",
+            "another.key",
+        ])?;
         for (name, _, camp) in fleet.chain([("stranger", "shelter", Some(Camp::North))]) {
             self.network.add(name, camp)?;
             self.devices.serve(name)?;
@@ -144,7 +156,8 @@ impl Rehearsal {
         until("it is syncing", || Ok(is_linked(&self.devices.status("truck")?, desk)))?;
         until("the exchange is finished", || {
             let [truck, desk] = [self.devices.status("truck")?, self.devices.status(desk)?];
-            let settled = [&truck, &desk].iter().flat_map(|status| &status.neighbours).all(|link| link.backlog_bytes == 0);
+            let settled =
+                [&truck, &desk].iter().flat_map(|status| &status.neighbours).all(|link| link.backlog_bytes == 0);
             Ok(settled && truck.entries == desk.entries && done(self)?)
         })?;
         self.network.place("truck", None)?;

@@ -1,5 +1,6 @@
 //! What a run measured, and the result files.
 
+mod spread;
 mod summary;
 
 use std::collections::BTreeMap;
@@ -9,6 +10,7 @@ use std::path::Path;
 use floodline_api::{Stage, Status, Traffic, UpdateId};
 use floodline_fleet::Role;
 use serde::{Deserialize, Serialize};
+pub use spread::Spread;
 pub use summary::{Summary, Timing, Waits};
 
 use crate::device::DiskUse;
@@ -24,6 +26,8 @@ pub struct Outcome {
     /// For each of the scenario's contacts, as the lab counted them.
     pub contact_bytes: Vec<u64>,
     pub camp_bytes: u64,
+    /// From a [`Spread`], if one was watching.
+    pub spread: Option<(Waits, Waits)>,
 }
 
 /// A write that was timed on its way to every shelter.

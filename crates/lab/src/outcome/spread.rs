@@ -63,7 +63,8 @@ impl Spread {
         let waits = carried_in.into_iter().filter_map(|(body, parcels)| {
             let writer = body.writer.device;
             let made = outcome.tallies.get(writer.0 as usize - 1)?.writes.get(&body)?.made;
-            let stored = || parcels.iter().flat_map(|parcel| &parcel.stored).map(|&(at, device)| (at - made, spec(device)));
+            let stored =
+                || parcels.iter().flat_map(|parcel| &parcel.stored).map(|&(at, device)| (at - made, spec(device)));
             let outside = stored().filter(|(_, holder)| holder.camp != spec(writer).camp).map(|(wait, _)| wait).min();
             let mut first = BTreeMap::new();
             for (wait, shelter) in stored().filter(|(_, holder)| holder.role == Role::Shelter) {

@@ -26,6 +26,9 @@ pub struct Summary {
     /// Until the writer's device said so, for every write of every device that was not lost.
     pub custodied: Waits,
     pub lasting: Waits,
+    /// By the disks' own rows, for every body that was sealed to travel. Only the simulator measures these.
+    pub body_outside_camp: Option<Waits>,
+    pub body_at_three_shelters: Option<Waits>,
     pub contacts: usize,
     pub contact_bytes: u64,
     pub camp_bytes: u64,
@@ -85,6 +88,7 @@ impl Outcome {
             disk: self.devices.iter().map(|spec| (spec.role, DiskByRole::default())).collect(),
             ..Summary::default()
         };
+        (summary.body_outside_camp, summary.body_at_three_shelters) = self.spread.clone().unzip();
         let probes = self.watched.iter().filter(|watched| watched.sort == Sort::Probe).count();
         let opens = self.arrivals(Role::Shelter).filter_map(|(watched, at)| Some(at.opened? - watched.written));
         summary.open = opens.map(Some).chain(std::iter::repeat(None)).take(probes).collect();
@@ -219,6 +223,9 @@ impl fmt::Display for Summary {
         }
         writeln!(f, "{:<24}{}", "find with no laptop", self.find_without_laptop)?;
         writeln!(f, "{:<24}{}", "open a probe", self.open)?;
+        if let Some((outside, lasting)) = self.body_outside_camp.as_ref().zip(self.body_at_three_shelters.as_ref()) {
+            writeln!(f, "{:<24}{outside}\n{:<24}{lasting}", "a body out of its camp", "a body at 3 shelters")?;
+        }
         writeln!(f, "{:<24}{}", "be told: custodied", self.custodied)?;
         writeln!(f, "{:<24}{}", "be told: lasting", self.lasting)?;
 

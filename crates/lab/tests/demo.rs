@@ -1,0 +1,41 @@
+//! The demonstration, as a person would use it.
+
+use std::time::{Duration, Instant};
+
+use floodline_api::{Create, Kind, Reply, Request, Search, Stage};
+use floodline_client::Client;
+use floodline_lab::demo::{Control, Demo, Hold, Options};
+use floodline_lab::{Processes, find_program};
+
+fn until(what: &str, mut met: impl FnMut() -> bool) {
+    let began = Instant::now();
+    while !met() {
+        assert!(began.elapsed() < Duration::from_secs(240), "gave up waiting until {what}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+#[test]
+fn its_sighting_outlives_the_writers_phone_and_a_persons_own_crosses_too() {
+    let host = Processes::new(&find_program().unwrap(), &std::env::temp_dir(), false).unwrap();
+    let demo = Demo::start(host, Options { port: 0, speed: 3000.0, ..Options::default() }, |_| {}).unwrap();
+    let device = |name: &str| demo.scene().devices.into_iter().find(|device| device.name == name).unwrap();
+    let client = |name| Client::new(&device(name).url, &device(name).token);
+
+    let fields = [("name".into(), "Luis Vega".into())].into();
+    let sighting = Request::Create(Create { kind: Kind::Sighting, about: None, fields, key: None });
+    let Ok(Reply::Written(written)) = client("weir-phone-1").ask(&sighting).unwrap().result else { panic!("refused") };
+
+    until("the sighting is custodied", || demo.scene().followed.is_some_and(|it| it.stage >= Stage::Custodied));
+    let writer = demo.scene().followed.unwrap().sighting.writer;
+    demo.control(Control::Destroy { device: writer.clone() });
+    until("the writer's process is gone", || client(&writer).ask(&Request::Status).is_err());
+    until("every shelter finds it", || demo.scene().followed.is_some_and(|it| it.found_at.len() == 4 && it.opened));
+    assert_eq!(device(&writer).holds, Hold::Nothing);
+
+    let search = Request::Search(Search { name: "Luis Vega".into(), limit: 20, send_out: false });
+    until("the far shelter finds the person's sighting", || {
+        let result = client("quarry-laptop").ask(&search).unwrap().result;
+        matches!(result, Ok(Reply::Found(found)) if found.hits.iter().any(|hit| hit.record == written.record))
+    });
+}

@@ -1,0 +1,123 @@
+//! Whole valleys, through the program, as the benchmark runs them.
+
+use std::fs;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use floodline_fleet::Role;
+use floodline_lab::outcome::{Sort, Summary};
+use floodline_lab::scenario::Recipe;
+use floodline_lab::{Scenario, find_program};
+use tempfile::TempDir;
+
+fn brook() -> Recipe {
+    Recipe { existing: 400, writes: 3000, ..Recipe::default() }
+}
+
+fn lab(verb: &str, scenario: &Scenario, folder: &Path) -> Command {
+    scenario.write(&folder.join("scenario")).unwrap();
+    let mut lab = Command::new(env!("CARGO_BIN_EXE_floodline-lab"));
+    lab.arg(verb).arg(folder.join("scenario")).arg("--out").arg(folder);
+    if verb == "run" {
+        lab.arg("--floodline").arg(find_program().unwrap()).arg("--scratch").arg(folder.join("scratch"));
+    }
+    lab
+}
+
+fn succeed(command: &mut Command) {
+    let output = command.output().unwrap();
+    let [out, errors] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+    assert!(output.status.success(), "{command:?} failed:\n{out}\n{errors}");
+}
+
+fn play(verb: &str, scenario: &Scenario, options: &[&str]) -> (Summary, TempDir) {
+    let folder = tempfile::tempdir().unwrap();
+    succeed(lab(verb, scenario, folder.path()).args(options));
+    (serde_json::from_slice(&fs::read(folder.path().join(Summary::FILE)).unwrap()).unwrap(), folder)
+}
+
+fn assert_everything_arrived(summary: &Summary, result: &Path) {
+    assert!(summary.mishaps.is_empty() && summary.leaks == 0, "{summary}");
+    assert!(summary.find[&Sort::Probe].measured.count > 100, "{summary}");
+    let finds = summary.find.values().chain([&summary.find_without_laptop]).map(|timing| &timing.measured);
+    assert!(finds.chain([&summary.open, &summary.custodied, &summary.lasting]).all(|it| it.never == 0), "{summary}");
+    assert!(summary.disk[&Role::Handheld].peak_bytes <= 64_000_000, "{summary}");
+    succeed(Command::new(env!("CARGO_BIN_EXE_floodline-lab")).arg("check").arg(result));
+}
+
+#[test]
+fn sightings_cross_a_valley_of_real_processes_as_fast_as_in_the_simulator() {
+    let scenario = brook().scenario("brook");
+    let ((real, result), (simulated, _)) = (play("run", &scenario, &[]), play("sim", &scenario, &[]));
+    assert_everything_arrived(&real, result.path());
+    let [real, simulated] = [&real, &simulated].map(|summary| &summary.find[&Sort::Probe]);
+    for reference in [&real.limit, &simulated.measured] {
+        let ratio = real.measured.p95.unwrap() / reference.p95.unwrap();
+        assert!((0.95..=1.05).contains(&ratio), "{real:?} against {reference:?}");
+    }
+    assert_eq!(fs::read_dir(result.path().join("scratch")).unwrap().count(), 0, "data folders were left");
+}
+
+#[test]
+fn a_seed_replays_a_run_on_any_number_of_threads() {
+    let scenario = brook().scenario("brook");
+    let files = |options| {
+        let (_, folder) = play("sim", &scenario, options);
+        ["finds.csv", "opens.csv", "custody.csv", "links.csv", Summary::FILE]
+            .map(|file| fs::read(folder.path().join(file)).unwrap())
+    };
+    let alone = files(&["--threads", "1"]);
+    assert!(alone == files(&["--threads", "7"]), "the threads changed the result");
+    assert!(alone != files(&["--seed", "2"]), "the seed changed nothing");
+}
+
+#[test]
+fn walkers_alone_take_a_camps_writes_to_custody() {
+    let (summary, result) = play("sim", &Recipe { walkers: 2, ..brook() }.scenario("walkers"), &[]);
+    assert_everything_arrived(&summary, result.path());
+}
+
+fn until(what: &str, mut met: impl FnMut() -> bool) {
+    let began = Instant::now();
+    while !met() {
+        assert!(began.elapsed() < Duration::from_secs(120), "gave up waiting until {what}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+/// Processes that are serving a data folder inside this one.
+#[cfg(target_os = "linux")]
+fn devices_in(folder: &Path) -> usize {
+    let commands = fs::read_dir("/proc").unwrap().filter_map(|entry| fs::read(entry.ok()?.path().join("cmdline")).ok());
+    let commands = commands.map(|command| String::from_utf8_lossy(&command).into_owned());
+    commands.filter(|command| command.contains("--driven") && command.contains(folder.to_str().unwrap())).count()
+}
+
+#[cfg(target_os = "linux")]
+fn running(folder: &Path) -> Child {
+    let scenario = Recipe { writes: 60_000, ..brook() }.scenario("long");
+    let lab = lab("run", &scenario, folder).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    until("devices are running", || devices_in(folder) >= 6);
+    lab
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn ctrl_c_leaves_no_process_and_no_data() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut lab = running(folder.path());
+    nix::sys::signal::kill(nix::unistd::Pid::from_raw(lab.id() as i32), nix::sys::signal::SIGINT).unwrap();
+    assert_eq!(lab.wait().unwrap().code(), Some(1));
+    assert_eq!((devices_in(folder.path()), fs::read_dir(folder.path().join("scratch")).unwrap().count()), (0, 0));
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn killing_the_lab_outright_leaves_no_process() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut lab = running(folder.path());
+    lab.kill().unwrap();
+    lab.wait().unwrap();
+    until("every device has ended", || devices_in(folder.path()) == 0);
+}
