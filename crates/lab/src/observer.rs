@@ -1,5 +1,7 @@
 //! Watching a run from outside the devices.
 
+use std::sync::Arc;
+
 use floodline_api::{Create, DeviceId, RecordId, Request, Response, Session, Stage, UpdateId};
 use floodline_disk::{Disk, DiskError, Table};
 use floodline_replica::Ticket;

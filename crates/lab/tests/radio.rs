@@ -10,8 +10,10 @@ use floodline_lab::scenario::{Contact, DeviceSpec, Fault, FaultKind, Heading, Mo
 use floodline_lab::{Founding, Host, LabError, Outcome, Scenario, Settings, Time, Valley};
 use floodline_replica::{LinkId, Now};
 
-/// Bytes received, by receiver and sender, with the time of the first and the last.
-type Received = BTreeMap<(String, String), (usize, Time, Time)>;
+/// Bytes, with the time of the first and of the last.
+type Flow = (usize, Time, Time);
+/// By receiver and sender.
+type Received = BTreeMap<(String, String), Flow>;
 
 #[derive(Default)]
 struct Chatter(Arc<Mutex<Received>>);
@@ -100,7 +102,7 @@ fn pass(side: &str) -> Contact {
     Contact { start: Time::seconds(10), end: Time::seconds(40), a: "truck".into(), b: side.into(), bits_per_s: 2e6 }
 }
 
-fn play(scenario: &Scenario, latency: Time) -> (Outcome, impl Fn(&str, &str) -> Option<(usize, Time, Time)> + use<>) {
+fn play(scenario: &Scenario, latency: Time) -> (Outcome, impl Fn(&str, &str) -> Option<Flow> + use<>) {
     let host = Chatter::default();
     let outcome = Valley::new(scenario, &host, Settings { latency, ..Settings::default() }).unwrap().finish().unwrap();
     (outcome, move |receiver: &str, sender: &str| {
