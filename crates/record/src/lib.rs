@@ -6,11 +6,13 @@ mod columns;
 mod id;
 mod merge;
 mod pack;
+mod template;
 mod update;
 
+pub use columns::inflate;
 pub use id::{BadId, DeviceId, RecordId, Timestamp, UpdateId, Writer};
 pub use merge::{Field, Origin, Record, Slot, Value, Version};
-pub use pack::{Malformed, pack, unpack};
+pub use pack::{MAX_PACKED, MAX_PACKED_WEIGHT, Malformed, pack, unpack};
 pub use update::{
     About, Action, BadWrite, Body, Change, Digest, Draft, Json, Kind, MAX_FIELDS, MAX_WRITE_BYTES, Target, Update,
 };

@@ -105,6 +105,15 @@ pub struct Change {
     pub absorbed: i64,
 }
 
+impl Change {
+    fn text(&self) -> &str {
+        match &self.action {
+            Action::Set(json) | Action::SetLong(Some(json)) => &json.0,
+            _ => "",
+        }
+    }
+}
+
 /// An update's summary: all of it but the long values.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Update {
@@ -138,12 +147,8 @@ impl Update {
     pub fn is_well_formed(&self) -> bool {
         let mut bytes = 0;
         let sound = self.changes.iter().all(|change| {
-            let text = match &change.action {
-                Action::Set(json) | Action::SetLong(Some(json)) => &*json.0,
-                _ => "",
-            };
-            bytes += change.field.len() + text.len();
-            is_field_name(&change.field) && !text.bytes().any(|byte| byte < b' ')
+            bytes += change.field.len() + change.text().len();
+            is_field_name(&change.field) && !change.text().bytes().any(|byte| byte < b' ')
         });
         let has_long = self.changes.iter().any(|change| matches!(change.action, Action::SetLong(_)));
         sound
@@ -153,6 +158,12 @@ impl Update {
             && self.replaces.len() <= MAX_REPLACED
             && self.changes.is_sorted_by(|a, b| a.field < b.field)
             && has_long == self.body.is_some()
+    }
+
+    /// Roughly the bytes that it takes in memory.
+    pub fn weight(&self) -> usize {
+        let changes: usize = self.changes.iter().map(|change| 64 + change.field.len() + change.text().len()).sum();
+        128 + 16 * self.replaces.len() + changes
     }
 
     /// The names of people that this update brings, each with its field.
@@ -165,7 +176,7 @@ impl Update {
 }
 
 /// An edit resolves at most this many concurrent updates. Any beyond it stay for the next edit.
-const MAX_REPLACED: usize = 4096;
+pub(crate) const MAX_REPLACED: usize = 4096;
 
 /// The name of the person that this value of this field stands for, if it does.
 pub(crate) fn name_in(field: &str, json: &Json) -> Option<String> {

@@ -1,133 +1,318 @@
 //! One device's decisions, with no sockets, clock or runtime: inputs go in, and actions come out.
-#![allow(unused)]
+//!
+//! A host calls [`Replica::tick`], then any inputs, then [`Replica::poll`], which syncs the disk before
+//! it returns what to do. Nothing can leave a replica in any other way, so no acknowledgement, receipt
+//! or answer can rest on bytes that a power cut could still take back.
 
+pub mod audit;
+mod beacon;
+mod board;
+mod cargo;
+mod checks;
+mod client;
+mod custody;
+mod duty;
+mod exchange;
+mod gossip;
+mod holdings;
+mod hub;
+mod index;
+mod link;
+mod log;
+mod member;
 mod port;
+mod roll;
+mod room;
+mod rows;
+mod salvage;
+mod score;
+pub mod staging;
+mod timers;
+mod vector;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use floodline_api::{Request, Session};
-use floodline_disk::{Disk, DiskError};
-use floodline_fleet::Enrolment;
-pub use port::*;
+use floodline_disk::{Disk, DiskError, Table};
+use floodline_fleet::{Claims, Enrolment};
+use floodline_record::{Timestamp, Writer};
+use rand_chacha::ChaCha20Rng;
+use rand_chacha::rand_core::{RngCore, SeedableRng};
 
-#[derive(Clone, Default)]
-pub struct Checks;
+use crate::board::Board;
+use crate::cargo::{Answers, Hold, Wishes};
+pub use crate::checks::Checks;
+use crate::client::{Clients, Past, Tally};
+use crate::duty::{Duty, Hearing};
+use crate::exchange::{Exchange, Partials};
+use crate::hub::{Hub, Waiting};
+use crate::index::Index;
+use crate::link::message::Message;
+use crate::link::{LOCAL, Link};
+use crate::log::Log;
+use crate::member::{Outbox, Pocket};
+pub use crate::port::*;
+use crate::roll::{Fault, Roll};
+use crate::rows::Rows;
+pub use crate::salvage::salvage;
+use crate::score::Scores;
+use crate::timers::{Timer, Timers};
 
-impl Checks {
-    /// Remembers what it has checked. The default remembers nothing.
-    pub fn remembering() -> Self {
-        Self
-    }
+/// The row with the scores, and the steady clock when they were saved.
+const SCORES: &[u8] = b"scores";
+const TIDY_EVERY: Millis = Millis::minutes(30);
+
+pub struct Replica {
+    enrolment: Enrolment,
+    me: Claims,
+    /// This run's name, for its writes and for its stream.
+    writer: Writer,
+    policy: Policy,
+    rng: ChaCha20Rng,
+    disk: Box<dyn Disk>,
+
+    wall: Timestamp,
+    /// Time that this device has been running, over all its starts.
+    now: Millis,
+    /// `now`, and the host's steady clock, at this start.
+    started: Millis,
+    host_started: Millis,
+    timers: Timers,
+
+    // What it knows and holds.
+    roll: Roll,
+    board: Board,
+    scores: Scores,
+    log: Log,
+    index: Index,
+    hold: Hold,
+    waiting: Waiting,
+    answers: Answers,
+    wishes: Wishes,
+    full: bool,
+    /// When it last let go of all that it could.
+    room_made: Option<Millis>,
+    last_seal: Millis,
+    last_slice: Millis,
+
+    // Its own writes and reads.
+    outbox: Outbox,
+    pocket: Pocket,
+    clients: Clients,
+    past: Past,
+    /// The link to its hub.
+    upstream: Option<LinkId>,
+    /// The pocket has taken every refresh from that hub.
+    subscribed: bool,
+
+    // Its neighbours.
+    duty: Duty,
+    keeper: bool,
+    hearing: Hearing,
+    hub: Hub,
+    links: BTreeMap<LinkId, Link>,
+    last_link: LinkId,
+    exchanges: BTreeMap<LinkId, Exchange>,
+    partials: Partials,
+    /// Contacts in a row that ended before their summaries did.
+    starved_contacts: u32,
+    tally: Tally,
+
+    // What the next poll will return, or deal with first.
+    loopback: VecDeque<Message>,
+    sendable: BTreeSet<LinkId>,
+    actions: Vec<Action>,
 }
-
-pub struct Replica;
 
 impl Replica {
     /// `seed` must be fresh randomness at every start.
     pub fn open(
         enrolment: Enrolment,
-        disk: Box<dyn Disk>,
+        mut disk: Box<dyn Disk>,
         options: Options,
         seed: [u8; 32],
         now: Now,
     ) -> Result<Self, DiskError> {
-        todo!()
+        let (me, mut rng) = (enrolment.certificate.claims.clone(), ChaCha20Rng::from_seed(seed));
+        let (started, scores): (Millis, Scores) = disk.load(Table::State, SCORES).unwrap_or_default();
+        let mut roll = Roll::new(&enrolment, options.checks);
+        let mut log = Log::open(&*disk);
+        let pocket = Pocket::open(&*disk, me.device);
+        let included = if me.role == floodline_fleet::Role::Shelter { log.heads() } else { &pocket.cut.heads };
+        let mut replica = Self {
+            writer: Writer { device: me.device, incarnation: rng.next_u32() },
+            policy: options.policy,
+            wall: now.wall,
+            now: started,
+            started,
+            host_started: now.steady,
+            timers: Timers::default(),
+            outbox: Outbox::open(&*disk, included),
+            board: Board::open(&*disk, &mut roll),
+            index: Index::open(&mut *disk, &mut log, me.role, me.device, started),
+            hold: Hold::open(&*disk, &log),
+            waiting: Waiting::open(&*disk),
+            answers: Answers::open(&*disk),
+            wishes: Wishes::open(&*disk),
+            full: false,
+            room_made: None,
+            last_seal: started,
+            last_slice: started,
+            clients: Clients::default(),
+            past: Past::default(),
+            upstream: None,
+            subscribed: false,
+            duty: Duty::Carrier,
+            keeper: false,
+            hearing: Hearing::default(),
+            hub: Hub::default(),
+            links: BTreeMap::new(),
+            last_link: LOCAL,
+            exchanges: BTreeMap::new(),
+            partials: Partials::default(),
+            starved_contacts: 0,
+            tally: Tally::default(),
+            loopback: VecDeque::new(),
+            sendable: BTreeSet::new(),
+            actions: Vec::new(),
+            enrolment,
+            me,
+            rng,
+            disk,
+            roll,
+            scores,
+            log,
+            pocket,
+        };
+        replica.start();
+        replica.disk.commit().map(|()| replica)
     }
+
+    fn start(&mut self) {
+        self.announce_self();
+        if self.me.role.is_vehicle() {
+            self.attach(Some(LOCAL));
+            self.took_office();
+        } else {
+            self.search_for_hub();
+        }
+        self.reconsider();
+        self.timers.set(Timer::MakeRoom, self.now + Millis::seconds(if self.has_room_to_spare() { 60 } else { 0 }));
+    }
+
     /// Sets the clock. Call it before any other input, and at `next_wake`. Then `poll`.
     pub fn tick(&mut self, now: Now) {
-        todo!()
+        self.wall = now.wall;
+        self.now = self.now.max(self.started + (now.steady - self.host_started));
     }
+
     /// When a timer is next due, on the steady clock. Valid after `poll`.
     pub fn next_wake(&self) -> Option<Millis> {
-        todo!()
+        self.timers.next().map(|due| self.host_started + (due - self.started))
     }
+
     /// Every beacon that can be heard now, whenever that changes.
     pub fn hear(&mut self, heard: Vec<Heard>) {
-        todo!()
+        self.listen(heard);
     }
+
     /// A neighbour has connected.
     pub fn accept(&mut self) -> LinkId {
-        todo!()
+        self.open_link(None)
     }
+
     pub fn receive(&mut self, link: LinkId, bytes: &[u8]) {
-        todo!()
+        if let Err(fault) = self.take_bytes(link, bytes) {
+            self.drop_link(link, fault);
+        }
     }
+
     pub fn closed(&mut self, link: LinkId) {
-        todo!()
+        self.forget_link(link);
     }
+
     /// Always answered by one `Action::Respond`, within a few seconds.
     pub fn request(&mut self, request: Request, session: Option<&Session>) -> Ticket {
-        todo!()
+        self.take_request(request, session)
     }
+
     /// Acts on the inputs so far, syncs the disk, and only then says what to do. After an error, drop the replica.
     pub fn poll(&mut self) -> Result<Vec<Action>, DiskError> {
-        todo!()
+        loop {
+            while let Some(message) = self.loopback.pop_front() {
+                if let Err(fault) = self.dispatch(LOCAL, message) {
+                    tracing::warn!("this device could not serve itself: {fault}");
+                }
+            }
+            if let Some(timer) = self.timers.take_due(self.now) {
+                self.ring(timer);
+                continue;
+            }
+            let grown = self.hold.take_grown();
+            self.give_receipts(grown);
+            self.send_evidence();
+            self.release_held_back();
+            self.advance_exchanges();
+            if self.loopback.is_empty() && self.timers.next().is_none_or(|due| due > self.now) {
+                break;
+            }
+        }
+        self.disk.commit()?;
+        self.actions.extend(std::mem::take(&mut self.sendable).into_iter().map(Action::Sendable));
+        Ok(std::mem::take(&mut self.actions))
     }
+
     /// Up to `room` bytes for the link, most urgent first. Empty when there is nothing to send.
     /// Call it only after `poll`, with no input in between. It needs no `poll` after it.
     pub fn transmit(&mut self, link: LinkId, room: usize) -> Result<Vec<u8>, DiskError> {
-        todo!()
+        let bytes = self.fill(link, room);
+        // There is nothing to sync, but this is how a damaged row is reported.
+        self.disk.commit().map(|()| bytes)
     }
+
     /// For rows of `Table::Desk`. The next `poll` syncs them.
     pub fn disk(&mut self) -> &mut dyn Disk {
-        todo!()
-    }
-}
-
-/// Reads what a disk holds, for those who would not take a device's word for it.
-pub mod audit {
-    use floodline_disk::Table;
-    use floodline_record::{Body, Update, UpdateId};
-
-    #[derive(Default)]
-    pub struct Contents {
-        pub summaries: Vec<Update>,
-        pub bodies: Vec<(UpdateId, Body)>,
+        &mut *self.disk
     }
 
-    /// The tables in which a device holds updates. The others are indexes and spare copies.
-    pub const HOLDING: [Table; 5] = [Table::Outbox, Table::Waiting, Table::Loose, Table::Slices, Table::Parcels];
-
-    /// Decodes one row. A device holds an update if it has its summary and, where that names one, its body.
-    pub fn row(table: Table, value: &[u8]) -> Option<Contents> {
-        todo!()
-    }
-}
-
-/// A shortcut to the state of a fleet that made its first records together, at one site.
-pub mod staging {
-    use floodline_api::{Create, RecordId};
-    use floodline_disk::Disk;
-    use floodline_fleet::Enrolment;
-    use floodline_record::{DeviceId, Timestamp};
-
-    /// The records that one camp's devices made.
-    pub struct Batch;
-
-    impl Batch {
-        /// `creates` have no `about`. Batches can be made in parallel; a camp may have several, each with its own `number`.
-        /// `members` is the whole fleet, in order. Returns each create's id too.
-        pub fn new(
-            members: &[Enrolment],
-            number: u32,
-            at: Timestamp,
-            creates: Vec<(DeviceId, Create)>,
-        ) -> (Self, Vec<RecordId>) {
-            todo!()
+    fn ring(&mut self, timer: Timer) {
+        match timer {
+            Timer::Greeting(link) | Timer::Overflow(link) => self.drop_link(link, Fault::Overloaded),
+            Timer::Duty => self.choose_duty(),
+            Timer::Appoint => self.appoint(true),
+            Timer::Requests => self.expire_requests(),
+            Timer::Resubscribe => self.resubscribe(),
+            Timer::Review => {
+                self.place_waiting();
+                self.retry_parked(false);
+                self.note_view_moved();
+                self.review_past();
+            }
+            Timer::Seal => self.seal_all(),
+            Timer::PublishHoldings => self.publish_holdings(),
+            Timer::PublishAsks => self.publish_asks(),
+            Timer::Evidence => self.review_all_awaited(),
+            Timer::Roundup => self.round_up(),
+            // Exchanges are looked at in every poll.
+            Timer::Offer => {}
+            Timer::MakeRoom => self.make_room(),
+            Timer::Tidy => self.tidy(),
         }
     }
 
-    pub struct Staging;
+    fn tidy(&mut self) {
+        self.refresh_guests(false);
+        self.publish_holdings();
+        self.review_wishes();
+        self.offer_afresh();
+        self.make_room();
+        self.log.close_slice();
+        if self.is_sequencing() || !self.exchanges.is_empty() {
+            self.timers.set(Timer::Tidy, self.now + TIDY_EVERY);
+        }
+    }
 
-    impl Staging {
-        pub fn new(members: &[Enrolment], batches: Vec<Batch>) -> Self {
-            todo!()
-        }
-        /// Writes and commits the rows that every shelter has alike, so that they can be copied or shared.
-        pub fn fill_common_to_shelters(&self, disk: &mut dyn Disk) {
-            todo!()
-        }
-        /// Writes and commits one device's rows. A shelter's disk must already have the common ones.
-        pub fn fill(&self, device: &Enrolment, disk: &mut dyn Disk) {
-            todo!()
-        }
+    fn save_scores(&mut self) {
+        self.disk.save(Table::State, SCORES, &(self.now, &self.scores));
     }
 }

@@ -1,0 +1,34 @@
+//! Reads what a disk holds, for those who would not take a device's word for it.
+
+use floodline_disk::Table;
+use floodline_record::{Body, Update, UpdateId};
+
+use crate::cargo::Parcel;
+use crate::hub::Waiting;
+use crate::log::{Entry, Handed, Slice, Write};
+use crate::rows::decode;
+
+#[derive(Default)]
+pub struct Contents {
+    pub summaries: Vec<Update>,
+    pub bodies: Vec<(UpdateId, Body)>,
+}
+
+/// The tables in which a device holds updates. The others are indexes and spare copies.
+pub const HOLDING: [Table; 5] = [Table::Outbox, Table::Waiting, Table::Loose, Table::Slices, Table::Parcels];
+
+/// Decodes one row. A device holds an update if it has its summary and, where that names one, its body.
+pub fn row(table: Table, value: &[u8]) -> Option<Contents> {
+    let whole = |Write { update, body, .. }| Contents {
+        bodies: body.map(|body| (update.id, body)).into_iter().collect(),
+        summaries: vec![update],
+    };
+    match table {
+        Table::Outbox => decode::<Handed>(value).map(|handed| whole(handed.write)),
+        Table::Waiting => Waiting::decode(value).map(|handed| whole(handed.write)),
+        Table::Loose => decode::<Entry>(value).map(|entry| whole(entry.write)),
+        Table::Slices => Some(Contents { summaries: Slice::reopen(value)?.updates, bodies: Vec::new() }),
+        Table::Parcels => Some(Contents { summaries: Vec::new(), bodies: decode::<Parcel>(value)?.open()? }),
+        _ => None,
+    }
+}

@@ -1,0 +1,66 @@
+//! Beacons. Only hubs and vehicles send one, so a camp of 200 costs the radio no more than a camp of one.
+
+use floodline_fleet::{CampId, Fleet, Role};
+use floodline_record::DeviceId;
+use serde::{Deserialize, Serialize};
+
+use crate::link::WIRE_VERSION;
+use crate::rows::{decode, encode};
+
+const TAG_BYTES: usize = 12;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Beacon {
+    pub device: DeviceId,
+    pub role: Role,
+    pub camp: Option<CampId>,
+    /// It has room, and has caught up.
+    pub fit: bool,
+    /// Others are using it as their hub.
+    pub attended: bool,
+}
+
+fn tag(fleet: &Fleet, plain: &[u8]) -> [u8; TAG_BYTES] {
+    let mut tag = [0; TAG_BYTES];
+    blake3::Hasher::new_keyed(&fleet.password).update(b"beacon tag").update(plain).finalize_xof().fill(&mut tag);
+    tag
+}
+
+fn mask(fleet: &Fleet, tag: &[u8], bytes: &[u8]) -> Vec<u8> {
+    let mut stream = vec![0; bytes.len()];
+    blake3::Hasher::new_keyed(&fleet.password).update(b"beacon mask").update(tag).finalize_xof().fill(&mut stream);
+    stream.iter().zip(bytes).map(|(mask, byte)| mask ^ byte).collect()
+}
+
+impl Beacon {
+    /// A stranger can neither read it nor make one. It is only a hint: the handshake proves who is there.
+    pub fn seal(&self, fleet: &Fleet) -> Vec<u8> {
+        let plain = encode(self);
+        let tag = tag(fleet, &plain);
+        [&[WIRE_VERSION][..], &tag, &mask(fleet, &tag, &plain)].concat()
+    }
+
+    pub fn open(fleet: &Fleet, bytes: &[u8]) -> Option<Self> {
+        let (&version, rest) = bytes.split_first()?;
+        let (given, masked) = rest.split_at_checked(TAG_BYTES)?;
+        let plain = mask(fleet, given, masked);
+        if tag(fleet, &plain) != given {
+            return None;
+        }
+        if version != WIRE_VERSION {
+            tracing::warn!("ignored a device in range: {}", crate::roll::Fault::Version(version));
+            return None;
+        }
+        decode(&plain)
+    }
+
+    /// What makes a keeper take over from its hub.
+    pub fn merit(&self) -> (bool, bool) {
+        (self.fit, self.role == Role::Shelter)
+    }
+
+    /// Of two hubs that hear each other, the one with less steps down.
+    pub fn rank(&self) -> impl Ord + use<> {
+        (self.merit(), self.attended, std::cmp::Reverse(self.device))
+    }
+}

@@ -1,0 +1,204 @@
+//! Answers to other devices' asks. They are spare copies, flooded for as long as the ask stays up.
+
+use std::collections::BTreeMap;
+
+use floodline_disk::{Disk, Table};
+use floodline_fleet::{Role, Signature};
+use floodline_record::{Body, DeviceId, MAX_WRITE_BYTES, Record, RecordId, UpdateId, inflate};
+use serde::{Deserialize, Serialize};
+
+use super::wishes::{MAX_INQUIRY_NAMES, MAX_INQUIRY_RECORDS};
+use crate::board::Inquiry;
+use crate::link::message::{Bond, Load, Offer, Urgency};
+use crate::roll::Fault;
+use crate::rows::{decode, encode};
+use crate::vector::Vector;
+use crate::{LinkId, Replica};
+
+const REPORT: &str = "report";
+const MAX_REPORT_BYTES: usize = 2 << 20;
+const MATCHES_PER_NAME: usize = 20;
+/// The size at which a body is offered before it has been compressed.
+const TYPICAL_BODY_BYTES: u32 = 1500;
+
+/// A shelter's copies of some records, exact as of a vector.
+#[derive(Serialize, Deserialize)]
+struct Report {
+    vector: Vector,
+    records: Vec<(RecordId, Record)>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct SignedReport {
+    shelter: DeviceId,
+    #[serde(with = "serde_bytes")]
+    packed: Vec<u8>,
+    signature: Signature,
+}
+
+/// The size of each answer on disk.
+#[derive(Default)]
+pub(crate) struct Answers(BTreeMap<Load, u32>);
+
+fn compress(value: &impl Serialize) -> Vec<u8> {
+    zstd::bulk::compress(&encode(value), 9).expect("compressing in memory cannot fail")
+}
+
+fn open_body(bytes: &[u8]) -> Option<Body> {
+    decode(&inflate(bytes, 4 * MAX_WRITE_BYTES).ok()?)
+}
+
+impl Answers {
+    pub fn open(disk: &dyn Disk) -> Self {
+        let mut answers = Self::default();
+        disk.scan(Table::Answers, &[], &mut |key, value| {
+            answers.0.extend(decode(key).map(|load| (load, value.len() as u32)));
+            true
+        });
+        answers
+    }
+
+    pub fn body(&self, disk: &dyn Disk, id: UpdateId) -> Option<Body> {
+        self.0.get(&Load::Body(id))?;
+        open_body(&disk.get(Table::Answers, &encode(&Load::Body(id)))?)
+    }
+
+    fn put(&mut self, disk: &mut dyn Disk, load: Load, bytes: &[u8]) {
+        disk.put(Table::Answers, &encode(&load), bytes);
+        self.0.insert(load, bytes.len() as u32);
+    }
+
+    fn remove(&mut self, disk: &mut dyn Disk, load: Load) {
+        disk.delete(Table::Answers, &encode(&load));
+        self.0.remove(&load);
+    }
+}
+
+impl Replica {
+    pub(super) fn answers_for(&mut self, id: LinkId) -> Vec<Offer> {
+        let Some(peer) = self.peer(id) else { return Vec::new() };
+        // A hub's keepers are on the way to nobody but themselves.
+        let relays = peer.bond == Bond::Far || self.upstream == Some(id) || self.hub.is_carrier(id);
+        let askers = self.board.asks().iter().filter(|&(&asker, _)| asker != self.me.device && (relays || asker == peer.device));
+        let (mut sizes, mut unreported) = (BTreeMap::new(), Vec::new());
+        for (&asker, asks) in askers.filter(|&(&asker, _)| !self.roll.is_lost(asker)) {
+            for &id in &asks.bodies {
+                let held = || self.hold.has_body(&*self.disk, id).then_some(TYPICAL_BODY_BYTES);
+                sizes.extend(self.answers.0.get(&Load::Body(id)).copied().or_else(held).map(|size| (Load::Body(id), size)));
+            }
+            for (&number, inquiry) in &asks.inquiries {
+                match self.answers.0.get_key_value(&Load::Report(asker, number)) {
+                    Some((&load, &size)) => _ = sizes.insert(load, size),
+                    None if self.index.is_complete() => unreported.push((Load::Report(asker, number), inquiry.clone())),
+                    None => {}
+                }
+            }
+        }
+        for (load, inquiry) in unreported {
+            sizes.extend(self.report(load, &inquiry).map(|size| (load, size)));
+        }
+        sizes.into_iter().map(|(load, bytes)| Offer { urgency: Urgency::Asked, load, bytes }).collect()
+    }
+
+    fn report(&mut self, load: Load, inquiry: &Inquiry) -> Option<u32> {
+        let disk = &*self.disk;
+        let asked = || inquiry.records.iter().take(MAX_INQUIRY_RECORDS).copied();
+        // The asker has had those records' creates, so a shelter that has not is in no position to answer.
+        if self.is_catching_up() || !asked().all(|id| self.log.heads().has(id) || self.log.is_early(id)) {
+            return None;
+        }
+        let named = inquiry.names.iter().take(MAX_INQUIRY_NAMES).flat_map(|name| self.index.search(disk, name, MATCHES_PER_NAME));
+        let (mut records, mut bytes) = (BTreeMap::new(), 0);
+        for id in named.map(|found| found.record).chain(asked()) {
+            if let Some(record) = self.index.get(disk, id) {
+                let mut group = self.index.subjects(disk, &record).unwrap_or_default();
+                group.push((id, record));
+                bytes += encode(&group).len();
+                records.extend(group.into_iter().filter(|_| bytes < MAX_REPORT_BYTES / 2));
+            }
+        }
+        let packed = compress(&Report { vector: self.log.vector().clone(), records: records.into_iter().collect() });
+        let signature = self.enrolment.secret.sign(REPORT, &encode(&(load, &packed)));
+        let signed = encode(&SignedReport { shelter: self.me.device, packed, signature });
+        self.has_room_to_carry(signed.len() as u64).then(|| {
+            self.answers.put(&mut *self.disk, load, &signed);
+            signed.len() as u32
+        })
+    }
+
+    fn is_asked_for(&self, load: Load) -> bool {
+        match load {
+            Load::Body(id) => self.board.asks().values().any(|asks| asks.bodies.contains(&id)),
+            Load::Report(asker, number) => self.board.asks().get(&asker).is_some_and(|asks| asks.inquiries.contains_key(&number)),
+            Load::Slice(_) | Load::Parcel(_) => false,
+        }
+    }
+
+    pub(crate) fn lacks_answer(&self, load: Load) -> bool {
+        match load {
+            // Only the asker can tell a false body from a true one, so it does not trust what it has relayed.
+            Load::Body(id) if self.wishes.bodies.contains_key(&id) => self.body(id, self.wishes.bodies[&id]).is_none(),
+            Load::Body(id) if self.hold.has_body(&*self.disk, id) => false,
+            _ => self.is_asked_for(load) && !self.answers.0.contains_key(&load),
+        }
+    }
+
+    pub(crate) fn answer_bytes(&self, load: Load) -> Option<Vec<u8>> {
+        let held = if let Load::Body(id) = load { self.hold.body(&*self.disk, &self.log, id) } else { None };
+        held.map(|body| compress(&body)).or_else(|| self.disk.get(Table::Answers, &encode(&load)))
+    }
+
+    pub(crate) fn take_answer(&mut self, load: Load, bytes: &[u8]) -> Result<(), Fault> {
+        if let Load::Body(id) = load {
+            let digest = open_body(bytes).ok_or(Fault::Garbled)?.digest(id);
+            if self.wishes.bodies.get(&id).is_some_and(|&wanted| wanted != digest) {
+                return Ok(());
+            }
+        } else {
+            let report: SignedReport = decode(bytes).ok_or(Fault::Garbled)?;
+            self.roll.verify(report.shelter, REPORT, &encode(&(load, &report.packed)), &report.signature)?;
+            if self.roll.get(report.shelter).is_none_or(|author| author.role != Role::Shelter) {
+                return Err(Fault::Forged);
+            }
+        }
+        self.answers.put(&mut *self.disk, load, bytes);
+        Ok(())
+    }
+
+    /// Takes in the reports on this device's inquiries, once its log has caught up with them.
+    pub(super) fn adopt_reports(&mut self) {
+        for number in self.wishes.inquiries.keys().copied().collect::<Vec<_>>() {
+            let load = Load::Report(self.me.device, number);
+            let Some(bytes) = self.answers.0.get(&load).and_then(|_| self.disk.get(Table::Answers, &encode(&load))) else {
+                continue;
+            };
+            let signed = decode::<SignedReport>(&bytes).filter(|signed| !self.roll.is_revoked(signed.shelter));
+            let report = signed.and_then(|signed| decode::<Report>(&inflate(&signed.packed, MAX_REPORT_BYTES).ok()?));
+            if report.as_ref().is_some_and(|report| !self.log.vector().covers(&report.vector)) {
+                continue;
+            }
+            // One from below the floor cannot be brought up to date. Whatever is still lacking is asked for again.
+            if let Some(report) = report.filter(|report| report.vector.covers(self.log.floor()))
+                && self.has_room_for_summaries(encode(&report).len() as u64)
+            {
+                let mut records: BTreeMap<_, _> = report.records.into_iter().collect();
+                records.retain(|&id, _| self.index.get(&*self.disk, id).is_none());
+                for update in self.log.since(&*self.disk, &report.vector, |update| records.contains_key(&update.record())) {
+                    records.entry(update.record()).and_modify(|record| record.apply(&update));
+                }
+                self.index.adopt(&mut *self.disk, &self.log, records.into_iter().collect(), self.now);
+                self.copies_arrived();
+            }
+            self.answers.remove(&mut *self.disk, load);
+            self.wishes.inquiries.remove(&number);
+        }
+    }
+
+    /// Drops the answers that nobody is waiting for. Bodies may be read again, so they go only if `bodies_too`.
+    pub(crate) fn drop_answers(&mut self, bodies_too: bool) {
+        let spare = |load: &Load| (bodies_too || !matches!(load, Load::Body(_))) && !self.is_asked_for(*load);
+        for load in self.answers.0.keys().copied().filter(spare).collect::<Vec<_>>() {
+            self.answers.remove(&mut *self.disk, load);
+        }
+    }
+}

@@ -1,0 +1,193 @@
+//! The hold: the bodies that this device has pledged to keep.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use floodline_disk::{Disk, Table};
+use floodline_record::{Body, DeviceId, UpdateId};
+use serde::{Deserialize, Serialize};
+
+use super::parcel::Parcel;
+use crate::holdings::{Holdings, Lane, Lot};
+use crate::log::{Entry, Log};
+use crate::roll::{Fault, Roll};
+use crate::rows::{Rows, decode, encode};
+use crate::vector::{Place, Span, Stream};
+use crate::Millis;
+
+/// How a parcel came to be here.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Provenance {
+    /// It was written in this device's camp.
+    Native,
+    /// It is the first copy to have left its camp, or it is not yet at any shelter.
+    Charge,
+    /// Other copies are on their way too.
+    Spare,
+}
+
+/// What is known of a parcel without opening it.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Manifest {
+    pub bytes: u32,
+    pub provenance: Provenance,
+    /// The devices outside the camp that have confirmed a copy from this one.
+    pub handed_to: Vec<DeviceId>,
+    pub arrived: Millis,
+    /// When it came, or was last handed on.
+    pub moved: Millis,
+    /// The best score among the carriers that it was handed to.
+    pub best_carrier: f32,
+    /// The board's count of setbacks when the parcel was last found to be lasting, which saves finding it again.
+    #[serde(skip)]
+    pub lasting_at: Option<u64>,
+}
+
+#[derive(Default)]
+pub(crate) struct Hold {
+    pub parcels: BTreeMap<Lot, Manifest>,
+    /// The parcels and the log's loose entries together.
+    held: Holdings,
+    /// Streams of which more is held than when `take_grown` was last called.
+    grown: BTreeSet<Stream>,
+}
+
+impl Hold {
+    pub fn open(disk: &dyn Disk, log: &Log) -> Self {
+        let mut hold = Self::default();
+        disk.each(Table::Manifest, &[], |key, manifest| hold.parcels.extend(decode(key).map(|lot| (lot, manifest))));
+        hold.recount(log);
+        hold
+    }
+
+    fn recount(&mut self, log: &Log) {
+        let loose = log.loose_spans().flat_map(|span| Lane::BOTH.map(|lane| Lot { lane, span }));
+        self.held = self.parcels.keys().copied().chain(loose).collect();
+    }
+
+    pub fn held(&self) -> &Holdings {
+        &self.held
+    }
+
+    pub fn take_grown(&mut self) -> BTreeSet<Stream> {
+        std::mem::take(&mut self.grown)
+    }
+
+    /// The log has gained a loose entry, with its body.
+    pub fn note_loose(&mut self, disk: &mut dyn Disk, entry: &Entry) {
+        let update = &entry.write.update;
+        if update.body.is_some() {
+            disk.save(Table::BodyIndex, &update.id.to_key(), &(Lane::of(update), entry.place));
+        }
+        Lane::BOTH.into_iter().for_each(|lane| self.held.insert(Lot { lane, span: entry.place.into() }));
+        self.grown.insert(entry.place.stream);
+    }
+
+    /// Takes over the bodies of entries that the log has just sealed.
+    pub fn wrap(&mut self, disk: &mut dyn Disk, entries: &[Entry], now: Millis) {
+        let (first, last) = (entries[0].place, entries[entries.len() - 1].place);
+        let with_body = entries.iter().filter_map(|Entry { write, place, .. }| {
+            Some((place.n, Lane::of(&write.update), write.update.id, write.body.as_ref()?))
+        });
+        let span = Span { stream: first.stream, first: first.n, last: last.n };
+        for parcel in Parcel::wrap(span, &with_body.collect::<Vec<_>>()) {
+            self.stow(disk, parcel.lot, &encode(&parcel), &[], Provenance::Native, now);
+        }
+    }
+
+    /// Checks a peer's parcel against the log's summaries. Returns the bodies in it, with their places' numbers.
+    pub fn verify(
+        disk: &dyn Disk,
+        log: &mut Log,
+        roll: &Roll,
+        lot: Lot,
+        bytes: &[u8],
+    ) -> Result<std::sync::Arc<Vec<(u32, UpdateId)>>, Fault> {
+        roll.checks.once(&[b"parcel", &encode(&lot), bytes], || {
+            let parcel = decode::<Parcel>(bytes).filter(|parcel| parcel.lot == lot).ok_or(Fault::Garbled)?;
+            let (mut places, mut announced) = (Vec::new(), Vec::new());
+            let known = log.visit(disk, lot.span, |n, update| {
+                if let Some(digest) = update.body.filter(|_| Lane::of(update) == lot.lane) {
+                    places.push((n, update.id));
+                    announced.push((update.id, digest));
+                }
+            });
+            if known && parcel.has(&announced) { Ok(places) } else { Err(Fault::Forged) }
+        })
+    }
+
+    /// `bodies` are those in it that are not yet indexed.
+    pub fn stow(
+        &mut self,
+        disk: &mut dyn Disk,
+        lot: Lot,
+        bytes: &[u8],
+        bodies: &[(u32, UpdateId)],
+        provenance: Provenance,
+        now: Millis,
+    ) {
+        for &(n, id) in bodies {
+            disk.save(Table::BodyIndex, &id.to_key(), &(lot.lane, Place { stream: lot.span.stream, n }));
+        }
+        let manifest = Manifest {
+            bytes: bytes.len() as u32,
+            provenance,
+            handed_to: Vec::new(),
+            arrived: now,
+            moved: now,
+            best_carrier: 0.0,
+            lasting_at: None,
+        };
+        disk.put(Table::Parcels, &encode(&lot), bytes);
+        disk.save(Table::Manifest, &encode(&lot), &manifest);
+        self.parcels.insert(lot, manifest);
+        self.held.insert(lot);
+        self.grown.insert(lot.span.stream);
+    }
+
+    pub fn note_handed(&mut self, disk: &mut dyn Disk, lot: Lot, to: DeviceId, score: f32, now: Millis) {
+        const MAX_REMEMBERED: usize = 16;
+        if let Some(manifest) = self.parcels.get_mut(&lot) {
+            if manifest.handed_to.len() < MAX_REMEMBERED && !manifest.handed_to.contains(&to) {
+                manifest.handed_to.push(to);
+            }
+            manifest.best_carrier = manifest.best_carrier.max(score);
+            manifest.moved = now;
+            disk.save(Table::Manifest, &encode(&lot), manifest);
+        }
+    }
+
+    /// Lets go of parcels that are safe elsewhere.
+    pub fn evict(&mut self, disk: &mut dyn Disk, log: &Log, lots: &[Lot]) {
+        let mut bodies = Vec::new();
+        for lot in lots {
+            let parcel = disk.load::<Parcel>(Table::Parcels, &encode(lot));
+            bodies.extend(parcel.and_then(|parcel| parcel.open()).into_iter().flatten().map(|(id, _)| id));
+            disk.delete(Table::Parcels, &encode(lot));
+            disk.delete(Table::Manifest, &encode(lot));
+            self.parcels.remove(lot);
+        }
+        if !lots.is_empty() {
+            self.recount(log);
+        }
+        for id in bodies.into_iter().filter(|&id| !self.has_body(disk, id)).collect::<Vec<_>>() {
+            disk.delete(Table::BodyIndex, &id.to_key());
+        }
+    }
+
+    pub fn has_body(&self, disk: &dyn Disk, id: UpdateId) -> bool {
+        let found = disk.load::<(Lane, Place)>(Table::BodyIndex, &id.to_key());
+        found.is_some_and(|(lane, place)| self.held.covers(Lot { lane, span: place.into() }))
+    }
+
+    pub fn body(&self, disk: &dyn Disk, log: &Log, id: UpdateId) -> Option<Body> {
+        let (lane, Place { stream, n }) = disk.load(Table::BodyIndex, &id.to_key())?;
+        if let Some(entry) = log.entry(disk, Place { stream, n }) {
+            return entry.write.body;
+        }
+        let starting_at = |first, last| Lot { lane, span: Span { stream, first, last } };
+        let mut before = self.parcels.range(starting_at(0, 0)..=starting_at(n, u32::MAX)).rev();
+        let (lot, _) = before.find(|(lot, _)| lot.span.last >= n)?;
+        let bodies = disk.load::<Parcel>(Table::Parcels, &encode(lot))?.open()?;
+        bodies.into_iter().find(|(found, _)| *found == id).map(|(_, body)| body)
+    }
+}

@@ -1,0 +1,12 @@
+//! Bodies: how they are packed and held, where they should go, and how one is sent for.
+
+mod answers;
+mod hold;
+mod parcel;
+mod routing;
+mod wishes;
+
+pub(crate) use self::answers::Answers;
+pub(crate) use self::hold::{Hold, Provenance};
+pub(crate) use self::parcel::Parcel;
+pub(crate) use self::wishes::Wishes;

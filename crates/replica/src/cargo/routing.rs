@@ -1,0 +1,150 @@
+//! Which parcels to offer to which peer, and how urgently.
+//!
+//! A parcel is not addressed. It is lasting at *any* three shelters in different camps, so a carrier is
+//! worth the sum of its best scores for the camps that could still count.
+
+use std::collections::BTreeSet;
+
+use floodline_fleet::Role;
+use floodline_record::DeviceId;
+use rand_chacha::rand_core::RngCore;
+
+use super::hold::{Manifest, Provenance};
+use crate::custody::{COPIES, Holders};
+use crate::holdings::{Lane, Lot};
+use crate::link::Peer;
+use crate::link::message::{Bond, Load, Offer, Urgency};
+use crate::roll::Site;
+use crate::score::Reach;
+use crate::{LinkId, Millis, Policy, Replica};
+
+/// A parcel that has not been heard of for this long is given to any carrier again.
+const PATIENCE: Millis = Millis::hours(36);
+/// The copies that `Policy::Spray` hands out.
+const SPRAY_COPIES: usize = 3;
+
+/// One parcel, as the device that holds it sees it.
+struct Case<'a> {
+    lot: Lot,
+    manifest: &'a Manifest,
+    holders: Holders<'a>,
+    sites: BTreeSet<Site>,
+}
+
+impl Replica {
+    /// Most urgent first, and among equals, the fewest copies and then the oldest.
+    pub(crate) fn offers_for(&mut self, id: LinkId) -> Vec<Offer> {
+        let mut offers: Vec<_> = self.answers_for(id).into_iter().map(|offer| (offer, 0, Millis(0))).collect();
+        let (luck, own_reach, setbacks) = (self.rng.next_u64(), self.scores.reach(self.now), self.board.setbacks());
+        let Some(peer) = self.peer(id) else { return Vec::new() };
+        let (theirs, mut lasting) = (self.board.holdings().get(&peer.device), Vec::new());
+        for (&lot, manifest) in &self.hold.parcels {
+            let known_lasting = manifest.lasting_at == Some(setbacks);
+            if (known_lasting && lot.lane == Lane::Creates) || theirs.is_some_and(|theirs| theirs.covers(lot)) {
+                continue;
+            }
+            let case = (!known_lasting).then(|| self.case(lot, manifest));
+            let (urgency, copies) = match case {
+                Some(case) if case.holders.standing() < crate::custody::Standing::Settled => {
+                    (self.urgency(&case, id, peer, &own_reach, luck), case.sites.len() + manifest.handed_to.len())
+                }
+                _ => {
+                    lasting.push(lot);
+                    ((lot.lane == Lane::Edits && peer.role != Role::Handheld).then_some(Urgency::Spread), 0)
+                }
+            };
+            let offer = urgency.map(|urgency| Offer { urgency, load: Load::Parcel(lot), bytes: manifest.bytes });
+            offers.extend(offer.map(|offer| (offer, copies, manifest.arrived)));
+        }
+        for lot in lasting {
+            self.hold.parcels.entry(lot).and_modify(|manifest| manifest.lasting_at = Some(setbacks));
+        }
+        offers.sort_by_key(|&(offer, copies, arrived)| (offer.urgency, copies, arrived));
+        offers.into_iter().map(|(offer, ..)| offer).collect()
+    }
+
+    fn case<'a>(&'a self, lot: Lot, manifest: &'a Manifest) -> Case<'a> {
+        let others = self.board.holders(lot).filter(|&holder| holder != self.me.device);
+        let holders = Holders::new(&self.roll, others.chain([self.me.device]));
+        let mut sites = holders.sites();
+        if self.now - manifest.moved < Millis::minutes(1) {
+            // A shelter that has only just taken it may not have said so yet.
+            sites.extend(Holders::new(&self.roll, manifest.handed_to.last().copied()).sites());
+        }
+        Case { lot, manifest, holders, sites }
+    }
+
+    fn urgency(&self, case: &Case, id: LinkId, peer: &Peer, own_reach: &Reach, luck: u64) -> Option<Urgency> {
+        let Case { manifest, sites, .. } = case;
+        let (native, homeless) = (manifest.provenance == Provenance::Native, sites.is_empty());
+        if peer.bond == Bond::Camp {
+            // The camp keeps three copies of what it wrote, until firmer holders have taken over.
+            let keeps = self.upstream == Some(id) || self.hub.is_keeper(id);
+            if !keeps {
+                return None;
+            }
+            if native && !case.holders.relieve(Role::Handheld) {
+                return Some(Urgency::Custody);
+            }
+        }
+        if peer.role == Role::Shelter {
+            let adds_a_site = self.roll.get(peer.device).is_some_and(|shelter| !sites.contains(&Site::of(shelter)));
+            return match manifest.provenance {
+                _ if homeless => Some(Urgency::Custody),
+                _ if sites.len() >= COPIES || !(adds_a_site || case.holders.is_spread()) => None,
+                Provenance::Spare if self.policy == Policy::Score => Some(Urgency::Spare),
+                _ => Some(Urgency::Delivery),
+            };
+        }
+        if sites.len() >= COPIES {
+            return None;
+        }
+
+        let (worth, own_worth) = (self.worth(&peer.reach, sites), self.worth(own_reach, sites));
+        // A handheld stays in its camp unless its score says otherwise, and has little room to waste.
+        let travels = peer.role.is_vehicle() || worth > own_worth;
+        if !travels && (self.policy == Policy::Score || self.policy == Policy::Spray) {
+            return None;
+        }
+        let impatient = self.now - manifest.moved >= PATIENCE;
+        let first = native && manifest.handed_to.is_empty();
+        let chosen = match self.policy {
+            Policy::Flood => true,
+            Policy::Random => crate::rows::fingerprint(&(luck, case.lot))[0] < 128,
+            Policy::Spray => (native && manifest.handed_to.len() < SPRAY_COPIES) || impatient,
+            // Delegation: a further copy goes only to a carrier better than any so far.
+            Policy::Score if native => first || homeless || impatient || worth > manifest.best_carrier,
+            Policy::Score => impatient || (self.me.role != Role::Shelter && worth > own_worth.max(manifest.best_carrier)),
+        };
+        chosen.then_some(match (homeless, first) {
+            (true, true) => Urgency::Custody,
+            (true, false) | (false, true) => Urgency::Departure,
+            (false, false) => Urgency::Spare,
+        })
+    }
+
+    fn worth(&self, reach: &Reach, sites: &BTreeSet<Site>) -> f32 {
+        let counts = |site| self.roll.shelter_sites().contains(&site) && !sites.contains(&site);
+        let mut scores: Vec<_> = reach.iter().filter(|&(camp, _)| counts(Site::Camp(camp))).map(|(_, score)| score).collect();
+        scores.sort_by(|a, b| b.total_cmp(a));
+        scores.iter().take(COPIES.saturating_sub(sites.len())).sum()
+    }
+
+    /// A peer has confirmed a copy.
+    pub(crate) fn note_handed(&mut self, id: LinkId, lot: Lot) {
+        let (Some(peer), Some(manifest)) = (self.peer(id), self.hold.parcels.get(&lot)) else { return };
+        if peer.bond != Bond::Camp && manifest.lasting_at != Some(self.board.setbacks()) {
+            let (device, worth): (DeviceId, _) = (peer.device, self.worth(&peer.reach, &self.case(lot, manifest).sites));
+            self.hold.note_handed(&mut *self.disk, lot, device, worth, self.now);
+        }
+    }
+
+    /// Whether this member has business with a passing vehicle that its hub cannot do for it.
+    pub(crate) fn needs_a_vehicle(&self) -> bool {
+        let homeless = |lot: &Lot| Holders::new(&self.roll, self.board.holders(*lot)).sites().is_empty();
+        match self.me.role {
+            Role::Shelter => self.is_catching_up(),
+            _ => (!self.keeper || self.full) && self.hold.parcels.keys().any(homeless),
+        }
+    }
+}

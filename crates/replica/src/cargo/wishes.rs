@@ -1,0 +1,125 @@
+//! What this device has sent for, on behalf of its users and its camp.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use floodline_disk::{Disk, Table};
+use floodline_record::{Body, Digest, Record, RecordId, UpdateId};
+use rand_chacha::rand_core::RngCore;
+use serde::{Deserialize, Serialize};
+
+use crate::board::{Asks, Inquiry, Topic};
+use crate::rows::Rows;
+use crate::timers::Timer;
+use crate::{Millis, Replica};
+
+const KEY: &[u8] = b"wishes";
+/// A body may be gone for good, with a writer lost before custody, so nothing is asked for for ever.
+const GIVE_UP_AFTER: Millis = Millis::hours(14 * 24);
+const MAX_WISHES: usize = 1024;
+const MAX_INQUIRIES: usize = 16;
+pub(super) const MAX_INQUIRY_RECORDS: usize = 256;
+pub(super) const MAX_INQUIRY_NAMES: usize = 32;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Wishes {
+    /// Records that are wanted whole, and since when.
+    whole: BTreeMap<RecordId, Millis>,
+    /// The bodies that those records lack.
+    pub(super) bodies: BTreeMap<UpdateId, Digest>,
+    pub(super) inquiries: BTreeMap<u32, (Inquiry, Millis)>,
+    /// Gathers until the next contact.
+    draft: Inquiry,
+}
+
+impl Wishes {
+    pub fn open(disk: &dyn Disk) -> Self {
+        disk.load(Table::State, KEY).unwrap_or_default()
+    }
+
+    pub fn asks(&self) -> Asks {
+        let inquiries = self.inquiries.iter().map(|(&number, (inquiry, _))| (number, inquiry.clone()));
+        Asks { bodies: self.bodies.keys().copied().collect(), inquiries: inquiries.collect() }
+    }
+
+    pub fn inquire_after_record(&mut self, id: RecordId) {
+        let asked = self.inquiries.values().any(|(inquiry, _)| inquiry.records.contains(&id));
+        if !asked && self.draft.records.len() < MAX_INQUIRY_RECORDS {
+            self.draft.records.insert(id);
+        }
+    }
+
+    pub fn inquire_after_name(&mut self, name: &str) {
+        let asked = self.inquiries.values().any(|(inquiry, _)| inquiry.names.contains(name));
+        if !asked && self.draft.names.len() < MAX_INQUIRY_NAMES {
+            self.draft.names.insert(name.into());
+        }
+    }
+}
+
+impl Replica {
+    pub(crate) fn wish_for(&mut self, id: RecordId) {
+        if self.wishes.whole.len() >= MAX_WISHES {
+            let oldest = self.wishes.whole.iter().min_by_key(|&(_, since)| since).map(|(&id, _)| id);
+            self.wishes.whole.retain(|&id, _| Some(id) != oldest);
+        }
+        self.wishes.whole.entry(id).or_insert(self.now);
+        self.timers.set(Timer::PublishAsks, self.now);
+    }
+
+    /// More has arrived, so some wishes may have come true, or become more exact.
+    pub(crate) fn review_wishes(&mut self) {
+        if !self.wishes.whole.is_empty() || !self.wishes.inquiries.is_empty() {
+            self.timers.set(Timer::PublishAsks, self.now + Millis(500));
+        }
+    }
+
+    /// A contact has begun, and takes the draft with it.
+    pub(crate) fn close_inquiry(&mut self) {
+        self.inquire_for_guests();
+        if self.wishes.draft != Inquiry::default() && self.wishes.inquiries.len() < MAX_INQUIRIES {
+            // A random number, so that a device with an old disk does not take an old report for a new one.
+            self.wishes.inquiries.insert(self.rng.next_u32(), (std::mem::take(&mut self.wishes.draft), self.now));
+            self.publish_asks();
+        }
+    }
+
+    pub(crate) fn publish_asks(&mut self) {
+        self.adopt_reports();
+        let (now, mut bodies, mut fulfilled) = (self.now, BTreeMap::new(), BTreeSet::new());
+        self.wishes.whole.retain(|_, since| now - *since < GIVE_UP_AFTER);
+        self.wishes.inquiries.retain(|_, (_, since)| now - *since < GIVE_UP_AFTER);
+        for id in self.wishes.whole.keys().copied().collect::<Vec<_>>() {
+            let Some(record) = self.index.showable(&*self.disk, id) else {
+                if !self.index.is_complete() && self.log.heads().has(id) {
+                    self.wishes.inquire_after_record(id);
+                }
+                continue;
+            };
+            let mut lacking = record.bodies();
+            lacking.retain(|&id, &mut digest| self.body(id, digest).is_none());
+            fulfilled.extend((lacking.is_empty() && record.origin.is_some()).then_some(id));
+            bodies.extend(lacking);
+        }
+        self.wishes.whole.retain(|id, _| !fulfilled.contains(id));
+        self.wishes.bodies = bodies;
+
+        if self.disk.get(Table::State, KEY) != Some(crate::rows::encode(&self.wishes)) {
+            self.disk.save(Table::State, KEY, &self.wishes);
+        }
+        let asks = self.wishes.asks();
+        if asks != Asks::default() || self.board.version((Topic::Asks, self.me.device)) > 0 {
+            self.publish(Topic::Asks, &asks);
+        }
+    }
+
+    pub(crate) fn body(&self, id: UpdateId, digest: Digest) -> Option<Body> {
+        let body = self.hold.body(&*self.disk, &self.log, id).or_else(|| self.answers.body(&*self.disk, id))?;
+        (body.digest(id) == digest).then_some(body)
+    }
+
+    /// The record's bodies that are here, but for those in `except`.
+    pub(crate) fn bodies_of(&self, record: &Record, except: &[UpdateId]) -> BTreeMap<UpdateId, Body> {
+        let needed = record.bodies().into_iter().filter(|(id, _)| !except.contains(id));
+        needed.filter_map(|(id, digest)| Some((id, self.body(id, digest)?))).collect()
+    }
+}

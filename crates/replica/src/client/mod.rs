@@ -1,0 +1,188 @@
+//! Clients' requests. Most take a question to the hub first, and none waits long for it.
+
+mod read;
+mod session;
+mod status;
+mod view;
+mod write;
+
+use std::collections::BTreeMap;
+
+use floodline_api::{Refusal, Reply, Request, Response, Session, Stage};
+use floodline_fleet::Role;
+use floodline_record::{DeviceId, Record, RecordId, UpdateId};
+
+pub(crate) use self::session::Past;
+use self::session::Token;
+pub(crate) use self::status::Tally;
+use crate::custody::Standing;
+use crate::link::LOCAL;
+use crate::link::message::{Answer, Query, ToHub};
+use crate::member::Grip;
+use crate::roll::Rulings;
+use crate::timers::Timer;
+use crate::vector::Vector;
+use crate::{Action, Millis, Replica, Ticket};
+
+/// After this long without a neighbour's answer, the device answers from its own disk.
+const PATIENCE: Millis = Millis::seconds(3);
+/// A shelter that has just started gives its camp this long to say whether its disk is old.
+const FIRST_WORD: Millis = Millis(1200);
+const MAX_PENDING: usize = 1024;
+const MAX_NAME_BYTES: usize = 1024;
+
+#[derive(Default)]
+pub(crate) struct Clients {
+    last_ticket: u64,
+    pending: BTreeMap<u64, Pending>,
+    /// A hub has answered since this start, so an old disk would have been noticed.
+    vouched_for: bool,
+    /// The neighbour's copy shown last, and the frontier then. An edit usually follows a read.
+    last_copy: Option<(RecordId, Record, Vector)>,
+}
+
+struct Pending {
+    request: Request,
+    token: Option<Token>,
+    deadline: Millis,
+}
+
+impl Replica {
+    pub(crate) fn take_request(&mut self, request: Request, session: Option<&Session>) -> Ticket {
+        self.clients.last_ticket += 1;
+        let number = self.clients.last_ticket;
+        let token = session.filter(|session| !session.0.is_empty()).map(Token::parse).transpose();
+        let admitted = token.and_then(|token| match &request {
+            _ if self.clients.pending.len() >= MAX_PENDING => Err(Refusal::Busy),
+            Request::Search(search) if search.name.len() > MAX_NAME_BYTES => {
+                Err(Refusal::TooLarge(format!("a name to search for may be {MAX_NAME_BYTES} bytes at most")))
+            }
+            _ => Ok(token),
+        });
+        match admitted {
+            Ok(token) => {
+                self.clients.pending.insert(number, Pending { request, token, deadline: self.now + PATIENCE });
+                self.pursue(number);
+            }
+            Err(refusal) => {
+                let session = session.cloned().unwrap_or_else(|| self.token().session());
+                self.actions.push(Action::Respond { ticket: Ticket(number), response: Response { session, result: Err(refusal) } });
+            }
+        }
+        Ticket(number)
+    }
+
+    /// Answers a request if that can be done now, and otherwise sets about it.
+    fn pursue(&mut self, number: u64) {
+        let Some(pending) = self.clients.pending.get(&number) else { return };
+        let (query, behind) = (self.query_for(&pending.request), self.is_behind(pending.token.as_ref()));
+        let deadline = pending.deadline;
+        if !self.has_pocket() {
+            let first_word = self.started + FIRST_WORD;
+            let is_local = matches!(pending.request, Request::Status);
+            if !is_local && self.now < deadline && (behind || self.now < first_word) {
+                return self.timers.set(Timer::Requests, if behind { deadline } else { first_word });
+            }
+            let answer = query.filter(|_| !behind).map(|query| self.answer(&query));
+            return self.respond(number, answer.unwrap_or_default());
+        }
+        let unsure = !matches!(pending.request, Request::Status) && (behind || !self.clients.vouched_for);
+        match (query.or(unsure.then_some(Query::Nothing)), self.upstream) {
+            (Some(query), hub) if self.now < deadline && self.subscribed => {
+                hub.into_iter().for_each(|hub| self.send(hub, ToHub::Query(number, query.clone())));
+                self.timers.set(Timer::Requests, deadline);
+            }
+            _ => self.respond(number, Answer::Nothing),
+        }
+    }
+
+    fn query_for(&self, request: &Request) -> Option<Query> {
+        let keep = |record: RecordId| self.pocket.grip(record).is_none().then_some(Query::Keep(record));
+        match request {
+            Request::Create(_) | Request::Edit(..) if !self.has_pocket() => None,
+            Request::Create(create) => create.about.and_then(keep),
+            Request::Edit(record, _) => keep(*record),
+            &(Request::Read(record) | Request::Fetch(record)) => {
+                let kept = self.pocket.grip(record).is_some_and(|grip| grip != Grip::Blind);
+                let kept_with = kept.then(|| self.pocket.body_ids(&*self.disk, record));
+                Some(Query::Read { record, kept_with, fetch: matches!(request, Request::Fetch(_)) })
+            }
+            Request::Search(search) => Some(Query::Search(search.clone())),
+            Request::List(list) => Some(Query::List(list.clone())),
+            _ => None,
+        }
+    }
+
+    /// The hub has changed.
+    pub(crate) fn ask_again(&mut self) {
+        self.clients.pending.keys().copied().collect::<Vec<_>>().into_iter().for_each(|number| self.pursue(number));
+    }
+
+    pub(crate) fn expire_requests(&mut self) {
+        for (number, deadline) in self.clients.pending.iter().map(|(&n, pending)| (n, pending.deadline)).collect::<Vec<_>>() {
+            if deadline <= self.now || !self.has_pocket() {
+                self.pursue(number);
+            } else {
+                self.timers.set(Timer::Requests, deadline);
+            }
+        }
+    }
+
+    pub(crate) fn take_reply(&mut self, number: u64, answer: Answer) {
+        self.clients.vouched_for |= self.upstream != Some(LOCAL);
+        // An answer may be shown only if the refresh before it was taken.
+        self.respond(number, if self.subscribed { answer } else { Answer::Nothing });
+    }
+
+    fn respond(&mut self, number: u64, answer: Answer) {
+        let Some(Pending { request, token, .. }) = self.clients.pending.remove(&number) else { return };
+        if self.clients.pending.is_empty() {
+            self.timers.cancel(Timer::Requests);
+        }
+        let behind = self.is_behind(token.as_ref());
+        let result = match request {
+            Request::Status => Ok(Reply::Status(Box::new(self.status(behind)))),
+            _ if behind => Err(Refusal::CatchingUp),
+            Request::Create(create) => self.create(create).map(Reply::Written),
+            Request::Edit(record, edit) => self.edit(record, edit).map(Reply::Written),
+            Request::Read(record) | Request::Fetch(record) => Ok(Reply::Reading(self.read(record, answer))),
+            Request::Search(search) => Ok(Reply::Found(self.search(&search, answer))),
+            Request::List(list) => Ok(Reply::Listing(self.list(&list, answer))),
+            Request::Stage(update) => self.stage(update).map(Reply::Stage),
+            Request::Release(record) => self.release(record),
+            Request::DeclareLost(device) => self.declare(device, Rulings { lost: [device].into(), ..Rulings::default() }),
+            Request::Revoke(device) => self.declare(device, Rulings { revoked: [device].into(), ..Rulings::default() }),
+        };
+        let session = token.filter(|_| behind).unwrap_or_else(|| self.token()).session();
+        self.actions.push(Action::Respond { ticket: Ticket(number), response: Response { session, result } });
+    }
+
+    fn stage(&self, id: UpdateId) -> Result<Stage, Refusal> {
+        match self.outbox.get(id) {
+            Some(own) => Ok(own.standing().stage()),
+            // Only a settled write leaves the outbox.
+            None if self.outbox.pen.written.has(id) => Ok(Stage::Lasting),
+            None => Err(Refusal::NotWrittenHere),
+        }
+    }
+
+    fn release(&mut self, record: RecordId) -> Result<Reply, Refusal> {
+        let unsafe_write = self.outbox.writes().any(|own| own.record == record && own.standing() < Standing::Custodied);
+        if unsafe_write || self.outbox.beyond().any(|update| update.record() == record && self.has_pocket()) {
+            return Err(Refusal::NotCustodied);
+        }
+        self.pocket.release(&mut *self.disk, record);
+        Ok(Reply::Done)
+    }
+
+    fn declare(&mut self, device: DeviceId, rulings: Rulings) -> Result<Reply, Refusal> {
+        if self.me.role != Role::Shelter {
+            return Err(Refusal::NotAShelter);
+        }
+        if device == self.me.device || self.roll.get(device).is_none() {
+            return Err(Refusal::Invalid(format!("no other device of this fleet is known here as number {device}")));
+        }
+        self.rule(rulings);
+        Ok(Reply::Done)
+    }
+}

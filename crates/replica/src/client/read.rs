@@ -1,0 +1,111 @@
+//! Reads, searches and lists: a hub's answer, if there is one, together with what this device has itself.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use floodline_api::{Found, Hit, List, Listing, MAX_RESULTS, Reading, Scope, Search};
+use floodline_names::{THRESHOLD, similarity};
+use floodline_record::{Record, RecordId};
+
+use crate::Replica;
+use crate::index::{Match, headline};
+use crate::link::LOCAL;
+use crate::link::message::Answer;
+use crate::member::{Grip, Pocket};
+
+impl Replica {
+    /// The neighbour whose answers this device shows.
+    fn source(&self) -> Option<String> {
+        let hub = self.upstream.filter(|&hub| hub != LOCAL && self.has_pocket())?;
+        self.peer(hub).map(|peer| self.roll.name(peer.device))
+    }
+
+    /// Whether the pocket's copy of a record is as good as a hub's.
+    fn keeps(&self, id: RecordId) -> bool {
+        self.pocket.grip(id).is_some_and(|grip| grip != Grip::Blind)
+    }
+
+    /// The record to show, given the hub's copy, and whose it is.
+    fn choose(&self, id: RecordId, theirs: Option<Record>) -> Option<(Record, Option<String>)> {
+        match theirs {
+            Some(theirs) if !self.keeps(id) => Some((self.with_own_writes(id, Some(theirs))?, self.source())),
+            _ => self.own_copy(id).filter(|record| record.version.updates > 0).map(|record| (record, None)),
+        }
+    }
+
+    pub(super) fn read(&mut self, id: RecordId, answer: Answer) -> Reading {
+        let (theirs, mut bodies) = match answer {
+            Answer::Copy { record, bodies } => (record, bodies),
+            _ => (None, BTreeMap::new()),
+        };
+        if let Some(theirs) = theirs.as_ref().filter(|_| self.has_pocket()) {
+            self.clients.last_copy = Some((id, theirs.clone(), self.pocket.cut.frontier.clone()));
+        }
+        let Some((record, copy_of)) = self.choose(id, theirs) else { return Reading::UnavailableHere };
+        let needed = record.bodies();
+        bodies.retain(|id, body| needed.get(id) == Some(&body.digest(*id)));
+        if self.keeps(id) && self.has_room_to_spare() {
+            bodies.iter().for_each(|(&by, body)| Pocket::put_body(&mut *self.disk, id, by, body));
+        }
+        for (by, digest) in needed {
+            if !bodies.contains_key(&by) {
+                bodies.extend(Pocket::body(&*self.disk, id, by).or_else(|| self.body(by, digest)).map(|body| (by, body)));
+            }
+        }
+        let view = self.view(id, &record, &bodies, copy_of);
+        if view.kind.is_some() && view.pending.is_empty() { Reading::Whole(view) } else { Reading::Partial(view) }
+    }
+
+    /// The records that this device must add to an answer: those with writes that the hub does not have
+    /// yet, and, if the hub does not have every record, all that it keeps.
+    fn own_records(&self, scope: Scope) -> BTreeSet<RecordId> {
+        let kept = self.pocket.records().filter(|_| scope != Scope::AllArrived);
+        self.outbox.beyond().map(|update| update.record()).chain(kept).collect()
+    }
+
+    pub(super) fn search(&self, search: &Search, answer: Answer) -> Found {
+        let (mut matches, scope) = match answer {
+            Answer::Matches { matches, complete } => (matches, if complete { Scope::AllArrived } else { Scope::Recent }),
+            _ => (Vec::new(), Scope::OwnRecords),
+        };
+        let mut seen: BTreeSet<_> = matches.iter().map(|found| (found.record, found.field.clone(), found.name.clone())).collect();
+        let mut own = Vec::new();
+        for (record, copy) in self.own_records(scope).into_iter().filter_map(|id| Some((id, self.own_copy(id)?))) {
+            for (field, name) in copy.names() {
+                let score = similarity(&search.name, &name);
+                if score >= THRESHOLD && seen.insert((record, field.into(), name.clone())) {
+                    own.push(Match { record, field: field.into(), name, score, copy: None });
+                }
+            }
+        }
+        matches.splice(0..0, own);
+        matches.sort_by(|a, b| b.score.total_cmp(&a.score));
+
+        let mut listed = BTreeSet::new();
+        let hits = matches.into_iter().filter_map(|Match { record, field, name, score, copy }| {
+            let chosen = self.choose(record, copy);
+            let current = chosen.as_ref().is_none_or(|(copy, _)| copy.names_in(&field).any(|held| held == name));
+            let summary = chosen.filter(|_| current).map(|(copy, of)| self.view(record, &headline(copy, &field), &BTreeMap::new(), of));
+            (current && listed.insert((record, field.clone()))).then_some(Hit { record, field, name, score, summary })
+        });
+        let hits = hits.take(search.limit.clamp(1, MAX_RESULTS) as usize).collect();
+        Found { hits, coverage: self.coverage(scope, self.source()) }
+    }
+
+    pub(super) fn list(&self, list: &List, answer: Answer) -> Listing {
+        let (theirs, mut next, scope) = match answer {
+            Answer::Page { records, next, complete } => (records, next, if complete { Scope::AllArrived } else { Scope::Recent }),
+            _ => (Vec::new(), None, Scope::OwnRecords),
+        };
+        let own = self.own_records(scope).into_iter().filter(|&id| Some(id) > list.after && next.is_none_or(|next| id <= next));
+        let page: BTreeMap<_, _> = own.map(|id| (id, None)).chain(theirs.into_iter().map(|(id, copy)| (id, Some(copy)))).collect();
+        let mut views = page.into_iter().filter_map(|(id, theirs)| {
+            let (record, of) = self.choose(id, theirs)?;
+            (record.origin?.kind == list.kind).then(|| self.view(id, &record, &BTreeMap::new(), of))
+        });
+        let records: Vec<_> = views.by_ref().take(list.limit.clamp(1, MAX_RESULTS) as usize).collect();
+        if views.next().is_some() {
+            next = records.last().map(|view| view.id);
+        }
+        Listing { records, next, coverage: self.coverage(scope, self.source()) }
+    }
+}

@@ -1,0 +1,103 @@
+//! Telling an old disk from a restart, by what clients and neighbours remember.
+
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use floodline_api::{Refusal, Session};
+use floodline_fleet::Role;
+use floodline_record::{DeviceId, UpdateId};
+use serde::{Deserialize, Serialize};
+
+use crate::link::message::Bond;
+use crate::rows::{decode, encode};
+use crate::timers::Timer;
+use crate::vector::{Heads, Vector};
+use crate::{LinkId, Millis, Replica};
+
+/// For this long after a start, whatever a shelter's camp has is taken to be what the shelter had.
+const SUSPECT_AFTER_START: Millis = Millis::minutes(5);
+/// A hub that takes longer than this to catch up lets a keeper take over meanwhile.
+const LAGGING_AFTER: Millis = Millis::seconds(5);
+
+/// What a client has been shown and has written at one device.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Token {
+    device: DeviceId,
+    frontier: Vector,
+    last_write: Option<UpdateId>,
+}
+
+impl Token {
+    pub fn parse(session: &Session) -> Result<Self, Refusal> {
+        let token = URL_SAFE_NO_PAD.decode(&session.0).ok().and_then(|bytes| decode(&bytes));
+        token.ok_or_else(|| Refusal::Invalid("that is not a session token: send back the last one, or none".into()))
+    }
+
+    pub fn session(&self) -> Session {
+        Session(URL_SAFE_NO_PAD.encode(encode(self)))
+    }
+}
+
+/// What neighbours remember of this device.
+#[derive(Default)]
+pub(crate) struct Past {
+    /// What a shelter's log must have had.
+    vector: Vector,
+    since: Millis,
+    /// What the device must have written.
+    pub heads: Heads,
+}
+
+impl Replica {
+    pub(super) fn token(&self) -> Token {
+        Token { device: self.me.device, frontier: self.view_frontier().clone(), last_write: self.outbox.pen.last }
+    }
+
+    fn remembers(&self, write: UpdateId) -> bool {
+        self.outbox.pen.written.has(write) || self.view_heads().has(write)
+    }
+
+    /// Whether this device's view is behind what it is known to have had. Another device's token says nothing.
+    pub(super) fn is_behind(&self, token: Option<&Token>) -> bool {
+        let behind = |token: &Token| {
+            token.device == self.me.device
+                && !(self.view_vector().covers(&token.frontier) && token.last_write.is_none_or(|id| self.remembers(id)))
+        };
+        let forgotten = self.past.heads.iter().any(|(writer, seq)| !self.remembers(UpdateId { writer, seq }));
+        forgotten || self.is_catching_up() || token.is_some_and(behind)
+    }
+
+    pub(crate) fn is_catching_up(&self) -> bool {
+        !self.log.vector().covers(&self.past.vector)
+    }
+
+    pub(crate) fn is_lagging(&self) -> bool {
+        self.is_catching_up() && self.now - self.past.since >= LAGGING_AFTER
+    }
+
+    /// A peer has said what it has.
+    pub(crate) fn learn_of_past(&mut self, id: LinkId, theirs: &Vector) {
+        if self.me.role != Role::Shelter {
+            return;
+        }
+        let in_camp = self.peer(id).is_some_and(|peer| peer.bond == Bond::Camp);
+        let suspect = in_camp && self.now - self.started < SUSPECT_AFTER_START;
+        let mut missing = theirs.beyond(self.log.vector());
+        missing.retain(|stream, _| suspect || stream.0.device == self.me.device);
+        if !missing.is_empty() {
+            if !self.is_catching_up() {
+                self.past.since = self.now;
+            }
+            self.past.vector.merge(&missing);
+            self.timers.set(Timer::Duty, self.past.since + LAGGING_AFTER);
+        }
+    }
+
+    /// The log has grown, and may have caught up.
+    pub(crate) fn review_past(&mut self) {
+        if !self.past.vector.is_empty() && !self.is_catching_up() {
+            self.past.vector = Vector::default();
+            self.reconsider();
+            self.timers.set(Timer::Requests, self.now);
+        }
+    }
+}

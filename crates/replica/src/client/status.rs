@@ -1,0 +1,83 @@
+//! How the device is doing, for its operator.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use floodline_api::{Contact, Neighbour, Status, Traffic};
+use floodline_disk::Table;
+
+use crate::custody::Standing;
+use crate::duty::Duty;
+use crate::{Millis, Replica};
+
+/// Counts since this start.
+#[derive(Default)]
+pub(crate) struct Tally {
+    pub contact: Traffic,
+    pub camp: Traffic,
+    pub refused_writes: u64,
+    pub refused_carries: u64,
+    /// The latest first, each with when it ended.
+    pub contacts: VecDeque<(Millis, Contact)>,
+}
+
+fn purpose(table: Table) -> &'static str {
+    match table {
+        Table::Outbox | Table::Retries => "own writes",
+        Table::Pocket | Table::PocketJournal | Table::PocketBodies => "own records",
+        Table::Slices | Table::Shelf => "summaries",
+        Table::Loose | Table::Waiting | Table::Parcels | Table::Manifest | Table::BodyIndex => "bodies",
+        Table::Records | Table::Names => "index",
+        Table::State | Table::Notices => "vectors, scores and receipts",
+        Table::Answers => "spare copies",
+        Table::Desk => "desk",
+    }
+}
+
+impl Replica {
+    pub(super) fn status(&self, catching_up: bool) -> Status {
+        let mut disk = BTreeMap::new();
+        Table::ALL.into_iter().for_each(|table| *disk.entry(purpose(table).into()).or_default() += self.disk.bytes(table));
+        let short_of = |standing| self.outbox.writes().filter(move |own| own.standing() < standing);
+        let neighbours = self.links.iter().filter_map(|(&id, link)| {
+            link.peer.as_ref().map(|peer| Neighbour {
+                name: self.roll.name(peer.device),
+                role: peer.role.name().into(),
+                open_s: (self.now - link.opened).as_seconds(),
+                backlog_bytes: self.backlog_bytes(id),
+                received_bytes: link.received,
+                sent_bytes: link.sent,
+            })
+        });
+        let ago = |(ended, contact): &(Millis, Contact)| Contact { ended_s_ago: (self.now - *ended).as_seconds(), ..contact.clone() };
+        let duty = match self.duty {
+            Duty::Searching { .. } => "searching",
+            Duty::Hub => "hub",
+            Duty::Member { .. } if self.keeper => "keeper",
+            Duty::Member { .. } => "member",
+            Duty::Carrier => "carrier",
+        };
+        Status {
+            device: self.me.device.0,
+            name: self.me.name.clone(),
+            role: self.me.role.name().into(),
+            camp: self.me.camp.map(|camp| self.roll.camp_name(camp)),
+            duty: duty.into(),
+            catching_up,
+            entries: self.log.vector().iter().map(|(_, n)| u64::from(n)).sum(),
+            neighbours: neighbours.collect(),
+            capacity_bytes: self.disk.capacity(),
+            room_bytes: self.disk.room(),
+            disk,
+            uncustodied: short_of(Standing::Custodied).count() as u64,
+            oldest_uncustodied_s: short_of(Standing::Custodied).map(|own| self.age_of(own.at)).max(),
+            not_lasting: short_of(Standing::Lasting).count() as u64,
+            refused_writes: self.tally.refused_writes,
+            refused_carries: self.tally.refused_carries,
+            contact_traffic: self.tally.contact,
+            camp_traffic: self.tally.camp,
+            recent_contacts: self.tally.contacts.iter().map(ago).collect(),
+            news: self.camp_news(),
+            scores: self.scores.reach(self.now).iter().map(|(camp, score)| (self.roll.camp_name(camp), score)).collect(),
+        }
+    }
+}

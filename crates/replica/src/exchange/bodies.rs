@@ -1,0 +1,240 @@
+//! Offering bodies, and choosing among a peer's offers.
+//!
+//! Both directions share one radio, so a load waits while a more urgent one is coming the other way.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use floodline_disk::Table;
+
+use crate::cargo::{Hold, Provenance};
+use crate::link::message::{Bond, Load, Message, Offer, Trade, Urgency};
+use crate::roll::Fault;
+use crate::rows::encode;
+use crate::timers::Timer;
+use crate::{LinkId, Millis, Replica};
+
+const MAX_OFFERS: usize = 256;
+/// How much is offered ahead. More would spend a short contact on lists.
+const OFFER_BYTES: u64 = 2 << 20;
+/// What may go ahead of summaries, once bodies have waited several contacts for them.
+const OVERDUE_BYTES: u64 = 512 << 10;
+const OFFER_EVERY: Millis = Millis::seconds(2);
+/// A peer that has been silent for this long is not counted on to bring what it offered.
+const STALLED: Millis = Millis::seconds(5);
+
+#[derive(Default)]
+pub(super) struct Loading {
+    offered: BTreeSet<Load>,
+    /// The offer that the peer has yet to answer.
+    unanswered: Option<Vec<Offer>>,
+    last_offer: Option<Millis>,
+    /// Something has changed since the last offer.
+    stale: bool,
+    /// The last offer left some out.
+    more: bool,
+    /// What the peer wants, most urgent first, each with the offset to start from.
+    wanted: VecDeque<(Offer, u32)>,
+    /// How many of `wanted` may go ahead of summaries.
+    overdue: usize,
+    /// The peer's offer, until it is answered, and whether it is overdue.
+    their_offer: Option<(Vec<Offer>, bool)>,
+    has_answered: bool,
+    expected: BTreeMap<Load, Offer>,
+}
+
+impl Loading {
+    pub fn take_offer(&mut self, offers: Vec<Offer>, overdue: bool) -> Result<(), Fault> {
+        let flooding = offers.len() > MAX_OFFERS || self.expected.len() > 16 * MAX_OFFERS;
+        if flooding || self.their_offer.replace((offers, overdue)).is_some() { Err(Fault::Overloaded) } else { Ok(()) }
+    }
+
+    pub fn take_want(&mut self, wanted: &[(u16, u32)]) -> Result<(), Fault> {
+        let offers = self.unanswered.take().filter(|offers| wanted.len() <= offers.len()).ok_or(Fault::OutOfTurn)?;
+        for &(index, offset) in wanted {
+            self.wanted.push_back((*offers.get(usize::from(index)).ok_or(Fault::Garbled)?, offset));
+        }
+        self.wanted.make_contiguous().sort_by_key(|(offer, _)| offer.urgency);
+        self.overdue = self.overdue.min(self.wanted.len());
+        Ok(())
+    }
+
+    pub fn stop_expecting(&mut self, load: Load) {
+        self.expected.remove(&load);
+    }
+
+    pub fn is_overdue(&self) -> bool {
+        self.overdue > 0 && self.unanswered.is_none()
+    }
+
+    pub fn next_wanted(&self) -> Option<Offer> {
+        let &(offer, _) = self.wanted.front()?;
+        let its_turn = self.has_answered && self.expected.values().all(|coming| coming.urgency >= offer.urgency);
+        (its_turn || self.is_overdue()).then_some(offer)
+    }
+
+    fn queued_bytes(&self) -> u64 {
+        self.wanted.iter().map(|(offer, _)| u64::from(offer.bytes)).sum()
+    }
+
+    fn expected_bytes(&self) -> u64 {
+        self.expected.values().map(|offer| u64::from(offer.bytes)).sum()
+    }
+
+    pub fn backlog_bytes(&self) -> u64 {
+        self.queued_bytes() + self.expected_bytes()
+    }
+}
+
+impl Replica {
+    /// What is held, asked for or known to be held elsewhere has changed, so offers may have too.
+    pub(crate) fn cargo_changed(&mut self) {
+        self.exchanges.values_mut().for_each(|exchange| exchange.loading.stale = true);
+    }
+
+    /// What a peer declined long ago, it may want now.
+    pub(crate) fn offer_afresh(&mut self) {
+        for exchange in self.exchanges.values_mut().filter(|exchange| exchange.loading.wanted.is_empty()) {
+            exchange.loading.offered.clear();
+            exchange.loading.stale = true;
+        }
+    }
+
+    pub(super) fn offer(&mut self, id: LinkId) {
+        let exchange = &self.exchanges[&id];
+        let loading = &exchange.loading;
+        let overdue = exchange.overdue && loading.last_offer.is_none() && !exchange.is_drained();
+        if loading.unanswered.is_some() || !(exchange.is_drained() || overdue) {
+            return;
+        }
+        if let Some(last) = loading.last_offer
+            && !(loading.more && loading.queued_bytes() < OFFER_BYTES / 4)
+        {
+            let due = last + if exchange.bond == Bond::Camp { Millis(5 * OFFER_EVERY.0) } else { OFFER_EVERY };
+            if !loading.stale || self.now < due {
+                return if loading.stale { self.timers.set(Timer::Offer, due) };
+            }
+        }
+
+        let first = loading.last_offer.is_none();
+        let mut room = if overdue { OVERDUE_BYTES } else { OFFER_BYTES.saturating_sub(loading.queued_bytes()) };
+        let mut offers = self.offers_for(id);
+        let Some(exchange) = self.exchanges.get_mut(&id) else { return };
+        let loading = &mut exchange.loading;
+        let has_summaries = |offer: &Offer| match offer.load {
+            Load::Parcel(lot) if overdue => exchange.confirmed.has(lot.span),
+            _ => true,
+        };
+        offers.retain(|offer| !loading.offered.contains(&offer.load) && has_summaries(offer));
+        let fit = offers.iter().take(MAX_OFFERS).take_while(|offer| {
+            let fits = room > 0 || offer.urgency == Urgency::Asked;
+            room = room.saturating_sub(offer.bytes.into());
+            fits
+        });
+        let fit = fit.count();
+        (loading.more, loading.stale, loading.last_offer) = (fit < offers.len() || overdue, false, Some(self.now));
+        offers.truncate(fit);
+        // The first offer is made even if empty: the peer waits for it, to know whose loads are more urgent.
+        if first || !offers.is_empty() {
+            loading.offered.extend(offers.iter().map(|offer| offer.load));
+            loading.overdue = if overdue { offers.len() } else { 0 };
+            loading.unanswered = Some(offers.clone());
+            self.send(id, Trade::Offer { offers, overdue });
+        }
+    }
+
+    pub(super) fn answer_offer(&mut self, id: LinkId) {
+        // A hub's summaries come before what others in its camp have to hand over.
+        let heard_lately = |link: &LinkId| self.links.get(link).is_some_and(|link| self.now - link.last_heard < STALLED);
+        let busy = |(link, exchange): (_, &super::Exchange)| exchange.bond == Bond::Far && !exchange.is_drained() && heard_lately(link);
+        let exchange = &self.exchanges[&id];
+        if exchange.loading.their_offer.is_none() {
+            return;
+        }
+        if exchange.bond == Bond::Aside && self.exchanges.iter().any(busy) {
+            return self.timers.set(Timer::Offer, self.now + OFFER_EVERY);
+        }
+        let live = self.exchanges.iter().filter(|&(link, _)| heard_lately(link));
+        let coming: BTreeSet<_> = live.flat_map(|(_, exchange)| exchange.loading.expected.keys().copied()).collect();
+        let mut promised: u64 = self.exchanges.values().map(|exchange| exchange.loading.expected_bytes()).sum();
+
+        let their_offer = self.exchanges.get_mut(&id).and_then(|exchange| exchange.loading.their_offer.take());
+        let (mut wanted, mut expected) = (Vec::new(), Vec::new());
+        for (index, offer) in their_offer.into_iter().flat_map(|(offers, _)| offers).enumerate() {
+            if coming.contains(&offer.load) || !self.lacks(offer.load) {
+                continue;
+            }
+            if self.has_room_for(offer.urgency, promised + u64::from(offer.bytes)) {
+                promised += u64::from(offer.bytes);
+                wanted.push((index as u16, self.partials.offset(offer.load, offer.bytes)));
+                expected.push((offer.load, offer));
+            } else if offer.urgency < Urgency::Spare {
+                self.tally.refused_carries += 1;
+            }
+        }
+        if let Some(exchange) = self.exchanges.get_mut(&id) {
+            exchange.loading.expected.extend(expected);
+            exchange.loading.has_answered = true;
+        }
+        self.send(id, Trade::Want(wanted));
+    }
+
+    fn lacks(&self, load: Load) -> bool {
+        match load {
+            Load::Parcel(lot) => self.log.retains(lot.span) && !self.hold.held().covers(lot),
+            Load::Body(_) | Load::Report(..) => self.lacks_answer(load),
+            Load::Slice(_) => false,
+        }
+    }
+
+    pub(super) fn next_load(&mut self, id: LinkId) -> Option<Message> {
+        let loading = &mut self.exchanges.get_mut(&id)?.loading;
+        loading.next_wanted()?;
+        let (Offer { load, bytes: length, .. }, offset) = loading.wanted.pop_front()?;
+        loading.overdue = loading.overdue.saturating_sub(1);
+        let bytes = match load {
+            Load::Parcel(lot) => self.disk.get(Table::Parcels, &encode(&lot)),
+            _ => self.answer_bytes(load),
+        };
+        match bytes {
+            // Two shelters' reports on one inquiry differ, so only a parcel or a body can be resumed.
+            Some(bytes) if bytes.len() == length as usize && !matches!(load, Load::Report(..)) => self.start_load(id, load, bytes, offset),
+            Some(bytes) => self.start_load(id, load, bytes, 0),
+            None => Some(Trade::Withdrawn(load).into()),
+        }
+    }
+
+    /// Returns whether it was of use.
+    pub(super) fn take_load(&mut self, id: LinkId, load: Load, bytes: &[u8]) -> Result<bool, Fault> {
+        let exchange = self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?;
+        let (offer, bond) = (exchange.loading.expected.remove(&load).ok_or(Fault::OutOfTurn)?, exchange.bond);
+        exchange.loading.offered.insert(load);
+        if !self.lacks(load) || !self.has_room_for(offer.urgency, bytes.len() as u64) {
+            return Ok(false);
+        }
+        if let Load::Parcel(lot) = load {
+            let bodies = Hold::verify(&*self.disk, &mut self.log, &self.roll, lot, bytes)?;
+            let provenance = match offer.urgency {
+                Urgency::Custody if bond == Bond::Camp => Provenance::Native,
+                Urgency::Spare | Urgency::Spread => Provenance::Spare,
+                _ => Provenance::Charge,
+            };
+            self.hold.stow(&mut *self.disk, lot, bytes, &bodies, provenance, self.now);
+            // A writer may be waiting for this receipt, and the carrier may leave at any moment.
+            let delay = if offer.urgency == Urgency::Custody { Millis(0) } else { Millis::seconds(4) };
+            self.timers.set(Timer::PublishHoldings, self.now + delay);
+            self.send(id, Trade::Got(load));
+        } else {
+            self.take_answer(load, bytes)?;
+        }
+        self.cargo_changed();
+        self.review_wishes();
+        self.timers.set(Timer::MakeRoom, self.now + Millis::seconds(1));
+        Ok(true)
+    }
+
+    pub(super) fn note_got(&mut self, id: LinkId, load: Load) {
+        if let Load::Parcel(lot) = load {
+            self.note_handed(id, lot);
+        }
+    }
+}

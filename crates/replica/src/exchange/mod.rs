@@ -1,0 +1,221 @@
+//! An exchange: what two devices that keep logs send each other, and in what order.
+//!
+//! Summaries go first, then notices, then bodies. A contact can end at any byte.
+
+mod bodies;
+mod pieces;
+mod summaries;
+
+use std::collections::BTreeSet;
+
+use floodline_fleet::Role;
+
+use self::bodies::Loading;
+pub(crate) use self::pieces::Partials;
+use self::pieces::{Incoming, Outgoing};
+use self::summaries::{Feeding, Following};
+use crate::board::{Pin, Versions};
+use crate::link::Shared;
+use crate::link::message::{Bond, Message, Trade};
+use crate::roll::Fault;
+use crate::timers::Timer;
+use crate::vector::Vector;
+use crate::{LinkId, Millis, Replica};
+
+/// After this many contacts in a row have ended before their summaries did, the next lets notices and
+/// a few bodies go first. Otherwise an overloaded camp would never hear that it can let anything go.
+const MAX_STARVED_CONTACTS: u32 = 3;
+
+pub(crate) struct Exchange {
+    pub bond: Bond,
+    shared: Shared,
+    /// What the peer has on its disk, as far as it has said.
+    pub confirmed: Vector,
+    /// While the peer follows this log.
+    feeding: Option<Feeding>,
+    /// While this device follows the peer's log.
+    following: Option<Following>,
+    /// This device stopped following for lack of room.
+    paused: bool,
+    /// The peer's versions of notices, once it has joined.
+    pub their_notices: Option<Versions>,
+    pub notices_due: BTreeSet<Pin>,
+    drained: bool,
+    peer_drained: bool,
+    overdue: bool,
+    loading: Loading,
+    outgoing: Option<Outgoing>,
+    incoming: Option<Incoming>,
+    /// Bytes of pieces that are not yet counted as useful or not.
+    pub uncharged: u64,
+}
+
+impl Exchange {
+    pub fn is_drained(&self) -> bool {
+        self.drained && self.peer_drained
+    }
+}
+
+impl Replica {
+    /// Gets everything that a contact could take into the form in which it travels.
+    pub(crate) fn prepare_for_contact(&mut self, bond: Bond) {
+        if bond == Bond::Far {
+            self.seal_all();
+            self.close_inquiry();
+        }
+        self.publish_holdings();
+    }
+
+    pub(crate) fn has_contact(&self) -> bool {
+        self.exchanges.values().any(|exchange| exchange.bond != Bond::Camp)
+    }
+
+    pub(crate) fn start_exchange(&mut self, id: LinkId, shared: Shared) {
+        let Some(bond) = self.peer(id).map(|peer| peer.bond).filter(|_| !self.exchanges.contains_key(&id)) else { return };
+        let versions = self.board.versions(false);
+        let same_board = shared.board.is_some();
+        let exchange = Exchange {
+            bond,
+            shared,
+            confirmed: Vector::default(),
+            feeding: None,
+            following: None,
+            paused: false,
+            their_notices: None,
+            notices_due: versions.keys().copied().collect(),
+            drained: false,
+            peer_drained: false,
+            overdue: bond == Bond::Far && self.starved_contacts >= MAX_STARVED_CONTACTS,
+            loading: Loading::default(),
+            outgoing: None,
+            incoming: None,
+            uncharged: 0,
+        };
+        self.exchanges.insert(id, exchange);
+        let follow = self.should_follow(id).then(|| self.follow(id));
+        self.send(id, Trade::Join { follow, versions: (!same_board).then_some(versions) });
+        self.pass_on_waiting(id);
+        self.timers.set(Timer::Tidy, self.now + crate::TIDY_EVERY);
+    }
+
+    fn should_follow(&self, id: LinkId) -> bool {
+        match self.exchanges.get(&id).map(|exchange| exchange.bond) {
+            Some(Bond::Far) => true,
+            Some(Bond::Camp) => self.upstream != Some(id) || self.keeper,
+            Some(Bond::Aside) => self.me.role == Role::Shelter,
+            None => false,
+        }
+    }
+
+    /// Returns whether nothing was left to do.
+    pub(crate) fn end_exchange(&mut self, id: LinkId) -> bool {
+        self.keep_partial(id);
+        let Some(exchange) = self.exchanges.remove(&id) else { return false };
+        if exchange.bond == Bond::Far {
+            let starved = !exchange.is_drained() && !exchange.overdue;
+            self.starved_contacts = if starved { self.starved_contacts + 1 } else { 0 };
+            self.timers.set(Timer::MakeRoom, self.now + Millis::seconds(1));
+        }
+        self.cargo_changed();
+        exchange.is_drained() && exchange.loading.backlog_bytes() == 0
+    }
+
+    pub(crate) fn trade(&mut self, id: LinkId, message: Trade) -> Result<(), Fault> {
+        if matches!(message, Trade::Join { .. }) && self.upstream == Some(id) {
+            self.start_exchange(id, Shared::default());
+        }
+        let exchange = self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?;
+        match message {
+            Trade::Join { follow, versions } => {
+                exchange.their_notices = Some(versions.or_else(|| exchange.shared.board.take()).ok_or(Fault::OutOfTurn)?);
+                follow.map_or(Ok(()), |follow| self.start_feeding(id, follow))?;
+            }
+            Trade::Follow(follow) => self.start_feeding(id, follow)?,
+            Trade::Unfollow => exchange.feeding = None,
+            Trade::Have(grown) => self.note_confirmed(id, &grown)?,
+            Trade::Drained => {
+                exchange.peer_drained = true;
+                self.reconsider();
+            }
+            Trade::Base(base) => self.take_base(id, base)?,
+            Trade::Entry(entry) => self.take_entry(id, &entry)?,
+            Trade::Sealed(through) if self.upstream == Some(id) => self.seal(through),
+            Trade::Sealed(_) => return Err(Fault::OutOfTurn),
+            Trade::Waiting(handed) => self.take_waiting(id, *handed)?,
+            Trade::Piece(piece) => self.take_piece(id, piece)?,
+            Trade::Offer { offers, overdue } => exchange.loading.take_offer(offers, overdue)?,
+            Trade::Want(wanted) => exchange.loading.take_want(&wanted)?,
+            Trade::Got(load) => self.note_got(id, load),
+            Trade::Withdrawn(load) => exchange.loading.stop_expecting(load),
+        }
+        Ok(())
+    }
+
+    /// Moves every exchange on, after whatever has happened.
+    pub(crate) fn advance_exchanges(&mut self) {
+        for id in self.exchanges.keys().copied().collect::<Vec<_>>() {
+            self.confirm(id);
+            let more = self.next_item(id).is_some() || self.due_notice(id).is_some();
+            let Some(exchange) = self.exchanges.get_mut(&id).filter(|exchange| exchange.their_notices.is_some()) else {
+                continue;
+            };
+            if !exchange.drained && !more && exchange.outgoing.is_none() {
+                exchange.drained = true;
+                self.send(id, Trade::Drained);
+            }
+            self.offer(id);
+            self.answer_offer(id);
+            let exchange = &self.exchanges[&id];
+            if more || exchange.outgoing.is_some() || exchange.loading.next_wanted().is_some() {
+                self.sendable.insert(id);
+            }
+        }
+    }
+
+    /// The next bulk for a link that has room.
+    pub(crate) fn next_bulk(&mut self, id: LinkId) -> Option<Message> {
+        let exchange = self.exchanges.get(&id)?;
+        if exchange.outgoing.is_some() {
+            return self.next_piece(id);
+        }
+        // Once the backlog is through, what is new is small, and a receipt should not wait behind it.
+        if (exchange.overdue || exchange.drained)
+            && let Some(notice) = self.next_notice(id)
+        {
+            return Some(notice);
+        }
+        let jumps_the_queue = self.exchanges.get(&id)?.loading.is_overdue();
+        let first = if jumps_the_queue { self.next_load(id) } else { None };
+        first.or_else(|| self.next_summaries(id)).or_else(|| self.next_notice(id)).or_else(|| self.next_load(id))
+    }
+
+    fn due_notice(&mut self, id: LinkId) -> Option<Pin> {
+        let exchange = self.exchanges.get_mut(&id)?;
+        let theirs = exchange.their_notices.as_ref()?;
+        while let Some(&pin) = exchange.notices_due.first() {
+            if theirs.get(&pin).is_none_or(|&version| version < self.board.version(pin)) {
+                return Some(pin);
+            }
+            exchange.notices_due.remove(&pin);
+        }
+        None
+    }
+
+    fn next_notice(&mut self, id: LinkId) -> Option<Message> {
+        let pin = self.due_notice(id)?;
+        let notice = self.board.get(pin)?.clone();
+        self.exchanges.get_mut(&id)?.their_notices.as_mut()?.insert(pin, notice.version);
+        Some(Message::Notice(notice))
+    }
+
+    /// Bytes that are known to be left to exchange on a link.
+    pub(crate) fn backlog_bytes(&self, id: LinkId) -> u64 {
+        /// About what a summary takes in a slice.
+        const ENTRY_BYTES: u64 = 18;
+        let Some(exchange) = self.exchanges.get(&id) else { return 0 };
+        let lead = |a: &Vector, b: &Vector| a.iter().map(|(s, n)| u64::from(n.saturating_sub(b.get(s)))).sum::<u64>();
+        let outbound = exchange.feeding.as_ref().map_or(0, |_| lead(self.log.vector(), &exchange.confirmed));
+        let inbound = exchange.following.as_ref().map_or(0, |_| lead(&exchange.confirmed, self.log.vector()));
+        (outbound + inbound) * ENTRY_BYTES + exchange.loading.backlog_bytes()
+    }
+}

@@ -1,0 +1,220 @@
+//! Following a peer's log, and feeding one's own to a peer.
+//!
+//! The log goes in the sender's order, so wherever the link is cut, the receiver has everything that
+//! its entries depend on.
+
+use floodline_disk::Table;
+use floodline_fleet::Role;
+
+use crate::link::message::{Bond, Follow, Load, Message, Trade};
+use crate::log::{Base, Entry, Position, Slice};
+use crate::roll::Fault;
+use crate::vector::{Span, Vector};
+use crate::{LinkId, Millis, Replica};
+
+/// The most streams that a peer may claim to have.
+const MAX_STREAMS: usize = 1 << 16;
+/// A small device that has had no slice for this long may skip what its carriers no longer have.
+const STUCK_AFTER: Millis = Millis::hours(48);
+/// A new keeper is sent about this much, which takes half a minute of the camp's radio.
+const NEW_KEEPER_BYTES: u64 = 8 << 20;
+
+pub(super) struct Feeding {
+    /// What the peer has, or has been sent.
+    sent: Vector,
+    /// The peer lacks nothing before this position.
+    from: Position,
+    /// The log's version when nothing was found to send.
+    idle_at: Option<u64>,
+    partial: Vec<(Span, u32)>,
+}
+
+pub(super) struct Following {
+    /// What the peer has been told that this device has, and the log's version then.
+    told: Vector,
+    version: u64,
+    may_skip: bool,
+}
+
+impl Replica {
+    pub(super) fn follow(&mut self, id: LinkId) -> Follow {
+        let exchange = self.exchanges.get_mut(&id).expect("only an exchange is followed");
+        let at_most = match self.me.role {
+            Role::Shelter | Role::Truck => None,
+            _ if self.upstream == Some(id) || self.log.vector().is_empty() => {
+                Some(if self.me.role == Role::Drone { u64::MAX } else { NEW_KEEPER_BYTES }.min(self.disk.capacity() / 5))
+            }
+            _ => (exchange.bond == Bond::Camp || self.now - self.last_slice >= STUCK_AFTER).then_some(u64::MAX),
+        };
+        let vector = self.log.vector();
+        exchange.following = Some(Following { told: vector.clone(), version: self.log.version(), may_skip: at_most.is_some() });
+        exchange.paused = false;
+        let vector = (exchange.shared.vector.as_ref() != Some(vector)).then(|| vector.clone());
+        Follow { vector, partial: self.partials.slices(), at_most }
+    }
+
+    /// Starts or stops following, as this device's duty and room now call for.
+    pub(crate) fn review_following(&mut self, id: LinkId) {
+        let should = self.should_follow(id);
+        let Some(exchange) = self.exchanges.get_mut(&id) else { return };
+        if should && exchange.following.is_none() && !(exchange.paused && self.full) {
+            let follow = self.follow(id);
+            self.send(id, Trade::Follow(follow));
+        } else if !should && exchange.following.take().is_some() {
+            self.send(id, Trade::Unfollow);
+        }
+    }
+
+    /// Refuses the rest of a peer's log for now.
+    fn pause(&mut self, id: LinkId) {
+        if let Some(exchange) = self.exchanges.get_mut(&id) {
+            (exchange.following, exchange.paused) = (None, true);
+        }
+        self.send(id, Trade::Unfollow);
+        self.refuse_carry();
+    }
+
+    pub(super) fn start_feeding(&mut self, id: LinkId, follow: Follow) -> Result<(), Fault> {
+        let exchange = self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?;
+        let mut sent = follow.vector.or_else(|| exchange.shared.vector.clone()).ok_or(Fault::OutOfTurn)?;
+        self.note_confirmed(id, &sent)?;
+        self.learn_of_past(id, &sent);
+        if let Some(bytes) = follow.at_most {
+            let end = self.log.prefix(bytes, |item| !sent.has(item.span), |item| self.is_safe_elsewhere(item.span, Role::Handheld));
+            // Skipping costs the peer its index, so it is not done for nothing.
+            let lacks_some = self.log.items_from(0).take_while(|&(at, _)| at < end).any(|(_, item)| !sent.has(item.span));
+            if lacks_some || !sent.covers(self.log.floor()) {
+                let base = self.log.base_before(&*self.disk, end);
+                sent.merge(&base.vector);
+                self.send(id, Trade::Base(base));
+            }
+        }
+        if let Some(exchange) = self.exchanges.get_mut(&id) {
+            exchange.feeding = Some(Feeding { sent, from: 0, idle_at: None, partial: follow.partial });
+        }
+        Ok(())
+    }
+
+    pub(super) fn note_confirmed(&mut self, id: LinkId, grown: &Vector) -> Result<(), Fault> {
+        let exchange = self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?;
+        exchange.confirmed.merge(grown);
+        if let Some(feeding) = exchange.feeding.as_mut().filter(|feeding| !feeding.sent.covers(grown)) {
+            feeding.sent.merge(grown);
+            feeding.idle_at = None;
+        }
+        if exchange.confirmed.len() > MAX_STREAMS { Err(Fault::Overloaded) } else { Ok(()) }
+    }
+
+    /// Tells a peer what has reached the disk. A hub need not: its keepers get everything from it.
+    pub(super) fn confirm(&mut self, id: LinkId) {
+        let Some(exchange) = self.exchanges.get_mut(&id) else { return };
+        let listens = exchange.bond != Bond::Camp || self.upstream == Some(id);
+        if let Some(following) = exchange.following.as_mut().filter(|f| listens && f.version != self.log.version()) {
+            let grown = self.log.vector().beyond(&following.told);
+            following.told.merge(&grown);
+            following.version = self.log.version();
+            if !grown.is_empty() {
+                self.send(id, Trade::Have(grown));
+            }
+        }
+    }
+
+    pub(crate) fn has_caught_up_with(&self, id: LinkId) -> bool {
+        let exchange = self.exchanges.get(&id).filter(|exchange| exchange.peer_drained && exchange.following.is_some());
+        exchange.is_some_and(|exchange| self.log.vector().covers(&exchange.confirmed))
+    }
+
+    /// The first item that the peer lacks and could take.
+    pub(super) fn next_item(&mut self, id: LinkId) -> Option<Position> {
+        let exchange = self.exchanges.get_mut(&id)?;
+        let feeding = exchange.feeding.as_mut().filter(|feeding| feeding.idle_at != Some(self.log.version()))?;
+        let mut passed_over = false;
+        for (position, item) in self.log.items_from(feeding.from) {
+            if !passed_over {
+                // Stay on a loose entry's position, which a longer slice may take.
+                feeding.from = position;
+            }
+            if !feeding.sent.has(item.span) {
+                if (item.sealed || exchange.bond == Bond::Camp) && feeding.sent.admits(item.span, &item.needs) {
+                    return Some(position);
+                }
+                passed_over = true;
+            }
+        }
+        feeding.idle_at = Some(self.log.version());
+        None
+    }
+
+    /// Sealing moves entries to earlier positions, which a feed may have passed.
+    pub(crate) fn rewind_feeds(&mut self) {
+        self.exchanges.values_mut().filter_map(|exchange| exchange.feeding.as_mut()).for_each(|feeding| feeding.from = 0);
+    }
+
+    pub(super) fn next_summaries(&mut self, id: LinkId) -> Option<Message> {
+        let position = self.next_item(id)?;
+        let (_, item) = self.log.items_from(position).next()?;
+        let (span, key) = (item.span, position.to_be_bytes());
+        let feeding = self.exchanges.get_mut(&id)?.feeding.as_mut()?;
+        feeding.sent.raise(span.stream, span.last);
+        if !item.sealed {
+            return crate::rows::Rows::load(&*self.disk, Table::Loose, &key).map(|entry| Trade::Entry(entry).into());
+        }
+        let offset = feeding.partial.iter().find(|(partial, _)| *partial == span).map_or(0, |&(_, offset)| offset);
+        self.start_load(id, Load::Slice(span), self.disk.get(Table::Slices, &key)?, offset)
+    }
+
+    /// Whether an item from this peer should go into the log. `bytes` is all that it may take on disk.
+    fn wants_item(&mut self, id: LinkId, span: Span, needs: &Vector, bytes: u64, whole: bool) -> Result<bool, Fault> {
+        self.note_confirmed(id, &[(span.stream, span.last)].into_iter().collect())?;
+        if self.log.vector().has(span) || self.exchanges[&id].following.is_none() {
+            return Ok(false);
+        }
+        // What is already on its way when a device follows again may come too soon. It will be sent again.
+        if !self.log.vector().admits(span, needs) {
+            return Ok(false);
+        }
+        let fits = if whole { self.has_room_to_carry(bytes) } else { self.has_room_for_summaries(bytes) };
+        if !fits {
+            self.pause(id);
+        }
+        Ok(fits)
+    }
+
+    pub(super) fn take_entry(&mut self, id: LinkId, entry: &Entry) -> Result<(), Fault> {
+        entry.verify(&self.roll)?;
+        if self.wants_item(id, entry.place.into(), &entry.needs, entry.write.bytes(), true)? {
+            self.append(entry)?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether it brought anything.
+    pub(super) fn take_slice(&mut self, id: LinkId, span: Span, bytes: &[u8]) -> Result<bool, Fault> {
+        if self.log.vector().has(span) {
+            return Ok(false);
+        }
+        let slice = Slice::verify(bytes, &self.roll)?;
+        let indexed: usize = slice.updates.iter().filter(|update| update.is_create()).map(|update| update.weight() / 2).sum();
+        if !self.wants_item(id, slice.span, &slice.needs, (4 * bytes.len() + indexed) as u64, false)? {
+            return Ok(false);
+        }
+        let new = self.log.add_slice(&mut *self.disk, &slice, bytes)?;
+        self.traffic(id).updates += new.len() as u64;
+        self.last_slice = self.now;
+        self.log_grew(&new);
+        self.review_wishes();
+        Ok(true)
+    }
+
+    pub(super) fn take_base(&mut self, id: LinkId, base: Base) -> Result<(), Fault> {
+        let following = self.exchanges.get(&id).and_then(|exchange| exchange.following.as_ref());
+        if following.is_some_and(|following| following.may_skip) && !self.log.vector().covers(&base.vector) {
+            self.note_confirmed(id, &base.vector)?;
+            self.log.skip_to(&mut *self.disk, base);
+            self.index.start_over(&mut *self.disk, &self.log, self.now);
+            self.restart_subscriptions();
+            self.log_grew(&[]);
+        }
+        Ok(())
+    }
+}

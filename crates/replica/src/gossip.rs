@@ -1,0 +1,162 @@
+//! Publishing this device's notices, and passing on everyone's.
+
+use std::sync::Arc;
+
+use floodline_fleet::{Certificate, Role};
+use rand_chacha::rand_core::RngCore;
+use serde::Serialize;
+
+use crate::board::{Content, Notice, Pin, Topic, Versions};
+use crate::link::message::Message;
+use crate::roll::{Fault, Rulings};
+use crate::timers::Timer;
+use crate::{LinkId, Millis, Replica};
+
+/// Receipts come in bursts, and are looked at together.
+const EVIDENCE_DELAY: Millis = Millis::seconds(5);
+
+impl Replica {
+    /// Pins a notice of this device's, unless the last one says the same.
+    pub(crate) fn publish(&mut self, topic: Topic, content: &impl Serialize) {
+        let pin = (topic, self.me.device);
+        if !self.board.get(pin).is_some_and(|notice| notice.says(content)) {
+            self.publish_above(self.board.version(pin), topic, content);
+        }
+    }
+
+    fn publish_above(&mut self, version: u64, topic: Topic, content: &impl Serialize) {
+        // The random low bits keep a device with an old disk from giving one version to two notices.
+        let version = (version | 0xffff).saturating_add(1 + u64::from(self.rng.next_u32() as u16));
+        let notice = Notice::sign(&self.enrolment.secret, (topic, self.me.device), version, content);
+        if let Some(content) = notice.read() {
+            self.pin(Arc::new(notice), content);
+        }
+    }
+
+    pub(crate) fn publish_holdings(&mut self) {
+        self.timers.cancel(Timer::PublishHoldings);
+        let unsaid = self.hold.held().streams().next().is_some() || self.board.version((Topic::Holdings, self.me.device)) > 0;
+        if self.me.role != Role::Handheld && unsaid {
+            self.publish(Topic::Holdings, &self.hold.held().clone());
+        }
+    }
+
+    fn own(&self, topic: Topic) -> Option<Content> {
+        self.board.get((topic, self.me.device))?.read()
+    }
+
+    /// This device's rulings, and `more`.
+    fn rulings_with(&self, mut more: Rulings) -> Rulings {
+        if let Some(Content::Rulings(own)) = self.own(Topic::Rulings) {
+            more.lost.extend(own.lost);
+            more.revoked.extend(own.revoked);
+        }
+        more
+    }
+
+    /// The certificates that this device has announced, and `more`.
+    fn certificates_with(&self, mut more: Vec<Certificate>) -> Vec<Certificate> {
+        if let Some(Content::Enrolled(own)) = self.own(Topic::Enrolled) {
+            more.extend(own);
+        }
+        more.sort_by_key(|certificate| certificate.claims.device);
+        more.dedup();
+        more
+    }
+
+    pub(crate) fn rule(&mut self, rulings: Rulings) {
+        self.publish(Topic::Rulings, &self.rulings_with(rulings));
+    }
+
+    /// A device that joined after the fleet set out tells everyone, since they must verify its writes.
+    pub(crate) fn announce_self(&mut self) {
+        if !self.roll.is_founder(self.me.device) {
+            self.publish(Topic::Enrolled, &self.certificates_with(vec![self.enrolment.certificate.clone()]));
+        }
+    }
+
+    pub(crate) fn take_notice(&mut self, from: LinkId, notice: Arc<Notice>) -> Result<(), Fault> {
+        let (pin @ (topic, author), version) = (notice.pin, notice.version);
+        self.note_peer_has(from, pin, version);
+        if version <= self.board.version(pin) {
+            let traffic = self.traffic(from);
+            let bytes = traffic.receipts.min(notice.bytes() as u64);
+            (traffic.receipts, traffic.duplicates) = (traffic.receipts - bytes, traffic.duplicates + bytes);
+            return Ok(());
+        }
+        if let (Topic::Enrolled, Some(Content::Enrolled(certificates))) = (topic, notice.read()) {
+            // A certificate proves itself, and the notice's own author may be known by no other.
+            certificates.iter().filter(|c| c.claims.device == author).for_each(|c| _ = self.roll.admit(c));
+        }
+        let content = match notice.verify(&self.roll) {
+            Err(Fault::UnknownSigner) => return Ok(()),
+            verdict => verdict?,
+        };
+        if author == self.me.device {
+            self.outbid(version, content);
+        } else if topic.is_about_the_roll() || (!self.roll.is_revoked(author) && self.has_room_for_notice(notice.bytes())) {
+            self.pin(notice, content);
+        }
+        Ok(())
+    }
+
+    /// Others remember a notice of this device's that its disk does not. What is true now must replace it.
+    fn outbid(&mut self, version: u64, remembered: Content) {
+        match remembered {
+            Content::Enrolled(old) => self.publish_above(version, Topic::Enrolled, &self.certificates_with(old)),
+            Content::Rulings(old) => self.publish_above(version, Topic::Rulings, &self.rulings_with(old)),
+            Content::Asks(_) => self.publish_above(version, Topic::Asks, &self.wishes.asks()),
+            Content::Holdings(_) => self.publish_above(version, Topic::Holdings, &self.hold.held().clone()),
+        }
+    }
+
+    fn pin(&mut self, notice: Arc<Notice>, content: Content) {
+        let pin = notice.pin;
+        self.board.pin(&mut *self.disk, &mut self.roll, notice, content);
+        if pin.0.is_about_the_roll() {
+            for link in self.links.keys().copied().collect::<Vec<_>>() {
+                match self.peer(link).map(|peer| peer.device) {
+                    Some(device) if self.roll.is_revoked(device) => self.drop_link(link, Fault::Revoked),
+                    _ => self.tell_of_roll(link, pin),
+                }
+            }
+        } else {
+            self.exchanges.values_mut().for_each(|exchange| _ = exchange.notices_due.insert(pin));
+        }
+        self.cargo_changed();
+        if pin.0 != Topic::Asks {
+            self.timers.set(Timer::Evidence, self.now + EVIDENCE_DELAY);
+            self.timers.set(Timer::MakeRoom, self.now + Millis::minutes(1));
+        }
+    }
+
+    pub(crate) fn compare_rolls(&mut self, id: LinkId, theirs: Versions) {
+        if let Some(peer) = self.links.get_mut(&id).and_then(|link| link.peer.as_mut()) {
+            peer.roll_versions = Some(theirs);
+        }
+        self.board.versions(true).into_keys().for_each(|pin| self.tell_of_roll(id, pin));
+    }
+
+    /// Notices about the roll go at once, ahead of all bulk.
+    fn tell_of_roll(&mut self, id: LinkId, pin: Pin) {
+        let theirs = self.peer(id).and_then(|peer| peer.roll_versions.as_ref());
+        if let (Some(theirs), Some(notice)) = (theirs, self.board.get(pin).cloned())
+            && theirs.get(&pin).is_none_or(|&version| version < notice.version)
+        {
+            self.note_peer_has(id, pin, notice.version);
+            self.send(id, Message::Notice(notice));
+        }
+    }
+
+    fn note_peer_has(&mut self, id: LinkId, pin: Pin, version: u64) {
+        let versions = if pin.0.is_about_the_roll() {
+            self.links.get_mut(&id).and_then(|link| link.peer.as_mut()?.roll_versions.as_mut())
+        } else {
+            self.exchanges.get_mut(&id).and_then(|exchange| exchange.their_notices.as_mut())
+        };
+        if let Some(versions) = versions.filter(|_| self.roll.get(pin.1).is_some()) {
+            let known = versions.entry(pin).or_default();
+            *known = version.max(*known);
+        }
+    }
+}

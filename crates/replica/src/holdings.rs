@@ -1,0 +1,117 @@
+//! Which places a device holds whole, by range.
+
+use std::collections::BTreeMap;
+
+use floodline_record::Update;
+use serde::{Deserialize, Serialize};
+
+use crate::vector::{Span, Stream};
+
+/// The bodies of creates and of edits travel apart. A create's stays at a few shelters. Edits' bodies
+/// are few and spread to them all, so that whoever holds a record's create has the record whole.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Lane {
+    Creates,
+    Edits,
+}
+
+impl Lane {
+    pub const BOTH: [Lane; 2] = [Lane::Creates, Lane::Edits];
+
+    pub fn of(update: &Update) -> Self {
+        if update.is_create() { Self::Creates } else { Self::Edits }
+    }
+}
+
+/// The updates of one lane within a span.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Lot {
+    pub lane: Lane,
+    pub span: Span,
+}
+
+/// Sorted ranges that neither overlap nor touch. They are encoded as gaps and lengths, which are small.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Vec<u32>", into = "Vec<u32>")]
+struct Ranges(Vec<(u32, u32)>);
+
+impl From<Vec<u32>> for Ranges {
+    fn from(steps: Vec<u32>) -> Self {
+        let mut end = 0_u32;
+        let ranges = steps.chunks_exact(2).map(|pair| {
+            let first = end.saturating_add(pair[0]);
+            end = first.saturating_add(pair[1]);
+            (first, end)
+        });
+        Self(ranges.collect())
+    }
+}
+
+impl From<Ranges> for Vec<u32> {
+    fn from(ranges: Ranges) -> Self {
+        let mut end = 0;
+        let steps = |(first, last)| [first - std::mem::replace(&mut end, last), last - first];
+        ranges.0.into_iter().flat_map(steps).collect()
+    }
+}
+
+impl Ranges {
+    /// The first range that does not end before `n`.
+    fn reaching(&self, n: u32) -> Option<(u32, u32)> {
+        self.0.get(self.0.partition_point(|&(_, last)| last < n)).copied()
+    }
+
+    fn insert(&mut self, first: u32, last: u32) {
+        let from = self.0.partition_point(|&(_, end)| end.saturating_add(1) < first);
+        let to = self.0.partition_point(|&(start, _)| start <= last.saturating_add(1));
+        let joined = self.0[from..to].iter().fold((first, last), |(a, b), &(c, d)| (a.min(c), b.max(d)));
+        self.0.splice(from..to, [joined]);
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Holdings(BTreeMap<Stream, [Ranges; 2]>);
+
+impl Holdings {
+    fn reaching(&self, lot: Lot) -> Option<(u32, u32)> {
+        self.0.get(&lot.span.stream)?[lot.lane as usize].reaching(lot.span.first)
+    }
+
+    pub fn insert(&mut self, lot: Lot) {
+        self.0.entry(lot.span.stream).or_default()[lot.lane as usize].insert(lot.span.first, lot.span.last);
+    }
+
+    pub fn covers(&self, lot: Lot) -> bool {
+        self.reaching(lot).is_some_and(|(first, last)| first <= lot.span.first && lot.span.last <= last)
+    }
+
+    /// The last place up to which it stays the same whether a place is held, from the start of `lot`.
+    pub fn alike_until(&self, lot: Lot) -> u32 {
+        self.reaching(lot).map_or(u32::MAX, |(first, last)| if first <= lot.span.first { last } else { first - 1 })
+    }
+
+    pub fn lots(&self) -> impl Iterator<Item = Lot> + '_ {
+        self.0.iter().flat_map(|(&stream, lanes)| {
+            Lane::BOTH.into_iter().zip(lanes).flat_map(move |(lane, ranges)| {
+                ranges.0.iter().map(move |&(first, last)| Lot { lane, span: Span { stream, first, last } })
+            })
+        })
+    }
+
+    /// The part that is in one stream.
+    pub fn within(&self, stream: Stream) -> Self {
+        Self(self.0.get(&stream).map(|lanes| (stream, lanes.clone())).into_iter().collect())
+    }
+
+    pub fn streams(&self) -> impl Iterator<Item = Stream> + '_ {
+        self.0.keys().copied()
+    }
+}
+
+impl FromIterator<Lot> for Holdings {
+    fn from_iter<I: IntoIterator<Item = Lot>>(lots: I) -> Self {
+        let mut holdings = Self::default();
+        lots.into_iter().for_each(|lot| holdings.insert(lot));
+        holdings
+    }
+}

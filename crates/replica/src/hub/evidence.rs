@@ -1,0 +1,193 @@
+//! Telling writers how safe their writes are, with signed proof.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
+
+use floodline_record::{DeviceId, UpdateId};
+
+use crate::board::Topic;
+use crate::custody::{Holders, Receipt, Standing};
+use crate::holdings::{Holdings, Lane, Lot};
+use crate::link::message::{Awaited, Bond, Evidence, ToHub, ToMember};
+use crate::roll::Fault;
+use crate::timers::Timer;
+use crate::vector::{Place, Span, Stream};
+use crate::{LinkId, Millis, Replica};
+
+/// A new hub hears from its keepers before it concludes that nobody holds a write.
+pub(super) const ROUNDUP_DELAY: Millis = Millis::seconds(10);
+const MAX_AWAITED: usize = 1 << 18;
+const MAX_RECEIPTS: usize = 1 << 12;
+
+type Key = (Lane, Place, LinkId);
+
+#[derive(Default)]
+pub(super) struct Ledger {
+    /// Guests' writes, each with what its writer has been told.
+    awaited: BTreeMap<Key, (UpdateId, Standing)>,
+    /// The latest receipt of each keeper that is here, for each stream.
+    receipts: BTreeMap<Stream, BTreeMap<DeviceId, Receipt>>,
+    /// From these places on, more may be held than when they were last looked at.
+    unreviewed: BTreeMap<Stream, u32>,
+}
+
+impl Ledger {
+    pub fn expect(&mut self, writer: LinkId, Awaited { id, place, lane, standing }: Awaited) {
+        self.awaited.insert((lane, place, writer), (id, standing));
+        self.review_from(place);
+    }
+
+    fn review_from(&mut self, place: Place) {
+        let from = self.unreviewed.entry(place.stream).or_insert(place.n);
+        *from = place.n.min(*from);
+    }
+
+    pub fn forget(&mut self, link: LinkId, device: DeviceId) {
+        self.awaited.retain(|&(.., writer), _| writer != link);
+        self.forget_receipts(device);
+    }
+
+    pub fn forget_receipts(&mut self, device: DeviceId) {
+        self.receipts.retain(|_, receipts| {
+            receipts.remove(&device);
+            !receipts.is_empty()
+        });
+    }
+}
+
+impl Replica {
+    /// A keeper's part: a receipt for each stream of which it now holds more.
+    pub(crate) fn give_receipts(&mut self, streams: BTreeSet<Stream>) {
+        if let Some(hub) = self.upstream.filter(|_| self.keeper && !self.is_sequencing()) {
+            for stream in streams {
+                self.send(hub, ToHub::Receipt(self.own_receipt(stream)));
+            }
+        }
+    }
+
+    fn own_receipt(&self, stream: Stream) -> Receipt {
+        Receipt::sign(&self.enrolment.secret, self.me.device, self.hold.held().within(stream))
+    }
+
+    pub(super) fn take_receipt(&mut self, from: LinkId, receipt: Receipt) -> Result<(), Fault> {
+        if self.hub.guests.get(&from).is_none_or(|guest| guest.device != receipt.holder) {
+            return Err(Fault::Forged);
+        }
+        let ledger = &mut self.hub.ledger;
+        let Some(stream) = receipt.holdings.streams().next().filter(|_| self.hub.keepers.contains(&from)) else {
+            return Ok(());
+        };
+        if ledger.receipts.len() >= MAX_RECEIPTS && !ledger.receipts.contains_key(&stream) {
+            return Ok(());
+        }
+        // The writer checks the signature. The link has already proved who gave it.
+        let receipts = ledger.receipts.entry(stream).or_default();
+        let before = receipts.remove(&receipt.holder).map(|old| old.holdings).unwrap_or_default();
+        let first_new = |lot: Lot| {
+            let start = Lot { span: Span { last: lot.span.first, ..lot.span }, ..lot };
+            if before.covers(start) { before.alike_until(start).saturating_add(1) } else { lot.span.first }
+        };
+        let news = receipt.holdings.lots().filter(|&lot| !before.covers(lot)).map(first_new).min();
+        receipts.insert(receipt.holder, receipt);
+        news.into_iter().for_each(|n| ledger.review_from(Place { stream, n }));
+        Ok(())
+    }
+
+    pub(super) fn await_writes(&mut self, from: LinkId, writes: Vec<Awaited>) -> Result<(), Fault> {
+        if self.hub.ledger.awaited.len() + writes.len() > MAX_AWAITED {
+            return Err(Fault::Overloaded);
+        }
+        writes.iter().for_each(|&write| self.hub.ledger.expect(from, write));
+        self.hub.guests.get_mut(&from).ok_or(Fault::OutOfTurn)?.unlooked = writes;
+        self.timers.set(Timer::Roundup, self.now + ROUNDUP_DELAY);
+        Ok(())
+    }
+
+    /// Everything that speaks of a stream: this device's own hold, its keepers' receipts, and the board.
+    fn pledges(&self, stream: Stream) -> impl Iterator<Item = (DeviceId, &Holdings)> {
+        let receipts = self.hub.ledger.receipts.get(&stream).into_iter().flatten();
+        // A device that is here speaks for itself: a notice may be from before it lost its disk.
+        let is_here = move |device| device == self.me.device || self.hub.keepers.iter().any(|id| self.hub.guests[id].device == device);
+        let notices = self.board.holdings().iter().filter(move |&(&device, _)| !is_here(device));
+        let here = receipts.map(|(&device, receipt)| (device, &receipt.holdings)).chain([(self.me.device, self.hold.held())]);
+        here.chain(notices.map(|(&device, holdings)| (device, holdings)))
+    }
+
+    /// Who holds a place, and the last place up to which it is the same devices.
+    fn holders_at(&self, lane: Lane, place: Place) -> (Holders<'_>, u32) {
+        let (lot, mut until, mut devices) = (Lot { lane, span: place.into() }, u32::MAX, Vec::new());
+        for (device, holdings) in self.pledges(place.stream) {
+            until = until.min(holdings.alike_until(lot));
+            devices.extend(holdings.covers(lot).then_some(device));
+        }
+        (Holders::new(&self.roll, devices), until)
+    }
+
+    /// Asks writers to hand in again whatever nobody is known to hold, as when a hub was lost just after taking it.
+    pub(crate) fn round_up(&mut self) {
+        let settling = self.exchanges.values().any(|exchange| exchange.bond == Bond::Camp && !exchange.is_drained());
+        if !self.is_sequencing() || (settling && self.now - self.started < Millis::minutes(2)) {
+            return if settling { self.timers.set(Timer::Roundup, self.now + ROUNDUP_DELAY) };
+        }
+        let unlooked = self.hub.guests.iter_mut().map(|(&id, guest)| (id, std::mem::take(&mut guest.unlooked)));
+        for (id, mut writes) in unlooked.collect::<Vec<_>>() {
+            writes.retain(|write| {
+                let in_log = self.log.vector().has(write.place.into());
+                // One that is not custodied must be on three disks here, wherever else it may be.
+                let (holders, _) = self.holders_at(write.lane, write.place);
+                let held_here = self.hold.held().covers(Lot { lane: write.lane, span: write.place.into() });
+                !(in_log && (held_here || !holders.sites().is_empty()))
+            });
+            if !writes.is_empty() {
+                self.send(id, ToMember::Resend(writes.iter().map(|write| write.id).collect()));
+            }
+        }
+    }
+
+    /// Notices have come, and may speak of any write.
+    pub(crate) fn review_all_awaited(&mut self) {
+        let streams: BTreeSet<_> = self.hub.ledger.awaited.keys().map(|(_, place, _)| place.stream).collect();
+        self.hub.ledger.unreviewed.extend(streams.into_iter().map(|stream| (stream, 0)));
+    }
+
+    pub(crate) fn send_evidence(&mut self) {
+        let mut proofs: BTreeMap<LinkId, (Evidence, BTreeSet<(DeviceId, Stream)>)> = BTreeMap::new();
+        for (stream, from) in std::mem::take(&mut self.hub.ledger.unreviewed) {
+            for lane in Lane::BOTH {
+                let mut start = Bound::Included((lane, Place { stream, n: from }, LinkId(0)));
+                let last = |n| (lane, Place { stream, n }, LinkId(u64::MAX));
+                while let Some((&first, _)) = self.hub.ledger.awaited.range((start, Bound::Included(last(u32::MAX)))).next() {
+                    let (holders, until) = self.holders_at(lane, first.1);
+                    let (standing, witnesses) = (holders.standing(), holders.witnesses());
+                    let mut settled = Vec::new();
+                    for (&key @ (_, place, writer), (id, told)) in self.hub.ledger.awaited.range_mut(first..=last(until)) {
+                        if standing > *told {
+                            *told = standing;
+                            let (evidence, needed) = proofs.entry(writer).or_default();
+                            evidence.writes.push((*id, place));
+                            needed.extend(witnesses.iter().map(|&witness| (witness, stream)));
+                        }
+                        settled.extend((*told == Standing::Settled).then_some(key));
+                    }
+                    settled.iter().for_each(|key| _ = self.hub.ledger.awaited.remove(key));
+                    if until == u32::MAX {
+                        break;
+                    }
+                    start = Bound::Excluded(last(until));
+                }
+            }
+        }
+        for (writer, (mut evidence, needed)) in proofs {
+            let mut by_notice = BTreeSet::new();
+            for (witness, stream) in needed {
+                match self.hub.ledger.receipts.get(&stream).and_then(|receipts| receipts.get(&witness)) {
+                    _ if witness == self.me.device => evidence.receipts.push(self.own_receipt(stream)),
+                    Some(receipt) => evidence.receipts.push(receipt.clone()),
+                    None => _ = by_notice.insert(witness),
+                }
+            }
+            evidence.notices.extend(by_notice.into_iter().filter_map(|holder| self.board.get((Topic::Holdings, holder)).cloned()));
+            self.tell(writer, ToMember::Evidence(evidence));
+        }
+    }
+}

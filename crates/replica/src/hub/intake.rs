@@ -1,0 +1,266 @@
+//! Taking writes in: giving each its place, or holding it until what it needs has come, and sealing.
+
+use std::collections::BTreeMap;
+
+use floodline_disk::{Disk, Table};
+use floodline_record::{Update, UpdateId};
+use serde::{Deserialize, Serialize};
+
+use crate::holdings::Lane;
+use crate::link::message::{Awaited, Bond, ToMember, Trade};
+use crate::log::{Entry, Handed};
+use crate::roll::Fault;
+use crate::rows::Rows;
+use crate::timers::Timer;
+use crate::vector::{Place, Stream, Vector};
+use crate::{Action, LinkId, Millis, Replica};
+
+/// Loose entries are sealed at this size even with no contact in sight, which bounds the memory that sealing takes.
+const MAX_LOOSE_BYTES: u64 = 4 << 20;
+/// While a contact lasts, what is written meanwhile is sealed this often: at first, and once it proves to be a stay.
+const RESEAL: (Millis, Millis) = (Millis::seconds(12), Millis::seconds(60));
+/// The most waiting writes that are passed on when a link opens.
+const MAX_PASSED_BYTES: u64 = 2 << 20;
+
+/// Whole writes that cannot be placed yet, because their writer has seen things that this log has not.
+#[derive(Default)]
+pub(crate) struct Waiting(BTreeMap<UpdateId, Wait>);
+
+struct Wait {
+    needs: Vector,
+    after: Option<UpdateId>,
+    /// Once another hub has placed it, it is only kept until it is safe.
+    place: Option<Place>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Row {
+    pub handed: Handed,
+    place: Option<Place>,
+}
+
+impl Waiting {
+    pub fn open(disk: &dyn Disk) -> Self {
+        let mut waiting = Self::default();
+        disk.each(Table::Waiting, &[], |_, row: Row| waiting.remember(row));
+        waiting
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    fn remember(&mut self, Row { handed: Handed { write, needs, after }, place }: Row) {
+        self.0.insert(write.update.id, Wait { needs, after, place });
+    }
+
+    pub fn put(&mut self, disk: &mut dyn Disk, handed: Handed, place: Option<Place>) {
+        let row = Row { handed, place };
+        disk.save(Table::Waiting, &row.handed.write.update.id.to_key(), &row);
+        self.remember(row);
+    }
+
+    pub fn decode(row: &[u8]) -> Option<Handed> {
+        crate::rows::decode::<Row>(row).map(|row| row.handed)
+    }
+
+    fn load(&self, disk: &dyn Disk, id: UpdateId) -> Option<Handed> {
+        self.0.get(&id).and_then(|_| Self::decode(&disk.get(Table::Waiting, &id.to_key())?))
+    }
+
+    fn remove(&mut self, disk: &mut dyn Disk, id: UpdateId) {
+        if self.0.remove(&id).is_some() {
+            disk.delete(Table::Waiting, &id.to_key());
+        }
+    }
+
+    fn unplaced(&self) -> impl Iterator<Item = (UpdateId, &Wait)> {
+        self.0.iter().filter(|(_, wait)| wait.place.is_none()).map(|(&id, wait)| (id, wait))
+    }
+
+    /// The hub has placed a write that this device was holding for it.
+    pub fn note_placed(&mut self, disk: &mut dyn Disk, id: UpdateId, place: Place) {
+        if let Some(handed) = self.load(disk, id) {
+            self.put(disk, handed, Some(place));
+        }
+    }
+}
+
+impl Replica {
+    pub(super) fn take_write(&mut self, from: LinkId, handed: Handed) -> Result<(), Fault> {
+        let id = handed.write.update.id;
+        if self.hub.guests.get(&from).is_none_or(|guest| guest.device != id.writer.device) {
+            return Err(Fault::Forged);
+        }
+        if !self.take_handed(from, handed)?
+            && let Some(guest) = self.hub.guests.get_mut(&from).filter(|guest| !guest.refused.contains(&id))
+        {
+            guest.refused.push(id);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn take_waiting(&mut self, from: LinkId, handed: Handed) -> Result<(), Fault> {
+        if self.roll.is_revoked(handed.write.update.id.writer.device) {
+            return Ok(());
+        }
+        self.take_handed(from, handed).map(drop)
+    }
+
+    /// Returns whether there was room.
+    fn take_handed(&mut self, from: LinkId, handed: Handed) -> Result<bool, Fault> {
+        if from != crate::link::LOCAL {
+            handed.write.verify(&self.roll)?;
+        }
+        let (id, lane) = (handed.write.update.id, Lane::of(&handed.write.update));
+        if let Some(place) = self.log.loose_place(id) {
+            self.report_placed(Some(from), id, lane, place);
+            return Ok(true);
+        }
+        let known = self.waiting.0.get(&id).is_some_and(|wait| wait.place.is_none());
+        if !known && !self.has_room_to_carry(handed.write.bytes()) {
+            self.refuse_carry();
+            return Ok(false);
+        }
+        if self.can_place(id, &handed.needs, handed.after) {
+            self.place(Some(from), handed);
+            self.place_waiting();
+            return Ok(true);
+        }
+        if !known {
+            let others = self.exchanges.keys().copied().filter(|&to| to != from && self.would_hold(to, id));
+            for to in others.collect::<Vec<_>>() {
+                self.send(to, Trade::Waiting(Box::new(handed.clone())));
+            }
+            self.waiting.put(&mut *self.disk, handed, None);
+        }
+        if self.hub.guests.contains_key(&from) {
+            self.send(from, ToMember::Taken(id, None));
+        }
+        Ok(true)
+    }
+
+    /// A waiting write is held by its camp's keepers, and by whomever its own device meets.
+    fn would_hold(&self, link: LinkId, id: UpdateId) -> bool {
+        self.hub.is_keeper(link) || self.upstream == Some(link) || id.writer.device == self.me.device
+    }
+
+    pub(crate) fn pass_on_waiting(&mut self, to: LinkId) {
+        let mut bytes = 0;
+        for id in self.waiting.unplaced().map(|(id, _)| id).filter(|&id| self.would_hold(to, id)).collect::<Vec<_>>() {
+            if let Some(handed) = self.waiting.load(&*self.disk, id).filter(|_| bytes < MAX_PASSED_BYTES) {
+                bytes += handed.write.bytes();
+                self.send(to, Trade::Waiting(Box::new(handed)));
+            }
+        }
+    }
+
+    fn can_place(&self, id: UpdateId, needs: &Vector, after: Option<UpdateId>) -> bool {
+        let heads = self.log.heads();
+        let in_turn = heads.get(id.writer) >= id.seq - 1 && after.is_none_or(|after| heads.has(after));
+        self.is_sequencing() && in_turn && self.log.vector().covers(needs)
+    }
+
+    pub(crate) fn place_waiting(&mut self) {
+        loop {
+            let ready = self.waiting.unplaced().find(|(id, wait)| self.can_place(*id, &wait.needs, wait.after));
+            let Some(handed) = ready.and_then(|(id, _)| self.waiting.load(&*self.disk, id)) else { return };
+            self.place(None, handed);
+        }
+    }
+
+    fn place(&mut self, from: Option<LinkId>, handed: Handed) {
+        let stream = Stream(self.writer);
+        let place = Place { stream, n: self.log.vector().get(stream) + 1 };
+        let mut needs = self.log.frontier().clone();
+        needs.retain(|other, _| other != stream);
+        let entry = Entry::sign(&self.enrolment.secret, self.hub.chain, place, needs, handed.write);
+        self.hub.chain = entry.head();
+        self.append(&entry).expect("a write that can be placed is next in its writer's order");
+        self.report_placed(from, entry.write.update.id, Lane::of(&entry.write.update), place);
+    }
+
+    /// Tells the writer, if it is here, and whoever handed the write in.
+    fn report_placed(&mut self, from: Option<LinkId>, id: UpdateId, lane: Lane, place: Place) {
+        let is_writer = |link: &LinkId| self.hub.guests.get(link).is_some_and(|guest| guest.device == id.writer.device);
+        let writer = from.filter(is_writer).or_else(|| self.hub.guests.keys().copied().find(is_writer));
+        if let Some(writer) = writer {
+            self.tell(writer, ToMember::Taken(id, Some(place)));
+            self.hub.ledger.expect(writer, Awaited { id, place, lane, standing: Default::default() });
+        }
+        let holders = self.hub.neighbours().filter(|(link, guest)| guest.laden && !self.hub.is_keeper(*link));
+        let holders = holders.map(|(link, _)| link).filter(|&link| Some(link) != writer && (from.is_none() || from == Some(link)));
+        for holder in holders.collect::<Vec<_>>() {
+            self.tell(holder, ToMember::Taken(id, Some(place)));
+        }
+    }
+
+    /// Adds a whole entry to the log.
+    pub(crate) fn append(&mut self, entry: &Entry) -> Result<(), Fault> {
+        let new = self.log.add_entry(&mut *self.disk, entry)?;
+        self.hold.note_loose(&mut *self.disk, entry);
+        self.waiting.remove(&mut *self.disk, entry.write.update.id);
+        self.log_grew(new.then_some(&entry.write.update).as_slice());
+
+        let limit = MAX_LOOSE_BYTES.min(self.disk.capacity() / 16);
+        // A keeper seals when its hub does, unless the hub has far more room than it.
+        if self.disk.bytes(Table::Loose) > if self.is_sequencing() { limit } else { limit + limit / 2 } {
+            self.timers.set(Timer::Seal, self.now);
+        }
+        let far = self.exchanges.iter().filter(|(_, exchange)| exchange.bond == Bond::Far);
+        if let Some(opened) = far.filter_map(|(id, _)| self.links.get(id)).map(|link| link.opened).max() {
+            self.timers.set(Timer::Seal, self.last_seal + if self.now - opened < RESEAL.1 { RESEAL.0 } else { RESEAL.1 });
+        }
+        Ok(())
+    }
+
+    /// Everything that follows from the log having gained these updates.
+    pub(crate) fn log_grew(&mut self, new: &[&Update]) {
+        self.index.merge(&mut *self.disk, &self.log, new, self.now);
+        self.feed_watchers(new);
+        self.timers.set(Timer::Review, self.now);
+        if !self.has_room_to_spare() || new.len() > 1 {
+            self.timers.set(Timer::MakeRoom, self.now + Millis::seconds(10));
+        }
+        if self.actions.last() != Some(&Action::News) {
+            self.actions.push(Action::News);
+        }
+    }
+
+    pub(crate) fn seal_all(&mut self) {
+        self.timers.cancel(Timer::Seal);
+        self.last_seal = self.now;
+        for stream in self.log.loose_streams() {
+            let through = Place { stream, n: self.log.vector().get(stream) };
+            self.seal(through);
+            self.hub.keepers.clone().into_iter().for_each(|keeper| self.send(keeper, Trade::Sealed(through)));
+        }
+    }
+
+    pub(crate) fn seal(&mut self, through: Place) {
+        for entries in self.log.seal(&mut *self.disk, through) {
+            self.hold.wrap(&mut *self.disk, &entries, self.now);
+        }
+        self.rewind_feeds();
+        self.cargo_changed();
+        if self.has_contact() {
+            self.timers.set(Timer::PublishHoldings, self.now);
+        }
+    }
+
+    /// There is room again.
+    pub(crate) fn invite_refused(&mut self) {
+        let refused = self.hub.guests.iter_mut().filter(|(_, guest)| !guest.refused.is_empty());
+        for (id, writes) in refused.map(|(&id, guest)| (id, std::mem::take(&mut guest.refused))).collect::<Vec<_>>() {
+            self.send(id, ToMember::Resend(writes));
+        }
+    }
+
+    pub(crate) fn drop_relieved_waiting(&mut self) {
+        let relieved = |place: Place| self.is_safe_elsewhere(place.into(), self.me.role);
+        let safe = self.waiting.0.iter().filter(|(_, wait)| wait.place.is_some_and(relieved));
+        for id in safe.map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.waiting.remove(&mut *self.disk, id);
+        }
+    }
+}

@@ -1,0 +1,222 @@
+//! A hub's work for its camp: placing writes, appointing keepers, relaying receipts, and answering questions.
+
+mod evidence;
+mod intake;
+mod subscription;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use floodline_fleet::Role;
+use floodline_record::{DeviceId, RecordId, UpdateId};
+
+use self::evidence::Ledger;
+pub(crate) use self::intake::Waiting;
+use self::subscription::Subscription;
+use crate::custody::COPIES;
+use crate::link::message::{Awaited, ToHub, ToMember};
+use crate::link::{LOCAL, Shared};
+use crate::log::Chain;
+use crate::roll::Fault;
+use crate::timers::Timer;
+use crate::vector::Vector;
+use crate::{LinkId, Millis, Replica};
+
+/// How long a hub waits for devices that already have a log, before it appoints others.
+const APPOINT_DELAY: Millis = Millis::seconds(2);
+/// Keepers beyond the usual number, chosen because they go where the hub's other carriers do not.
+const MAX_WALKERS: usize = 4;
+const MAX_HELD_BACK: usize = 4096;
+
+#[derive(Default)]
+pub(crate) struct Hub {
+    guests: BTreeMap<LinkId, Guest>,
+    keepers: BTreeSet<LinkId>,
+    watchers: BTreeSet<(RecordId, LinkId)>,
+    /// Guests with messages held back.
+    holding_back: BTreeSet<LinkId>,
+    /// Guests whose subscription waits for this log to catch up with their pocket.
+    parked: BTreeSet<LinkId>,
+    ledger: Ledger,
+    /// The head of this run's stream.
+    chain: Chain,
+}
+
+/// A member of the camp, as its hub knows it. A device is also a guest of its own while it has no other hub.
+struct Guest {
+    device: DeviceId,
+    role: Role,
+    laden: bool,
+    full: bool,
+    walker: bool,
+    subscription: Subscription,
+    /// Messages that rest on parts of the log, each held back until enough keepers have those parts.
+    held_back: VecDeque<(Vector, ToMember)>,
+    /// Earlier writes of its that have yet to be looked for.
+    unlooked: Vec<Awaited>,
+    /// Its writes that were refused for lack of room.
+    refused: Vec<UpdateId>,
+}
+
+impl Guest {
+    fn new(device: DeviceId, role: Role) -> Self {
+        Self {
+            device,
+            role,
+            laden: false,
+            full: false,
+            walker: false,
+            subscription: Subscription::None,
+            held_back: VecDeque::new(),
+            unlooked: Vec::new(),
+            refused: Vec::new(),
+        }
+    }
+}
+
+impl Hub {
+    fn neighbours(&self) -> impl Iterator<Item = (LinkId, &Guest)> {
+        self.guests.iter().map(|(&id, guest)| (id, guest)).filter(|&(id, _)| id != LOCAL)
+    }
+
+    pub fn has_guests(&self) -> bool {
+        self.neighbours().next().is_some()
+    }
+
+    pub fn is_keeper(&self, id: LinkId) -> bool {
+        self.keepers.contains(&id)
+    }
+
+    pub fn is_carrier(&self, id: LinkId) -> bool {
+        self.is_keeper(id) && self.guests.get(&id).is_some_and(|guest| guest.walker)
+    }
+}
+
+impl Replica {
+    pub(crate) fn took_office(&mut self) {
+        self.hand_in();
+        self.place_waiting();
+        self.timers.set(Timer::Roundup, self.now + evidence::ROUNDUP_DELAY);
+        self.timers.set(Timer::Tidy, self.now + crate::TIDY_EVERY);
+    }
+
+    pub(crate) fn admit_self(&mut self) {
+        self.hub.guests.insert(LOCAL, Guest::new(self.me.device, self.me.role));
+    }
+
+    pub(crate) fn admit_guest(&mut self, id: LinkId, laden: bool, full: bool) {
+        let Some(peer) = self.peer(id) else { return };
+        let (device, role, own, reach) = (peer.device, peer.role, self.scores.reach(self.now), peer.reach.clone());
+        let walker = reach.iter().any(|(camp, score)| Some(camp) != self.me.camp && score > own.to(camp));
+        // A device that has started again may be heard from before its old link is known to be dead.
+        let stale = self.hub.neighbours().find(|(_, guest)| guest.device == device).map(|(id, _)| id);
+        stale.into_iter().for_each(|id| self.hang_up(id));
+        self.hub.guests.insert(id, Guest { laden, full, walker, ..Guest::new(device, role) });
+        self.send(id, ToMember::Remember(self.log.heads().of(device)));
+        if walker {
+            self.scores.learn(&reach, self.now);
+        }
+        if laden || walker || role == Role::Shelter {
+            self.appoint(false);
+        }
+        if laden {
+            self.start_exchange(id, Shared::default());
+        }
+        if !self.hub.is_keeper(id) {
+            self.send(id, ToMember::Appoint(false));
+            self.timers.set(Timer::Appoint, self.now + APPOINT_DELAY);
+        }
+        self.reconsider();
+    }
+
+    pub(crate) fn dismiss_guest(&mut self, id: LinkId) {
+        let Some(guest) = self.hub.guests.remove(&id) else { return };
+        self.hub.watchers.retain(|&(_, watcher)| watcher != id);
+        self.hub.holding_back.remove(&id);
+        self.hub.parked.remove(&id);
+        self.hub.ledger.forget(id, guest.device);
+        if self.hub.keepers.remove(&id) {
+            self.timers.set(Timer::Appoint, self.now + APPOINT_DELAY);
+        }
+    }
+
+    /// Chooses the keepers: every shelter, enough others to make three with the hub, and a few walkers.
+    /// Devices with no log are passed over unless `anyone`, since filling one takes the radio for a while.
+    pub(crate) fn appoint(&mut self, anyone: bool) {
+        let hub = &self.hub;
+        let mut candidates: Vec<_> = hub.neighbours().collect();
+        candidates.retain(|(_, guest)| guest.laden || guest.walker || guest.role == Role::Shelter || anyone);
+        candidates.sort_by_key(|&(id, guest)| (guest.full, !hub.is_keeper(id), !guest.laden, guest.walker, guest.device));
+        let (mut chosen, mut steady, mut walkers) = (BTreeSet::new(), 1, 0);
+        for (id, guest) in candidates {
+            // A shelter that is catching up may be days from being of any use.
+            let counts = guest.role != Role::Shelter || self.exchanges.get(&id).is_some_and(|e| e.confirmed.covers(self.log.floor()));
+            let walks = guest.walker && !guest.full && walkers < MAX_WALKERS;
+            if guest.role == Role::Shelter || steady < COPIES || walks {
+                chosen.insert(id);
+                steady += usize::from(counts);
+                walkers += usize::from(walks);
+            }
+        }
+        let before = std::mem::replace(&mut self.hub.keepers, chosen.clone());
+        for &id in before.symmetric_difference(&chosen) {
+            self.send(id, ToMember::Appoint(chosen.contains(&id)));
+            self.start_exchange(id, Shared::default());
+            if let Some(guest) = self.hub.guests.get_mut(&id) {
+                guest.laden = true;
+                self.hub.ledger.forget_receipts(guest.device);
+            }
+            self.cargo_changed();
+        }
+    }
+
+    pub(crate) fn serve(&mut self, id: LinkId, message: ToHub) -> Result<(), Fault> {
+        let guest = self.hub.guests.get_mut(&id).ok_or(Fault::OutOfTurn)?;
+        if guest.held_back.len() > MAX_HELD_BACK {
+            return Err(Fault::Overloaded);
+        }
+        match message {
+            ToHub::Hand(handed) => self.take_write(id, *handed)?,
+            ToHub::Await(writes) => self.await_writes(id, writes)?,
+            ToHub::Subscribe(subscribe) => self.subscribe(id, subscribe)?,
+            ToHub::Watch(record) => self.watch(id, record)?,
+            ToHub::Query(number, query) => self.query(id, number, &query)?,
+            ToHub::Receipt(receipt) => self.take_receipt(id, receipt)?,
+            ToHub::Full(full) => {
+                guest.full = full;
+                self.timers.set(Timer::Appoint, self.now);
+            }
+        }
+        Ok(())
+    }
+
+    /// Sends a guest something that rests on the log as it is now.
+    ///
+    /// A member keeps no log, and its next write will depend on whatever it is shown. Were that lost with
+    /// two devices, the write could never be shown. So it is shown only what is on three disks.
+    fn tell(&mut self, id: LinkId, message: ToMember) {
+        if id == LOCAL {
+            self.send(id, message);
+        } else if let Some(guest) = self.hub.guests.get_mut(&id) {
+            guest.held_back.push_back((self.log.frontier().clone(), message));
+            self.hub.holding_back.insert(id);
+        }
+    }
+
+    pub(crate) fn release_held_back(&mut self) {
+        if self.hub.holding_back.is_empty() {
+            return;
+        }
+        let able = self.hub.neighbours().filter(|(_, guest)| !guest.full && guest.role != Role::Shelter);
+        let needed = able.take(COPIES - 1).count();
+        let confirmed: Vec<_> = self.hub.keepers.iter().filter_map(|id| self.exchanges.get(id)).map(|e| &e.confirmed).collect();
+        let is_safe = |frontier: &Vector| confirmed.iter().filter(|has| has.covers(frontier)).count() >= needed;
+        let mut released = Vec::new();
+        self.hub.holding_back.retain(|id| {
+            let Some(guest) = self.hub.guests.get_mut(id) else { return false };
+            let safe = guest.held_back.iter().take_while(|(frontier, _)| is_safe(frontier)).count();
+            released.extend(guest.held_back.drain(..safe).map(|(_, message)| (*id, message)));
+            !guest.held_back.is_empty()
+        });
+        released.into_iter().for_each(|(id, message)| self.send(id, message));
+    }
+}

@@ -1,0 +1,271 @@
+//! Keeping members' pockets up to date, and answering their questions.
+//!
+//! Every answer follows a refresh. So whatever a member shows of the hub's, the records in its own
+//! pocket are at least as new as that depends on, and it can go on showing them when it is alone.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use floodline_api::MAX_RESULTS;
+use floodline_record::{Record, RecordId, Update};
+
+use crate::link::LOCAL;
+use crate::link::message::{Answer, Query, Refresh, Subscribe, ToMember};
+use crate::roll::Fault;
+use crate::vector::{Heads, Vector};
+use crate::{LinkId, Millis, Replica};
+
+/// An idle member is refreshed when this many updates have gathered for it, or at the hub's next tidying.
+const MAX_GATHERED: usize = 1024;
+/// One for which none have gathered is refreshed this seldom, only so that it stays above the floor.
+const IDLE_REFRESH: Millis = Millis::hours(6);
+const MAX_WATCHED: usize = 1 << 20;
+/// A page or a search's results stop short of this many bytes, so that they fit in a message.
+const MAX_ANSWER_BYTES: usize = 4 << 20;
+
+pub(super) enum Subscription {
+    None,
+    /// The member has seen more than this log has, or less than its floor. It reads from its pocket meanwhile.
+    Parked(Subscribe),
+    Live(Feed),
+}
+
+#[derive(Default)]
+pub(super) struct Feed {
+    /// What the pocket has, once it has every refresh sent so far.
+    vector: Vector,
+    heads: Heads,
+    refreshed: Millis,
+    gathered: Vec<Arc<Update>>,
+    /// Records of which the member needs a copy.
+    owed: BTreeSet<RecordId>,
+    /// The same, but this device has none to give.
+    lacking: BTreeSet<RecordId>,
+}
+
+impl Replica {
+    fn subscription(&mut self, id: LinkId) -> Result<&mut Subscription, Fault> {
+        self.hub.guests.get_mut(&id).map(|guest| &mut guest.subscription).ok_or(Fault::OutOfTurn)
+    }
+
+    pub(super) fn subscribe(&mut self, id: LinkId, subscribe: Subscribe) -> Result<(), Fault> {
+        if self.hub.watchers.len() + subscribe.exact.len() + subscribe.inexact.len() > MAX_WATCHED {
+            return Err(Fault::Overloaded);
+        }
+        let Subscription::None = self.subscription(id)? else { return Err(Fault::OutOfTurn) };
+        self.try_subscription(id, subscribe);
+        Ok(())
+    }
+
+    fn try_subscription(&mut self, id: LinkId, subscribe: Subscribe) {
+        let has_updates = subscribe.vector.covers(self.log.floor());
+        let has_copies = || subscribe.exact.iter().all(|&record| self.copy(record).is_some());
+        let subscription = if self.log.vector().covers(&subscribe.vector) && (has_updates || has_copies()) {
+            let Subscribe { vector, exact, inexact } = subscribe;
+            let all: BTreeSet<_> = exact.into_iter().chain(inexact.iter().copied()).collect();
+            self.hub.watchers.extend(all.iter().map(|&record| (record, id)));
+            self.hub.parked.remove(&id);
+            let mut feed = Feed { owed: inexact.into_iter().collect(), ..Feed::default() };
+            if !all.is_empty() {
+                let updates = self.log.since(&*self.disk, &vector, |update| all.contains(&update.record()));
+                feed.gathered = updates.into_iter().map(Arc::new).collect();
+            }
+            // Copies are the only way up from below the floor, and the shorter way from far behind.
+            if !has_updates || (feed.gathered.len() > 8 * MAX_GATHERED && self.index.is_complete()) {
+                feed.owed = all;
+                feed.gathered.retain(|update| self.copy(update.record()).is_none());
+            }
+            Subscription::Live(Feed { vector, ..feed })
+        } else {
+            self.hub.parked.insert(id);
+            Subscription::Parked(subscribe)
+        };
+        if let Ok(slot) = self.subscription(id) {
+            *slot = subscription;
+            self.refresh(id);
+        }
+    }
+
+    /// The log has grown, or copies have come, so parked subscriptions may be able to start.
+    pub(crate) fn retry_parked(&mut self, copies_too: bool) {
+        for id in self.hub.parked.clone() {
+            let Some(slot) = self.hub.guests.get_mut(&id).map(|guest| &mut guest.subscription) else { continue };
+            let worth_trying = matches!(slot, Subscription::Parked(parked) if self.log.vector().covers(&parked.vector)
+                && (copies_too || parked.exact.is_empty() || parked.vector.covers(self.log.floor())));
+            if worth_trying && let Subscription::Parked(parked) = std::mem::replace(slot, Subscription::None) {
+                self.try_subscription(id, parked);
+            }
+        }
+    }
+
+    pub(crate) fn copies_arrived(&mut self) {
+        for guest in self.hub.guests.values_mut() {
+            if let Subscription::Live(feed) = &mut guest.subscription {
+                feed.owed.append(&mut feed.lacking);
+            }
+        }
+        self.retry_parked(true);
+        self.actions.push(crate::Action::News);
+    }
+
+    /// Asks shelters for the records that guests need and this device lacks.
+    pub(crate) fn inquire_for_guests(&mut self) {
+        self.retry_parked(true);
+        let mut lacking = BTreeSet::new();
+        for guest in self.hub.guests.values().filter(|_| !self.index.is_complete()) {
+            match &guest.subscription {
+                Subscription::Live(feed) => lacking.extend(&feed.lacking),
+                Subscription::Parked(parked) if self.log.vector().covers(&parked.vector) => {
+                    lacking.extend(parked.exact.iter().filter(|&&record| self.copy(record).is_none()));
+                }
+                _ => {}
+            }
+        }
+        lacking.into_iter().for_each(|record| self.wishes.inquire_after_record(record));
+    }
+
+    /// The log has skipped ahead, past updates that feeds have not had.
+    pub(crate) fn restart_subscriptions(&mut self) {
+        let live = self.hub.neighbours().filter(|(_, guest)| matches!(guest.subscription, Subscription::Live(_)));
+        live.map(|(id, _)| id).collect::<Vec<_>>().into_iter().for_each(|id| self.hang_up(id));
+        if self.upstream == Some(LOCAL) {
+            self.attach(Some(LOCAL));
+        }
+    }
+
+    pub(super) fn watch(&mut self, id: LinkId, record: RecordId) -> Result<(), Fault> {
+        let crowded = self.hub.watchers.len() >= MAX_WATCHED;
+        match self.subscription(id)? {
+            Subscription::Parked(parked) if parked.inexact.len() < MAX_WATCHED => parked.inexact.push(record),
+            Subscription::Live(feed) if !crowded => {
+                feed.owed.insert(record);
+                self.hub.watchers.insert((record, id));
+            }
+            _ => return Err(Fault::Overloaded),
+        }
+        Ok(())
+    }
+
+    pub(super) fn feed_watchers(&mut self, updates: &[&Update]) {
+        let mut overflowing = BTreeSet::new();
+        for update in updates {
+            let (record, mut shared) = (update.record(), None);
+            for (_, id) in self.hub.watchers.range((record, LinkId(0))..=(record, LinkId(u64::MAX))) {
+                if let Some(Subscription::Live(feed)) = self.hub.guests.get_mut(id).map(|guest| &mut guest.subscription) {
+                    feed.gathered.push(shared.get_or_insert_with(|| Arc::new(Update::clone(update))).clone());
+                    overflowing.extend((feed.gathered.len() >= MAX_GATHERED).then_some(*id));
+                }
+            }
+        }
+        overflowing.into_iter().for_each(|id| self.refresh(id));
+    }
+
+    /// Refreshes the guests for which something has gathered, and the rest too if `all` or if it has been long.
+    pub(crate) fn refresh_guests(&mut self, all: bool) {
+        let due = self.hub.guests.iter().filter(|(_, guest)| match &guest.subscription {
+            Subscription::Live(feed) if guest.held_back.is_empty() => {
+                all || !feed.gathered.is_empty() || !feed.owed.is_empty() || self.now - feed.refreshed >= IDLE_REFRESH
+            }
+            _ => false,
+        });
+        due.map(|(&id, _)| id).collect::<Vec<_>>().into_iter().for_each(|id| self.refresh(id));
+    }
+
+    /// The record as of the log's vector, with the records that it is about, if this device has them all.
+    fn copy(&self, id: RecordId) -> Option<Vec<(RecordId, Record)>> {
+        let record = self.index.get(&*self.disk, id);
+        let record = record.or_else(|| self.index.has_had_nothing_of(&self.log, id).then(Record::default))?;
+        let mut copies = self.index.subjects(&*self.disk, &record).or_else(|| self.index.is_complete().then(Vec::new))?;
+        copies.push((id, record));
+        Some(copies)
+    }
+
+    fn refresh(&mut self, id: LinkId) {
+        let Ok(Subscription::Live(feed)) = self.subscription(id) else { return };
+        let (mut copies, mut lacking) = (BTreeMap::new(), Vec::new());
+        for record in std::mem::take(&mut feed.owed) {
+            match self.copy(record) {
+                Some(group) => copies.extend(group),
+                None => lacking.push(record),
+            }
+        }
+        self.hub.watchers.extend(copies.keys().map(|&record| (record, id)));
+        let Some(guest) = self.hub.guests.get_mut(&id) else { return };
+        let Subscription::Live(feed) = &mut guest.subscription else { return };
+        feed.lacking.extend(lacking);
+        feed.lacking.retain(|record| !copies.contains_key(record));
+        feed.refreshed = self.now;
+        let grown = self.log.vector().beyond(&feed.vector);
+        let heads = self.log.heads().of(guest.device).beyond(&feed.heads);
+        if grown.is_empty() && heads.is_empty() && copies.is_empty() {
+            return;
+        }
+        feed.vector.merge(&grown);
+        feed.heads.merge(&heads);
+        let refresh = Refresh {
+            grown: grown.iter().map(|(stream, n)| (stream, n, self.log.last_written(stream))).collect(),
+            frontier: self.log.frontier().clone(),
+            heads,
+            updates: std::mem::take(&mut feed.gathered),
+            copies: copies.into_iter().collect(),
+        };
+        self.tell(id, ToMember::Refresh(refresh));
+    }
+
+    pub(super) fn query(&mut self, id: LinkId, number: u64, query: &Query) -> Result<(), Fault> {
+        let live = matches!(self.subscription(id)?, Subscription::Live(_));
+        if !live || self.is_catching_up() {
+            self.send(id, ToMember::Answer(number, Answer::Nothing));
+            return Ok(());
+        }
+        if let Query::Keep(record) = *query {
+            self.watch(id, record)?;
+        }
+        self.refresh(id);
+        let answer = self.answer(query);
+        self.tell(id, ToMember::Answer(number, answer));
+        Ok(())
+    }
+
+    /// Answers from this device's own index.
+    pub(crate) fn answer(&mut self, query: &Query) -> Answer {
+        let (disk, complete) = (&*self.disk, self.index.is_complete());
+        let limit = |asked: u32| asked.clamp(1, MAX_RESULTS) as usize;
+        match query {
+            Query::Nothing | Query::Keep(_) => Answer::Nothing,
+            Query::Read { record: id, kept_with, fetch } => {
+                let record = self.index.showable(disk, *id);
+                let except = kept_with.as_deref().unwrap_or_default();
+                let bodies = record.as_ref().map(|record| self.bodies_of(record, except)).unwrap_or_default();
+                let lacks = |record: &Record| record.bodies().keys().any(|id| !bodies.contains_key(id) && !except.contains(id));
+                if *fetch && record.as_ref().is_none_or(|record| record.origin.is_none() || lacks(record)) {
+                    self.wish_for(*id);
+                }
+                Answer::Copy { record: record.filter(|_| kept_with.is_none()), bodies }
+            }
+            Query::Search(search) => {
+                let matches = self.index.search(disk, &search.name, limit(search.limit));
+                if search.send_out && !complete {
+                    self.wishes.inquire_after_name(&search.name);
+                }
+                Answer::Matches { matches, complete }
+            }
+            Query::List(list) => {
+                let (mut records, mut next) = self.index.list(disk, list.kind, list.after, limit(list.limit));
+                let mut bytes = 0;
+                let fits = |(_, record): &&(RecordId, Record)| {
+                    let fits = bytes < MAX_ANSWER_BYTES;
+                    bytes += crate::rows::encode(record).len();
+                    fits
+                };
+                if let fit = records.iter().take_while(fits).count()
+                    && fit < records.len()
+                {
+                    records.truncate(fit);
+                    next = records.last().map(|&(id, _)| id);
+                }
+                Answer::Page { records, next, complete }
+            }
+        }
+    }
+}

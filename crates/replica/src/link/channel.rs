@@ -1,0 +1,257 @@
+//! An encrypted, mutually authenticated stream of messages over a stream of bytes.
+//!
+//! After a version byte, both sides send frames of a two-byte length and a Noise message. The
+//! handshake is XX, so that each proves its certificate's key; the fleet's password comes first, so
+//! that a stranger learns nothing and costs nothing.
+
+use std::collections::VecDeque;
+use std::sync::Mutex;
+
+use floodline_fleet::{Certificate, Enrolment};
+use rand_chacha::ChaCha20Rng;
+use rand_chacha::rand_core::{CryptoRng, Error, RngCore, SeedableRng};
+use snow::params::{CipherChoice, DHChoice, HashChoice};
+use snow::resolvers::{CryptoResolver, DefaultResolver};
+use snow::types::{Cipher, Dh, Hash, Random};
+use snow::{HandshakeState, TransportState};
+
+use crate::roll::Fault;
+use crate::rows::{decode, encode};
+
+pub(crate) const WIRE_VERSION: u8 = 1;
+const PATTERN: &str = "Noise_XXpsk0_25519_ChaChaPoly_BLAKE2s";
+/// The most plaintext in a frame, and so the most that a cut wastes.
+pub(crate) const FRAME_BYTES: usize = 8192;
+const TAG_BYTES: usize = 16;
+
+enum State {
+    Shaking(Box<HandshakeState>),
+    Open(Box<TransportState>),
+    Broken,
+}
+
+pub(crate) enum Event {
+    /// The peer holds this certificate's key. Whether the certificate is good is for the caller to say.
+    Introduced(Box<Certificate>),
+    /// A message, and the bytes that it took on the link.
+    Message(Vec<u8>, usize),
+}
+
+pub(crate) struct Channel {
+    state: State,
+    certificate: Vec<u8>,
+    version_seen: bool,
+    /// Received bytes short of a frame, and decrypted bytes short of a message.
+    frames_in: Vec<u8>,
+    plain_in: Vec<u8>,
+    /// Received bytes that no message has been charged with yet.
+    uncharged: usize,
+    plain_out: VecDeque<u8>,
+    frames_out: VecDeque<u8>,
+    pub max_message_bytes: usize,
+}
+
+impl Channel {
+    pub fn new(enrolment: &Enrolment, dialled: bool, seed: [u8; 32]) -> Self {
+        let (secret, fleet) = (enrolment.secret.link_secret(), &enrolment.fleet);
+        let resolver = Box::new(Seeded(Mutex::new(Some(ChaCha20Rng::from_seed(seed)))));
+        let builder = snow::Builder::with_resolver(PATTERN.parse().expect("the pattern is valid"), resolver)
+            .local_private_key(&secret)
+            .prologue(&fleet.root.0)
+            .psk(0, &fleet.password);
+        let handshake = if dialled { builder.build_initiator() } else { builder.build_responder() };
+        let mut channel = Self {
+            state: State::Shaking(Box::new(handshake.expect("the pattern has all its keys"))),
+            certificate: encode(&enrolment.certificate),
+            version_seen: false,
+            frames_in: Vec::new(),
+            plain_in: Vec::new(),
+            uncharged: 0,
+            plain_out: VecDeque::new(),
+            frames_out: [WIRE_VERSION].into(),
+            max_message_bytes: 1 << 20,
+        };
+        if dialled {
+            channel.shake(&[]);
+        }
+        channel
+    }
+
+    fn shake(&mut self, payload: &[u8]) {
+        let mut frame = vec![0; payload.len() + 128];
+        if let State::Shaking(handshake) = &mut self.state
+            && let Ok(length) = handshake.write_message(payload, &mut frame)
+        {
+            self.push_frame(&frame[..length]);
+        }
+    }
+
+    fn push_frame(&mut self, frame: &[u8]) {
+        self.frames_out.extend((frame.len() as u16).to_be_bytes());
+        self.frames_out.extend(frame);
+    }
+
+    pub fn receive(&mut self, mut bytes: &[u8]) -> Result<Vec<Event>, Fault> {
+        if !self.version_seen
+            && let Some(&version) = bytes.split_off_first()
+        {
+            if version != WIRE_VERSION {
+                return Err(Fault::Version(version));
+            }
+            (self.version_seen, self.uncharged) = (true, 1);
+        }
+        let mut buffer = std::mem::take(&mut self.frames_in);
+        buffer.extend_from_slice(bytes);
+        let (mut rest, mut events) = (&buffer[..], Vec::new());
+        while let [high, low, body @ ..] = rest {
+            let length = usize::from(u16::from_be_bytes([*high, *low]));
+            if length > FRAME_BYTES + TAG_BYTES {
+                return Err(Fault::Stranger);
+            }
+            let Some((frame, after)) = body.split_at_checked(length) else { break };
+            self.uncharged += 2 + length;
+            self.open_frame(frame, &mut events)?;
+            rest = after;
+        }
+        self.frames_in = rest.to_vec();
+        Ok(events)
+    }
+
+    fn open_frame(&mut self, frame: &[u8], events: &mut Vec<Event>) -> Result<(), Fault> {
+        let mut plain = vec![0; frame.len()];
+        match &mut self.state {
+            State::Open(transport) => {
+                let length = transport.read_message(frame, &mut plain).map_err(|_| Fault::Stranger)?;
+                self.plain_in.extend_from_slice(&plain[..length]);
+                self.split_messages(events)
+            }
+            State::Shaking(handshake) => {
+                let length = handshake.read_message(frame, &mut plain).map_err(|_| Fault::Stranger)?;
+                if let Some(key) = handshake.get_remote_static() {
+                    let certificate: Certificate = decode(&plain[..length]).ok_or(Fault::Garbled)?;
+                    if certificate.claims.link_key != key {
+                        return Err(Fault::Stranger);
+                    }
+                    events.push(Event::Introduced(Box::new(certificate)));
+                }
+                if !handshake.is_handshake_finished() {
+                    self.shake(&self.certificate.clone());
+                }
+                self.state = match std::mem::replace(&mut self.state, State::Broken) {
+                    State::Shaking(handshake) if handshake.is_handshake_finished() => {
+                        State::Open(Box::new(handshake.into_transport_mode().map_err(|_| Fault::Stranger)?))
+                    }
+                    unfinished => unfinished,
+                };
+                Ok(())
+            }
+            State::Broken => Err(Fault::Stranger),
+        }
+    }
+
+    fn split_messages(&mut self, events: &mut Vec<Event>) -> Result<(), Fault> {
+        let mut rest = &self.plain_in[..];
+        loop {
+            let (length, body) = match postcard::take_from_bytes::<u32>(rest) {
+                Ok((length, _)) if length as usize > self.max_message_bytes => return Err(Fault::Overloaded),
+                Ok((length, body)) => (length as usize, body),
+                Err(postcard::Error::DeserializeUnexpectedEnd) => break,
+                Err(_) => return Err(Fault::Garbled),
+            };
+            let Some((message, after)) = body.split_at_checked(length) else { break };
+            let charge = self.uncharged.saturating_sub(after.len());
+            self.uncharged -= charge;
+            events.push(Event::Message(message.to_vec(), charge));
+            rest = after;
+        }
+        if rest.len() < self.plain_in.len() {
+            self.plain_in = rest.to_vec();
+        }
+        Ok(())
+    }
+
+    /// Bytes received that never became a message.
+    pub fn wasted(&self) -> usize {
+        self.uncharged + self.frames_in.len()
+    }
+
+    pub fn send(&mut self, message: &[u8]) {
+        self.plain_out.extend(encode(&(message.len() as u32)));
+        self.plain_out.extend(message);
+    }
+
+    pub fn queued(&self) -> usize {
+        self.plain_out.len() + self.frames_out.len()
+    }
+
+    /// Moves queued bytes to `out`, until it holds `room`.
+    pub fn transmit(&mut self, out: &mut Vec<u8>, room: usize) {
+        while out.len() < room {
+            if self.frames_out.is_empty() && !self.seal_frame() {
+                // Most links are idle most of the time, and a hub has hundreds.
+                self.frames_out.shrink_to(0);
+                self.plain_out.shrink_to(0);
+                return;
+            }
+            let length = self.frames_out.len().min(room - out.len());
+            out.extend_from_slice(&self.frames_out.make_contiguous()[..length]);
+            self.frames_out.drain(..length);
+        }
+    }
+
+    fn seal_frame(&mut self) -> bool {
+        let length = self.plain_out.len().min(FRAME_BYTES);
+        let (State::Open(transport), 1..) = (&mut self.state, length) else { return false };
+        let mut frame = vec![0; length + TAG_BYTES];
+        let sealed = transport.write_message(&self.plain_out.make_contiguous()[..length], &mut frame);
+        sealed.expect("the frame has room, and no link lives for 2^64 frames");
+        self.plain_out.drain(..length);
+        self.push_frame(&frame);
+        true
+    }
+}
+
+/// Gives Noise the replica's randomness, so that a seed replays the very bytes.
+struct Seeded(Mutex<Option<ChaCha20Rng>>);
+
+impl CryptoResolver for Seeded {
+    fn resolve_rng(&self) -> Option<Box<dyn Random>> {
+        Some(Box::new(Randomness(self.0.lock().ok()?.take()?)))
+    }
+
+    fn resolve_dh(&self, choice: &DHChoice) -> Option<Box<dyn Dh>> {
+        DefaultResolver.resolve_dh(choice)
+    }
+
+    fn resolve_hash(&self, choice: &HashChoice) -> Option<Box<dyn Hash>> {
+        DefaultResolver.resolve_hash(choice)
+    }
+
+    fn resolve_cipher(&self, choice: &CipherChoice) -> Option<Box<dyn Cipher>> {
+        DefaultResolver.resolve_cipher(choice)
+    }
+}
+
+struct Randomness(ChaCha20Rng);
+
+impl Random for Randomness {}
+
+impl CryptoRng for Randomness {}
+
+impl RngCore for Randomness {
+    fn next_u32(&mut self) -> u32 {
+        self.0.next_u32()
+    }
+
+    fn next_u64(&mut self) -> u64 {
+        self.0.next_u64()
+    }
+
+    fn fill_bytes(&mut self, bytes: &mut [u8]) {
+        self.0.fill_bytes(bytes);
+    }
+
+    fn try_fill_bytes(&mut self, bytes: &mut [u8]) -> Result<(), Error> {
+        self.0.try_fill_bytes(bytes)
+    }
+}

@@ -1,0 +1,241 @@
+//! Everything that two devices say to each other.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use floodline_api::{List, Search};
+use floodline_record::{Body, DeviceId, Record, RecordId, Timestamp, Update, UpdateId};
+use serde::{Deserialize, Serialize};
+
+use crate::board::{Notice, Versions};
+use crate::custody::{Receipt, Standing};
+use crate::holdings::{Lane, Lot};
+use crate::index::Match;
+use crate::log::{Base, Entry, Handed};
+use crate::score::Reach;
+use crate::vector::{Heads, Place, Span, Stream, Vector};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Message {
+    Hello(Hello),
+    /// The versions of the sender's notices about the roll, when its fingerprint differs.
+    RollVersions(Versions),
+    Notice(Arc<Notice>),
+    Exchange(Trade),
+    ToHub(ToHub),
+    ToMember(ToMember),
+}
+
+/// What a link is for. The device that dials decides.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Bond {
+    /// A device in a camp, and its hub.
+    Camp,
+    /// Hubs and vehicles, as equals.
+    Far,
+    /// A device in a camp and a vehicle, for what the hub cannot pass between them.
+    Aside,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Hello {
+    pub bond: Bond,
+    /// Fingerprints, so that a contact with nothing new costs next to nothing.
+    pub vector: [u8; 8],
+    pub roll: [u8; 8],
+    pub board: [u8; 8],
+    pub reach: Reach,
+    /// It has a log, or others' writes.
+    pub laden: bool,
+    pub full: bool,
+}
+
+/// Between devices that keep logs.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Trade {
+    /// Opens the exchange. Either part is left out if it is the same as the peer's.
+    Join { follow: Option<Follow>, versions: Option<Versions> },
+    /// Send me what I lack of the log, from now on.
+    Follow(Follow),
+    Unfollow,
+    /// These entries of my vector have grown, on disk.
+    Have(Vector),
+    /// I have sent all the summaries and notices that you lacked when we met.
+    Drained,
+    Base(Base),
+    Entry(Box<Entry>),
+    /// The hub has sealed up to here, and its keepers should make the same slices.
+    Sealed(Place),
+    Waiting(Box<Handed>),
+    Piece(Piece),
+    Offer { offers: Vec<Offer>, overdue: bool },
+    /// Indexes into the last offer, each with the bytes of it that I already have.
+    Want(Vec<(u16, u32)>),
+    /// It is on my disk.
+    Got(Load),
+    /// It was offered, but I no longer have it.
+    Withdrawn(Load),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Follow {
+    /// Left out if it is the one whose fingerprint the peer gave.
+    pub vector: Option<Vector>,
+    /// Slices that an earlier contact cut short, and how much of each I have.
+    pub partial: Vec<(Span, u32)>,
+    /// Let me skip what is safe elsewhere, so as to be sent about this many bytes at most.
+    pub at_most: Option<u64>,
+}
+
+/// Something sent in pieces, which any later contact can finish.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Load {
+    Slice(Span),
+    Parcel(Lot),
+    /// One body that somebody asked for.
+    Body(UpdateId),
+    /// A shelter's answer to a device's inquiry.
+    Report(DeviceId, u32),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Piece {
+    /// On the first piece: what it is, its length, and where in it this piece begins.
+    pub start: Option<(Load, u32, u32)>,
+    #[serde(with = "serde_bytes")]
+    pub bytes: Vec<u8>,
+}
+
+/// Why a load should cross a link, most pressing first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Urgency {
+    /// No shelter has it, or the camp has too few copies.
+    Custody,
+    /// Somebody is waiting for it.
+    Asked,
+    /// No copy has left the camp.
+    Departure,
+    /// It brings the parcel to one more site of its three.
+    Delivery,
+    /// Another copy may be quicker.
+    Spare,
+    /// It is lasting already, and makes records whole at more shelters.
+    Spread,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Offer {
+    pub urgency: Urgency,
+    pub load: Load,
+    pub bytes: u32,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum ToHub {
+    Hand(Box<Handed>),
+    /// Tell me when these earlier writes get further.
+    Await(Vec<Awaited>),
+    Subscribe(Subscribe),
+    /// I now keep this record too, and may not have all of it.
+    Watch(RecordId),
+    Query(u64, Query),
+    Receipt(Receipt),
+    Full(bool),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Awaited {
+    pub id: UpdateId,
+    pub place: Place,
+    pub lane: Lane,
+    pub standing: Standing,
+}
+
+/// Keep these records up to date for me, from this vector on.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Subscribe {
+    pub vector: Vector,
+    pub exact: Vec<RecordId>,
+    /// Records of which I need a copy as well.
+    pub inexact: Vec<RecordId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Query {
+    /// Only bring my pocket up to date.
+    Nothing,
+    /// Add this record to my pocket.
+    Keep(RecordId),
+    Read {
+        record: RecordId,
+        /// If my pocket has the record exactly: the bodies that it has.
+        kept_with: Option<Vec<UpdateId>>,
+        fetch: bool,
+    },
+    Search(Search),
+    List(List),
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) enum Answer {
+    #[default]
+    Nothing,
+    Copy { record: Option<Record>, bodies: BTreeMap<UpdateId, Body> },
+    Matches { matches: Vec<Match>, complete: bool },
+    Page { records: Vec<(RecordId, Record)>, next: Option<RecordId>, complete: bool },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum ToMember {
+    /// Whether you are one of the camp's keepers.
+    Appoint(bool),
+    /// Your writes that I have. If that is more than you remember, your disk is old.
+    Remember(Heads),
+    /// I have that write on disk: at this place, or waiting for what it needs.
+    Taken(UpdateId, Option<Place>),
+    /// Hand these in again: I had no room, or I know of nobody who holds them.
+    Resend(Vec<UpdateId>),
+    Evidence(Evidence),
+    Refresh(Refresh),
+    /// It follows the refresh that makes it safe to show.
+    Answer(u64, Answer),
+}
+
+/// Signed proof of who holds these writes.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Evidence {
+    pub writes: Vec<(UpdateId, Place)>,
+    pub receipts: Vec<Receipt>,
+    pub notices: Vec<Arc<Notice>>,
+}
+
+/// Brings a pocket from one vector to a later one.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Refresh {
+    /// The entries that have grown, each with the time that its stream was last written to.
+    pub grown: Vec<(Stream, u32, Timestamp)>,
+    pub frontier: Vector,
+    /// The entries for the member's own writes that have grown.
+    pub heads: Heads,
+    pub updates: Vec<Arc<Update>>,
+    /// Exact as of the later vector, `updates` included.
+    pub copies: Vec<(RecordId, Record)>,
+}
+
+impl From<Trade> for Message {
+    fn from(message: Trade) -> Self {
+        Self::Exchange(message)
+    }
+}
+
+impl From<ToHub> for Message {
+    fn from(message: ToHub) -> Self {
+        Self::ToHub(message)
+    }
+}
+
+impl From<ToMember> for Message {
+    fn from(message: ToMember) -> Self {
+        Self::ToMember(message)
+    }
+}

@@ -1,0 +1,130 @@
+//! An update as its writer signed it, and as a hub placed it.
+//!
+//! Both sign the head of a hash chain, so the last signature of any run vouches for the whole run,
+//! and the others can be left out when it is sealed.
+
+use floodline_fleet::{SecretKey, Signature};
+use floodline_record::{Body, MAX_WRITE_BYTES, Update, UpdateId};
+use serde::{Deserialize, Serialize};
+
+use crate::roll::{Fault, Roll};
+use crate::rows::encode;
+use crate::vector::{Place, Vector};
+
+const WRITE: &str = "write";
+const PLACE: &str = "place";
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Chain([u8; 16]);
+
+impl Chain {
+    fn then(self, next: &impl Serialize) -> Self {
+        let mut hash = [0; 16];
+        hash.copy_from_slice(&blake3::hash(&encode(&(self, next))).as_bytes()[..16]);
+        Self(hash)
+    }
+
+    /// A writer's chain, one update further.
+    pub fn written(self, update: &Update) -> Self {
+        self.then(update)
+    }
+
+    /// A stream's chain, one entry further.
+    pub fn placed(self, needs: &Vector, writers_chain: Chain) -> Self {
+        self.then(&(needs, writers_chain))
+    }
+}
+
+/// A signature on a run of a chain, with the hash that the run starts from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Proof {
+    pub before: Chain,
+    pub signature: Signature,
+}
+
+impl Proof {
+    pub fn of_writes(secret: &SecretKey, before: Chain, last: UpdateId, head: Chain) -> Self {
+        Self { before, signature: secret.sign(WRITE, &encode(&(last, head))) }
+    }
+
+    pub fn of_places(secret: &SecretKey, before: Chain, last: Place, head: Chain) -> Self {
+        Self { before, signature: secret.sign(PLACE, &encode(&(last, head))) }
+    }
+
+    pub fn verify_writes(&self, roll: &Roll, last: UpdateId, head: Chain) -> Result<(), Fault> {
+        roll.verify(last.writer.device, WRITE, &encode(&(last, head)), &self.signature)
+    }
+
+    pub fn verify_places(&self, roll: &Roll, last: Place, head: Chain) -> Result<(), Fault> {
+        roll.verify(last.stream.0.device, PLACE, &encode(&(last, head)), &self.signature)
+    }
+}
+
+/// A whole update, signed by its writer.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Write {
+    pub update: Update,
+    pub body: Option<Body>,
+    pub proof: Proof,
+}
+
+impl Write {
+    pub fn sign(secret: &SecretKey, before: Chain, update: Update, body: Option<Body>) -> Self {
+        Self { proof: Proof::of_writes(secret, before, update.id, before.written(&update)), update, body }
+    }
+
+    pub fn head(&self) -> Chain {
+        self.proof.before.written(&self.update)
+    }
+
+    pub fn bytes(&self) -> u64 {
+        (self.update.weight() + self.body.as_ref().map_or(0, Body::bytes)) as u64
+    }
+
+    pub fn verify(&self, roll: &Roll) -> Result<(), Fault> {
+        let fits = self.body.as_ref().is_none_or(|body| body.bytes() + body.0.len() <= 2 * MAX_WRITE_BYTES);
+        if !self.update.is_well_formed() || !fits {
+            return Err(Fault::Garbled);
+        }
+        if !self.update.matches(self.body.as_ref()) {
+            return Err(Fault::Forged);
+        }
+        self.proof.verify_writes(roll, self.update.id, self.head())
+    }
+}
+
+/// A write on its way to a hub, with what must be in a log before it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Handed {
+    pub write: Write,
+    /// Implies everything that the writer had been shown.
+    pub needs: Vector,
+    /// The device's previous write, which may be of an earlier incarnation.
+    pub after: Option<UpdateId>,
+}
+
+/// A write at its place in a stream.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Entry {
+    pub write: Write,
+    pub place: Place,
+    /// With the entries before it, implies everything that the hub had. Empty unless news came since the last entry.
+    pub needs: Vector,
+    pub proof: Proof,
+}
+
+impl Entry {
+    pub fn sign(secret: &SecretKey, before: Chain, place: Place, needs: Vector, write: Write) -> Self {
+        let proof = Proof::of_places(secret, before, place, before.placed(&needs, write.head()));
+        Self { write, place, needs, proof }
+    }
+
+    pub fn head(&self) -> Chain {
+        self.proof.before.placed(&self.needs, self.write.head())
+    }
+
+    pub fn verify(&self, roll: &Roll) -> Result<(), Fault> {
+        self.write.verify(roll)?;
+        self.proof.verify_places(roll, self.place, self.head())
+    }
+}

@@ -1,0 +1,91 @@
+//! The bottom of a small device's log: what it has let go of, or skipped, because it is safe elsewhere.
+
+use std::collections::BTreeSet;
+
+use floodline_disk::{Disk, Table};
+use floodline_record::RecordId;
+use serde::{Deserialize, Serialize};
+
+use super::{Item, Log, Position, Shelved};
+use crate::rows::{Rows, number_in};
+use crate::vector::{Heads, Place, Vector};
+
+pub(super) const KEY: &[u8] = b"floor";
+
+/// All that is remembered of a prefix of a log: enough to carry on from it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Base {
+    pub vector: Vector,
+    pub heads: Heads,
+    /// Records to which an edit came before the create.
+    pub early: BTreeSet<RecordId>,
+}
+
+impl Base {
+    fn add(&mut self, shelved: Shelved) {
+        self.vector.raise(shelved.item.span.stream, shelved.item.span.last);
+        self.heads.merge(&shelved.heads);
+        self.early.extend(shelved.early);
+    }
+}
+
+impl Log {
+    pub fn floor(&self) -> &Vector {
+        &self.floor.vector
+    }
+
+    pub(super) fn stand_on(&mut self, base: Base) {
+        self.frontier.merge(&base.vector.beyond(&self.vector));
+        self.vector.merge(&base.vector);
+        self.heads.merge(&base.heads);
+        self.early.extend(&base.early);
+        self.floor.vector.merge(&base.vector);
+        self.floor.heads.merge(&base.heads);
+        self.floor.early.extend(base.early);
+        self.version += 1;
+    }
+
+    /// Carries on from a peer's base, without the summaries below it.
+    pub fn skip_to(&mut self, disk: &mut dyn Disk, base: Base) {
+        self.stand_on(base);
+        disk.save(Table::State, KEY, &self.floor);
+    }
+
+    /// The end of the longest prefix that `may_go` allows, and that leaves about `keep` bytes of items that `count`.
+    pub fn prefix(&self, keep: u64, count: impl Fn(&Item) -> bool, mut may_go: impl FnMut(&Item) -> bool) -> Position {
+        let weight = |item: &Item| if count(item) { u64::from(item.bytes) } else { 0 };
+        let mut left: u64 = self.items.values().map(weight).sum();
+        let stays = self.items.iter().find(|(_, item)| {
+            let stays = left <= keep || !item.sealed || !may_go(item);
+            left -= weight(item);
+            stays
+        });
+        stays.map_or(self.next, |(&position, _)| position)
+    }
+
+    pub fn base_before(&self, disk: &dyn Disk, end: Position) -> Base {
+        let mut base = self.floor.clone();
+        disk.each(Table::Shelf, &[], |key, shelved| {
+            if number_in(key) < end {
+                base.add(shelved);
+            }
+        });
+        base
+    }
+
+    /// Lets go of the slices before `end`.
+    pub fn drop_before(&mut self, disk: &mut dyn Disk, end: Position) {
+        if self.items.range(..end).next().is_none() {
+            return;
+        }
+        self.floor = self.base_before(disk, end);
+        disk.save(Table::State, KEY, &self.floor);
+        let kept = self.items.split_off(&end);
+        for (position, item) in std::mem::replace(&mut self.items, kept) {
+            disk.delete(Table::Shelf, &position.to_be_bytes());
+            disk.delete(Table::Slices, &position.to_be_bytes());
+            self.by_end.remove(&Place { stream: item.span.stream, n: item.span.last });
+        }
+        self.close_slice();
+    }
+}

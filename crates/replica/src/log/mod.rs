@@ -1,0 +1,333 @@
+//! The log: every stream that this device has, in an order in which nothing precedes what it needs.
+//!
+//! New entries are *loose*: whole, and one to a row. Before they leave the camp they are sealed.
+
+mod entry;
+mod floor;
+mod slice;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use floodline_disk::{Disk, Table};
+use floodline_record::{RecordId, Timestamp, Update, UpdateId};
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::entry::{Chain, Entry, Handed, Proof, Write};
+pub(crate) use self::floor::Base;
+pub(crate) use self::slice::{Sealed, Slice};
+use crate::roll::Fault;
+use crate::rows::{Rows, encode, number_in};
+use crate::vector::{Heads, Place, Span, Stream, Vector};
+
+/// An item's position in this device's log.
+pub(crate) type Position = u64;
+
+/// A slice or a loose entry.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Item {
+    pub span: Span,
+    pub needs: Vector,
+    pub sealed: bool,
+    pub bytes: u32,
+    /// The first place that no earlier item has. Slices overlap when a hub is lost and its keepers seal for it.
+    new_from: u32,
+    /// Places whose update the log already had. A writer that is unsure hands an update in again.
+    repeats: Vec<(u32, UpdateId)>,
+    /// About when its last entries were written.
+    written: Timestamp,
+}
+
+/// An item's row, with what is needed only to rebuild `heads` and `early`.
+#[derive(Serialize, Deserialize)]
+struct Shelved {
+    item: Item,
+    heads: Heads,
+    early: Vec<RecordId>,
+}
+
+#[derive(Default)]
+pub(crate) struct Log {
+    items: BTreeMap<Position, Item>,
+    next: Position,
+    /// Every item, by its last place.
+    by_end: BTreeMap<Place, Position>,
+    loose: BTreeMap<UpdateId, Place>,
+    /// What has been let go, or skipped.
+    floor: Base,
+    vector: Vector,
+    /// The few entries of `vector` that imply the rest.
+    frontier: Vector,
+    heads: Heads,
+    /// Records to which an edit came before the create.
+    early: BTreeSet<RecordId>,
+    /// When each stream was last written to.
+    written: BTreeMap<Stream, Timestamp>,
+    /// Grows with every change, so that others can tell when to look again.
+    version: u64,
+    /// The slice opened last, since its parcels tend to come together.
+    opened: Option<(Position, Arc<Slice>)>,
+}
+
+impl Log {
+    pub fn open(disk: &dyn Disk) -> Self {
+        let mut log = Self::default();
+        log.stand_on(disk.load(Table::State, floor::KEY).unwrap_or_default());
+        disk.each(Table::Shelf, &[], |key, shelved: Shelved| log.remember(number_in(key), shelved));
+        disk.each(Table::Loose, &[], |_, entry: Entry| _ = log.loose.insert(entry.write.update.id, entry.place));
+        log
+    }
+
+    fn remember(&mut self, position: Position, Shelved { item, heads, early }: Shelved) {
+        let Span { stream, last, .. } = item.span;
+        self.frontier.retain(|stream, n| n > item.needs.get(stream));
+        self.frontier.raise(stream, last);
+        self.vector.raise(stream, last);
+        self.heads.merge(&heads);
+        self.early.extend(early);
+        self.written.insert(stream, item.written);
+        self.by_end.insert(Place { stream, n: last }, position);
+        self.items.insert(position, item);
+        self.next = self.next.max(position + 1);
+        self.version += 1;
+    }
+
+    pub fn vector(&self) -> &Vector {
+        &self.vector
+    }
+
+    pub fn frontier(&self) -> &Vector {
+        &self.frontier
+    }
+
+    pub fn heads(&self) -> &Heads {
+        &self.heads
+    }
+
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    pub fn early(&self) -> &BTreeSet<RecordId> {
+        &self.early
+    }
+
+    pub fn is_early(&self, record: RecordId) -> bool {
+        self.early.contains(&record)
+    }
+
+    pub fn written(&self) -> &BTreeMap<Stream, Timestamp> {
+        &self.written
+    }
+
+    pub fn last_written(&self, stream: Stream) -> Timestamp {
+        self.written.get(&stream).copied().unwrap_or_default()
+    }
+
+    pub fn items_from(&self, position: Position) -> impl DoubleEndedIterator<Item = (Position, &Item)> {
+        self.items.range(position..).map(|(&position, item)| (position, item))
+    }
+
+    pub fn loose_place(&self, id: UpdateId) -> Option<Place> {
+        self.loose.get(&id).copied()
+    }
+
+    pub fn loose_spans(&self) -> impl Iterator<Item = Span> + '_ {
+        self.items.values().filter(|item| !item.sealed).map(|item| item.span)
+    }
+
+    pub fn loose_count(&self) -> usize {
+        self.loose.len()
+    }
+
+    /// Adds a verified slice that the vector admits. Returns the updates that are new, in order.
+    pub fn add_slice<'a>(
+        &mut self,
+        disk: &mut dyn Disk,
+        slice: &'a Slice,
+        bytes: &[u8],
+    ) -> Result<Vec<&'a Update>, Fault> {
+        let (position, new) = self.shelve(disk, slice.span, &slice.needs, &slice.updates, true, bytes.len())?;
+        disk.put(Table::Slices, &position.to_be_bytes(), bytes);
+        Ok(new)
+    }
+
+    /// Adds a verified entry that the vector admits. Returns whether its update is new.
+    pub fn add_entry(&mut self, disk: &mut dyn Disk, entry: &Entry) -> Result<bool, Fault> {
+        let (bytes, update) = (encode(entry), std::slice::from_ref(&entry.write.update));
+        let (position, new) = self.shelve(disk, entry.place.into(), &entry.needs, update, false, bytes.len())?;
+        disk.put(Table::Loose, &position.to_be_bytes(), &bytes);
+        self.loose.insert(entry.write.update.id, entry.place);
+        Ok(!new.is_empty())
+    }
+
+    fn shelve<'a>(
+        &mut self,
+        disk: &mut dyn Disk,
+        span: Span,
+        needs: &Vector,
+        updates: &'a [Update],
+        sealed: bool,
+        bytes: usize,
+    ) -> Result<(Position, Vec<&'a Update>), Fault> {
+        let new_from = self.vector.get(span.stream) + 1;
+        let (mut heads, mut early, mut repeats, mut new) = (Heads::default(), Vec::new(), Vec::new(), Vec::new());
+        for (n, update) in (span.first..=span.last).zip(updates).filter(|(n, _)| *n >= new_from) {
+            let head = |writer| self.heads.get(writer).max(heads.get(writer));
+            let (id, record) = (update.id, update.record());
+            if id.seq <= head(id.writer) {
+                repeats.push((n, id));
+            } else if id.seq - 1 == head(id.writer) {
+                early.extend((!update.is_create() && record.seq > head(record.writer)).then_some(record));
+                new.push(update);
+            } else {
+                // No honest hub skips one of a writer's updates.
+                return Err(Fault::Forged);
+            }
+            heads.add(id);
+        }
+        let written = typical_time(updates);
+        let item = Item { span, needs: needs.clone(), sealed, bytes: bytes as u32, new_from, repeats, written };
+        let (position, shelved) = (self.next, Shelved { item, heads, early });
+        disk.save(Table::Shelf, &position.to_be_bytes(), &shelved);
+        self.remember(position, shelved);
+        Ok((position, new))
+    }
+
+    /// The streams that have loose entries.
+    pub fn loose_streams(&self) -> BTreeSet<Stream> {
+        self.loose.values().map(|place| place.stream).collect()
+    }
+
+    /// Seals a stream's loose entries up to `through`. Returns each new slice's entries, whose bodies
+    /// the caller must put into parcels before the next commit.
+    pub fn seal(&mut self, disk: &mut dyn Disk, through: Place) -> Vec<Vec<Entry>> {
+        let candidates = self.by_end.range(Place { n: 0, ..through }..=through).map(|(_, &position)| position);
+        let positions: Vec<_> = candidates.filter(|position| !self.items[position].sealed).collect();
+        let load = |position: &Position| disk.load::<Entry>(Table::Loose, &position.to_be_bytes());
+        let Some(entries) = positions.iter().map(load).collect::<Option<Vec<_>>>() else { return Vec::new() };
+
+        let (mut positions, mut entries, mut slices) = (&positions[..], entries, Vec::new());
+        while !entries.is_empty() {
+            let consecutive = 1 + entries.windows(2).take_while(|pair| pair[0].place.n + 1 == pair[1].place.n).count();
+            let rest = entries.split_off(slice::next_slice(&entries[..consecutive]));
+            let taken = positions.split_off(..entries.len()).unwrap_or_default();
+            self.replace_with_slice(disk, taken, &entries);
+            slices.push(std::mem::replace(&mut entries, rest));
+        }
+        slices
+    }
+
+    /// The slice takes its first entry's position, which is after all that it needs and before all that needs it.
+    fn replace_with_slice(&mut self, disk: &mut dyn Disk, positions: &[Position], entries: &[Entry]) {
+        let mut merged: Option<Shelved> = None;
+        for (position, entry) in positions.iter().zip(entries) {
+            let key = position.to_be_bytes();
+            let Some(shelved) = disk.load::<Shelved>(Table::Shelf, &key) else { return };
+            disk.delete(Table::Shelf, &key);
+            disk.delete(Table::Loose, &key);
+            self.items.remove(position);
+            self.by_end.remove(&entry.place);
+            if self.loose_place(entry.write.update.id) == Some(entry.place) {
+                self.loose.remove(&entry.write.update.id);
+            }
+            match &mut merged {
+                None => merged = Some(shelved),
+                Some(merged) => {
+                    merged.item.span.last = entry.place.n;
+                    merged.item.repeats.extend(shelved.item.repeats);
+                    merged.heads.merge(&shelved.heads);
+                    merged.early.extend(shelved.early);
+                }
+            }
+        }
+        let (Some(mut shelved), bytes) = (merged, Slice::seal(entries)) else { return };
+        let written = typical_time(entries.iter().map(|entry| &entry.write.update));
+        shelved.item = Item { sealed: true, bytes: bytes.len() as u32, written, ..shelved.item };
+        disk.put(Table::Slices, &positions[0].to_be_bytes(), &bytes);
+        disk.save(Table::Shelf, &positions[0].to_be_bytes(), &shelved);
+        self.by_end.insert(Place { stream: shelved.item.span.stream, n: shelved.item.span.last }, positions[0]);
+        self.items.insert(positions[0], shelved.item);
+        self.version += 1;
+    }
+
+    pub fn entry(&self, disk: &dyn Disk, place: Place) -> Option<Entry> {
+        disk.load(Table::Loose, &self.by_end.get(&place)?.to_be_bytes())
+    }
+
+    fn contents(&mut self, disk: &dyn Disk, position: Position) -> Option<Arc<Slice>> {
+        let key = position.to_be_bytes();
+        if !self.items.get(&position)?.sealed {
+            let Entry { write, place, needs, .. } = disk.load(Table::Loose, &key)?;
+            return Some(Arc::new(Slice { span: place.into(), needs, updates: vec![write.update] }));
+        }
+        if self.opened.as_ref().is_none_or(|(opened, _)| *opened != position) {
+            self.opened = Some((position, Arc::new(Slice::reopen(&disk.get(Table::Slices, &key)?)?)));
+        }
+        self.opened.as_ref().map(|(_, slice)| slice.clone())
+    }
+
+    /// Frees the memory of the slice opened last.
+    pub fn close_slice(&mut self) {
+        self.opened = None;
+    }
+
+    /// Whether every summary in `span` is on the disk.
+    pub fn retains(&self, span: Span) -> bool {
+        self.vector.has(span) && self.floor.vector.get(span.stream) < span.first
+    }
+
+    /// Visits the summaries in a span that the log retains. Returns whether it could.
+    pub fn visit(&mut self, disk: &dyn Disk, span: Span, mut visit: impl FnMut(u32, &Update)) -> bool {
+        let mut next = span.first;
+        while next <= span.last {
+            let holder = self.by_end.range(Place { stream: span.stream, n: next }..).next();
+            let Some(slice) = holder.map(|(_, &position)| position).and_then(|position| self.contents(disk, position))
+            else {
+                return false;
+            };
+            if slice.span.stream != span.stream || slice.span.first > next {
+                return false;
+            }
+            slice.entries().filter(|(n, _)| (next..=span.last).contains(n)).for_each(|(n, update)| visit(n, update));
+            next = slice.span.last + 1;
+        }
+        true
+    }
+
+    /// The updates that the log has and `cut` does not, once each and in causal order.
+    /// `cut` must lie between the floor and the vector.
+    pub fn since(&mut self, disk: &dyn Disk, cut: &Vector, wanted: impl Fn(&Update) -> bool) -> Vec<Update> {
+        let outside = |stream, n| n > cut.get(stream);
+        let unread = self.items.iter().filter(|(_, item)| outside(item.span.stream, item.span.last));
+        let (mut found, mut first_seen_outside) = (Vec::new(), BTreeSet::new());
+        for position in unread.map(|(&position, _)| position).collect::<Vec<_>>() {
+            let Some(slice) = self.contents(disk, position) else { continue };
+            let item = &self.items[&position];
+            for (n, update) in slice.entries() {
+                if n >= item.new_from && outside(item.span.stream, n) && wanted(update) {
+                    if item.repeats.binary_search(&(n, update.id)).is_err() && !self.floor.heads.has(update.id) {
+                        first_seen_outside.insert(update.id);
+                    }
+                    found.push(update.clone());
+                }
+            }
+        }
+        self.close_slice();
+        // An update with several places is in the cut if any of them is.
+        for item in self.items.values() {
+            for (_, id) in item.repeats.iter().filter(|(n, _)| !outside(item.span.stream, *n)) {
+                first_seen_outside.remove(id);
+            }
+        }
+        found.retain(|update| first_seen_outside.remove(&update.id));
+        found
+    }
+}
+
+/// The median time of the last few updates, so that one wrong clock does not count.
+fn typical_time<'a>(updates: impl IntoIterator<Item = &'a Update, IntoIter: DoubleEndedIterator>) -> Timestamp {
+    let mut times: Vec<_> = updates.into_iter().rev().take(5).map(|update| update.at).collect();
+    times.sort();
+    times.get(times.len().saturating_sub(1) / 2).copied().unwrap_or_default()
+}

@@ -1,0 +1,125 @@
+//! A slice: the summaries of a span of one stream, sealed once and never changed.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use floodline_record::{MAX_PACKED, MAX_PACKED_WEIGHT, Update, UpdateId, Writer, pack, unpack};
+use serde::{Deserialize, Serialize};
+
+use super::entry::{Chain, Entry, Proof};
+use crate::roll::{Fault, Roll};
+use crate::rows::{decode, encode};
+use crate::vector::{Place, Span, Vector};
+
+/// A slice as it is stored and sent. It proves itself: no other slice is needed to verify it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Sealed {
+    pub span: Span,
+    /// What its first entry needs. A slice ends wherever a later entry needs more, so that no two
+    /// slices can wait for each other.
+    pub needs: Vector,
+    pub proof: Proof,
+    /// One for each run of consecutive updates by one writer, in the order in which the runs begin.
+    pub runs: Vec<Proof>,
+    #[serde(with = "serde_bytes")]
+    pub packed: Vec<u8>,
+}
+
+pub(crate) struct Slice {
+    pub span: Span,
+    pub needs: Vector,
+    pub updates: Vec<Update>,
+}
+
+/// Numbers the runs of a sequence of updates.
+#[derive(Default)]
+struct Runs {
+    open: BTreeMap<Writer, (u32, usize)>,
+    count: usize,
+}
+
+impl Runs {
+    fn of(&mut self, id: UpdateId) -> usize {
+        let run = match self.open.get(&id.writer) {
+            Some(&(seq, run)) if seq.checked_add(1) == Some(id.seq) => run,
+            _ => {
+                self.count += 1;
+                self.count - 1
+            }
+        };
+        self.open.insert(id.writer, (id.seq, run));
+        run
+    }
+}
+
+/// How many of `entries`, which are consecutive, go in the next slice.
+pub(crate) fn next_slice(entries: &[Entry]) -> usize {
+    let mut weight = 0;
+    let mut chains = BTreeMap::new();
+    let mut chain = None;
+    let fits = |(index, entry): &(usize, &Entry)| {
+        let (write, id) = (&entry.write, entry.write.update.id);
+        weight += write.update.weight();
+        // A device that signs two histories must not be able to spoil a slice for everyone in it.
+        let previous = chains.insert(id.writer, (id.seq, write.head()));
+        let forked = previous.is_some_and(|(seq, head)| seq.wrapping_add(1) == id.seq && head != write.proof.before)
+            || chain.replace(entry.head()).is_some_and(|head| head != entry.proof.before);
+        *index == 0 || (entry.needs.is_empty() && weight <= MAX_PACKED_WEIGHT && !forked)
+    };
+    entries.iter().take(MAX_PACKED).enumerate().take_while(fits).count()
+}
+
+impl Slice {
+    /// `entries` are as `next_slice` chose them. Any device that holds them makes the same bytes.
+    pub fn seal(entries: &[Entry]) -> Vec<u8> {
+        let (first, last) = (&entries[0], &entries[entries.len() - 1]);
+        let (mut numbers, mut runs) = (Runs::default(), Vec::<Proof>::new());
+        for Entry { write, .. } in entries {
+            match runs.get_mut(numbers.of(write.update.id)) {
+                Some(run) => run.signature = write.proof.signature,
+                None => runs.push(write.proof),
+            }
+        }
+        encode(&Sealed {
+            span: Span { stream: first.place.stream, first: first.place.n, last: last.place.n },
+            needs: first.needs.clone(),
+            proof: Proof { before: first.proof.before, signature: last.proof.signature },
+            runs,
+            packed: pack(entries.iter().map(|entry| &entry.write.update)),
+        })
+    }
+
+    /// Opens a slice from this device's own disk, which was verified when it came.
+    pub fn reopen(bytes: &[u8]) -> Option<Self> {
+        let sealed: Sealed = decode(bytes)?;
+        Some(Self { span: sealed.span, needs: sealed.needs, updates: unpack(&sealed.packed).ok()? })
+    }
+
+    /// Opens a slice from a peer.
+    pub fn verify(bytes: &[u8], roll: &Roll) -> Result<Arc<Self>, Fault> {
+        roll.checks.once(&[b"slice", bytes], || {
+            let Ok((Sealed { span, needs, proof, runs, packed }, [])) = postcard::take_from_bytes(bytes) else {
+                return Err(Fault::Garbled);
+            };
+            let updates = unpack(&packed)?;
+            if span.first == 0 || span.last.checked_sub(span.first).map(|gap| gap as usize + 1) != Some(updates.len()) {
+                return Err(Fault::Garbled);
+            }
+            let mut heads: Vec<(UpdateId, Chain)> = runs.iter().map(|run| (UpdateId::default(), run.before)).collect();
+            let (mut numbers, mut chain, nothing) = (Runs::default(), proof.before, Vector::default());
+            for (index, update) in updates.iter().enumerate() {
+                let head = heads.get_mut(numbers.of(update.id)).ok_or(Fault::Garbled)?;
+                *head = (update.id, head.1.written(update));
+                chain = chain.placed(if index == 0 { &needs } else { &nothing }, head.1);
+            }
+            proof.verify_places(roll, Place { stream: span.stream, n: span.last }, chain)?;
+            runs.iter().zip(heads).try_for_each(|(run, (last, head))| run.verify_writes(roll, last, head))?;
+            Ok(Self { span, needs, updates })
+        })
+    }
+
+    /// Each update with its place's number.
+    pub fn entries(&self) -> impl Iterator<Item = (u32, &Update)> {
+        (self.span.first..=self.span.last).zip(&self.updates)
+    }
+}

@@ -1,0 +1,176 @@
+//! A device's own side: its writes, the records that it keeps, and its dealings with its hub.
+
+mod outbox;
+mod pocket;
+
+use floodline_fleet::Role;
+use floodline_record::{Record, RecordId};
+
+pub(crate) use self::outbox::{Outbox, Retries};
+pub(crate) use self::pocket::{Cut, Grip, Pocket};
+use crate::board::{Content, Topic};
+use crate::custody::Holders;
+use crate::holdings::Lot;
+use crate::link::LOCAL;
+use crate::link::message::{Evidence, Refresh, ToHub, ToMember};
+use crate::roll::Fault;
+use crate::timers::Timer;
+use crate::vector::{Heads, Vector};
+use crate::{Action, LinkId, Millis, Replica};
+
+impl Replica {
+    /// A shelter's index has every record, so it needs no pocket.
+    pub(crate) fn has_pocket(&self) -> bool {
+        self.me.role != Role::Shelter
+    }
+
+    /// What this device's reads are as of.
+    pub(crate) fn view_vector(&self) -> &Vector {
+        if self.has_pocket() { &self.pocket.cut.vector } else { self.log.vector() }
+    }
+
+    pub(crate) fn view_frontier(&self) -> &Vector {
+        if self.has_pocket() { &self.pocket.cut.frontier } else { self.log.frontier() }
+    }
+
+    /// At least this device's own writes that its view includes.
+    pub(crate) fn view_heads(&self) -> &Heads {
+        if self.has_pocket() { &self.pocket.cut.heads } else { self.log.heads() }
+    }
+
+    /// Lays this device's newest writes on a record that is as of its view.
+    pub(crate) fn with_own_writes(&self, id: RecordId, mut record: Option<Record>) -> Option<Record> {
+        for update in self.outbox.beyond().filter(|update| update.record() == id && !self.view_heads().has(update.id)) {
+            record.get_or_insert_default().apply(update);
+        }
+        record
+    }
+
+    /// The record from this device's own disk, with all its own writes.
+    pub(crate) fn own_copy(&self, id: RecordId) -> Option<Record> {
+        let disk = &*self.disk;
+        self.with_own_writes(id, if self.has_pocket() { self.pocket.get(disk, id) } else { self.index.get(disk, id) })
+    }
+
+    /// Turns to another hub: a neighbour, this device itself, or none while a link is being made.
+    pub(crate) fn attach(&mut self, upstream: Option<LinkId>) {
+        self.dismiss_guest(LOCAL);
+        self.loopback.clear();
+        self.upstream = upstream;
+        let placed = self.outbox.change_hub();
+        let Some(hub) = upstream else { return };
+        if hub == LOCAL {
+            self.admit_self();
+        }
+        if self.has_pocket() {
+            self.send(hub, ToHub::Subscribe(self.pocket.subscription()));
+        }
+        self.subscribed = true;
+        if !placed.is_empty() {
+            self.send(hub, ToHub::Await(placed));
+        }
+        self.hand_in();
+        self.ask_again();
+    }
+
+    pub(crate) fn joined_hub(&mut self, link: LinkId) {
+        self.attach(Some(link));
+    }
+
+    pub(crate) fn hand_in(&mut self) {
+        let Some(hub) = self.upstream.filter(|&hub| hub != LOCAL || self.is_sequencing()) else { return };
+        while let Some(handed) = self.outbox.next_to_hand(&*self.disk) {
+            self.send(hub, ToHub::Hand(Box::new(handed)));
+        }
+    }
+
+    pub(crate) fn heed(&mut self, message: ToMember) -> Result<(), Fault> {
+        match message {
+            ToMember::Appoint(keeper) => self.take_appointment(keeper),
+            ToMember::Remember(heads) => self.past.heads.merge(&heads.of(self.me.device)),
+            ToMember::Taken(id, place) => {
+                self.outbox.note_taken(&mut *self.disk, id, place);
+                place.into_iter().for_each(|place| self.waiting.note_placed(&mut *self.disk, id, place));
+                self.hand_in();
+            }
+            ToMember::Resend(writes) => {
+                writes.into_iter().for_each(|id| self.outbox.resend(id));
+                self.hand_in();
+            }
+            ToMember::Evidence(evidence) => self.weigh(evidence)?,
+            ToMember::Refresh(refresh) => self.take_refresh(refresh)?,
+            ToMember::Answer(number, answer) => self.take_reply(number, answer),
+        }
+        Ok(())
+    }
+
+    fn take_appointment(&mut self, keeper: bool) {
+        self.keeper = keeper;
+        self.upstream.into_iter().for_each(|hub| self.review_following(hub));
+        if keeper {
+            self.give_receipts(self.hold.held().streams().collect());
+        } else if self.log.loose_count() > 0 {
+            // The hub may be about to think again, and sealing alone would make slices that overlap its own.
+            self.timers.set(Timer::Seal, self.now + Millis::minutes(1));
+        }
+    }
+
+    fn take_refresh(&mut self, refresh: Refresh) -> Result<(), Fault> {
+        if !self.has_pocket() || !refresh.updates.iter().all(|update| update.is_well_formed()) {
+            return Err(Fault::Garbled);
+        }
+        let updates: usize = refresh.updates.iter().map(|update| update.weight() / 2).sum();
+        let bytes = updates + refresh.copies.iter().map(|copy| crate::rows::encode(copy).len()).sum::<usize>();
+        // A pocket that cannot follow stays as it is, and the device shows nothing newer than it.
+        self.subscribed &= self.has_room_to_refresh(bytes as u64);
+        if self.subscribed {
+            self.pocket.refresh(&mut *self.disk, refresh);
+            self.note_view_moved();
+            let included = self.pocket.cut.heads.clone();
+            let device = self.me.device;
+            self.pocket.tidy(&mut *self.disk, |id| id.writer.device == device && !included.has(id));
+        } else {
+            self.timers.set(Timer::Resubscribe, self.now + Millis::minutes(10));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn resubscribe(&mut self) {
+        match self.upstream {
+            _ if self.subscribed => {}
+            _ if !self.has_room_to_write(0) => self.timers.set(Timer::Resubscribe, self.now + Millis::minutes(10)),
+            Some(LOCAL) => self.attach(Some(LOCAL)),
+            Some(hub) => self.hang_up(hub),
+            None => {}
+        }
+    }
+
+    pub(crate) fn note_view_moved(&mut self) {
+        let included = if self.has_pocket() { &self.pocket.cut.heads } else { self.log.heads() };
+        self.outbox.note_included(&mut *self.disk, included);
+    }
+
+    /// A write's stage rests on signatures that this device checks itself.
+    fn weigh(&mut self, evidence: Evidence) -> Result<(), Fault> {
+        let mut pledges = Vec::new();
+        for receipt in evidence.receipts {
+            receipt.verify(&self.roll)?;
+            pledges.push((receipt.holder, receipt.holdings));
+        }
+        for notice in evidence.notices.iter().filter(|notice| notice.pin.0 == Topic::Holdings) {
+            if let Content::Holdings(holdings) = notice.verify(&self.roll)? {
+                pledges.push((notice.pin.1, holdings));
+            }
+        }
+        for (id, place) in evidence.writes {
+            let Some(lot) = self.outbox.get(id).map(|own| Lot { lane: own.lane, span: place.into() }) else { continue };
+            let holders = pledges.iter().filter(|(_, holdings)| holdings.covers(lot)).map(|&(holder, _)| holder);
+            let standing = Holders::new(&self.roll, holders).standing();
+            let included = if self.has_pocket() { &self.pocket.cut.heads } else { self.log.heads() };
+            if self.outbox.advance(&mut *self.disk, id, standing, included) {
+                self.actions.push(Action::Staged { update: id, stage: standing.stage() });
+            }
+        }
+        Ok(())
+    }
+}

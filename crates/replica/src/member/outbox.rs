@@ -1,0 +1,208 @@
+//! The outbox: this device's own writes, whole, until they are lasting and firmer holders have them.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use floodline_api::Written;
+use floodline_disk::{Disk, Table};
+use floodline_record::{RecordId, Timestamp, Update, UpdateId};
+use serde::{Deserialize, Serialize};
+
+use crate::custody::Standing;
+use crate::holdings::Lane;
+use crate::link::message::Awaited;
+use crate::log::{Chain, Handed};
+use crate::rows::{Rows, number_in};
+use crate::vector::{Heads, Place};
+
+const PEN: &[u8] = b"pen";
+const MARK: &[u8] = b"mark ";
+/// Writes handed to the hub and not yet answered.
+const WINDOW: usize = 32;
+
+/// What this device has ever written, as far as its disk remembers.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Pen {
+    pub written: Heads,
+    pub last: Option<UpdateId>,
+    /// How many writes there have been. Rows are keyed by this count.
+    count: u64,
+}
+
+/// Apart from the write, so that noting progress does not copy the body.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Mark {
+    place: Option<Place>,
+    standing: Standing,
+}
+
+pub(crate) struct Own {
+    number: u64,
+    pub record: RecordId,
+    pub lane: Lane,
+    pub at: Timestamp,
+    mark: Mark,
+}
+
+impl Own {
+    pub fn standing(&self) -> Standing {
+        self.mark.standing
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Outbox {
+    pub pen: Pen,
+    /// The head of this run's chain of writes.
+    pub chain: Chain,
+    writes: BTreeMap<UpdateId, Own>,
+    /// Writes that this device's view of the valley does not include yet, in order. Reads lay them on top.
+    beyond: VecDeque<Update>,
+    /// For the present hub, by number.
+    unsent: BTreeMap<u64, UpdateId>,
+    unanswered: BTreeSet<UpdateId>,
+}
+
+fn mark_key(number: u64) -> Vec<u8> {
+    [MARK, &number.to_be_bytes()].concat()
+}
+
+impl Outbox {
+    pub fn open(disk: &dyn Disk, included: &Heads) -> Self {
+        let mut outbox = Self { pen: disk.load(Table::State, PEN).unwrap_or_default(), ..Self::default() };
+        let mut marks = BTreeMap::new();
+        disk.each(Table::State, MARK, |key, mark: Mark| _ = marks.insert(number_in(key), mark));
+        disk.each(Table::Outbox, &[], |key, Handed { write, .. }| {
+            let number = number_in(key);
+            outbox.remember(number, &write.update, marks.remove(&number).unwrap_or_default());
+            outbox.beyond.extend((!included.has(write.update.id)).then_some(write.update));
+        });
+        outbox
+    }
+
+    fn remember(&mut self, number: u64, update: &Update, mark: Mark) {
+        let own = Own { number, record: update.record(), lane: Lane::of(update), at: update.at, mark };
+        self.writes.insert(update.id, own);
+        // The pen is ahead of every row, unless the rows were salvaged without it.
+        if number >= self.pen.count {
+            self.pen.written.add(update.id);
+            (self.pen.last, self.pen.count) = (Some(update.id), number + 1);
+        }
+    }
+
+    pub fn add(&mut self, disk: &mut dyn Disk, handed: Handed) {
+        let number = self.pen.count;
+        self.remember(number, &handed.write.update, Mark::default());
+        disk.save(Table::Outbox, &number.to_be_bytes(), &handed);
+        disk.save(Table::State, PEN, &self.pen);
+        self.chain = handed.write.head();
+        self.unsent.insert(number, handed.write.update.id);
+        self.beyond.push_back(handed.write.update);
+    }
+
+    /// For a device whose first writes are settled already.
+    pub fn start_after(disk: &mut dyn Disk, last: UpdateId) {
+        let written = [(last.writer, last.seq)].into_iter().collect();
+        disk.save(Table::State, PEN, &Pen { written, last: Some(last), count: 0 });
+    }
+
+    pub fn get(&self, id: UpdateId) -> Option<&Own> {
+        self.writes.get(&id)
+    }
+
+    pub fn writes(&self) -> impl Iterator<Item = &Own> {
+        self.writes.values()
+    }
+
+    pub fn beyond(&self) -> impl Iterator<Item = &Update> {
+        self.beyond.iter()
+    }
+
+    /// Starts afresh with another hub. Returns the writes that some hub has placed before.
+    pub fn change_hub(&mut self) -> Vec<Awaited> {
+        self.unanswered.clear();
+        self.unsent.clear();
+        let mut placed = Vec::new();
+        for (&id, own) in self.writes.iter().filter(|(_, own)| own.standing() < Standing::Settled) {
+            match own.mark.place {
+                Some(place) => placed.push(Awaited { id, place, lane: own.lane, standing: own.standing() }),
+                None => _ = self.unsent.insert(own.number, id),
+            }
+        }
+        placed
+    }
+
+    pub fn next_to_hand(&mut self, disk: &dyn Disk) -> Option<Handed> {
+        while self.unanswered.len() < WINDOW {
+            let (number, id) = self.unsent.pop_first()?;
+            if let Some(handed) = disk.load(Table::Outbox, &number.to_be_bytes()) {
+                self.unanswered.insert(id);
+                return Some(handed);
+            }
+        }
+        None
+    }
+
+    pub fn resend(&mut self, id: UpdateId) {
+        self.unanswered.remove(&id);
+        self.unsent.extend(self.writes.get(&id).map(|own| (own.number, id)));
+    }
+
+    pub fn note_taken(&mut self, disk: &mut dyn Disk, id: UpdateId, place: Option<Place>) {
+        self.unanswered.remove(&id);
+        if let Some(own) = self.writes.get_mut(&id).filter(|own| place.is_some() && own.mark.place != place) {
+            own.mark.place = place;
+            disk.save(Table::State, &mark_key(own.number), &own.mark);
+        }
+    }
+
+    /// Returns whether the write has reached a further stage.
+    pub fn advance(&mut self, disk: &mut dyn Disk, id: UpdateId, standing: Standing, included: &Heads) -> bool {
+        let Some(own) = self.writes.get_mut(&id).filter(|own| own.standing() < standing) else { return false };
+        let further = std::mem::replace(&mut own.mark.standing, standing).stage() < standing.stage();
+        disk.save(Table::State, &mark_key(own.number), &own.mark);
+        if included.has(id) {
+            self.drop_if_settled(disk, id);
+        }
+        further
+    }
+
+    /// The device's view has moved on to include these writes.
+    pub fn note_included(&mut self, disk: &mut dyn Disk, included: &Heads) {
+        while let Some(update) = self.beyond.pop_front_if(|update| included.has(update.id)) {
+            self.drop_if_settled(disk, update.id);
+        }
+    }
+
+    fn drop_if_settled(&mut self, disk: &mut dyn Disk, id: UpdateId) {
+        if let Some(own) = self.writes.get(&id).filter(|own| own.standing() == Standing::Settled) {
+            disk.delete(Table::Outbox, &own.number.to_be_bytes());
+            disk.delete(Table::State, &mark_key(own.number));
+            self.writes.remove(&id);
+        }
+    }
+}
+
+/// The last few thousand writes' keys, so that a retry gets the first answer again.
+pub(crate) struct Retries;
+
+impl Retries {
+    fn row(key: &str) -> Vec<u8> {
+        [b"k", &blake3::hash(key.as_bytes()).as_bytes()[..12]].concat()
+    }
+
+    pub fn earlier(disk: &dyn Disk, key: &str) -> Option<Written> {
+        let (record, update, replaced) = disk.load(Table::Retries, &Self::row(key))?;
+        Some(Written { record, update, replaced, retried: true })
+    }
+
+    /// The keys are in a ring, whose length suits the disk.
+    pub fn note(disk: &mut dyn Disk, pen: &Pen, key: &str, written: &Written) {
+        let length = (disk.capacity() / 8192).clamp(64, 1 << 20);
+        let slot = [&b"n"[..], &((pen.count % length) as u32).to_be_bytes()].concat();
+        if let Some(oldest) = disk.get(Table::Retries, &slot) {
+            disk.delete(Table::Retries, &oldest);
+        }
+        disk.put(Table::Retries, &slot, &Self::row(key));
+        disk.save(Table::Retries, &Self::row(key), &(written.record, written.update, &written.replaced));
+    }
+}

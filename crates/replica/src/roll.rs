@@ -1,0 +1,146 @@
+//! Who is in the fleet, and who no longer is.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use floodline_fleet::{CampId, Certificate, Claims, Enrolment, Fleet, Role, Signature};
+use floodline_record::DeviceId;
+use serde::{Deserialize, Serialize};
+
+use crate::Checks;
+
+/// What shelters have decided about other devices. Nothing is ever taken back.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Rulings {
+    pub lost: BTreeSet<DeviceId>,
+    pub revoked: BTreeSet<DeviceId>,
+}
+
+/// Where one flood could take everything.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Site {
+    Camp(CampId),
+    Alone(DeviceId),
+}
+
+impl Site {
+    pub fn of(device: &Claims) -> Self {
+        device.camp.map_or(Self::Alone(device.device), Self::Camp)
+    }
+}
+
+pub(crate) struct Roll {
+    pub fleet: Arc<Fleet>,
+    pub checks: Checks,
+    /// Devices enrolled after this one.
+    later: BTreeMap<DeviceId, Certificate>,
+    rulings: Rulings,
+    /// The sites that still have a shelter.
+    shelter_sites: BTreeSet<Site>,
+}
+
+impl Roll {
+    pub fn new(enrolment: &Enrolment, checks: Checks) -> Self {
+        let mut roll = Self {
+            fleet: enrolment.fleet.clone(),
+            checks,
+            later: BTreeMap::new(),
+            rulings: Rulings::default(),
+            shelter_sites: BTreeSet::new(),
+        };
+        roll.admit(&enrolment.certificate);
+        roll.count_sites();
+        roll
+    }
+
+    pub fn get(&self, device: DeviceId) -> Option<&Claims> {
+        self.fleet.members.get(&device).or_else(|| self.later.get(&device)).map(|certificate| &certificate.claims)
+    }
+
+    /// Whether every member has known of this device from the start.
+    pub fn is_founder(&self, device: DeviceId) -> bool {
+        device.0 <= self.fleet.founders && self.fleet.members.contains_key(&device)
+    }
+
+    /// Whether the certificate is good. If so, its device is known from now on.
+    pub fn admit(&mut self, certificate: &Certificate) -> bool {
+        if let Some(known) = self.get(certificate.claims.device) {
+            return *known == certificate.claims;
+        }
+        let good = certificate.is_issued_by(&self.fleet.root);
+        if good {
+            self.later.insert(certificate.claims.device, certificate.clone());
+            self.count_sites();
+        }
+        good
+    }
+
+    pub fn apply(&mut self, rulings: &Rulings) {
+        self.rulings.lost.extend(rulings.lost.iter().chain(&rulings.revoked));
+        self.rulings.revoked.extend(&rulings.revoked);
+        self.count_sites();
+    }
+
+    fn count_sites(&mut self) {
+        let everyone = self.fleet.members.values().chain(self.later.values()).map(|certificate| &certificate.claims);
+        let shelters = everyone.filter(|device| device.role == Role::Shelter && !self.is_lost(device.device));
+        self.shelter_sites = shelters.map(Site::of).collect();
+    }
+
+    pub fn shelter_sites(&self) -> &BTreeSet<Site> {
+        &self.shelter_sites
+    }
+
+    /// A revoked device is lost too.
+    pub fn is_lost(&self, device: DeviceId) -> bool {
+        self.rulings.lost.contains(&device)
+    }
+
+    pub fn is_revoked(&self, device: DeviceId) -> bool {
+        self.rulings.revoked.contains(&device)
+    }
+
+    pub fn name(&self, device: DeviceId) -> String {
+        self.get(device).map_or_else(|| format!("device {device}"), |claims| claims.name.clone())
+    }
+
+    pub fn camp_of(&self, device: DeviceId) -> Option<CampId> {
+        self.get(device)?.camp
+    }
+
+    pub fn camp_name(&self, camp: CampId) -> String {
+        self.fleet.camps.get(camp.0 as usize).cloned().unwrap_or_else(|| format!("camp {}", camp.0))
+    }
+
+    pub fn verify(&self, signer: DeviceId, purpose: &str, message: &[u8], signature: &Signature) -> Result<(), Fault> {
+        let key = self.get(signer).ok_or(Fault::UnknownSigner)?.signing_key;
+        if key.verifies(purpose, message, signature) { Ok(()) } else { Err(Fault::Forged) }
+    }
+}
+
+/// Why a peer's link is dropped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum Fault {
+    #[error("it speaks wire version {0}, which this device does not: upgrade the older of the two")]
+    Version(u8),
+    #[error("it is not of this fleet, or its bytes were damaged or replayed")]
+    Stranger,
+    #[error("it has been revoked")]
+    Revoked,
+    #[error("it sent something garbled")]
+    Garbled,
+    #[error("it sent something with a false signature or digest")]
+    Forged,
+    #[error("it sent something signed by a device that this one has not heard of yet")]
+    UnknownSigner,
+    #[error("it sent something out of turn")]
+    OutOfTurn,
+    #[error("it is not keeping up, or is asking for too much")]
+    Overloaded,
+}
+
+impl From<floodline_record::Malformed> for Fault {
+    fn from(_: floodline_record::Malformed) -> Self {
+        Self::Garbled
+    }
+}

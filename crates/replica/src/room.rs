@@ -1,0 +1,153 @@
+//! Staying inside the disk's cap: what may be let go, and what is refused.
+//!
+//! As the disk fills, spare copies are refused first, then carrying, then summaries. The last of the
+//! room is kept for the device's own writes.
+
+use floodline_disk::Table;
+use floodline_fleet::Role;
+
+use crate::custody::Holders;
+use crate::holdings::{Lane, Lot};
+use crate::link::message::{ToHub, Urgency};
+use crate::timers::Timer;
+use crate::vector::Span;
+use crate::{Millis, Replica};
+
+/// Percentages of the capacity that must stay free after taking each kind of thing.
+const FREE_AFTER_SPARE: u64 = 40;
+const FREE_AFTER_CARRY: u64 = 18;
+const FREE_AFTER_SUMMARIES: u64 = 12;
+const FREE_AFTER_NOTICE: u64 = 8;
+const FREE_AFTER_OWN_WRITE: u64 = 5;
+const FREE_AFTER_REFRESH: u64 = 3;
+/// With less free, everything that is safe elsewhere is let go.
+const LOW: u64 = 28;
+/// A device is full below the first of these, and until it is above the second again.
+const FULL: (u64, u64) = (22, 26);
+/// The shares of a small device's disk that what it could get again may take.
+const SLICES_SHARE: u64 = 24;
+const RECORDS_SHARE: u64 = 24;
+const NAMES_SHARE: u64 = 14;
+
+impl Replica {
+    fn share(&self, percent: u64) -> u64 {
+        self.disk.capacity() / 100 * percent
+    }
+
+    fn leaves(&self, percent: u64, bytes: u64) -> bool {
+        self.disk.room() >= self.share(percent).saturating_add(bytes)
+    }
+
+    /// As `leaves`, but lets go of what it may before saying no.
+    fn can_leave(&mut self, percent: u64, bytes: u64) -> bool {
+        // Looking for something to let go is slow, and finds nothing new until receipts have come.
+        if !self.leaves(percent, bytes) && self.room_made != Some(self.now) {
+            self.evict(true);
+        }
+        self.leaves(percent, bytes)
+    }
+
+    pub(crate) fn has_room_for(&mut self, urgency: Urgency, bytes: u64) -> bool {
+        if urgency >= Urgency::Spare { self.leaves(FREE_AFTER_SPARE, bytes) } else { self.has_room_to_carry(bytes) }
+    }
+
+    pub(crate) fn has_room_to_carry(&mut self, bytes: u64) -> bool {
+        self.can_leave(FREE_AFTER_CARRY, bytes)
+    }
+
+    pub(crate) fn has_room_for_summaries(&mut self, bytes: u64) -> bool {
+        self.can_leave(FREE_AFTER_SUMMARIES, if self.me.role.is_vehicle() { bytes / 2 } else { bytes })
+    }
+
+    pub(crate) fn has_room_for_notice(&self, bytes: usize) -> bool {
+        self.leaves(FREE_AFTER_NOTICE, bytes as u64) || (self.leaves(1, bytes as u64) && self.disk.bytes(Table::Notices) < self.share(2))
+    }
+
+    pub(crate) fn has_room_to_write(&mut self, bytes: u64) -> bool {
+        self.can_leave(FREE_AFTER_OWN_WRITE, bytes)
+    }
+
+    pub(crate) fn has_room_to_refresh(&mut self, bytes: u64) -> bool {
+        self.can_leave(FREE_AFTER_REFRESH, bytes)
+    }
+
+    /// Whether there is room for what is only nice to have.
+    pub(crate) fn has_room_to_spare(&self) -> bool {
+        self.leaves(LOW, 0)
+    }
+
+    pub(crate) fn refuse_carry(&mut self) {
+        self.tally.refused_carries += 1;
+        self.set_full(true);
+        self.timers.set(Timer::MakeRoom, self.now + Millis::minutes(1));
+    }
+
+    fn set_full(&mut self, full: bool) {
+        if std::mem::replace(&mut self.full, full) != full {
+            if let Some(hub) = self.upstream {
+                self.send(hub, ToHub::Full(full));
+            }
+            self.reconsider();
+        }
+    }
+
+    /// Whether a device of that role could let go of the whole of this span.
+    pub(crate) fn is_safe_elsewhere(&self, span: Span, role: Role) -> bool {
+        Lane::BOTH.into_iter().all(|lane| Holders::new(&self.roll, self.board.holders(Lot { lane, span })).relieve(role))
+    }
+
+    pub(crate) fn make_room(&mut self) {
+        self.evict(!self.leaves(LOW, 0));
+        self.set_full(!self.leaves(if self.full { FULL.1 } else { FULL.0 }, 0));
+        if !self.full {
+            self.exchanges.keys().copied().collect::<Vec<_>>().into_iter().for_each(|id| self.review_following(id));
+            self.invite_refused();
+        }
+    }
+
+    fn evict(&mut self, low: bool) {
+        self.room_made = low.then_some(self.now);
+        self.drop_answers(low || self.me.role.is_vehicle());
+        if self.me.role == Role::Shelter {
+            return;
+        }
+        self.evict_parcels(low);
+        let (role, now) = (self.me.role, self.now);
+        let allowed = |replica: &Self, table, percent| {
+            // When the disk is low, a quarter at a time, so that a moment's need does not cost everything.
+            let (used, squeezed) = (replica.disk.bytes(table), !replica.leaves(FULL.1, 0));
+            let limit = if squeezed { used / 4 * 3 } else { u64::MAX }.min(replica.share(percent));
+            (used > limit).then_some(limit / 10 * 9)
+        };
+        if let Some(bytes) = allowed(self, Table::Slices, SLICES_SHARE).filter(|_| role != Role::Truck || low) {
+            // Members whose pockets are behind would have to be sent copies of everything once the floor passed them.
+            self.refresh_guests(true);
+            let end = self.log.prefix(bytes, |item| item.sealed, |item| self.is_safe_elsewhere(item.span, role));
+            self.index.save(&mut *self.disk, self.log.vector(), now);
+            self.log.drop_before(&mut *self.disk, end);
+        }
+        if let Some(bytes) = allowed(self, Table::Records, RECORDS_SHARE) {
+            let local = |id: floodline_record::RecordId| self.roll.camp_of(id.writer.device) == self.me.camp;
+            self.index.trim(&mut *self.disk, &self.log, bytes, local, now);
+        }
+        if let Some(bytes) = allowed(self, Table::Names, NAMES_SHARE) {
+            self.index.trim_names(&mut *self.disk, &self.log, bytes, now);
+        }
+        self.drop_relieved_waiting();
+    }
+
+    /// A keeper holds on to its camp's bodies while it has room, so that the camp can read them. A vehicle
+    /// holds on to edits' bodies, which it spreads.
+    fn evict_parcels(&mut self, low: bool) {
+        let role = self.me.role;
+        let unneeded = |lot: &Lot| {
+            let useful = if role.is_vehicle() { lot.lane == Lane::Edits } else { self.keeper };
+            (low || !useful) && {
+                let holders = Holders::new(&self.roll, self.board.holders(*lot));
+                holders.relieve(role) && (holders.is_spread() || (low && !role.is_vehicle()))
+            }
+        };
+        let lots: Vec<_> = self.hold.parcels.keys().copied().filter(unneeded).collect();
+        self.hold.evict(&mut *self.disk, &self.log, &lots);
+    }
+}

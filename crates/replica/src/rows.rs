@@ -1,0 +1,63 @@
+//! Typed rows on a disk of bytes.
+
+use floodline_disk::{Disk, Table};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub(crate) fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("our own types always encode")
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    postcard::from_bytes(bytes).ok()
+}
+
+/// A short fingerprint, for telling whether two devices have the same thing.
+pub(crate) fn fingerprint<T: Serialize + ?Sized>(value: &T) -> [u8; 8] {
+    let mut fingerprint = [0; 8];
+    blake3::Hasher::new().update(&encode(value)).finalize_xof().fill(&mut fingerprint);
+    fingerprint
+}
+
+pub(crate) trait Rows: Disk {
+    fn load<T: DeserializeOwned>(&self, table: Table, key: &[u8]) -> Option<T> {
+        decode(&self.get(table, key)?)
+    }
+
+    fn save<T: Serialize + ?Sized>(&mut self, table: Table, key: &[u8], value: &T) {
+        self.put(table, key, &encode(value));
+    }
+
+    /// Visits every row whose key starts with `prefix`, with the rest of its key.
+    fn each<T: DeserializeOwned>(&self, table: Table, prefix: &[u8], mut visit: impl FnMut(&[u8], T)) {
+        self.scan(table, prefix, &mut |key, value| {
+            let Some(rest) = key.strip_prefix(prefix) else { return false };
+            if let Some(value) = decode(value) {
+                visit(rest, value);
+            }
+            true
+        });
+    }
+
+    fn keys(&self, table: Table, prefix: &[u8]) -> Vec<Vec<u8>> {
+        let mut keys = Vec::new();
+        self.scan(table, prefix, &mut |key, _| {
+            keys.extend(key.starts_with(prefix).then(|| key.to_vec()));
+            key.starts_with(prefix)
+        });
+        keys
+    }
+
+    fn clear(&mut self, table: Table, prefix: &[u8]) {
+        for key in self.keys(table, prefix) {
+            self.delete(table, &key);
+        }
+    }
+}
+
+impl<D: Disk + ?Sized> Rows for D {}
+
+/// Reads a key that is a big-endian number.
+pub(crate) fn number_in(key: &[u8]) -> u64 {
+    key.try_into().map_or(0, u64::from_be_bytes)
+}

@@ -1,0 +1,66 @@
+//! Things to do later.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::{LinkId, Millis};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Timer {
+    /// A link that has not said hello by now never will.
+    Greeting(LinkId),
+    /// Too much is queued for this link.
+    Overflow(LinkId),
+    /// Think again about who is the hub, and whom to dial.
+    Duty,
+    Appoint,
+    /// Requests have waited long enough for a neighbour.
+    Requests,
+    /// The pocket had no room to follow its hub, and may have now.
+    Resubscribe,
+    /// The log has grown, so things that were waiting for it may go ahead.
+    Review,
+    Seal,
+    PublishHoldings,
+    PublishAsks,
+    /// Receipts have come, so writers may be told more.
+    Evidence,
+    /// See whether anybody still holds the writes that members are awaiting.
+    Roundup,
+    Offer,
+    MakeRoom,
+    /// The occasional chores of a device that keeps a log.
+    Tidy,
+}
+
+#[derive(Default)]
+pub(crate) struct Timers {
+    due: BTreeMap<Timer, Millis>,
+    order: BTreeSet<(Millis, Timer)>,
+}
+
+impl Timers {
+    /// A timer that is already set for sooner stays as it is.
+    pub fn set(&mut self, timer: Timer, at: Millis) {
+        if self.due.get(&timer).is_none_or(|&due| at < due) {
+            self.cancel(timer);
+            self.due.insert(timer, at);
+            self.order.insert((at, timer));
+        }
+    }
+
+    pub fn cancel(&mut self, timer: Timer) {
+        if let Some(due) = self.due.remove(&timer) {
+            self.order.remove(&(due, timer));
+        }
+    }
+
+    pub fn next(&self) -> Option<Millis> {
+        self.order.first().map(|&(due, _)| due)
+    }
+
+    pub fn take_due(&mut self, now: Millis) -> Option<Timer> {
+        let &(_, timer) = self.order.first().filter(|&&(due, _)| due <= now)?;
+        self.cancel(timer);
+        Some(timer)
+    }
+}

@@ -1,0 +1,119 @@
+//! Streams, places in them, and vectors: how a device says what it has.
+
+use std::collections::BTreeMap;
+
+use floodline_record::{UpdateId, Writer};
+use serde::{Deserialize, Serialize};
+
+/// The updates that one hub took in during one run, in the order that it took them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Stream(pub Writer);
+
+/// Counts from 1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Place {
+    pub stream: Stream,
+    pub n: u32,
+}
+
+/// Consecutive places, both ends included.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Span {
+    pub stream: Stream,
+    pub first: u32,
+    pub last: u32,
+}
+
+impl From<Place> for Span {
+    fn from(place: Place) -> Self {
+        Self { stream: place.stream, first: place.n, last: place.n }
+    }
+}
+
+/// For each key, everything up to a number.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Prefixes<K: Ord>(BTreeMap<K, u32>);
+
+/// A prefix of each stream. A device's own is always closed under dependency.
+pub(crate) type Vector = Prefixes<Stream>;
+/// A prefix of each writer's updates.
+pub(crate) type Heads = Prefixes<Writer>;
+
+impl<K: Ord> Default for Prefixes<K> {
+    fn default() -> Self {
+        Self(BTreeMap::new())
+    }
+}
+
+impl<K: Ord + Copy> Prefixes<K> {
+    pub fn get(&self, key: K) -> u32 {
+        self.0.get(&key).copied().unwrap_or(0)
+    }
+
+    pub fn raise(&mut self, key: K, to: u32) {
+        let have = self.0.entry(key).or_default();
+        *have = to.max(*have);
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        other.iter().for_each(|(key, n)| self.raise(key, n));
+    }
+
+    pub fn covers(&self, other: &Self) -> bool {
+        other.iter().all(|(key, n)| self.get(key) >= n)
+    }
+
+    /// The entries that are ahead of `other`'s.
+    pub fn beyond(&self, other: &Self) -> Self {
+        self.iter().filter(|&(key, n)| n > other.get(key)).collect()
+    }
+
+    pub fn retain(&mut self, mut keep: impl FnMut(K, u32) -> bool) {
+        self.0.retain(|&key, &mut n| keep(key, n));
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (K, u32)> + '_ {
+        self.0.iter().map(|(&key, &n)| (key, n))
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
+impl<K: Ord> FromIterator<(K, u32)> for Prefixes<K> {
+    fn from_iter<I: IntoIterator<Item = (K, u32)>>(entries: I) -> Self {
+        Self(entries.into_iter().collect())
+    }
+}
+
+impl Vector {
+    /// Whether `span`, which depends on `needs`, could be added next.
+    pub fn admits(&self, span: Span, needs: &Vector) -> bool {
+        self.get(span.stream) >= span.first.saturating_sub(1) && self.covers(needs)
+    }
+
+    pub fn has(&self, span: Span) -> bool {
+        self.get(span.stream) >= span.last
+    }
+}
+
+impl Heads {
+    pub fn has(&self, id: UpdateId) -> bool {
+        self.get(id.writer) >= id.seq
+    }
+
+    pub fn add(&mut self, id: UpdateId) {
+        self.raise(id.writer, id.seq);
+    }
+
+    /// The entries of one device's incarnations.
+    pub fn of(&self, device: floodline_record::DeviceId) -> Self {
+        let writers = Writer { device, incarnation: 0 }..=Writer { device, incarnation: u32::MAX };
+        self.0.range(writers).map(|(&writer, &seq)| (writer, seq)).collect()
+    }
+}
