@@ -20,6 +20,8 @@ pub struct Fleet {
     pub camps: Vec<String>,
     /// The devices enrolled so far. Later ones are announced by notice.
     pub members: BTreeMap<DeviceId, Certificate>,
+    /// How many were enrolled first, together. Every device knows of those.
+    pub founders: u32,
 }
 
 impl Fleet {
@@ -63,6 +65,7 @@ impl Authority {
             password: blake3::derive_key("floodline 1 fleet password", &seed),
             camps: Vec::new(),
             members: BTreeMap::new(),
+            founders: 0,
         };
         Self { fleet, secret, delegates: Vec::new() }
     }
@@ -70,6 +73,9 @@ impl Authority {
     /// Numbers the devices in order, from 1. Those enrolled together know of each other from the start.
     pub fn enrol(&mut self, applicants: impl IntoIterator<Item = Applicant>) -> Vec<Enrolment> {
         let admitted: Vec<_> = applicants.into_iter().map(|applicant| self.admit(applicant)).collect();
+        if self.fleet.founders == 0 {
+            self.fleet.founders = admitted.len() as u32;
+        }
         let fleet = Arc::new(self.fleet.clone());
         admitted
             .into_iter()

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use floodline_api::{Create, DeviceId, RecordId};
 use floodline_fleet::{Applicant, Authority, Enrolment};
 use floodline_record::Timestamp;
-use floodline_replica::staging::{Batch, Staging};
+use floodline_replica::staging::{Batch, Numbering, Numbers, Staging};
 
 use crate::observer::Happening;
 use crate::scenario::{DeviceSpec, Event, Op};
@@ -29,6 +29,7 @@ pub(crate) struct Founder<'a> {
     members: Vec<Enrolment>,
     piles: BTreeMap<Option<&'a str>, Pile>,
     full: Vec<Pile>,
+    numbering: Numbering,
     batches: Vec<Batch>,
     records: Vec<(String, RecordId)>,
 }
@@ -43,8 +44,8 @@ impl<'a> Founder<'a> {
             camp: spec.camp.clone(),
             seed: settings.draw("keys", index),
         }));
-        let (piles, full, batches, records) = Default::default();
-        Self { scenario, settings, members, piles, full, batches, records }
+        let (piles, full, numbering, batches, records) = Default::default();
+        Self { scenario, settings, members, piles, full, numbering, batches, records }
     }
 
     pub fn add(&mut self, device: usize, event: Event) -> Result<(), LabError> {
@@ -57,28 +58,31 @@ impl<'a> Founder<'a> {
             self.full.push(std::mem::take(pile));
         }
         if self.full.len() >= self.settings.threads {
-            self.seal();
+            self.seal()?;
         }
         Ok(())
     }
 
     /// Also returns the id of each label.
-    pub fn finish(mut self) -> (Founding, Vec<(String, RecordId)>) {
+    pub fn finish(mut self) -> Result<(Founding, Vec<(String, RecordId)>), LabError> {
         self.full.extend(std::mem::take(&mut self.piles).into_values().filter(|pile| !pile.is_empty()));
-        self.seal();
+        self.seal()?;
         let staging = Staging::new(&self.members, self.batches);
-        (Founding { specs: self.scenario.devices.clone(), members: self.members, staging }, self.records)
+        Ok((Founding { specs: self.scenario.devices.clone(), members: self.members, staging }, self.records))
     }
 
-    fn seal(&mut self) {
-        let numbered: Vec<_> = (self.batches.len() as u32..).zip(std::mem::take(&mut self.full)).collect();
-        for (batch, records) in self.settings.map(&numbered, |(number, pile)| self.batch(*number, pile)) {
+    fn seal(&mut self) -> Result<(), LabError> {
+        let number = |pile: Pile| (self.numbering.take(pile.iter().map(|&(device, _)| device)), pile);
+        let numbered: Vec<_> = std::mem::take(&mut self.full).into_iter().map(number).collect();
+        for made in self.settings.map(&numbered, |(numbers, pile)| self.batch(numbers, pile)) {
+            let (batch, records) = made?;
             self.batches.push(batch);
             self.records.extend(records);
         }
+        Ok(())
     }
 
-    fn batch(&self, number: u32, pile: &Pile) -> (Batch, Vec<(String, RecordId)>) {
+    fn batch(&self, numbers: &Numbers, pile: &Pile) -> Result<(Batch, Vec<(String, RecordId)>), LabError> {
         let (mut labels, mut creates) = (Vec::new(), Vec::new());
         for (device, event) in pile {
             if let Op::Create { record, kind, fields, .. } = &event.op {
@@ -88,12 +92,13 @@ impl<'a> Founder<'a> {
         }
         let observed = self.settings.observer.as_ref().map(|observer| (observer, creates.clone()));
         let at = Timestamp(self.scenario.heading.start.as_second() - 1);
-        let (batch, ids) = Batch::new(&self.members, number, at, creates);
+        let batch = Batch::new(&self.members, numbers, at, creates.into_iter().map(|(_, create)| create).collect())
+            .map_err(|error| LabError::Scenario(format!("a record from before time zero is not valid: {error}")))?;
         if let Some((observer, creates)) = observed {
-            for ((device, create), &record) in creates.iter().zip(&ids) {
+            for ((device, create), &record) in creates.iter().zip(&numbers.ids) {
                 observer.observe(Time::seconds(-1), *device, Happening::Existing { record, create });
             }
         }
-        (batch, labels.into_iter().zip(ids).collect())
+        Ok((batch, labels.into_iter().zip(numbers.ids.iter().copied()).collect()))
     }
 }

@@ -112,7 +112,8 @@ impl<'a> Holders<'a> {
     /// A few of them that prove as much as all of them do.
     pub fn witnesses(&self) -> BTreeSet<DeviceId> {
         let mut sites = BTreeSet::new();
-        let shelters = self.devices.iter().filter(|device| device.role == Role::Shelter && sites.insert(Site::of(device)));
+        let shelters =
+            self.devices.iter().filter(|device| device.role == Role::Shelter && sites.insert(Site::of(device)));
         shelters.take(COPIES).chain(self.devices.iter().take(COPIES)).map(|device| device.device).collect()
     }
 }

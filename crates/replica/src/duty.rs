@@ -24,9 +24,14 @@ const MAX_HEARD: usize = 256;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Duty {
     /// Listening for a hub, and becoming one at this time if none is heard.
-    Searching { until: Millis },
+    Searching {
+        until: Millis,
+    },
     Hub,
-    Member { link: LinkId, address: Address },
+    Member {
+        link: LinkId,
+        address: Address,
+    },
     /// A vehicle. It is its own hub, and nobody else's.
     Carrier,
 }
@@ -180,7 +185,8 @@ impl Replica {
             (_, true) => aside.then_some(Bond::Aside),
             _ => None,
         };
-        let wanted = self.audible().filter_map(|(address, heard)| Some((address, bond(&heard.beacon)?, heard.next_try)));
+        let wanted =
+            self.audible().filter_map(|(address, heard)| Some((address, bond(&heard.beacon)?, heard.next_try)));
         for (address, bond, next_try) in wanted.collect::<Vec<_>>() {
             if self.links.values().any(|link| link.address == Some(address)) {
                 continue;

@@ -35,7 +35,8 @@ impl Replica {
 
     pub(crate) fn publish_holdings(&mut self) {
         self.timers.cancel(Timer::PublishHoldings);
-        let unsaid = self.hold.held().streams().next().is_some() || self.board.version((Topic::Holdings, self.me.device)) > 0;
+        let unsaid =
+            self.hold.held().streams().next().is_some() || self.board.version((Topic::Holdings, self.me.device)) > 0;
         if self.me.role != Role::Handheld && unsaid {
             self.publish(Topic::Holdings, &self.hold.held().clone());
         }
@@ -94,7 +95,9 @@ impl Replica {
         };
         if author == self.me.device {
             self.outbid(version, content);
-        } else if topic.is_about_the_roll() || (!self.roll.is_revoked(author) && self.has_room_for_notice(notice.bytes())) {
+        } else if topic.is_about_the_roll()
+            || (!self.roll.is_revoked(author) && self.has_room_for_notice(notice.bytes()))
+        {
             self.pin(notice, content);
         }
         Ok(())

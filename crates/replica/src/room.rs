@@ -60,7 +60,8 @@ impl Replica {
     }
 
     pub(crate) fn has_room_for_notice(&self, bytes: usize) -> bool {
-        self.leaves(FREE_AFTER_NOTICE, bytes as u64) || (self.leaves(1, bytes as u64) && self.disk.bytes(Table::Notices) < self.share(2))
+        self.leaves(FREE_AFTER_NOTICE, bytes as u64)
+            || (self.leaves(1, bytes as u64) && self.disk.bytes(Table::Notices) < self.share(2))
     }
 
     pub(crate) fn has_room_to_write(&mut self, bytes: u64) -> bool {
@@ -93,7 +94,9 @@ impl Replica {
 
     /// Whether a device of that role could let go of the whole of this span.
     pub(crate) fn is_safe_elsewhere(&self, span: Span, role: Role) -> bool {
-        Lane::BOTH.into_iter().all(|lane| Holders::new(&self.roll, self.board.holders(Lot { lane, span })).relieve(role))
+        Lane::BOTH
+            .into_iter()
+            .all(|lane| Holders::new(&self.roll, self.board.holders(Lot { lane, span })).relieve(role))
     }
 
     pub(crate) fn make_room(&mut self) {

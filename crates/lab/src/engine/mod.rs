@@ -83,7 +83,7 @@ impl Valley {
             Ok(())
         })?;
         let watches = watches::choose(scenario, &geography, &mut cues, settings.samples)?;
-        let (founding, existing) = founder.finish();
+        let (founding, existing) = founder.finish()?;
         existing.into_iter().for_each(|(label, id)| labels.known(&label).decide(Some(id)));
 
         let mut stations = Vec::new();

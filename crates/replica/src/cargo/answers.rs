@@ -79,12 +79,15 @@ impl Replica {
         let Some(peer) = self.peer(id) else { return Vec::new() };
         // A hub's keepers are on the way to nobody but themselves.
         let relays = peer.bond == Bond::Far || self.upstream == Some(id) || self.hub.is_carrier(id);
-        let askers = self.board.asks().iter().filter(|&(&asker, _)| asker != self.me.device && (relays || asker == peer.device));
+        let askers =
+            self.board.asks().iter().filter(|&(&asker, _)| asker != self.me.device && (relays || asker == peer.device));
         let (mut sizes, mut unreported) = (BTreeMap::new(), Vec::new());
         for (&asker, asks) in askers.filter(|&(&asker, _)| !self.roll.is_lost(asker)) {
             for &id in &asks.bodies {
                 let held = || self.hold.has_body(&*self.disk, id).then_some(TYPICAL_BODY_BYTES);
-                sizes.extend(self.answers.0.get(&Load::Body(id)).copied().or_else(held).map(|size| (Load::Body(id), size)));
+                sizes.extend(
+                    self.answers.0.get(&Load::Body(id)).copied().or_else(held).map(|size| (Load::Body(id), size)),
+                );
             }
             for (&number, inquiry) in &asks.inquiries {
                 match self.answers.0.get_key_value(&Load::Report(asker, number)) {
@@ -107,7 +110,11 @@ impl Replica {
         if self.is_catching_up() || !asked().all(|id| self.log.heads().has(id) || self.log.is_early(id)) {
             return None;
         }
-        let named = inquiry.names.iter().take(MAX_INQUIRY_NAMES).flat_map(|name| self.index.search(disk, name, MATCHES_PER_NAME));
+        let named = inquiry
+            .names
+            .iter()
+            .take(MAX_INQUIRY_NAMES)
+            .flat_map(|name| self.index.search(disk, name, MATCHES_PER_NAME));
         let (mut records, mut bytes) = (BTreeMap::new(), 0);
         for id in named.map(|found| found.record).chain(asked()) {
             if let Some(record) = self.index.get(disk, id) {
@@ -129,7 +136,9 @@ impl Replica {
     fn is_asked_for(&self, load: Load) -> bool {
         match load {
             Load::Body(id) => self.board.asks().values().any(|asks| asks.bodies.contains(&id)),
-            Load::Report(asker, number) => self.board.asks().get(&asker).is_some_and(|asks| asks.inquiries.contains_key(&number)),
+            Load::Report(asker, number) => {
+                self.board.asks().get(&asker).is_some_and(|asks| asks.inquiries.contains_key(&number))
+            }
             Load::Slice(_) | Load::Parcel(_) => false,
         }
     }
@@ -169,7 +178,8 @@ impl Replica {
     pub(super) fn adopt_reports(&mut self) {
         for number in self.wishes.inquiries.keys().copied().collect::<Vec<_>>() {
             let load = Load::Report(self.me.device, number);
-            let Some(bytes) = self.answers.0.get(&load).and_then(|_| self.disk.get(Table::Answers, &encode(&load))) else {
+            let Some(bytes) = self.answers.0.get(&load).and_then(|_| self.disk.get(Table::Answers, &encode(&load)))
+            else {
                 continue;
             };
             let signed = decode::<SignedReport>(&bytes).filter(|signed| !self.roll.is_revoked(signed.shelter));
@@ -183,7 +193,9 @@ impl Replica {
             {
                 let mut records: BTreeMap<_, _> = report.records.into_iter().collect();
                 records.retain(|&id, _| self.index.get(&*self.disk, id).is_none());
-                for update in self.log.since(&*self.disk, &report.vector, |update| records.contains_key(&update.record())) {
+                for update in
+                    self.log.since(&*self.disk, &report.vector, |update| records.contains_key(&update.record()))
+                {
                     records.entry(update.record()).and_modify(|record| record.apply(&update));
                 }
                 self.index.adopt(&mut *self.disk, &self.log, records.into_iter().collect(), self.now);

@@ -7,12 +7,12 @@ use floodline_record::{Body, DeviceId, UpdateId};
 use serde::{Deserialize, Serialize};
 
 use super::parcel::Parcel;
+use crate::Millis;
 use crate::holdings::{Holdings, Lane, Lot};
 use crate::log::{Entry, Log};
 use crate::roll::{Fault, Roll};
 use crate::rows::{Rows, decode, encode};
 use crate::vector::{Place, Span, Stream};
-use crate::Millis;
 
 /// How a parcel came to be here.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

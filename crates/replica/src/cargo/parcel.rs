@@ -52,7 +52,9 @@ impl Parcel {
 
     /// Whether it has exactly the bodies that its lot's summaries announce.
     pub fn has(&self, announced: &[(UpdateId, Digest)]) -> bool {
-        let same = |bodies: Vec<(UpdateId, Body)>| bodies.iter().map(|(id, body)| (*id, body.digest(*id))).eq(announced.iter().copied());
+        let same = |bodies: Vec<(UpdateId, Body)>| {
+            bodies.iter().map(|(id, body)| (*id, body.digest(*id))).eq(announced.iter().copied())
+        };
         self.open().is_some_and(same)
     }
 }

@@ -114,7 +114,9 @@ impl Replica {
             Policy::Spray => (native && manifest.handed_to.len() < SPRAY_COPIES) || impatient,
             // Delegation: a further copy goes only to a carrier better than any so far.
             Policy::Score if native => first || homeless || impatient || worth > manifest.best_carrier,
-            Policy::Score => impatient || (self.me.role != Role::Shelter && worth > own_worth.max(manifest.best_carrier)),
+            Policy::Score => {
+                impatient || (self.me.role != Role::Shelter && worth > own_worth.max(manifest.best_carrier))
+            }
         };
         chosen.then_some(match (homeless, first) {
             (true, true) => Urgency::Custody,
@@ -125,7 +127,8 @@ impl Replica {
 
     fn worth(&self, reach: &Reach, sites: &BTreeSet<Site>) -> f32 {
         let counts = |site| self.roll.shelter_sites().contains(&site) && !sites.contains(&site);
-        let mut scores: Vec<_> = reach.iter().filter(|&(camp, _)| counts(Site::Camp(camp))).map(|(_, score)| score).collect();
+        let mut scores: Vec<_> =
+            reach.iter().filter(|&(camp, _)| counts(Site::Camp(camp))).map(|(_, score)| score).collect();
         scores.sort_by(|a, b| b.total_cmp(a));
         scores.iter().take(COPIES.saturating_sub(sites.len())).sum()
     }
@@ -134,7 +137,8 @@ impl Replica {
     pub(crate) fn note_handed(&mut self, id: LinkId, lot: Lot) {
         let (Some(peer), Some(manifest)) = (self.peer(id), self.hold.parcels.get(&lot)) else { return };
         if peer.bond != Bond::Camp && manifest.lasting_at != Some(self.board.setbacks()) {
-            let (device, worth): (DeviceId, _) = (peer.device, self.worth(&peer.reach, &self.case(lot, manifest).sites));
+            let (device, worth): (DeviceId, _) =
+                (peer.device, self.worth(&peer.reach, &self.case(lot, manifest).sites));
             self.hold.note_handed(&mut *self.disk, lot, device, worth, self.now);
         }
     }

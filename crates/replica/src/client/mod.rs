@@ -66,7 +66,10 @@ impl Replica {
             }
             Err(refusal) => {
                 let session = session.cloned().unwrap_or_else(|| self.token().session());
-                self.actions.push(Action::Respond { ticket: Ticket(number), response: Response { session, result: Err(refusal) } });
+                self.actions.push(Action::Respond {
+                    ticket: Ticket(number),
+                    response: Response { session, result: Err(refusal) },
+                });
             }
         }
         Ticket(number)
@@ -119,7 +122,9 @@ impl Replica {
     }
 
     pub(crate) fn expire_requests(&mut self) {
-        for (number, deadline) in self.clients.pending.iter().map(|(&n, pending)| (n, pending.deadline)).collect::<Vec<_>>() {
+        for (number, deadline) in
+            self.clients.pending.iter().map(|(&n, pending)| (n, pending.deadline)).collect::<Vec<_>>()
+        {
             if deadline <= self.now || !self.has_pocket() {
                 self.pursue(number);
             } else {
@@ -150,7 +155,9 @@ impl Replica {
             Request::List(list) => Ok(Reply::Listing(self.list(&list, answer))),
             Request::Stage(update) => self.stage(update).map(Reply::Stage),
             Request::Release(record) => self.release(record),
-            Request::DeclareLost(device) => self.declare(device, Rulings { lost: [device].into(), ..Rulings::default() }),
+            Request::DeclareLost(device) => {
+                self.declare(device, Rulings { lost: [device].into(), ..Rulings::default() })
+            }
             Request::Revoke(device) => self.declare(device, Rulings { revoked: [device].into(), ..Rulings::default() }),
         };
         let session = token.filter(|_| behind).unwrap_or_else(|| self.token()).session();

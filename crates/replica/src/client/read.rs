@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::{Found, Hit, List, Listing, MAX_RESULTS, Reading, Scope, Search};
 use floodline_names::{THRESHOLD, similarity};
-use floodline_record::{Record, RecordId};
+use floodline_record::{Body, Digest, Record, RecordId, UpdateId};
 
 use crate::Replica;
 use crate::index::{Match, headline};
@@ -48,11 +48,16 @@ impl Replica {
         }
         for (by, digest) in needed {
             if !bodies.contains_key(&by) {
-                bodies.extend(Pocket::body(&*self.disk, id, by).or_else(|| self.body(by, digest)).map(|body| (by, body)));
+                bodies.extend(self.own_body(id, by, digest).map(|body| (by, body)));
             }
         }
         let view = self.view(id, &record, &bodies, copy_of);
         if view.kind.is_some() && view.pending.is_empty() { Reading::Whole(view) } else { Reading::Partial(view) }
+    }
+
+    fn own_body(&self, record: RecordId, by: UpdateId, digest: Digest) -> Option<Body> {
+        let disk = &*self.disk;
+        Pocket::body(disk, record, by).or_else(|| self.body(by, digest)).or_else(|| self.outbox.body(disk, by))
     }
 
     /// The records that this device must add to an answer: those with writes that the hub does not have
@@ -64,10 +69,13 @@ impl Replica {
 
     pub(super) fn search(&self, search: &Search, answer: Answer) -> Found {
         let (mut matches, scope) = match answer {
-            Answer::Matches { matches, complete } => (matches, if complete { Scope::AllArrived } else { Scope::Recent }),
+            Answer::Matches { matches, complete } => {
+                (matches, if complete { Scope::AllArrived } else { Scope::Recent })
+            }
             _ => (Vec::new(), Scope::OwnRecords),
         };
-        let mut seen: BTreeSet<_> = matches.iter().map(|found| (found.record, found.field.clone(), found.name.clone())).collect();
+        let mut seen: BTreeSet<_> =
+            matches.iter().map(|found| (found.record, found.field.clone(), found.name.clone())).collect();
         let mut own = Vec::new();
         for (record, copy) in self.own_records(scope).into_iter().filter_map(|id| Some((id, self.own_copy(id)?))) {
             for (field, name) in copy.names() {
@@ -84,7 +92,9 @@ impl Replica {
         let hits = matches.into_iter().filter_map(|Match { record, field, name, score, copy }| {
             let chosen = self.choose(record, copy);
             let current = chosen.as_ref().is_none_or(|(copy, _)| copy.names_in(&field).any(|held| held == name));
-            let summary = chosen.filter(|_| current).map(|(copy, of)| self.view(record, &headline(copy, &field), &BTreeMap::new(), of));
+            let summary = chosen
+                .filter(|_| current)
+                .map(|(copy, of)| self.view(record, &headline(copy, &field), &BTreeMap::new(), of));
             (current && listed.insert((record, field.clone()))).then_some(Hit { record, field, name, score, summary })
         });
         let hits = hits.take(search.limit.clamp(1, MAX_RESULTS) as usize).collect();
@@ -93,11 +103,17 @@ impl Replica {
 
     pub(super) fn list(&self, list: &List, answer: Answer) -> Listing {
         let (theirs, mut next, scope) = match answer {
-            Answer::Page { records, next, complete } => (records, next, if complete { Scope::AllArrived } else { Scope::Recent }),
+            Answer::Page { records, next, complete } => {
+                (records, next, if complete { Scope::AllArrived } else { Scope::Recent })
+            }
             _ => (Vec::new(), None, Scope::OwnRecords),
         };
-        let own = self.own_records(scope).into_iter().filter(|&id| Some(id) > list.after && next.is_none_or(|next| id <= next));
-        let page: BTreeMap<_, _> = own.map(|id| (id, None)).chain(theirs.into_iter().map(|(id, copy)| (id, Some(copy)))).collect();
+        let own = self
+            .own_records(scope)
+            .into_iter()
+            .filter(|&id| Some(id) > list.after && next.is_none_or(|next| id <= next));
+        let page: BTreeMap<_, _> =
+            own.map(|id| (id, None)).chain(theirs.into_iter().map(|(id, copy)| (id, Some(copy)))).collect();
         let mut views = page.into_iter().filter_map(|(id, theirs)| {
             let (record, of) = self.choose(id, theirs)?;
             (record.origin?.kind == list.kind).then(|| self.view(id, &record, &BTreeMap::new(), of))

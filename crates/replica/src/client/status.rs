@@ -36,7 +36,9 @@ fn purpose(table: Table) -> &'static str {
 impl Replica {
     pub(super) fn status(&self, catching_up: bool) -> Status {
         let mut disk = BTreeMap::new();
-        Table::ALL.into_iter().for_each(|table| *disk.entry(purpose(table).into()).or_default() += self.disk.bytes(table));
+        Table::ALL
+            .into_iter()
+            .for_each(|table| *disk.entry(purpose(table).into()).or_default() += self.disk.bytes(table));
         let short_of = |standing| self.outbox.writes().filter(move |own| own.standing() < standing);
         let neighbours = self.links.iter().filter_map(|(&id, link)| {
             link.peer.as_ref().map(|peer| Neighbour {
@@ -48,7 +50,10 @@ impl Replica {
                 sent_bytes: link.sent,
             })
         });
-        let ago = |(ended, contact): &(Millis, Contact)| Contact { ended_s_ago: (self.now - *ended).as_seconds(), ..contact.clone() };
+        let ago = |(ended, contact): &(Millis, Contact)| Contact {
+            ended_s_ago: (self.now - *ended).as_seconds(),
+            ..contact.clone()
+        };
         let duty = match self.duty {
             Duty::Searching { .. } => "searching",
             Duty::Hub => "hub",
@@ -77,7 +82,12 @@ impl Replica {
             camp_traffic: self.tally.camp,
             recent_contacts: self.tally.contacts.iter().map(ago).collect(),
             news: self.camp_news(),
-            scores: self.scores.reach(self.now).iter().map(|(camp, score)| (self.roll.camp_name(camp), score)).collect(),
+            scores: self
+                .scores
+                .reach(self.now)
+                .iter()
+                .map(|(camp, score)| (self.roll.camp_name(camp), score))
+                .collect(),
         }
     }
 }

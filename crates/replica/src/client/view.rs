@@ -12,7 +12,13 @@ use crate::Replica;
 const CLOCK_SLACK_S: i64 = 600;
 
 impl Replica {
-    pub(super) fn view(&self, id: RecordId, record: &Record, bodies: &BTreeMap<UpdateId, Body>, copy_of: Option<String>) -> RecordView {
+    pub(super) fn view(
+        &self,
+        id: RecordId,
+        record: &Record,
+        bodies: &BTreeMap<UpdateId, Body>,
+        copy_of: Option<String>,
+    ) -> RecordView {
         let (mut fields, mut pending) = (BTreeMap::new(), Vec::new());
         for (name, field) in record.fields.iter().filter(|(_, field)| !field.is_gone()) {
             match self.values(record, field, bodies) {
@@ -31,7 +37,8 @@ impl Replica {
             about: record.origin.and_then(|origin| origin.about).map(|about| about.record),
             version: VersionView { updates: record.version.updates, digest: record.version.digest },
             age: Age { seconds: self.age_of(written), clock_suspect },
-            news_age_s: self.news_age(|hub| hub == by.writer.device || (camp.is_some() && self.roll.camp_of(hub) == camp)),
+            news_age_s: self
+                .news_age(|hub| hub == by.writer.device || (camp.is_some() && self.roll.camp_of(hub) == camp)),
             copy_of,
             fields,
             pending,
@@ -46,13 +53,22 @@ impl Replica {
         }
         if field.values.is_empty() {
             let at = record.latest.0.0;
-            return Some(vec![ValueView { value: field.added.into(), removed: false, by: None, device: None, at, revoked: false }]);
+            return Some(vec![ValueView {
+                value: field.added.into(),
+                removed: false,
+                by: None,
+                device: None,
+                at,
+                revoked: false,
+            }]);
         }
         let view = |value: &Value| {
             let shown = match (field.count(value), &value.slot) {
                 (Some(count), _) => Some(count.into()),
                 (_, Slot::Short(json)) => Some(json.parse()),
-                (_, Slot::Long { index, .. }) => Some(bodies.get(&value.by)?.0.get(usize::from(*index)).map(|json| json.parse()).unwrap_or_default()),
+                (_, Slot::Long { index, .. }) => {
+                    Some(bodies.get(&value.by)?.0.get(usize::from(*index)).map(|json| json.parse()).unwrap_or_default())
+                }
                 (_, Slot::Removed) => None,
             };
             let device = value.by.writer.device;

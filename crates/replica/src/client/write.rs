@@ -17,7 +17,11 @@ impl Replica {
         self.write(Target::Create { kind, about }, Draft { set: fields, ..Draft::default() }, key)
     }
 
-    pub(super) fn edit(&mut self, record: RecordId, Edit { set, unset, add, seen, key }: Edit) -> Result<Written, Refusal> {
+    pub(super) fn edit(
+        &mut self,
+        record: RecordId,
+        Edit { set, unset, add, seen, key }: Edit,
+    ) -> Result<Written, Refusal> {
         self.keep_last_copy(record);
         self.write(Target::Edit(record), Draft { set, unset, add, seen }, key)
     }
@@ -27,7 +31,9 @@ impl Replica {
         if self.has_pocket()
             && self.pocket.grip(id).is_none()
             && let Some((_, copy, _)) = self.clients.last_copy.take_if(|(last, copy, frontier)| {
-                *last == id && *frontier == self.pocket.cut.frontier && copy.origin.is_some_and(|origin| origin.about.is_none())
+                *last == id
+                    && *frontier == self.pocket.cut.frontier
+                    && copy.origin.is_some_and(|origin| origin.about.is_none())
             })
             && self.has_room_to_write(crate::rows::encode(&copy).len() as u64)
         {
@@ -66,7 +72,7 @@ impl Replica {
         if self.has_pocket() && self.pocket.grip(record).is_none() {
             self.keep(record, if record == id { Grip::Unconfirmed } else { Grip::Blind }, &Record::default());
         }
-        if let Some(body) = &write.body {
+        if let Some(body) = write.body.as_ref().filter(|_| self.has_pocket()) {
             Pocket::put_body(&mut *self.disk, record, id, body);
         }
         let written = Written { record, update: id, replaced: write.update.replaces.clone(), retried: false };

@@ -111,7 +111,9 @@ impl Replica {
         {
             let due = last + if exchange.bond == Bond::Camp { Millis(5 * OFFER_EVERY.0) } else { OFFER_EVERY };
             if !loading.stale || self.now < due {
-                return if loading.stale { self.timers.set(Timer::Offer, due) };
+                return if loading.stale {
+                    self.timers.set(Timer::Offer, due)
+                };
             }
         }
 
@@ -144,8 +146,11 @@ impl Replica {
 
     pub(super) fn answer_offer(&mut self, id: LinkId) {
         // A hub's summaries come before what others in its camp have to hand over.
-        let heard_lately = |link: &LinkId| self.links.get(link).is_some_and(|link| self.now - link.last_heard < STALLED);
-        let busy = |(link, exchange): (_, &super::Exchange)| exchange.bond == Bond::Far && !exchange.is_drained() && heard_lately(link);
+        let heard_lately =
+            |link: &LinkId| self.links.get(link).is_some_and(|link| self.now - link.last_heard < STALLED);
+        let busy = |(link, exchange): (_, &super::Exchange)| {
+            exchange.bond == Bond::Far && !exchange.is_drained() && heard_lately(link)
+        };
         let exchange = &self.exchanges[&id];
         if exchange.loading.their_offer.is_none() {
             return;
@@ -197,7 +202,9 @@ impl Replica {
         };
         match bytes {
             // Two shelters' reports on one inquiry differ, so only a parcel or a body can be resumed.
-            Some(bytes) if bytes.len() == length as usize && !matches!(load, Load::Report(..)) => self.start_load(id, load, bytes, offset),
+            Some(bytes) if bytes.len() == length as usize && !matches!(load, Load::Report(..)) => {
+                self.start_load(id, load, bytes, offset)
+            }
             Some(bytes) => self.start_load(id, load, bytes, 0),
             None => Some(Trade::Withdrawn(load).into()),
         }

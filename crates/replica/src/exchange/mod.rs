@@ -71,7 +71,9 @@ impl Replica {
     }
 
     pub(crate) fn start_exchange(&mut self, id: LinkId, shared: Shared) {
-        let Some(bond) = self.peer(id).map(|peer| peer.bond).filter(|_| !self.exchanges.contains_key(&id)) else { return };
+        let Some(bond) = self.peer(id).map(|peer| peer.bond).filter(|_| !self.exchanges.contains_key(&id)) else {
+            return;
+        };
         let versions = self.board.versions(false);
         let same_board = shared.board.is_some();
         let exchange = Exchange {
@@ -127,7 +129,8 @@ impl Replica {
         let exchange = self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?;
         match message {
             Trade::Join { follow, versions } => {
-                exchange.their_notices = Some(versions.or_else(|| exchange.shared.board.take()).ok_or(Fault::OutOfTurn)?);
+                exchange.their_notices =
+                    Some(versions.or_else(|| exchange.shared.board.take()).ok_or(Fault::OutOfTurn)?);
                 follow.map_or(Ok(()), |follow| self.start_feeding(id, follow))?;
             }
             Trade::Follow(follow) => self.start_feeding(id, follow)?,

@@ -41,13 +41,14 @@ impl Replica {
         let exchange = self.exchanges.get_mut(&id).expect("only an exchange is followed");
         let at_most = match self.me.role {
             Role::Shelter | Role::Truck => None,
-            _ if self.upstream == Some(id) || self.log.vector().is_empty() => {
-                Some(if self.me.role == Role::Drone { u64::MAX } else { NEW_KEEPER_BYTES }.min(self.disk.capacity() / 5))
-            }
+            _ if self.upstream == Some(id) || self.log.vector().is_empty() => Some(
+                if self.me.role == Role::Drone { u64::MAX } else { NEW_KEEPER_BYTES }.min(self.disk.capacity() / 5),
+            ),
             _ => (exchange.bond == Bond::Camp || self.now - self.last_slice >= STUCK_AFTER).then_some(u64::MAX),
         };
         let vector = self.log.vector();
-        exchange.following = Some(Following { told: vector.clone(), version: self.log.version(), may_skip: at_most.is_some() });
+        exchange.following =
+            Some(Following { told: vector.clone(), version: self.log.version(), may_skip: at_most.is_some() });
         exchange.paused = false;
         let vector = (exchange.shared.vector.as_ref() != Some(vector)).then(|| vector.clone());
         Follow { vector, partial: self.partials.slices(), at_most }
@@ -80,9 +81,14 @@ impl Replica {
         self.note_confirmed(id, &sent)?;
         self.learn_of_past(id, &sent);
         if let Some(bytes) = follow.at_most {
-            let end = self.log.prefix(bytes, |item| !sent.has(item.span), |item| self.is_safe_elsewhere(item.span, Role::Handheld));
+            let end = self.log.prefix(
+                bytes,
+                |item| !sent.has(item.span),
+                |item| self.is_safe_elsewhere(item.span, Role::Handheld),
+            );
             // Skipping costs the peer its index, so it is not done for nothing.
-            let lacks_some = self.log.items_from(0).take_while(|&(at, _)| at < end).any(|(_, item)| !sent.has(item.span));
+            let lacks_some =
+                self.log.items_from(0).take_while(|&(at, _)| at < end).any(|(_, item)| !sent.has(item.span));
             if lacks_some || !sent.covers(self.log.floor()) {
                 let base = self.log.base_before(&*self.disk, end);
                 sent.merge(&base.vector);
@@ -147,7 +153,10 @@ impl Replica {
 
     /// Sealing moves entries to earlier positions, which a feed may have passed.
     pub(crate) fn rewind_feeds(&mut self) {
-        self.exchanges.values_mut().filter_map(|exchange| exchange.feeding.as_mut()).for_each(|feeding| feeding.from = 0);
+        self.exchanges
+            .values_mut()
+            .filter_map(|exchange| exchange.feeding.as_mut())
+            .for_each(|feeding| feeding.from = 0);
     }
 
     pub(super) fn next_summaries(&mut self, id: LinkId) -> Option<Message> {
@@ -194,7 +203,8 @@ impl Replica {
             return Ok(false);
         }
         let slice = Slice::verify(bytes, &self.roll)?;
-        let indexed: usize = slice.updates.iter().filter(|update| update.is_create()).map(|update| update.weight() / 2).sum();
+        let indexed: usize =
+            slice.updates.iter().filter(|update| update.is_create()).map(|update| update.weight() / 2).sum();
         if !self.wants_item(id, slice.span, &slice.needs, (4 * bytes.len() + indexed) as u64, false)? {
             return Ok(false);
         }

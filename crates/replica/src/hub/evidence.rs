@@ -107,9 +107,12 @@ impl Replica {
     fn pledges(&self, stream: Stream) -> impl Iterator<Item = (DeviceId, &Holdings)> {
         let receipts = self.hub.ledger.receipts.get(&stream).into_iter().flatten();
         // A device that is here speaks for itself: a notice may be from before it lost its disk.
-        let is_here = move |device| device == self.me.device || self.hub.keepers.iter().any(|id| self.hub.guests[id].device == device);
+        let is_here = move |device| {
+            device == self.me.device || self.hub.keepers.iter().any(|id| self.hub.guests[id].device == device)
+        };
         let notices = self.board.holdings().iter().filter(move |&(&device, _)| !is_here(device));
-        let here = receipts.map(|(&device, receipt)| (device, &receipt.holdings)).chain([(self.me.device, self.hold.held())]);
+        let here =
+            receipts.map(|(&device, receipt)| (device, &receipt.holdings)).chain([(self.me.device, self.hold.held())]);
         here.chain(notices.map(|(&device, holdings)| (device, holdings)))
     }
 
@@ -127,7 +130,9 @@ impl Replica {
     pub(crate) fn round_up(&mut self) {
         let settling = self.exchanges.values().any(|exchange| exchange.bond == Bond::Camp && !exchange.is_drained());
         if !self.is_sequencing() || (settling && self.now - self.started < Millis::minutes(2)) {
-            return if settling { self.timers.set(Timer::Roundup, self.now + ROUNDUP_DELAY) };
+            return if settling {
+                self.timers.set(Timer::Roundup, self.now + ROUNDUP_DELAY)
+            };
         }
         let unlooked = self.hub.guests.iter_mut().map(|(&id, guest)| (id, std::mem::take(&mut guest.unlooked)));
         for (id, mut writes) in unlooked.collect::<Vec<_>>() {
@@ -156,11 +161,15 @@ impl Replica {
             for lane in Lane::BOTH {
                 let mut start = Bound::Included((lane, Place { stream, n: from }, LinkId(0)));
                 let last = |n| (lane, Place { stream, n }, LinkId(u64::MAX));
-                while let Some((&first, _)) = self.hub.ledger.awaited.range((start, Bound::Included(last(u32::MAX)))).next() {
+                while let Some((&first, _)) =
+                    self.hub.ledger.awaited.range((start, Bound::Included(last(u32::MAX)))).next()
+                {
                     let (holders, until) = self.holders_at(lane, first.1);
                     let (standing, witnesses) = (holders.standing(), holders.witnesses());
                     let mut settled = Vec::new();
-                    for (&key @ (_, place, writer), (id, told)) in self.hub.ledger.awaited.range_mut(first..=last(until)) {
+                    for (&key @ (_, place, writer), (id, told)) in
+                        self.hub.ledger.awaited.range_mut(first..=last(until))
+                    {
                         if standing > *told {
                             *told = standing;
                             let (evidence, needed) = proofs.entry(writer).or_default();
@@ -186,7 +195,9 @@ impl Replica {
                     None => _ = by_notice.insert(witness),
                 }
             }
-            evidence.notices.extend(by_notice.into_iter().filter_map(|holder| self.board.get((Topic::Holdings, holder)).cloned()));
+            evidence
+                .notices
+                .extend(by_notice.into_iter().filter_map(|holder| self.board.get((Topic::Holdings, holder)).cloned()));
             self.tell(writer, ToMember::Evidence(evidence));
         }
     }

@@ -189,7 +189,9 @@ impl Replica {
             self.hub.ledger.expect(writer, Awaited { id, place, lane, standing: Default::default() });
         }
         let holders = self.hub.neighbours().filter(|(link, guest)| guest.laden && !self.hub.is_keeper(*link));
-        let holders = holders.map(|(link, _)| link).filter(|&link| Some(link) != writer && (from.is_none() || from == Some(link)));
+        let holders = holders
+            .map(|(link, _)| link)
+            .filter(|&link| Some(link) != writer && (from.is_none() || from == Some(link)));
         for holder in holders.collect::<Vec<_>>() {
             self.tell(holder, ToMember::Taken(id, Some(place)));
         }
@@ -209,7 +211,8 @@ impl Replica {
         }
         let far = self.exchanges.iter().filter(|(_, exchange)| exchange.bond == Bond::Far);
         if let Some(opened) = far.filter_map(|(id, _)| self.links.get(id)).map(|link| link.opened).max() {
-            self.timers.set(Timer::Seal, self.last_seal + if self.now - opened < RESEAL.1 { RESEAL.0 } else { RESEAL.1 });
+            self.timers
+                .set(Timer::Seal, self.last_seal + if self.now - opened < RESEAL.1 { RESEAL.0 } else { RESEAL.1 });
         }
         Ok(())
     }

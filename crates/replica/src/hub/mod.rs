@@ -145,11 +145,13 @@ impl Replica {
         let hub = &self.hub;
         let mut candidates: Vec<_> = hub.neighbours().collect();
         candidates.retain(|(_, guest)| guest.laden || guest.walker || guest.role == Role::Shelter || anyone);
-        candidates.sort_by_key(|&(id, guest)| (guest.full, !hub.is_keeper(id), !guest.laden, guest.walker, guest.device));
+        candidates
+            .sort_by_key(|&(id, guest)| (guest.full, !hub.is_keeper(id), !guest.laden, guest.walker, guest.device));
         let (mut chosen, mut steady, mut walkers) = (BTreeSet::new(), 1, 0);
         for (id, guest) in candidates {
             // A shelter that is catching up may be days from being of any use.
-            let counts = guest.role != Role::Shelter || self.exchanges.get(&id).is_some_and(|e| e.confirmed.covers(self.log.floor()));
+            let counts = guest.role != Role::Shelter
+                || self.exchanges.get(&id).is_some_and(|e| e.confirmed.covers(self.log.floor()));
             let walks = guest.walker && !guest.full && walkers < MAX_WALKERS;
             if guest.role == Role::Shelter || steady < COPIES || walks {
                 chosen.insert(id);
@@ -208,7 +210,8 @@ impl Replica {
         }
         let able = self.hub.neighbours().filter(|(_, guest)| !guest.full && guest.role != Role::Shelter);
         let needed = able.take(COPIES - 1).count();
-        let confirmed: Vec<_> = self.hub.keepers.iter().filter_map(|id| self.exchanges.get(id)).map(|e| &e.confirmed).collect();
+        let confirmed: Vec<_> =
+            self.hub.keepers.iter().filter_map(|id| self.exchanges.get(id)).map(|e| &e.confirmed).collect();
         let is_safe = |frontier: &Vector| confirmed.iter().filter(|has| has.covers(frontier)).count() >= needed;
         let mut released = Vec::new();
         self.hub.holding_back.retain(|id| {

@@ -151,7 +151,8 @@ impl Replica {
         for update in updates {
             let (record, mut shared) = (update.record(), None);
             for (_, id) in self.hub.watchers.range((record, LinkId(0))..=(record, LinkId(u64::MAX))) {
-                if let Some(Subscription::Live(feed)) = self.hub.guests.get_mut(id).map(|guest| &mut guest.subscription) {
+                if let Some(Subscription::Live(feed)) = self.hub.guests.get_mut(id).map(|guest| &mut guest.subscription)
+                {
                     feed.gathered.push(shared.get_or_insert_with(|| Arc::new(Update::clone(update))).clone());
                     overflowing.extend((feed.gathered.len() >= MAX_GATHERED).then_some(*id));
                 }
@@ -175,7 +176,8 @@ impl Replica {
     fn copy(&self, id: RecordId) -> Option<Vec<(RecordId, Record)>> {
         let record = self.index.get(&*self.disk, id);
         let record = record.or_else(|| self.index.has_had_nothing_of(&self.log, id).then(Record::default))?;
-        let mut copies = self.index.subjects(&*self.disk, &record).or_else(|| self.index.is_complete().then(Vec::new))?;
+        let mut copies =
+            self.index.subjects(&*self.disk, &record).or_else(|| self.index.is_complete().then(Vec::new))?;
         copies.push((id, record));
         Some(copies)
     }
@@ -237,7 +239,8 @@ impl Replica {
                 let record = self.index.showable(disk, *id);
                 let except = kept_with.as_deref().unwrap_or_default();
                 let bodies = record.as_ref().map(|record| self.bodies_of(record, except)).unwrap_or_default();
-                let lacks = |record: &Record| record.bodies().keys().any(|id| !bodies.contains_key(id) && !except.contains(id));
+                let lacks =
+                    |record: &Record| record.bodies().keys().any(|id| !bodies.contains_key(id) && !except.contains(id));
                 if *fetch && record.as_ref().is_none_or(|record| record.origin.is_none() || lacks(record)) {
                     self.wish_for(*id);
                 }

@@ -54,7 +54,10 @@ pub(crate) struct Hello {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Trade {
     /// Opens the exchange. Either part is left out if it is the same as the peer's.
-    Join { follow: Option<Follow>, versions: Option<Versions> },
+    Join {
+        follow: Option<Follow>,
+        versions: Option<Versions>,
+    },
     /// Send me what I lack of the log, from now on.
     Follow(Follow),
     Unfollow,
@@ -68,7 +71,10 @@ pub(crate) enum Trade {
     Sealed(Place),
     Waiting(Box<Handed>),
     Piece(Piece),
-    Offer { offers: Vec<Offer>, overdue: bool },
+    Offer {
+        offers: Vec<Offer>,
+        overdue: bool,
+    },
     /// Indexes into the last offer, each with the bytes of it that I already have.
     Want(Vec<(u16, u32)>),
     /// It is on my disk.
@@ -180,9 +186,19 @@ pub(crate) enum Query {
 pub(crate) enum Answer {
     #[default]
     Nothing,
-    Copy { record: Option<Record>, bodies: BTreeMap<UpdateId, Body> },
-    Matches { matches: Vec<Match>, complete: bool },
-    Page { records: Vec<(RecordId, Record)>, next: Option<RecordId>, complete: bool },
+    Copy {
+        record: Option<Record>,
+        bodies: BTreeMap<UpdateId, Body>,
+    },
+    Matches {
+        matches: Vec<Match>,
+        complete: bool,
+    },
+    Page {
+        records: Vec<(RecordId, Record)>,
+        next: Option<RecordId>,
+        complete: bool,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -38,7 +38,7 @@ pub(crate) struct Link {
     bond: Option<Bond>,
     certified: Option<(DeviceId, Role)>,
     /// What this device's hello gave the fingerprints of.
-    told: Option<(Vector, Versions)>,
+    told: Option<(Vector, Versions, Versions)>,
     /// Once both have said hello.
     pub peer: Option<Peer>,
     pub opened: Millis,
@@ -178,18 +178,18 @@ impl Replica {
             self.prepare_for_contact(bond);
         }
         let dialled = self.links.get(&id).is_some_and(|link| link.address.is_some());
-        let versions = self.board.versions(false);
+        let (roll, versions) = (self.board.versions(true), self.board.versions(false));
         let hello = Hello {
             bond,
             vector: fingerprint(self.log.vector()),
-            roll: fingerprint(&self.board.versions(true)),
+            roll: fingerprint(&roll),
             board: fingerprint(&versions),
             reach: if bond == Bond::Camp && !dialled { Reach::default() } else { self.scores.reach(self.now) },
             laden: !self.log.vector().is_empty() || !self.waiting.is_empty(),
             full: self.full,
         };
         if let Some(link) = self.links.get_mut(&id) {
-            link.told = Some((self.log.vector().clone(), versions));
+            link.told = Some((self.log.vector().clone(), roll, versions));
         }
         self.send(id, Message::Hello(hello));
     }
@@ -204,20 +204,21 @@ impl Replica {
             self.say_hello(id, hello.bond);
         }
         let link = self.links.get_mut(&id).ok_or(Fault::OutOfTurn)?;
-        let (vector, board) = link.told.take().ok_or(Fault::OutOfTurn)?;
-        let shared = Shared { board: Some(board).filter(|board| fingerprint(board) == hello.board), vector: Some(vector).filter(|v| fingerprint(v) == hello.vector) };
-        // Each side must be able to tell what the other knows, whatever has changed since it said hello.
-        let roll = self.board.versions(true);
-        let same_roll = fingerprint(&roll) == hello.roll;
-        let roll_versions = same_roll.then(|| roll.clone());
-        link.peer = Some(Peer { device, role, bond: hello.bond, reach: hello.reach, roll_versions });
+        let (vector, roll, board) = link.told.take().ok_or(Fault::OutOfTurn)?;
+        let shared = Shared {
+            board: Some(board).filter(|board| fingerprint(board) == hello.board),
+            vector: Some(vector).filter(|v| fingerprint(v) == hello.vector),
+        };
+        link.peer = Some(Peer { device, role, bond: hello.bond, reach: hello.reach, roll_versions: None });
         self.timers.cancel(Timer::Greeting(id));
-        if !same_roll || !roll.is_empty() {
-            self.send(id, Message::RollVersions(roll));
+        if fingerprint(&roll) == hello.roll {
+            self.compare_rolls(id, roll);
+        } else {
+            self.send(id, Message::RollVersions(self.board.versions(true)));
         }
         self.note_encounter(id);
         match hello.bond {
-            Bond::Camp if dialled => self.joined_hub(id),
+            Bond::Camp if dialled => self.attach(Some(id)),
             Bond::Camp => self.admit_guest(id, hello.laden, hello.full),
             Bond::Far | Bond::Aside => self.start_exchange(id, shared),
         }
@@ -242,7 +243,8 @@ impl Replica {
 
     fn note_encounter(&mut self, id: LinkId) {
         let Some(Link { peer: Some(peer), address, .. }) = self.links.get(&id) else { return };
-        let is_hub = !peer.role.is_vehicle() && (peer.bond == Bond::Far || (peer.bond == Bond::Camp && address.is_some()));
+        let is_hub =
+            !peer.role.is_vehicle() && (peer.bond == Bond::Far || (peer.bond == Bond::Camp && address.is_some()));
         if let Some(camp) = self.roll.camp_of(peer.device).filter(|_| is_hub) {
             self.scores.meet(camp, self.now);
         }

@@ -73,10 +73,6 @@ impl Replica {
         self.ask_again();
     }
 
-    pub(crate) fn joined_hub(&mut self, link: LinkId) {
-        self.attach(Some(link));
-    }
-
     pub(crate) fn hand_in(&mut self) {
         let Some(hub) = self.upstream.filter(|&hub| hub != LOCAL || self.is_sequencing()) else { return };
         while let Some(handed) = self.outbox.next_to_hand(&*self.disk) {
@@ -136,9 +132,10 @@ impl Replica {
     }
 
     pub(crate) fn resubscribe(&mut self) {
+        let has_room = self.has_room_to_write(0);
         match self.upstream {
             _ if self.subscribed => {}
-            _ if !self.has_room_to_write(0) => self.timers.set(Timer::Resubscribe, self.now + Millis::minutes(10)),
+            _ if !has_room => self.timers.set(Timer::Resubscribe, self.now + Millis::minutes(10)),
             Some(LOCAL) => self.attach(Some(LOCAL)),
             Some(hub) => self.hang_up(hub),
             None => {}

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use floodline_api::Written;
 use floodline_disk::{Disk, Table};
-use floodline_record::{RecordId, Timestamp, Update, UpdateId};
+use floodline_record::{Body, RecordId, Timestamp, Update, UpdateId};
 use serde::{Deserialize, Serialize};
 
 use crate::custody::Standing;
@@ -107,6 +107,10 @@ impl Outbox {
 
     pub fn get(&self, id: UpdateId) -> Option<&Own> {
         self.writes.get(&id)
+    }
+
+    pub fn body(&self, disk: &dyn Disk, id: UpdateId) -> Option<Body> {
+        disk.load::<Handed>(Table::Outbox, &self.get(id)?.number.to_be_bytes())?.write.body
     }
 
     pub fn writes(&self) -> impl Iterator<Item = &Own> {

@@ -60,7 +60,8 @@ fn body_key(record: RecordId, id: UpdateId) -> Vec<u8> {
 impl Pocket {
     pub fn open(disk: &dyn Disk, device: DeviceId) -> Self {
         let cut = disk.load(Table::State, CUT).unwrap_or_default();
-        let mut pocket = Self { device, cut, kept: BTreeMap::new(), unfolded: BTreeMap::new(), unswept: BTreeSet::new(), pages: 0 };
+        let mut pocket =
+            Self { device, cut, kept: BTreeMap::new(), unfolded: BTreeMap::new(), unswept: BTreeSet::new(), pages: 0 };
         disk.each(Table::Pocket, &[], |key, grip| pocket.kept.extend(RecordId::from_key(key).map(|id| (id, grip))));
         disk.each(Table::PocketJournal, &[], |key, page| {
             pocket.turn(page);
@@ -162,7 +163,9 @@ impl Pocket {
             }
             if self.unswept.contains(&id) || updates.iter().any(|update| !update.replaces.is_empty()) {
                 let needed = record.bodies();
-                for body in self.body_ids(disk, id).into_iter().filter(|&body| !needed.contains_key(&body) && !is_beyond(body)) {
+                for body in
+                    self.body_ids(disk, id).into_iter().filter(|&body| !needed.contains_key(&body) && !is_beyond(body))
+                {
                     disk.delete(Table::PocketBodies, &body_key(id, body));
                 }
             }
@@ -183,6 +186,9 @@ impl Pocket {
 
     pub fn body_ids(&self, disk: &dyn Disk, record: RecordId) -> Vec<UpdateId> {
         let prefix = record.to_key();
-        disk.keys(Table::PocketBodies, &prefix).iter().filter_map(|key| UpdateId::from_key(&key[prefix.len()..])).collect()
+        disk.keys(Table::PocketBodies, &prefix)
+            .iter()
+            .filter_map(|key| UpdateId::from_key(&key[prefix.len()..]))
+            .collect()
     }
 }

@@ -1,0 +1,325 @@
+//! A shortcut to the state of a fleet that made its first records together, at one site with one hub.
+//!
+//! It writes what the ordinary path would have left on each disk once everything had settled, but
+//! signs a run where that path signs every update, and can work in parallel.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use floodline_api::Create;
+use floodline_disk::{Disk, Table};
+use floodline_fleet::{Claims, Enrolment, Role};
+use floodline_record::{
+    Body, DeviceId, Draft, Kind, MAX_PACKED, MAX_PACKED_WEIGHT, Record, RecordId, Target, Timestamp, Update, UpdateId,
+    Writer, pack,
+};
+
+use crate::Millis;
+use crate::board::{Notice, Topic};
+use crate::cargo::{Hold, Parcel, Provenance};
+use crate::custody::COPIES;
+use crate::holdings::{Holdings, Lane, Lot};
+use crate::index::Index;
+use crate::log::{Base, Chain, Log, Proof, Sealed, Slice};
+use crate::member::{Cut, Grip, Outbox, Pocket};
+use crate::roll::Site;
+use crate::rows::{Rows, encode};
+use crate::vector::{Heads, Place, Span, Stream, Vector};
+
+/// Hands out ids and places, which must be done in order.
+#[derive(Default)]
+pub struct Numbering {
+    heads: Heads,
+    places: u32,
+}
+
+pub struct Numbers {
+    pub ids: Vec<RecordId>,
+    first_place: u32,
+}
+
+impl Numbering {
+    /// For one batch, given the writer of each of its records.
+    pub fn take(&mut self, writers: impl Iterator<Item = DeviceId>) -> Numbers {
+        let next = |device| {
+            let writer = Writer { device, incarnation: 0 };
+            let id = UpdateId { writer, seq: self.heads.get(writer) + 1 };
+            self.heads.add(id);
+            id
+        };
+        let numbers = Numbers { ids: writers.map(next).collect(), first_place: self.places + 1 };
+        self.places += numbers.ids.len() as u32;
+        numbers
+    }
+}
+
+/// Records that one camp's devices made.
+pub struct Batch(Vec<Part>);
+
+struct Part {
+    slice: Slice,
+    sealed: Vec<u8>,
+    bodies: Vec<Option<Body>>,
+    parcels: Vec<(Lot, Vec<u8>)>,
+}
+
+fn member(members: &[Enrolment], device: DeviceId) -> &Enrolment {
+    let index = members.binary_search_by_key(&device, |member| member.certificate.claims.device);
+    &members[index.expect("every writer is a member")]
+}
+
+fn claims(members: &[Enrolment]) -> impl Iterator<Item = &Claims> {
+    members.iter().map(|member| &member.certificate.claims)
+}
+
+fn stream(members: &[Enrolment]) -> Stream {
+    let hub = claims(members).min_by_key(|claims| (std::cmp::Reverse(claims.role), claims.device));
+    Stream(Writer { device: hub.map(|hub| hub.device).unwrap_or_default(), incarnation: 0 })
+}
+
+impl Batch {
+    /// `members` is the whole fleet, in order. Any `about` is ignored.
+    pub fn new(
+        members: &[Enrolment],
+        numbers: &Numbers,
+        at: Timestamp,
+        creates: Vec<Create>,
+    ) -> Result<Self, floodline_record::BadWrite> {
+        let (mut parts, mut writes, mut weight, mut first) = (Vec::new(), Vec::new(), 0, numbers.first_place);
+        for (create, &id) in creates.into_iter().zip(&numbers.ids) {
+            let (draft, target) =
+                (Draft { set: create.fields, ..Draft::default() }, Target::Create { kind: create.kind, about: None });
+            let write = draft.into_update(id, at, target, &Record::default())?;
+            weight += write.0.weight();
+            if weight > MAX_PACKED_WEIGHT / 2 || writes.len() == MAX_PACKED {
+                let part = Part::seal(members, first, std::mem::take(&mut writes));
+                (first, weight) = (part.slice.span.last + 1, write.0.weight());
+                parts.push(part);
+            }
+            writes.push(write);
+        }
+        parts.extend((!writes.is_empty()).then(|| Part::seal(members, first, writes)));
+        Ok(Self(parts))
+    }
+}
+
+impl Part {
+    fn seal(members: &[Enrolment], first: u32, writes: Vec<(Update, Option<Body>)>) -> Self {
+        let (updates, bodies): (Vec<_>, Vec<_>) = writes.into_iter().unzip();
+        let span = Span { stream: stream(members), first, last: first + updates.len() as u32 - 1 };
+        let (start, needs) = (Chain::default(), Vector::default());
+        let (mut order, mut runs, mut chain) = (Vec::new(), BTreeMap::new(), start);
+        for update in &updates {
+            let run = runs.entry(update.id.writer).or_insert_with(|| {
+                order.push(update.id.writer);
+                (update.id, start)
+            });
+            *run = (update.id, run.1.written(update));
+            chain = chain.placed(&needs, run.1);
+        }
+        let secret = |device| &member(members, device).secret;
+        let sealed = encode(&Sealed {
+            span,
+            needs: needs.clone(),
+            proof: Proof::of_places(
+                secret(span.stream.0.device),
+                start,
+                Place { stream: span.stream, n: span.last },
+                chain,
+            ),
+            runs: order
+                .iter()
+                .map(|writer| Proof::of_writes(secret(writer.device), start, runs[writer].0, runs[writer].1))
+                .collect(),
+            packed: pack(updates.iter()),
+        });
+        let slice = Slice { span, needs, updates };
+        let long = slice
+            .entries()
+            .zip(&bodies)
+            .filter_map(|((n, update), body)| Some((n, Lane::Creates, update.id, body.as_ref()?)));
+        let parcels =
+            Parcel::wrap(span, &long.collect::<Vec<_>>()).iter().map(|parcel| (parcel.lot, encode(parcel))).collect();
+        Self { slice, sealed, bodies, parcels }
+    }
+
+    fn author(&self) -> DeviceId {
+        self.slice.updates[0].id.writer.device
+    }
+}
+
+pub struct Staging {
+    parts: Vec<Part>,
+    /// For each part, who holds its creates' bodies.
+    holders: Vec<BTreeSet<DeviceId>>,
+    notices: Vec<Notice>,
+    base: Base,
+    /// The handhelds that were their camp's keepers.
+    keepers: BTreeSet<DeviceId>,
+    /// Each device's records, as a part and an index into it.
+    written: BTreeMap<DeviceId, Vec<(u32, u32)>>,
+}
+
+fn created(update: &Update) -> Record {
+    let mut record = Record::default();
+    record.apply(update);
+    record
+}
+
+impl Staging {
+    /// `batches` are in the order in which they were numbered.
+    pub fn new(members: &[Enrolment], batches: Vec<Batch>) -> Self {
+        let parts: Vec<_> = batches.into_iter().flat_map(|batch| batch.0).collect();
+        let (mut base, mut written) = (Base::default(), BTreeMap::<_, Vec<_>>::new());
+        for (part, number) in parts.iter().zip(0..) {
+            base.vector.raise(part.slice.span.stream, part.slice.span.last);
+            for (update, index) in part.slice.updates.iter().zip(0..) {
+                base.heads.add(update.id);
+                written.entry(update.id.writer.device).or_default().push((number, index));
+            }
+        }
+
+        let mut settled: Vec<_> = claims(members).filter(|claims| !claims.role.is_vehicle()).collect();
+        settled.sort_by_key(|claims| (Site::of(claims), std::cmp::Reverse(claims.role)));
+        let camps = settled.chunk_by(|a, b| Site::of(a) == Site::of(b));
+        let keepers = camps.flat_map(|camp| camp.iter().take(COPIES)).map(|claims| claims.device).collect();
+        let holders = parts.iter().map(|part| Self::choose_holders(members, &keepers, part.author())).collect();
+        let mut staging = Self { parts, holders, notices: Vec::new(), base, keepers, written };
+        for holder in members.iter().filter(|member| member.certificate.claims.role != Role::Handheld) {
+            let claims = &holder.certificate.claims;
+            let holdings: Holdings = staging.parcels_of(claims).map(|(_, &(lot, _))| lot).collect();
+            let notice = Notice::sign(&holder.secret, (Topic::Holdings, claims.device), 1, &holdings);
+            staging.notices.extend((!staging.parts.is_empty()).then_some(notice));
+        }
+        staging
+    }
+
+    /// The author's own shelter and two that its camp happened on. A fleet with few shelters makes up the number.
+    fn choose_holders(members: &[Enrolment], keepers: &BTreeSet<DeviceId>, author: DeviceId) -> BTreeSet<DeviceId> {
+        let home = Site::of(&member(members, author).certificate.claims);
+        let mut candidates: Vec<_> =
+            claims(members).filter(|c| c.role != Role::Handheld || keepers.contains(&c.device)).collect();
+        let luck = |claims: &Claims| {
+            crate::rows::fingerprint(&(member(members, author).certificate.claims.camp, claims.device))
+        };
+        candidates
+            .sort_by_cached_key(|claims| (std::cmp::Reverse(claims.role), Site::of(claims) != home, luck(claims)));
+        let mut sites = BTreeSet::new();
+        let (apart, rest): (Vec<&Claims>, Vec<_>) =
+            candidates.iter().partition(|c| c.role == Role::Shelter && sites.insert(Site::of(c)));
+        apart.into_iter().chain(rest).take(COPIES).map(|claims| claims.device).collect()
+    }
+
+    fn parcels_of<'a>(&'a self, device: &'a Claims) -> impl Iterator<Item = (&'a Part, &'a (Lot, Vec<u8>))> {
+        self.parts.iter().zip(&self.holders).flat_map(move |(part, holders)| {
+            let holds = move |lot: &Lot| {
+                holders.contains(&device.device) || (lot.lane == Lane::Edits && device.role != Role::Handheld)
+            };
+            part.parcels.iter().filter(move |(lot, _)| holds(lot)).map(move |parcel| (part, parcel))
+        })
+    }
+
+    fn fill_log(&self, disk: &mut dyn Disk, role: Role, device: DeviceId) {
+        let mut log = Log::open(disk);
+        let mut index = Index::open(disk, &mut log, role, device, Millis(0));
+        for part in &self.parts {
+            let new =
+                log.add_slice(disk, &part.slice, &part.sealed).expect("batches are in the order of their numbers");
+            index.merge(disk, &log, &new, Millis(0));
+            commit(disk);
+        }
+        index.save(disk, log.vector(), Millis(0));
+    }
+
+    /// Writes and commits the rows that every shelter has alike, so that they can be copied or shared.
+    pub fn fill_common_to_shelters(&self, disk: &mut dyn Disk) {
+        self.fill_log(disk, Role::Shelter, DeviceId::default());
+        commit(disk);
+    }
+
+    /// Writes and commits one device's rows. A shelter's disk must already have the common ones.
+    pub fn fill(&self, device: &Enrolment, disk: &mut dyn Disk) {
+        let claims = &device.certificate.claims;
+        if self.parts.is_empty() {
+            return;
+        }
+        if claims.role != Role::Handheld || self.keepers.contains(&claims.device) {
+            match claims.role {
+                Role::Shelter => {}
+                Role::Handheld if !self.fits_on(disk) => self.fill_keeper(device, disk),
+                role => self.fill_log(disk, role, claims.device),
+            }
+            self.notices.iter().for_each(|notice| disk.save(Table::Notices, &encode(&notice.pin), notice));
+            self.fill_hold(claims, disk);
+        }
+        self.fill_own(claims, disk);
+        commit(disk);
+    }
+
+    fn fits_on(&self, disk: &dyn Disk) -> bool {
+        let mut bytes = 0;
+        self.parts.iter().flat_map(|part| &part.slice.updates).all(|update| {
+            bytes += update.weight() as u64;
+            bytes < disk.capacity() / 3
+        })
+    }
+
+    /// A keeper that had no room for everything has kept its own camp's records, the busier kinds first.
+    fn fill_keeper(&self, device: &Enrolment, disk: &mut dyn Disk) {
+        let claims = &device.certificate.claims;
+        let mut log = Log::open(disk);
+        let mut index = Index::open(disk, &mut log, claims.role, claims.device, Millis(0));
+        log.skip_to(disk, self.base.clone());
+        index.start_over(disk, &log, Millis(0));
+        let is_local = |part: &&Part| {
+            device.fleet.members.get(&part.author()).is_some_and(|author| author.claims.camp == claims.camp)
+        };
+        for kind in [Kind::Roster, Kind::Supply, Kind::Person, Kind::Sighting] {
+            for part in self.parts.iter().filter(is_local) {
+                let of_kind =
+                    part.slice.updates.iter().filter(|update| update.target == Target::Create { kind, about: None });
+                if disk.bytes(Table::Records) < disk.capacity() / 9 {
+                    index.adopt(disk, &log, of_kind.map(|update| (update.id, created(update))).collect(), Millis(0));
+                    commit(disk);
+                }
+            }
+        }
+    }
+
+    fn fill_hold(&self, claims: &Claims, disk: &mut dyn Disk) {
+        let mut hold = Hold::default();
+        for (number, (part, (lot, bytes))) in self.parcels_of(claims).enumerate() {
+            let inside = |(n, update): &(u32, &Update)| {
+                lot.lane == Lane::Creates && (lot.span.first..=lot.span.last).contains(n) && update.body.is_some()
+            };
+            let bodies: Vec<_> = part.slice.entries().filter(inside).map(|(n, update)| (n, update.id)).collect();
+            hold.stow(disk, *lot, bytes, &bodies, Provenance::Charge, Millis(0));
+            if number % 64 == 63 {
+                commit(disk);
+            }
+        }
+    }
+
+    fn fill_own(&self, claims: &Claims, disk: &mut dyn Disk) {
+        let own = self.written.get(&claims.device).into_iter().flatten();
+        let own = own.map(|&(part, index)| (&self.parts[part as usize], index as usize));
+        if let Some((part, index)) = own.clone().next_back() {
+            Outbox::start_after(disk, part.slice.updates[index].id);
+        }
+        if claims.role == Role::Shelter {
+            return;
+        }
+        let mut pocket = Pocket::open(disk, claims.device);
+        let (vector, heads) = (self.base.vector.clone(), self.base.heads.of(claims.device));
+        pocket.cut = Cut { frontier: vector.clone(), vector, heads, written: BTreeMap::new() };
+        for (part, index) in own {
+            let update = &part.slice.updates[index];
+            pocket.keep(disk, update.id, Grip::Exact, &created(update));
+            part.bodies[index].iter().for_each(|body| Pocket::put_body(disk, update.id, update.id, body));
+        }
+        pocket.fold(disk, |_| false);
+    }
+}
+
+fn commit(disk: &mut dyn Disk) {
+    disk.commit().expect("the records that exist at the start must fit on their devices");
+}
