@@ -218,6 +218,6 @@ impl Pass {
             let device = scenario.devices.iter().position(|spec| spec.device == event.device);
             founder.add(device.expect("a recipe's events are at its own devices"), event)
         })?;
-        host.prepare(&founder.finish().0, settings)
+        host.prepare(&founder.finish()?.0, settings)
     }
 }
