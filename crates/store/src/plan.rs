@@ -38,9 +38,15 @@ impl Plan {
         self.budget - self.reserve
     }
 
-    /// Beyond `capacity`, because what a batch will take in pages can only be estimated.
+    /// The most that a commit may grow the database to. It is beyond `capacity`, because what a batch will
+    /// take in pages can only be estimated.
     pub fn database_limit(self) -> u64 {
-        self.capacity() + self.reserve / 3
+        self.capacity() + self.reserve / 2
+    }
+
+    /// The same, for finishing a commit that can no longer be refused.
+    pub fn last_resort(self) -> u64 {
+        self.budget - self.reserve / 8
     }
 
     /// The length at which the write-ahead log is folded into the database.

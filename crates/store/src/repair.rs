@@ -78,7 +78,7 @@ pub fn repair(
     Ok(rescue.rescued)
 }
 
-/// The first page says only where the two trees start, which is the same in every store. If it is the damaged
+/// The first page says only where the trees start, which is the same in every store. If it is the damaged
 /// one, a new store's first page will do instead.
 fn open_damaged(path: &Path, plan: Plan) -> Result<Engine, DiskError> {
     let model = first_page(&path.with_file_name(REPAIRED).with_extension("db"));

@@ -192,7 +192,7 @@ impl Store {
     fn write_batch(&mut self) -> Result<(), DiskError> {
         self.tally.commits += 1;
         self.replace(TALLY_KEY.to_vec(), Some(self.tally.encode()))?;
-        self.engine.commit(&self.batch)?;
+        self.engine.commit(&self.batch, self.used)?;
         self.batch.clear();
         self.used = self.engine.used()?;
         // A mark that lags does no harm, and the batch is already safe.

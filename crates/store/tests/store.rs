@@ -336,3 +336,28 @@ fn an_interrupted_repair_is_finished_by_the_next() {
     let store = Store::open(folder.path(), settings(4 * MB)).unwrap();
     assert!(rows(&store) == before && store.get(Table::State, b"rebuilt").is_some());
 }
+
+/// A handheld's index is trimmed like this.
+#[test]
+fn a_commit_may_touch_every_page_of_a_full_store() {
+    let (mut dice, folder) = (Dice::new(1), tempdir().unwrap());
+    let mut store = Store::open(folder.path(), settings(24 * MB)).unwrap();
+    while store.room() > 100_000 {
+        (0..300).for_each(|_| store.put(Table::Desk, &dice.bytes(12), &dice.bytes(150)));
+        store.commit().unwrap();
+    }
+    let before = rows(&store);
+    for (number, (table, key)) in before.keys().enumerate() {
+        match number % 40 {
+            0 => store.put(*table, key, &dice.bytes(170)),
+            1..8 => store.delete(*table, key),
+            _ => {}
+        }
+    }
+    let after = rows(&store);
+    let peak = peak_during(folder.path(), || {
+        store.commit().unwrap();
+        assert!(rows(&store) == after);
+    });
+    assert!(peak <= 24 * MB);
+}

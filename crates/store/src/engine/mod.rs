@@ -1,5 +1,7 @@
 //! The database: one ordered map from keys to checksummed values, changed a batch at a time.
 
+mod commit;
+
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufReader, Read};
@@ -9,7 +11,7 @@ use std::path::{Path, PathBuf};
 use floodline_disk::DiskError;
 use rusqlite::config::DbConfig;
 use rusqlite::types::ValueRef;
-use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, ffi, params};
+use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, ffi};
 
 use crate::files::{Files, page_is_sound};
 use crate::plan::{PAGE_SIZES, Plan};
@@ -20,9 +22,11 @@ pub const FORMAT: u32 = 1;
 
 /// A short value sits beside its key, so that finding it walks one tree. A long one would make that tree deep
 /// and every comparison slow, so it goes in `long`, and `value` holds its id.
+/// `pending` has the changes to `rows` that a very large commit has yet to make. No value means a removal.
 const SCHEMA: &str = "
     CREATE TABLE rows (key BLOB PRIMARY KEY, sum INTEGER, value) WITHOUT ROWID;
-    CREATE TABLE long (id INTEGER PRIMARY KEY, value BLOB);";
+    CREATE TABLE long (id INTEGER PRIMARY KEY, value BLOB);
+    CREATE TABLE pending (key BLOB, sum INTEGER, value);";
 
 /// What a key has in the database now.
 #[derive(Clone, Copy)]
@@ -50,6 +54,7 @@ pub struct Engine {
     vfs: Vfs,
     path: PathBuf,
     page_size: u64,
+    plan: Plan,
 }
 
 fn disk_error(error: rusqlite::Error) -> DiskError {
@@ -95,14 +100,14 @@ impl Engine {
         }
         engine.run(&format!(
             "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA secure_delete = OFF;
-             PRAGMA cache_size = -{}; PRAGMA max_page_count = {};
+             PRAGMA cache_size = -{};
              PRAGMA wal_autocheckpoint = {}; PRAGMA journal_size_limit = {};",
             plan.cache_bytes() / 1024,
-            plan.database_limit() / engine.page_size,
             plan.log_limit() / engine.page_size,
             plan.log_limit() * 5 / 4,
         ))?;
         engine.vfs.files().promise(engine.length()?);
+        engine.work_off_pending()?;
         Ok(engine)
     }
 
@@ -122,7 +127,7 @@ impl Engine {
         let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_CREATE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
         let connection = Connection::open_with_flags_and_vfs(path, flags, vfs.name()).map_err(disk_error)?;
         connection.set_prepared_statement_cache_capacity(32);
-        let engine = Self { connection, vfs, path: path.to_owned(), page_size };
+        let engine = Self { connection, vfs, path: path.to_owned(), page_size, plan };
         engine.run("PRAGMA locking_mode = EXCLUSIVE; PRAGMA temp_store = MEMORY;")?;
         engine.run(&format!("PRAGMA page_size = {page_size}"))?;
         if path.metadata().map_err(drive_error)?.len() == 0 {
@@ -201,64 +206,6 @@ impl Engine {
             Err(DiskError::Damaged(_)) => Ok(None),
             result => result.map(Some),
         }
-    }
-
-    /// The write-ahead log needs one sync, but holds every new page twice for a moment. A batch that is too
-    /// large for that goes through a rollback journal, which needs three syncs and copies only overwritten pages.
-    pub fn commit(&self, batch: &Batch) -> Result<(), DiskError> {
-        match self.transact(batch) {
-            Err(DiskError::Full) => {}
-            done => return done,
-        }
-        self.run("PRAGMA journal_mode = TRUNCATE")?;
-        let done = self.transact(batch);
-        done.and(self.run("PRAGMA journal_mode = WAL"))
-    }
-
-    fn transact(&self, batch: &Batch) -> Result<(), DiskError> {
-        let before = self.length()?;
-        let attempt = || {
-            self.execute("BEGIN", [])?;
-            self.apply(batch)?;
-            if !self.vfs.files().promise(self.length()?) {
-                return Err(DiskError::Full);
-            }
-            self.execute("COMMIT", [])
-        };
-        let done = attempt();
-        if done.is_err() {
-            self.vfs.files().promise(before);
-            if !self.connection.is_autocommit() {
-                self.run("ROLLBACK")?;
-            }
-        }
-        done
-    }
-
-    fn apply(&self, batch: &Batch) -> Result<(), DiskError> {
-        // What goes, goes first, so that its pages can be used again.
-        for (key, change) in batch {
-            let Some(old) = change.old else { continue };
-            if let Some(id) = old.long {
-                self.execute("DELETE FROM long WHERE id = ?", [id])?;
-            }
-            if change.new.is_none() {
-                self.execute("DELETE FROM rows WHERE key = ?", [key])?;
-            }
-        }
-        // The most that SQLite keeps of a row inside a page of keys, less the row's header.
-        let short = self.page_size as usize / 4 - 40;
-        for (key, change) in batch {
-            let Some(value) = &change.new else { continue };
-            let (put, sum) = ("REPLACE INTO rows VALUES (?, ?, ?)", row_sum(key, value));
-            if key.len() + value.len() <= short {
-                self.execute(put, params![key, sum, value])?;
-            } else {
-                self.execute("INSERT INTO long (value) VALUES (?)", [value])?;
-                self.execute(put, params![key, sum, self.connection.last_insert_rowid()])?;
-            }
-        }
-        Ok(())
     }
 
     /// The bytes of the pages that are in use.

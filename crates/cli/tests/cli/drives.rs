@@ -1,0 +1,89 @@
+//! A USB drive as a carrier and as a backup.
+
+use std::fs;
+
+use crate::site::{Site, until};
+
+const PROSE: &str = "Walking towards the school with her daughter and a blue rucksack; both unhurt.";
+
+fn with_drive(devices: &[&str]) -> Site {
+    let site = Site::with(devices);
+    fs::create_dir(site.path("usb")).unwrap();
+    site
+}
+
+#[test]
+fn a_drive_carries_between_shelters_and_is_safe_to_repeat() {
+    let mut site = with_drive(&["north,shelter,North", "south,shelter,South", "east,shelter,East"]);
+    ["north", "south", "east"].into_iter().for_each(|shelter| site.serve(shelter));
+    site.refuses("south", "drive take usb", "nothing of Floodline's");
+    site.refuses("south", "drive take elsewhere", "plug the drive in");
+    let record = site.write("north", &format!("sighting 'Ana Ruiz' --text '{PROSE}'"));
+    site.run("north", "drive fill usb");
+    let first_box = fs::read(site.path("usb/floodline-drive/000001.box")).unwrap();
+    assert!(!first_box.windows(4).any(|window| window == b"Ruiz" || window == b"ruck"));
+
+    assert!(site.json("south", "drive take usb")["new"] != 0);
+    assert!(site.json("south", "drive take usb")["new"] == 0);
+    until("she is found", || site.finds("south", "Ana Ruiz"));
+    site.write("south", &format!("edit {record} --set status=reunited"));
+    site.run("south", "drive fill usb");
+    assert!(site.json("south", "drive fill usb")["added_bytes"] == 0);
+
+    site.run("east", "drive take usb");
+    until("the third shelter has both", || site.run("east", &format!("read {record}")).contains("reunited"));
+    site.shows("east", &format!("read {record}"), &[PROSE]);
+}
+
+#[test]
+fn a_wiped_shelter_is_restored_from_its_drive_and_cannot_harm_it_first() {
+    let mut site = with_drive(&["north,shelter,North"]);
+    site.serve("north");
+    let record = site.write("north", &format!("sighting 'Ana Ruiz' --text '{PROSE}'"));
+    site.run("north", "drive fill usb");
+    site.signal("north", "KILL");
+    floodline_store::erase(site.folder("north").path()).unwrap();
+    site.serve("north");
+    site.refuses("north", &format!("read {record}"), "catching up");
+
+    site.run("north", "drive fill usb");
+    site.run("north", "drive take usb");
+    until("it has caught up", || site.finds("north", "Ana Ruiz"));
+    site.shows("north", &format!("read {record}"), &[PROSE]);
+    assert_ne!(site.write("north", "sighting 'Bo Chen'"), record);
+}
+
+#[test]
+fn a_damaged_drive_gives_what_is_sound_and_is_mended_by_filling_it_again() {
+    let mut site = with_drive(&["north,shelter,North", "south,shelter,South"]);
+    ["north", "south"].into_iter().for_each(|shelter| site.serve(shelter));
+    let names = ["Ana Ruiz", "Bo Chen", "Ife Okafor"];
+    for name in names {
+        site.write("north", &format!("sighting '{name}'"));
+        site.run("north", "drive fill usb");
+    }
+    let second = site.path("usb/floodline-drive/000002.box");
+    let mut bytes = fs::read(&second).unwrap();
+    bytes[100] ^= 1;
+    fs::write(&second, bytes).unwrap();
+
+    site.refuses("south", "drive take usb", "the drive is damaged");
+    until("what came before the damage is found", || site.finds("south", names[0]));
+    assert!(!site.finds("south", names[2]), "it is shown ahead of what it depends on");
+    assert!(site.json("north", "drive fill usb")["damaged_files"] == 1);
+    site.run("south", "drive take usb");
+    until("all are found", || names.iter().all(|name| site.finds("south", name)));
+}
+
+#[test]
+fn another_fleets_drive_is_left_alone() {
+    let mut site = with_drive(&["north,shelter,North"]);
+    site.run("", "fleet create Another --fleet another.key");
+    site.run("", "enrol stranger --role shelter --camp North --fleet another.key");
+    site.configure("stranger", "discovery = false");
+    ["north", "stranger"].into_iter().for_each(|shelter| site.serve(shelter));
+    site.write("north", "sighting 'Ana Ruiz'");
+    site.run("north", "drive fill usb");
+    site.refuses("stranger", "drive take usb", "another fleet");
+    site.refuses("stranger", "drive fill usb", "another fleet");
+}

@@ -1,0 +1,86 @@
+//! The coordinator's commands, and volunteers joining at a shelter.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use crate::site::{Site, radio, until};
+
+#[test]
+fn a_file_with_mistakes_enrols_nobody_and_names_each_line() {
+    let site = Site::with(&["desk,shelter,North"]);
+    let rows = "Name,Role,Camp\ngood,handheld,North\nDESK,handheld,\nx,boat,\n../up,truck,\ny,shelter,\nz,handheld,north\n";
+    fs::write(site.path("more.csv"), rows).unwrap();
+    let complaint = site.attempt("", "enrol --csv more.csv").unwrap_err();
+    assert!((3..=7).all(|line| complaint.contains(&format!("line {line}:"))) && !complaint.contains("line 2"), "{complaint}");
+    site.shows("", "fleet list", &["1 device\n"]);
+    site.refuses("", "fleet create Again", "already exists");
+    site.refuses("", "enrol phone --fleet missing.key", "fleet create");
+}
+
+#[test]
+fn keys_are_readable_only_by_their_owner_even_after_a_careless_copy() {
+    let mut site = Site::with(&["desk,shelter,North"]);
+    let others_may = |site: &Site, file| site.path(file).metadata().unwrap().permissions().mode() & 0o077 != 0;
+    assert!(!others_may(&site, "fleet.key") && !others_may(&site, "devices/desk/device.key"));
+    fs::set_permissions(site.path("devices/desk/device.key"), fs::Permissions::from_mode(0o644)).unwrap();
+    site.serve("desk");
+    assert!(["devices/desk/device.key", "devices/desk/token", "devices/desk/store.db"].iter().all(|file| !others_may(&site, file)));
+}
+
+#[test]
+fn a_code_admits_one_volunteer_once() {
+    let mut site = Site::with(&["desk,shelter,North", "phone,handheld,North"]);
+    site.tune(&["desk", "ana", "late"], radio());
+    site.serve("desk");
+    site.refuses("desk", "invite", "floodline delegate");
+    site.refuses("", "delegate phone", "shelters");
+    site.run("", "delegate desk");
+    site.refuses("late", "join 0000-0000-0000 --name Late", "no shelter here is giving out codes");
+
+    let invite = |line| site.json("desk", line)["code"].as_str().unwrap().to_owned();
+    let (code, brief) = (invite("invite"), invite("invite --lasts 1s"));
+    let brief_ends = std::time::Instant::now() + std::time::Duration::from_secs(1);
+    site.refuses("late", "join 0000-0000-0000 --name Late", "no shelter here knows that code");
+    site.refuses("phone", &format!("join {code} --name Ana"), "already belongs to a device");
+    site.shows("ana", &format!("join {} --name Ana", code.to_lowercase()), &["Joined Valley"]);
+    let at = site.addresses("desk").links.unwrap();
+    site.refuses("late", &format!("join {code} --name Late --at {at}"), "already been used");
+    until("the brief code's second is up", || std::time::Instant::now() > brief_ends);
+    site.refuses("late", &format!("join {brief} --name Late"), "expired");
+
+    site.serve("ana");
+    site.write("ana", "sighting 'Bo Chen'");
+    until("the shelter has her sighting", || site.finds("desk", "Bo Chen"));
+}
+
+#[test]
+fn revoking_a_shelter_shuts_out_the_volunteers_that_it_enrols() {
+    let mut site = Site::with(&["north,shelter,North", "stolen,shelter,South"]);
+    site.run("", "delegate stolen");
+    site.tune(&["north", "accomplice"], radio());
+    site.serve("north");
+    site.serve("stolen");
+    site.run("north", "revoke stolen --yes");
+    let code = site.json("stolen", "invite")["code"].as_str().unwrap().to_owned();
+    site.run("accomplice", &format!("join {code} --name Accomplice --at {}", site.addresses("stolen").links.unwrap()));
+
+    site.write("north", "sighting 'Ana Ruiz'");
+    site.serve("accomplice");
+    until("the shelter has turned it away", || site.log("north").contains("revoked"));
+    assert!(!site.finds("accomplice", "Ana Ruiz"));
+}
+
+#[test]
+fn a_device_that_is_enrolled_later_is_accepted_by_those_that_never_heard_of_it() {
+    let mut site = Site::with(&["north,shelter,North"]);
+    site.run("", "enrol east --role shelter --camp East");
+    site.run("", "enrol phone --camp East");
+    site.tune(&["east", "phone"], radio());
+    site.serve("east");
+    site.serve("phone");
+    site.write("phone", "sighting 'Ana Ruiz'");
+    until("its own camp has it", || site.finds("east", "Ana Ruiz"));
+    site.configure("north", &format!("discovery = false\npeers = ['{}']", site.addresses("east").links.unwrap()));
+    site.serve("north");
+    until("the far camp has it", || site.finds("north", "Ana Ruiz"));
+}

@@ -1,0 +1,7 @@
+//! The `floodline` program, run as a person would run it.
+
+mod bad_input;
+mod drives;
+mod enrolment;
+mod records;
+mod site;

@@ -1,0 +1,111 @@
+//! Making a batch durable, however little room there is to do it in.
+//!
+//! The usual way is one transaction in the write-ahead log, which takes one sync. But the log must hold every page
+//! that is touched, and a batch may fill the disk, or change one row in each of its pages. Such a batch is *staged*:
+//! one transaction appends it to the table `pending`, and is the commit. That goes through a rollback journal, which
+//! does not copy new pages. Many small transactions then move the rows into place, after a power cut if need be.
+
+use floodline_disk::DiskError;
+use rusqlite::params;
+
+use super::{Batch, Engine, row_sum};
+
+/// How many pending rows to move at once, if the log has room for that many.
+const ROWS_A_STEP: u64 = 1024;
+
+#[derive(Clone, Copy)]
+struct Statements {
+    remove: &'static str,
+    put: &'static str,
+}
+
+const IN_PLACE: Statements = Statements { remove: "DELETE FROM rows WHERE key = ?", put: "REPLACE INTO rows VALUES (?, ?, ?)" };
+const STAGED: Statements =
+    Statements { remove: "INSERT INTO pending (key) VALUES (?)", put: "INSERT INTO pending VALUES (?, ?, ?)" };
+
+impl Engine {
+    /// `estimate` is of the bytes of pages that will be in use afterwards.
+    pub fn commit(&self, batch: &Batch, estimate: u64) -> Result<(), DiskError> {
+        let limit = self.plan.database_limit();
+        match self.transact(limit, || self.apply(batch, IN_PLACE)) {
+            // A batch that has been staged cannot be refused any more, so it must be sure to fit.
+            Err(DiskError::Full) if estimate <= limit => {}
+            done => return done,
+        }
+        self.run("PRAGMA journal_mode = TRUNCATE")?;
+        let staged = self.transact(limit, || self.apply(batch, STAGED));
+        staged.and(self.run("PRAGMA journal_mode = WAL"))?;
+        self.work_off_pending()
+    }
+
+    pub(super) fn work_off_pending(&self) -> Result<(), DiskError> {
+        let mut rows = ROWS_A_STEP;
+        while let first @ 1.. = self.number("SELECT ifnull(min(rowid), 0) FROM pending")? {
+            let step = || {
+                [
+                    "DELETE FROM rows WHERE key IN (SELECT key FROM pending WHERE rowid < ? AND value IS NULL)",
+                    "REPLACE INTO rows SELECT * FROM pending WHERE rowid < ? AND value IS NOT NULL",
+                    "DELETE FROM pending WHERE rowid < ?",
+                ]
+                .iter()
+                .try_for_each(|sql| self.execute(sql, [(first + rows) as i64]))
+            };
+            match self.transact(self.plan.last_resort(), step) {
+                Err(DiskError::Full) if rows > 1 => {
+                    rows /= 2;
+                    self.run("PRAGMA wal_checkpoint(TRUNCATE)")?;
+                }
+                done => done?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails as full if `work` grows the database past `limit`, or the journal past the cap.
+    fn transact(&self, limit: u64, work: impl FnOnce() -> Result<(), DiskError>) -> Result<(), DiskError> {
+        let before = self.length()?;
+        let attempt = || {
+            self.execute("BEGIN", [])?;
+            work()?;
+            let after = self.length()?;
+            if after > limit.max(before) || !self.vfs.files().promise(after) {
+                return Err(DiskError::Full);
+            }
+            self.execute("COMMIT", [])
+        };
+        let done = attempt();
+        if done.is_err() {
+            self.vfs.files().promise(before);
+            if !self.connection.is_autocommit() {
+                self.run("ROLLBACK")?;
+            }
+        }
+        done
+    }
+
+    fn apply(&self, batch: &Batch, statements: Statements) -> Result<(), DiskError> {
+        // What goes, goes first, so that its pages can be used again.
+        for (key, change) in batch {
+            let Some(old) = change.old else { continue };
+            if let Some(id) = old.long {
+                self.execute("DELETE FROM long WHERE id = ?", [id])?;
+            }
+            if change.new.is_none() {
+                self.execute(statements.remove, [key])?;
+            }
+        }
+        // The most that SQLite keeps of a row inside a page of keys, less the row's header.
+        let short = self.page_size as usize / 4 - 40;
+        for (key, change) in batch {
+            let Some(value) = &change.new else { continue };
+            let sum = row_sum(key, value);
+            if key.len() + value.len() <= short {
+                self.execute(statements.put, params![key, sum, value])?;
+            } else {
+                self.execute("INSERT INTO long (value) VALUES (?)", [value])?;
+                self.execute(statements.put, params![key, sum, self.connection.last_insert_rowid()])?;
+            }
+        }
+        Ok(())
+    }
+}
