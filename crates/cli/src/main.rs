@@ -1,6 +1,7 @@
 //! The `floodline` program: it runs a device, sets up a fleet, and is a client of a running device.
 
 mod connection;
+mod drive;
 mod fleet;
 mod output;
 mod reading;
@@ -89,6 +90,9 @@ enum Command {
     Volunteers(volunteers::Command),
     #[command(flatten)]
     Rulings(rulings::Command),
+    /// Carry records on a USB drive, or back a shelter up to one
+    #[command(subcommand)]
+    Drive(drive::Command),
     /// Check every file in the data folder of a device that is not running
     Verify(verify::Verify),
     /// Print the API's OpenAPI description
@@ -107,6 +111,7 @@ fn run(command: Command, global: &Global) -> Result<()> {
         Command::Fleet(command) => command.run(output),
         Command::Volunteers(command) => command.run(global),
         Command::Rulings(command) => command.run(global),
+        Command::Drive(command) => command.run(global),
         Command::Verify(verify) => verify.run(&global.data(), output),
         Command::Openapi => output::print(&floodline_node::openapi().to_pretty_json()?),
         Command::Completions { shell } => {

@@ -95,6 +95,11 @@ pub fn decode(request: &Request, body: &[u8]) -> Result<Response, ClientError> {
     Ok(Response { session, result })
 }
 
+fn failure_in(body: &[u8]) -> Result<(), ClientError> {
+    let Envelope { error, message, .. } = serde_json::from_slice(body)?;
+    error.map_or(Ok(()), |code| Err(ClientError::Failed { code, message: message.unwrap_or_default() }))
+}
+
 /// One client of one device. It sends back the latest session that it was given.
 pub struct Client {
     agent: ureq::Agent,
@@ -122,12 +127,18 @@ impl Client {
     /// For the routes that are not a [`Request`].
     pub fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T, ClientError> {
         let body = self.call(Call { method: "POST", path: path.into(), body: serde_json::to_vec(body)? })?;
-        match serde_json::from_slice(&body)? {
-            Envelope { error: Some(code), message, .. } => {
-                Err(ClientError::Failed { code, message: message.unwrap_or_default() })
-            }
-            _ => Ok(serde_json::from_slice(&body)?),
+        failure_in(&body)?;
+        Ok(serde_json::from_slice(&body)?)
+    }
+
+    /// For the routes whose bodies are postcard. Their errors are JSON all the same.
+    pub fn post_packed<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T, ClientError> {
+        let body = postcard::to_stdvec(body).expect("requests always encode");
+        let body = self.call(Call { method: "POST", path: path.into(), body })?;
+        if body.starts_with(br#"{"error""#) {
+            failure_in(&body)?;
         }
+        Ok(postcard::from_bytes(&body).map_err(<serde_json::Error as serde::de::Error>::custom)?)
     }
 
     /// Returns the body that comes back, whatever its HTTP status.

@@ -13,7 +13,7 @@ use floodline_store::{OpenError, Settings, Store};
 use tokio::sync::{broadcast, mpsc};
 
 use crate::handle::{AfterSync, Answer, Errand};
-use crate::{Bell, DeskRows, Event, Surroundings, Unavailable, recovery};
+use crate::{Bell, Event, Surroundings, Unavailable, recovery};
 
 /// How many clients may wait for the next turn, and so how many one sync can serve.
 pub const MAX_ERRANDS: usize = 256;
@@ -35,7 +35,7 @@ pub struct Device {
 #[derive(Default)]
 struct Clients {
     requests: HashMap<Ticket, (Answer<Response>, Option<u64>)>,
-    desk: Vec<AfterSync>,
+    work: Vec<AfterSync>,
 }
 
 impl Device {
@@ -69,7 +69,7 @@ impl Device {
                 Err(failure) => {
                     let unavailable = Unavailable::Disk(failure.clone());
                     clients.requests.into_values().for_each(|(answer, _)| drop(answer.send(Err(unavailable.clone()))));
-                    clients.desk.into_iter().for_each(|tell| tell(Err(unavailable.clone())));
+                    clients.work.into_iter().for_each(|tell| tell(Err(unavailable.clone())));
                     return Err(failure);
                 }
             }
@@ -96,14 +96,14 @@ impl Device {
                     calls_due = calls_due.saturating_sub(1);
                     self.surroundings.answered(call);
                 }
-                Errand::Desk(work) => clients.desk.extend(work(Ok(DeskRows(replica.disk())))),
+                Errand::Work(work) => clients.work.extend(work(Ok(replica))),
                 Errand::Stop => flow = ControlFlow::Break(()),
             }
         }
 
         let actions = replica.poll()?;
 
-        clients.desk.drain(..).for_each(|tell| tell(Ok(())));
+        clients.work.drain(..).for_each(|tell| tell(Ok(())));
         for action in actions {
             match action {
                 Action::Respond { ticket, response } => {
@@ -129,7 +129,7 @@ impl Device {
                 match errand {
                     Errand::Request(_, _, answer, _) => drop(answer.send(Err(failure.clone().into()))),
                     Errand::TurnedAway(_) => {}
-                    Errand::Desk(work) => drop(work(Err(failure.clone().into()))),
+                    Errand::Work(work) => drop(work(Err(failure.clone().into()))),
                     Errand::Stop => return ControlFlow::Break(()),
                 }
             }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use floodline_api::{Request, Response, Session, Stage, UpdateId};
 use floodline_disk::{Disk, DiskError, Table};
 use floodline_fleet::{Claims, Enrolment, Fleet};
+use floodline_replica::Replica;
 use tokio::sync::{broadcast, mpsc, oneshot};
 
 use crate::Bell;
@@ -32,14 +33,14 @@ pub enum Event {
 pub(crate) type Answer<T> = oneshot::Sender<Result<T, Unavailable>>;
 /// Is told whether the sync that followed a piece of work succeeded.
 pub(crate) type AfterSync = Box<dyn FnOnce(Result<(), Unavailable>)>;
-pub(crate) type DeskWork = Box<dyn FnOnce(Result<DeskRows, Unavailable>) -> Option<AfterSync> + Send>;
+pub(crate) type Work = Box<dyn FnOnce(Result<&mut Replica, Unavailable>) -> Option<AfterSync> + Send>;
 
 pub(crate) enum Errand {
     /// With its number, if it is one of the lab's calls.
     Request(Request, Option<Session>, Answer<Response>, Option<u64>),
     /// One of the lab's calls was refused before it could become a request.
     TurnedAway(u64),
-    Desk(DeskWork),
+    Work(Work),
     Stop,
 }
 
@@ -82,15 +83,23 @@ impl Handle {
         &self,
         work: impl FnOnce(&mut DeskRows) -> T + Send + 'static,
     ) -> Result<T, Unavailable> {
+        self.with_replica(|replica| work(&mut DeskRows(replica.disk()))).await
+    }
+
+    /// Returns what `work` does, but only once the disk has been synced after it.
+    pub(crate) async fn with_replica<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Replica) -> T + Send + 'static,
+    ) -> Result<T, Unavailable> {
         let (answer, answered) = oneshot::channel();
-        let work: DeskWork = Box::new(move |rows| match rows.map(|mut rows| work(&mut rows)) {
+        let work: Work = Box::new(move |replica| match replica.map(work) {
             Ok(value) => Some(Box::new(move |synced| drop(answer.send(synced.map(|()| value))))),
             Err(error) => {
                 let _ = answer.send(Err(error));
                 None
             }
         });
-        self.send(Errand::Desk(work)).await?;
+        self.send(Errand::Work(work)).await?;
         answered.await.unwrap_or(Err(Unavailable::Stopped))
     }
 
@@ -126,7 +135,7 @@ impl Handle {
 }
 
 /// The rows of [`Table::Desk`], which never leave this device.
-pub struct DeskRows<'a>(pub(crate) &'a mut dyn Disk);
+pub struct DeskRows<'a>(&'a mut dyn Disk);
 
 impl DeskRows<'_> {
     pub fn get(&self, key: &[u8]) -> Option<Vec<u8>> {

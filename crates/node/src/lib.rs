@@ -19,6 +19,7 @@ pub mod stamped;
 mod surroundings;
 
 pub use config::Config;
+pub use floodline_replica::{Bookmark, Freight, Loaded, Unloaded};
 pub use floodline_store::Syncing;
 pub use folder::{Addresses, Folder, FolderError};
 pub use handle::{DeskRows, Event, Handle, Unavailable};

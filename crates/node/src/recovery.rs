@@ -10,7 +10,7 @@ pub const IRREPLACEABLE: [Table; 7] =
     [Table::Outbox, Table::Retries, Table::Desk, Table::Waiting, Table::Loose, Table::Parcels, Table::Slices];
 
 pub fn repair(folder: &Path, settings: Settings) -> Result<Rescued, OpenError> {
-    floodline_store::repair(folder, settings, &IRREPLACEABLE, |_| {})
+    floodline_store::repair(folder, settings, &IRREPLACEABLE, floodline_replica::salvage)
 }
 
 pub fn open(folder: &Path, settings: Settings) -> Result<Store, OpenError> {

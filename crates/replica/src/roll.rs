@@ -93,11 +93,14 @@ impl Roll {
 
     /// A revoked device is lost too.
     pub fn is_lost(&self, device: DeviceId) -> bool {
-        self.rulings.lost.contains(&device)
+        self.rulings.lost.contains(&device) || self.is_revoked(device)
     }
 
+    /// Whoever has a revoked shelter can enrol any number of handhelds, so those that it enrolled are revoked too.
     pub fn is_revoked(&self, device: DeviceId) -> bool {
-        self.rulings.revoked.contains(&device)
+        let Rulings { revoked, .. } = &self.rulings;
+        let sponsor = || self.later.get(&device)?.sponsor();
+        !revoked.is_empty() && (revoked.contains(&device) || sponsor().is_some_and(|shelter| revoked.contains(&shelter)))
     }
 
     pub fn name(&self, device: DeviceId) -> String {

@@ -108,7 +108,9 @@ static METHODS: ffi::sqlite3_io_methods = ffi::sqlite3_io_methods {
 fn code(result: io::Result<()>, otherwise: c_int) -> c_int {
     match result.map_err(|error| error.kind()) {
         Ok(()) => ffi::SQLITE_OK,
-        Err(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded | io::ErrorKind::FileTooLarge) => ffi::SQLITE_FULL,
+        Err(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded | io::ErrorKind::FileTooLarge) => {
+            ffi::SQLITE_FULL
+        }
         Err(io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof) => ffi::SQLITE_IOERR_DATA,
         Err(_) => otherwise,
     }

@@ -59,7 +59,8 @@ fn a_power_cut_at_any_moment_leaves_exactly_some_commit_and_no_earlier_than_the_
 
         let files = std::fs::read_dir(folder.path()).unwrap();
         assert!(files.map(|file| file.unwrap().metadata().unwrap().len()).sum::<u64>() <= CAP);
-        let (store, acknowledged) = (Store::open(folder.path(), SETTINGS).unwrap(), acknowledged.last().unwrap_or(first));
+        let (store, acknowledged) =
+            (Store::open(folder.path(), SETTINGS).unwrap(), acknowledged.last().unwrap_or(first));
         let survived = last_commit(&store);
         assert!((acknowledged..=acknowledged + 1).contains(&survived));
         for row in 0..ROWS {

@@ -62,7 +62,9 @@ impl Boxes {
             Err(_) => return Ok(None),
         };
         if sealed.fleet != self.fleet {
-            bail!("this drive was filled by another fleet, and was left alone: use another drive, or another folder on it");
+            bail!(
+                "this drive was filled by another fleet, and was left alone: use another drive, or another folder on it"
+            );
         }
         let contents = self.cipher.decrypt(&sealed.nonce.into(), &sealed.contents[..]).ok();
         Ok(contents.and_then(|contents| postcard::from_bytes(&contents).ok()))
@@ -73,7 +75,9 @@ impl Boxes {
         let (nonce, plain): ([u8; 24], _) = (random(), postcard::to_stdvec(freight)?);
         let contents = self.cipher.encrypt(&nonce.into(), &plain[..]).expect("a box is far below the cipher's limit");
         stamped::write(&self.path(number), KIND, &Sealed { fleet: self.fleet, nonce, contents }).map_err(|error| {
-            anyhow!("{error}. What was copied so far is good: make room or plug the drive in again, and repeat the command")
+            anyhow!(
+                "{error}. What was copied so far is good: make room or plug the drive in again, and repeat the command"
+            )
         })
     }
 

@@ -46,14 +46,15 @@ impl Command {
 
 fn fill(boxes: &Boxes, device: &Client, output: Output) -> Result<()> {
     let (mut present, mut damaged, last) = (HashSet::new(), Vec::new(), boxes.last());
-    for number in (1..=last).progress() {
+    for number in (1..=last).progress_count(last.into()) {
         match boxes.read(number)? {
             Some(freight) => present.extend(freight.iter().map(|piece| blake3::hash(piece.bytes()))),
             None => damaged.push(number),
         }
     }
 
-    let progress = ProgressBar::no_length().with_style(ProgressStyle::with_template("{spinner} {decimal_bytes} added")?);
+    let progress =
+        ProgressBar::no_length().with_style(ProgressStyle::with_template("{spinner} {decimal_bytes} added")?);
     let mut numbers = damaged.iter().copied().chain(last + 1..);
     let (mut bookmark, mut open_box, mut open_bytes) = (Some(Bookmark::default()), Vec::new(), 0);
     while let Some(from) = bookmark {
@@ -72,7 +73,10 @@ fn fill(boxes: &Boxes, device: &Client, output: Output) -> Result<()> {
     progress.finish_and_clear();
 
     output.show(&json!({"added_bytes": progress.position(), "damaged_files": damaged.len()}), || {
-        let mut text = format!("Added {}. The drive has all that this device has, and can be unplugged.", size(progress.position()));
+        let mut text = format!(
+            "Added {}. The drive has all that this device has, and can be unplugged.",
+            size(progress.position())
+        );
         if !damaged.is_empty() {
             let files = count(damaged.len() as u64, "damaged file");
             text += &format!("\nIt had {files}, now made again from this device. Think of replacing the drive.");
@@ -97,23 +101,31 @@ fn take(boxes: &Boxes, device: &Client, output: Output) -> Result<()> {
             waiting.extend((unloaded.early > 0).then_some(number));
             round += unloaded;
         }
-        total = Unloaded { new: total.new + round.new, early: round.early, no_room: total.no_room.max(round.no_room), refused: total.refused.max(round.refused) };
+        total = Unloaded {
+            new: total.new + round.new,
+            early: round.early,
+            no_room: total.no_room.max(round.no_room),
+            refused: total.refused.max(round.refused),
+        };
         if waiting.is_empty() || round.new == 0 {
             break;
         }
     }
 
     let Unloaded { new, early, no_room, refused } = total;
-    output.show(&json!({"new": new, "early": early, "no_room": no_room, "refused": refused, "damaged_files": damaged}), || {
-        let mut text = format!("Took in {} of freight.", count(new, "new piece"));
-        if early > 0 {
-            text += &format!(" {early} must wait for what came before them: take the drive in again later.");
-        }
-        if no_room > 0 {
-            text += &format!(" There was no room for {no_room}.");
-        }
-        text
-    })?;
+    output.show(
+        &json!({"new": new, "early": early, "no_room": no_room, "refused": refused, "damaged_files": damaged}),
+        || {
+            let mut text = format!("Took in {} of freight.", count(new, "new piece"));
+            if early > 0 {
+                text += &format!(" {early} must wait for what came before them: take the drive in again later.");
+            }
+            if no_room > 0 {
+                text += &format!(" There was no room for {no_room}.");
+            }
+            text
+        },
+    )?;
     if damaged + refused > 0 {
         bail!(
             "the drive is damaged ({}, {}). All that was sound has been taken in: fill the drive again where it came from, \

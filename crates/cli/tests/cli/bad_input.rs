@@ -27,7 +27,8 @@ fn bad_records_and_unknown_ids() {
     site.refuses("desk", &format!("edit {record} --json"), r#""error":"invalid""#);
     site.refuses("desk", "status --token wrong", "the file `token`");
 
-    let client = Client::new(&format!("http://{}", site.addresses("desk").api.unwrap()), &site.folder("desk").token().unwrap());
+    let client =
+        Client::new(&format!("http://{}", site.addresses("desk").api.unwrap()), &site.folder("desk").token().unwrap());
     let oversized = format!(r#"{{"kind": "person", "fields": {{"name": "{}"}}}}"#, "a".repeat(530_000));
     for (method, path, body, error) in [
         ("POST", "/v1/records", "{", "invalid"),
@@ -60,7 +61,9 @@ fn bad_folders_settings_and_ports() {
     for key in ["api", "links"] {
         site.refuses("phone", &format!("serve --{key} {}", taken.local_addr().unwrap()), &format!("set `{key}`"));
     }
-    for (lines, complaint) in [("discovry = false", "unknown field `discovry`"), ("peers = ['base']", "base:7351"), ("=", "line 5")] {
+    for (lines, complaint) in
+        [("discovry = false", "unknown field `discovry`"), ("peers = ['base']", "base:7351"), ("=", "line 5")]
+    {
         site.configure("phone", lines);
         site.refuses("phone", "serve", complaint);
     }
@@ -107,7 +110,11 @@ fn a_drive_that_fills_up_below_the_cap_fails_writes_and_keeps_the_rest() {
     let mut site = Site::with(&["desk,shelter,North"]);
     // The limit on a file's size stands in for a full drive, which would take root to make.
     let mut limited = Command::new("sh");
-    limited.args(["-c", "trap '' XFSZ; ulimit -f 4000; exec \"$0\" serve --data \"$1\"", env!("CARGO_BIN_EXE_floodline")]);
+    limited.args([
+        "-c",
+        "trap '' XFSZ; ulimit -f 4000; exec \"$0\" serve --data \"$1\"",
+        env!("CARGO_BIN_EXE_floodline"),
+    ]);
     limited.arg(site.path("devices/desk"));
     site.serve_by("desk", limited);
     let (records, complaint) = write_until_refused(&site, "desk");
@@ -121,7 +128,8 @@ fn a_drive_that_fills_up_below_the_cap_fails_writes_and_keeps_the_rest() {
 fn a_damaged_store_is_found_by_verify_and_repaired_by_serve() {
     let mut site = Site::with(&["phone,handheld,North"]);
     site.serve("phone");
-    let records: Vec<_> = (0..8).map(|_| site.write("phone", &format!("sighting Ana --text {}", noise(2000)))).collect();
+    let records: Vec<_> =
+        (0..8).map(|_| site.write("phone", &format!("sighting Ana --text {}", noise(2000)))).collect();
     site.signal("phone", "TERM");
     let path = site.path("devices/phone/store.db");
     let mut bytes = fs::read(&path).unwrap();
@@ -148,12 +156,16 @@ fn garbled_stalling_and_foreign_peers_hold_nobody_up() {
         let _ = peer.read_to_end(&mut Vec::new());
         UdpSocket::bind("127.0.0.1:0").unwrap().send_to(noise(first as usize * 4).as_bytes(), links).unwrap();
     }
-    let stall = |number: usize| TcpStream::connect(links).and_then(|mut peer| peer.write_all(&[1][..number % 2]).map(|()| peer));
+    let stall = |number: usize| {
+        TcpStream::connect(links).and_then(|mut peer| peer.write_all(&[1][..number % 2]).map(|()| peer))
+    };
     let _stalling: Vec<_> = (0..600).map(stall).collect();
 
     site.serve("phone");
     site.write("phone", "sighting 'Ana Ruiz'");
     until("the honest phone gets through", || site.finds("desk", "Ana Ruiz"));
-    until("the log explains", || ["another fleet", "wire version 9"].iter().all(|words| site.log("desk").contains(words)));
+    until("the log explains", || {
+        ["another fleet", "wire version 9"].iter().all(|words| site.log("desk").contains(words))
+    });
     assert!(!site.finds("stranger", "Ana Ruiz"));
 }

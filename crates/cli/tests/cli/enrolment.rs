@@ -8,10 +8,14 @@ use crate::site::{Site, radio, until};
 #[test]
 fn a_file_with_mistakes_enrols_nobody_and_names_each_line() {
     let site = Site::with(&["desk,shelter,North"]);
-    let rows = "Name,Role,Camp\ngood,handheld,North\nDESK,handheld,\nx,boat,\n../up,truck,\ny,shelter,\nz,handheld,north\n";
+    let rows =
+        "Name,Role,Camp\ngood,handheld,North\nDESK,handheld,\nx,boat,\n../up,truck,\ny,shelter,\nz,handheld,north\n";
     fs::write(site.path("more.csv"), rows).unwrap();
     let complaint = site.attempt("", "enrol --csv more.csv").unwrap_err();
-    assert!((3..=7).all(|line| complaint.contains(&format!("line {line}:"))) && !complaint.contains("line 2"), "{complaint}");
+    assert!(
+        (3..=7).all(|line| complaint.contains(&format!("line {line}:"))) && !complaint.contains("line 2"),
+        "{complaint}"
+    );
     site.shows("", "fleet list", &["1 device\n"]);
     site.refuses("", "fleet create Again", "already exists");
     site.refuses("", "enrol phone --fleet missing.key", "fleet create");
@@ -24,7 +28,11 @@ fn keys_are_readable_only_by_their_owner_even_after_a_careless_copy() {
     assert!(!others_may(&site, "fleet.key") && !others_may(&site, "devices/desk/device.key"));
     fs::set_permissions(site.path("devices/desk/device.key"), fs::Permissions::from_mode(0o644)).unwrap();
     site.serve("desk");
-    assert!(["devices/desk/device.key", "devices/desk/token", "devices/desk/store.db"].iter().all(|file| !others_may(&site, file)));
+    assert!(
+        ["devices/desk/device.key", "devices/desk/token", "devices/desk/store.db"]
+            .iter()
+            .all(|file| !others_may(&site, file))
+    );
 }
 
 #[test]

@@ -79,8 +79,11 @@ fn the_api_describes_itself_and_has_metrics() {
     let mut site = Site::with(&["desk,shelter,North"]);
     site.serve("desk");
     site.write("desk", "sighting 'Ana Ruiz'");
-    let client = Client::new(&format!("http://{}", site.addresses("desk").api.unwrap()), &site.folder("desk").token().unwrap());
-    let call = |method, path: &str| String::from_utf8(client.call(Call { method, path: path.into(), body: vec![] }).unwrap()).unwrap();
+    let client =
+        Client::new(&format!("http://{}", site.addresses("desk").api.unwrap()), &site.folder("desk").token().unwrap());
+    let call = |method, path: &str| {
+        String::from_utf8(client.call(Call { method, path: path.into(), body: vec![] }).unwrap()).unwrap()
+    };
     assert!(call("GET", "/metrics").contains("\nfloodline_uncustodied_writes 1\n"));
 
     let text = call("GET", "/openapi.json");

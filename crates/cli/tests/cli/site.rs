@@ -91,7 +91,10 @@ impl Site {
     #[track_caller]
     pub fn shows(&self, device: &str, line: &str, words: &[&str]) {
         let printed = self.run(device, line);
-        assert!(words.iter().all(|word| printed.contains(word)), "`{line}` should show {words:?}, and showed:\n{printed}");
+        assert!(
+            words.iter().all(|word| printed.contains(word)),
+            "`{line}` should show {words:?}, and showed:\n{printed}"
+        );
     }
 
     #[track_caller]
@@ -101,7 +104,8 @@ impl Site {
     }
 
     pub fn finds(&self, device: &str, name: &str) -> bool {
-        self.attempt(device, &format!("search '{name}' --json")).is_ok_and(|found| found.contains(&format!("\"name\":\"{name}\"")))
+        self.attempt(device, &format!("search '{name}' --json"))
+            .is_ok_and(|found| found.contains(&format!("\"name\":\"{name}\"")))
     }
 
     pub fn serve(&mut self, device: &str) {

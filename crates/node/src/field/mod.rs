@@ -28,7 +28,8 @@ use crate::{Bell, Config, Handle, StartError, Surroundings};
 
 /// Bounds the bytes that have been read and not yet given to the replica, at this many chunks.
 const MAX_REPORTS: usize = 64;
-const MAX_LINKS: usize = 512;
+/// Clients wait while the replica digests what it has received, and summaries are dense.
+const MAX_BYTES_A_TURN: usize = 32 << 10;
 
 /// What the sockets' thread tells the replica's.
 enum Report {
@@ -116,7 +117,6 @@ impl Field {
 
     fn take(&mut self, report: Report, replica: &mut Replica) {
         match report {
-            Report::Accepted(_) if self.links.len() >= MAX_LINKS => tracing::debug!("too many links to accept another"),
             Report::Accepted(stream) => self.open(replica.accept(), link::End::Accepted(stream)),
             Report::Link(serial, report) => {
                 let Some(&mut (id, ref mut link)) = self.links.get_mut(&serial) else { return };
@@ -147,8 +147,15 @@ impl Surroundings for Field {
             let heard = self.in_range.borrow_and_update().iter().map(heard).collect();
             replica.hear(heard);
         }
+        let mut received = 0;
         for _ in 0..self.reports.len() {
+            if received >= MAX_BYTES_A_TURN {
+                return self.reporter.bell.ring();
+            }
             let Ok(report) = self.reports.try_recv() else { break };
+            if let Report::Link(_, link::Report::Received(bytes)) = &report {
+                received += bytes.len();
+            }
             self.take(report, replica);
         }
     }

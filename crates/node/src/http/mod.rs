@@ -1,5 +1,6 @@
 //! The HTTP/JSON API.
 
+mod freight;
 mod metrics;
 mod reply;
 mod routes;

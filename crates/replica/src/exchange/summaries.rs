@@ -203,9 +203,7 @@ impl Replica {
             return Ok(false);
         }
         let slice = Slice::verify(bytes, &self.roll)?;
-        let indexed: usize =
-            slice.updates.iter().filter(|update| update.is_create()).map(|update| update.weight() / 2).sum();
-        if !self.wants_item(id, slice.span, &slice.needs, (4 * bytes.len() + indexed) as u64, false)? {
+        if !self.wants_item(id, slice.span, &slice.needs, slice.bytes_on_disk(bytes), false)? {
             return Ok(false);
         }
         let new = self.log.add_slice(&mut *self.disk, &slice, bytes)?;

@@ -118,6 +118,12 @@ impl Slice {
         })
     }
 
+    /// About what it takes to keep and index this slice, whose sealed form is `bytes`.
+    pub fn bytes_on_disk(&self, bytes: &[u8]) -> u64 {
+        let created = self.updates.iter().filter(|update| update.is_create());
+        (4 * bytes.len() + created.map(|update| update.weight() / 2).sum::<usize>()) as u64
+    }
+
     /// Each update with its place's number.
     pub fn entries(&self) -> impl Iterator<Item = (u32, &Update)> {
         (self.span.first..=self.span.last).zip(&self.updates)

@@ -19,7 +19,8 @@ struct Statements {
     put: &'static str,
 }
 
-const IN_PLACE: Statements = Statements { remove: "DELETE FROM rows WHERE key = ?", put: "REPLACE INTO rows VALUES (?, ?, ?)" };
+const IN_PLACE: Statements =
+    Statements { remove: "DELETE FROM rows WHERE key = ?", put: "REPLACE INTO rows VALUES (?, ?, ?)" };
 const STAGED: Statements =
     Statements { remove: "INSERT INTO pending (key) VALUES (?)", put: "INSERT INTO pending VALUES (?, ?, ?)" };
 
