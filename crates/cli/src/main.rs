@@ -1,6 +1,7 @@
 //! The `floodline` program: it runs a device, sets up a fleet, and is a client of a running device.
 
 mod connection;
+mod desk;
 mod drive;
 mod fleet;
 mod output;
@@ -85,6 +86,8 @@ enum Command {
     #[command(flatten)]
     Writing(writing::Command),
     #[command(flatten)]
+    Desk(desk::Command),
+    #[command(flatten)]
     Fleet(fleet::Command),
     #[command(flatten)]
     Volunteers(volunteers::Command),
@@ -108,6 +111,7 @@ fn run(command: Command, global: &Global) -> Result<()> {
         Command::Status => status::run(&mut device()?, output),
         Command::Reading(command) => command.run(&mut device()?, output),
         Command::Writing(command) => command.run(&mut device()?, output),
+        Command::Desk(command) => command.run(global),
         Command::Fleet(command) => command.run(output),
         Command::Volunteers(command) => command.run(global),
         Command::Rulings(command) => command.run(global),

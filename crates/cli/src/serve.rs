@@ -7,6 +7,7 @@ use std::path::Path;
 
 use anyhow::{Result, bail};
 use clap::{Args, ValueEnum};
+use floodline_desk::Admission;
 use floodline_node::{Folder, Node, Setup};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::Level;
@@ -41,6 +42,9 @@ impl Serve {
         let mut setup = Setup::new(Folder::open(data)?)?;
         setup.config.api = self.api.unwrap_or(setup.config.api);
         setup.config.links = self.links.unwrap_or(setup.config.links);
+        crate::desk::load_wording(data)?;
+        let admission = if self.driven.is_some() { Admission::Demonstration } else { Admission::Staff };
+        setup = setup.with_pages(move |handle| floodline_desk::router(handle, admission));
         if let Some(policy) = self.driven {
             let socket = std::io::stdin().as_fd().try_clone_to_owned()?;
             setup = setup.driven(socket.into(), serde_json::from_value(policy.into())?);

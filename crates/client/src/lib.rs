@@ -2,6 +2,7 @@
 //!
 //! [`Call::of`] and [`decode`] are the mapping alone, for those who bring their own HTTP.
 
+use std::io::Read;
 use std::time::Duration;
 
 use floodline_api::{Refusal, Reply, Request, Response, Session, Stage};
@@ -139,6 +140,42 @@ impl Client {
             failure_in(&body)?;
         }
         Ok(postcard::from_bytes(&body).map_err(<serde_json::Error as serde::de::Error>::custom)?)
+    }
+
+    /// For the desk's routes, whose files may be of any size and take any time.
+    pub fn download(&self, path: &str) -> Result<impl Read + use<>, ClientError> {
+        self.body_of(self.patient(self.agent.get(format!("{}{path}", self.url))).call())
+    }
+
+    pub fn upload(&self, path: &str, file: &mut dyn Read) -> Result<impl Read + use<>, ClientError> {
+        let request = self.patient(self.agent.post(format!("{}{path}", self.url)));
+        self.body_of(request.send(ureq::SendBody::from_reader(file)))
+    }
+
+    /// Sends one of the desk's forms.
+    pub fn submit<'a>(
+        &self,
+        path: &str,
+        form: impl IntoIterator<Item = (&'a str, &'a str)>,
+    ) -> Result<(), ClientError> {
+        self.body_of(self.patient(self.agent.post(format!("{}{path}", self.url))).send_form(form)).map(drop)
+    }
+
+    fn patient<B>(&self, request: ureq::RequestBuilder<B>) -> ureq::RequestBuilder<B> {
+        let request = request.header("authorization", format!("Bearer {}", self.token));
+        request.config().timeout_global(None).max_redirects(0).build()
+    }
+
+    fn body_of(
+        &self,
+        sent: Result<ureq::http::Response<ureq::Body>, ureq::Error>,
+    ) -> Result<impl Read + use<>, ClientError> {
+        let mut response = sent.map_err(|cause| ClientError::Unreachable { url: self.url.clone(), cause })?;
+        if response.status().as_u16() >= 400 {
+            let message = response.body_mut().read_to_string().unwrap_or_default();
+            return Err(ClientError::Failed { code: "refused".into(), message });
+        }
+        Ok(response.into_body().into_reader())
     }
 
     /// Returns the body that comes back, whatever its HTTP status.

@@ -3,6 +3,8 @@
 use std::collections::HashMap;
 use std::ops::ControlFlow;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::{Duration, Instant};
 
 use floodline_api::Response;
@@ -27,6 +29,7 @@ pub struct Device {
     pub options: Options,
     pub surroundings: Box<dyn Surroundings>,
     pub bell: Bell,
+    pub clock_ahead: Arc<AtomicI64>,
     pub errands: mpsc::Receiver<Errand>,
     pub events: broadcast::Sender<Event>,
 }
@@ -79,6 +82,7 @@ impl Device {
     fn turn(&mut self, replica: &mut Replica, clients: &mut Clients) -> Result<ControlFlow<()>, DiskError> {
         let mut flow = ControlFlow::Continue(());
         self.surroundings.deliver(replica);
+        self.clock_ahead.store(self.surroundings.clock_ahead(), Ordering::Relaxed);
         // Whoever sends an errand rings afterwards, so any that come later get a turn of their own.
         let (mut waiting, mut calls_due) = (self.errands.len(), self.surroundings.calls_due());
         while let Some(errand) = match (waiting, calls_due) {

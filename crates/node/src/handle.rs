@@ -1,11 +1,13 @@
 //! How code in the same process asks things of a running device.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
 use floodline_api::{Request, Response, Session, Stage, UpdateId};
 use floodline_disk::{Disk, DiskError, Table};
 use floodline_fleet::{Claims, Enrolment, Fleet};
+use floodline_record::Timestamp;
 use floodline_replica::Replica;
 use tokio::sync::{broadcast, mpsc, oneshot};
 
@@ -50,6 +52,7 @@ pub struct Handle {
     pub(crate) errands: mpsc::Sender<Errand>,
     pub(crate) events: broadcast::Sender<Event>,
     pub(crate) bell: Bell,
+    pub(crate) clock_ahead: Arc<AtomicI64>,
     pub(crate) enrolment: Arc<Enrolment>,
     pub(crate) token: Arc<str>,
     pub(crate) reception: Arc<Reception>,
@@ -106,6 +109,11 @@ impl Handle {
     /// At a shelter that has been delegated: a code with which one volunteer's handheld can [`crate::join`].
     pub fn invite(&self, lifetime: Duration) -> Result<Invitation, InviteError> {
         self.reception.invite(self, lifetime)
+    }
+
+    /// What the clock that stamps this device's writes says.
+    pub fn now(&self) -> Timestamp {
+        Timestamp(crate::wall_clock().0 + self.clock_ahead.load(Ordering::Relaxed))
     }
 
     /// Who this device is.

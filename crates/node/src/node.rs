@@ -111,6 +111,7 @@ impl Setup {
             bell: bell.clone(),
             enrolment: Arc::new(enrolment.clone()),
             token,
+            clock_ahead: Arc::default(),
             reception: Arc::new(Reception::new(folder.clone())),
         };
 
@@ -129,9 +130,18 @@ impl Setup {
         }
         folder.note_addresses(addresses)?;
 
-        let (folder, options) = (folder.path().to_owned(), self.options);
-        let device =
-            Device { folder, settings, enrolment, options, surroundings, bell, errands: errands_to_run, events };
+        let (folder, options, clock_ahead) = (folder.path().to_owned(), self.options, handle.clock_ahead.clone());
+        let device = Device {
+            folder,
+            settings,
+            enrolment,
+            options,
+            surroundings,
+            bell,
+            clock_ahead,
+            errands: errands_to_run,
+            events,
+        };
         let thread = std::thread::Builder::new().name("replica".into()).spawn(move || device.run(store));
         Ok(Node { handle, addresses, thread: Some(thread.map_err(StartError::Thread)?), sockets })
     }

@@ -12,6 +12,11 @@ pub trait Surroundings: Send {
     /// The time at which to open a replica.
     fn now(&mut self) -> Now;
 
+    /// How many seconds this device's clock is ahead of the computer's. Only the lab's ever is.
+    fn clock_ahead(&self) -> i64 {
+        0
+    }
+
     /// Sets the replica's clock, and gives it the beacons, links and bytes that have come since the last turn.
     fn deliver(&mut self, replica: &mut Replica);
 

@@ -126,7 +126,8 @@ impl Replica {
             Next::ParcelAfter(last) => {
                 let rest = (last.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
                 let Some((&lot, _)) = self.hold.parcels.range(rest).next() else { return Some(Next::Receipts) };
-                freight.extend(self.disk.get(Table::Parcels, &encode(&lot)).map(|bytes| Piece::Parcel(lot, bytes).into()));
+                freight
+                    .extend(self.disk.get(Table::Parcels, &encode(&lot)).map(|bytes| Piece::Parcel(lot, bytes).into()));
                 Some(Next::ParcelAfter(Some(lot)))
             }
             Next::Receipts => {

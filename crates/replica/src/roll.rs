@@ -100,7 +100,8 @@ impl Roll {
     pub fn is_revoked(&self, device: DeviceId) -> bool {
         let Rulings { revoked, .. } = &self.rulings;
         let sponsor = || self.later.get(&device)?.sponsor();
-        !revoked.is_empty() && (revoked.contains(&device) || sponsor().is_some_and(|shelter| revoked.contains(&shelter)))
+        !revoked.is_empty()
+            && (revoked.contains(&device) || sponsor().is_some_and(|shelter| revoked.contains(&shelter)))
     }
 
     pub fn name(&self, device: DeviceId) -> String {

@@ -70,13 +70,14 @@ pub struct Driven {
     calls: usize,
     answered: Vec<u64>,
     owes_report: bool,
+    clock_ahead: i64,
 }
 
 impl Driven {
     /// The process ends when the socket closes, so that none outlives its lab.
     pub fn new(socket: UnixStream) -> Self {
         let (switchboard, calls, answered, owes_report) = Default::default();
-        Self { tether: Tether::new(socket), switchboard, calls, answered, owes_report }
+        Self { tether: Tether::new(socket), switchboard, calls, answered, owes_report, clock_ahead: 0 }
     }
 
     fn next_order(&mut self) -> Order {
@@ -106,7 +107,12 @@ impl Surroundings for Driven {
         self.report_turn(None);
         let order = self.next_order();
         self.calls = order.calls;
+        self.clock_ahead = order.now.wall.0 - crate::wall_clock().0;
         self.switchboard.deliver(replica, order.now, order.inputs);
+    }
+
+    fn clock_ahead(&self) -> i64 {
+        self.clock_ahead
     }
 
     fn calls_due(&self) -> usize {

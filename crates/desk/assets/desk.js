@@ -1,0 +1,120 @@
+// Keeps pages up to date, and sends forms without leaving them. It has no wording of its own, and the only
+// markup that it ever inserts is what this device wrote.
+"use strict";
+
+const REFRESH_MS = 2000;
+const PATIENCE_MS = 30000;
+const KIOSK_CLEARS_MS = 60000;
+
+const parse = (html) => new DOMParser().parseFromString(html, "text/html");
+const ask = (address, options) =>
+  fetch(address, { headers: { Accept: "text/html" }, signal: AbortSignal.timeout?.(PATIENCE_MS), ...options });
+
+function showProblem(advice) {
+  const problem = document.getElementById("problem");
+  problem.textContent = advice;
+  problem.hidden = !advice;
+  if (advice) problem.focus();
+}
+
+const adviceIn = (page) => page.getElementById("problem")?.textContent || page.body.textContent;
+
+// A button must not change under a finger that is on its way to it.
+let touchedAt = -Infinity;
+addEventListener("pointerdown", () => (touchedAt = performance.now()));
+
+let hasTyped = false;
+addEventListener("input", (event) => (hasTyped ||= event.target.form?.method === "post"));
+
+function swap(region, fresh) {
+  const controls = () => [...region.querySelectorAll("a, button")];
+  const label = (control) => `${control.href ?? control.form?.action} ${control.textContent}`;
+  const focused = controls().find((control) => control === document.activeElement);
+  region.replaceChildren(...fresh.childNodes);
+  if (focused) controls().find((control) => label(control) === label(focused))?.focus({ preventScroll: true });
+}
+
+async function refresh() {
+  const began = performance.now();
+  try {
+    const response = await ask(document.body.dataset.refresh);
+    const page = parse(await response.text());
+    // Once signed out, what the staff were reading must leave the screen, but not what they were typing.
+    const signedOut = page.body.classList.contains("public");
+    if (signedOut && !hasTyped) return location.replace("/");
+    document.getElementById("stale").hidden = response.ok;
+    for (const region of response.ok && !signedOut ? document.querySelectorAll("[data-live]") : []) {
+      const fresh = page.getElementById(region.id);
+      if (fresh && fresh.textContent !== region.textContent && performance.now() - touchedAt > 800) swap(region, fresh);
+    }
+    document.title = document.title.replace(/^(● )?/, document.querySelector("#alerts a, .watch.alert") ? "● " : "");
+  } catch {
+    document.getElementById("stale").hidden = false;
+  }
+  // A slow device is asked less often, and so is any device by a page that nobody is looking at.
+  setTimeout(refresh, Math.max(REFRESH_MS * (document.hidden ? 5 : 1), 4 * Math.min(performance.now() - began, 5000)));
+}
+
+async function send(form, button) {
+  const body = new URLSearchParams(new FormData(form));
+  if (button?.name) body.append(button.name, button.value);
+  const response = await ask(form.getAttribute("action"), { method: "POST", body });
+  if (!response.redirected) return showProblem(adviceIn(parse(await response.text())));
+  location.assign(response.url);
+}
+
+async function importFile(form, button) {
+  const [file] = form.elements.file.files;
+  const bar = form.querySelector("progress");
+  const outcome = document.getElementById("outcome");
+  outcome.replaceChildren();
+  Object.assign(bar, { hidden: false, max: file.size || 1, value: 0 });
+  const poll = setInterval(async () => {
+    const progress = await (await fetch("/exchange/progress")).json();
+    if (progress.running) bar.value = progress.bytes_read;
+  }, 500);
+  try {
+    const address = `/exchange/${form.elements.subject.value}?dry_run=${button.value}`;
+    const response = await ask(address, { method: "POST", body: file, signal: null });
+    const page = parse(await response.text());
+    if (response.ok) outcome.replaceChildren(...page.body.childNodes);
+    else showProblem(adviceIn(page));
+  } finally {
+    clearInterval(poll);
+    bar.hidden = true;
+  }
+}
+
+addEventListener("submit", async (event) => {
+  const form = event.target;
+  if (form.method !== "post" && form.id !== "import") return;
+  event.preventDefault();
+  const question = event.submitter?.dataset.confirm;
+  if (form.hasAttribute("aria-busy") || (question && !confirm(question))) return;
+  form.setAttribute("aria-busy", "true");
+  showProblem("");
+  try {
+    await (form.id === "import" ? importFile : send)(form, event.submitter);
+  } catch {
+    showProblem(document.body.dataset.offline);
+  }
+  form.removeAttribute("aria-busy");
+});
+
+addEventListener("click", (event) => event.target.closest("[data-print]") && print());
+
+// A page that the Back button brings out of memory has used keys, and may be for staff who have left.
+addEventListener("pageshow", (event) => event.persisted && location.reload());
+
+if (document.body.dataset.refresh) setTimeout(refresh, REFRESH_MS / 2);
+
+// A kiosk forgets whom the last visitor was looking for.
+if (document.querySelector("[data-clears]")) {
+  let timer;
+  const restart = () => {
+    clearTimeout(timer);
+    timer = setTimeout(() => location.replace("/"), KIOSK_CLEARS_MS);
+  };
+  for (const sign of ["pointerdown", "keydown", "scroll"]) addEventListener(sign, restart);
+  restart();
+}

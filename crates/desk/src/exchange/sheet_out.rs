@@ -1,0 +1,40 @@
+//! Rosters and supplies as spreadsheets.
+
+use floodline_api::Kind;
+
+use super::Download;
+use super::sheet::{GUESTS, SUPPLIES, headings, line};
+use crate::device::{Device, field, text};
+use crate::entry::{Entry, rfc_3339};
+use crate::privacy::Protected;
+use crate::problem::Outcome;
+
+pub async fn rosters(device: &Device, download: &Download) -> Outcome<()> {
+    let now = device.now();
+    download.write(headings(GUESTS)).await?;
+    let protected = Protected::survey(device, now).await?;
+    let mut rosters = device.every(Kind::Roster);
+    while let Some(summary) = rosters.next().await? {
+        let roster =
+            if summary.pending.is_empty() { summary } else { device.read(summary.id).await?.unwrap_or(summary) };
+        for guest in Entry::all_in(&roster, now).into_iter().filter(|guest| !protected.covers(guest)) {
+            let bed =
+                guest.id.guest_field().and_then(|name| Some(text(&roster.value(&name)?["bed"]))).unwrap_or_default();
+            let age = guest.age.map(|age| age.to_string()).unwrap_or_default();
+            download.write(line([guest.place, guest.name, age, guest.sex, bed, guest.id.to_string()])).await?;
+        }
+    }
+    Ok(())
+}
+
+pub async fn supplies(device: &Device, download: &Download) -> Outcome<()> {
+    let now = device.now();
+    download.write(headings(SUPPLIES)).await?;
+    let mut supplies = device.every(Kind::Supply);
+    while let Some(supply) = supplies.next().await? {
+        let cells = ["place", "item", "quantity", "unit"].map(|name| field(&supply, name));
+        let updated = rfc_3339(now - supply.age.seconds as i64);
+        download.write(line(cells.into_iter().chain([updated, supply.id.to_string()]))).await?;
+    }
+    Ok(())
+}

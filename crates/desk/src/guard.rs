@@ -1,0 +1,185 @@
+//! What every request passes through: who is asking, and whether it was really they who asked.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::{Duration, Instant};
+
+use axum::Extension;
+use axum::extract::{ConnectInfo, Request, State};
+use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, Uri, header};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Redirect, Response};
+use floodline_api::Session;
+use percent_encoding::percent_decode_str;
+
+use crate::device::Device;
+use crate::pages::escaped;
+use crate::problem::{Outcome, Problem};
+use crate::{Admission, Desk, fingerprint, staff};
+
+/// No script or style but our own files, and no framing: even markup that slipped through could do nothing.
+const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; \
+                      form-action 'self'; base-uri 'none'; frame-ancestors 'none'";
+
+/// One request, and who made it.
+#[derive(Clone)]
+pub struct Visit {
+    pub desk: Arc<Desk>,
+    pub device: Device,
+    /// Missing for the public.
+    pub staff: Option<String>,
+    pub token: Option<String>,
+    pub address: IpAddr,
+    /// From a browser on the device itself.
+    pub is_local: bool,
+    pub uri: Uri,
+}
+
+pub type Visitor = Extension<Visit>;
+
+impl Visit {
+    /// Browsers send a host's cookies to all of its ports, so each device's have names of their own.
+    fn cookie_name(&self, purpose: &str) -> String {
+        let identity = format!("{:?}", self.desk.handle.claims().link_key);
+        format!("floodline-{purpose}-{}", &fingerprint([&*identity])[..8])
+    }
+
+    fn cookie(&self, headers: &HeaderMap, purpose: &str) -> Option<String> {
+        let name = self.cookie_name(purpose);
+        let all = headers
+            .get_all(header::COOKIE)
+            .iter()
+            .filter_map(|line| line.to_str().ok())
+            .flat_map(|line| line.split(';'));
+        let value = all.filter_map(|cookie| cookie.trim().split_once('=')).find(|cookie| cookie.0 == name)?.1;
+        Some(percent_decode_str(value).decode_utf8_lossy().into_owned()).filter(|value| !value.is_empty())
+    }
+
+    /// It lasts until the browser is closed.
+    pub fn set_cookie(&self, response: &mut Response, purpose: &str, value: &str) {
+        let cookie = format!("{}={}; Path=/; HttpOnly; SameSite=Lax", self.cookie_name(purpose), escaped(value));
+        response.headers_mut().append(header::SET_COOKIE, cookie.parse().expect("it has been escaped"));
+    }
+
+    pub fn is_demonstration(&self) -> bool {
+        self.desk.admission == Admission::Demonstration && self.is_local
+    }
+
+    async fn identify(&mut self, method: &Method, headers: &HeaderMap) -> Outcome<()> {
+        let bearer = text(headers, header::AUTHORIZATION).strip_prefix("Bearer ");
+        if bearer.is_some_and(|token| self.desk.handle.is_token(token)) {
+            self.staff = Some(say!("staff.command_line"));
+            return Ok(());
+        }
+        if bearer.is_some() {
+            return Err(Problem::new(StatusCode::UNAUTHORIZED, say!("problem.wrong_token")));
+        }
+        // Browsers name the origin of every POST, and no page can forge it. No GET changes anything.
+        let origin = text(headers, header::ORIGIN).split_once("://").map(|origin| origin.1);
+        if !matches!(*method, Method::GET | Method::HEAD) && origin != Some(text(headers, header::HOST)) {
+            return Err(Problem::new(StatusCode::FORBIDDEN, say!("problem.other_site")));
+        }
+        self.token = self.cookie(headers, "staff");
+        self.staff = match &self.token {
+            Some(token) => staff::signed_in_as(&self.device, token).await?,
+            None => self.is_demonstration().then(|| say!("staff.demonstration")),
+        };
+        Ok(())
+    }
+}
+
+fn text(headers: &HeaderMap, name: header::HeaderName) -> &str {
+    headers.get(name).and_then(|value| value.to_str().ok()).unwrap_or_default()
+}
+
+/// Another site can point its own name at this computer, so the name that was used counts as well as the address.
+fn is_local(address: IpAddr, headers: &HeaderMap) -> bool {
+    let host = text(headers, header::HOST).parse::<axum::http::uri::Authority>();
+    let is_loopback = |host: &str| {
+        host == "localhost" || host.trim_matches(['[', ']']).parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
+    };
+    address.is_loopback() && host.is_ok_and(|host| is_loopback(host.host()))
+}
+
+pub async fn admit(
+    State(desk): State<Arc<Desk>>,
+    ConnectInfo(peer): ConnectInfo<SocketAddr>,
+    mut request: Request,
+    next: Next,
+) -> Response {
+    let (method, headers, address) = (request.method().clone(), request.headers().clone(), peer.ip().to_canonical());
+    let device = Device::new(desk.handle.clone(), None);
+    let (is_local, uri) = (is_local(address, &headers), request.uri().clone());
+    let mut visit = Visit { desk, device, staff: None, token: None, address, is_local, uri };
+    let known = visit.cookie(&headers, "seen").map(Session);
+    visit.device.session().clone_from(&known);
+
+    let mut response = match visit.identify(&method, &headers).await {
+        Ok(()) => {
+            request.extensions_mut().insert(visit.clone());
+            next.run(request).await
+        }
+        Err(problem) => problem.into_response(),
+    };
+    if let Some(problem) = response.extensions_mut().remove::<Problem>()
+        && text(&headers, header::ACCEPT).contains("text/html")
+    {
+        response = visit.problem_page(problem).await;
+    }
+    let latest = visit.device.session().clone();
+    if let Some(Session(latest)) = latest.filter(|latest| Some(latest) != known.as_ref()) {
+        visit.set_cookie(&mut response, "seen", &latest);
+    }
+    for (name, value) in [
+        (header::CONTENT_SECURITY_POLICY, POLICY),
+        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        (header::REFERRER_POLICY, "same-origin"),
+        // Or else the Back button would show a kiosk's next visitor what the staff had been reading.
+        (header::CACHE_CONTROL, "no-store"),
+    ] {
+        response.headers_mut().insert(name, HeaderValue::from_static(value));
+    }
+    response
+}
+
+pub async fn staff_only(Extension(visit): Visitor, request: Request, next: Next) -> Response {
+    match visit.staff {
+        Some(_) => next.run(request).await,
+        None if request.method() == Method::GET => {
+            Redirect::to(&format!("/sign-in?next={}", escaped(&visit.uri.to_string()))).into_response()
+        }
+        None => Problem::new(StatusCode::UNAUTHORIZED, say!("problem.signed_out")).into_response(),
+    }
+}
+
+/// So many tries a minute for each address.
+pub struct Ration {
+    allowed: u32,
+    spent: Mutex<(Instant, BTreeMap<IpAddr, u32>)>,
+}
+
+impl Ration {
+    const MAX_ADDRESSES: usize = 4096;
+
+    pub fn per_minute(allowed: u32) -> Self {
+        Self { allowed, spent: Mutex::new((Instant::now(), BTreeMap::new())) }
+    }
+
+    pub fn take(&self, address: IpAddr) -> Outcome<()> {
+        let mut spent = self.spent.lock().unwrap_or_else(PoisonError::into_inner);
+        if spent.0.elapsed() > Duration::from_secs(60) {
+            *spent = (Instant::now(), BTreeMap::new());
+        }
+        if spent.1.len() >= Self::MAX_ADDRESSES || spent.1.get(&address) >= Some(&self.allowed) {
+            return Err(Problem::new(StatusCode::TOO_MANY_REQUESTS, say!("problem.too_many")));
+        }
+        *spent.1.entry(address).or_default() += 1;
+        Ok(())
+    }
+
+    pub fn give_back(&self, address: IpAddr) {
+        let mut spent = self.spent.lock().unwrap_or_else(PoisonError::into_inner);
+        spent.1.entry(address).and_modify(|count| *count = count.saturating_sub(1));
+    }
+}

@@ -1,0 +1,80 @@
+//! The shelter desk: the pages that volunteers and families use, served by the device itself.
+//!
+//! Pages are written on the server, so what a visitor may not see never reaches their browser. A small script
+//! keeps them up to date, and all but importing works without it. `docs/desk.md` says what they do.
+
+#[macro_use]
+mod words;
+
+mod device;
+mod entry;
+mod exchange;
+mod guard;
+mod pages;
+mod people;
+mod privacy;
+mod problem;
+mod sent;
+mod staff;
+mod watches;
+
+use std::sync::{Arc, Mutex};
+
+use axum::Router;
+use axum::middleware::from_fn_with_state;
+use floodline_node::Handle;
+
+pub use exchange::{BadRow, Progress};
+pub use words::{BadWording, ENGLISH, translate};
+
+/// Who counts as staff.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Admission {
+    /// Whoever has signed in.
+    Staff,
+    /// Also any browser on this computer that has not chosen the kiosk. For made-up people only.
+    Demonstration,
+}
+
+/// What the desk holds in memory.
+struct Desk {
+    handle: Handle,
+    admission: Admission,
+    /// Has the standing searches run now.
+    watches_changed: tokio::sync::Notify,
+    kiosk_searches: guard::Ration,
+    wrong_passwords: guard::Ration,
+    /// Held while a password is hashed, which takes much of a handheld's memory.
+    hashing: tokio::sync::Mutex<()>,
+    /// The import that is under way, or else the last one.
+    import: Mutex<Progress>,
+}
+
+/// The desk's routes, for `Setup::with_pages`. It also starts the task that runs the standing searches.
+pub fn router(handle: Handle, admission: Admission) -> Router {
+    let desk = Arc::new(Desk {
+        handle,
+        admission,
+        watches_changed: Default::default(),
+        kiosk_searches: guard::Ration::per_minute(60),
+        wrong_passwords: guard::Ration::per_minute(10),
+        hashing: Default::default(),
+        import: Default::default(),
+    });
+    tokio::spawn(watches::stand(desk.clone()));
+    pages::routes().layer(from_fn_with_state(desk, guard::admit)).merge(pages::assets())
+}
+
+/// 128 bits that nobody can guess, as text.
+fn random_text() -> String {
+    format!("{:032x}", u128::from_le_bytes(floodline_node::random()))
+}
+
+/// 96 bits that stand for these parts, as text.
+fn fingerprint<'a>(parts: impl IntoIterator<Item = &'a str>) -> String {
+    let mut hasher = blake3::Hasher::new();
+    for part in parts {
+        hasher.update(&(part.len() as u64).to_le_bytes()).update(part.as_bytes());
+    }
+    hasher.finalize().to_hex()[..24].to_owned()
+}

@@ -1,0 +1,192 @@
+//! One search box over reports, sightings and rosters.
+
+use axum::response::Redirect;
+use axum::{Extension, Form};
+use floodline_api::{Found, Scope};
+use floodline_names::LIKELY;
+use maud::{Markup, html};
+
+use super::form::{self, Typed, hidden};
+use super::frame::Page;
+use super::parts::{self, entry_line, icon, traits};
+use super::{address, escaped, kiosk};
+use crate::entry::{Entry, EntryId};
+use crate::guard::Visitor;
+use crate::people::{Person, follow_links, group};
+use crate::problem::Outcome;
+use crate::words::term;
+
+const HITS: u32 = 60;
+/// When namesakes are being told apart, or more were asked for.
+const MANY_HITS: u32 = 600;
+const PEOPLE: usize = 20;
+const MANY_PEOPLE: usize = 200;
+const LESS_ALIKE: usize = 10;
+/// An age is often a guess.
+const YEARS_OUT: u32 = 5;
+
+pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
+    if visit.staff.is_none() {
+        return kiosk::page(&visit).await;
+    }
+    let query = visit.query();
+    let name = query.get("q");
+    let is_filtered = ["age", "sex", "place"].iter().any(|filter| !query.get(filter).is_empty());
+    let wants_all = !query.get("all").is_empty();
+    let limit = if is_filtered || wants_all { MANY_HITS } else { HITS };
+    let found = visit.device.search(if name.is_empty() { "?" } else { name }, limit, false).await?;
+    let now = visit.device.now();
+
+    let (age, place) = (query.get("age").parse().ok(), query.get("place").to_lowercase());
+    let fits = |person: &Person| {
+        person.entries.iter().any(|entry| entry.could_be(age, query.get("sex"), YEARS_OUT))
+            && person.entries.iter().any(|entry| entry.place.to_lowercase().contains(&place))
+    };
+    let is_close = |person: &Person| {
+        let close = found.hits.iter().take_while(|hit| hit.score >= LIKELY || name.split_whitespace().count() == 1);
+        close
+            .map(|hit| EntryId::of_field(hit.record, &hit.field))
+            .any(|id| person.entries.iter().any(|entry| entry.id == id))
+    };
+    let entries = found.hits.iter().filter_map(|hit| Entry::of_hit(hit, now)).collect();
+    let people = group(follow_links(&visit.device, entries, now).await?);
+    let (mut close, mut others): (Vec<_>, Vec<_>) = people.into_iter().filter(fits).partition(is_close);
+    let room = if wants_all { MANY_PEOPLE } else { PEOPLE };
+    let has_more = close.len() > room || (found.hits.len() == limit as usize && others.is_empty());
+    close.truncate(room);
+    others.truncate(LESS_ALIKE);
+
+    let body = html! {
+        h1 { (say!("find.title")) }
+        (search_box(&query, is_filtered))
+        div.columns {
+            div {
+                div #results data-live {
+                    @if name.is_empty() { (welcome()) } @else {
+                        @if close.is_empty() { (no_match(name, is_filtered)) } @else {
+                            h2 { (say!("find.people", n = close.len())) }
+                            @for person in &close { (card(person, now)) }
+                        }
+                        @if has_more {
+                            p { (say!("find.more")) }
+                            @if !wants_all { a.button href={ (visit.uri) "&all=1" } { (say!("find.show_more")) } }
+                        }
+                        (leads(&found))
+                        (next_steps(&query, &found))
+                        @if !others.is_empty() {
+                            h2 { (say!("find.less_alike")) }
+                            @for person in &others { (card(person, now)) }
+                        }
+                    }
+                }
+            }
+            aside #coverage data-live { (parts::coverage(&found.coverage)) }
+        }
+    };
+    let page = Page::new("find", say!("find.title"), body);
+    Ok(visit.show(if limit == HITS { page.live() } else { page }).await)
+}
+
+pub fn search_field(name: &str) -> Markup {
+    html! {
+        div.search {
+            input type="search" name="q" value=(name) aria-label=(say!("find.label")) placeholder=(say!("find.label"))
+                dir="auto" spellcheck="false" enterkeyhint="search" maxlength="120" required autofocus[name.is_empty()];
+            button.primary { (icon("find")) span { (say!("find.search")) } }
+        }
+    }
+}
+
+fn search_box(query: &Typed, is_filtered: bool) -> Markup {
+    html! {
+        form role="search" action="/" autocomplete="off" {
+            (search_field(query.get("q")))
+            details.narrow open[is_filtered] {
+                summary { (say!("find.narrow")) }
+                div.fields {
+                    (form::AGE.labelled("about_age").show(query))
+                    label.field.short {
+                        span.label { (say!("field.sex")) }
+                        select name="sex" {
+                            option value="" { (say!("find.any")) }
+                            @for sex in ["f", "m"] { option value=(sex) selected[query.get("sex") == sex] { (term("sex", sex)) } }
+                        }
+                    }
+                    (form::PLACE.show(query))
+                    button { (say!("list.filter")) }
+                }
+            }
+        }
+    }
+}
+
+fn welcome() -> Markup {
+    html! {
+        p.lead { (say!("find.welcome")) }
+        div.tiles {
+            a href="/report" { (icon("report")) span { (say!("report.title")) } }
+            a href="/sighting" { (icon("sighting")) span { (say!("sighting.title")) } }
+            a href="/rosters" { (icon("rosters")) span { (say!("rosters.tile")) } }
+            a href="/supplies" { (icon("supplies")) span { (say!("supplies.tile")) } }
+        }
+    }
+}
+
+fn no_match(name: &str, is_filtered: bool) -> Markup {
+    html! {
+        section.card.not-yet {
+            h2 { (say!("find.not_yet")) }
+            p { (say!("find.not_yet_why", name = name)) }
+            @if is_filtered { p { (say!("find.filtered")) } }
+        }
+    }
+}
+
+fn next_steps(query: &Typed, found: &Found) -> Markup {
+    let name = query.get("q");
+    html! {
+        div.actions.next-steps {
+            a.button href={ "/waiting?name=" (escaped(name)) } { (icon("waiting")) (say!("find.keep_looking")) }
+            a.button href={ "/report?name=" (escaped(name)) } { (icon("report")) (say!("report.title")) }
+            @if found.coverage.scope != Scope::AllArrived && query.get("asked").is_empty() {
+                (form::action("/ask-a-shelter", html! { (hidden("q", name)) button { (say!("find.send_out")) } }))
+            }
+        }
+        @if !query.get("asked").is_empty() { p.notice { (say!("find.sent_out")) } }
+    }
+}
+
+/// Names that have passed through this camp without their records.
+fn leads(found: &Found) -> Markup {
+    html! {
+        @for hit in found.hits.iter().filter(|hit| hit.summary.is_none() && hit.score >= LIKELY).take(PEOPLE) {
+            article.card.person {
+                h3 { bdi { (hit.name) } }
+                p { (say!("find.lead")) }
+                (form::action(&(address(&EntryId::of_field(hit.record, &hit.field)) + "/fetch"), html! {
+                    button { (icon("download")) (say!("record.fetch")) }
+                }))
+            }
+        }
+    }
+}
+
+fn card(person: &Person, now: i64) -> Markup {
+    let name = &person.principal().name;
+    html! {
+        article.card.person {
+            div.who {
+                h3 { bdi { (name) } }
+                p { (traits(person.age(), person.sex())) }
+                @if person.entries.iter().any(|entry| entry.withheld) { (parts::withheld()) }
+            }
+            @for entry in &person.entries { (entry_line(entry, name, now)) }
+            @if person.unconfirmed { p.aside { (say!("find.unconfirmed")) } }
+        }
+    }
+}
+
+pub async fn send_out(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Outcome<Redirect> {
+    visit.device.search(typed.get("q"), HITS, true).await?;
+    Ok(Redirect::to(&format!("/?q={}&asked=1", escaped(typed.get("q")))))
+}

@@ -1,0 +1,180 @@
+//! Forms: showing them, and reading what was typed.
+
+use std::collections::BTreeMap;
+
+use axum::response::{IntoResponse, Redirect, Response};
+use floodline_api::{UpdateId, Written};
+use maud::{Markup, html};
+use serde::Deserialize;
+use serde_json::Value;
+
+use super::frame::Page;
+use crate::entry::EntryId;
+use crate::guard::Visit;
+use crate::problem::{Outcome, Problem};
+use crate::words::term;
+use crate::{fingerprint, random_text, sent};
+
+/// A longer name or place would not travel with its summary.
+const MAX_LINE: usize = 120;
+const MAX_PROSE: usize = 8000;
+
+#[derive(Clone, Debug, Default, Deserialize)]
+pub struct Typed(pub BTreeMap<String, String>);
+
+impl Typed {
+    pub fn get(&self, name: &str) -> &str {
+        self.0.get(name).map_or("", |text| text.trim())
+    }
+
+    /// The same for a form that is sent again, so that it is written once, but not if it was changed in between.
+    pub fn key(&self) -> String {
+        fingerprint(self.0.iter().flat_map(|(name, text)| [name.as_str(), text]))
+    }
+
+    /// The values that were on the screen when the form was.
+    pub fn seen(&self) -> Vec<UpdateId> {
+        self.get("seen").split_whitespace().filter_map(|update| update.parse().ok()).collect()
+    }
+
+    /// The inputs that were filled in.
+    pub fn fields(&self, inputs: &[Input]) -> Outcome<BTreeMap<String, Value>> {
+        let mut fields = BTreeMap::new();
+        for input in inputs {
+            fields.extend(input.read(self.get(input.field))?.map(|value| (input.field.to_owned(), value)));
+        }
+        Ok(fields)
+    }
+}
+
+#[derive(Clone, Copy)]
+pub enum Shape {
+    Line,
+    /// A few characters, kept as a number if they are one.
+    Code,
+    Prose,
+    /// A whole number up to this.
+    Number(u32),
+    Choice(&'static [&'static str]),
+}
+
+#[derive(Clone, Copy)]
+pub struct Input {
+    pub field: &'static str,
+    /// Its wording, under `field` and `hint`.
+    pub label: &'static str,
+    shape: Shape,
+    required: bool,
+}
+
+impl Input {
+    pub const fn new(field: &'static str, shape: Shape) -> Self {
+        Self { field, label: field, shape, required: false }
+    }
+
+    pub const fn required(self) -> Self {
+        Self { required: true, ..self }
+    }
+
+    pub const fn labelled(self, label: &'static str) -> Self {
+        Self { label, ..self }
+    }
+
+    pub fn read(&self, text: &str) -> Outcome<Option<Value>> {
+        let field = term("field", self.label);
+        let length = text.chars().count();
+        Ok(Some(match self.shape {
+            _ if text.is_empty() && self.required => {
+                return Err(Problem::invalid(say!("problem.required", field = field)));
+            }
+            _ if text.is_empty() => return Ok(None),
+            Shape::Prose if length <= MAX_PROSE => text.replace("\r\n", "\n").into(),
+            Shape::Line if length <= MAX_LINE => text.into(),
+            Shape::Code if length <= MAX_LINE => text.parse::<u32>().map_or(text.into(), Value::from),
+            Shape::Prose | Shape::Line | Shape::Code => {
+                return Err(Problem::invalid(say!("problem.too_long", field = field)));
+            }
+            Shape::Number(most) => match text.parse::<u32>() {
+                Ok(number) if number <= most => number.into(),
+                _ => return Err(Problem::invalid(say!("problem.not_a_number", field = field, most = most))),
+            },
+            Shape::Choice(choices) if choices.contains(&text) => text.into(),
+            Shape::Choice(_) => return Err(Problem::invalid(say!("problem.required", field = field))),
+        }))
+    }
+
+    pub fn show(&self, typed: &Typed) -> Markup {
+        let Self { field, required, .. } = *self;
+        let value = typed.get(field);
+        let hint = Some(term("hint", self.label)).filter(|hint| hint != self.label);
+        let label = html! {
+            span.label { (term("field", self.label)) @if required { " " small { (say!("form.needed")) } } }
+            @if let Some(hint) = hint { span.hint { (hint) } }
+        };
+        html! {
+            @match self.shape {
+                Shape::Choice(choices) => fieldset.field.choices data-field=(field) {
+                    legend { (label) }
+                    @for choice in choices {
+                        label {
+                            input type="radio" name=(field) value=(choice) checked[value == *choice] required[required];
+                            (if choice.is_empty() { say!("form.not_known") } else { term(field, choice) })
+                        }
+                    }
+                },
+                Shape::Prose => label.field { (label) textarea name=(field) rows="3" maxlength=(MAX_PROSE) dir="auto" { (value) } },
+                Shape::Line | Shape::Code => label.field.short[matches!(self.shape, Shape::Code)] {
+                    (label)
+                    input name=(field) value=(value) required[required] maxlength=(MAX_LINE) dir="auto" spellcheck="false";
+                },
+                Shape::Number(_) => label.field.short {
+                    (label) input name=(field) value=(value) required[required] inputmode="numeric";
+                },
+            }
+        }
+    }
+}
+
+pub const NAME: Input = Input::new("name", Shape::Line).required();
+pub const AGE: Input = Input::new("age", Shape::Number(130));
+pub const SEX: Input = Input::new("sex", Shape::Choice(&["f", "m", "x", ""]));
+pub const PLACE: Input = Input::new("place", Shape::Line);
+
+pub fn inputs(inputs: &[Input], typed: &Typed) -> Markup {
+    html! { div.fields { @for input in inputs { (input.show(typed)) } } }
+}
+
+/// A form that writes. One that is shown again after a failure keeps its key.
+pub fn post(action: &str, typed: &Typed, contents: Markup) -> Markup {
+    let key = Some(typed.get("key").to_owned()).filter(|key| !key.is_empty()).unwrap_or_else(random_text);
+    html! { form method="post" action=(action) autocomplete="off" { (hidden("key", &key)) (contents) } }
+}
+
+/// A form that is only buttons.
+pub fn action(action: &str, contents: Markup) -> Markup {
+    post(action, &Typed::default(), contents)
+}
+
+pub fn hidden(name: &str, value: &str) -> Markup {
+    html! { input type="hidden" name=(name) value=(value); }
+}
+
+pub fn seen_text(seen: &[UpdateId]) -> String {
+    seen.iter().map(UpdateId::to_string).collect::<Vec<_>>().join(" ")
+}
+
+impl Visit {
+    /// Notes a write, and goes on to a page that shows its ticks.
+    pub async fn wrote(&self, written: &Written, entry: EntryId, what: String, next: &str) -> Redirect {
+        sent::note(&self.device, written, entry, what, self.staff.clone().unwrap_or_default()).await;
+        Redirect::to(&format!("{next}{}sent={}", if next.contains('?') { '&' } else { '?' }, written.update))
+    }
+
+    /// After a failure, shows the form again with what was typed.
+    pub async fn or_again(&self, outcome: Outcome<Redirect>, form: Page) -> Response {
+        match outcome {
+            Ok(redirect) => redirect.into_response(),
+            Err(problem) => (problem.status, self.show_with(form, Some(&problem)).await).into_response(),
+        }
+    }
+}

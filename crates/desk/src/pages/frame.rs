@@ -1,0 +1,179 @@
+//! What is around every page: the way to the others, and news that must not be missed.
+
+use axum::Extension;
+use axum::extract::Query;
+use axum::response::{IntoResponse, Response};
+use maud::{DOCTYPE, Markup, html};
+
+use super::form::Typed;
+use super::parts::{icon, ticks};
+use crate::guard::{Visit, Visitor};
+use crate::problem::Problem;
+use crate::words::term;
+use crate::{sent, watches};
+
+/// Each is its page's address, icon and wording.
+const SECTIONS: [&str; 11] =
+    ["find", "waiting", "report", "sighting", "rosters", "supplies", "missing", "sent", "exchange", "status", "staff"];
+/// How many of them fit along the bottom of a phone.
+const AT_HAND: usize = 4;
+
+/// Stands in for a sign-in's token in a browser that has been left to the public.
+pub const KIOSK: &str = "kiosk";
+
+pub struct Page {
+    section: &'static str,
+    title: String,
+    body: Markup,
+    is_live: bool,
+}
+
+impl Page {
+    pub fn new(section: &'static str, title: String, body: Markup) -> Self {
+        Self { section, title, body, is_live: false }
+    }
+
+    /// The script asks for it again every few seconds, and swaps in the parts marked `data-live`.
+    pub fn live(self) -> Self {
+        Self { is_live: true, ..self }
+    }
+}
+
+impl Visit {
+    /// The values after the address's `?`.
+    pub fn query(&self) -> Typed {
+        Query::try_from_uri(&self.uri).map(|query| query.0).unwrap_or_default()
+    }
+
+    pub async fn show(&self, page: Page) -> Markup {
+        self.show_with(page, None).await
+    }
+
+    pub async fn show_with(&self, page: Page, problem: Option<&Problem>) -> Markup {
+        let Page { section, title, body, is_live } = page;
+        let is_staff = self.staff.is_some();
+        let refresh = match is_live {
+            true => self.uri.to_string(),
+            false => format!("/news?section={section}&sent={}", super::escaped(self.query().get("sent"))),
+        };
+        let news = if is_staff {
+            self.news(section).await
+        } else {
+            html! {}
+        };
+        html! {
+            (DOCTYPE)
+            html lang=(say!("language")) dir=(say!("direction")) {
+                head {
+                    meta charset="utf-8";
+                    meta name="viewport" content="width=device-width, initial-scale=1";
+                    meta name="theme-color" content="#0b2a3c";
+                    title { (title) " · " (say!("product")) }
+                    link rel="stylesheet" href="/desk.css";
+                    link rel="icon" href="/desk.svg";
+                    script src="/desk.js" defer {}
+                }
+                body.staff[is_staff].public[!is_staff] data-refresh=[is_staff.then_some(refresh)]
+                    data-offline=(say!("problem.offline")) {
+                    a.skip href="#main" { (say!("frame.skip")) }
+                    header {
+                        a.brand href="/" { img src="/desk.svg" alt="" width="32" height="32"; (say!("product")) }
+                        p.here { (self.whereabouts()) }
+                        @if let Some(name) = &self.staff {
+                            nav aria-label=(say!("frame.sections")) {
+                                @for (at, name) in SECTIONS.iter().enumerate() { (link(name, section, at < AT_HAND)) }
+                                (link("more", if SECTIONS[..AT_HAND].contains(&section) { section } else { "more" }, true))
+                            }
+                            (sign_out(name))
+                        }
+                    }
+                    main #main {
+                        p #stale .notice.warning role="status" hidden { (say!("frame.stale")) }
+                        (news)
+                        p #problem .notice.danger role="alert" tabindex="-1" hidden[problem.is_none()] {
+                            @if let Some(problem) = problem { (problem.advice) }
+                        }
+                        (body)
+                    }
+                }
+            }
+        }
+    }
+
+    pub async fn problem_page(&self, problem: Problem) -> Response {
+        let body = html! {
+            h1 { (say!("problem.title")) }
+            p.lead { (say!("problem.go_back")) }
+            a.button href="/" { (icon("find")) (say!("section.find")) }
+        };
+        (problem.status, self.show_with(Page::new("", say!("problem.title"), body), Some(&problem)).await)
+            .into_response()
+    }
+
+    fn whereabouts(&self) -> Markup {
+        let (claims, fleet) = (self.desk.handle.claims(), self.desk.handle.fleet());
+        let camp = claims.camp.and_then(|camp| fleet.camps.get(camp.0 as usize));
+        html! { @if let Some(camp) = camp { bdi { (camp) } " · " } bdi { (claims.name) } }
+    }
+
+    /// A page is still worth showing if these cannot be had.
+    async fn news(&self, section: &str) -> Markup {
+        let alerts =
+            if section == "waiting" { Vec::new() } else { watches::alerts(&self.device).await.unwrap_or_default() };
+        let mut just_sent = None;
+        if let Ok(update) = self.query().get("sent").parse() {
+            let noted =
+                sent::recent(&self.device).await.unwrap_or_default().into_iter().find(|sent| sent.update == update);
+            just_sent = noted.zip(self.device.stage(update).await.ok());
+        }
+        html! {
+            div #alerts data-live role="status" {
+                @if let Some(name) = alerts.first() {
+                    a.notice.match href="/waiting" {
+                        (icon("waiting"))
+                        span {
+                            @if alerts.len() == 1 { (say!("waiting.alert", name = name)) }
+                            @else { (say!("waiting.alerts", count = alerts.len())) }
+                        }
+                        span.go { (say!("waiting.look")) }
+                    }
+                }
+            }
+            div #just-sent data-live role="status" {
+                @if let Some((sent, stage)) = just_sent { p.notice.done { span { (sent.what) } (ticks(stage)) } }
+            }
+        }
+    }
+}
+
+fn link(section: &str, current: &str, at_hand: bool) -> Markup {
+    html! {
+        a.at-hand[at_hand] data-section=(section) href={ "/" @if section != "find" { (section) } }
+            aria-current=[(section == current).then_some("page")] {
+            (icon(section)) span { (term("section", section)) }
+        }
+    }
+}
+
+fn sign_out(name: &str) -> Markup {
+    html! {
+        form.sign-out method="post" action="/sign-out" {
+            p { (say!("staff.signed_in", name = name)) }
+            button { (icon("lock")) (say!("staff.sign_out")) }
+        }
+    }
+}
+
+pub async fn news(Extension(visit): Visitor) -> Markup {
+    visit.news(visit.query().get("section")).await
+}
+
+/// The sections that do not fit along the bottom of a phone.
+pub async fn more(Extension(visit): Visitor) -> Markup {
+    let body = html! {
+        h1 { (say!("section.more")) }
+        div.tiles { @for section in &SECTIONS[AT_HAND..] { (link(section, "", false)) } }
+        (sign_out(visit.staff.as_deref().unwrap_or_default()))
+    };
+    visit.show(Page::new("more", say!("section.more"), body)).await
+}

@@ -1,0 +1,77 @@
+//! The list of people who are still missing.
+
+use axum::Extension;
+use floodline_api::Kind;
+use maud::{Markup, html};
+
+use super::address;
+use super::frame::Page;
+use super::parts::{self, Sheet, icon};
+use crate::entry::Entry;
+use crate::guard::{Visit, Visitor};
+use crate::privacy::is_protected;
+use crate::problem::Outcome;
+use crate::words::{since, term};
+
+const ROWS: usize = 200;
+
+async fn read(visit: &Visit, now: i64) -> Outcome<(Sheet, Vec<Entry>)> {
+    let missing = |view: &_| {
+        Entry::all_in(view, now).pop().filter(|entry| entry.statuses.iter().any(|status| status == "missing"))
+    };
+    let sheet = Sheet::read(&visit.device, Kind::Person, &visit.query(), ROWS, |view| missing(view).is_some()).await?;
+    let mut entries: Vec<_> = sheet.records.iter().filter_map(missing).collect();
+    entries.sort_by_cached_key(|entry| entry.name.to_lowercase());
+    Ok((sheet, entries))
+}
+
+pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
+    let (now, query) = (visit.device.now(), visit.query());
+    let (sheet, entries) = read(&visit, now).await?;
+    let body = html! {
+        div.heading {
+            h1 { (say!("missing.title")) }
+            a.button href={ "/missing/print?" (visit.uri.query().unwrap_or_default()) } { (icon("print")) (say!("list.print")) }
+        }
+        (parts::filter(&query, say!("missing.filter")))
+        (table(&entries, now))
+        (sheet.foot(&query))
+    };
+    Ok(visit.show(Page::new("missing", say!("missing.title"), body)).await)
+}
+
+pub async fn print(Extension(visit): Visitor) -> Outcome<Markup> {
+    let now = visit.device.now();
+    let (sheet, entries) = read(&visit, now).await?;
+    let mut shown = Vec::new();
+    for entry in entries {
+        if !is_protected(&visit.device, &entry, now).await? {
+            shown.push(entry);
+        }
+    }
+    let body =
+        html! { (parts::print_heading(&say!("missing.title"), now)) (table(&shown, now)) (sheet.foot(&visit.query())) };
+    Ok(visit.show(Page::new("missing", say!("missing.title"), body)).await)
+}
+
+fn table(entries: &[Entry], now: i64) -> Markup {
+    html! {
+        @if !entries.is_empty() {
+            table.card {
+                thead { tr {
+                    th { (say!("field.name")) } th { (say!("field.age")) } th.wide { (say!("field.sex")) }
+                    th { (say!("field.last_seen")) } th.wide { (say!("missing.reported")) }
+                } }
+                tbody { @for entry in entries {
+                    tr.screen-only[entry.withheld] {
+                        th scope="row" { a href=(address(&entry.id)) { bdi { (entry.name) } } @if entry.withheld { " " (parts::withheld()) } }
+                        td { @if let Some(age) = entry.age { (age) } }
+                        td.wide { (term("sex", &entry.sex)) }
+                        td { bdi { (entry.place) } }
+                        td.wide { (since(entry.at, now)) }
+                    }
+                } }
+            }
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! The pages, and who may reach each.
+
+mod exchange;
+mod find;
+mod form;
+mod frame;
+mod kiosk;
+mod missing;
+mod parts;
+mod person;
+mod record;
+mod rosters;
+mod sign_in;
+mod status;
+mod supplies;
+mod waiting;
+
+use axum::Router;
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::middleware::from_fn;
+use axum::response::IntoResponse;
+use axum::routing::{get, post};
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+
+use crate::entry::EntryId;
+use crate::guard::staff_only;
+use crate::problem::Problem;
+
+pub fn routes() -> Router {
+    let for_staff = Router::new()
+        .route("/news", get(frame::news))
+        .route("/more", get(frame::more))
+        .route("/ask-a-shelter", post(find::send_out))
+        .route("/report", get(person::report_form).post(person::report))
+        .route("/sighting", get(person::sighting_form).post(person::sighting))
+        .route("/records/{entry}", get(record::page))
+        .route("/records/{entry}/edit", get(person::edit_form).post(person::edit))
+        .route("/records/{entry}/fetch", post(record::fetch))
+        .route("/records/{entry}/resolve", post(record::resolve))
+        .route("/records/{entry}/link", post(person::link))
+        .route("/records/{entry}/withhold", post(person::withhold))
+        .route("/records/{entry}/reunite", post(person::reunite))
+        .route("/records/{entry}/check-out", post(rosters::check_out))
+        .route("/waiting", get(waiting::page).post(waiting::start))
+        .route("/waiting/{watch}/decide", post(waiting::decide))
+        .route("/waiting/{watch}/stop", post(waiting::stop))
+        .route("/missing", get(missing::page))
+        .route("/missing/print", get(missing::print))
+        .route("/rosters", get(rosters::list).post(rosters::create))
+        .route("/rosters/{roster}", get(rosters::page).post(rosters::check_in))
+        .route("/rosters/{roster}/print", get(rosters::print))
+        .route("/supplies", get(supplies::page).post(supplies::create))
+        .route("/supplies/{supply}", post(supplies::count))
+        .route("/exchange", get(exchange::page))
+        .route("/exchange/progress", get(exchange::progress))
+        .route("/exchange/{subject}", get(exchange::export).post(exchange::import))
+        .route("/sent", get(status::sent))
+        .route("/status", get(status::page))
+        .route("/staff", get(sign_in::staff).post(sign_in::add))
+        .route("/staff/remove", post(sign_in::remove))
+        .route_layer(from_fn(staff_only));
+    Router::new()
+        .route("/", get(find::page))
+        .route("/sign-in", get(sign_in::form).post(sign_in::submit))
+        .route("/sign-out", post(sign_in::sign_out))
+        .merge(for_staff)
+        .fallback(async || Problem::new(StatusCode::NOT_FOUND, say!("problem.bad_link")))
+}
+
+pub fn assets() -> Router {
+    let files = [
+        ("/desk.css", "text/css; charset=utf-8", include_str!("../../assets/desk.css")),
+        ("/desk.js", "text/javascript; charset=utf-8", include_str!("../../assets/desk.js")),
+        ("/desk.svg", "image/svg+xml", include_str!("../../assets/desk.svg")),
+    ];
+    files.into_iter().fold(Router::new(), |router, (path, kind, text)| {
+        let version = format!("\"{}\"", crate::fingerprint([text]));
+        let serve = async move |asked: HeaderMap| {
+            let is_current = asked.get(header::IF_NONE_MATCH).is_some_and(|theirs| *theirs == version);
+            let headers = [(header::CONTENT_TYPE, kind), (header::CACHE_CONTROL, "no-cache"), (header::ETAG, &version)];
+            if is_current {
+                (StatusCode::NOT_MODIFIED, headers).into_response()
+            } else {
+                (headers, text).into_response()
+            }
+        };
+        router.route(path, get(serve))
+    })
+}
+
+/// Text as one part of an address.
+pub fn escaped(text: &str) -> String {
+    const RESERVED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_');
+    utf8_percent_encode(text, RESERVED).to_string()
+}
+
+fn address(entry: &EntryId) -> String {
+    format!("/records/{}", escaped(&entry.to_string()))
+}

@@ -1,0 +1,255 @@
+//! One record, with everything that is known of it and everything that can be done about it.
+
+use axum::extract::Path;
+use axum::response::Redirect;
+use axum::{Extension, Form};
+use floodline_api::{Edit, Kind, RecordView, ValueView};
+use floodline_names::LIKELY;
+use maud::{Markup, html};
+use serde_json::Value;
+
+use super::form::{self, Typed, hidden, seen_text};
+use super::frame::Page;
+use super::parts::{self, entry_line, icon, traits};
+use super::{address, escaped, person};
+use crate::device::{field, is_disputed, seen, setting, text};
+use crate::entry::{Entry, EntryId, GUEST, SAME, SOURCE_DATE, Source, WITHHELD, has_expired};
+use crate::guard::{Visit, Visitor};
+use crate::people::follow_links;
+use crate::problem::{Outcome, Problem};
+use crate::words::{ago, since, term};
+
+/// How many possible duplicates are offered.
+const SUGGESTIONS: usize = 5;
+const YEARS_OUT: u32 = 12;
+
+pub async fn page(Extension(visit): Visitor, Path(id): Path<EntryId>) -> Outcome<Markup> {
+    let now = visit.device.now();
+    let view = visit.device.read(id.record).await?;
+    let entry = view.as_ref().and_then(|view| Entry::new(id.clone(), view, now));
+    let (title, contents) = match (&view, &entry) {
+        (None, _) => (say!("record.unavailable"), html! { (ask_for(&visit, &id, say!("record.unavailable_why"))) }),
+        (Some(view), _) if has_expired(view, now) => {
+            (say!("record.expired"), html! { p.lead { (say!("record.expired_why")) } })
+        }
+        (Some(view), Some(entry)) => (entry.name.clone(), about_a_person(&visit, view, entry, now).await?),
+        (Some(view), None) => {
+            let title = [field(view, "item"), field(view, "place")].into_iter().find(|title| !title.is_empty());
+            let contents = html! {
+                @if id.guest.is_some() { p.notice { (say!("record.checked_out")) } }
+                (contents(&visit, &id, view, now))
+                @if view.kind == Some(Kind::Roster) { a.button href={ "/rosters/" (view.id) } { (icon("rosters")) (say!("rosters.open")) } }
+            };
+            (title.unwrap_or_else(|| say!("record.untitled")), contents)
+        }
+    };
+    let body = html! { div #record data-live { h1 { bdi { (title) } } (contents) } };
+    Ok(visit.show(Page::new("find", title, body).live()).await)
+}
+
+async fn about_a_person(visit: &Visit, view: &RecordView, entry: &Entry, now: i64) -> Outcome<Markup> {
+    let device = &visit.device;
+    let mut linked = follow_links(device, vec![entry.clone()], now).await?;
+    let hits = device.search(&entry.name, 40, false).await?.hits;
+    let mut alike: Vec<_> = hits.iter().filter_map(|hit| Some((Entry::of_hit(hit, now)?, hit.score))).collect();
+    alike.retain(|(other, _)| linked.iter().all(|known| known.id != other.id));
+    linked.extend(alike.iter().map(|alike| &alike.0).filter(|other| entry.verdict_on(other) == Some(true)).cloned());
+    alike.retain(|(other, score)| {
+        *score >= LIKELY && entry.verdict_on(other).is_none() && other.could_be(entry.age, &entry.sex, YEARS_OUT)
+    });
+    linked.sort_by_key(|entry| std::cmp::Reverse(entry.at));
+    let mut marks = Vec::new();
+    for marked in linked.iter().filter(|entry| entry.withheld) {
+        let view = device.read(marked.id.record).await?;
+        marks.extend(view.iter().flat_map(|view| seen(view, |field| field == marked.id.mark(WITHHELD))));
+    }
+    let here = address(&entry.id);
+    let verdict = |other: &Entry, buttons: Markup| {
+        form::action(
+            &format!("{here}/link"),
+            html! { (hidden("other", &other.id.to_string())) div.actions { (buttons) } },
+        )
+    };
+    Ok(html! {
+        p.summary { (parts::standing(entry)) span { (traits(entry.age, &entry.sex)) } span { (parts::what_and_when(entry, now)) } }
+        @if !marks.is_empty() { p.notice.withheld { (icon("lock")) span { strong { (say!("record.withheld")) } " " (say!("record.withheld_advice")) } } }
+        div.columns {
+            div {
+                (contents(visit, &entry.id, view, now))
+                @if linked.len() > 1 {
+                    h2 { (say!("record.same_person")) }
+                    @for other in linked.iter().filter(|other| other.id != entry.id) {
+                        div.card.person {
+                            (entry_line(other, &entry.name, now))
+                            @if entry.verdict_on(other).is_some() { (verdict(other, html! { button.quiet name="same" value="no" { (say!("record.unlink")) } })) }
+                        }
+                    }
+                }
+                @if !alike.is_empty() {
+                    h2 { (say!("record.maybe_same")) }
+                    @for (other, _) in alike.iter().take(SUGGESTIONS) {
+                        article.card.person {
+                            div.who { h3 { bdi { (other.name) } } p { (traits(other.age, &other.sex)) } }
+                            (entry_line(other, &other.name, now))
+                            (verdict(other, verdict_buttons()))
+                        }
+                    }
+                }
+            }
+            aside.deeds { (deeds(view, entry, &marks)) }
+        }
+    })
+}
+
+pub fn verdict_buttons() -> Markup {
+    html! {
+        button.primary name="same" value="yes" { (icon("tick")) (say!("record.same")) }
+        button name="same" value="no" { (icon("cross")) (say!("record.not_same")) }
+    }
+}
+
+fn deeds(view: &RecordView, entry: &Entry, marks: &[floodline_api::UpdateId]) -> Markup {
+    let here = address(&entry.id);
+    let age = entry.age.map(|age| age.to_string()).unwrap_or_default();
+    let known = [("about", &entry.id.to_string()), ("name", &entry.name), ("age", &age), ("sex", &entry.sex)];
+    let known = known.map(|(name, value)| format!("{name}={}", escaped(value))).join("&");
+    html! {
+        @if entry.source == Source::Report && entry.statuses != ["reunited"] { (person::reunite_button(view)) }
+        a.button href={ "/sighting?" (known) } { (icon("sighting")) (say!("record.log_sighting")) }
+        a.button href={ (here) "/edit" } { (icon("edit")) (say!("record.edit")) }
+        @if entry.source == Source::Guest { a.button href={ "/rosters/" (view.id) } { (icon("rosters")) (say!("rosters.open")) } }
+        (form::action(&format!("{here}/withhold"), html! {
+            @if marks.is_empty() {
+                button name=(WITHHELD) value="yes" { (icon("lock")) (say!("record.withheld")) }
+            } @else {
+                (hidden("seen", &seen_text(marks)))
+                button name=(WITHHELD) value="no" data-confirm=(say!("record.release_sure")) { (say!("record.release")) }
+            }
+        }))
+    }
+}
+
+/// Whether a field is for people to read, and belongs to this entry.
+fn is_shown(id: &EntryId, field: &str) -> bool {
+    match id.guest_field() {
+        Some(guest) => field == guest || field == "place",
+        None => {
+            ![WITHHELD, SOURCE_DATE].contains(&field)
+                && ![SAME, "of/", "pfif/"].iter().any(|mark| field.starts_with(mark))
+        }
+    }
+}
+
+fn contents(visit: &Visit, id: &EntryId, view: &RecordView, now: i64) -> Markup {
+    let mut fields: Vec<_> = view.fields.keys().filter(|field| is_shown(id, field)).collect();
+    fields.sort_by_key(|field| (*field != "place", *field == "contact"));
+    let is_in_heading = |field: &str| {
+        ["name", "status", "age", "sex"].contains(&field) || (id.guest.is_none() && field.starts_with(GUEST))
+    };
+    let writer = view.fields.values().flatten().max_by_key(|value| value.at);
+    html! {
+        @for field in fields.iter().filter(|field| is_disputed(view, field)) { (dispute(id, view, field, now)) }
+        @if !view.pending.is_empty() || view.kind.is_none() { (ask_for(visit, id, say!("record.partial"))) }
+        div.card {
+            dl.facts {
+                @for field in fields.iter().filter(|field| !is_disputed(view, field) && !is_in_heading(field)) {
+                    @match view.value(field) {
+                        Some(Value::Object(guest)) if id.guest.is_some() => @for (name, value) in guest.iter().filter(|part| !is_in_heading(part.0)) {
+                            dt { (label(name)) } dd dir="auto" { (text(value)) }
+                        },
+                        Some(value) => { dt { (label(field)) } dd { (shown(field, value)) } },
+                        None => {}
+                    }
+                }
+                @for field in view.pending.iter().filter(|field| is_shown(id, field)) {
+                    dt { (label(field)) } dd.pending { (say!("record.on_its_way")) }
+                }
+            }
+            p.aside {
+                (say!("record.version", when = ago(view.age.seconds), number = view.version.updates))
+                @if let Some(device) = writer.and_then(|value| value.device.as_ref()) { " " (say!("record.written_on", device = device)) }
+                @if let Some(age) = view.news_age_s { " " (say!("record.news_age", when = ago(age))) }
+                @if let Some(neighbour) = &view.copy_of { " " (say!("coverage.copy_of", device = neighbour)) }
+            }
+            @if view.age.clock_suspect { p.notice.warning { (icon("warning")) (say!("record.clock_suspect")) } }
+            @if view.fields.values().flatten().any(|value| value.revoked) { p.notice.warning { (icon("warning")) (say!("record.revoked")) } }
+        }
+    }
+}
+
+fn label(field: &str) -> String {
+    term("field", if field.starts_with(GUEST) { "guest" } else { field })
+}
+
+fn shown(field: &str, value: &Value) -> Markup {
+    html! {
+        @match value {
+            Value::String(status) if field == "status" => (parts::status(status)),
+            Value::String(sex) if field == "sex" => (term("sex", sex)),
+            Value::Object(parts) => @for (name, part) in parts { div { (label(name)) ": " bdi { (text(part)) } } },
+            other => div.prose dir="auto" { (text(other)) },
+        }
+    }
+}
+
+fn ask_for(visit: &Visit, id: &EntryId, why: String) -> Markup {
+    html! {
+        div.notice.partial {
+            @if visit.query().get("asked").is_empty() {
+                span { (why) }
+                (form::action(&(address(id) + "/fetch"), html! { button.primary { (icon("download")) (say!("record.fetch")) } }))
+            } @else {
+                (say!("record.asked"))
+            }
+        }
+    }
+}
+
+/// Concurrent values, side by side.
+pub fn dispute(id: &EntryId, view: &RecordView, field: &str, now: i64) -> Markup {
+    let by = |value: &ValueView| value.by.map(|by| by.to_string()).unwrap_or_default();
+    html! {
+        section.card.dispute {
+            h2 { (icon("warning")) (say!("record.dispute_title", field = label(field))) }
+            p { (say!("record.dispute_why")) }
+            div.sides {
+                @for value in &view.fields[field] {
+                    (form::action(&(address(id) + "/resolve"), html! {
+                        (hidden("field", field))
+                        (hidden("keep", &by(value)))
+                        (hidden("seen", &seen_text(&seen(view, |name| name == field))))
+                        div.value {
+                            @if !value.removed { (shown(field, &value.value)) }
+                            @else if field.starts_with(GUEST) { (say!("record.checked_out")) }
+                            @else { (say!("record.removed")) }
+                        }
+                        p.aside { (say!("record.by", device = value.device.as_deref().unwrap_or("?"), when = since(value.at, now))) }
+                        button { (say!("record.keep")) }
+                    }))
+                }
+            }
+        }
+    }
+}
+
+pub async fn fetch(Extension(visit): Visitor, Path(id): Path<EntryId>) -> Outcome<Redirect> {
+    visit.device.fetch(id.record).await?;
+    Ok(Redirect::to(&(address(&id) + "?asked=1")))
+}
+
+/// The value is read again, so that a count keeps any amounts that have arrived since it was shown.
+pub async fn resolve(
+    Extension(visit): Visitor,
+    Path(id): Path<EntryId>,
+    Form(typed): Form<Typed>,
+) -> Outcome<Redirect> {
+    let view = visit.device.read(id.record).await?.ok_or_else(Problem::not_here)?;
+    let (field, keep) = (typed.get("field"), typed.get("keep").parse().ok());
+    let kept = view.fields.get(field).into_iter().flatten().find(|value| value.by == keep);
+    let edit = match kept.ok_or_else(|| Problem::invalid(say!("record.already_resolved")))? {
+        kept if kept.removed => Edit { unset: vec![field.into()], ..Edit::default() },
+        kept => setting(field, kept.value.clone()),
+    };
+    let written = visit.device.edit(id.record, edit, typed.seen(), typed.key()).await?;
+    Ok(visit.wrote(&written, id.clone(), say!("sent.resolved", field = label(field)), &address(&id)).await)
+}

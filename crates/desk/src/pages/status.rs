@@ -1,0 +1,136 @@
+//! How this device is doing, and how safe its writes are.
+
+use axum::Extension;
+use floodline_api::{Neighbour, Stage, Status};
+use maud::{Markup, html};
+
+use super::address;
+use super::frame::Page;
+use super::parts::{camps, icon, ticks};
+use crate::guard::Visitor;
+use crate::problem::Outcome;
+use crate::words::{ago, bytes, duration, since, term};
+
+/// A camp can have 200 phones in range.
+const NEIGHBOURS_SHOWN: usize = 25;
+
+pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
+    let mut status = visit.device.status().await?;
+    status
+        .neighbours
+        .sort_by_key(|neighbour| (neighbour.role == "handheld", std::cmp::Reverse(neighbour.backlog_bytes)));
+    let is_vehicle = matches!(&*status.role, "truck" | "drone");
+    let used = status.capacity_bytes.saturating_sub(status.room_bytes);
+    let body = html! {
+        h1 { (say!("section.status")) }
+        div #status data-live {
+            p.lead { bdi { (status.name) } " · " (term("role", &status.role)) " · " (term("duty", &status.duty)) }
+            @if status.catching_up { p.notice.warning { (icon("warning")) (say!("problem.catching_up")) } }
+            @if is_vehicle { (driver_advice(&status)) }
+            dl.figures.card {
+                div { dt { (say!("device.in_range")) } dd { (status.neighbours.len()) } }
+                div.attention[status.uncustodied > 0] {
+                    dt { (say!("device.uncustodied")) }
+                    dd { (status.uncustodied) @if let Some(age) = status.oldest_uncustodied_s { " " small { (say!("device.oldest", when = ago(age))) } } }
+                }
+                div { dt { (say!("device.not_lasting")) } dd { (status.not_lasting) } }
+                div.attention[status.refused_writes > 0] { dt { (say!("device.refused_writes")) } dd { (status.refused_writes) } }
+                div.attention[status.refused_carries > 0] { dt { (say!("device.refused_carries")) } dd { (status.refused_carries) } }
+            }
+            div.columns.even {
+                div {
+                    section.card {
+                        h2 { @if is_vehicle { (say!("device.need_a_visit")) } @else { (say!("device.last_heard")) } }
+                        (camps(&status.news))
+                    }
+                    section.card {
+                        h2 { (say!("device.disk")) }
+                        meter value=(used) max=(status.capacity_bytes) aria-label=(say!("device.disk")) {}
+                        p { (say!("device.used", used = bytes(used), capacity = bytes(status.capacity_bytes))) }
+                        ul.pairs { @for (purpose, size) in status.disk.iter().filter(|purpose| *purpose.1 > 0) {
+                            li { (term("purpose", purpose)) " " span { (bytes(*size)) } }
+                        } }
+                    }
+                }
+                div { (neighbours(&status)) (contacts(&status)) }
+            }
+        }
+    };
+    Ok(visit.show(Page::new("status", say!("section.status"), body).live()).await)
+}
+
+/// At the rate so far, if there has been one.
+fn seconds_left(link: &Neighbour) -> Option<u64> {
+    let moved = link.received_bytes + link.sent_bytes;
+    (moved > 0).then(|| link.backlog_bytes.saturating_mul(link.open_s.max(1)).div_ceil(moved))
+}
+
+fn driver_advice(status: &Status) -> Markup {
+    html! {
+        @match status.neighbours.iter().filter_map(seconds_left).max() {
+            None => p.notice { (say!("device.nobody")) },
+            Some(0) => p.notice.done.big { (icon("tick")) (say!("device.drive_on")) },
+            Some(seconds) => p.notice.match.big { (say!("device.stay", duration = duration(seconds))) },
+        }
+    }
+}
+
+fn neighbours(status: &Status) -> Markup {
+    html! {
+        section.card {
+            h2 { (say!("device.in_range")) }
+            @if status.neighbours.is_empty() { p { (say!("device.nobody")) } }
+            ul.pairs { @for link in status.neighbours.iter().take(NEIGHBOURS_SHOWN) { li {
+                div { bdi { (link.name) } " " small { (term("role", &link.role)) } }
+                span { @if link.backlog_bytes == 0 { (say!("device.up_to_date")) } @else { (say!("device.backlog", size = bytes(link.backlog_bytes))) } }
+            } } }
+            @if status.neighbours.len() > NEIGHBOURS_SHOWN { p.aside { (say!("device.others", count = status.neighbours.len() - NEIGHBOURS_SHOWN)) } }
+        }
+    }
+}
+
+fn contacts(status: &Status) -> Markup {
+    html! {
+        section.card {
+            h2 { (say!("device.contacts")) }
+            @if status.recent_contacts.is_empty() { p { (say!("device.no_contacts")) } }
+            ul.pairs { @for contact in &status.recent_contacts { li {
+                div { bdi { (contact.name) } " " small { (ago(contact.ended_s_ago)) } }
+                span {
+                    (say!("device.moved", size = bytes(contact.bytes), duration = duration(contact.lasted_s)))
+                    @if !contact.finished { " · " strong { (say!("device.cut_short")) } }
+                }
+            } } }
+        }
+    }
+}
+
+pub async fn sent(Extension(visit): Visitor) -> Outcome<Markup> {
+    let now = visit.device.now();
+    let mut writes = Vec::new();
+    for sent in crate::sent::recent(&visit.device).await? {
+        writes.push((visit.device.stage(sent.update).await.ok(), sent));
+    }
+    let body = html! {
+        h1 { (say!("sent.title")) }
+        div.columns {
+            div #writes data-live {
+                @if writes.is_empty() { p.empty { (say!("sent.none")) } } @else {
+                    ul.card.pairs.writes { @for (stage, sent) in &writes { li {
+                        div { a href=(address(&sent.entry)) { (sent.what) } small { bdi { (sent.by) } " · " (since(sent.at, now)) } }
+                        @if let Some(stage) = stage { (ticks(*stage)) }
+                    } } }
+                }
+            }
+            aside {
+                h2 { (say!("sent.key")) }
+                dl.key {
+                    dt { (ticks(Stage::Saved)) } dd { (say!("sent.saved_means")) }
+                    dt { (ticks(Stage::Custodied)) } dd { (say!("sent.custodied_means")) }
+                    dt { (ticks(Stage::Lasting)) } dd { (say!("sent.lasting_means")) }
+                }
+            }
+        }
+    };
+    Ok(visit.show(Page::new("sent", say!("sent.title"), body).live()).await)
+}

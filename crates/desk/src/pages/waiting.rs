@@ -1,0 +1,168 @@
+//! Families who are waiting, and the matches that have come for them.
+
+use std::cmp::Reverse;
+
+use axum::extract::Path;
+use axum::response::{Redirect, Response};
+use axum::{Extension, Form};
+use floodline_api::RecordView;
+use maud::{Markup, html};
+
+use super::form::{self, AGE, Input, NAME, SEX, Shape, Typed, hidden};
+use super::frame::Page;
+use super::parts::{self, entry_line, icon, traits};
+use super::record::verdict_buttons;
+use super::{address, escaped, person};
+use crate::device::field;
+use crate::entry::{Entry, EntryId};
+use crate::guard::{Visit, Visitor};
+use crate::people;
+use crate::problem::Outcome;
+use crate::watches::{self, Match, Watch};
+use crate::words::since;
+
+const INPUTS: &[Input] = &[NAME, AGE, SEX, Input::new("contact", Shape::Line).labelled("family")];
+const WATCHES_SHOWN: usize = 40;
+const MATCHES_SHOWN: usize = 4;
+
+pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
+    let query = visit.query();
+    if query.0.contains_key("name") {
+        return Ok(visit.show(form_page(&query)).await);
+    }
+    let now = visit.device.now();
+    let mut all = watches::all(&visit.device).await?;
+    all.sort_by_key(|(_, watch)| {
+        (watch.undecided() == 0, watch.matches.iter().all(|found| found.verdict != Some(true)), Reverse(watch.since))
+    });
+    let from = query.get("from").parse().unwrap_or(0usize).min(all.len());
+    let mut cards = Vec::new();
+    for (id, watch) in all.iter().skip(from).take(WATCHES_SHOWN) {
+        cards.push(card(&visit, id, watch, now).await?);
+    }
+    let alerts = all.iter().filter(|watch| watch.1.undecided() > 0).count();
+    let body = html! {
+        div.heading {
+            h1 { (say!("waiting.title")) }
+            a.button href="/waiting?name=" { (icon("waiting")) (say!("waiting.add")) }
+        }
+        p #waiting-count .lead data-live role="status" {
+            @if alerts == 0 { (say!("waiting.lead")) } @else { (say!("waiting.to_check", n = alerts)) }
+        }
+        div #watches data-live {
+            @if all.is_empty() { p.empty { (say!("waiting.none")) } }
+            @for card in cards { (card) }
+            @if all.len() > from + WATCHES_SHOWN { a.button href={ "?from=" (from + WATCHES_SHOWN) } { (say!("list.next")) } }
+        }
+    };
+    Ok(visit.show(Page::new("waiting", say!("waiting.title"), body).live()).await)
+}
+
+async fn card(visit: &Visit, id: &str, watch: &Watch, now: i64) -> Outcome<Markup> {
+    let report = match watch.report {
+        Some(report) => visit.device.read(report).await?,
+        None => None,
+    };
+    let is_confirmed = watch.matches.iter().any(|found| found.verdict == Some(true));
+    let with = |verdict| watch.matches.iter().filter(move |found| found.verdict == verdict).take(MATCHES_SHOWN);
+    let mut matches = Vec::new();
+    for found in with(None).chain(with(Some(true))) {
+        matches.push(candidate(id, watch, found, visit.device.read(found.entry.record).await?, now));
+    }
+    let is_withheld =
+        report.as_ref().and_then(|view| Entry::new(view.id.into(), view, now)).is_some_and(|entry| entry.withheld);
+    Ok(html! {
+        article.card.watch.alert[watch.undecided() > 0] {
+            div.who {
+                h2 { bdi { (watch.name) } }
+                p { (traits(watch.age, &watch.sex)) }
+                @if is_withheld { (parts::withheld()) }
+            }
+            p.aside {
+                (say!("waiting.since", when = since(watch.since, now)))
+                @if !watch.family.is_empty() { " " strong { (say!("waiting.family", family = watch.family)) } }
+            }
+            @if matches.is_empty() { p { (say!("waiting.still_looking")) } }
+            @for found in matches { (found) }
+            @if watch.undecided() > MATCHES_SHOWN { p { (say!("waiting.further", n = watch.undecided() - MATCHES_SHOWN)) } }
+            div.actions {
+                @if let Some(report) = &report {
+                    @if is_confirmed { (person::reunite_button(report)) }
+                    a.button.quiet href=(address(&report.id.into())) { (say!("waiting.open_report")) }
+                }
+                (form::action(&format!("/waiting/{}/stop", escaped(id)), html! {
+                    button.quiet data-confirm=(say!("waiting.stop_sure", name = watch.name)) { (say!("waiting.stop")) }
+                }))
+            }
+        }
+    })
+}
+
+fn candidate(id: &str, watch: &Watch, found: &Match, view: Option<RecordView>, now: i64) -> Markup {
+    let entry = view.as_ref().and_then(|view| Entry::new(found.entry.clone(), view, now));
+    html! {
+        section.candidate.confirmed[found.verdict.is_some()] {
+            p.eyebrow { @if found.verdict.is_some() { (say!("waiting.confirmed")) } @else { (say!("waiting.possible")) } }
+            @match (&entry, &view) {
+                (Some(entry), Some(view)) => {
+                    div.who {
+                        h3 { bdi { (entry.name) } }
+                        p { (traits(entry.age, &entry.sex)) }
+                        @if entry.withheld { (parts::withheld()) }
+                    }
+                    (entry_line(entry, &entry.name, now))
+                    @if !view.pending.is_empty() { p.aside { (say!("waiting.details_coming")) } }
+                    @else if !field(view, "text").is_empty() { p.prose.excerpt dir="auto" { (field(view, "text")) } }
+                }
+                _ => p { a href=(address(&found.entry)) { (say!("waiting.not_shown", name = watch.name)) } },
+            }
+            @if found.verdict.is_none() {
+                (form::action(&format!("/waiting/{}/decide", escaped(id)), html! {
+                    (hidden("entry", &found.entry.to_string()))
+                    (hidden("report", &watch.report.map(|report| report.to_string()).unwrap_or_default()))
+                    (hidden("name", &watch.name))
+                    div.actions { (verdict_buttons()) }
+                }))
+            }
+        }
+    }
+}
+
+fn form_page(typed: &Typed) -> Page {
+    let body = html! {
+        h1 { (say!("waiting.add")) }
+        p.lead { (say!("waiting.add_lead")) }
+        div.card.sheet {
+            (form::post("/waiting", typed, html! { (form::inputs(INPUTS, typed)) button.primary { (say!("waiting.start")) } }))
+        }
+    };
+    Page::new("waiting", say!("waiting.add"), body)
+}
+
+pub async fn start(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Response {
+    let start = async {
+        typed.fields(INPUTS)?;
+        watches::start(&visit.desk, &visit.device, typed.key(), person::watch(&visit, &typed)).await?;
+        Ok(Redirect::to("/waiting"))
+    };
+    visit.or_again(start.await, form_page(&typed)).await
+}
+
+/// For a report the verdict is also written down, so that other shelters need not judge it again.
+pub async fn decide(Extension(visit): Visitor, Path(id): Path<String>, Form(typed): Form<Typed>) -> Outcome<Redirect> {
+    let (entry, same, name): (EntryId, _, _) =
+        (typed.get("entry").parse()?, typed.get("same") == "yes", typed.get("name"));
+    let mut next = Redirect::to("/waiting");
+    if let Some(report) = typed.get("report").parse().ok().filter(|report| *report != entry) {
+        let written = people::judge(&visit.device, &report, &entry, same, &typed.key()).await?;
+        let what = if same { say!("sent.linked", name = name) } else { say!("sent.unlinked", name = name) };
+        next = visit.wrote(&written, report, what, "/waiting").await;
+    }
+    watches::decide(&visit.device, id, entry, same).await?;
+    Ok(next)
+}
+
+pub async fn stop(Extension(visit): Visitor, Path(id): Path<String>) -> Outcome<Redirect> {
+    watches::stop(&visit.device, id).await?;
+    Ok(Redirect::to("/waiting"))
+}

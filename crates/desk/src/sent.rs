@@ -1,0 +1,41 @@
+//! The writes lately made at this desk, so that each can show how safe it is.
+
+use floodline_api::{UpdateId, Written};
+use serde::{Deserialize, Serialize};
+
+use crate::device::Device;
+use crate::entry::EntryId;
+use crate::problem::Outcome;
+
+const KEPT: usize = 60;
+const ROW: &str = "sent";
+
+#[derive(Serialize, Deserialize)]
+pub struct Sent {
+    pub update: UpdateId,
+    pub entry: EntryId,
+    /// What was done, in words.
+    pub what: String,
+    pub by: String,
+    pub at: i64,
+}
+
+/// Newest first.
+pub async fn recent(device: &Device) -> Outcome<Vec<Sent>> {
+    device.rows(|rows| Ok(rows.get(ROW).unwrap_or_default())).await
+}
+
+/// The write is already safe, so failing to note it is no reason to tell its writer otherwise.
+pub async fn note(device: &Device, written: &Written, entry: EntryId, what: String, by: String) {
+    let sent = Sent { update: written.update, entry, what, by, at: device.now() };
+    let noted = device.rows(move |rows| {
+        let mut all: Vec<Sent> = rows.get(ROW).unwrap_or_default();
+        all.retain(|earlier| earlier.update != sent.update);
+        all.insert(0, sent);
+        all.truncate(KEPT);
+        rows.put(ROW, &all)
+    });
+    if let Err(problem) = noted.await {
+        tracing::warn!(status = %problem.status, "a write is missing from the desk's list of writes");
+    }
+}

@@ -1,0 +1,175 @@
+//! Standing searches. They stay on this device, and run again whenever news arrives.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use floodline_api::RecordId;
+use floodline_names::LIKELY;
+use floodline_node::Event;
+use serde::{Deserialize, Serialize};
+use tokio::sync::broadcast::error::RecvError;
+use tokio::time::{Instant, sleep};
+
+use crate::Desk;
+use crate::device::Device;
+use crate::entry::{Entry, EntryId, Source};
+use crate::people::follow_links;
+use crate::problem::Outcome;
+
+/// A responder can only guess at a stranger's age.
+const YEARS_OUT: u32 = 12;
+const MAX_HITS: u32 = 500;
+const MAX_MATCHES: usize = 2 * MAX_HITS as usize;
+/// A common name has many matches at once, and passes are too short to send for them all.
+const FETCHES_A_ROUND: usize = 10;
+/// A handheld hears no news unless it asks its hub, and a round that failed has to be made again.
+const ASK_ANYWAY: Duration = Duration::from_secs(20);
+/// The searches take at most one part in this many of the device's time.
+const SHARE_OF_TIME: u32 = 4;
+
+const WATCH: &str = "watch/";
+/// The name that each watch with undecided matches is for. Every page shows these, so they are kept apart.
+const ALERT: &str = "alert/";
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Watch {
+    pub name: String,
+    pub age: Option<u32>,
+    pub sex: String,
+    pub report: Option<RecordId>,
+    /// Who is waiting, and how to reach them.
+    pub family: String,
+    pub since: i64,
+    /// The latest to arrive first.
+    pub matches: Vec<Match>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Match {
+    pub entry: EntryId,
+    pub verdict: Option<bool>,
+}
+
+impl Watch {
+    pub fn undecided(&self) -> usize {
+        self.matches.iter().filter(|found| found.verdict.is_none()).count()
+    }
+}
+
+pub async fn all(device: &Device) -> Outcome<Vec<(String, Watch)>> {
+    device.rows(|rows| Ok(rows.all(WATCH))).await
+}
+
+pub async fn alerts(device: &Device) -> Outcome<Vec<String>> {
+    device.rows(|rows| Ok(rows.all(ALERT).into_iter().map(|alert| alert.1).collect())).await
+}
+
+/// Starting the same one again changes nothing.
+pub async fn start(desk: &Desk, device: &Device, id: String, watch: Watch) -> Outcome<()> {
+    let name = watch.name.clone();
+    change(device, id, |old| *old = old.take().or(Some(watch))).await?;
+    desk.watches_changed.notify_one();
+    device.search(&name, 1, true).await.map(drop)
+}
+
+pub async fn stop(device: &Device, id: String) -> Outcome<()> {
+    change(device, id, |watch| *watch = None).await
+}
+
+pub async fn decide(device: &Device, id: String, entry: EntryId, same: bool) -> Outcome<()> {
+    let decide = move |watch: &mut Option<Watch>| {
+        let matches = watch.iter_mut().flat_map(|watch| &mut watch.matches);
+        matches.filter(|found| found.entry == entry).for_each(|found| found.verdict = Some(same));
+    };
+    change(device, id, decide).await
+}
+
+async fn change(device: &Device, id: String, change: impl FnOnce(&mut Option<Watch>) + Send + 'static) -> Outcome<()> {
+    let (key, alert) = (format!("{WATCH}{id}"), format!("{ALERT}{id}"));
+    let work = device.rows(move |rows| {
+        let mut watch = rows.get(&key);
+        change(&mut watch);
+        match &watch {
+            Some(watch) => rows.put(&key, watch)?,
+            None => rows.delete(&key),
+        }
+        match watch.filter(|watch| watch.undecided() > 0) {
+            Some(watch) => rows.put(&alert, &watch.name)?,
+            None => rows.delete(&alert),
+        }
+        Ok(())
+    });
+    work.await
+}
+
+/// Runs until the device stops. With no standing searches it sleeps until there is one.
+pub async fn stand(desk: Arc<Desk>) {
+    let device = Device::new(desk.handle.clone(), None);
+    loop {
+        let mut events = desk.handle.subscribe();
+        let began = Instant::now();
+        let watches = all(&device).await;
+        let idle = watches.as_ref().is_ok_and(Vec::is_empty);
+        for (id, watch) in watches.unwrap_or_default() {
+            if let Err(problem) = run(&device, id, watch).await {
+                tracing::debug!(status = %problem.status, "a standing search will be tried again");
+            }
+        }
+        let rest = (began.elapsed() * (SHARE_OF_TIME - 1)).clamp(Duration::from_millis(100), ASK_ANYWAY);
+        let news = async {
+            sleep(rest).await;
+            while !matches!(events.recv().await, Ok(Event::News) | Err(RecvError::Lagged(_) | RecvError::Closed)) {}
+        };
+        tokio::select! {
+            biased;
+            () = desk.handle.stopped() => return,
+            () = desk.watches_changed.notified() => {}
+            () = news, if !idle => {}
+            () = sleep(ASK_ANYWAY + rest), if !idle => {}
+        }
+    }
+}
+
+async fn run(device: &Device, id: String, watch: Watch) -> Outcome<()> {
+    let now = device.now();
+    let report = match watch.report {
+        Some(report) => Entry::read(device, &report.into(), now).await?,
+        None => None,
+    };
+    if report.as_ref().is_some_and(|report| report.statuses == ["reunited"]) {
+        return stop(device, id).await;
+    }
+    // The report may have been corrected since it was filed.
+    let sought =
+        report.as_ref().map_or((&watch.name, watch.age, &watch.sex), |report| (&report.name, report.age, &report.sex));
+    let found = device.search_down_to(sought.0, LIKELY, MAX_HITS).await?;
+    let is_new = |id: &EntryId| watch.matches.iter().all(|known| known.entry != *id);
+    let is_news =
+        |entry: &Entry| entry.source != Source::Report || entry.statuses.iter().any(|status| status != "missing");
+
+    let linked = follow_links(device, report.iter().cloned().collect(), now).await?;
+    let mut arrivals: Vec<EntryId> = linked.into_iter().filter(is_news).map(|entry| entry.id).filter(is_new).collect();
+    for hit in &found.hits {
+        let id = EntryId::of_field(hit.record, &hit.field);
+        let fits = Entry::of_hit(hit, now).is_some_and(|entry| {
+            let verdict = report.as_ref().and_then(|report| report.verdict_on(&entry));
+            is_news(&entry) && verdict.unwrap_or_else(|| entry.could_be(sought.1, sought.2, YEARS_OUT))
+        });
+        // Of a lead only the name is known, and the name fits.
+        if (fits || hit.summary.is_none()) && is_new(&id) && !arrivals.contains(&id) {
+            arrivals.push(id);
+        }
+    }
+    if arrivals.is_empty() {
+        return Ok(());
+    }
+    for entry in arrivals.iter().take(FETCHES_A_ROUND) {
+        device.fetch(entry.record).await?;
+    }
+    let add = move |watch: &mut Option<Watch>| {
+        let Some(watch) = watch else { return };
+        watch.matches.splice(0..0, arrivals.into_iter().map(|entry| Match { entry, verdict: None }));
+        watch.matches.truncate(MAX_MATCHES);
+    };
+    change(device, id, add).await
+}
