@@ -20,6 +20,7 @@ const MAX_LINE: usize = 120;
 const MAX_PROSE: usize = 8000;
 
 #[derive(Clone, Debug, Default, Deserialize)]
+#[serde(transparent)]
 pub struct Typed(pub BTreeMap<String, String>);
 
 impl Typed {
