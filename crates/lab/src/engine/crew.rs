@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
@@ -12,6 +13,8 @@ use super::plan::Spell;
 use super::station::Station;
 use crate::LabError;
 
+const LOOK_EVERY: Duration = Duration::from_millis(1);
+
 struct Board<'a> {
     /// A device is missing while its spell is being played.
     stations: Vec<Option<Station>>,
@@ -20,6 +23,7 @@ struct Board<'a> {
     ready: BTreeSet<usize>,
     /// Spells that have stopped until another camp has made a record that they refer to.
     parked: BTreeMap<usize, (Island<'a>, &'a Label)>,
+    is_watched: bool,
     unfinished: BTreeSet<usize>,
     error: Option<LabError>,
 }
@@ -37,6 +41,7 @@ pub fn play(stage: &Stage, spells: &[Spell], stations: Vec<Station>) -> Result<V
         waits_for: spells.iter().map(|spell| spell.waits_for).collect(),
         ready: (0..spells.len()).filter(|&index| spells[index].waits_for == 0).collect(),
         parked: BTreeMap::new(),
+        is_watched: false,
         unfinished: (0..spells.len()).collect(),
         error: None,
     };
@@ -57,9 +62,11 @@ impl<'a> Crew<'a> {
         let mut board = self.board.lock();
         while board.error.is_none() && !board.unfinished.is_empty() {
             let Some((index, mut island)) = self.next(&mut board) else {
-                self.changed.wait(&mut board);
+                self.idle(&mut board);
                 continue;
             };
+            // Another thread may have to take over the looking, or more spells may be ready.
+            self.changed.notify_one();
             // A panic must reach the board, or the other threads would wait for ever.
             let played = MutexGuard::unlocked(&mut board, || catch_unwind(AssertUnwindSafe(|| island.play())));
             match played.unwrap_or_else(|panic| Err(island.panicked(&*panic))) {
@@ -67,8 +74,17 @@ impl<'a> Crew<'a> {
                 Ok(None) => self.finish(&mut board, index, island),
                 Err(error) => drop(board.error.get_or_insert(error)),
             }
-            self.changed.notify_all();
         }
+        self.changed.notify_all();
+    }
+
+    /// A record is made in the middle of a spell, which tells nobody. So one idle thread keeps looking.
+    fn idle(&self, board: &mut MutexGuard<'_, Board<'a>>) {
+        if board.parked.is_empty() || std::mem::replace(&mut board.is_watched, true) {
+            return self.changed.wait(board);
+        }
+        self.changed.wait_for(board, LOOK_EVERY);
+        board.is_watched = false;
     }
 
     fn next(&self, board: &mut Board<'a>) -> Option<(usize, Island<'a>)> {

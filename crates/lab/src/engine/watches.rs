@@ -1,6 +1,6 @@
 //! Chooses the writes that are timed: the scenario's probes, and a sample of each other sort.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 
 use floodline_api::Kind;
 use serde_json::Value;
@@ -72,6 +72,7 @@ type Position = (Time, usize, usize);
 /// be timed are each record's first, where all its edits come from one camp and so travel in order.
 fn candidates(geography: &Geography, cues: &[VecDeque<Cue>]) -> BTreeMap<Sort, Vec<Position>> {
     let mut sorted: BTreeMap<Sort, Vec<Position>> = BTreeMap::new();
+    let movers: HashSet<usize> = geography.moves.iter().map(|&(_, device, _)| device).collect();
     let mut first_edits: HashMap<&str, (Position, bool)> = HashMap::new();
     for (device, cues) in cues.iter().enumerate() {
         for (at, cue) in cues.iter().enumerate().filter(|(_, cue)| cue.watch.is_none()) {
@@ -80,7 +81,7 @@ fn candidates(geography: &Geography, cues: &[VecDeque<Cue>]) -> BTreeMap<Sort, V
                 Op::Create { kind: Kind::Person, .. } => sorted.entry(Sort::Report).or_default().push(position),
                 Op::Edit { record, .. } => {
                     let (first, one_camp) = first_edits.entry(record).or_insert((position, true));
-                    *one_camp &= geography.homes[first.1] == geography.homes[device];
+                    *one_camp &= geography.homes[first.1] == geography.homes[device] && !movers.contains(&device);
                     *first = position.min(*first);
                 }
                 _ => {}
