@@ -16,7 +16,7 @@ mod vocabulary;
 use floodline_record::RecordId;
 
 pub use index::NameIndex;
-pub use likeness::{LIKELY, THRESHOLD, similarity};
+pub use likeness::{LIKELY, THRESHOLD, similarity, similarity_to};
 
 /// A place where a name appears.
 #[derive(Clone, Debug, PartialEq, Eq)]

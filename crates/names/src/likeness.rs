@@ -12,9 +12,15 @@ pub(crate) const QUERY_SHARE: f32 = 0.6;
 
 /// How alike two names are: 1 for the same name, and below `THRESHOLD` for no match.
 pub fn similarity(query: &str, name: &str) -> f32 {
+    similarity_to(query)(name)
+}
+
+/// As `similarity`, for comparing one name with many.
+pub fn similarity_to(query: &str) -> impl Fn(&str) -> f32 + use<> {
     let words = words(query);
     let weights = words.iter().map(|word| (word.len().min(8) + 8) as f32).collect();
-    Sought::new(query, words, weights).likeness(name)
+    let sought = Sought::new(query, words, weights);
+    move |name| sought.likeness(name)
 }
 
 /// A name, ready to be compared with many others.

@@ -1,16 +1,34 @@
 //! Lets replicas in one process do each costly check once between them.
 
 use std::any::Any;
-use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Mutex, MutexGuard};
 
-type Passed = BTreeMap<[u8; 32], Arc<dyn Any + Send + Sync>>;
+type Key = [u8; 32];
 
 /// Results of checks on immutable bytes: signatures, slices and parcels. All who share one must be of one fleet.
 #[derive(Clone, Default)]
-pub struct Checks(Option<Arc<[Mutex<Passed>]>>);
+pub struct Checks(Option<Arc<[Mutex<Shard>]>>);
 
 const SHARDS: usize = 64;
+/// A write's signatures are checked by its camp within moments, and never again, so few are worth keeping.
+const RECENT_SIGNATURES: usize = 32;
+
+#[derive(Default)]
+struct Shard {
+    passed: BTreeMap<Key, Arc<dyn Any + Send + Sync>>,
+    signatures: VecDeque<Key>,
+}
+
+/// The input's hash, and the shard that it belongs to.
+fn find<'a>(shards: &'a [Mutex<Shard>], input: &[&[u8]]) -> (Key, impl Fn() -> MutexGuard<'a, Shard> + use<'a>) {
+    let mut hasher = blake3::Hasher::new();
+    for part in input {
+        hasher.update(&part.len().to_le_bytes()).update(part);
+    }
+    let key = *hasher.finalize().as_bytes();
+    (key, move || shards[key[0] as usize % SHARDS].lock().expect("a replica panicked"))
+}
 
 impl Checks {
     /// Remembers what has passed. The default remembers nothing.
@@ -25,17 +43,28 @@ impl Checks {
         check: impl FnOnce() -> Result<T, E>,
     ) -> Result<Arc<T>, E> {
         let Some(shards) = &self.0 else { return check().map(Arc::new) };
-        let mut hasher = blake3::Hasher::new();
-        for part in input {
-            hasher.update(&part.len().to_le_bytes()).update(part);
-        }
-        let key = *hasher.finalize().as_bytes();
-        let shard = || shards[key[0] as usize % SHARDS].lock().expect("a replica panicked");
-        if let Some(passed) = shard().get(&key).and_then(|passed| passed.clone().downcast().ok()) {
+        let (key, shard) = find(shards, input);
+        if let Some(passed) = shard().passed.get(&key).and_then(|passed| passed.clone().downcast().ok()) {
             return Ok(passed);
         }
         let passed = Arc::new(check()?);
-        shard().insert(key, passed.clone());
+        shard().passed.insert(key, passed.clone());
         Ok(passed)
+    }
+
+    /// Runs `verify`, unless it has passed lately on the same `input`.
+    pub(crate) fn signature(&self, input: &[&[u8]], verify: impl FnOnce() -> bool) -> bool {
+        let Some(shards) = &self.0 else { return verify() };
+        let (key, shard) = find(shards, input);
+        if shard().signatures.contains(&key) {
+            return true;
+        }
+        let good = verify();
+        if good {
+            let mut shard = shard();
+            shard.signatures.truncate(RECENT_SIGNATURES - 1);
+            shard.signatures.push_front(key);
+        }
+        good
     }
 }

@@ -118,7 +118,12 @@ impl Roll {
 
     pub fn verify(&self, signer: DeviceId, purpose: &str, message: &[u8], signature: &Signature) -> Result<(), Fault> {
         let key = self.get(signer).ok_or(Fault::UnknownSigner)?.signing_key;
-        if key.verifies(purpose, message, signature) { Ok(()) } else { Err(Fault::Forged) }
+        let input = [&key.0, purpose.as_bytes(), message, &crate::rows::encode(signature)];
+        if self.checks.signature(&input, || key.verifies(purpose, message, signature)) {
+            Ok(())
+        } else {
+            Err(Fault::Forged)
+        }
     }
 }
 

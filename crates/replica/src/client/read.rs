@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::{Found, Hit, List, Listing, MAX_RESULTS, Reading, Scope, Search};
-use floodline_names::{THRESHOLD, similarity};
+use floodline_names::{THRESHOLD, similarity_to};
 use floodline_record::{Body, Digest, Record, RecordId, UpdateId};
 
 use crate::Replica;
@@ -76,10 +76,10 @@ impl Replica {
         };
         let mut seen: BTreeSet<_> =
             matches.iter().map(|found| (found.record, found.field.clone(), found.name.clone())).collect();
-        let mut own = Vec::new();
+        let (mut own, similarity) = (Vec::new(), similarity_to(&search.name));
         for (record, copy) in self.own_records(scope).into_iter().filter_map(|id| Some((id, self.own_copy(id)?))) {
             for (field, name) in copy.names() {
-                let score = similarity(&search.name, &name);
+                let score = similarity(&name);
                 if score >= THRESHOLD && seen.insert((record, field.into(), name.clone())) {
                     own.push(Match { record, field: field.into(), name, score, copy: None });
                 }

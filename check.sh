@@ -1,0 +1,28 @@
+#!/usr/bin/env bash
+# Runs the format and lint checks and every test, after installing whatever they need.
+set -euo pipefail
+cd "$(dirname "$0")"
+
+cargo fmt --version >/dev/null 2>&1 || rustup component add rustfmt
+cargo clippy --version >/dev/null 2>&1 || rustup component add clippy
+
+# The browser tests need Chromium, and the field test needs `ip`.
+missing=()
+command -v chromium >/dev/null || command -v chromium-browser >/dev/null || command -v google-chrome >/dev/null || missing+=(chromium)
+command -v ip >/dev/null || missing+=(iproute2)
+if ((${#missing[@]})); then
+    if command -v apt-get >/dev/null; then
+        as_root=()
+        ((EUID == 0)) || as_root=(sudo)
+        "${as_root[@]}" apt-get update -qq
+        "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq "${missing[@]}"
+    else
+        echo "Install these, and run this again: ${missing[*]}" >&2
+        exit 1
+    fi
+fi
+
+cargo fmt --all --check
+cargo clippy --locked --workspace --all-targets -- -D warnings
+cargo build --locked --workspace --bins
+cargo test --locked --workspace --no-fail-fast
