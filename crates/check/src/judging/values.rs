@@ -116,7 +116,9 @@ impl<'h> Judge<'h> {
     fn check_pending(&self, case: &Case, values: &[Shown], verdict: &mut Verdict) {
         let awaited: Vec<_> =
             case.values().filter(|touch| touch.change != Change::Unset && case.may_stand(touch)).collect();
-        let honest = values.is_empty() && !awaited.is_empty();
+        // A count's start is in its record's create.
+        let awaits_start = case.is_count() && case.view.kind.is_none();
+        let honest = values.is_empty() && (awaits_start || !awaited.is_empty());
         let story = |complaint: &str| self.tell_field(case, awaited.iter().map(|touch| touch.slot), complaint.into());
         verdict.expect(Clause::Availability, honest, || story("is pending, yet has a value or awaits none"));
 
@@ -125,7 +127,7 @@ impl<'h> Judge<'h> {
             self.ledger.entries[number].device == case.device && !self.lost_disk_since(number)
         };
         let keeps = self.standing(case.device).keeps.contains_key(&case.view.record);
-        if honest && keeps && case.view.extent != Extent::Summary && awaited.iter().all(is_own) {
+        if honest && keeps && !awaits_start && case.view.extent != Extent::Summary && awaited.iter().all(is_own) {
             verdict.broken(Clause::OwnWrites, || story("is pending, though this device wrote it"));
         }
     }

@@ -137,7 +137,8 @@ impl World {
         for _ in 0..self.rng.gen_range(3..20) {
             match self.rng.gen_range(0..100) {
                 0..12 => self.create("create", &camp),
-                12..42 => self.edit(&camp),
+                12..15 => tell!(self, "submit {} {}", self.person(&camp), self.rng.gen_range(0..2)),
+                15..42 => self.edit(&camp),
                 42..64 => self.look(&camp),
                 64..80 => self.meet(&camp),
                 80..85 => self.walk(&camp),

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::str::FromStr;
 
-use floodline_api::{DeviceId, List, Request};
+use floodline_api::{Create, DeviceId, Kind, List, Request};
 
 use super::expect::Expectation;
 use super::{Story, words};
@@ -124,6 +124,11 @@ impl Teller {
             ("search", name) => Op::Search { name: name.join(" ") },
             ("list", [kind]) => {
                 Op::Ask(Box::new(Request::List(List { kind: words::kind(kind)?, after: None, limit: 50 })))
+            }
+            ("submit", [key]) => {
+                let fields = [("item".to_string(), key.to_string().into())].into();
+                let create = Create { kind: Kind::Supply, about: None, fields, key: Some(format!("form {key}")) };
+                Op::Ask(Box::new(Request::Create(create)))
             }
             ("declare-lost", [lost]) => {
                 self.gone.insert(lost.to_string());
