@@ -10,6 +10,8 @@ use super::{Story, words};
 use crate::scenario::{Contact, DeviceSpec, Event, Events, Fault, FaultKind, Move, Op};
 use crate::{LabError, Scenario, Settings, Time};
 
+/// Time enough for a device to answer, so that the next step cannot cut it off.
+const ANSWER: Time = Time::seconds(4);
 const PASS: Time = Time::seconds(30);
 const PASS_BYTES: u64 = 7_500_000;
 /// In healing, every vehicle passes every camp and every lone device once a round.
@@ -93,6 +95,7 @@ impl Teller {
             ["heal"] => self.heal()?,
             ["expect", device, ref claim @ ..] => {
                 self.expectations.push(Expectation::new(self.now, self.device(device)?, claim, line)?);
+                self.now = self.now + ANSWER;
             }
             [verb, device, ref rest @ ..] => match (words::variant(verb), rest) {
                 (Some(FaultKind::Lose), []) => self.strike(device, FaultKind::Lose, Time::ZERO),
