@@ -230,7 +230,8 @@ fn stop_on_ctrl_c(progress: Arc<Progress>) -> Result<(), LabError> {
 
 /// A bar on a terminal, and a line now and then elsewhere.
 fn showing_progress<T>(progress: &Progress, end: Time, work: impl FnOnce() -> T) -> T {
-    let style = ProgressStyle::with_template("{elapsed_precise} {wide_bar} hour {pos} of {len}").expect("a fixed text");
+    let style =
+        ProgressStyle::with_template("{elapsed_precise} {wide_bar} hour {pos} of {len}, {msg}").expect("a fixed text");
     let bar = ProgressBar::new(end.as_hours() as u64).with_style(style);
     let (working, ended) = channel::<()>();
     std::thread::scope(|scope| {
@@ -238,8 +239,10 @@ fn showing_progress<T>(progress: &Progress, end: Time, work: impl FnOnce() -> T)
             let pause = Duration::from_millis(if bar.is_hidden() { 30_000 } else { 200 });
             while ended.recv_timeout(pause) == Err(RecvTimeoutError::Timeout) {
                 bar.set_position(progress.reached().as_hours() as u64);
+                bar.set_message(format!("{:.0}% of events", 100.0 * progress.played()));
                 if bar.is_hidden() {
-                    eprintln!("hour {} of {:.0}, after {} s", bar.position(), end.as_hours(), bar.elapsed().as_secs());
+                    let (hour, seconds) = (bar.position(), bar.elapsed().as_secs());
+                    eprintln!("hour {hour} of {:.0}, {}, after {seconds} s", end.as_hours(), bar.message());
                 }
             }
             bar.finish_and_clear();

@@ -1,7 +1,7 @@
 //! How a scenario is played.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed};
 
 use floodline_replica::Policy;
 use rayon::prelude::*;
@@ -60,6 +60,9 @@ impl Settings {
 #[derive(Default)]
 pub struct Progress {
     reached: AtomicI64,
+    /// The scenario's events, and how many have been started.
+    pub(crate) events: AtomicU64,
+    pub(crate) played: AtomicU64,
     interrupted: AtomicBool,
 }
 
@@ -67,6 +70,11 @@ impl Progress {
     /// The time that the slowest camp has reached.
     pub fn reached(&self) -> Time {
         Time(self.reached.load(Relaxed))
+    }
+
+    /// Of the scenario's events, from 0 to 1. While people write, this is the better guide to how long is left.
+    pub fn played(&self) -> f64 {
+        (self.played.load(Relaxed) as f64 / self.events.load(Relaxed).max(1) as f64).min(1.0)
     }
 
     pub(crate) fn reach(&self, time: Time) {

@@ -18,7 +18,7 @@ mod station;
 mod watches;
 
 use std::collections::{BTreeSet, VecDeque};
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use floodline_api::{DeviceId, RecordId, Request, Response};
 use floodline_disk::Disk;
@@ -82,6 +82,7 @@ impl Valley {
             cues[device].push_back(Cue { t: event.t, op: event.op, watch: None });
             Ok(())
         })?;
+        settings.progress.events.store(cues.iter().map(|cues| cues.len() as u64).sum(), Relaxed);
         let watches = watches::choose(scenario, &geography, &mut cues, settings.samples)?;
         let (founding, existing) = founder.finish()?;
         existing.into_iter().for_each(|(label, id)| labels.known(&label).decide(Some(id)));

@@ -1,6 +1,7 @@
 //! Plays the scenario's events as a person would: look first, then write, and try again for a while.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::atomic::Ordering::Relaxed;
 
 use floodline_api::{Create, DeviceId, Edit, Reading, RecordId, Refusal, Reply, Request, Response, Search, UpdateId};
 
@@ -57,6 +58,7 @@ impl<'a> Island<'a> {
         let mut any = false;
         while let Some(cue) = self.stations[slot].people.cues.pop_front_if(|cue| cue.t <= now) {
             any = true;
+            self.stage.settings.progress.played.fetch_add(1, Relaxed);
             let made = self.label_made_by(&cue.op);
             let people = &mut self.stations[slot].people;
             people.count += 1;

@@ -169,16 +169,17 @@ impl SimDisk {
         }
     }
 
-    /// Keeps what a real device's repair keeps.
+    /// Does what a real device's repair does. Like a fault, it is not reported as a commit.
     pub fn repair_if_found_damaged(&self) {
-        let state = &mut *self.state.lock();
-        if std::mem::take(&mut state.found_damaged) {
-            let damaged = std::mem::take(&mut state.image);
+        if self.state.lock().found_damaged {
+            let (damaged, mut fresh) = (self.image(), Self::new(u64::MAX, self.values.clone()));
             for table in IRREPLACEABLE {
                 for (key, cell) in damaged.rows(table, &[]).filter(|(_, cell)| matches!(cell, Cell::Value(_))) {
-                    state.image.set(table, key, Some(cell.clone()));
+                    fresh.change(table, key, cell.clone());
                 }
             }
+            floodline_replica::salvage(&mut fresh);
+            self.restore(std::mem::take(&mut fresh.state.lock().image));
         }
     }
 
