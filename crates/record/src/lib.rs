@@ -3,6 +3,7 @@
 //! Nothing here knows of devices meeting, disks or clocks.
 
 mod columns;
+mod compact;
 mod id;
 mod merge;
 mod pack;

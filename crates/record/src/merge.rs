@@ -67,6 +67,7 @@ pub struct Record {
     pub latest: (Timestamp, UpdateId),
     /// The earliest timestamp. One from before the create shows that some writer's clock was wrong.
     pub earliest: Timestamp,
+    #[serde(with = "crate::compact")]
     pub fields: BTreeMap<Box<str>, Field>,
 }
 

@@ -130,7 +130,7 @@ impl Replica {
     /// `seed` must be fresh randomness at every start.
     pub fn open(
         enrolment: Enrolment,
-        mut disk: Box<dyn Disk>,
+        disk: Box<dyn Disk>,
         options: Options,
         seed: [u8; 32],
         now: Now,
@@ -151,7 +151,7 @@ impl Replica {
             timers: Timers::default(),
             outbox: Outbox::open(&*disk, included),
             board: Board::open(&*disk, &mut roll),
-            index: Index::open(&mut *disk, &mut log, me.role, me.device, started),
+            index: Index::open(&*disk, &mut log, me.role, me.device),
             hold: Hold::open(&*disk, &log),
             waiting: Waiting::open(&*disk),
             answers: Answers::open(&*disk),
@@ -192,6 +192,7 @@ impl Replica {
 
     fn start(&mut self) {
         self.announce_self();
+        self.fold_soon();
         if self.me.role.is_vehicle() {
             self.attach(Some(LOCAL));
             self.took_office();
@@ -290,6 +291,10 @@ impl Replica {
                 self.note_view_moved();
                 self.review_past();
             }
+            Timer::Fold => {
+                self.index.fold_some(&mut *self.disk, &self.log, self.now);
+                self.fold_soon();
+            }
             Timer::Seal => self.seal_all(),
             Timer::PublishHoldings => self.publish_holdings(),
             Timer::PublishAsks => self.publish_asks(),
@@ -299,6 +304,13 @@ impl Replica {
             Timer::Offer => {}
             Timer::MakeRoom => self.make_room(),
             Timer::Tidy => self.tidy(),
+        }
+    }
+
+    /// The pause between steps is when the host serves its clients.
+    fn fold_soon(&mut self) {
+        if self.index.has_work() {
+            self.timers.set(Timer::Fold, self.now + Millis(1));
         }
     }
 

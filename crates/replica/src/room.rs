@@ -25,9 +25,9 @@ const LOW: u64 = 28;
 /// A device is full below the first of these, and until it is above the second again.
 const FULL: (u64, u64) = (22, 26);
 /// The shares of a small device's disk that what it could get again may take.
-const SLICES_SHARE: u64 = 24;
-const RECORDS_SHARE: u64 = 24;
-const NAMES_SHARE: u64 = 14;
+const SLICES_SHARE: u64 = 22;
+const RECORDS_SHARE: u64 = 22;
+const NAMES_SHARE: u64 = 20;
 
 impl Replica {
     fn share(&self, percent: u64) -> u64 {
@@ -126,7 +126,7 @@ impl Replica {
             // Members whose pockets are behind would have to be sent copies of everything once the floor passed them.
             self.refresh_guests(true);
             let end = self.log.prefix(bytes, |item| item.sealed, |item| self.is_safe_elsewhere(item.span, role));
-            self.index.save(&mut *self.disk, self.log.vector(), now);
+            self.index.fold_all(&mut *self.disk, &self.log, now);
             self.log.drop_before(&mut *self.disk, end);
         }
         if let Some(bytes) = allowed(self, Table::Records, RECORDS_SHARE) {
@@ -134,7 +134,7 @@ impl Replica {
             self.index.trim(&mut *self.disk, &self.log, bytes, local, now);
         }
         if let Some(bytes) = allowed(self, Table::Names, NAMES_SHARE) {
-            self.index.trim_names(&mut *self.disk, &self.log, bytes, now);
+            self.index.trim_names(&mut *self.disk, bytes);
         }
         self.drop_relieved_waiting();
     }

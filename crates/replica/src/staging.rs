@@ -220,14 +220,14 @@ impl Staging {
 
     fn fill_log(&self, disk: &mut dyn Disk, role: Role, device: DeviceId) {
         let mut log = Log::open(disk);
-        let mut index = Index::open(disk, &mut log, role, device, Millis(0));
+        let mut index = Index::open(disk, &mut log, role, device);
         for part in &self.parts {
             let new =
                 log.add_slice(disk, &part.slice, &part.sealed).expect("batches are in the order of their numbers");
             index.merge(disk, &log, &new, Millis(0));
+            index.fold_all(disk, &log, Millis(0));
             commit(disk);
         }
-        index.save(disk, log.vector(), Millis(0));
     }
 
     /// Writes and commits the rows that every shelter has alike, so that they can be copied or shared.
@@ -267,9 +267,9 @@ impl Staging {
     fn fill_keeper(&self, device: &Enrolment, disk: &mut dyn Disk) {
         let claims = &device.certificate.claims;
         let mut log = Log::open(disk);
-        let mut index = Index::open(disk, &mut log, claims.role, claims.device, Millis(0));
+        let mut index = Index::open(disk, &mut log, claims.role, claims.device);
         log.skip_to(disk, self.base.clone());
-        index.start_over(disk, &log, Millis(0));
+        index.start_over(disk, &log);
         let is_local = |part: &&Part| {
             device.fleet.members.get(&part.author()).is_some_and(|author| author.claims.camp == claims.camp)
         };

@@ -19,6 +19,8 @@ pub(crate) enum Timer {
     Resubscribe,
     /// The log has grown, so things that were waiting for it may go ahead.
     Review,
+    /// Fold a few more updates into the index.
+    Fold,
     Seal,
     PublishHoldings,
     PublishAsks,

@@ -219,7 +219,7 @@ impl Replica {
         if following.is_some_and(|following| following.may_skip) && !self.log.vector().covers(&base.vector) {
             self.note_confirmed(id, &base.vector)?;
             self.log.skip_to(&mut *self.disk, base);
-            self.index.start_over(&mut *self.disk, &self.log, self.now);
+            self.index.start_over(&mut *self.disk, &self.log);
             self.restart_subscriptions();
             self.log_grew(&[]);
         }

@@ -220,6 +220,7 @@ impl Replica {
     /// Everything that follows from the log having gained these updates.
     pub(crate) fn log_grew(&mut self, new: &[&Update]) {
         self.index.merge(&mut *self.disk, &self.log, new, self.now);
+        self.fold_soon();
         self.feed_watchers(new);
         self.timers.set(Timer::Review, self.now);
         if !self.has_room_to_spare() || new.len() > 1 {

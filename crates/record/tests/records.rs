@@ -1,0 +1,185 @@
+use floodline_record::*;
+use proptest::prelude::*;
+use serde_json::{Value, json};
+
+const RECORD: RecordId = id(0, 1);
+
+const fn id(device: u32, seq: u32) -> UpdateId {
+    UpdateId { writer: Writer { device: DeviceId(device), incarnation: 7 }, seq }
+}
+
+fn set(field: &str, value: Value) -> Draft {
+    Draft { set: [(field.into(), value)].into(), ..Draft::default() }
+}
+
+fn add(field: &str, amount: i64) -> Draft {
+    Draft { add: [(field.into(), amount)].into(), ..Draft::default() }
+}
+
+fn unset(field: &str) -> Draft {
+    Draft { unset: vec![field.into()], ..Draft::default() }
+}
+
+fn edit(by: UpdateId, draft: Draft, seen: &Record) -> Update {
+    draft.into_update(by, Timestamp(0), Target::Edit(RECORD), seen).unwrap().0
+}
+
+fn merged<'a>(mut record: Record, updates: impl IntoIterator<Item = &'a Update>) -> Record {
+    updates.into_iter().for_each(|update| record.apply(update));
+    record
+}
+
+fn created(draft: Draft) -> Record {
+    let target = Target::Create { kind: Kind::Supply, about: None };
+    merged(Record::default(), [&draft.into_update(RECORD, Timestamp(0), target, &Record::default()).unwrap().0])
+}
+
+#[test]
+fn concurrent_values_stay_until_an_edit_has_seen_them() {
+    let start = created(set("status", json!("missing")));
+    let alive = edit(id(1, 1), set("status", json!("alive")), &start);
+    let injured = edit(id(2, 1), set("status", json!("injured")), &start);
+    let both = merged(start.clone(), [&alive, &injured]);
+    assert_eq!(both, merged(start, [&injured, &alive]));
+    assert_eq!(both.fields["status"].values.len(), 2);
+
+    let half_seen = Draft { seen: Some(vec![alive.id]), ..set("status", json!("reunited")) };
+    let after = merged(both.clone(), [&edit(id(3, 1), half_seen, &both)]);
+    assert_eq!(after.fields["status"].values.iter().map(|value| value.by).collect::<Vec<_>>(), [injured.id, id(3, 1)]);
+
+    let after = merged(both.clone(), [&edit(id(3, 1), set("status", json!("reunited")), &both)]);
+    assert_eq!(after.fields["status"].values.len(), 1);
+}
+
+#[test]
+fn a_stocktake_replaces_only_the_amounts_that_it_saw() {
+    let start = created(set("quantity", json!(100)));
+    let seen = merged(start.clone(), [&edit(id(1, 1), add("quantity", -10), &start)]);
+    let stocktake = edit(id(1, 2), set("quantity", json!(80)), &seen);
+    let unseen = edit(id(2, 1), add("quantity", -5), &start);
+    let field = &merged(seen, [&stocktake, &unseen]).fields["quantity"];
+    assert_eq!(field.count(&field.values[0]), Some(75));
+}
+
+#[test]
+fn a_removal_does_not_hide_a_concurrent_value() {
+    let start = created(set("guest/1", json!({"name": "Ana", "bed": 1})));
+    let out = edit(id(1, 1), unset("guest/1"), &start);
+    assert!(merged(start.clone(), [&out]).fields["guest/1"].is_gone());
+    let moved = edit(id(2, 1), set("guest/1", json!({"name": "Ana", "bed": 2})), &start);
+    let record = merged(start, [&out, &moved]);
+    assert_eq!(record.fields["guest/1"].values[1].slot, Slot::Removed);
+    assert_eq!(record.names().collect::<Vec<_>>(), [("guest/1", "Ana".to_string())]);
+}
+
+#[test]
+fn a_record_does_not_grow_with_its_edits() {
+    let mut record = created(set("status", json!("missing")));
+    for device in 1..=100_000 {
+        record.apply(&edit(id(device, 1), set("status", json!("alive")), &record));
+        record.apply(&edit(id(device, 2), add("quantity", 1), &record));
+    }
+    assert!(postcard::to_stdvec(&record).unwrap().len() < 100);
+}
+
+#[test]
+fn prose_goes_in_the_body_and_a_name_stays_in_the_summary() {
+    let draft = set("guest/1", json!({"name": "Ana Ruiz", "needs": "insulin ".repeat(40)}));
+    let (update, body) = draft.into_update(id(1, 1), Timestamp(0), Target::Edit(RECORD), &Record::default()).unwrap();
+    assert_eq!(update.names().collect::<Vec<_>>(), [("guest/1", "Ana Ruiz".to_string())]);
+    assert!(update.matches(body.as_ref()));
+    assert!(!update.matches(Some(&Body(vec![Json::new(&json!("something else"))]))));
+}
+
+#[test]
+fn bad_writes_are_refused() {
+    let refusal = |draft: Draft| {
+        draft
+            .into_update(id(1, 1), Timestamp(0), Target::Edit(RECORD), &created(set("item", json!("rice"))))
+            .unwrap_err()
+    };
+    assert_eq!(refusal(Draft::default()), BadWrite::Empty);
+    assert_eq!(refusal(set("a\nb", json!(1))), BadWrite::FieldName);
+    assert_eq!(refusal(add("item", 1)), BadWrite::NotACount("item".into()));
+    assert_eq!(refusal(Draft { unset: vec!["a".into()], ..add("a", 1) }), BadWrite::Twice("a".into()));
+    assert!(matches!(refusal(set("a", json!("x".repeat(MAX_WRITE_BYTES)))), BadWrite::TooLarge(_)));
+}
+
+fn any_value() -> impl Strategy<Value = Value> {
+    let leaf = prop_oneof![
+        Just(Value::Null),
+        any::<i64>().prop_map(Value::from),
+        any::<u64>().prop_map(Value::from),
+        any::<f64>().prop_map(Value::from),
+        ".{0,60}".prop_map(Value::from),
+        r#"[0-9"\\:\x00-\x07a]{0,8}"#.prop_map(Value::from),
+    ];
+    leaf.prop_recursive(2, 8, 3, |inner| {
+        prop_oneof![
+            prop::collection::vec(inner.clone(), 0..3).prop_map(Value::from),
+            prop::collection::btree_map(".{0,4}", inner, 0..3).prop_map(|map| json!(map)),
+        ]
+    })
+}
+
+fn any_draft(fields: &'static str) -> impl Strategy<Value = Draft> {
+    (fields, any_value(), any::<i64>(), 0..3).prop_map(|(field, value, amount, which)| match which {
+        0 => set(&field, value),
+        1 => add(&field, amount),
+        _ => unset(&field),
+    })
+}
+
+proptest! {
+    #[test]
+    fn any_updates_come_back_from_a_pack(
+        writes in prop::collection::vec((0..4_u32, 1..u32::MAX, any::<i64>(), 0..3, any_draft(r#"name|[a-c0-9"/\\é:]{1,24}"#)), 0..24),
+    ) {
+        let (mut record, mut updates) = (Record::default(), Vec::new());
+        for (device, seq, at, target, draft) in writes {
+            let about = Some(About { record: id(device, 3), seen: seq % 2 == 0 }).filter(|_| target == 1);
+            let target = if target == 0 { Target::Edit(id(1, seq)) } else { Target::Create { kind: Kind::Roster, about } };
+            if let Ok((update, _)) = draft.into_update(id(device, seq), Timestamp(at), target, &record) {
+                record.apply(&update);
+                updates.push(update);
+            }
+        }
+        prop_assert_eq!(unpack(&pack(updates.iter())), Ok(updates));
+        prop_assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&record).unwrap()), Ok(record));
+    }
+
+    #[test]
+    fn damaged_columns_never_panic(draft in any_draft("[a-c]{1,3}"), damage in prop::collection::vec(any::<(usize, u8)>(), 1..4)) {
+        let packed = pack([edit(id(1, 1), draft, &Record::default())].iter());
+        let mut columns = inflate(&packed, 1 << 20).unwrap();
+        let length = columns.len();
+        damage.into_iter().for_each(|(at, byte)| columns[at % length] = byte);
+        if let Ok(updates) = unpack(&zstd::bulk::compress(&columns, 1).unwrap()) {
+            prop_assert!(updates.iter().all(Update::is_well_formed));
+        }
+    }
+
+    /// Three devices edit and sync in any pattern, each hearing updates in an order of its own.
+    #[test]
+    fn devices_that_have_the_same_updates_agree(steps in prop::collection::vec((0..3_usize, 0..3_usize, any_draft("[ab]")), 0..30)) {
+        let mut logs: [Vec<Update>; 3] = Default::default();
+        let sync = |logs: &mut [Vec<Update>; 3], from: usize, to: usize| {
+            let new: Vec<_> = logs[from].iter().filter(|update| !logs[to].contains(update)).cloned().collect();
+            logs[to].extend(new);
+        };
+        for ((from, to, draft), seq) in steps.into_iter().zip(1..) {
+            let seen = merged(Record::default(), &logs[from]);
+            let update = draft.into_update(id(from as u32 + 1, seq), Timestamp(-i64::from(seq)), Target::Edit(RECORD), &seen);
+            logs[from].extend(update.map(|(update, _)| update));
+            sync(&mut logs, from, to);
+        }
+        [(0, 1), (1, 2), (2, 0), (0, 1)].into_iter().for_each(|(from, to)| sync(&mut logs, from, to));
+        let [a, b, c] = logs.map(|log| merged(Record::default(), &log));
+        prop_assert!(a == b && b == c);
+    }
+}
+
+#[test]
+fn a_compression_bomb_is_refused() {
+    assert_eq!(unpack(&zstd::bulk::compress(&vec![0; 64 << 20], 1).unwrap()), Err(Malformed));
+}

@@ -1,0 +1,180 @@
+//! Every record's merged summaries, and the names in them. It is derived from the log.
+//!
+//! A shelter's index is complete. A handheld keeper's has what fits, and a vehicle's only what its own
+//! crew has written. A record that is present is always exact: it has every update that the log has had.
+
+mod records;
+
+use std::collections::BTreeSet;
+
+use floodline_disk::Disk;
+use floodline_fleet::Role;
+use floodline_names::{Mention, NameIndex};
+use floodline_record::{DeviceId, Kind, Record, RecordId, Update};
+use serde::{Deserialize, Serialize};
+
+use self::records::Records;
+use crate::Millis;
+use crate::log::Log;
+
+/// With more updates than this in memory, on a shelter and on anything else, a device stops to fold them.
+const MAX_BACKLOG: (usize, usize) = (100_000, 6_000);
+const MAX_ABOUT_DEPTH: usize = 8;
+
+/// A search result. Without its record it is only a lead.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Match {
+    pub record: RecordId,
+    pub field: String,
+    pub name: String,
+    pub score: f32,
+    pub copy: Option<Record>,
+}
+
+pub(crate) struct Index {
+    role: Role,
+    records: Records,
+    /// On disk as of the batch that the records are folding.
+    names: NameIndex,
+}
+
+impl Index {
+    pub fn open(disk: &dyn Disk, log: &mut Log, role: Role, device: DeviceId) -> Self {
+        let (records, recent) = Records::open(disk, log, role, device);
+        let mut index = Self { role, records, names: NameIndex::open(disk) };
+        recent.iter().for_each(|update| index.gather(log, update));
+        index
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.role == Role::Shelter
+    }
+
+    fn gather(&mut self, log: &Log, update: &Update) {
+        self.records.gather(log, update);
+        if !self.role.is_vehicle() {
+            for (field, name) in update.names() {
+                self.names.add(Mention { record: update.record(), field: field.into(), name });
+            }
+        }
+    }
+
+    /// `updates` are all that the log has gained since the last call.
+    pub fn merge(&mut self, disk: &mut dyn Disk, log: &Log, updates: &[&Update], now: Millis) {
+        updates.iter().for_each(|update| self.gather(log, update));
+        if self.records.backlog() > if self.is_complete() { MAX_BACKLOG.0 } else { MAX_BACKLOG.1 } {
+            self.fold_all(disk, log, now);
+        }
+    }
+
+    /// Whether `fold_some` should be called soon.
+    pub fn has_work(&self) -> bool {
+        self.records.has_work()
+    }
+
+    pub fn fold_some(&mut self, disk: &mut dyn Disk, log: &Log, now: Millis) {
+        if self.records.is_between_batches() {
+            self.names.flush(disk);
+            self.records.begin_batch(disk, log.vector());
+        }
+        self.records.step(disk, now);
+    }
+
+    /// Afterwards the index needs nothing of what the log now has.
+    pub fn fold_all(&mut self, disk: &mut dyn Disk, log: &Log, now: Millis) {
+        while !self.records.is_as_of(log.vector()) {
+            self.fold_some(disk, log, now);
+        }
+    }
+
+    pub fn get(&self, disk: &dyn Disk, id: RecordId) -> Option<Record> {
+        self.records.get(disk, id)
+    }
+
+    /// The record, if it may be shown: that takes the record that it is about as well.
+    pub fn showable(&self, disk: &dyn Disk, id: RecordId) -> Option<Record> {
+        let record = self.get(disk, id)?;
+        (self.is_complete() || self.subjects(disk, &record).is_some()).then_some(record)
+    }
+
+    /// The record that this one is about, if its writer had seen it, and so on. Nothing if one is not here.
+    pub fn subjects(&self, disk: &dyn Disk, record: &Record) -> Option<Vec<(RecordId, Record)>> {
+        let seen = |record: &Record| record.origin?.about.filter(|about| about.seen).map(|about| about.record);
+        let (mut subjects, mut next) = (Vec::new(), seen(record));
+        while let Some(id) = next.filter(|_| subjects.len() < MAX_ABOUT_DEPTH) {
+            let subject = self.get(disk, id)?;
+            next = seen(&subject);
+            subjects.push((id, subject));
+        }
+        Some(subjects)
+    }
+
+    /// Whether the log has had no update to this record, as far as can be told.
+    pub fn has_had_nothing_of(&self, log: &Log, id: RecordId) -> bool {
+        !log.is_early(id) && (self.is_complete() || !log.heads().has(id))
+    }
+
+    /// Takes in records that are exact as of the log's vector.
+    pub fn adopt(&mut self, disk: &mut dyn Disk, log: &Log, records: Vec<(RecordId, Record)>, now: Millis) {
+        self.fold_all(disk, log, now);
+        for (id, record) in records {
+            for (field, name) in record.names().filter(|_| !self.role.is_vehicle()) {
+                self.names.add(Mention { record: id, field: field.into(), name });
+            }
+            self.records.adopt(disk, id, record, now);
+        }
+        self.names.flush(disk);
+    }
+
+    /// The log has skipped ahead, so no record is exact any more. The names stay, as leads.
+    pub fn start_over(&mut self, disk: &mut dyn Disk, log: &Log) {
+        self.records.clear(disk, log);
+        self.names.flush(disk);
+    }
+
+    pub fn trim(&mut self, disk: &mut dyn Disk, log: &Log, bytes: u64, local: impl Fn(RecordId) -> bool, now: Millis) {
+        self.fold_all(disk, log, now);
+        self.records.trim(disk, bytes, local);
+    }
+
+    pub fn trim_names(&mut self, disk: &mut dyn Disk, bytes: u64) {
+        self.names.trim(disk, bytes);
+    }
+
+    pub fn search(&self, disk: &dyn Disk, query: &str, limit: usize) -> Vec<Match> {
+        let mut asked = limit + limit / 2 + 8;
+        loop {
+            let mentions = self.names.search(disk, query, asked);
+            let exhausted = mentions.len() < asked || asked > 16 * limit + 256;
+            let mut seen = BTreeSet::new();
+            let current = mentions.into_iter().filter_map(|(Mention { record, field, name }, score)| {
+                let copy = self.showable(disk, record).map(|copy| headline(copy, &field));
+                let holds = copy.as_ref().is_none_or(|copy| copy.names_in(&field).any(|held| held == name));
+                (holds && seen.insert((record, field.clone()))).then_some(Match { record, field, name, score, copy })
+            });
+            let matches: Vec<_> = current.take(limit).collect();
+            if exhausted || matches.len() == limit {
+                return matches;
+            }
+            asked *= 4;
+        }
+    }
+
+    /// A page of records, and where the next one starts.
+    pub fn list(
+        &self,
+        disk: &dyn Disk,
+        kind: Kind,
+        after: Option<RecordId>,
+        limit: usize,
+    ) -> (Vec<(RecordId, Record)>, Option<RecordId>) {
+        let (ids, next) = self.records.page(disk, kind, after, limit);
+        (ids.into_iter().filter_map(|id| Some((id, self.showable(disk, id)?))).collect(), next)
+    }
+}
+
+/// The record without the guests other than the one in `field`.
+pub(crate) fn headline(mut record: Record, field: &str) -> Record {
+    record.fields.retain(|name, _| **name == *field || !name.starts_with("guest/"));
+    record
+}

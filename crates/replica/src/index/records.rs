@@ -1,0 +1,217 @@
+//! The table of records, into which updates are folded a few rows at a time.
+//!
+//! One pass can bring half a million summaries. They are readable at once, from memory, and reach their
+//! rows in steps short enough that no client waits long. What was not folded is read from the log again at a start.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use floodline_disk::{Disk, Table};
+use floodline_fleet::Role;
+use floodline_record::{DeviceId, Kind, Origin, Record, RecordId, Target, Update};
+use serde::{Deserialize, Serialize};
+
+use crate::Millis;
+use crate::log::Log;
+use crate::rows::{Rows, decode};
+use crate::vector::Vector;
+
+const PROGRESS: &[u8] = b"folded";
+const UNKNOWABLE: &[u8] = b"unknowable";
+/// Updates gather until there are this many, so that a busy record is not rewritten at every edit.
+const GATHER: usize = 512;
+const ROWS_A_STEP: usize = 96;
+/// A page of a list ends after this many rows, found or not, so that it never takes long.
+const MAX_LIST_SCAN: usize = 20_000;
+
+/// The hour of the last change, on this device's steady clock, and then the record.
+type Row = (u32, Record);
+type Batch = BTreeMap<RecordId, Vec<Update>>;
+
+/// Rows up to and including `through` are as of `to`, and the rest as of `from`.
+#[derive(Default, Serialize, Deserialize)]
+struct Progress {
+    from: Vector,
+    to: Vector,
+    through: Option<RecordId>,
+}
+
+pub(super) struct Records {
+    role: Role,
+    device: DeviceId,
+    progress: Progress,
+    /// What is left of the updates between `from` and `to`, and all that are beyond `to`.
+    folding: Batch,
+    gathered: Batch,
+    gathered_count: usize,
+    /// Records to which an edit came before the create. Their first row is started by an edit.
+    early: BTreeSet<RecordId>,
+    /// Those with such an edit in a part of the log that was skipped.
+    unknowable: BTreeSet<RecordId>,
+}
+
+fn hour(now: Millis) -> u32 {
+    (now.0 / Millis::hours(1).0) as u32
+}
+
+impl Records {
+    /// Also returns the updates that have come since the present batch was begun.
+    pub fn open(disk: &dyn Disk, log: &mut Log, role: Role, device: DeviceId) -> (Self, Vec<Update>) {
+        let progress: Progress = disk.load(Table::State, PROGRESS).unwrap_or_default();
+        let recent = log.since(disk, &progress.to, |_| true);
+        let mut folding = Batch::new();
+        if progress.from != progress.to {
+            let is_recent: BTreeSet<_> = recent.iter().map(|update| update.id).collect();
+            let unfolded =
+                |update: &Update| Some(update.record()) > progress.through && !is_recent.contains(&update.id);
+            for update in log.since(disk, &progress.from, unfolded) {
+                folding.entry(update.record()).or_default().push(update);
+            }
+        }
+        let unknowable = disk.load(Table::State, UNKNOWABLE).unwrap_or_default();
+        let early = log.early().clone();
+        (Self { role, device, progress, folding, gathered: Batch::new(), gathered_count: 0, early, unknowable }, recent)
+    }
+
+    pub fn gather(&mut self, log: &Log, update: &Update) {
+        let id = update.record();
+        self.early.extend(log.is_early(id).then_some(id));
+        self.gathered.entry(id).or_default().push(update.clone());
+        self.gathered_count += 1;
+    }
+
+    pub fn backlog(&self) -> usize {
+        self.folding.len() + self.gathered_count
+    }
+
+    pub fn is_between_batches(&self) -> bool {
+        self.progress.from == self.progress.to
+    }
+
+    pub fn is_as_of(&self, vector: &Vector) -> bool {
+        self.progress.from == *vector
+    }
+
+    pub fn has_work(&self) -> bool {
+        !self.is_between_batches() || self.gathered_count >= GATHER
+    }
+
+    /// Merges `updates` into a record's row. A record whose past is not here stays absent.
+    fn merged(&self, id: RecordId, row: Option<Record>, updates: Option<&Vec<Update>>) -> Option<Record> {
+        let Some(updates) = updates else { return row };
+        let starts = if self.role == Role::Shelter {
+            true
+        } else if self.early.contains(&id) {
+            !self.unknowable.contains(&id)
+        } else {
+            updates[0].is_create() && (!self.role.is_vehicle() || id.writer.device == self.device)
+        };
+        let mut record = row.or_else(|| starts.then(Record::default))?;
+        updates.iter().for_each(|update| record.apply(update));
+        Some(record)
+    }
+
+    fn row(disk: &dyn Disk, id: RecordId) -> Option<Record> {
+        disk.load::<Row>(Table::Records, &id.to_key()).map(|(_, record)| record)
+    }
+
+    pub fn get(&self, disk: &dyn Disk, id: RecordId) -> Option<Record> {
+        self.merged(id, self.merged(id, Self::row(disk, id), self.folding.get(&id)), self.gathered.get(&id))
+    }
+
+    /// Starts on what has gathered. `vector` is the log's.
+    pub fn begin_batch(&mut self, disk: &mut dyn Disk, vector: &Vector) {
+        assert!(self.is_between_batches() && self.folding.is_empty());
+        (self.folding, self.gathered_count) = (std::mem::take(&mut self.gathered), 0);
+        self.progress.to = vector.clone();
+        disk.save(Table::State, PROGRESS, &self.progress);
+    }
+
+    /// Folds a few rows, in key order, which the disk likes.
+    pub fn step(&mut self, disk: &mut dyn Disk, now: Millis) {
+        let mut effort = 0;
+        while effort < 4 * ROWS_A_STEP
+            && let Some((id, updates)) = self.folding.pop_first()
+        {
+            let is_new = updates[0].is_create() && !self.early.contains(&id);
+            let row = if is_new { None } else { Self::row(disk, id) };
+            effort += 1;
+            if let Some(record) = self.merged(id, row, Some(&updates)) {
+                effort += 3 + record.fields.len() / 16;
+                disk.save(Table::Records, &id.to_key(), &(hour(now), record));
+            }
+            self.progress.through = Some(id);
+        }
+        if self.folding.is_empty() {
+            (self.progress.from, self.progress.through) = (self.progress.to.clone(), None);
+        }
+        disk.save(Table::State, PROGRESS, &self.progress);
+    }
+
+    /// Puts in a record that is exact as of the log's vector. Nothing may be left to fold.
+    pub fn adopt(&mut self, disk: &mut dyn Disk, id: RecordId, record: Record, now: Millis) {
+        assert_eq!(self.backlog(), 0);
+        disk.save(Table::Records, &id.to_key(), &(hour(now), record));
+    }
+
+    pub fn clear(&mut self, disk: &mut dyn Disk, log: &Log) {
+        (self.folding, self.gathered, self.gathered_count) = Default::default();
+        (self.early, self.unknowable) = (log.early().clone(), log.early().clone());
+        self.progress = Progress { from: log.vector().clone(), to: log.vector().clone(), through: None };
+        disk.clear(Table::Records, &[]);
+        disk.save(Table::State, UNKNOWABLE, &self.unknowable);
+        disk.save(Table::State, PROGRESS, &self.progress);
+    }
+
+    /// Forgets the records that have been quiet for longest, until the rest take `bytes`.
+    /// Those that are `local` have half of that to themselves.
+    pub fn trim(&mut self, disk: &mut dyn Disk, bytes: u64, local: impl Fn(RecordId) -> bool) {
+        let mut rows = Vec::new();
+        disk.scan(Table::Records, &[], &mut |key, value| {
+            // An early record that was forgotten would be started afresh by its next update.
+            if let (Some(id), Some(hour)) = (RecordId::from_key(key), decode::<u32>(value))
+                && !self.early.contains(&id)
+            {
+                rows.push((hour, id, (key.len() + value.len()) as u32));
+            }
+            true
+        });
+        rows.sort_unstable_by(|a, b| b.cmp(a));
+        let mut kept = 0;
+        let mut fits = |size: u32, limit| {
+            let fits = kept + u64::from(size) <= limit;
+            kept += if fits { u64::from(size) } else { 0 };
+            fits
+        };
+        rows.retain(|&(_, id, size)| !(local(id) && fits(size, bytes / 2)));
+        rows.retain(|&(_, _, size)| !fits(size, bytes));
+        rows.iter().for_each(|(_, id, _)| disk.delete(Table::Records, &id.to_key()));
+    }
+
+    /// Up to `limit` records of one kind, in order, and the id to go on from if there may be more.
+    pub fn page(
+        &self,
+        disk: &dyn Disk,
+        wanted: Kind,
+        after: Option<RecordId>,
+        limit: usize,
+    ) -> (Vec<RecordId>, Option<RecordId>) {
+        let (mut ids, mut scanned, mut next) = (BTreeSet::new(), 0, None);
+        disk.scan(Table::Records, &after.unwrap_or_default().to_key(), &mut |key, value| {
+            let id = RecordId::from_key(key);
+            let origin = decode(value).and_then(|(_, origin): (u32, Option<Origin>)| origin);
+            ids.extend(id.filter(|_| id > after && origin.is_some_and(|origin| origin.kind == wanted)));
+            scanned += 1;
+            next = id.filter(|_| ids.len() >= limit || scanned >= MAX_LIST_SCAN);
+            next.is_none()
+        });
+        let unfolded = self.folding.values().chain(self.gathered.values()).flatten();
+        let created = unfolded.filter(|update| matches!(update.target, Target::Create { kind, .. } if kind == wanted));
+        ids.extend(
+            created.map(|update| update.id).filter(|&id| Some(id) > after && next.is_none_or(|next| id <= next)),
+        );
+        if ids.len() > limit {
+            next = ids.iter().nth(limit - 1).copied();
+        }
+        (ids.into_iter().take(limit).collect(), next)
+    }
+}
