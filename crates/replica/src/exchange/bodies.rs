@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use floodline_disk::Table;
 
+use super::pieces::Outgoing;
 use crate::cargo::{Hold, Provenance};
 use crate::link::message::{Bond, Load, Message, Offer, Trade, Urgency};
 use crate::roll::Fault;
@@ -119,6 +120,10 @@ impl Replica {
 
         let first = loading.last_offer.is_none();
         let mut room = if overdue { OVERDUE_BYTES } else { OFFER_BYTES.saturating_sub(loading.queued_bytes()) };
+        // An offer would overtake the summaries that are still to go, and be declined for want of them.
+        if !overdue && (exchange.outgoing.as_ref().is_some_and(Outgoing::is_slice) || self.next_item(id).is_some()) {
+            return self.timers.set(Timer::Offer, self.now + OFFER_EVERY);
+        }
         let mut offers = self.offers_for(id);
         let Some(exchange) = self.exchanges.get_mut(&id) else { return };
         let loading = &mut exchange.loading;

@@ -16,8 +16,15 @@ const MAX_PARTIAL_BYTES: usize = 1 << 20;
 const PIECE_BYTES: usize = FRAME_BYTES / 2;
 
 pub(super) struct Outgoing {
+    load: Load,
     bytes: Vec<u8>,
     offset: usize,
+}
+
+impl Outgoing {
+    pub fn is_slice(&self) -> bool {
+        matches!(self.load, Load::Slice(_))
+    }
 }
 
 #[derive(Clone)]
@@ -56,7 +63,7 @@ impl Replica {
     pub(super) fn start_load(&mut self, id: LinkId, load: Load, bytes: Vec<u8>, offset: u32) -> Option<Message> {
         let offset = if offset as usize >= bytes.len() { 0 } else { offset };
         let start = Some((load, bytes.len() as u32, offset));
-        self.exchanges.get_mut(&id)?.outgoing = Some(Outgoing { bytes, offset: offset as usize });
+        self.exchanges.get_mut(&id)?.outgoing = Some(Outgoing { load, bytes, offset: offset as usize });
         Some(Trade::Piece(Piece { start, bytes: self.cut_piece(id)? }).into())
     }
 
@@ -66,10 +73,10 @@ impl Replica {
 
     fn cut_piece(&mut self, id: LinkId) -> Option<Vec<u8>> {
         let slot = &mut self.exchanges.get_mut(&id)?.outgoing;
-        let Outgoing { bytes, offset } = slot.take()?;
+        let Outgoing { load, bytes, offset } = slot.take()?;
         let end = bytes.len().min(offset + PIECE_BYTES);
         let piece = bytes[offset..end].to_vec();
-        *slot = (end < bytes.len()).then_some(Outgoing { bytes, offset: end });
+        *slot = (end < bytes.len()).then_some(Outgoing { load, bytes, offset: end });
         Some(piece)
     }
 
