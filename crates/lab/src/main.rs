@@ -164,7 +164,7 @@ fn main() -> ExitCode {
             Recipe { seed, ..Recipe::default() }.scenario("brook").write(&out)
         }
         Command::Make { preset: Preset::Walkers, out, seed } => {
-            Recipe { seed, walkers: 2, ..Recipe::default() }.scenario("walkers").write(&out)
+            Recipe { seed, ..Recipe::walkers() }.scenario("walkers").write(&out)
         }
     };
     judged(done.map(|()| true))

@@ -74,7 +74,7 @@ fn a_seed_replays_a_run_on_any_number_of_threads() {
 
 #[test]
 fn walkers_alone_take_a_camps_writes_to_custody() {
-    let (summary, result) = play("sim", &Recipe { walkers: 2, ..brook() }.scenario("walkers"), &[]);
+    let (summary, result) = play("sim", &Recipe::walkers().scenario("walkers"), &[]);
     assert_everything_arrived(&summary, result.path());
 }
 

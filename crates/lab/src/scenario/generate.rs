@@ -65,6 +65,11 @@ struct Author<'a> {
 }
 
 impl Recipe {
+    /// Only three camps have a laptop, so every body must cross the whole valley, and the quiet is ten days.
+    pub fn walkers() -> Self {
+        Self { walkers: 2, end: Time::hours(288), ..Self::default() }
+    }
+
     pub fn scenario(&self, name: &str) -> Scenario {
         let heading = Heading {
             name: name.into(),
