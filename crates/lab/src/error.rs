@@ -15,6 +15,11 @@ pub enum LabError {
     Breakdown { device: String, at: Time, problem: String },
     #[error("{0}")]
     Setup(String),
+    #[error(
+        "cannot make a network namespace ({0}): this needs /dev/net/tun, the `ip` command, and either root or \
+         `unshare -Urn` in front of the command"
+    )]
+    NoNamespaces(String),
     #[error("interrupted")]
     Interrupted,
 }

@@ -26,9 +26,10 @@ pub struct Radio {
 struct Medium {
     radio: Radio,
     rng: ChaCha8Rng,
+    opened: Instant,
     open_until: Instant,
     busy_until: Instant,
-    bytes: u64,
+    bytes: Vec<u64>,
 }
 
 pub struct Air(Arc<Mutex<Medium>>);
@@ -43,7 +44,14 @@ impl Air {
     /// It starts out of range.
     pub fn between(one: &Network, other: &Network, radio: Radio, seed: u64) -> Self {
         let (now, rng) = (Instant::now(), ChaCha8Rng::seed_from_u64(seed));
-        let medium = Arc::new(Mutex::new(Medium { radio, rng, open_until: now, busy_until: now, bytes: 0 }));
+        let medium = Arc::new(Mutex::new(Medium {
+            radio,
+            rng,
+            opened: now,
+            open_until: now,
+            busy_until: now,
+            bytes: Vec::new(),
+        }));
         for (from, to) in [(one, other), (other, one)] {
             let (from, to, medium) = (from.radio.clone(), to.radio.clone(), Arc::downgrade(&medium));
             let (launch, in_flight) = channel::<Flight>();
@@ -65,7 +73,7 @@ impl Air {
     /// Returns the moment at which it opened.
     pub fn open_for(&self, span: Duration) -> Instant {
         let (mut medium, now) = (self.0.lock(), Instant::now());
-        (medium.open_until, medium.bytes) = (now + span, 0);
+        (medium.opened, medium.open_until, medium.bytes) = (now, now + span, Vec::new());
         now
     }
 
@@ -74,8 +82,8 @@ impl Air {
     }
 
     /// Since it last opened.
-    pub fn bytes(&self) -> u64 {
-        self.0.lock().bytes
+    pub fn bytes_by_second(&self) -> Vec<u64> {
+        self.0.lock().bytes.clone()
     }
 }
 
@@ -88,7 +96,10 @@ fn transmit(from: &SyncDevice, medium: &Weak<Mutex<Medium>>, launch: &Sender<Fli
         let ends = starts + Duration::from_secs_f64(bytes as f64 * 8.0 / medium.radio.bits_per_s);
         let (arrives, loss) = (ends + medium.radio.round_trip / 2, medium.radio.loss);
         if arrives <= medium.open_until {
-            (medium.busy_until, medium.bytes) = (ends, medium.bytes + bytes as u64);
+            let second = (starts - medium.opened).as_secs() as usize;
+            medium.bytes.resize(second + 1, 0);
+            medium.bytes[second] += bytes as u64;
+            medium.busy_until = ends;
             if !medium.rng.gen_bool(loss) {
                 let _ = launch.send((arrives, frame[..length].to_vec()));
             }

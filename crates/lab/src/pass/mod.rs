@@ -43,6 +43,8 @@ pub struct PassReport {
     pub room_bytes: u64,
     /// IP packets that it did carry, or lose.
     pub aired_bytes: u64,
+    /// The share of each second for which the air was busy.
+    pub busy: Vec<f64>,
     /// Summaries and bodies that were new to whoever received them.
     pub useful_bytes: u64,
     pub first_useful_s: Option<f64>,
@@ -64,6 +66,8 @@ impl fmt::Display for PassReport {
         }
         let (room, aired, useful) = (self.room_bytes, self.aired_bytes, self.useful_bytes);
         writeln!(f, "the pass had room for {room} bytes, and aired {aired}, with IP and TCP headers")?;
+        let busy: Vec<String> = self.busy.iter().map(|share| format!("{:.0}", 100.0 * share)).collect();
+        writeln!(f, "percent of each second that the air was busy: {}", busy.join(" "))?;
         write!(f, "{useful} were new summaries and bodies: {:.1}% of the pass", 100.0 * self.useful_share())
     }
 }
@@ -191,8 +195,14 @@ impl Pass {
             Ok((useful(&truck) + useful(&laptop), truck.neighbours.len()))
         };
         let (before, _) = received()?;
-        let mut report =
-            PassReport { room_bytes, aired_bytes: 0, useful_bytes: 0, first_useful_s: None, most_links: 0 };
+        let mut report = PassReport {
+            room_bytes,
+            aired_bytes: 0,
+            busy: Vec::new(),
+            useful_bytes: 0,
+            first_useful_s: None,
+            most_links: 0,
+        };
         let began = air.open_for(self.lasts);
         // A second more, for the devices to read what has reached their sockets.
         while began.elapsed() < self.lasts + Duration::from_secs(1) && !progress.is_interrupted() {
@@ -201,7 +211,8 @@ impl Pass {
             report.first_useful_s = report.first_useful_s.or((bytes > before).then(|| began.elapsed().as_secs_f64()));
             sleep(POLL);
         }
-        report.aired_bytes = air.bytes();
+        report.aired_bytes = air.bytes_by_second().iter().sum();
+        report.busy = air.bytes_by_second().iter().map(|&bytes| bytes as f64 * 8.0 / self.radio.bits_per_s).collect();
         if progress.is_interrupted() { Err(LabError::Interrupted) } else { Ok(report) }
     }
 

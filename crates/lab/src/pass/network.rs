@@ -21,11 +21,7 @@ pub struct Network {
 }
 
 fn unable(error: impl ToString) -> LabError {
-    let error = error.to_string();
-    LabError::Setup(format!(
-        "cannot make a network namespace ({error}): this needs /dev/net/tun, the `ip` command, and either root or \
-         `unshare -Urn` in front of the command"
-    ))
+    LabError::NoNamespaces(error.to_string())
 }
 
 fn this_threads_namespace() -> std::io::Result<File> {

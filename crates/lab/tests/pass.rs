@@ -1,0 +1,27 @@
+//! A pass in real time.
+#![cfg(target_os = "linux")]
+
+use std::io::Write;
+use std::time::Duration;
+
+use floodline_lab::pass::{Pass, Radio};
+use floodline_lab::{Processes, Settings, find_program};
+
+/// How soon and how full are for the benchmark to say: a busy computer must not fail this.
+#[test]
+fn a_lossy_pass_carries_news_and_no_more_than_its_rate_allows() {
+    let radio = Radio { bits_per_s: 1e6, round_trip: Duration::from_millis(100), loss: 0.01 };
+    let pass = Pass { radio, lasts: Duration::from_secs(6), camp_devices: 4, existing: 100 };
+    let host = Processes::new(&find_program().unwrap(), &std::env::temp_dir(), false).unwrap();
+    let report = match pass.measure(&host, &Settings::default(), |_| {}) {
+        // Straight to the terminal, because the test runner hides what a passing test prints.
+        Err(error @ floodline_lab::LabError::NoNamespaces(_)) => {
+            return writeln!(std::io::stderr(), "SKIPPED: {error}").unwrap();
+        }
+        measured => measured.unwrap(),
+    };
+    assert!(0 < report.useful_bytes && report.useful_bytes < report.aired_bytes, "{report}");
+    assert!(report.aired_bytes <= report.room_bytes, "{report}");
+    assert!(report.first_useful_s > Some(0.2), "two round trips cannot be beaten: {report}");
+    assert_eq!(report.most_links, 1, "the camp must meet the truck as one");
+}
