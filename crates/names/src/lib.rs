@@ -7,6 +7,7 @@
 
 mod index;
 mod likeness;
+mod list;
 mod pages;
 mod postings;
 mod query;
@@ -16,7 +17,8 @@ mod vocabulary;
 use floodline_record::RecordId;
 
 pub use index::NameIndex;
-pub use likeness::{LIKELY, THRESHOLD, similarity, similarity_to};
+pub use likeness::{LIKELY, THRESHOLD, similarity};
+pub use list::NameList;
 
 /// A place where a name appears.
 #[derive(Clone, Debug, PartialEq, Eq)]

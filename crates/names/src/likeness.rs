@@ -16,7 +16,7 @@ pub fn similarity(query: &str, name: &str) -> f32 {
 }
 
 /// As `similarity`, for comparing one name with many.
-pub fn similarity_to(query: &str) -> impl Fn(&str) -> f32 + use<> {
+pub(crate) fn similarity_to(query: &str) -> impl Fn(&str) -> f32 + use<> {
     let words = words(query);
     let weights = words.iter().map(|word| (word.len().min(8) + 8) as f32).collect();
     let sought = Sought::new(query, words, weights);

@@ -16,7 +16,7 @@ pub(crate) struct Beacon {
     pub camp: Option<CampId>,
     /// It has room, and has caught up.
     pub fit: bool,
-    /// Others are using it as their hub.
+    /// Others are using it as their hub, or, among vehicles, as the one that they all link to.
     pub attended: bool,
 }
 

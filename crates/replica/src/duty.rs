@@ -85,7 +85,10 @@ impl Replica {
     fn beacon(&self) -> Beacon {
         let (device, role, camp) = (self.me.device, self.me.role, self.me.camp);
         let fit = role.is_vehicle() || !(self.full || self.is_lagging());
-        Beacon { device, role, camp, fit, attended: self.hub.has_guests() }
+        let is_centre =
+            |link: &Link| link.address.is_none() && link.peer.as_ref().is_some_and(|peer| peer.role.is_vehicle());
+        let attended = if role.is_vehicle() { self.links.values().any(is_centre) } else { self.hub.has_guests() };
+        Beacon { device, role, camp, fit, attended }
     }
 
     fn audible(&self) -> impl Iterator<Item = (Address, &Neighbour)> {
@@ -175,13 +178,15 @@ impl Replica {
 
     fn dial_others(&mut self) {
         let vehicles = || self.audible().filter(|(_, heard)| heard.beacon.role.is_vehicle());
-        // Vehicles that wait together all link to one of them, so that nothing crosses twice.
-        let first_vehicle = vehicles().map(|(_, heard)| heard.beacon.device).min();
+        // Vehicles that wait together all link to one of them, and a newcomer to that one, so that nothing crosses twice.
+        let first_vehicle = vehicles().map(|(_, heard)| heard.beacon).max_by_key(Beacon::rank);
         let aside = matches!(self.duty, Duty::Member { .. }) && first_vehicle.is_some() && self.needs_a_vehicle();
         let bond = |other: &Beacon| match (self.duty, other.role.is_vehicle()) {
             (Duty::Carrier, false) => Some(Bond::Far),
-            (Duty::Carrier, true) if Some(other.device) != first_vehicle => None,
-            (Duty::Carrier, true) | (Duty::Hub, false) => (other.device < self.me.device).then_some(Bond::Far),
+            (Duty::Carrier, true) => {
+                (Some(*other) == first_vehicle && other.rank() > self.beacon().rank()).then_some(Bond::Far)
+            }
+            (Duty::Hub, false) => (other.device < self.me.device).then_some(Bond::Far),
             (_, true) => aside.then_some(Bond::Aside),
             _ => None,
         };

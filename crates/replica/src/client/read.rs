@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::{Found, Hit, List, Listing, MAX_RESULTS, Reading, Scope, Search};
-use floodline_names::{THRESHOLD, similarity_to};
+use floodline_names::{Mention, NameList};
 use floodline_record::{Body, Digest, Record, RecordId, UpdateId};
 
 use crate::Replica;
 use crate::index::{Match, headline};
 use crate::link::LOCAL;
 use crate::link::message::Answer;
-use crate::member::{Grip, Pocket};
+use crate::member::{Grip, Pocket, list};
 
 impl Replica {
     /// The neighbour whose answers this device shows.
@@ -67,24 +67,30 @@ impl Replica {
         self.outbox.beyond().map(|update| update.record()).chain(kept).collect()
     }
 
-    pub(super) fn search(&self, search: &Search, answer: Answer) -> Found {
+    pub(super) fn search(&mut self, search: &Search, answer: Answer) -> Found {
         let (mut matches, scope) = match answer {
             Answer::Matches { matches, complete } => {
                 (matches, if complete { Scope::AllArrived } else { Scope::Recent })
             }
             _ => (Vec::new(), Scope::OwnRecords),
         };
-        let mut seen: BTreeSet<_> =
-            matches.iter().map(|found| (found.record, found.field.clone(), found.name.clone())).collect();
-        let (mut own, similarity) = (Vec::new(), similarity_to(&search.name));
-        for (record, copy) in self.own_records(scope).into_iter().filter_map(|id| Some((id, self.own_copy(id)?))) {
-            for (field, name) in copy.names() {
-                let score = similarity(&name);
-                if score >= THRESHOLD && seen.insert((record, field.into(), name.clone())) {
-                    own.push(Match { record, field: field.into(), name, score, copy: None });
-                }
-            }
+        let mut newest = NameList::default();
+        self.outbox.beyond().for_each(|update| list(&mut newest, update.record(), update.names()));
+        let mut own = newest.search(&search.name);
+        if scope != Scope::AllArrived {
+            own.extend(self.pocket.search(&*self.disk, &search.name));
         }
+        let theirs: BTreeSet<_> = matches.iter().map(|found| (found.record, &found.field, &found.name)).collect();
+        own.retain(|(own, _)| {
+            !theirs.contains(&(own.record, &own.field, &own.name)) && self.own_copy(own.record).is_some()
+        });
+        let own = own.into_iter().map(|(Mention { record, field, name }, score)| Match {
+            record,
+            field,
+            name,
+            score,
+            copy: None,
+        });
         matches.splice(0..0, own);
         matches.sort_by(|a, b| b.score.total_cmp(&a.score));
 

@@ -7,7 +7,7 @@ use floodline_fleet::Role;
 use floodline_record::{Record, RecordId};
 
 pub(crate) use self::outbox::{Outbox, Retries};
-pub(crate) use self::pocket::{Cut, Grip, Pocket};
+pub(crate) use self::pocket::{Cut, Grip, Pocket, list};
 use crate::board::{Content, Topic};
 use crate::custody::Holders;
 use crate::holdings::Lot;

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use floodline_disk::{Disk, Table};
+use floodline_names::{Mention, NameList};
 use floodline_record::{Body, DeviceId, Record, RecordId, Timestamp, Update, UpdateId};
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +15,8 @@ use crate::rows::{Rows, number_in};
 use crate::vector::{Heads, Stream, Vector};
 
 const CUT: &[u8] = b"pocket";
+/// A longer list of names is thrown away now and then, stale ones and all.
+const MAX_LISTED_NAMES: usize = 8192;
 const MAX_JOURNAL_BYTES: u64 = 48 << 10;
 
 /// How much of a record's past the pocket's copy has.
@@ -51,17 +54,30 @@ pub(crate) struct Pocket {
     /// Records whose bodies may include some that are no longer needed.
     unswept: BTreeSet<RecordId>,
     pages: u64,
+    /// Every name that the records have had since a search first needed them.
+    names: Option<NameList>,
 }
 
 fn body_key(record: RecordId, id: UpdateId) -> Vec<u8> {
     [record.to_key(), id.to_key()].concat()
 }
 
+pub(crate) fn list<'a>(list: &mut NameList, record: RecordId, names: impl Iterator<Item = (&'a str, String)>) {
+    names.for_each(|(field, name)| list.add(Mention { record, field: field.into(), name }));
+}
+
 impl Pocket {
     pub fn open(disk: &dyn Disk, device: DeviceId) -> Self {
         let cut = disk.load(Table::State, CUT).unwrap_or_default();
-        let mut pocket =
-            Self { device, cut, kept: BTreeMap::new(), unfolded: BTreeMap::new(), unswept: BTreeSet::new(), pages: 0 };
+        let mut pocket = Self {
+            device,
+            cut,
+            kept: BTreeMap::new(),
+            unfolded: BTreeMap::new(),
+            unswept: BTreeSet::new(),
+            pages: 0,
+            names: None,
+        };
         disk.each(Table::Pocket, &[], |key, grip| pocket.kept.extend(RecordId::from_key(key).map(|id| (id, grip))));
         disk.each(Table::PocketJournal, &[], |key, page| {
             pocket.turn(page);
@@ -78,6 +94,7 @@ impl Pocket {
         self.cut.frontier = refresh.frontier;
         self.cut.heads.merge(&refresh.heads);
         for update in refresh.updates {
+            self.names.iter_mut().for_each(|names| list(names, update.record(), update.names()));
             self.unfolded.entry(update.record()).or_default().push(update);
         }
         for id in replaced {
@@ -107,6 +124,7 @@ impl Pocket {
 
     /// Starts keeping a record that is not yet kept.
     pub fn keep(&mut self, disk: &mut dyn Disk, id: RecordId, grip: Grip, record: &Record) {
+        self.names.iter_mut().for_each(|names| list(names, id, record.names()));
         disk.save(Table::Pocket, &id.to_key(), &(grip, record));
         self.kept.insert(id, grip);
     }
@@ -146,6 +164,18 @@ impl Pocket {
         Some(record)
     }
 
+    /// Mentions in kept records. Some may have gone stale.
+    pub fn search(&mut self, disk: &dyn Disk, query: &str) -> Vec<(Mention, f32)> {
+        let names = self.names.take().unwrap_or_else(|| {
+            let mut names = NameList::default();
+            for (id, record) in self.records().filter_map(|id| Some((id, self.get(disk, id)?))) {
+                list(&mut names, id, record.names());
+            }
+            names
+        });
+        self.names.insert(names).search(query)
+    }
+
     /// Folds the journal in, if it has grown long. `is_beyond` tells own writes that the cut does not include yet.
     pub fn tidy(&mut self, disk: &mut dyn Disk, is_beyond: impl Fn(UpdateId) -> bool) {
         if disk.bytes(Table::PocketJournal) >= MAX_JOURNAL_BYTES.min(disk.capacity() / 128) {
@@ -159,7 +189,7 @@ impl Pocket {
             let (Some(record), Some(grip)) = (self.get(disk, id), self.grip(id)) else { continue };
             let updates = self.unfolded.remove(&id).unwrap_or_default();
             if !updates.is_empty() {
-                self.keep(disk, id, grip, &record);
+                disk.save(Table::Pocket, &id.to_key(), &(grip, &record));
             }
             if self.unswept.contains(&id) || updates.iter().any(|update| !update.replaces.is_empty()) {
                 let needed = record.bodies();
@@ -170,6 +200,7 @@ impl Pocket {
                 }
             }
         }
+        self.names.take_if(|names| names.count() > MAX_LISTED_NAMES);
         self.unfolded.clear();
         self.unswept.clear();
         disk.save(Table::State, CUT, &self.cut);

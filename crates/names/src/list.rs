@@ -1,0 +1,40 @@
+//! A few thousand names in memory: too few to be worth an index, and too many to weigh one by one.
+
+use std::collections::BTreeMap;
+
+use floodline_record::RecordId;
+
+use crate::likeness::similarity_to;
+use crate::spelling::{hash, words};
+use crate::{Mention, THRESHOLD};
+
+#[derive(Default)]
+pub struct NameList {
+    /// Each record, field and name, with a bit for each pair of letters in the name.
+    pairs: BTreeMap<(RecordId, String, String), u128>,
+}
+
+fn letter_pairs(name: &str) -> u128 {
+    let padded = [&b" "[..], &words(name).join(&b' '), b" "].concat();
+    padded.windows(2).fold(0, |bits, pair| bits | 1 << (hash(pair.iter().copied()) >> 20 & 127))
+}
+
+impl NameList {
+    pub fn add(&mut self, Mention { record, field, name }: Mention) {
+        self.pairs.entry((record, field, name)).or_insert_with_key(|(_, _, name)| letter_pairs(name));
+    }
+
+    pub fn count(&self) -> usize {
+        self.pairs.len()
+    }
+
+    /// The mentions that are like `query`, in no useful order.
+    pub fn search(&self, query: &str) -> Vec<(Mention, f32)> {
+        let (sought, similarity) = (letter_pairs(query), similarity_to(query));
+        let is_near = |pairs: u128| 3 * (pairs & sought).count_ones() >= pairs.count_ones().min(sought.count_ones());
+        let near = self.pairs.iter().filter(|&(_, &pairs)| is_near(pairs)).map(|(key, _)| (key, similarity(&key.2)));
+        near.filter(|&(_, score)| score >= THRESHOLD)
+            .map(|(key, score)| (Mention { record: key.0, field: key.1.clone(), name: key.2.clone() }, score))
+            .collect()
+    }
+}
