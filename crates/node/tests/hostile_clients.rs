@@ -162,7 +162,8 @@ fn odd_and_broken_requests_harm_nothing() {
         let is_clear = status == 200 || (400..500).contains(&status) || reply["error"] == "catching_up";
         assert!(
             is_clear || (status == 0 && (is_broken || bytes.len() > 64_000)),
-            "{route} {body:.300}: {status} {reply}"
+            "{:.600}\n{status} {reply}",
+            String::from_utf8_lossy(&bytes)
         );
         accepted += u32::from(status == 200);
     }

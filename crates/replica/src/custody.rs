@@ -1,5 +1,8 @@
 //! Receipts, and what a set of them proves.
 
+#[cfg(test)]
+mod model;
+
 use std::collections::BTreeSet;
 
 use floodline_api::Stage;

@@ -7,7 +7,8 @@ use crate::{LabError, Time, Valley};
 
 pub struct Expectation {
     at: Time,
-    device: DeviceId,
+    /// It must be so at one of these.
+    devices: Vec<DeviceId>,
     claim: Claim,
     line: String,
 }
@@ -27,7 +28,7 @@ enum Claim {
 }
 
 impl Expectation {
-    pub fn new(at: Time, device: DeviceId, claim: &[&str], line: &str) -> Result<Self, String> {
+    pub fn new(at: Time, devices: Vec<DeviceId>, claim: &[&str], line: &str) -> Result<Self, String> {
         let claim = match *claim {
             ["finds", ref name @ ..] => Claim::Finds(name.join(" ")),
             ["whole", record] => Claim::Whole(record.into()),
@@ -40,12 +41,18 @@ impl Expectation {
             [stage, record] => Claim::Stage(record.into(), words::variant(stage).ok_or("that is no stage or reading")?),
             _ => return Err("nothing like that can be expected".into()),
         };
-        Ok(Self { at, device, claim, line: line.into() })
+        Ok(Self { at, devices, claim, line: line.into() })
     }
 
     /// Plays up to it, and asks. Says what came instead, if it is not so.
     pub fn surprise(&self, valley: &mut Valley) -> Result<Option<String>, LabError> {
         valley.run_until(self.at)?;
+        let surprises = self.devices.iter().map(|device| self.surprise_at(*device, valley));
+        let surprises: Option<Vec<_>> = surprises.collect::<Result<Vec<_>, _>>()?.into_iter().collect();
+        Ok(surprises.and_then(|mut surprises| surprises.pop()))
+    }
+
+    fn surprise_at(&self, device: DeviceId, valley: &mut Valley) -> Result<Option<String>, LabError> {
         let id = |label: &str| valley.record(label).unwrap_or_default();
         let request = match &self.claim {
             Claim::Finds(name) => Request::Search(Search { name: name.clone(), limit: 20, send_out: false }),
@@ -55,7 +62,7 @@ impl Expectation {
             Claim::Stage(label, _) => Request::Stage(id(label)),
             Claim::RefusedWrites | Claim::RefusedCarries | Claim::Drained => Request::Status,
         };
-        let answer = valley.ask(self.device, request)?.map(|response| response.result);
+        let answer = valley.ask(device, request)?.map(|response| response.result);
         let is_so = match (&self.claim, &answer) {
             (Claim::Finds(name), Some(Ok(Reply::Found(found)))) => {
                 found.hits.iter().any(|hit| hit.name == *name && hit.summary.is_some())

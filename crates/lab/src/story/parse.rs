@@ -94,7 +94,11 @@ impl Teller {
             }
             ["heal"] => self.heal()?,
             ["expect", device, ref claim @ ..] => {
-                self.expectations.push(Expectation::new(self.now, self.device(device)?, claim, line)?);
+                let devices = match device {
+                    "someone" => (1..=self.scenario.devices.len() as u32).map(DeviceId).collect(),
+                    name => vec![self.device(name)?],
+                };
+                self.expectations.push(Expectation::new(self.now, devices, claim, line)?);
                 self.now = self.now + ANSWER;
             }
             [verb, device, ref rest @ ..] => match (words::variant(verb), rest) {

@@ -155,7 +155,10 @@ impl Rogue {
                     return None;
                 } else if let Some(outer) = &mut link.outer {
                     let plain = outer.receive(bytes);
-                    self.haul.plaintext_bytes.fetch_add(plain.len() as u64, Relaxed);
+                    // What one impostor tells another is no secret.
+                    if outer.peer.as_ref().is_some_and(|peer| peer.is_issued_by(&self.enrolment.fleet.root)) {
+                        self.haul.plaintext_bytes.fetch_add(plain.len() as u64, Relaxed);
+                    }
                     link.messages.push(plain);
                     return None;
                 }

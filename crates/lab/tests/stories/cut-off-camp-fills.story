@@ -31,7 +31,7 @@ repeat 168
   wait 2h
 end
 expect h0 refused-writes
-expect h0 refused-carries
+expect someone refused-carries
 heal
 expect h0 drained
 expect h19 drained

@@ -8,7 +8,7 @@ repeat 5
   wait 1m
   create h0 r$ sighting name=Ana_Ruiz text=~20000
   edit h1 r9 quantity+=1$
-  wait $0ms
+  wait $1ms
   power h0 1s
   power s0 2s
   wait 1m

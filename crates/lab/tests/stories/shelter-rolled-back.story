@@ -17,7 +17,12 @@ pass t0 south
 pass t0 north
 read s0 r0
 wait 1m
+# Its camp is asleep, so only the client's token can tell it that it is behind.
+repeat 3
+  pause h$ 1m
+end
 rollback s0 30m
+wait 1s
 expect s0 catching-up r0
 wait 5m
 edit h1 r1 quantity+=7

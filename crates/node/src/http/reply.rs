@@ -3,8 +3,8 @@
 use axum::Json;
 use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
 use axum::extract::{FromRequest, FromRequestParts};
-use axum::http::StatusCode;
 use axum::http::request::Parts;
+use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use floodline_api::{Refusal, Reply, Request, Session, Stage};
 use floodline_disk::DiskError;
@@ -68,7 +68,9 @@ impl Problem {
 }
 
 fn with_session(status: StatusCode, session: Option<&Session>, body: impl Serialize) -> Response {
-    (status, session.map(|session| [(SESSION_HEADER, session.0.clone())]), Json(body)).into_response()
+    // A token that was refused comes back as it was sent, which may be no fit value for a header.
+    let header = session.and_then(|session| HeaderValue::try_from(&session.0).ok());
+    (status, header.map(|header| [(SESSION_HEADER, header)]), Json(body)).into_response()
 }
 
 impl IntoResponse for Problem {
