@@ -34,7 +34,8 @@ impl Hold {
 /// Something to check as soon as every disk is known.
 enum Claim {
     Acknowledged,
-    ThreeDisks,
+    /// With the devices that were in range throughout.
+    ThreeDisks(Vec<DeviceId>),
     Marked(Stage),
     Dropped(DeviceId),
 }
@@ -157,15 +158,13 @@ impl Judge<'_> {
     pub(super) fn pass_time(&mut self, now: Duration) {
         let is_due = |number: &mut WriteNo| self.ledger.entries[*number].at + THREE_DISKS_WITHIN < now;
         while let Some(number) = self.holders.spreading.pop_front_if(is_due) {
-            if self.had_company(number) {
-                self.holders.claims.push((number, Claim::ThreeDisks));
-            }
+            self.holders.claims.push((number, Claim::ThreeDisks(self.company(number))));
         }
         self.now = now;
     }
 
-    /// Whether the writer, and two others with room, have been up and in one camp ever since the write.
-    fn had_company(&self, number: WriteNo) -> bool {
+    /// The others with room that have been up and in one camp with the writer ever since the write.
+    fn company(&self, number: WriteNo) -> Vec<DeviceId> {
         let entry = &self.ledger.entries[number];
         let stayed = |device: DeviceId| {
             let standing = self.standing(device);
@@ -174,10 +173,14 @@ impl Judge<'_> {
                 && standing.steady_since <= entry.at
                 && !self.is_ruled_out(device)
         };
-        let has_room = |device| self.standing(device).disk_bytes < self.history.device(device).capacity_bytes / 2;
-        let mut others =
-            self.history.device_ids().filter(|&other| other != entry.device && stayed(other) && has_room(other));
-        entry.camp.is_some() && stayed(entry.device) && others.nth(1).is_some()
+        let others =
+            self.history.device_ids().filter(|&other| other != entry.device && stayed(other) && self.has_room(other));
+        if entry.camp.is_some() && stayed(entry.device) { others.collect() } else { Vec::new() }
+    }
+
+    /// A device that is more than half full may refuse carry work.
+    fn has_room(&self, device: DeviceId) -> bool {
+        self.standing(device).disk_bytes < self.history.device(device).capacity_bytes / 2
     }
 
     /// Call it only when every disk is known.
@@ -200,7 +203,9 @@ impl Judge<'_> {
                     let synced = holders.clone().any(|holder| holder == writer);
                     expect(Clause::Acknowledged, synced || handed_over, writer, "has acknowledged it");
                 }
-                Claim::ThreeDisks => {
+                // Between two censuses, they may have filled up.
+                Claim::ThreeDisks(company) if company.iter().filter(|other| self.has_room(**other)).count() < 2 => {}
+                Claim::ThreeDisks(_) => {
                     expect(Clause::ThreeDisks, holders.clone().count() >= 3, writer, "has had company for 2 minutes")
                 }
                 Claim::Marked(Stage::Lasting) => {
