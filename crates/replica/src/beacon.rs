@@ -18,6 +18,8 @@ pub(crate) struct Beacon {
     pub fit: bool,
     /// Others are using it as their hub, or, among vehicles, as the one that they all link to.
     pub attended: bool,
+    /// A hub in range that has been revoked. Its camp may have no other way to hear of that.
+    pub shuns: Option<DeviceId>,
 }
 
 fn tag(fleet: &Fleet, plain: &[u8]) -> [u8; TAG_BYTES] {

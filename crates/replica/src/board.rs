@@ -22,7 +22,7 @@ pub(crate) enum Topic {
     Enrolled,
     Rulings,
     Asks,
-    /// A shelter's or a vehicle's receipt for all that it holds.
+    /// A shelter's or a vehicle's receipt for all that it holds, or a handheld's for what they are short of.
     Holdings,
 }
 
@@ -95,8 +95,7 @@ impl Notice {
         roll.checks.once(&[b"notice", &signed, &encode(&self.signature)], || {
             let entitled = match (topic, roll.get(author).ok_or(Fault::UnknownSigner)?.role) {
                 (Topic::Rulings, role) => role == Role::Shelter,
-                (Topic::Holdings, role) => role != Role::Handheld,
-                (Topic::Enrolled | Topic::Asks, _) => true,
+                (Topic::Enrolled | Topic::Asks | Topic::Holdings, _) => true,
             };
             if !entitled || self.content.len() > MAX_NOTICE_BYTES {
                 return Err(Fault::Forged);

@@ -88,7 +88,9 @@ impl Replica {
         let is_centre =
             |link: &Link| link.address.is_none() && link.peer.as_ref().is_some_and(|peer| peer.role.is_vehicle());
         let attended = if role.is_vehicle() { self.links.values().any(is_centre) } else { self.hub.has_guests() };
-        Beacon { device, role, camp, fit, attended }
+        let heard = self.hearing.neighbours.values().map(|heard| heard.beacon);
+        let shuns = heard.filter(|hub| hub.attended && self.roll.is_revoked(hub.device)).map(|hub| hub.device).next();
+        Beacon { device, role, camp, fit, attended, shuns }
     }
 
     fn audible(&self) -> impl Iterator<Item = (Address, &Neighbour)> {
@@ -181,13 +183,15 @@ impl Replica {
         // Vehicles that wait together all link to one of them, and a newcomer to that one, so that nothing crosses twice.
         let first_vehicle = vehicles().map(|(_, heard)| heard.beacon).max_by_key(Beacon::rank);
         let aside = matches!(self.duty, Duty::Member { .. }) && first_vehicle.is_some() && self.needs_a_vehicle();
+        // The beacon proves nothing, but the greeting brings the signed ruling.
+        let hub = self.upstream.and_then(|hub| self.peer(hub)).map(|hub| hub.device);
         let bond = |other: &Beacon| match (self.duty, other.role.is_vehicle()) {
             (Duty::Carrier, false) => Some(Bond::Far),
             (Duty::Carrier, true) => {
                 (Some(*other) == first_vehicle && other.rank() > self.beacon().rank()).then_some(Bond::Far)
             }
             (Duty::Hub, false) => (other.device < self.me.device).then_some(Bond::Far),
-            (_, true) => aside.then_some(Bond::Aside),
+            (_, true) => (aside || (hub.is_some() && other.shuns == hub)).then_some(Bond::Aside),
             _ => None,
         };
         let wanted =

@@ -7,6 +7,7 @@ use rand_chacha::rand_core::RngCore;
 use serde::Serialize;
 
 use crate::board::{Content, Notice, Pin, Topic, Versions};
+use crate::holdings::Holdings;
 use crate::link::message::Message;
 use crate::roll::{Fault, Rulings};
 use crate::timers::Timer;
@@ -35,11 +36,14 @@ impl Replica {
 
     pub(crate) fn publish_holdings(&mut self) {
         self.timers.cancel(Timer::PublishHoldings);
-        let unsaid =
-            self.hold.held().streams().next().is_some() || self.board.version((Topic::Holdings, self.me.device)) > 0;
-        if self.me.role != Role::Handheld && unsaid {
-            self.publish(Topic::Holdings, &self.hold.held().clone());
+        let pledge = self.pledge();
+        if pledge.streams().next().is_some() || self.board.version((Topic::Holdings, self.me.device)) > 0 {
+            self.publish(Topic::Holdings, &pledge);
         }
+    }
+
+    fn pledge(&self) -> Holdings {
+        if self.me.role == Role::Handheld { self.stopgaps() } else { self.hold.held().clone() }
     }
 
     fn own(&self, topic: Topic) -> Option<Content> {
@@ -109,13 +113,18 @@ impl Replica {
             Content::Enrolled(old) => self.publish_above(version, Topic::Enrolled, &self.certificates_with(old)),
             Content::Rulings(old) => self.publish_above(version, Topic::Rulings, &self.rulings_with(old)),
             Content::Asks(_) => self.publish_above(version, Topic::Asks, &self.wishes.asks()),
-            Content::Holdings(_) => self.publish_above(version, Topic::Holdings, &self.hold.held().clone()),
+            Content::Holdings(_) => self.publish_above(version, Topic::Holdings, &self.pledge()),
         }
     }
 
     fn pin(&mut self, notice: Arc<Notice>, content: Content) {
         let pin = notice.pin;
+        let setbacks = self.board.setbacks();
         self.board.pin(&mut *self.disk, &mut self.roll, notice, content);
+        if self.board.setbacks() != setbacks {
+            // Some writer may now have the only copy.
+            self.timers.set(Timer::Roundup, self.now + Millis::minutes(1));
+        }
         if pin.0.is_about_the_roll() {
             for link in self.links.keys().copied().collect::<Vec<_>>() {
                 match self.peer(link).map(|peer| peer.device) {

@@ -56,6 +56,7 @@ use crate::member::{Outbox, Pocket};
 pub use crate::port::*;
 use crate::roll::{Fault, Roll};
 use crate::rows::Rows;
+use crate::salvage::Strays;
 pub use crate::salvage::salvage;
 use crate::score::Scores;
 use crate::timers::{Timer, Timers};
@@ -63,6 +64,8 @@ use crate::timers::{Timer, Timers};
 /// The row with the scores, and the steady clock when they were saved.
 const SCORES: &[u8] = b"scores";
 const TIDY_EVERY: Millis = Millis::minutes(30);
+/// The most timers in one poll. The rest stay due, so that no chain of them can keep the host waiting.
+const MAX_RINGS: usize = 4096;
 
 pub struct Replica {
     enrolment: Enrolment,
@@ -89,6 +92,7 @@ pub struct Replica {
     index: Index,
     hold: Hold,
     waiting: Waiting,
+    strays: Strays,
     answers: Answers,
     wishes: Wishes,
     full: bool,
@@ -139,6 +143,8 @@ impl Replica {
         let (started, scores): (Millis, Scores) = disk.load(Table::State, SCORES).unwrap_or_default();
         let mut roll = Roll::new(&enrolment, options.checks);
         let mut log = Log::open(&*disk);
+        let strays = Strays::open(&*disk);
+        log.keep_clear_of(strays.end());
         let pocket = Pocket::open(&*disk, me.device);
         let included = if me.role == floodline_fleet::Role::Shelter { log.heads() } else { &pocket.cut.heads };
         let mut replica = Self {
@@ -184,6 +190,7 @@ impl Replica {
             roll,
             scores,
             log,
+            strays,
             pocket,
         };
         replica.start();
@@ -191,6 +198,7 @@ impl Replica {
     }
 
     fn start(&mut self) {
+        self.review_strays();
         self.announce_self();
         self.fold_soon();
         if self.me.role.is_vehicle() {
@@ -241,13 +249,17 @@ impl Replica {
 
     /// Acts on the inputs so far, syncs the disk, and only then says what to do. After an error, drop the replica.
     pub fn poll(&mut self) -> Result<Vec<Action>, DiskError> {
+        let mut rung = 0;
         loop {
             while let Some(message) = self.loopback.pop_front() {
                 if let Err(fault) = self.dispatch(LOCAL, message) {
                     tracing::warn!("this device could not serve itself: {fault}");
                 }
             }
-            if let Some(timer) = self.timers.take_due(self.now) {
+            if rung < MAX_RINGS
+                && let Some(timer) = self.timers.take_due(self.now)
+            {
+                rung += 1;
                 self.ring(timer);
                 continue;
             }
@@ -256,7 +268,7 @@ impl Replica {
             self.send_evidence();
             self.release_held_back();
             self.advance_exchanges();
-            if self.loopback.is_empty() && self.timers.next().is_none_or(|due| due > self.now) {
+            if self.loopback.is_empty() && (rung == MAX_RINGS || self.timers.next().is_none_or(|due| due > self.now)) {
                 break;
             }
         }
@@ -285,7 +297,9 @@ impl Replica {
             Timer::Appoint => self.appoint(true),
             Timer::Requests => self.expire_requests(),
             Timer::Resubscribe => self.resubscribe(),
+            Timer::Reclaim => self.reclaim_strays(),
             Timer::Review => {
+                self.review_strays();
                 self.place_waiting();
                 self.retry_parked(false);
                 self.note_view_moved();
@@ -318,6 +332,7 @@ impl Replica {
         self.refresh_guests(false);
         self.publish_holdings();
         self.review_wishes();
+        self.review_strays();
         self.offer_afresh();
         self.make_room();
         self.log.close_slice();

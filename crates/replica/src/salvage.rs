@@ -1,24 +1,153 @@
 //! Starting again from the intact rows of a damaged disk.
+//!
+//! Nothing intact is thrown away. Slices and parcels become *strays*, and each is taken back as soon as
+//! the log has all that it needs: at once up to the first gap, and the rest when others have refilled it.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_disk::{Disk, Table};
+use floodline_fleet::Role;
+use floodline_record::{DeviceId, Record};
 
-use crate::hub::Waiting;
-use crate::log::{Entry, Handed};
-use crate::rows::Rows;
+use crate::cargo::{Hold, Parcel, Provenance};
+use crate::holdings::Lot;
+use crate::log::{Entry, Position, Sealed, Slice, next_slice};
+use crate::member::{Grip, Outbox, Pocket};
+use crate::rows::{Rows, decode, encode, number_in};
+use crate::timers::Timer;
+use crate::vector::{Span, Stream, Vector};
+use crate::{Millis, Replica};
+
+const STRAY_SLICE: &[u8] = b"stray slice ";
+const STRAY_PARCEL: &[u8] = b"stray parcel ";
+/// About this much is taken back in one poll, so that clients are served meanwhile.
+const BATCH_BYTES: usize = 256 << 10;
 
 /// Makes a disk that has only some rows of [`crate::audit::HOLDING`] into one that a replica can open.
-/// The caller commits.
+/// It may be run again on its own result. The caller commits.
 pub fn salvage(disk: &mut dyn Disk) {
-    let mut entries = Vec::new();
-    disk.each(Table::Loose, &[], |_, entry: Entry| entries.push(entry));
-    let mut waiting = Waiting::open(disk);
-    for Entry { write, place, mut needs, .. } in entries {
-        if place.n > 1 {
-            needs.raise(place.stream, place.n - 1);
-        }
-        waiting.put(disk, Handed { write, needs, after: None }, None);
+    seal_loose(disk);
+    let mut rows = Vec::new();
+    disk.each(Table::Slices, &[], |key, Sealed { span, needs, .. }| {
+        rows.push(([STRAY_SLICE, key].concat(), encode(&(span, needs))));
+    });
+    rows.extend(disk.keys(Table::Parcels, &[]).iter().map(|key| ([STRAY_PARCEL, key].concat(), vec![0])));
+    rows.iter().for_each(|(key, value)| disk.put(Table::State, key, value));
+
+    // The next hub is asked for copies of these.
+    let mut pocket = Pocket::open(disk, DeviceId::default());
+    for record in Outbox::salvage(disk) {
+        pocket.keep(disk, record, Grip::Blind, &Record::default());
     }
-    for table in [Table::Loose, Table::Slices, Table::Parcels] {
-        disk.clear(table, &[]);
+}
+
+fn seal_loose(disk: &mut dyn Disk) {
+    let mut streams = BTreeMap::<Stream, (Vec<Vec<u8>>, Vec<Entry>)>::new();
+    disk.each(Table::Loose, &[], |key, entry: Entry| {
+        let (keys, entries) = streams.entry(entry.place.stream).or_default();
+        keys.push(key.to_vec());
+        entries.push(entry);
+    });
+    for (keys, entries) in streams.values() {
+        let mut from = 0;
+        while from < entries.len() {
+            let run = &entries[from..][..next_slice(&entries[from..])];
+            disk.put(Table::Slices, &keys[from], &Slice::seal(run));
+            Parcel::wrap_entries(run).iter().for_each(|parcel| disk.save(Table::Parcels, &encode(&parcel.lot), parcel));
+            from += run.len();
+        }
+    }
+    disk.clear(Table::Loose, &[]);
+}
+
+/// Rows that are on the disk, but not yet in the log or the hold.
+#[derive(Default)]
+pub(crate) struct Strays {
+    slices: BTreeMap<Position, (Span, Vector)>,
+    parcels: BTreeSet<Lot>,
+}
+
+impl Strays {
+    pub fn open(disk: &dyn Disk) -> Self {
+        let mut strays = Self::default();
+        disk.each(Table::State, STRAY_SLICE, |key, slice| _ = strays.slices.insert(number_in(key), slice));
+        disk.each(Table::State, STRAY_PARCEL, |key, ()| strays.parcels.extend(decode::<Lot>(key)));
+        strays
+    }
+
+    /// The log must keep clear of the positions before this.
+    pub fn end(&self) -> Position {
+        self.slices.last_key_value().map_or(0, |(position, _)| position + 1)
+    }
+}
+
+impl Replica {
+    pub(crate) fn review_strays(&mut self) {
+        if !self.strays.slices.is_empty() || !self.strays.parcels.is_empty() {
+            self.timers.set(Timer::Reclaim, self.now + Millis(1));
+        }
+    }
+
+    /// Takes back the strays that fit in now, and lets go of those that are no longer needed.
+    pub(crate) fn reclaim_strays(&mut self) {
+        let mut bytes = 0;
+        for position in self.strays.slices.keys().copied().collect::<Vec<_>>() {
+            bytes += if bytes < BATCH_BYTES { self.reclaim_slice(position).unwrap_or(0) } else { 0 };
+        }
+        for lot in self.strays.parcels.clone() {
+            bytes += if bytes < BATCH_BYTES { self.reclaim_parcel(lot).unwrap_or(0) } else { 0 };
+        }
+        if bytes > 0 {
+            self.cargo_changed();
+            self.review_strays();
+            self.timers.set(Timer::PublishHoldings, self.now + Millis::seconds(1));
+        }
+    }
+
+    /// Whether the log has skipped a span, and this device need not hold it.
+    fn has_passed(&self, span: Span) -> bool {
+        self.me.role != Role::Shelter
+            && self.log.floor().get(span.stream) >= span.first
+            && self.is_safe_elsewhere(span, self.me.role)
+    }
+
+    /// Returns its size, if it is a stray no longer.
+    fn reclaim_slice(&mut self, position: Position) -> Option<usize> {
+        let (span, needs) = self.strays.slices.get(&position)?;
+        let (span, key) = (*span, position.to_be_bytes());
+        let is_next = !self.log.vector().has(span) && self.log.vector().admits(span, needs);
+        if !is_next && !self.log.retains(span) && !self.has_passed(span) {
+            return None;
+        }
+        let bytes = self.disk.get(Table::Slices, &key)?;
+        if is_next {
+            let slice = Slice::reopen(&bytes).filter(|_| self.has_room_for_summaries(bytes.len() as u64))?;
+            let new = self.log.add_slice(&mut *self.disk, &slice, &bytes).ok()?;
+            self.log_grew(&new);
+        }
+        self.disk.delete(Table::Slices, &key);
+        self.disk.delete(Table::State, &[STRAY_SLICE, &key].concat());
+        self.strays.slices.remove(&position);
+        Some(bytes.len())
+    }
+
+    fn reclaim_parcel(&mut self, lot: Lot) -> Option<usize> {
+        if !self.log.retains(lot.span) && !self.has_passed(lot.span) {
+            return None;
+        }
+        // If the same parcel has come again, its row is the hold's.
+        let key = encode(&lot);
+        let bytes = self.disk.get(Table::Parcels, &key).filter(|_| !self.hold.parcels.contains_key(&lot));
+        match &bytes {
+            Some(bytes) if self.log.retains(lot.span) => {
+                let bodies = Hold::verify(&*self.disk, &mut self.log, &self.roll, lot, bytes).ok()?;
+                self.hold.stow(&mut *self.disk, lot, bytes, &bodies, Provenance::Native, self.now);
+            }
+            Some(_) => self.disk.delete(Table::Parcels, &key),
+            None => {}
+        }
+        self.disk.delete(Table::State, &[STRAY_PARCEL, &key].concat());
+        self.strays.parcels.remove(&lot);
+        Some(bytes.map_or(0, |bytes| bytes.len()))
     }
 }

@@ -305,6 +305,10 @@ impl Staging {
         if let Some((part, index)) = own.clone().next_back() {
             Outbox::start_after(disk, part.slice.updates[index].id);
         }
+        for (part, index) in own.clone() {
+            let id = part.slice.updates[index].id;
+            part.bodies[index].iter().for_each(|body| Pocket::put_body(disk, id, id, body));
+        }
         if claims.role == Role::Shelter {
             return;
         }
@@ -314,7 +318,6 @@ impl Staging {
         for (part, index) in own {
             let update = &part.slice.updates[index];
             pocket.keep(disk, update.id, Grip::Exact, &created(update));
-            part.bodies[index].iter().for_each(|body| Pocket::put_body(disk, update.id, update.id, body));
         }
         pocket.fold(disk, |_| false);
     }

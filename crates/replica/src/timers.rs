@@ -21,6 +21,8 @@ pub(crate) enum Timer {
     Review,
     /// Fold a few more updates into the index.
     Fold,
+    /// Salvaged rows may fit in now.
+    Reclaim,
     Seal,
     PublishHoldings,
     PublishAsks,

@@ -84,12 +84,7 @@ impl Hold {
 
     /// Takes over the bodies of entries that the log has just sealed.
     pub fn wrap(&mut self, disk: &mut dyn Disk, entries: &[Entry], now: Millis) {
-        let (first, last) = (entries[0].place, entries[entries.len() - 1].place);
-        let with_body = entries.iter().filter_map(|Entry { write, place, .. }| {
-            Some((place.n, Lane::of(&write.update), write.update.id, write.body.as_ref()?))
-        });
-        let span = Span { stream: first.stream, first: first.n, last: last.n };
-        for parcel in Parcel::wrap(span, &with_body.collect::<Vec<_>>()) {
+        for parcel in Parcel::wrap_entries(entries) {
             self.stow(disk, parcel.lot, &encode(&parcel), &[], Provenance::Native, now);
         }
     }

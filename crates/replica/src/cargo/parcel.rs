@@ -4,6 +4,7 @@ use floodline_record::{Body, Digest, MAX_WRITE_BYTES, UpdateId, inflate};
 use serde::{Deserialize, Serialize};
 
 use crate::holdings::{Lane, Lot};
+use crate::log::Entry;
 use crate::rows::{decode, encode};
 use crate::vector::Span;
 
@@ -36,6 +37,15 @@ impl Parcel {
             parcels.push(Self::new(Lot { lane, span: Span { first, ..span } }, &batch));
         }
         parcels
+    }
+
+    /// The same for one slice's entries.
+    pub fn wrap_entries(entries: &[Entry]) -> Vec<Self> {
+        let (first, last) = (entries[0].place, entries[entries.len() - 1].place);
+        let with_body = entries.iter().filter_map(|Entry { write, place, .. }| {
+            Some((place.n, Lane::of(&write.update), write.update.id, write.body.as_ref()?))
+        });
+        Self::wrap(Span { stream: first.stream, first: first.n, last: last.n }, &with_body.collect::<Vec<_>>())
     }
 
     fn new(lot: Lot, bodies: &[(UpdateId, &Body)]) -> Self {

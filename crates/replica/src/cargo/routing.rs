@@ -11,7 +11,7 @@ use rand_chacha::rand_core::RngCore;
 
 use super::hold::{Manifest, Provenance};
 use crate::custody::{COPIES, Holders};
-use crate::holdings::{Lane, Lot};
+use crate::holdings::{Holdings, Lane, Lot};
 use crate::link::Peer;
 use crate::link::message::{Bond, Load, Offer, Urgency};
 use crate::roll::Site;
@@ -22,6 +22,8 @@ use crate::{LinkId, Millis, Policy, Replica};
 const PATIENCE: Millis = Millis::hours(36);
 /// The copies that `Policy::Spray` hands out.
 const SPRAY_COPIES: usize = 3;
+/// A parcel that shelters and vehicles have not made three copies of in this long falls back on handhelds.
+const SHORT_AFTER: Millis = Millis::hours(8);
 
 /// One parcel, as the device that holds it sees it.
 struct Case<'a> {
@@ -87,6 +89,9 @@ impl Replica {
                 return Some(Urgency::Custody);
             }
         }
+        if !homeless && !case.holders.is_custodied() && self.now - manifest.arrived >= SHORT_AFTER {
+            return Some(Urgency::Delivery);
+        }
         if peer.role == Role::Shelter {
             let adds_a_site = self.roll.get(peer.device).is_some_and(|shelter| !sites.contains(&Site::of(shelter)));
             return match manifest.provenance {
@@ -131,6 +136,17 @@ impl Replica {
             reach.iter().filter(|&(camp, _)| counts(Site::Camp(camp))).map(|(_, score)| score).collect();
         scores.sort_by(|a, b| b.total_cmp(a));
         scores.iter().take(COPIES.saturating_sub(sites.len())).sum()
+    }
+
+    /// What a handheld pledges to the whole valley: only the parcels whose custody may hang on its copy.
+    pub(crate) fn stopgaps(&self) -> Holdings {
+        let is_short = |&(&lot, manifest): &(&Lot, &Manifest)| {
+            self.now - manifest.arrived >= SHORT_AFTER && {
+                let holders = Holders::new(&self.roll, self.board.holders(lot));
+                !holders.sites().is_empty() && !holders.relieve(Role::Handheld)
+            }
+        };
+        self.hold.parcels.iter().filter(is_short).map(|(&lot, _)| lot).collect()
     }
 
     /// A peer has confirmed a copy.

@@ -1,17 +1,19 @@
 //! Clients' requests. Most take a question to the hub first, and none waits long for it.
 
+mod glimpses;
 mod read;
 mod session;
 mod status;
 mod view;
 mod write;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
-use floodline_api::{Refusal, Reply, Request, Response, Session, Stage};
+use floodline_api::{Reading, Refusal, Reply, Request, Response, Session, Stage};
 use floodline_fleet::Role;
-use floodline_record::{DeviceId, Record, RecordId, UpdateId};
+use floodline_record::{DeviceId, RecordId, UpdateId};
 
+use self::glimpses::{Glimpses, Shown};
 pub(crate) use self::session::Past;
 use self::session::Token;
 pub(crate) use self::status::Tally;
@@ -21,7 +23,7 @@ use crate::link::message::{Answer, Query, ToHub};
 use crate::member::Grip;
 use crate::roll::Rulings;
 use crate::timers::Timer;
-use crate::vector::Vector;
+
 use crate::{Action, Millis, Replica, Ticket};
 
 /// After this long without a neighbour's answer, the device answers from its own disk.
@@ -29,6 +31,7 @@ const PATIENCE: Millis = Millis::seconds(3);
 /// A shelter that has just started gives its camp this long to say whether its disk is old.
 const FIRST_WORD: Millis = Millis(1200);
 const MAX_PENDING: usize = 1024;
+const MAX_FETCHING: usize = 32;
 const MAX_NAME_BYTES: usize = 1024;
 
 #[derive(Default)]
@@ -37,8 +40,9 @@ pub(crate) struct Clients {
     pending: BTreeMap<u64, Pending>,
     /// A hub has answered since this start, so an old disk would have been noticed.
     vouched_for: bool,
-    /// The neighbour's copy shown last, and the frontier then. An edit usually follows a read.
-    last_copy: Option<(RecordId, Record, Vector)>,
+    glimpses: Glimpses,
+    /// Records that have been sent for, and not yet read whole. Each new hub is asked for them.
+    fetching: VecDeque<RecordId>,
 }
 
 struct Pending {
@@ -118,6 +122,9 @@ impl Replica {
 
     /// The hub has changed.
     pub(crate) fn ask_again(&mut self) {
+        if let Some(hub) = self.upstream.filter(|&hub| hub != LOCAL || self.is_sequencing()) {
+            self.clients.fetching.clone().into_iter().for_each(|record| self.send(hub, ToHub::Fetch(record)));
+        }
         self.clients.pending.keys().copied().collect::<Vec<_>>().into_iter().for_each(|number| self.pursue(number));
     }
 
@@ -145,6 +152,16 @@ impl Replica {
             self.timers.cancel(Timer::Requests);
         }
         let behind = self.is_behind(token.as_ref());
+        let asked = match request {
+            Request::Read(record) | Request::Fetch(record) => Some(record),
+            _ => None,
+        };
+        let fetch = matches!(request, Request::Fetch(_));
+        let answer = match (answer, asked) {
+            (Answer::Nothing, Some(record)) => self.answer_from_glimpses(record),
+            (answer, _) => answer,
+        };
+        let glimpses = self.glimpses_in(asked, &answer);
         let result = match request {
             Request::Status => Ok(Reply::Status(Box::new(self.status(behind)))),
             _ if behind => Err(Refusal::CatchingUp),
@@ -160,8 +177,22 @@ impl Replica {
             }
             Request::Revoke(device) => self.declare(device, Rulings { revoked: [device].into(), ..Rulings::default() }),
         };
+        if let Ok(reply) = &result {
+            self.note_shown(glimpses, reply);
+            asked.into_iter().for_each(|record| self.note_fetching(record, fetch, reply));
+        }
         let session = token.filter(|_| behind).unwrap_or_else(|| self.token()).session();
         self.actions.push(Action::Respond { ticket: Ticket(number), response: Response { session, result } });
+    }
+
+    fn note_fetching(&mut self, record: RecordId, fetch: bool, reply: &Reply) {
+        let (is_whole, has_pocket) = (matches!(reply, Reply::Reading(Reading::Whole(_))), self.has_pocket());
+        let fetching = &mut self.clients.fetching;
+        fetching.retain(|&other| other != record || !(fetch || is_whole));
+        if fetch && !is_whole && has_pocket {
+            fetching.truncate(MAX_FETCHING - 1);
+            fetching.push_front(record);
+        }
     }
 
     fn stage(&self, id: UpdateId) -> Result<Stage, Refusal> {
@@ -177,6 +208,9 @@ impl Replica {
         let unsafe_write = self.outbox.writes().any(|own| own.record == record && own.standing() < Standing::Custodied);
         if unsafe_write || self.outbox.beyond().any(|update| update.record() == record && self.has_pocket()) {
             return Err(Refusal::NotCustodied);
+        }
+        if self.pocket.grip(record).is_some() {
+            Shown::add(&mut *self.disk, record);
         }
         self.pocket.release(&mut *self.disk, record);
         Ok(Reply::Done)

@@ -6,6 +6,7 @@ use floodline_api::{Found, Hit, List, Listing, MAX_RESULTS, Reading, Scope, Sear
 use floodline_names::{Mention, NameList};
 use floodline_record::{Body, Digest, Record, RecordId, UpdateId};
 
+use super::glimpses::Shown;
 use crate::Replica;
 use crate::index::{Match, headline};
 use crate::link::LOCAL;
@@ -20,7 +21,7 @@ impl Replica {
     }
 
     /// Whether the pocket's copy of a record is as good as a hub's.
-    fn keeps(&self, id: RecordId) -> bool {
+    pub(super) fn keeps(&self, id: RecordId) -> bool {
         self.pocket.grip(id).is_some_and(|grip| grip != Grip::Blind)
     }
 
@@ -28,18 +29,18 @@ impl Replica {
     fn choose(&self, id: RecordId, theirs: Option<Record>) -> Option<(Record, Option<String>)> {
         match theirs {
             Some(theirs) if !self.keeps(id) => Some((self.with_own_writes(id, Some(theirs))?, self.source())),
+            // Its own edits alone would be an older version than one that it has shown.
+            None if self.has_pocket() && !self.keeps(id) && Shown::has(&*self.disk, id) => None,
             _ => self.own_copy(id).filter(|record| record.version.updates > 0).map(|record| (record, None)),
         }
     }
 
     pub(super) fn read(&mut self, id: RecordId, answer: Answer) -> Reading {
         let (theirs, mut bodies) = match answer {
-            Answer::Copy { record, bodies } => (record, bodies),
+            Answer::Copy { record, bodies, .. } => (record, bodies),
             _ => (None, BTreeMap::new()),
         };
-        if let Some(theirs) = theirs.as_ref().filter(|_| self.has_pocket()) {
-            self.clients.last_copy = Some((id, theirs.clone(), self.pocket.cut.frontier.clone()));
-        }
+
         let Some((record, copy_of)) = self.choose(id, theirs) else { return Reading::UnavailableHere };
         let needed = record.bodies();
         bodies.retain(|id, body| needed.get(id) == Some(&body.digest(*id)));
@@ -90,12 +91,13 @@ impl Replica {
             name,
             score,
             copy: None,
+            abridged: false,
         });
         matches.splice(0..0, own);
         matches.sort_by(|a, b| b.score.total_cmp(&a.score));
 
         let mut listed = BTreeSet::new();
-        let hits = matches.into_iter().filter_map(|Match { record, field, name, score, copy }| {
+        let hits = matches.into_iter().filter_map(|Match { record, field, name, score, copy, .. }| {
             let chosen = self.choose(record, copy);
             let current = chosen.as_ref().is_none_or(|(copy, _)| copy.names_in(&field).any(|held| held == name));
             let summary = chosen

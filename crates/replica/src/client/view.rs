@@ -47,8 +47,8 @@ impl Replica {
 
     /// Nothing if one of the field's values is still on its way.
     fn values(&self, record: &Record, field: &Field, bodies: &BTreeMap<UpdateId, Body>) -> Option<Vec<ValueView>> {
-        // Without the create, a count lacks its start, and maybe others' amounts.
-        if record.origin.is_none() && (field.values.is_empty() || field.added != 0) {
+        // Without the create, a count lacks its start.
+        if record.origin.is_none() && field.values.is_empty() {
             return None;
         }
         if field.values.is_empty() {

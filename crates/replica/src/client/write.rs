@@ -3,6 +3,7 @@
 use floodline_api::{Create, Edit, Refusal, Written};
 use floodline_record::{About, BadWrite, Draft, Record, RecordId, Target, UpdateId};
 
+use super::glimpses::Shown;
 use crate::Replica;
 use crate::link::message::ToHub;
 use crate::log::{Handed, Write};
@@ -11,8 +12,9 @@ use crate::member::{Grip, Pocket, Retries};
 impl Replica {
     pub(super) fn create(&mut self, Create { kind, about, fields, key }: Create) -> Result<Written, Refusal> {
         let about = about.map(|record| {
-            self.keep_last_copy(record);
-            About { record, seen: self.own_copy(record).is_some_and(|copy| copy.origin.is_some()) }
+            self.keep_glimpse(record);
+            let has_it = self.own_copy(record).is_some_and(|copy| copy.origin.is_some());
+            About { record, seen: has_it || Shown::has(&*self.disk, record) }
         });
         self.write(Target::Create { kind, about }, Draft { set: fields, ..Draft::default() }, key)
     }
@@ -22,26 +24,11 @@ impl Replica {
         record: RecordId,
         Edit { set, unset, add, seen, key }: Edit,
     ) -> Result<Written, Refusal> {
-        self.keep_last_copy(record);
+        self.keep_glimpse(record);
         self.write(Target::Edit(record), Draft { set, unset, add, seen }, key)
     }
 
-    /// If the hub went away between a read and the write that follows it, the copy that was shown still serves.
-    fn keep_last_copy(&mut self, id: RecordId) {
-        if self.has_pocket()
-            && self.pocket.grip(id).is_none()
-            && let Some((_, copy, _)) = self.clients.last_copy.take_if(|(last, copy, frontier)| {
-                *last == id
-                    && *frontier == self.pocket.cut.frontier
-                    && copy.origin.is_some_and(|origin| origin.about.is_none())
-            })
-            && self.has_room_to_write(crate::rows::encode(&copy).len() as u64)
-        {
-            self.keep(id, Grip::Unconfirmed, &copy);
-        }
-    }
-
-    fn keep(&mut self, id: RecordId, grip: Grip, record: &Record) {
+    pub(super) fn keep(&mut self, id: RecordId, grip: Grip, record: &Record) {
         self.pocket.keep(&mut *self.disk, id, grip, record);
         self.upstream.into_iter().for_each(|hub| self.send(hub, ToHub::Watch(id)));
     }
@@ -55,7 +42,11 @@ impl Replica {
             Target::Edit(record) if record.writer == id.writer && record.seq >= id.seq => {
                 return Err(Refusal::Invalid(format!("this device never made a record {record}: check the id")));
             }
-            Target::Edit(record) => self.own_copy(record).unwrap_or_default(),
+            // A copy that is too old to show again is still what the writer means to change.
+            Target::Edit(record) => match self.clients.glimpses.take(record).filter(|_| !self.keeps(record)) {
+                Some(glimpse) => self.with_own_writes(record, Some(glimpse.record)).unwrap_or_default(),
+                None => self.own_copy(record).unwrap_or_default(),
+            },
             Target::Create { .. } => Record::default(),
         };
         let (update, body) = draft.into_update(id, self.wall, target, &current).map_err(|error| match error {
@@ -72,7 +63,8 @@ impl Replica {
         if self.has_pocket() && self.pocket.grip(record).is_none() {
             self.keep(record, if record == id { Grip::Unconfirmed } else { Grip::Blind }, &Record::default());
         }
-        if let Some(body) = write.body.as_ref().filter(|_| self.has_pocket()) {
+        // A shelter too: it may not be the one to hold the parcel.
+        if let Some(body) = &write.body {
             Pocket::put_body(&mut *self.disk, record, id, body);
         }
         let written = Written { record, update: id, replaced: write.update.replaces.clone(), retried: false };

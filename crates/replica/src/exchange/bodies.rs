@@ -218,15 +218,17 @@ impl Replica {
     /// Returns whether it was of use.
     pub(super) fn take_load(&mut self, id: LinkId, load: Load, bytes: &[u8]) -> Result<bool, Fault> {
         let exchange = self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?;
-        let (offer, bond) = (exchange.loading.expected.remove(&load).ok_or(Fault::OutOfTurn)?, exchange.bond);
+        let offer = exchange.loading.expected.remove(&load).ok_or(Fault::OutOfTurn)?;
         exchange.loading.offered.insert(load);
         if !self.lacks(load) || !self.has_room_for(offer.urgency, bytes.len() as u64) {
             return Ok(false);
         }
         if let Load::Parcel(lot) = load {
             let bodies = Hold::verify(&*self.disk, &mut self.log, &self.roll, lot, bytes)?;
+            // Someone who has just walked in may still be a hub, and brings what was written on the way.
+            let on_foot = !self.me.role.is_vehicle() && self.peer(id).is_some_and(|peer| !peer.role.is_vehicle());
             let provenance = match offer.urgency {
-                Urgency::Custody if bond == Bond::Camp => Provenance::Native,
+                Urgency::Custody if on_foot => Provenance::Native,
                 Urgency::Spare | Urgency::Spread => Provenance::Spare,
                 _ => Provenance::Charge,
             };

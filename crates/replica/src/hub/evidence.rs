@@ -98,7 +98,6 @@ impl Replica {
             return Err(Fault::Overloaded);
         }
         writes.iter().for_each(|&write| self.hub.ledger.expect(from, write));
-        self.hub.guests.get_mut(&from).ok_or(Fault::OutOfTurn)?.unlooked = writes;
         self.timers.set(Timer::Roundup, self.now + ROUNDUP_DELAY);
         Ok(())
     }
@@ -134,19 +133,21 @@ impl Replica {
                 self.timers.set(Timer::Roundup, self.now + ROUNDUP_DELAY)
             };
         }
-        let unlooked = self.hub.guests.iter_mut().map(|(&id, guest)| (id, std::mem::take(&mut guest.unlooked)));
-        for (id, mut writes) in unlooked.collect::<Vec<_>>() {
-            writes.retain(|write| {
-                let in_log = self.log.vector().has(write.place.into());
-                // One that is not custodied must be on three disks here, wherever else it may be.
-                let (holders, _) = self.holders_at(write.lane, write.place);
-                let held_here = self.hold.held().covers(Lot { lane: write.lane, span: write.place.into() });
-                !(in_log && (held_here || !holders.sites().is_empty()))
-            });
-            if !writes.is_empty() {
-                self.send(id, ToMember::Resend(writes.iter().map(|write| write.id).collect()));
+        let is_held = |lane, place: Place| {
+            self.log.vector().has(place.into())
+                && (self.hold.held().covers(Lot { lane, span: place.into() })
+                    || !self.holders_at(lane, place).0.sites().is_empty())
+        };
+        let awaited = &self.hub.ledger.awaited;
+        let mut unheld: BTreeMap<_, _> = awaited.iter().map(|(&(.., writer), &(id, _))| (id, writer)).collect();
+        for (&(lane, place, _), (id, _)) in awaited {
+            if is_held(lane, place) {
+                unheld.remove(id);
             }
         }
+        let mut resends = BTreeMap::<_, Vec<_>>::new();
+        unheld.into_iter().for_each(|(id, writer)| resends.entry(writer).or_default().push(id));
+        resends.into_iter().for_each(|(writer, writes)| self.send(writer, ToMember::Resend(writes)));
     }
 
     /// Notices have come, and may speak of any write.

@@ -199,7 +199,8 @@ impl Replica {
 
     /// Adds a whole entry to the log.
     pub(crate) fn append(&mut self, entry: &Entry) -> Result<(), Fault> {
-        let new = self.log.add_entry(&mut *self.disk, entry)?;
+        let own = entry.place.stream == Stream(self.writer) && self.outbox.pen.written.has(entry.write.update.id);
+        let new = self.log.add_entry(&mut *self.disk, entry, own)?;
         self.hold.note_loose(&mut *self.disk, entry);
         self.waiting.remove(&mut *self.disk, entry.write.update.id);
         self.log_grew(new.then_some(&entry.write.update).as_slice());

@@ -13,7 +13,7 @@ use self::evidence::Ledger;
 pub(crate) use self::intake::Waiting;
 use self::subscription::Subscription;
 use crate::custody::COPIES;
-use crate::link::message::{Awaited, ToHub, ToMember};
+use crate::link::message::{ToHub, ToMember};
 use crate::link::{LOCAL, Shared};
 use crate::log::Chain;
 use crate::roll::Fault;
@@ -51,8 +51,7 @@ struct Guest {
     subscription: Subscription,
     /// Messages that rest on parts of the log, each held back until enough keepers have those parts.
     held_back: VecDeque<(Vector, ToMember)>,
-    /// Earlier writes of its that have yet to be looked for.
-    unlooked: Vec<Awaited>,
+
     /// Its writes that were refused for lack of room.
     refused: Vec<UpdateId>,
 }
@@ -67,7 +66,7 @@ impl Guest {
             walker: false,
             subscription: Subscription::None,
             held_back: VecDeque::new(),
-            unlooked: Vec::new(),
+
             refused: Vec::new(),
         }
     }
@@ -94,6 +93,7 @@ impl Hub {
 impl Replica {
     pub(crate) fn took_office(&mut self) {
         self.hand_in();
+        self.ask_again();
         self.place_waiting();
         self.timers.set(Timer::Roundup, self.now + evidence::ROUNDUP_DELAY);
         self.timers.set(Timer::Tidy, self.now + crate::TIDY_EVERY);
@@ -181,6 +181,7 @@ impl Replica {
             ToHub::Await(writes) => self.await_writes(id, writes)?,
             ToHub::Subscribe(subscribe) => self.subscribe(id, subscribe)?,
             ToHub::Watch(record) => self.watch(id, record)?,
+            ToHub::Fetch(record) => self.wish_for(record),
             ToHub::Query(number, query) => self.query(id, number, &query)?,
             ToHub::Receipt(receipt) => self.take_receipt(id, receipt)?,
             ToHub::Full(full) => {

@@ -206,7 +206,7 @@ impl Replica {
         feed.heads.merge(&heads);
         let refresh = Refresh {
             grown: grown.iter().map(|(stream, n)| (stream, n, self.log.last_written(stream))).collect(),
-            frontier: self.log.frontier().clone(),
+            frontier: if id == LOCAL { self.log.basis() } else { self.log.frontier() }.clone(),
             heads,
             updates: std::mem::take(&mut feed.gathered),
             copies: copies.into_iter().collect(),
@@ -244,7 +244,9 @@ impl Replica {
                 if *fetch && record.as_ref().is_none_or(|record| record.origin.is_none() || lacks(record)) {
                     self.wish_for(*id);
                 }
-                Answer::Copy { record: record.filter(|_| kept_with.is_none()), bodies }
+                let record = record.filter(|_| kept_with.is_none());
+                let subjects = record.as_ref().and_then(|record| self.index.subjects(&*self.disk, record));
+                Answer::Copy { record, subjects: subjects.unwrap_or_default(), bodies }
             }
             Query::Search(search) => {
                 let matches = self.index.search(disk, &search.name, limit(search.limit));

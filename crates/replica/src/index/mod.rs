@@ -29,6 +29,8 @@ pub(crate) struct Match {
     pub name: String,
     pub score: f32,
     pub copy: Option<Record>,
+    /// The copy leaves out other guests.
+    pub abridged: bool,
 }
 
 pub(crate) struct Index {
@@ -148,9 +150,19 @@ impl Index {
             let exhausted = mentions.len() < asked || asked > 16 * limit + 256;
             let mut seen = BTreeSet::new();
             let current = mentions.into_iter().filter_map(|(Mention { record, field, name }, score)| {
-                let copy = self.showable(disk, record).map(|copy| headline(copy, &field));
+                let whole = self.showable(disk, record);
+                let fields = whole.as_ref().map_or(0, |whole| whole.fields.len());
+                let copy = whole.map(|whole| headline(whole, &field));
+                let abridged = copy.as_ref().is_some_and(|copy| copy.fields.len() < fields);
                 let holds = copy.as_ref().is_none_or(|copy| copy.names_in(&field).any(|held| held == name));
-                (holds && seen.insert((record, field.clone()))).then_some(Match { record, field, name, score, copy })
+                (holds && seen.insert((record, field.clone()))).then_some(Match {
+                    record,
+                    field,
+                    name,
+                    score,
+                    copy,
+                    abridged,
+                })
             });
             let matches: Vec<_> = current.take(limit).collect();
             if exhausted || matches.len() == limit {

@@ -144,6 +144,8 @@ pub(crate) enum ToHub {
     Subscribe(Subscribe),
     /// I now keep this record too, and may not have all of it.
     Watch(RecordId),
+    /// Send for this record, as I asked an earlier hub to.
+    Fetch(RecordId),
     Query(u64, Query),
     Receipt(Receipt),
     Full(bool),
@@ -188,6 +190,8 @@ pub(crate) enum Answer {
     Nothing,
     Copy {
         record: Option<Record>,
+        /// The record that it is about, and so on, which the reader may well open next.
+        subjects: Vec<(RecordId, Record)>,
         bodies: BTreeMap<UpdateId, Body>,
     },
     Matches {

@@ -36,6 +36,7 @@ impl Log {
 
     pub(super) fn stand_on(&mut self, base: Base) {
         self.frontier.merge(&base.vector.beyond(&self.vector));
+        self.basis.merge(&base.vector.beyond(&self.vector));
         self.vector.merge(&base.vector);
         self.heads.merge(&base.heads);
         self.early.extend(&base.early);

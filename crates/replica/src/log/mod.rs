@@ -15,13 +15,16 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::entry::{Chain, Entry, Handed, Proof, Write};
 pub(crate) use self::floor::Base;
-pub(crate) use self::slice::{Sealed, Slice};
+pub(crate) use self::slice::{Sealed, Slice, next_slice};
 use crate::roll::Fault;
 use crate::rows::{Rows, encode, number_in};
 use crate::vector::{Heads, Place, Span, Stream, Vector};
 
 /// An item's position in this device's log.
 pub(crate) type Position = u64;
+
+/// The basis keeps entries that only `own` items imply, up to this many.
+const MAX_BASIS_EXCESS: usize = 8;
 
 /// A slice or a loose entry.
 #[derive(Clone, Serialize, Deserialize)]
@@ -36,6 +39,13 @@ pub(crate) struct Item {
     repeats: Vec<(u32, UpdateId)>,
     /// About when its last entries were written.
     written: Timestamp,
+    /// It has only this device's own writes, as this device placed them.
+    own: bool,
+}
+
+enum Form {
+    Sealed,
+    Loose { own: bool },
 }
 
 /// An item's row, with what is needed only to rebuild `heads` and `early`.
@@ -58,6 +68,8 @@ pub(crate) struct Log {
     vector: Vector,
     /// The few entries of `vector` that imply the rest.
     frontier: Vector,
+    /// The same, for all but the `own` items. Those may be on no other disk, and can be placed again.
+    basis: Vector,
     heads: Heads,
     /// Records to which an edit came before the create.
     early: BTreeSet<RecordId>,
@@ -78,10 +90,22 @@ impl Log {
         log
     }
 
+    /// Leaves the positions before `position` unused.
+    pub fn keep_clear_of(&mut self, position: Position) {
+        self.next = self.next.max(position);
+    }
+
     fn remember(&mut self, position: Position, Shelved { item, heads, early }: Shelved) {
         let Span { stream, last, .. } = item.span;
         self.frontier.retain(|stream, n| n > item.needs.get(stream));
         self.frontier.raise(stream, last);
+        if !item.own {
+            self.basis.retain(|stream, n| n > item.needs.get(stream));
+            self.basis.raise(stream, last);
+            if self.basis.len() > self.frontier.len() + MAX_BASIS_EXCESS {
+                self.basis = self.frontier.clone();
+            }
+        }
         self.vector.raise(stream, last);
         self.heads.merge(&heads);
         self.early.extend(early);
@@ -98,6 +122,11 @@ impl Log {
 
     pub fn frontier(&self) -> &Vector {
         &self.frontier
+    }
+
+    /// With this device's last write, it implies the whole log.
+    pub fn basis(&self) -> &Vector {
+        &self.basis
     }
 
     pub fn heads(&self) -> &Heads {
@@ -147,15 +176,16 @@ impl Log {
         slice: &'a Slice,
         bytes: &[u8],
     ) -> Result<Vec<&'a Update>, Fault> {
-        let (position, new) = self.shelve(disk, slice.span, &slice.needs, &slice.updates, true, bytes.len())?;
+        let (position, new) = self.shelve(disk, slice.span, &slice.needs, &slice.updates, Form::Sealed, bytes.len())?;
         disk.put(Table::Slices, &position.to_be_bytes(), bytes);
         Ok(new)
     }
 
     /// Adds a verified entry that the vector admits. Returns whether its update is new.
-    pub fn add_entry(&mut self, disk: &mut dyn Disk, entry: &Entry) -> Result<bool, Fault> {
+    pub fn add_entry(&mut self, disk: &mut dyn Disk, entry: &Entry, own: bool) -> Result<bool, Fault> {
         let (bytes, update) = (encode(entry), std::slice::from_ref(&entry.write.update));
-        let (position, new) = self.shelve(disk, entry.place.into(), &entry.needs, update, false, bytes.len())?;
+        let (position, new) =
+            self.shelve(disk, entry.place.into(), &entry.needs, update, Form::Loose { own }, bytes.len())?;
         disk.put(Table::Loose, &position.to_be_bytes(), &bytes);
         self.loose.insert(entry.write.update.id, entry.place);
         Ok(!new.is_empty())
@@ -167,7 +197,7 @@ impl Log {
         span: Span,
         needs: &Vector,
         updates: &'a [Update],
-        sealed: bool,
+        form: Form,
         bytes: usize,
     ) -> Result<(Position, Vec<&'a Update>), Fault> {
         let new_from = self.vector.get(span.stream) + 1;
@@ -187,7 +217,8 @@ impl Log {
             heads.add(id);
         }
         let written = typical_time(updates);
-        let item = Item { span, needs: needs.clone(), sealed, bytes: bytes as u32, new_from, repeats, written };
+        let (sealed, own) = (matches!(form, Form::Sealed), matches!(form, Form::Loose { own: true }));
+        let item = Item { span, needs: needs.clone(), sealed, bytes: bytes as u32, new_from, repeats, written, own };
         let (position, shelved) = (self.next, Shelved { item, heads, early });
         disk.save(Table::Shelf, &position.to_be_bytes(), &shelved);
         self.remember(position, shelved);
@@ -209,8 +240,7 @@ impl Log {
 
         let (mut positions, mut entries, mut slices) = (&positions[..], entries, Vec::new());
         while !entries.is_empty() {
-            let consecutive = 1 + entries.windows(2).take_while(|pair| pair[0].place.n + 1 == pair[1].place.n).count();
-            let rest = entries.split_off(slice::next_slice(&entries[..consecutive]));
+            let rest = entries.split_off(next_slice(&entries));
             let taken = positions.split_off(..entries.len()).unwrap_or_default();
             self.replace_with_slice(disk, taken, &entries);
             slices.push(std::mem::replace(&mut entries, rest));
@@ -235,6 +265,7 @@ impl Log {
                 None => merged = Some(shelved),
                 Some(merged) => {
                     merged.item.span.last = entry.place.n;
+                    merged.item.own &= shelved.item.own;
                     merged.item.repeats.extend(shelved.item.repeats);
                     merged.heads.merge(&shelved.heads);
                     merged.early.extend(shelved.early);

@@ -52,7 +52,7 @@ impl Runs {
     }
 }
 
-/// How many of `entries`, which are consecutive, go in the next slice.
+/// How many of `entries`, which are of one stream and in order, go in the next slice.
 pub(crate) fn next_slice(entries: &[Entry]) -> usize {
     let mut weight = 0;
     let mut chains = BTreeMap::new();
@@ -64,7 +64,8 @@ pub(crate) fn next_slice(entries: &[Entry]) -> usize {
         let previous = chains.insert(id.writer, (id.seq, write.head()));
         let forked = previous.is_some_and(|(seq, head)| seq.wrapping_add(1) == id.seq && head != write.proof.before)
             || chain.replace(entry.head()).is_some_and(|head| head != entry.proof.before);
-        *index == 0 || (entry.needs.is_empty() && weight <= MAX_PACKED_WEIGHT && !forked)
+        let follows = entry.place.n - entries[0].place.n == *index as u32;
+        *index == 0 || (follows && entry.needs.is_empty() && weight <= MAX_PACKED_WEIGHT && !forked)
     };
     entries.iter().take(MAX_PACKED).enumerate().take_while(fits).count()
 }

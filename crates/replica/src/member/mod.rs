@@ -29,8 +29,9 @@ impl Replica {
         if self.has_pocket() { &self.pocket.cut.vector } else { self.log.vector() }
     }
 
+    /// With this device's last write, it implies the whole view.
     pub(crate) fn view_frontier(&self) -> &Vector {
-        if self.has_pocket() { &self.pocket.cut.frontier } else { self.log.frontier() }
+        if self.has_pocket() { &self.pocket.cut.frontier } else { self.log.basis() }
     }
 
     /// At least this device's own writes that its view includes.

@@ -26,6 +26,9 @@ pub(crate) struct Pen {
     pub last: Option<UpdateId>,
     /// How many writes there have been. Rows are keyed by this count.
     count: u64,
+    /// Rows below this count were salvaged, and writes between them may be gone for good. They are still
+    /// handed in, but are shown only once placed, and new writes do not wait for them.
+    salvaged: u64,
 }
 
 /// Apart from the write, so that noting progress does not copy the body.
@@ -74,7 +77,8 @@ impl Outbox {
         disk.each(Table::Outbox, &[], |key, Handed { write, .. }| {
             let number = number_in(key);
             outbox.remember(number, &write.update, marks.remove(&number).unwrap_or_default());
-            outbox.beyond.extend((!included.has(write.update.id)).then_some(write.update));
+            let is_beyond = number >= outbox.pen.salvaged && !included.has(write.update.id);
+            outbox.beyond.extend(is_beyond.then_some(write.update));
         });
         outbox
     }
@@ -82,16 +86,13 @@ impl Outbox {
     fn remember(&mut self, number: u64, update: &Update, mark: Mark) {
         let own = Own { number, record: update.record(), lane: Lane::of(update), at: update.at, mark };
         self.writes.insert(update.id, own);
-        // The pen is ahead of every row, unless the rows were salvaged without it.
-        if number >= self.pen.count {
-            self.pen.written.add(update.id);
-            (self.pen.last, self.pen.count) = (Some(update.id), number + 1);
-        }
     }
 
     pub fn add(&mut self, disk: &mut dyn Disk, handed: Handed) {
         let number = self.pen.count;
         self.remember(number, &handed.write.update, Mark::default());
+        self.pen.written.add(handed.write.update.id);
+        (self.pen.last, self.pen.count) = (Some(handed.write.update.id), number + 1);
         disk.save(Table::Outbox, &number.to_be_bytes(), &handed);
         disk.save(Table::State, PEN, &self.pen);
         self.chain = handed.write.head();
@@ -102,7 +103,18 @@ impl Outbox {
     /// For a device whose first writes are settled already.
     pub fn start_after(disk: &mut dyn Disk, last: UpdateId) {
         let written = [(last.writer, last.seq)].into_iter().collect();
-        disk.save(Table::State, PEN, &Pen { written, last: Some(last), count: 0 });
+        disk.save(Table::State, PEN, &Pen { written, last: Some(last), ..Pen::default() });
+    }
+
+    /// Starts a new pen after the rows that are left. Returns the records that they write to.
+    pub fn salvage(disk: &mut dyn Disk) -> BTreeSet<RecordId> {
+        let (mut count, mut records) = (0, BTreeSet::new());
+        disk.each(Table::Outbox, &[], |key, Handed { write, .. }| {
+            count = number_in(key) + 1;
+            records.insert(write.update.record());
+        });
+        disk.save(Table::State, PEN, &Pen { count, salvaged: count, ..Pen::default() });
+        records
     }
 
     pub fn get(&self, id: UpdateId) -> Option<&Own> {
@@ -164,7 +176,7 @@ impl Outbox {
         let Some(own) = self.writes.get_mut(&id).filter(|own| own.standing() < standing) else { return false };
         let further = std::mem::replace(&mut own.mark.standing, standing).stage() < standing.stage();
         disk.save(Table::State, &mark_key(own.number), &own.mark);
-        if included.has(id) {
+        if included.has(id) || own.number < self.pen.salvaged {
             self.drop_if_settled(disk, id);
         }
         further
