@@ -113,7 +113,10 @@ impl Replica {
             Content::Enrolled(old) => self.publish_above(version, Topic::Enrolled, &self.certificates_with(old)),
             Content::Rulings(old) => self.publish_above(version, Topic::Rulings, &self.rulings_with(old)),
             Content::Asks(_) => self.publish_above(version, Topic::Asks, &self.wishes.asks()),
-            Content::Holdings(_) => self.publish_above(version, Topic::Holdings, &self.pledge()),
+            Content::Holdings(old) => {
+                self.learn_of_past(&old);
+                self.publish_above(version, Topic::Holdings, &self.pledge());
+            }
         }
     }
 
@@ -155,6 +158,16 @@ impl Replica {
         if let (Some(theirs), Some(notice)) = (theirs, self.board.get(pin).cloned())
             && theirs.get(&pin).is_none_or(|&version| version < notice.version)
         {
+            self.note_peer_has(id, pin, notice.version);
+            self.send(id, Message::Notice(notice));
+        }
+    }
+
+    /// A peer that has forgotten its own receipt has an old disk, and should know that before anything else.
+    pub(crate) fn remind_of_pledge(&mut self, id: LinkId) {
+        let Some(pin) = self.peer(id).map(|peer| (Topic::Holdings, peer.device)) else { return };
+        let theirs = self.exchanges.get(&id).and_then(|exchange| exchange.their_notices.as_ref()?.get(&pin).copied());
+        if let Some(notice) = self.board.get(pin).filter(|notice| Some(notice.version) > theirs).cloned() {
             self.note_peer_has(id, pin, notice.version);
             self.send(id, Message::Notice(notice));
         }

@@ -294,6 +294,8 @@ impl Replica {
         match timer {
             Timer::Greeting(link) | Timer::Overflow(link) => self.drop_link(link, Fault::Overloaded),
             Timer::Duty => self.choose_duty(),
+            Timer::Lag => self.review_past(),
+            Timer::Muster => self.muster(),
             Timer::Appoint => self.appoint(true),
             Timer::Requests => self.expire_requests(),
             Timer::Resubscribe => self.resubscribe(),

@@ -12,7 +12,11 @@ pub(crate) enum Timer {
     Overflow(LinkId),
     /// Think again about who is the hub, and whom to dial.
     Duty,
+    /// A shelter that is behind may be unfit to be the hub, or fit again.
+    Lag,
     Appoint,
+    /// See whether the keepers are keeping up.
+    Muster,
     /// Requests have waited long enough for a neighbour.
     Requests,
     /// The pocket had no room to follow its hub, and may have now.

@@ -76,6 +76,11 @@ impl<K: Ord + Copy> Prefixes<K> {
         self.0.iter().map(|(&key, &n)| (key, n))
     }
 
+    /// Grows whenever any entry does.
+    pub fn total(&self) -> u64 {
+        self.0.values().map(|&n| u64::from(n)).sum()
+    }
+
     pub fn len(&self) -> usize {
         self.0.len()
     }

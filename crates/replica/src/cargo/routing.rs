@@ -20,6 +20,8 @@ use crate::{LinkId, Millis, Policy, Replica};
 
 /// A parcel that has not been heard of for this long is given to any carrier again.
 const PATIENCE: Millis = Millis::hours(36);
+/// After this long, to any carrier that could bring it to another site.
+const RESTLESS: Millis = Millis::hours(8);
 /// The copies that `Policy::Spray` hands out.
 const SPRAY_COPIES: usize = 3;
 /// A parcel that shelters and vehicles have not made three copies of in this long falls back on handhelds.
@@ -111,7 +113,7 @@ impl Replica {
         if !travels && (self.policy == Policy::Score || self.policy == Policy::Spray) {
             return None;
         }
-        let impatient = self.now - manifest.moved >= PATIENCE;
+        let impatient = self.now - manifest.moved >= if worth > 0.0 { RESTLESS } else { PATIENCE };
         let first = native && manifest.handed_to.is_empty();
         let chosen = match self.policy {
             Policy::Flood => true,

@@ -19,7 +19,7 @@ const SHOWN: &[u8] = b"shown ";
 pub(super) struct Glimpse {
     id: RecordId,
     pub record: Record,
-    /// The pocket's progress when it came. None if it is only a search's headline.
+    /// The total of the pocket's vector when it came. None if it is only a search's headline.
     exact_at: Option<u64>,
 }
 
@@ -75,7 +75,7 @@ impl Shown {
 impl Replica {
     /// The copies in a hub's answer, of records that the pocket does not keep.
     pub(super) fn glimpses_in(&self, asked: Option<RecordId>, answer: &Answer) -> Vec<Glimpse> {
-        let now = Some(self.pocket.progress());
+        let now = Some(self.pocket.cut.vector.total());
         let copies: Vec<_> = match answer {
             _ if !self.has_pocket() => Vec::new(),
             Answer::Copy { record, subjects, .. } => {
@@ -115,7 +115,7 @@ impl Replica {
         let (mut copies, mut next) = (Vec::new(), Some(id));
         while let Some(id) = next.filter(|&id| !self.keeps(id) && copies.iter().all(|&(other, _)| other != id)) {
             let glimpse = self.clients.glimpses.0.iter().find(|glimpse| glimpse.id == id)?;
-            let record = (glimpse.exact_at == Some(self.pocket.progress())).then_some(&glimpse.record)?;
+            let record = (glimpse.exact_at == Some(self.pocket.cut.vector.total())).then_some(&glimpse.record)?;
             next = record.origin?.about.filter(|about| about.seen).map(|about| about.record);
             copies.insert(0, (id, record.clone()));
         }

@@ -87,8 +87,9 @@ impl Replica {
         if !self.has_pocket() {
             let first_word = self.started + FIRST_WORD;
             let is_local = matches!(pending.request, Request::Status);
-            if !is_local && self.now < deadline && (behind || self.now < first_word) {
-                return self.timers.set(Timer::Requests, if behind { deadline } else { first_word });
+            let doubt = behind || self.is_suspect();
+            if !is_local && self.now < deadline && (doubt || self.now < first_word) {
+                return self.timers.set(Timer::Requests, if doubt { deadline } else { first_word });
             }
             let answer = query.filter(|_| !behind).map(|query| self.answer(&query));
             return self.respond(number, answer.unwrap_or_default());

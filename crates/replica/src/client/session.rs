@@ -7,13 +7,14 @@ use floodline_fleet::Role;
 use floodline_record::{DeviceId, UpdateId};
 use serde::{Deserialize, Serialize};
 
+use crate::holdings::Holdings;
 use crate::link::message::Bond;
 use crate::rows::{decode, encode};
 use crate::timers::Timer;
 use crate::vector::{Heads, Vector};
 use crate::{LinkId, Millis, Replica};
 
-/// For this long after a start, whatever a shelter's camp has is taken to be what the shelter had.
+/// For this long after a start, whatever a shelter's camp has may be what the shelter had.
 const SUSPECT_AFTER_START: Millis = Millis::minutes(5);
 /// A hub that takes longer than this to catch up lets a keeper take over meanwhile.
 const LAGGING_AFTER: Millis = Millis::seconds(5);
@@ -40,8 +41,10 @@ impl Token {
 /// What neighbours remember of this device.
 #[derive(Default)]
 pub(crate) struct Past {
-    /// What a shelter's log must have had.
+    /// What a shelter's log must have had, by a notice of its own that its disk has forgotten.
     vector: Vector,
+    /// What its camp says it has. That is only hearsay: worth waiting a little for, but no reason to refuse.
+    suspected: Vector,
     since: Millis,
     /// What the device must have written.
     pub heads: Heads,
@@ -70,34 +73,66 @@ impl Replica {
         !self.log.vector().covers(&self.past.vector)
     }
 
+    pub(super) fn is_suspect(&self) -> bool {
+        self.now - self.started < SUSPECT_AFTER_START && !self.log.vector().covers(&self.past.suspected)
+    }
+
     pub(crate) fn is_lagging(&self) -> bool {
-        self.is_catching_up() && self.now - self.past.since >= LAGGING_AFTER
+        (self.is_catching_up() || self.is_suspect()) && self.now - self.past.since >= LAGGING_AFTER
+    }
+
+    fn fall_behind(&mut self) {
+        if !self.is_catching_up() && !self.is_suspect() {
+            self.past.since = self.now;
+        }
+        self.timers.set(Timer::Lag, self.now.max(self.past.since + LAGGING_AFTER));
     }
 
     /// A peer has said what it has.
-    pub(crate) fn learn_of_past(&mut self, id: LinkId, theirs: &Vector) {
-        if self.me.role != Role::Shelter {
-            return;
-        }
+    pub(crate) fn suspect_past(&mut self, id: LinkId, theirs: &Vector) {
         let in_camp = self.peer(id).is_some_and(|peer| peer.bond == Bond::Camp);
-        let suspect = in_camp && self.now - self.started < SUSPECT_AFTER_START;
-        let mut missing = theirs.beyond(self.log.vector());
-        missing.retain(|stream, _| suspect || stream.0.device == self.me.device);
-        if !missing.is_empty() {
-            if !self.is_catching_up() {
-                self.past.since = self.now;
-            }
-            self.past.vector.merge(&missing);
-            self.timers.set(Timer::Duty, self.past.since + LAGGING_AFTER);
+        let missing = theirs.beyond(self.log.vector());
+        if self.me.role == Role::Shelter
+            && in_camp
+            && self.now - self.started < SUSPECT_AFTER_START
+            && !missing.is_empty()
+        {
+            self.fall_behind();
+            self.past.suspected.merge(&missing);
         }
     }
 
-    /// The log has grown, and may have caught up.
-    pub(crate) fn review_past(&mut self) {
-        if !self.past.vector.is_empty() && !self.is_catching_up() {
-            self.past.vector = Vector::default();
-            self.reconsider();
-            self.timers.set(Timer::Requests, self.now);
+    /// A peer has a receipt of this device's that its disk does not remember.
+    pub(crate) fn learn_of_past(&mut self, pledged: &Holdings) {
+        if self.me.role == Role::Shelter {
+            self.fall_behind();
+            pledged.lots().for_each(|lot| self.past.vector.raise(lot.span.stream, lot.span.last));
         }
+    }
+
+    /// What even a drained contact did not bring may be gone for good. Tokens still guard the clients that saw it.
+    pub(crate) fn settle_past(&mut self, id: LinkId) {
+        let is_far = self.peer(id).is_some_and(|peer| peer.bond != Bond::Camp);
+        if is_far && !self.past.vector.is_empty() && self.has_caught_up_with(id) {
+            self.past.vector = self.log.vector().clone();
+            self.review_past();
+        }
+    }
+
+    /// The log has grown or time has passed, and the device may have caught up.
+    pub(crate) fn review_past(&mut self) {
+        if self.past.vector.is_empty() && self.past.suspected.is_empty() {
+            return;
+        }
+        if !self.is_catching_up() {
+            self.past.vector = Vector::default();
+        }
+        if self.is_suspect() {
+            self.timers.set(Timer::Lag, self.started + SUSPECT_AFTER_START);
+        } else {
+            self.past.suspected = Vector::default();
+        }
+        self.reconsider();
+        self.timers.set(Timer::Requests, self.now);
     }
 }

@@ -131,6 +131,7 @@ impl Replica {
             Trade::Join { follow, versions } => {
                 exchange.their_notices =
                     Some(versions.or_else(|| exchange.shared.board.take()).ok_or(Fault::OutOfTurn)?);
+                self.remind_of_pledge(id);
                 follow.map_or(Ok(()), |follow| self.start_feeding(id, follow))?;
             }
             Trade::Follow(follow) => self.start_feeding(id, follow)?,
@@ -138,6 +139,7 @@ impl Replica {
             Trade::Have(grown) => self.note_confirmed(id, &grown)?,
             Trade::Drained => {
                 exchange.peer_drained = true;
+                self.settle_past(id);
                 self.reconsider();
             }
             Trade::Base(base) => self.take_base(id, base)?,

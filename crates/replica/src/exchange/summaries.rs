@@ -79,7 +79,7 @@ impl Replica {
         let exchange = self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?;
         let mut sent = follow.vector.or_else(|| exchange.shared.vector.clone()).ok_or(Fault::OutOfTurn)?;
         self.note_confirmed(id, &sent)?;
-        self.learn_of_past(id, &sent);
+        self.suspect_past(id, &sent);
         if let Some(bytes) = follow.at_most {
             let end = self.log.prefix(
                 bytes,

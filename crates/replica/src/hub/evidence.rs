@@ -80,7 +80,8 @@ impl Replica {
         if ledger.receipts.len() >= MAX_RECEIPTS && !ledger.receipts.contains_key(&stream) {
             return Ok(());
         }
-        // The writer checks the signature. The link has already proved who gave it.
+        // A false one would make the writer drop this hub.
+        receipt.verify(&self.roll)?;
         let receipts = ledger.receipts.entry(stream).or_default();
         let before = receipts.remove(&receipt.holder).map(|old| old.holdings).unwrap_or_default();
         let first_new = |lot: Lot| {
@@ -91,6 +92,12 @@ impl Replica {
         receipts.insert(receipt.holder, receipt);
         news.into_iter().for_each(|n| ledger.review_from(Place { stream, n }));
         Ok(())
+    }
+
+    /// The last place in this run's stream that a keeper has given a receipt for.
+    pub(super) fn receipted_by(&self, keeper: DeviceId) -> u32 {
+        let receipt = self.hub.ledger.receipts.get(&Stream(self.writer)).and_then(|receipts| receipts.get(&keeper));
+        receipt.and_then(|receipt| receipt.holdings.lots().map(|lot| lot.span.last).max()).unwrap_or(0)
     }
 
     pub(super) fn await_writes(&mut self, from: LinkId, writes: Vec<Awaited>) -> Result<(), Fault> {

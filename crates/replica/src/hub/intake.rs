@@ -223,6 +223,7 @@ impl Replica {
         self.index.merge(&mut *self.disk, &self.log, new, self.now);
         self.fold_soon();
         self.feed_watchers(new);
+        self.muster_soon();
         self.timers.set(Timer::Review, self.now);
         if !self.has_room_to_spare() || new.len() > 1 {
             self.timers.set(Timer::MakeRoom, self.now + Millis::seconds(10));

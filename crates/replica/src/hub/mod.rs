@@ -2,6 +2,7 @@
 
 mod evidence;
 mod intake;
+mod keepers;
 mod subscription;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -11,6 +12,7 @@ use floodline_record::{DeviceId, RecordId, UpdateId};
 
 use self::evidence::Ledger;
 pub(crate) use self::intake::Waiting;
+use self::keepers::Muster;
 use self::subscription::Subscription;
 use crate::custody::COPIES;
 use crate::link::message::{ToHub, ToMember};
@@ -23,8 +25,7 @@ use crate::{LinkId, Millis, Replica};
 
 /// How long a hub waits for devices that already have a log, before it appoints others.
 const APPOINT_DELAY: Millis = Millis::seconds(2);
-/// Keepers beyond the usual number, chosen because they go where the hub's other carriers do not.
-const MAX_WALKERS: usize = 4;
+
 const MAX_HELD_BACK: usize = 4096;
 
 #[derive(Default)]
@@ -37,6 +38,7 @@ pub(crate) struct Hub {
     /// Guests whose subscription waits for this log to catch up with their pocket.
     parked: BTreeSet<LinkId>,
     ledger: Ledger,
+    muster: Muster,
     /// The head of this run's stream.
     chain: Chain,
 }
@@ -123,6 +125,8 @@ impl Replica {
         }
         if !self.hub.is_keeper(id) {
             self.send(id, ToMember::Appoint(false));
+        }
+        if !self.hub.is_keeper(id) || self.hub.muster.doubts(device, self.now) {
             self.timers.set(Timer::Appoint, self.now + APPOINT_DELAY);
         }
         self.reconsider();
@@ -135,39 +139,8 @@ impl Replica {
         self.hub.parked.remove(&id);
         self.hub.ledger.forget(id, guest.device);
         if self.hub.keepers.remove(&id) {
+            self.hub.muster.doubt(guest.device, self.now);
             self.timers.set(Timer::Appoint, self.now + APPOINT_DELAY);
-        }
-    }
-
-    /// Chooses the keepers: every shelter, enough others to make three with the hub, and a few walkers.
-    /// Devices with no log are passed over unless `anyone`, since filling one takes the radio for a while.
-    pub(crate) fn appoint(&mut self, anyone: bool) {
-        let hub = &self.hub;
-        let mut candidates: Vec<_> = hub.neighbours().collect();
-        candidates.retain(|(_, guest)| guest.laden || guest.walker || guest.role == Role::Shelter || anyone);
-        candidates
-            .sort_by_key(|&(id, guest)| (guest.full, !hub.is_keeper(id), !guest.laden, guest.walker, guest.device));
-        let (mut chosen, mut steady, mut walkers) = (BTreeSet::new(), 1, 0);
-        for (id, guest) in candidates {
-            // A shelter that is catching up may be days from being of any use.
-            let counts = guest.role != Role::Shelter
-                || self.exchanges.get(&id).is_some_and(|e| e.confirmed.covers(self.log.floor()));
-            let walks = guest.walker && !guest.full && walkers < MAX_WALKERS;
-            if guest.role == Role::Shelter || steady < COPIES || walks {
-                chosen.insert(id);
-                steady += usize::from(counts);
-                walkers += usize::from(walks);
-            }
-        }
-        let before = std::mem::replace(&mut self.hub.keepers, chosen.clone());
-        for &id in before.symmetric_difference(&chosen) {
-            self.send(id, ToMember::Appoint(chosen.contains(&id)));
-            self.start_exchange(id, Shared::default());
-            if let Some(guest) = self.hub.guests.get_mut(&id) {
-                guest.laden = true;
-                self.hub.ledger.forget_receipts(guest.device);
-            }
-            self.cargo_changed();
         }
     }
 
@@ -209,7 +182,10 @@ impl Replica {
         if self.hub.holding_back.is_empty() {
             return;
         }
-        let able = self.hub.neighbours().filter(|(_, guest)| !guest.full && guest.role != Role::Shelter);
+        let able = self
+            .hub
+            .neighbours()
+            .filter(|(id, guest)| !guest.full && guest.role != Role::Shelter && !self.hub.muster.stalled.contains(id));
         let needed = able.take(COPIES - 1).count();
         let confirmed: Vec<_> =
             self.hub.keepers.iter().filter_map(|id| self.exchanges.get(id)).map(|e| &e.confirmed).collect();

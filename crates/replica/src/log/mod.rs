@@ -161,6 +161,10 @@ impl Log {
         self.loose.get(&id).copied()
     }
 
+    pub fn is_loose(&self, place: Place) -> bool {
+        self.by_end.get(&place).is_some_and(|position| !self.items[position].sealed)
+    }
+
     pub fn loose_spans(&self) -> impl Iterator<Item = Span> + '_ {
         self.items.values().filter(|item| !item.sealed).map(|item| item.span)
     }

@@ -58,6 +58,8 @@ impl Replica {
         self.dismiss_guest(LOCAL);
         self.loopback.clear();
         self.upstream = upstream;
+        // Only the hub that remembered those writes can be counted on to bring them.
+        self.past.heads = Heads::default();
         let placed = self.outbox.change_hub();
         let Some(hub) = upstream else { return };
         if hub == LOCAL {

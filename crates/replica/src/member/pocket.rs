@@ -109,11 +109,6 @@ impl Pocket {
         self.turn(page);
     }
 
-    /// Grows whenever the cut does.
-    pub fn progress(&self) -> u64 {
-        self.cut.vector.iter().map(|(_, n)| u64::from(n)).sum()
-    }
-
     pub fn grip(&self, id: RecordId) -> Option<Grip> {
         self.kept.get(&id).copied()
     }

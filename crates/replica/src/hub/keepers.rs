@@ -1,0 +1,110 @@
+//! Choosing a camp's keepers, and replacing those that do not keep up.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use floodline_fleet::Role;
+use floodline_record::DeviceId;
+
+use crate::custody::COPIES;
+use crate::link::Shared;
+use crate::link::message::ToMember;
+use crate::timers::Timer;
+use crate::vector::{Place, Stream, Vector};
+use crate::{LinkId, Millis, Replica};
+
+/// Keepers beyond the usual number, chosen because they go where the hub's other carriers do not.
+const MAX_WALKERS: usize = 4;
+/// A keeper that is behind, and gets no further in this long, has stalled. It is found out within twice that.
+const MUSTER_AFTER: Millis = Millis::seconds(15);
+/// A keeper that has stalled or dropped its link is the last choice for this long.
+const DOUBT: Millis = Millis::minutes(10);
+
+#[derive(Default)]
+pub(super) struct Muster {
+    /// The log's frontier at the last muster, and how far each keeper had got.
+    frontier: Vector,
+    progress: BTreeMap<LinkId, u64>,
+    pub stalled: BTreeSet<LinkId>,
+    doubted: BTreeMap<DeviceId, Millis>,
+}
+
+impl Muster {
+    pub fn doubt(&mut self, device: DeviceId, now: Millis) {
+        self.doubted.retain(|_, until| *until > now);
+        self.doubted.insert(device, now + DOUBT);
+    }
+
+    pub fn doubts(&self, device: DeviceId, now: Millis) -> bool {
+        self.doubted.get(&device).is_some_and(|&until| until > now)
+    }
+}
+
+impl Replica {
+    pub(crate) fn muster_soon(&mut self) {
+        if !self.hub.keepers.is_empty() {
+            self.timers.set(Timer::Muster, self.now + MUSTER_AFTER);
+        }
+    }
+
+    pub(crate) fn muster(&mut self) {
+        let (mut progress, mut stalled, mut behind) = (BTreeMap::new(), BTreeSet::new(), false);
+        let muster = &self.hub.muster;
+        for &id in &self.hub.keepers {
+            let Some(confirmed) = self.exchanges.get(&id).map(|exchange| &exchange.confirmed) else { continue };
+            // A keeper that gives no receipts is as little use as one that takes nothing.
+            let receipted = self.receipted_by(self.hub.guests[&id].device);
+            let owes = |n| n > receipted && self.log.is_loose(Place { stream: Stream(self.writer), n });
+            let has = |frontier: &Vector| confirmed.covers(frontier) && !owes(frontier.get(Stream(self.writer)));
+            let got = confirmed.total() + u64::from(receipted);
+            stalled.extend((muster.progress.get(&id) == Some(&got) && !has(&muster.frontier)).then_some(id));
+            behind |= !has(self.log.frontier()) && !stalled.contains(&id);
+            progress.insert(id, got);
+        }
+        for id in &stalled {
+            self.hub.muster.doubt(self.hub.guests[id].device, self.now);
+        }
+        let muster = &mut self.hub.muster;
+        (muster.frontier, muster.progress) = (self.log.frontier().clone(), progress);
+        if std::mem::replace(&mut muster.stalled, stalled) != muster.stalled {
+            self.appoint(true);
+        }
+        if behind {
+            self.muster_soon();
+        }
+    }
+
+    /// Chooses the keepers: every shelter, enough others to make three with the hub, and a few walkers.
+    /// Devices with no log are passed over unless `anyone`, since filling one takes the radio for a while.
+    pub(crate) fn appoint(&mut self, anyone: bool) {
+        let hub = &self.hub;
+        let mut candidates: Vec<_> = hub.neighbours().collect();
+        candidates.retain(|(_, guest)| guest.laden || guest.walker || guest.role == Role::Shelter || anyone);
+        candidates.sort_by_key(|&(id, guest)| {
+            let doubted = hub.muster.doubts(guest.device, self.now);
+            (guest.full, doubted, !hub.is_keeper(id), !guest.laden, guest.walker, guest.device)
+        });
+        let (mut chosen, mut steady, mut walkers) = (BTreeSet::new(), 1, 0);
+        for (id, guest) in candidates {
+            // A shelter that is catching up may be days from being of any use.
+            let counts = guest.role != Role::Shelter
+                || self.exchanges.get(&id).is_some_and(|e| e.confirmed.covers(self.log.floor()));
+            let walks = guest.walker && !guest.full && walkers < MAX_WALKERS;
+            if guest.role == Role::Shelter || steady < COPIES || walks {
+                chosen.insert(id);
+                steady += usize::from(counts && !hub.muster.stalled.contains(&id));
+                walkers += usize::from(walks);
+            }
+        }
+        let before = std::mem::replace(&mut self.hub.keepers, chosen.clone());
+        for &id in before.symmetric_difference(&chosen) {
+            self.send(id, ToMember::Appoint(chosen.contains(&id)));
+            self.start_exchange(id, Shared::default());
+            if let Some(guest) = self.hub.guests.get_mut(&id) {
+                guest.laden = true;
+                self.hub.ledger.forget_receipts(guest.device);
+            }
+            self.cargo_changed();
+            self.muster_soon();
+        }
+    }
+}
