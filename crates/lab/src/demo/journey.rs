@@ -54,7 +54,7 @@ impl Living {
         match (self.members[member].role, holds) {
             _ if holds <= held || is_writer => {}
             (Role::Handheld, Hold::Whole) => {
-                self.say(format!("{name} keeps a copy, in case the writer's phone is lost."))
+                self.say(format!("{name} keeps a whole copy, so that losing a phone loses nothing."))
             }
             (Role::Shelter, Hold::Whole) => self.say(format!("{name} has the whole record on its disk.")),
             (Role::Truck | Role::Drone, Hold::Whole) => {

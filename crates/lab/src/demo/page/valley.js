@@ -117,10 +117,11 @@ function showJourney({ followed, story, devices }) {
   if (!followed) return;
   setText($("#followed"), followed.name);
   const shelters = devices.filter((device) => device.role === "shelter").length;
+  // Only the writer's device is told a write's stage.
+  const unheard = devices.some((device) => device.name === followed.writer && device.destroyed);
+  const stages = [["saved", true], ["custodied", followed.stage !== "saved"], ["lasting", followed.stage === "lasting"]];
   const milestones = [
-    ["saved", true],
-    ["custodied", followed.stage !== "saved"],
-    ["lasting", followed.stage === "lasting"],
+    ...stages.filter(([, reached]) => reached || !unheard),
     [`found at ${followed.found_at.length} of ${shelters} shelters`, followed.found_at.length === shelters],
     ["opened at the farthest", followed.opened],
   ];
