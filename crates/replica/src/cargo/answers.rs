@@ -75,7 +75,7 @@ impl Answers {
 }
 
 impl Replica {
-    pub(super) fn answers_for(&mut self, id: LinkId) -> Vec<Offer> {
+    pub(crate) fn answers_for(&mut self, id: LinkId) -> Vec<Offer> {
         let Some(peer) = self.peer(id) else { return Vec::new() };
         // A hub's keepers are on the way to nobody but themselves.
         let relays = peer.bond == Bond::Far || self.upstream == Some(id) || self.hub.is_carrier(id);

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use floodline_disk::Table;
 
+use super::Exchange;
 use super::pieces::Outgoing;
 use crate::cargo::{Hold, Provenance};
 use crate::link::message::{Bond, Load, Message, Offer, Trade, Urgency};
@@ -17,9 +18,11 @@ use crate::{LinkId, Millis, Replica};
 const MAX_OFFERS: usize = 256;
 /// How much is offered ahead. More would spend a short contact on lists.
 const OFFER_BYTES: u64 = 2 << 20;
-/// What may go ahead of summaries, once bodies have waited several contacts for them.
+/// What may go ahead of summaries: in any contact, and once bodies have waited several contacts for them.
+const EARLY_BYTES: u64 = 96 << 10;
 const OVERDUE_BYTES: u64 = 512 << 10;
 const OFFER_EVERY: Millis = Millis::seconds(2);
+const OFFER_AGAIN: Millis = Millis(250);
 /// A peer that has been silent for this long is not counted on to bring what it offered.
 const STALLED: Millis = Millis::seconds(5);
 
@@ -35,27 +38,30 @@ pub(super) struct Loading {
     more: bool,
     /// What the peer wants, most urgent first, each with the offset to start from.
     wanted: VecDeque<(Offer, u32)>,
-    /// How many of `wanted` may go ahead of summaries.
-    overdue: usize,
-    /// The peer's offer, until it is answered, and whether it is overdue.
+    /// A full offer has been made, after the summaries.
+    has_offered: bool,
+    /// What the peer wanted before that.
+    early_bytes: u64,
+    /// The peer's offer, until it is answered, and whether it is early.
     their_offer: Option<(Vec<Offer>, bool)>,
     has_answered: bool,
     expected: BTreeMap<Load, Offer>,
 }
 
 impl Loading {
-    pub fn take_offer(&mut self, offers: Vec<Offer>, overdue: bool) -> Result<(), Fault> {
+    pub fn take_offer(&mut self, offers: Vec<Offer>, early: bool) -> Result<(), Fault> {
         let flooding = offers.len() > MAX_OFFERS || self.expected.len() > 16 * MAX_OFFERS;
-        if flooding || self.their_offer.replace((offers, overdue)).is_some() { Err(Fault::Overloaded) } else { Ok(()) }
+        if flooding || self.their_offer.replace((offers, early)).is_some() { Err(Fault::Overloaded) } else { Ok(()) }
     }
 
     pub fn take_want(&mut self, wanted: &[(u16, u32)]) -> Result<(), Fault> {
         let offers = self.unanswered.take().filter(|offers| wanted.len() <= offers.len()).ok_or(Fault::OutOfTurn)?;
         for &(index, offset) in wanted {
-            self.wanted.push_back((*offers.get(usize::from(index)).ok_or(Fault::Garbled)?, offset));
+            let offer = *offers.get(usize::from(index)).ok_or(Fault::Garbled)?;
+            self.early_bytes += if self.has_offered { 0 } else { u64::from(offer.bytes) };
+            self.wanted.push_back((offer, offset));
         }
         self.wanted.make_contiguous().sort_by_key(|(offer, _)| offer.urgency);
-        self.overdue = self.overdue.min(self.wanted.len());
         Ok(())
     }
 
@@ -63,14 +69,14 @@ impl Loading {
         self.expected.remove(&load);
     }
 
-    pub fn is_overdue(&self) -> bool {
-        self.overdue > 0 && self.unanswered.is_none()
+    pub fn is_early(&self) -> bool {
+        !self.has_offered
     }
 
     pub fn next_wanted(&self) -> Option<Offer> {
         let &(offer, _) = self.wanted.front()?;
         let its_turn = self.has_answered && self.expected.values().all(|coming| coming.urgency >= offer.urgency);
-        (its_turn || self.is_overdue()).then_some(offer)
+        (its_turn || self.is_early()).then_some(offer)
     }
 
     fn queued_bytes(&self) -> u64 {
@@ -102,58 +108,72 @@ impl Replica {
 
     pub(super) fn offer(&mut self, id: LinkId) {
         let exchange = &self.exchanges[&id];
-        let loading = &exchange.loading;
-        let overdue = exchange.overdue && loading.last_offer.is_none() && !exchange.is_drained();
-        if loading.unanswered.is_some() || !(exchange.is_drained() || overdue) {
+        let (loading, early) = (&exchange.loading, !exchange.is_drained());
+        if loading.unanswered.is_some() || (early && exchange.bond != Bond::Far) {
             return;
         }
-        if let Some(last) = loading.last_offer
-            && !(loading.more && loading.queued_bytes() < OFFER_BYTES / 4)
-        {
-            let due = last + if exchange.bond == Bond::Camp { Millis(5 * OFFER_EVERY.0) } else { OFFER_EVERY };
-            if !loading.stale || self.now < due {
-                return if loading.stale {
-                    self.timers.set(Timer::Offer, due)
-                };
-            }
+        let pause = if exchange.bond == Bond::Camp { Millis(5 * OFFER_EVERY.0) } else { OFFER_EVERY };
+        let running_out =
+            !early && (!loading.has_offered || (loading.more && loading.queued_bytes() < OFFER_BYTES / 4));
+        match loading.last_offer.map(|last| last + pause) {
+            Some(_) if !running_out && !loading.stale => return,
+            Some(due) if !running_out && self.now < due => return self.timers.set(Timer::Offer, due),
+            _ => {}
+        }
+        // An offer would overtake the asks or summaries that are still to go, and be declined for want of them.
+        let sending_slice = exchange.outgoing.as_ref().is_some_and(Outgoing::is_slice);
+        if self.has_asks_due(id) || (!early && (sending_slice || self.next_item(id).is_some())) {
+            return self.timers.set(Timer::Offer, self.now + OFFER_AGAIN);
         }
 
-        let first = loading.last_offer.is_none();
-        let mut room = if overdue { OVERDUE_BYTES } else { OFFER_BYTES.saturating_sub(loading.queued_bytes()) };
-        // An offer would overtake the summaries that are still to go, and be declined for want of them.
-        if !overdue && (exchange.outgoing.as_ref().is_some_and(Outgoing::is_slice) || self.next_item(id).is_some()) {
-            return self.timers.set(Timer::Offer, self.now + OFFER_EVERY);
+        let offers = if early { self.early_offers(id) } else { self.next_offers(id) };
+        let Some(Exchange { loading, .. }) = self.exchanges.get_mut(&id) else { return };
+        (loading.stale, loading.last_offer) = (false, Some(self.now));
+        // The first full offer is made even if empty: the peer waits for it, to know whose loads are more urgent.
+        if (!early && !std::mem::replace(&mut loading.has_offered, true)) || !offers.is_empty() {
+            loading.offered.extend(offers.iter().map(|offer| offer.load));
+            loading.unanswered = Some(offers.clone());
+            self.send(id, Trade::Offer { offers, early });
         }
+    }
+
+    /// The little that may go ahead of summaries: what somebody is waiting for, and what is overdue.
+    fn early_offers(&mut self, id: LinkId) -> Vec<Offer> {
+        let overdue = self.exchanges[&id].overdue;
+        let mut offers = if overdue { self.offers_for(id) } else { self.answers_for(id) };
+        let Some(Exchange { loading, confirmed, .. }) = self.exchanges.get_mut(&id) else { return Vec::new() };
+        let (allowed, mut bytes) = (if overdue { OVERDUE_BYTES } else { EARLY_BYTES }, loading.early_bytes);
+        offers.retain(|offer| {
+            let possible = !matches!(offer.load, Load::Parcel(lot) if !confirmed.has(lot.span));
+            let fits = possible && !loading.offered.contains(&offer.load) && bytes + u64::from(offer.bytes) <= allowed;
+            bytes += if fits { u64::from(offer.bytes) } else { 0 };
+            fits
+        });
+        offers.truncate(MAX_OFFERS);
+        offers
+    }
+
+    fn next_offers(&mut self, id: LinkId) -> Vec<Offer> {
         let mut offers = self.offers_for(id);
-        let Some(exchange) = self.exchanges.get_mut(&id) else { return };
-        let loading = &mut exchange.loading;
-        let has_summaries = |offer: &Offer| match offer.load {
-            Load::Parcel(lot) if overdue => exchange.confirmed.has(lot.span),
-            _ => true,
-        };
-        offers.retain(|offer| !loading.offered.contains(&offer.load) && has_summaries(offer));
+        let Some(Exchange { loading, .. }) = self.exchanges.get_mut(&id) else { return Vec::new() };
+        offers.retain(|offer| !loading.offered.contains(&offer.load));
+        let mut room = OFFER_BYTES.saturating_sub(loading.queued_bytes());
         let fit = offers.iter().take(MAX_OFFERS).take_while(|offer| {
-            let fits = room > 0 || offer.urgency == Urgency::Asked;
+            let fits = room > 0 || offer.urgency <= Urgency::Asked;
             room = room.saturating_sub(offer.bytes.into());
             fits
         });
         let fit = fit.count();
-        (loading.more, loading.stale, loading.last_offer) = (fit < offers.len() || overdue, false, Some(self.now));
+        loading.more = fit < offers.len();
         offers.truncate(fit);
-        // The first offer is made even if empty: the peer waits for it, to know whose loads are more urgent.
-        if first || !offers.is_empty() {
-            loading.offered.extend(offers.iter().map(|offer| offer.load));
-            loading.overdue = if overdue { offers.len() } else { 0 };
-            loading.unanswered = Some(offers.clone());
-            self.send(id, Trade::Offer { offers, overdue });
-        }
+        offers
     }
 
     pub(super) fn answer_offer(&mut self, id: LinkId) {
         // A hub's summaries come before what others in its camp have to hand over.
         let heard_lately =
             |link: &LinkId| self.links.get(link).is_some_and(|link| self.now - link.last_heard < STALLED);
-        let busy = |(link, exchange): (_, &super::Exchange)| {
+        let busy = |(link, exchange): (_, &Exchange)| {
             exchange.bond == Bond::Far && !exchange.is_drained() && heard_lately(link)
         };
         let exchange = &self.exchanges[&id];
@@ -168,8 +188,9 @@ impl Replica {
         let mut promised: u64 = self.exchanges.values().map(|exchange| exchange.loading.expected_bytes()).sum();
 
         let their_offer = self.exchanges.get_mut(&id).and_then(|exchange| exchange.loading.their_offer.take());
+        let Some((offers, early)) = their_offer else { return };
         let (mut wanted, mut expected) = (Vec::new(), Vec::new());
-        for (index, offer) in their_offer.into_iter().flat_map(|(offers, _)| offers).enumerate() {
+        for (index, offer) in offers.into_iter().enumerate() {
             if coming.contains(&offer.load) || !self.lacks(offer.load) {
                 continue;
             }
@@ -183,7 +204,7 @@ impl Replica {
         }
         if let Some(exchange) = self.exchanges.get_mut(&id) {
             exchange.loading.expected.extend(expected);
-            exchange.loading.has_answered = true;
+            exchange.loading.has_answered |= !early;
         }
         self.send(id, Trade::Want(wanted));
     }
@@ -200,7 +221,6 @@ impl Replica {
         let loading = &mut self.exchanges.get_mut(&id)?.loading;
         loading.next_wanted()?;
         let (Offer { load, bytes: length, .. }, offset) = loading.wanted.pop_front()?;
-        loading.overdue = loading.overdue.saturating_sub(1);
         let bytes = match load {
             Load::Parcel(lot) => self.disk.get(Table::Parcels, &encode(&lot)),
             _ => self.answer_bytes(load),

@@ -1,6 +1,6 @@
 //! An exchange: what two devices that keep logs send each other, and in what order.
 //!
-//! Summaries go first, then notices, then bodies. A contact can end at any byte.
+//! Asks and their answers are small, and go first. Then summaries, then receipts, then bodies. A contact can end at any byte.
 
 mod bodies;
 mod pieces;
@@ -14,7 +14,7 @@ use self::bodies::Loading;
 pub(crate) use self::pieces::Partials;
 use self::pieces::{Incoming, Outgoing};
 use self::summaries::{Feeding, Following};
-use crate::board::{Pin, Versions};
+use crate::board::{Pin, Topic, Versions};
 use crate::link::Shared;
 use crate::link::message::{Bond, Message, Trade};
 use crate::roll::Fault;
@@ -148,7 +148,7 @@ impl Replica {
             Trade::Sealed(_) => return Err(Fault::OutOfTurn),
             Trade::Waiting(handed) => self.take_waiting(id, *handed)?,
             Trade::Piece(piece) => self.take_piece(id, piece)?,
-            Trade::Offer { offers, overdue } => exchange.loading.take_offer(offers, overdue)?,
+            Trade::Offer { offers, early } => exchange.loading.take_offer(offers, early)?,
             Trade::Want(wanted) => exchange.loading.take_want(&wanted)?,
             Trade::Got(load) => self.note_got(id, load),
             Trade::Withdrawn(load) => exchange.loading.stop_expecting(load),
@@ -184,12 +184,12 @@ impl Replica {
             return self.next_piece(id);
         }
         // Once the backlog is through, what is new is small, and a receipt should not wait behind it.
-        if (exchange.overdue || exchange.drained)
+        if (exchange.overdue || exchange.drained || self.has_asks_due(id))
             && let Some(notice) = self.next_notice(id)
         {
             return Some(notice);
         }
-        let jumps_the_queue = self.exchanges.get(&id)?.loading.is_overdue();
+        let jumps_the_queue = self.exchanges.get(&id)?.loading.is_early();
         let first = if jumps_the_queue { self.next_load(id) } else { None };
         first.or_else(|| self.next_summaries(id)).or_else(|| self.next_notice(id)).or_else(|| self.next_load(id))
     }
@@ -204,6 +204,10 @@ impl Replica {
             exchange.notices_due.remove(&pin);
         }
         None
+    }
+
+    fn has_asks_due(&mut self, id: LinkId) -> bool {
+        self.due_notice(id).is_some_and(|(topic, _)| topic == Topic::Asks)
     }
 
     fn next_notice(&mut self, id: LinkId) -> Option<Message> {

@@ -73,7 +73,8 @@ pub(crate) enum Trade {
     Piece(Piece),
     Offer {
         offers: Vec<Offer>,
-        overdue: bool,
+        /// It comes ahead of the summaries, and a full offer will follow.
+        early: bool,
     },
     /// Indexes into the last offer, each with the bytes of it that I already have.
     Want(Vec<(u16, u32)>),
