@@ -130,7 +130,13 @@ impl Island<'_> {
         let has_news = std::mem::take(&mut lookout.has_news);
         let due = lookout.awaited.iter().filter(|(_, it)| !it.asking && (has_news || it.next != Step::Read));
         let looks: Vec<Look> = due.map(|(&watch, awaited)| Look { watch, step: awaited.next }).collect();
-        let next = now + Time((now - lookout.stirred).0 / 3).clamp(Time::seconds(1), Time::hours(1));
+        let since = now - lookout.stirred;
+        let next = now
+            + match lookout.at_shelter {
+                true => Time(since.0 / 3).clamp(Time::seconds(1), Time::hours(1)),
+                // Every look is a whole search here, and an overloaded valley has hundreds waiting.
+                false => Time(since.0 * 8).clamp(Time::seconds(45), Time::hours(4)),
+            };
         lookout.next_sweep = Some(next);
         self.schedule(next, slot, Due::Sweep);
         looks.into_iter().for_each(|look| self.look(slot, look));
