@@ -65,7 +65,9 @@ pub enum What {
         revoked: bool,
     },
     RefusedAsFull,
-    RefusedAsCatchingUp,
+    RefusedAsCatchingUp {
+        with_session: bool,
+    },
     Befell(Fate),
     /// Rows, by their place in [`History::rows`], that one commit or inspection showed to have come and gone.
     Disk {

@@ -74,8 +74,13 @@ impl Witness {
     }
 
     fn close(&self, valley: &mut Valley) -> Result<(), LabError> {
-        let mut next = vec![valley.now(); self.names.len()];
-        for (device, request) in self.recorder.closing_requests(since_start(valley.now())) {
+        let requests = self.recorder.closing_requests(since_start(valley.now()));
+        // A person who is told for a minute that the device is catching up starts a new session.
+        for device in self.names.iter().cloned() {
+            valley.add_event(Event { t: valley.now(), device, op: Op::Search { name: "nobody".into() } })?;
+        }
+        let mut next = vec![valley.now() + Time::minutes(2); self.names.len()];
+        for (device, request) in requests {
             let index = device.0 as usize - 1;
             next[index] = next[index] + CLOSING_PACE;
             valley.add_event(Event {

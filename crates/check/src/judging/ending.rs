@@ -85,8 +85,11 @@ impl<'h> Judge<'h> {
         self.rulings.iter().any(|ruling| ruling.on == lost && self.must_have_heard(device, ruling))
     }
 
-    pub(super) fn refused_as_catching_up(&self, device: DeviceId, verdict: &mut Verdict) {
-        let overdue = self.shelters.iter().any(|shelter| *shelter != device && self.are_connected(device, *shelter));
+    pub(super) fn refused_as_catching_up(&self, device: DeviceId, with_session: bool, verdict: &mut Verdict) {
+        // A token may name what no longer exists, and no device can know that. Only the person can give it up.
+        let hopeless = with_session && self.holders.news_was_lost;
+        let overdue =
+            !hopeless && self.shelters.iter().any(|shelter| *shelter != device && self.are_connected(device, *shelter));
         let lost_at = self.standing(device).disk_lost_at;
         verdict.expect(Clause::Running, lost_at.is_some() && !overdue, || {
             let mut story = self.tell_fates(device, lost_at.unwrap_or(self.now));

@@ -26,6 +26,10 @@ impl Hold {
         self.has(Part::Whole) || (self.has(Part::Summary) && self.has(Part::Body))
     }
 
+    fn has_summary(&self) -> bool {
+        self.has(Part::Whole) || self.has(Part::Summary)
+    }
+
     fn has(&self, part: Part) -> bool {
         self.rows[part as usize] > 0
     }
@@ -43,6 +47,8 @@ enum Claim {
 pub struct Holders {
     pub holds: Vec<Vec<Hold>>,
     pub stages: Vec<Stage>,
+    /// A disk was lost with a write on it that had reached no other device, unless its own writer.
+    pub news_was_lost: bool,
     claims: Vec<(WriteNo, Claim)>,
     /// Writes whose two minutes are running, oldest first.
     spreading: VecDeque<WriteNo>,
@@ -54,6 +60,7 @@ impl Holders {
         Self {
             holds: vec![Vec::new(); writes],
             stages: vec![Stage::Saved; writes],
+            news_was_lost: false,
             claims: Vec::new(),
             spreading: VecDeque::new(),
         }
@@ -64,7 +71,12 @@ impl Holders {
         self.spreading.push_back(number);
     }
 
-    pub fn lose(&mut self, device: DeviceId) {
+    pub fn lose(&mut self, ledger: &Ledger, device: DeviceId) {
+        for (holds, entry) in self.holds.iter().zip(&ledger.entries) {
+            let mut knowers = holds.iter().filter(|hold| hold.has_summary()).map(|hold| hold.device);
+            self.news_was_lost |= knowers.clone().any(|knower| knower == device)
+                && knowers.all(|knower| knower == device || knower == entry.device);
+        }
         for hold in self.holds.iter_mut().flatten().filter(|hold| hold.device == device) {
             hold.lost |= hold.is_whole();
             hold.rows = [0; 3];
@@ -72,9 +84,7 @@ impl Holders {
     }
 
     pub fn has_summary(&self, device: DeviceId, number: WriteNo) -> bool {
-        self.holds[number]
-            .iter()
-            .any(|hold| hold.device == device && (hold.has(Part::Whole) || hold.has(Part::Summary)))
+        self.holds[number].iter().any(|hold| hold.device == device && hold.has_summary())
     }
 
     fn hold(&mut self, device: DeviceId, number: WriteNo) -> &mut Hold {

@@ -80,7 +80,7 @@ struct Standing<'h> {
     bytes_written: u64,
     /// The write that each retry key was first used for.
     keys: HashMap<u64, UpdateId>,
-    /// The records that it has written, and must keep readable.
+    /// The records that it must keep readable, each with its first write since it last released them.
     keeps: HashMap<RecordId, WriteNo>,
 }
 
@@ -131,7 +131,7 @@ impl<'h> Judge<'h> {
             What::Released(record) => _ = self.standing_mut(device).keeps.remove(record),
             &What::Ruled { on, revoked } => self.rulings.push(Ruling { at: self.now, by: device, on, revoked }),
             What::RefusedAsFull => self.refused_as_full(device, verdict),
-            What::RefusedAsCatchingUp => self.refused_as_catching_up(device, verdict),
+            &What::RefusedAsCatchingUp { with_session } => self.refused_as_catching_up(device, with_session, verdict),
             What::Befell(fate) => self.befell(device, fate, verdict),
             What::Disk { gained, dropped, bytes } => self.disk_changed(device, gained, dropped, *bytes, verdict),
             What::Closing => self.closing = Some(self.begin_closing()),
@@ -158,7 +158,7 @@ impl<'h> Judge<'h> {
                 standing.keys.clear();
                 standing.keeps.clear();
                 self.losses.extend((*fate != Fate::Salvaged).then_some(device));
-                self.holders.lose(device);
+                self.holders.lose(self.ledger, device);
                 if self.pasts.forget_stranded(self.ledger, device, now) {
                     self.sights.forget(device);
                 }

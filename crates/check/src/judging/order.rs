@@ -110,9 +110,7 @@ impl<'h> Judge<'h> {
         for &(number, field) in namesakes {
             let entry = &self.ledger.entries[number];
             let (id, record) = (entry.write.record, &self.ledger.records[&entry.write.record]);
-            let own = entry.device == device
-                && self.standing(device).keeps.contains_key(&id)
-                && !self.lost_disk_since(number);
+            let own = entry.device == device && self.must_keep(number);
             let replaced = record.fields[field].iter().any(|touch| {
                 touch.slot == entry.slot && touch.replaced_by.iter().any(|by| self.is_made(record.writes[*by]))
             });
@@ -163,7 +161,15 @@ impl<'h> Judge<'h> {
 
         let screen = &mut self.sights.screens[index(device)];
         screen.creates.extend(view.kind.map(|_| view.record));
-        if ledger.by_id.get(&view.record).is_some_and(|create| self.origins[*create].knew_subject) {
+        // A writer must show its own record, even if it had already let go of the subject when it wrote.
+        let is_excused = |create: WriteNo| {
+            ledger.entries[create].device == device && view.copy_of.is_none() && !self.origins[create].had_subject
+        };
+        if ledger
+            .by_id
+            .get(&view.record)
+            .is_some_and(|create| self.origins[*create].knew_subject && !is_excused(*create))
+        {
             screen.subjects.extend(view.about.map(|subject| (subject, (self.now, view))));
         }
         screen.last.insert(view.record, Sight { device, at: self.now, view, bounds: bounds.clone(), withdrawn: false });

@@ -124,10 +124,9 @@ impl<'h> Judge<'h> {
 
         let is_own = |touch: &&Touch| {
             let number = case.record.writes[touch.slot];
-            self.ledger.entries[number].device == case.device && !self.lost_disk_since(number)
+            self.ledger.entries[number].device == case.device && self.must_keep(number)
         };
-        let keeps = self.standing(case.device).keeps.contains_key(&case.view.record);
-        if honest && keeps && !awaits_start && case.view.extent != Extent::Summary && awaited.iter().all(is_own) {
+        if honest && !awaits_start && case.view.extent != Extent::Summary && awaited.iter().all(is_own) {
             verdict.broken(Clause::OwnWrites, || story("is pending, though this device wrote it"));
         }
     }

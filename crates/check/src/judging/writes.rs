@@ -22,6 +22,8 @@ pub struct Origin {
     pub blind: bool,
     /// It had been shown the record that this one is about.
     pub knew_subject: bool,
+    /// And it still had a copy of that.
+    pub had_subject: bool,
 }
 
 impl<'h> Judge<'h> {
@@ -32,8 +34,14 @@ impl<'h> Judge<'h> {
             return;
         }
         let knew = |record| self.sights.has_shown_create(device, record);
-        let origin =
-            Origin { blind: write.kind.is_none() && !knew(write.record), knew_subject: write.about.is_some_and(knew) };
+        let origin = Origin {
+            blind: write.kind.is_none() && !knew(write.record),
+            knew_subject: write.about.is_some_and(knew),
+            had_subject: write
+                .about
+                .and_then(|subject| self.sights.last(device, subject))
+                .is_some_and(|sight| self.is_fresh(sight)),
+        };
         self.origins[number] = origin;
 
         let sight = self.sights.last(device, write.record).filter(|sight| self.is_fresh(sight)).cloned();
@@ -56,8 +64,14 @@ impl<'h> Judge<'h> {
         // A device that once showed a record, and has no copy now, can only answer "unavailable here": its edit
         // alone would be an older version.
         if write.kind.is_some() || origin.blind || sight.is_some() {
-            standing.keeps.insert(write.record, number);
+            standing.keeps.entry(write.record).or_insert(number);
         }
+    }
+
+    /// Its device has neither released its record nor lost its disk since.
+    pub(super) fn must_keep(&self, number: WriteNo) -> bool {
+        let entry = &self.ledger.entries[number];
+        self.standing(entry.device).keeps.get(&entry.write.record).is_some_and(|since| *since <= number)
     }
 
     fn is_fresh(&self, sight: &Sight) -> bool {

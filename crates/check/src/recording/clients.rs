@@ -45,7 +45,7 @@ impl Recorder {
         let what = match &response.result {
             Ok(reply) => self.reply(&asked, reply),
             Err(Refusal::Full) => Some(What::RefusedAsFull),
-            Err(Refusal::CatchingUp) => Some(What::RefusedAsCatchingUp),
+            Err(Refusal::CatchingUp) => Some(What::RefusedAsCatchingUp { with_session: asked.with_session }),
             Err(_) => None,
         };
         if let Some(what) = what {

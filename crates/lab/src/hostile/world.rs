@@ -9,6 +9,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 const NAMES: [&str; 6] = ["Ana_Ruiz", "Omar_Haddad", "Mei_Lin", "Kofi_Mensah", "Ivana_Horvat", "Tomas_Berg"];
+/// In worlds with small disks.
+const LONG_PROSE: u32 = 30_000;
 const KINDS: [&str; 4] = ["person", "sighting", "roster", "supply"];
 
 /// The worst that happens to a world's devices.
@@ -119,7 +121,7 @@ impl World {
             self.enrol(letter, None);
         }
         if self.rng.gen_bool(0.2) {
-            self.prose = 30_000;
+            self.prose = LONG_PROSE;
             for (name, _) in self.devices.clone().iter().filter(|(name, _)| name.starts_with(['h', 'd'])) {
                 tell!(self, "capacity {}KB {name}", self.between(400.0, 2000.0));
             }
@@ -133,6 +135,9 @@ impl World {
 
     fn burst(&mut self) {
         let mut camp = self.pick(&self.camps.clone());
+        if self.prose == LONG_PROSE && self.rng.gen_bool(0.15) {
+            self.glut(&camp);
+        }
         let longest_gap = self.pick(&[1e5, 3e6, 3e7]);
         for _ in 0..self.rng.gen_range(3..20) {
             match self.rng.gen_range(0..100) {
@@ -150,6 +155,16 @@ impl World {
             tell!(self, "wait {}us", self.between(100.0, longest_gap));
         }
         tell!(self, "wait {}s", self.between(1.0, 6.0 * 3600.0));
+    }
+
+    /// Enough to fill a small disk.
+    fn glut(&mut self, camp: &str) {
+        self.serial += 1;
+        let (device, serial, times) = (self.person(camp), self.serial, self.rng.gen_range(5..40));
+        tell!(
+            self,
+            "repeat {times}\ncreate {device} g{serial}.$ sighting status=seen text=~{LONG_PROSE}\nwait 2s\nend"
+        );
     }
 
     fn prose(&mut self) -> u64 {
@@ -269,7 +284,13 @@ impl World {
                 tell!(self, "revoke s0 {victim}");
                 self.devices.retain(|(name, _)| *name != victim);
             }
-            fault => tell!(self, "{fault} {victim} {}ms", self.between(10.0, 3e7)),
+            fault => {
+                // What it shows just before it loses its disk, it may well be asked for just after.
+                let (record, span) = (self.hot_record(), self.between(10.0, 3e7));
+                record.inspect(|record| tell!(self, "read {victim} r{record}\nwait 1s"));
+                tell!(self, "{fault} {victim} {span}ms");
+                record.inspect(|record| tell!(self, "wait 1ms\nread {victim} r{record}"));
+            }
         }
     }
 
