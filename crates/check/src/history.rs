@@ -64,7 +64,8 @@ pub enum What {
         on: DeviceId,
         revoked: bool,
     },
-    RefusedAsFull,
+    /// With the size of the write.
+    RefusedAsFull(u32),
     RefusedAsCatchingUp {
         with_session: bool,
     },

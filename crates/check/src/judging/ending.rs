@@ -171,10 +171,12 @@ impl<'h> Judge<'h> {
         let elsewhere = self.sheltered_camps(
             self.holders.holds[number].iter().filter(|hold| hold.lost || hold.is_whole()).map(|hold| hold.device),
         );
+        let is_able = |member: &&DeviceId| self.has_room(**member) || holders().any(|holder| holder == **member);
+        let able = group.members.iter().filter(is_able).take(3).count();
         let homes = self.sheltered_camps(holders());
         // With all its homes out of reach, a write may be here only on the device that wrote it.
         let homed = homes >= self.homes_due(group) || (group.absent_shelters >= self.homes_needed() && elsewhere > 0);
-        verdict.expect(Clause::Remade, homed && copies >= group.members.len().min(3), || {
+        verdict.expect(Clause::Remade, homed && copies >= able, || {
             self.tell_travels(
                 number,
                 entry.device,
@@ -185,7 +187,7 @@ impl<'h> Judge<'h> {
         if entry.write.asked.is_some()
             && group.members.contains(&entry.device)
             && !self.lost_disk_since(number)
-            && group.members.len() >= 3
+            && able >= 3
         {
             let due = if group.absent_shelters == 0 { Stage::Lasting } else { Stage::Custodied };
             let stage = self.holders.stages[number];

@@ -189,7 +189,7 @@ impl Judge<'_> {
     }
 
     /// A device that is more than half full may refuse carry work.
-    fn has_room(&self, device: DeviceId) -> bool {
+    pub(super) fn has_room(&self, device: DeviceId) -> bool {
         self.standing(device).disk_bytes < self.history.device(device).capacity_bytes / 2
     }
 

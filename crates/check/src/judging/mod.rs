@@ -130,7 +130,7 @@ impl<'h> Judge<'h> {
             What::Reached(update, stage) => self.reached(*update, *stage),
             What::Released(record) => _ = self.standing_mut(device).keeps.remove(record),
             &What::Ruled { on, revoked } => self.rulings.push(Ruling { at: self.now, by: device, on, revoked }),
-            What::RefusedAsFull => self.refused_as_full(device, verdict),
+            What::RefusedAsFull(bytes) => self.refused_as_full(device, *bytes, verdict),
             &What::RefusedAsCatchingUp { with_session } => self.refused_as_catching_up(device, with_session, verdict),
             What::Befell(fate) => self.befell(device, fate, verdict),
             What::Disk { gained, dropped, bytes } => self.disk_changed(device, gained, dropped, *bytes, verdict),

@@ -81,6 +81,7 @@ impl<'h> Judge<'h> {
         verdict: &mut Verdict,
     ) {
         let create = self.ledger.by_id.get(&view.record).map(|number| &self.ledger.entries[*number]);
+        let create = create.filter(|create| create.write.record == view.record);
         let true_origin = match (view.kind, create) {
             (None, _) => create.is_none_or(|create| !bounds.surely[create.slot]),
             (_, None) => false,

@@ -126,11 +126,11 @@ impl<'h> Judge<'h> {
         }
     }
 
-    pub(super) fn refused_as_full(&self, device: DeviceId, verdict: &mut Verdict) {
+    pub(super) fn refused_as_full(&self, device: DeviceId, bytes: u32, verdict: &mut Verdict) {
         let written = self.standing(device).bytes_written * u64::from(self.history.one_record_in);
         let capacity = self.history.device(device).capacity_bytes;
-        verdict.expect(Clause::OwnRoom, written >= capacity / OWN_SHARE, || {
-            let words = format!("refuses a write as full, having written {written} bytes to a disk of {capacity}");
+        verdict.expect(Clause::OwnRoom, written + u64::from(bytes) >= capacity / OWN_SHARE, || {
+            let words = format!("refuses {bytes} bytes as full, having written {written} to a disk of {capacity}");
             vec![self.line(self.now, device, words)]
         });
     }

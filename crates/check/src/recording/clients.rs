@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use floodline_api::{
-    Create, DeviceId, Found, Reading, RecordId, RecordView, Refusal, Reply, Request, Response, Stage, UpdateId,
+    Create, DeviceId, Edit, Found, Reading, RecordId, RecordView, Refusal, Reply, Request, Response, Stage, UpdateId,
 };
 
 use super::{Recorder, lock, reduce};
@@ -44,7 +44,12 @@ impl Recorder {
         }
         let what = match &response.result {
             Ok(reply) => self.reply(&asked, reply),
-            Err(Refusal::Full) => Some(What::RefusedAsFull),
+            Err(Refusal::Full) => Some(What::RefusedAsFull(match &asked.request {
+                Request::Create(Create { fields, .. }) | Request::Edit(_, Edit { set: fields, .. }) => {
+                    reduce::bytes(fields)
+                }
+                _ => 0,
+            })),
             Err(Refusal::CatchingUp) => Some(What::RefusedAsCatchingUp { with_session: asked.with_session }),
             Err(_) => None,
         };

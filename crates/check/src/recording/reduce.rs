@@ -25,7 +25,7 @@ fn set((field, json): (&String, &serde_json::Value)) -> (Box<str>, Change) {
     (field.as_str().into(), Change::Set(value(json), name.map(|name| hash(name.as_bytes()))))
 }
 
-fn bytes(fields: &BTreeMap<String, serde_json::Value>) -> u32 {
+pub fn bytes(fields: &BTreeMap<String, serde_json::Value>) -> u32 {
     fields.iter().map(|(field, json)| (field.len() + json.to_string().len()) as u32).sum()
 }
 
