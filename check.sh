@@ -9,6 +9,7 @@ cargo clippy --version >/dev/null 2>&1 || rustup component add clippy
 # The browser tests need Chromium, and the field test needs `ip`.
 missing=()
 command -v chromium >/dev/null || command -v chromium-browser >/dev/null || command -v google-chrome >/dev/null || missing+=(chromium)
+command -v chromedriver >/dev/null || missing+=(chromium-driver)
 command -v ip >/dev/null || missing+=(iproute2)
 if ((${#missing[@]})); then
     if command -v apt-get >/dev/null; then

@@ -77,6 +77,14 @@ impl Device {
         Ok(reading?.view().cloned())
     }
 
+    /// A listed record, with those of its long values that are here, if any that is `needed` is long.
+    pub async fn filled_in(&self, summary: RecordView, needed: impl Fn(&str) -> bool) -> Outcome<RecordView> {
+        match summary.pending.iter().any(|field| needed(field)) {
+            true => Ok(self.read(summary.id).await?.unwrap_or(summary)),
+            false => Ok(summary),
+        }
+    }
+
     pub async fn fetch(&self, record: RecordId) -> Outcome<Reading> {
         ask!(self, Request::Fetch(record), Reading)
     }

@@ -4,11 +4,12 @@
 //! `withheld`, and `same/ENTRY` for each entry that somebody has judged to be, or not to be, the same person.
 //! A guest's marks are fields of the roster, under `of/GUEST/`, where a change of bed cannot overwrite them.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 
-use floodline_api::{Hit, Kind, RecordId, RecordView};
+use floodline_api::{Hit, Kind, RecordId, RecordView, ValueView};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -162,7 +163,14 @@ impl Entry {
     }
 
     pub fn of_hit(hit: &Hit, now: i64) -> Option<Self> {
-        Self::new(EntryId::of_field(hit.record, &hit.field), hit.summary.as_ref()?, now)
+        let mut view = Cow::Borrowed(hit.summary.as_ref()?);
+        // A guest with long notes travels as a body, but their name has come ahead of it.
+        if view.pending.contains(&hit.field) {
+            let (value, at) = (hit.name.clone().into(), now - view.age.seconds as i64);
+            let named = ValueView { value, removed: false, by: None, device: None, at, revoked: false };
+            view.to_mut().fields.insert(hit.field.clone(), vec![named]);
+        }
+        Self::new(EntryId::of_field(hit.record, &hit.field), &view, now)
     }
 
     /// Everyone in a record.

@@ -19,6 +19,7 @@ const ADULT: u32 = 18;
 
 /// The kiosk answers only to most of a name, so that it cannot be used to browse.
 const KIOSK_FLOOR: f32 = 0.8;
+const KIOSK_FLOOR_FOR_INITIALS: f32 = 0.92;
 const KIOSK_PEOPLE: usize = 8;
 
 /// All that a kiosk page is given.
@@ -42,24 +43,30 @@ pub enum PublicNews {
 
 /// A withheld person is left out, exactly as if there were no news of them.
 pub async fn kiosk_search(device: &Device, name: &str, now: i64) -> Outcome<(Vec<PublicPerson>, Coverage)> {
-    let found = device.search_down_to(name, KIOSK_FLOOR, 100).await?;
+    let has_initials =
+        name.split(|letter: char| !letter.is_alphanumeric()).any(|word| (1..3).contains(&word.chars().count()));
+    let floor = if has_initials { KIOSK_FLOOR_FOR_INITIALS } else { KIOSK_FLOOR };
+    let found = device.search_down_to(name, floor, 100).await?;
     let entries = found.hits.iter().filter_map(|hit| Entry::of_hit(hit, now)).collect();
     let mut shown = Vec::new();
     for person in group(follow_links(device, entries, now).await?).into_iter().take(KIOSK_PEOPLE) {
         let around = around(device, person.entries.clone(), now).await?;
         if !around.iter().any(|entry| entry.withheld) {
-            shown.push(PublicPerson { name: person.principal().name.clone(), news: public_news(&person, &around) });
+            // Until somebody has confirmed it, a stranger's good news must not be shown under the family's spelling.
+            let named = if person.unconfirmed { person.newest() } else { person.principal() };
+            let news = public_news(&person, named.age.or(person.age()), &around);
+            shown.push(PublicPerson { name: named.name.clone(), news });
         }
     }
     Ok((shown, found.coverage))
 }
 
-fn public_news(person: &Person, around: &[Entry]) -> PublicNews {
+fn public_news(person: &Person, age: Option<u32>, around: &[Entry]) -> PublicNews {
     let newest = person.newest();
     let any_death = around.iter().flat_map(|entry| &entry.statuses).any(|status| status == "dead");
     let any_child = around.iter().any(|entry| entry.age.is_some_and(|age| age < ADULT));
     let only_missing = person.entries.iter().all(|entry| entry.status() == "missing");
-    match (newest.status(), person.age()) {
+    match (newest.status(), age) {
         _ if any_death || newest.disputed => PublicNews::AskAtTheDesk,
         ("missing", _) if only_missing => PublicNews::Missing { at: newest.at },
         ("alive" | "sheltered", Some(age)) if !any_child => {

@@ -66,6 +66,9 @@ enum Fate {
     Expired,
 }
 
+/// Hands over each row of a file, until it is answered with false.
+type Parser<T> = fn(&mut dyn BufRead, &mut dyn FnMut(T) -> bool) -> Outcome<()>;
+
 struct Import {
     desk: Arc<Desk>,
     device: Device,
@@ -97,12 +100,8 @@ impl Import {
         Ok(())
     }
 
-    /// Parses on another thread, which `parse` leaves when its `emit` returns false.
-    fn rows<T: Send + 'static>(
-        &self,
-        body: Body,
-        parse: fn(&mut dyn BufRead, &mut dyn FnMut(T) -> bool) -> Outcome<()>,
-    ) -> mpsc::Receiver<Outcome<T>> {
+    /// Parses on another thread.
+    fn rows<T: Send + 'static>(&self, body: Body, parse: Parser<T>) -> mpsc::Receiver<Outcome<T>> {
         let desk = self.desk.clone();
         let chunks = body.into_data_stream().inspect_ok(move |chunk| progress(&desk).bytes_read += chunk.len() as u64);
         let mut file = BufReader::new(SyncIoBridge::new(StreamReader::new(chunks.map_err(io::Error::other))));

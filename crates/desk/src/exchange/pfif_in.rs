@@ -9,9 +9,9 @@ use tokio::sync::mpsc::Receiver;
 use super::pfif::{Element, FOREIGN_ID, FOREIGN_KEY, FOREIGN_PERSON, FOREIGN_REST, OUR_DOMAIN, SEXES, STATUSES};
 use super::{Fate, Import};
 use crate::device::{field, seen};
-use crate::entry::{EXPIRES, SOURCE_DATE, instant, rfc_3339};
-use crate::fingerprint;
+use crate::entry::{EXPIRES, SAME, SOURCE_DATE, instant, rfc_3339};
 use crate::problem::{Outcome, Problem};
+use crate::{fingerprint, people};
 
 /// How many notes may wait for a person who comes later in the file.
 const MAX_EARLY_NOTES: usize = 5000;
@@ -90,7 +90,11 @@ impl People<'_> {
         put(&mut fields, "place", note.get("last_known_location"));
         put(&mut fields, "text", note.get("text"));
         put(&mut fields, FOREIGN_PERSON, &subject.id);
-        Ok(self.write(Kind::Sighting, id, subject.record, fields).await?.0)
+        let (fate, record) = self.write(Kind::Sighting, id, subject.record, fields).await?;
+        if let (Fate::Added, Some(record), Some(report)) = (&fate, record, subject.record) {
+            people::mark(&self.import.device, &report.into(), &format!("{SAME}{record}"), true, id).await?;
+        }
+        Ok(fate)
     }
 
     async fn subject_of(&self, note: &Element) -> Outcome<Option<Subject>> {
@@ -146,16 +150,12 @@ impl People<'_> {
 
         let (fate, record) = match self.existing(id, &key, &name).await? {
             Some(view) => {
-                let is_foreign = view.fields.contains_key(FOREIGN_KEY);
-                let newer = is_foreign && instant(&dated) > instant(&field(&view, SOURCE_DATE));
-                // A note takes its person's expiry date, which may have moved though the note has not.
-                let expiry_moved =
-                    is_foreign && kind == Kind::Sighting && text(&fields, EXPIRES) != field(&view, EXPIRES);
-                if (newer || expiry_moved) && !dry_run {
-                    fields.retain(|name, _| newer || name == EXPIRES);
-                    self.update(&view, fields, &key).await?;
+                let newer = field(&view, FOREIGN_KEY) == key && instant(&dated) > instant(&field(&view, SOURCE_DATE));
+                if newer && !dry_run {
+                    self.pass_expiry_to_notes(&view, &fields).await?;
+                    self.update(&view, fields).await?;
                 }
-                (if newer || expiry_moved { Fate::Changed } else { Fate::AlreadyHere }, view.id)
+                (if newer { Fate::Changed } else { Fate::AlreadyHere }, view.id)
             }
             None if name.is_empty() && !expired => return Err(lacks("full_name")),
             None if expired || *dry_run => {
@@ -182,16 +182,31 @@ impl People<'_> {
         Ok((fate, Some(record)))
     }
 
+    /// A note bears its person's name, so it must expire with them, whether or not it is in this file.
+    async fn pass_expiry_to_notes(&self, person: &RecordView, fields: &Fields) -> Outcome<()> {
+        let expiry: Fields = fields.get(EXPIRES).map(|date| (EXPIRES.into(), date.clone())).into_iter().collect();
+        for linked in person.fields.keys().filter_map(|name| name.strip_prefix(SAME)?.parse().ok()) {
+            if let Some(note) = self.import.device.read(linked).await?
+                && note.about == Some(person.id)
+                && note.fields.contains_key(FOREIGN_KEY)
+                && note.value(EXPIRES) != fields.get(EXPIRES)
+            {
+                self.update(&note, expiry.clone()).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Replaces what the last import wrote. What a volunteer has since corrected stays beside the new value.
-    async fn update(&self, view: &RecordView, mut fields: Fields, key: &str) -> Outcome<()> {
-        if view.kind == Some(Kind::Person) {
+    async fn update(&self, view: &RecordView, mut fields: Fields) -> Outcome<()> {
+        let imported = seen(view, |name| [FOREIGN_KEY, EXPIRES].contains(&name));
+        if !seen(view, |name| name == "status").iter().all(|by| imported.contains(by)) {
             fields.remove("status");
         }
-        let imported = seen(view, |name| [FOREIGN_KEY, EXPIRES].contains(&name));
         let unset =
             Some(EXPIRES.to_owned()).filter(|name| view.fields.contains_key(name) && !fields.contains_key(name));
         let edit = Edit { set: fields, unset: unset.into_iter().collect(), ..Edit::default() };
-        let key = fingerprint([key, &view.version.updates.to_string()]);
+        let key = fingerprint([&*view.id.to_string(), &view.version.updates.to_string()]);
         self.import.device.edit(view.id, edit, imported, key).await.map(drop)
     }
 }

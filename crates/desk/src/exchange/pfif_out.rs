@@ -16,8 +16,7 @@ pub async fn export(device: &Device, download: &Download) -> Outcome<()> {
     for kind in [Kind::Person, Kind::Sighting] {
         let mut records = device.every(kind);
         while let Some(summary) = records.next().await? {
-            let view =
-                if summary.pending.is_empty() { summary } else { device.read(summary.id).await?.unwrap_or(summary) };
+            let view = device.filled_in(summary, |_| true).await?;
             if let Some(entry) = Entry::new(view.id.into(), &view, now).filter(|entry| !protected.covers(entry)) {
                 let elements = elements(device, &view, &entry, now).await?;
                 download.write(elements.iter().map(Element::to_xml).collect()).await?;

@@ -23,6 +23,7 @@ fn label<'a>(parts: impl IntoIterator<Item = &'a str>) -> String {
 async fn directory(import: &Import, kind: Kind, by: &[&str]) -> Outcome<Directory> {
     let (mut directory, mut records) = (Directory::new(), import.device.every(kind));
     while let Some(view) = records.next().await? {
+        let view = import.device.filled_in(view, |field| by.contains(&field)).await?;
         let values: Vec<_> = by.iter().map(|name| field(&view, name)).collect();
         directory.entry(label(values.iter().map(String::as_str))).or_insert(Some(view.id));
     }
@@ -76,8 +77,10 @@ async fn guest(import: &Import, rosters: &mut Directory, met: &mut BTreeSet<Stri
 
     let Some(roster) = target(import, Kind::Roster, row, rosters.get(&place).copied().flatten()).await? else {
         if !import.dry_run {
-            let fields = [("place".into(), row.get("place").into()), (field, guest)].into();
-            rosters.insert(place, Some(import.device.create(Kind::Roster, None, fields, random_text()).await?.record));
+            let fields = [("place".into(), row.get("place").into()), (field.clone(), guest)].into();
+            let roster = import.device.create(Kind::Roster, None, fields, random_text()).await?.record;
+            rosters.insert(place, Some(roster));
+            met.insert(format!("{roster}{field}"));
         }
         return Ok(Fate::Added);
     };

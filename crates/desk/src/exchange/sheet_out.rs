@@ -5,7 +5,7 @@ use floodline_api::Kind;
 use super::Download;
 use super::sheet::{GUESTS, SUPPLIES, headings, line};
 use crate::device::{Device, field, text};
-use crate::entry::{Entry, rfc_3339};
+use crate::entry::{Entry, GUEST, rfc_3339};
 use crate::privacy::Protected;
 use crate::problem::Outcome;
 
@@ -15,8 +15,7 @@ pub async fn rosters(device: &Device, download: &Download) -> Outcome<()> {
     let protected = Protected::survey(device, now).await?;
     let mut rosters = device.every(Kind::Roster);
     while let Some(summary) = rosters.next().await? {
-        let roster =
-            if summary.pending.is_empty() { summary } else { device.read(summary.id).await?.unwrap_or(summary) };
+        let roster = device.filled_in(summary, |field| field.starts_with(GUEST)).await?;
         for guest in Entry::all_in(&roster, now).into_iter().filter(|guest| !protected.covers(guest)) {
             let bed =
                 guest.id.guest_field().and_then(|name| Some(text(&roster.value(&name)?["bed"]))).unwrap_or_default();
@@ -32,6 +31,7 @@ pub async fn supplies(device: &Device, download: &Download) -> Outcome<()> {
     download.write(headings(SUPPLIES)).await?;
     let mut supplies = device.every(Kind::Supply);
     while let Some(supply) = supplies.next().await? {
+        let supply = device.filled_in(supply, |field| ["item", "unit"].contains(&field)).await?;
         let cells = ["place", "item", "quantity", "unit"].map(|name| field(&supply, name));
         let updated = rfc_3339(now - supply.age.seconds as i64);
         download.write(line(cells.into_iter().chain([updated, supply.id.to_string()]))).await?;

@@ -1,4 +1,4 @@
-//! The list of people who are still missing.
+//! The list of people who are still missing: reported, and with no later news that is confirmed to be of them.
 
 use axum::Extension;
 use floodline_api::Kind;
@@ -9,6 +9,7 @@ use super::frame::Page;
 use super::parts::{self, Sheet, icon};
 use crate::entry::Entry;
 use crate::guard::{Visit, Visitor};
+use crate::people::follow_links;
 use crate::privacy::is_protected;
 use crate::problem::Outcome;
 use crate::words::{since, term};
@@ -20,7 +21,14 @@ async fn read(visit: &Visit, now: i64) -> Outcome<(Sheet, Vec<Entry>)> {
         Entry::all_in(view, now).pop().filter(|entry| entry.statuses.iter().any(|status| status == "missing"))
     };
     let sheet = Sheet::read(&visit.device, Kind::Person, &visit.query(), ROWS, |view| missing(view).is_some()).await?;
-    let mut entries: Vec<_> = sheet.records.iter().filter_map(missing).collect();
+    let mut entries = Vec::new();
+    for report in sheet.records.iter().filter_map(missing) {
+        let linked = follow_links(&visit.device, vec![report.clone()], now).await?;
+        let is_found = |other: &Entry| other.at >= report.at && !["missing", "unknown"].contains(&other.status());
+        if !linked[1..].iter().any(is_found) {
+            entries.push(report);
+        }
+    }
     entries.sort_by_cached_key(|entry| entry.name.to_lowercase());
     Ok((sheet, entries))
 }

@@ -165,7 +165,10 @@ impl Sheet {
         loop {
             let listing = device.list(kind, sheet.next).await?;
             looked_through += listing.records.len().max(100);
-            sheet.records.extend(listing.records.into_iter().filter(|view| fits(view) && wanted(view)));
+            for summary in listing.records {
+                let view = device.filled_in(summary, |field| field == "item").await?;
+                sheet.records.extend(Some(view).filter(|view| fits(view) && wanted(view)));
+            }
             (sheet.scope, sheet.next) = (listing.coverage.scope, listing.next);
             if sheet.records.len() > rows {
                 sheet.records.truncate(rows);

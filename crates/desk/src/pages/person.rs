@@ -7,14 +7,15 @@ use axum::response::{Redirect, Response};
 use axum::{Extension, Form};
 use floodline_api::{Edit, Kind, RecordView};
 use maud::{Markup, html};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use super::form::{self, AGE, Input, NAME, PLACE, SEX, Shape, Typed, hidden, seen_text};
 use super::frame::Page;
 use super::parts::icon;
 use super::{address, rosters};
-use crate::device::{seen, setting, text};
+use crate::device::{Device, seen, setting, text};
 use crate::entry::{Entry, EntryId, SAME, Source, WITHHELD};
+use crate::fingerprint;
 use crate::guard::{Visit, Visitor};
 use crate::people::{self, follow_links};
 use crate::problem::{Outcome, Problem};
@@ -219,21 +220,36 @@ pub async fn withhold(
     let withheld = typed.get(WITHHELD) == "yes";
     let what =
         if withheld { say!("sent.withheld", name = entry.name) } else { say!("sent.released", name = entry.name) };
-    let mut next = Redirect::to(&address(&id));
+    let linked = follow_links(device, vec![entry], device.now()).await?;
     let mut written = None;
-    for entry in follow_links(device, vec![entry], device.now()).await? {
+    for entry in &linked {
         if withheld {
             written = Some(people::mark(device, &entry.id, WITHHELD, true, &typed.key()).await?);
         } else if entry.withheld {
-            let key = crate::fingerprint([&*typed.key(), &entry.id.to_string()]);
-            written =
-                Some(device.edit(entry.id.record, setting(entry.id.mark(WITHHELD), false), typed.seen(), key).await?);
+            let (edit, key) =
+                (setting(entry.id.mark(WITHHELD), false), fingerprint([&*typed.key(), &entry.id.to_string()]));
+            written = Some(device.edit(entry.id.record, edit, typed.seen(), key).await?);
         }
     }
-    if let Some(written) = written {
-        next = visit.wrote(&written, id.clone(), what, &address(&id)).await;
+    if withheld && linked.iter().all(|entry| entry.source == Source::Guest) {
+        outlast_check_out(device, &linked[0], &typed.key()).await?;
     }
-    Ok(next)
+    Ok(match written {
+        Some(written) => visit.wrote(&written, id.clone(), what, &address(&id)).await,
+        None => Redirect::to(&address(&id)),
+    })
+}
+
+/// A guest's name goes when they check out, but they must still be protected at their next shelter.
+/// So the mark also goes on a sighting of them, which stays.
+async fn outlast_check_out(device: &Device, guest: &Entry, key: &str) -> Outcome<()> {
+    let facts = json!({
+        "name": guest.name, "age": guest.age, "sex": guest.sex, "place": guest.place, "status": "alive",
+        WITHHELD: true, format!("{SAME}{}", guest.id): true,
+    });
+    let known = facts.as_object().cloned().into_iter().flatten().filter(|fact| !text(&fact.1).is_empty());
+    let sighting = device.create(Kind::Sighting, None, known.collect(), key.into()).await?.record;
+    people::mark(device, &guest.id, &format!("{SAME}{sighting}"), true, key).await.map(drop)
 }
 
 pub async fn reunite(

@@ -36,7 +36,7 @@ pub async fn page(Extension(visit): Visitor, Path(id): Path<EntryId>) -> Outcome
         (Some(view), None) => {
             let title = [field(view, "item"), field(view, "place")].into_iter().find(|title| !title.is_empty());
             let contents = html! {
-                @if id.guest.is_some() { p.notice { (say!("record.checked_out")) } }
+                @if id.guest_field().is_some_and(|guest| !view.pending.contains(&guest)) { p.notice { (say!("record.checked_out")) } }
                 (contents(&visit, &id, view, now))
                 @if view.kind == Some(Kind::Roster) { a.button href={ "/rosters/" (view.id) } { (icon("rosters")) (say!("rosters.open")) } }
             };
@@ -146,7 +146,7 @@ fn contents(visit: &Visit, id: &EntryId, view: &RecordView, now: i64) -> Markup 
     let is_in_heading = |field: &str| {
         ["name", "status", "age", "sex"].contains(&field) || (id.guest.is_none() && field.starts_with(GUEST))
     };
-    let writer = view.fields.values().flatten().max_by_key(|value| value.at);
+    let writer = fields.iter().flat_map(|field| &view.fields[*field]).max_by_key(|value| value.at);
     html! {
         @for field in fields.iter().filter(|field| is_disputed(view, field)) { (dispute(id, view, field, now)) }
         @if !view.pending.is_empty() || view.kind.is_none() { (ask_for(visit, id, say!("record.partial"))) }

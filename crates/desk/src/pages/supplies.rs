@@ -49,7 +49,7 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
 }
 
 fn row(supply: &RecordView, query: &Typed) -> Markup {
-    let item = field(supply, "item");
+    let item = Some(field(supply, "item")).filter(|item| !item.is_empty()).unwrap_or_else(|| say!("record.on_its_way"));
     let is_overdrawn =
         supply.value("quantity").and_then(|quantity| quantity.as_i64()).is_some_and(|quantity| quantity < 0);
     html! {

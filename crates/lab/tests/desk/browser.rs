@@ -1,0 +1,148 @@
+//! Chromium, used as a person would: by the words on the screen.
+
+use std::io::{BufRead, BufReader};
+use std::process::{Child, Command, Stdio};
+
+use fantoccini::{Client, ClientBuilder, Locator};
+use hyper_util::client::legacy::connect::HttpConnector;
+use serde_json::{Value, json};
+use tokio::runtime::Runtime;
+
+use crate::until;
+
+pub struct Browser {
+    client: Client,
+    runtime: Runtime,
+    driver: Child,
+}
+
+impl Browser {
+    pub fn laptop() -> Self {
+        Self::start(json!({}))
+    }
+
+    pub fn phone() -> Self {
+        Self::start(json!({ "mobileEmulation": { "deviceMetrics": { "width": 360, "height": 740, "touch": false } } }))
+    }
+
+    pub fn without_scripts() -> Self {
+        Self::start(json!({ "prefs": { "profile.managed_default_content_settings.javascript": 2 } }))
+    }
+
+    fn start(mut options: Value) -> Self {
+        let driver = Command::new("chromedriver").arg("--port=0").stdout(Stdio::piped()).stderr(Stdio::null()).spawn();
+        let mut driver = driver.expect("install Debian's chromium and chromium-driver");
+        let mut lines = BufReader::new(driver.stdout.as_mut().unwrap()).lines().map(Result::unwrap);
+        let port =
+            lines.find_map(|line| Some(line.split_once("successfully on port ")?.1.trim_end_matches('.').to_owned()));
+        options["args"] = json!([
+            "--headless",
+            "--no-sandbox",
+            "--disable-dev-shm-usage",
+            "--no-proxy-server",
+            "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+            "--window-size=1280,900",
+        ]);
+        let capabilities = json!({ "goog:chromeOptions": options }).as_object().unwrap().clone();
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let address = format!("http://127.0.0.1:{}", port.expect("chromedriver did not start"));
+        let client =
+            runtime.block_on(ClientBuilder::new(HttpConnector::new()).capabilities(capabilities).connect(&address));
+        Self { client: client.unwrap(), runtime, driver }
+    }
+
+    pub fn go(&self, address: &str) {
+        self.runtime.block_on(self.client.goto(address)).unwrap();
+    }
+
+    pub fn address(&self) -> String {
+        self.runtime.block_on(self.client.current_url()).unwrap().as_str().split('?').next().unwrap().into()
+    }
+
+    pub fn run(&self, script: &str) -> Value {
+        self.runtime.block_on(self.client.execute(script, Vec::new())).unwrap_or_default()
+    }
+
+    /// Everything that the browser was sent, shown or not.
+    pub fn source(&self) -> String {
+        self.runtime.block_on(self.client.source()).unwrap()
+    }
+
+    pub fn text(&self) -> String {
+        let text = self.run("return document.querySelector('main').innerText.replace(/[\\u2068\\u2069]/g, '')");
+        text.as_str().unwrap_or_default().split_whitespace().collect::<Vec<_>>().join(" ")
+    }
+
+    /// Waits for these words, without reloading the page.
+    #[track_caller]
+    pub fn sees(&self, words: &str) {
+        until(&format!("the page says {words:?}"), || self.text().contains(words));
+    }
+
+    #[track_caller]
+    pub fn lacks(&self, words: &str) {
+        assert!(!self.source().contains(words), "the page has {words:?}: {}", self.text());
+    }
+
+    /// Presses the first button, link or choice with these words.
+    #[track_caller]
+    pub fn press(&self, words: &str) {
+        self.press_within("//main", words);
+    }
+
+    #[track_caller]
+    pub fn press_within(&self, within: &str, words: &str) {
+        let path =
+            format!("{within}//*[self::button or self::a or self::label or self::summary][contains(., '{words}')]");
+        // A part of the page may be swapped between finding the button and pressing it.
+        let press = async || {
+            let control = self.client.find(Locator::XPath(&path)).await?;
+            self.client.execute("arguments[0].scrollIntoView({ block: 'center' })", vec![json!(control)]).await?;
+            control.click().await
+        };
+        until(&format!("{words:?} can be pressed"), || self.runtime.block_on(press()).is_ok());
+    }
+
+    pub fn agree(&self) {
+        until("the browser asks", || self.runtime.block_on(self.client.accept_alert()).is_ok());
+    }
+
+    /// Types into the inputs that have these labels.
+    #[track_caller]
+    pub fn fill(&self, inputs: &[(&str, &str)]) {
+        for (label, text) in inputs {
+            let path =
+                format!("//label[starts-with(., '{label}')]/*[@name] | //input[starts-with(@aria-label, '{label}')]");
+            let fill = async || {
+                let input = self.client.find(Locator::XPath(&path)).await?;
+                input.clear().await?;
+                input.send_keys(text).await
+            };
+            until(&format!("{label:?} can be filled in"), || self.runtime.block_on(fill()).is_ok());
+        }
+    }
+
+    pub fn typed(&self, name: &str) -> Value {
+        self.run(&format!("return document.querySelector('main [name={name}]').value"))
+    }
+
+    pub fn search(&self, desk: &str, name: &str) {
+        self.go(desk);
+        self.fill(&[("Name, in any spelling", name)]);
+        self.press("Search");
+        until("the results are shown", || {
+            self.run("return location.search != '' && document.readyState == 'complete'") == true
+        });
+    }
+}
+
+impl Drop for Browser {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!("the page said: {}", self.text());
+        }
+        let _ = self.runtime.block_on(self.client.clone().close());
+        let _ = self.driver.kill();
+        let _ = self.driver.wait();
+    }
+}

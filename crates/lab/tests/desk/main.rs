@@ -1,0 +1,22 @@
+//! The desk, in Chromium, against real processes. These need `chromium` and `chromedriver` on the path.
+
+mod browser;
+mod care;
+mod exchange;
+mod laptop;
+mod valley;
+mod writing;
+
+use std::time::{Duration, Instant};
+
+/// Only a test that is failing waits this long.
+const PATIENCE: Duration = Duration::from_secs(180);
+
+#[track_caller]
+fn until(what: &str, mut met: impl FnMut() -> bool) {
+    let began = Instant::now();
+    while !met() {
+        assert!(began.elapsed() < PATIENCE, "gave up waiting until {what}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}

@@ -1,0 +1,113 @@
+//! Desks in different camps, with only vehicles between them.
+
+use floodline_lab::demo::{Control, Demo, Member, Options};
+use floodline_lab::{Processes, find_program};
+
+use crate::browser::Browser;
+use crate::until;
+
+struct Valley(Demo);
+
+impl Valley {
+    fn start() -> Self {
+        let host = Processes::new(&find_program().unwrap(), &std::env::temp_dir(), false).unwrap();
+        Self(Demo::start(host, Options { port: 0, speed: 3000.0, ..Options::default() }, |_| {}).unwrap())
+    }
+
+    fn device(&self, name: &str) -> Member {
+        self.0.scene().devices.into_iter().find(|device| device.name == name).unwrap()
+    }
+
+    fn close_roads(&self, stopped: bool) {
+        for vehicle in self.0.scene().vehicles {
+            self.0.control(Control::Stop { vehicle: vehicle.name, stopped });
+        }
+        until("the drivers have heard", || self.0.scene().vehicles.iter().all(|vehicle| vehicle.stopped == stopped));
+    }
+}
+
+#[test]
+fn a_family_is_told_of_a_misspelt_sighting_from_a_far_phone_that_no_longer_exists() {
+    let (valley, desk, phone) = (Valley::start(), Browser::laptop(), Browser::phone());
+    let (shelter, far_phone) = (valley.device("quarry-laptop").url, valley.device("weir-phone-1").url);
+
+    desk.search(&shelter, "Katarzyna Wiśniewska");
+    desk.sees("No match here yet");
+    desk.press("Report someone missing");
+    desk.fill(&[("Age", "58"), ("Last seen at", "Mill Lane"), ("Who is looking", "Piotr, bed 12")]);
+    desk.press("File the report");
+    desk.sees("Reported Katarzyna Wiśniewska missing");
+
+    let notes = "Walked in from the ridge in a green coat, and is asking after her son Piotr.";
+    phone.go(&format!("{far_phone}/sighting"));
+    phone.fill(&[("Name", "Katarina Wisniewska"), ("Where are they", "Weir jetty"), ("Age", "60"), ("Notes", notes)]);
+    phone.press("Alive");
+    phone.press("Log the sighting");
+    until("the sighting is custodied", || phone.text().contains("Safe in"));
+    valley.0.control(Control::Destroy { device: "weir-phone-1".into() });
+    phone.sees("lost touch with the device");
+
+    desk.sees("Possible match for Katarzyna Wiśniewska");
+    desk.press("Look");
+    desk.sees("Tell: Piotr, bed 12");
+    desk.sees(notes);
+    desk.press("Same person");
+    desk.sees("Confirmed a match");
+    desk.press("Weir jetty");
+    desk.sees("Written on weir-phone-1");
+    desk.sees(notes);
+    desk.sees("Also known about this person");
+
+    desk.go(&format!("{shelter}/waiting"));
+    desk.press("Mark as reunited");
+    desk.sees("Safe in the valley");
+    desk.search(&valley.device("millpond-laptop").url, "wisniewska katarzyna");
+    desk.sees("1 person Katarzyna Wiśniewska 58 years old Reunited");
+    desk.go(&format!("{shelter}/waiting"));
+    desk.sees("Nobody is waiting");
+}
+
+#[test]
+fn two_camps_disagree_and_one_tap_settles_it_but_do_not_disclose_wins_by_itself() {
+    let (valley, north, south) = (Valley::start(), Browser::laptop(), Browser::phone());
+    let (weir, quarry) = (valley.device("weir-laptop").url, valley.device("quarry-laptop").url);
+    north.go(&format!("{weir}/sighting"));
+    north.fill(&[("Name", "Thaddeus Quill"), ("Where are they", "The ford"), ("Age", "45")]);
+    north.press("Alive");
+    north.press("Do not disclose");
+    north.press("Log the sighting");
+    north.sees("Logged a sighting");
+    south.go(&north.address().replace(&weir, &quarry));
+    south.sees("The ford");
+
+    valley.close_roads(true);
+    for (browser, place) in [(&north, "Hill farm"), (&south, "Boat house")] {
+        browser.press("Lift");
+        browser.agree();
+        browser.sees("Lifted");
+        browser.press("Correct or update");
+        browser.fill(&[("Place", place)]);
+        browser.press("Save");
+        browser.sees("Updated Thaddeus Quill");
+    }
+    north.press("Do not disclose");
+    north.sees("Marked Thaddeus Quill");
+    valley.close_roads(false);
+
+    for browser in [&north, &south] {
+        for words in ["Accounts differ: Place", "Hill farm weir-laptop,", "Boat house quarry-laptop,", "Tell nobody"] {
+            browser.sees(words);
+        }
+    }
+    south.press_within("//form[contains(., 'Hill farm')]", "Keep this one");
+    for browser in [&south, &north] {
+        browser.sees("Place Hill farm");
+        browser.lacks("Boat house");
+    }
+
+    south.go(&format!("{quarry}/more"));
+    south.press("Lock for public use");
+    south.sees("Looking for someone?");
+    south.search(&quarry, "Thaddeus Quill");
+    south.sees("No match here yet");
+}

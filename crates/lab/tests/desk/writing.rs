@@ -1,0 +1,99 @@
+//! A day's work at one desk.
+
+use floodline_api::{Edit, Kind, Request};
+use serde_json::json;
+
+use crate::browser::Browser;
+use crate::laptop::Laptop;
+
+#[test]
+fn a_form_outlives_a_crash_and_so_do_the_sign_in_and_the_standing_search() {
+    let mut laptop = Laptop::start();
+    let desk = laptop.sign_in(Browser::phone());
+    desk.go(&format!("{}/report", laptop.url));
+    desk.fill(&[("Name", "Дмитрий Орлов"), ("Age", "old"), ("Description", "Grey beard")]);
+    desk.press("File the report");
+    desk.sees("“Age” must be a whole number");
+    desk.fill(&[("Age", "71")]);
+    laptop.kill();
+    desk.press("File the report");
+    desk.sees("What you typed is still here");
+    laptop.start_again();
+
+    // As if the first answer had been lost on its way back.
+    desk.run("const form = document.querySelector('main form'); return fetch('/report', { method: 'POST', body: new URLSearchParams(new FormData(form)) }).then(() => 0)");
+    desk.press("File the report");
+    desk.sees("On this device");
+    desk.sees("Grey beard");
+    assert_eq!(laptop.says(&["export", "people"]).matches("<pfif:person>").count(), 1);
+
+    laptop.start_again();
+    laptop.create(Kind::Sighting, json!({ "name": "Dmitry Orlov", "status": "alive", "age": 7, "place": "Nursery" }));
+    laptop.create(Kind::Roster, json!({ "place": "Gym", "guest/1": { "name": "Dmitri Orlov", "age": 70 } }));
+    desk.press("Possible match for");
+    desk.sees("In a shelter Gym");
+    desk.lacks("Nursery");
+    desk.press("Not them");
+    desk.sees("Still looking");
+    desk.search(&laptop.url, "Dmitri Orlov");
+    desk.sees("3 people");
+    desk.press("Narrow by");
+    desk.fill(&[("Age, roughly", "9")]);
+    desk.press("Filter");
+    desk.sees("1 person Dmitry Orlov 7 years old");
+}
+
+#[test]
+fn guests_and_supplies_are_kept_even_by_a_browser_with_no_scripts() {
+    let laptop = Laptop::start();
+    let desk = laptop.sign_in(Browser::without_scripts());
+    desk.press("Check guests in or out");
+    desk.fill(&[("Shelter or place", "North school")]);
+    desk.press("Start it");
+    desk.sees("Nobody is checked in");
+    desk.fill(&[("Name", "Ana Ruiz"), ("Age", "400"), ("Bed", "12b")]);
+    desk.press("Check in");
+    desk.sees("“Age” must be a whole number");
+    assert_eq!(desk.typed("bed"), "12b");
+    desk.fill(&[("Age", "40")]);
+    desk.press("Check in");
+    desk.sees("Ana Ruiz 40 12b");
+    desk.press("Check out");
+    desk.sees("Nobody is checked in");
+
+    desk.go(&format!("{}/supplies", laptop.url));
+    desk.fill(&[("Shelter or place", "North school"), ("Item", "Water"), ("Quantity", "100"), ("Unit", "litres")]);
+    desk.press("Add it");
+    for (amount, way, total) in [("30", "Hand out", 70), ("30", "Hand out", 40), ("5", "Receive", 45)] {
+        desk.fill(&[("How many", amount)]);
+        desk.press(way);
+        desk.sees(&format!("Water {total} litres just now"));
+    }
+}
+
+#[test]
+fn an_edit_never_overwrites_what_arrived_while_its_form_was_open() {
+    let laptop = Laptop::start();
+    let record =
+        laptop.create(Kind::Person, json!({ "name": "Ana Ruiz", "status": "missing", "place": "Mill", "age": 40 }));
+    let desk = laptop.sign_in(Browser::laptop());
+    desk.go(&format!("{}/records/{record}/edit", laptop.url));
+    let set = [("place".into(), "Clinic".into()), ("age".into(), 41.into())].into();
+    laptop.client().ask(&Request::Edit(record, Edit { set, ..Edit::default() })).unwrap().result.unwrap();
+    desk.fill(&[("Place", "School")]);
+    desk.press("Save");
+    ["Accounts differ: Place", "Clinic", "School", "41 years old"].into_iter().for_each(|words| desk.sees(words));
+}
+
+#[test]
+fn the_desk_speaks_the_language_in_its_data_folder() {
+    let mut laptop = Laptop::start();
+    let words =
+        laptop.says(&["words"]).replace("Looking for someone?", "هل تبحث عن شخص؟").replace("\"ltr\"", "\"rtl\"");
+    std::fs::write(laptop.folder().join("words.toml"), words).unwrap();
+    laptop.start_again();
+    let kiosk = Browser::phone();
+    kiosk.go(&laptop.url);
+    kiosk.sees("هل تبحث عن شخص؟");
+    assert_eq!(kiosk.run("return document.dir"), "rtl");
+}
