@@ -54,6 +54,12 @@ stories! {
 }
 
 #[test]
+#[ignore = "takes a minute or two"]
+fn cut_off_camp_fills_64mb() {
+    assert_ends_well(&story("cut_off_camp_fills_64mb"), &Simulator::default());
+}
+
+#[test]
 fn a_custodied_write_survives_any_two_losses_at_any_moment() {
     let devices = ["s0", "h0", "h1", "h2", "h3", "s1", "s2", "t0"];
     let steps = [
