@@ -5,6 +5,7 @@
 
 pub mod history;
 mod judging;
+mod merging;
 mod recording;
 mod verdict;
 

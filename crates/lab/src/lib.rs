@@ -23,7 +23,7 @@ mod time;
 mod witness;
 
 pub use device::Host;
-pub use engine::Valley;
+pub use engine::{Share, Valley};
 pub use error::LabError;
 pub use founding::Founding;
 pub use outcome::Outcome;

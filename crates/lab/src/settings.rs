@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed};
 use floodline_replica::Policy;
 use rayon::prelude::*;
 
-use crate::Time;
 use crate::observer::Observer;
+use crate::{Share, Time};
 
 #[derive(Clone)]
 pub struct Settings {
@@ -26,6 +26,8 @@ pub struct Settings {
     pub samples: usize,
     pub observer: Option<Arc<dyn Observer>>,
     pub progress: Arc<Progress>,
+    /// Other hosts play the rest of the devices.
+    pub share: Option<Share>,
 }
 
 impl Default for Settings {
@@ -40,6 +42,7 @@ impl Default for Settings {
             samples: 0,
             observer: None,
             progress: Arc::default(),
+            share: None,
         }
     }
 }

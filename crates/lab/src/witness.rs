@@ -64,6 +64,11 @@ impl Witness {
         })
     }
 
+    /// The valley is split, and this witness sees one host's share of it.
+    pub fn expect_only_a_part(&self) {
+        self.recorder.expect_only_a_part();
+    }
+
     /// As `Valley::finish`. If the scenario ends with a quiet time, it first asks every device how things stand.
     pub fn finish(&self, mut valley: Valley) -> Result<Outcome, LabError> {
         valley.run_until(self.heading.end)?;
@@ -74,7 +79,7 @@ impl Witness {
     }
 
     fn close(&self, valley: &mut Valley) -> Result<(), LabError> {
-        let requests = self.recorder.closing_requests(since_start(valley.now()));
+        let requests = self.recorder.closing_requests(since_start(valley.now()), valley.shared_records());
         // A person who is told for a minute that the device is catching up starts a new session.
         for device in self.names.iter().cloned() {
             valley.add_event(Event { t: valley.now(), device, op: Op::Search { name: "nobody".into() } })?;

@@ -15,7 +15,9 @@ const MOST_READS: usize = 200_000;
 impl Recorder {
     /// Reads of each record at every shelter and at every device that has written or read it, and the stage
     /// of each write that is not known to be lasting. The lab asks them all, and then calls `finish`.
-    pub fn closing_requests(&self, at: Duration) -> Vec<(DeviceId, Request)> {
+    ///
+    /// Recorders that each saw a part of the run must ask about the same records, and are given `all` that there are.
+    pub fn closing_requests(&self, at: Duration, all: Option<Vec<RecordId>>) -> Vec<(DeviceId, Request)> {
         let shelters = self.devices.iter().zip(1..).filter(|(device, _)| device.role == Role::Shelter);
         let shelters: BTreeSet<_> = shelters.map(|(_, id)| DeviceId(id)).collect();
 
@@ -35,7 +37,12 @@ impl Recorder {
         }
         self.note(at, DeviceId(1), What::Closing);
 
-        let reads: usize = readers.values().map(|devices| devices.len() + shelters.len()).sum();
+        let mut reads: usize = readers.values().map(|devices| devices.len() + shelters.len()).sum();
+        if let Some(all) = all {
+            let followed = all.into_iter().filter(|record| self.follows(*record));
+            readers = followed.map(|record| (record, readers.remove(&record).unwrap_or_default())).collect();
+            reads = readers.len() * (shelters.len() + 1);
+        }
         let mut requests = Vec::new();
         for (record, devices) in readers.into_iter().step_by(reads.div_ceil(MOST_READS).max(1)) {
             requests.extend(devices.union(&shelters).map(|device| (*device, Request::Read(record))));

@@ -75,7 +75,8 @@ impl Recorder {
         let summaries = contents.summaries.iter().filter(|update| self.follows(update.record()));
         let mut pieces: Vec<_> = summaries.map(reduce::summary).collect();
         pieces.iter().for_each(|piece| self.follow(piece.id));
-        let bodies = contents.bodies.iter().filter(|(id, _)| self.follows_update(*id));
+        let partial = self.partial.load(Ordering::Relaxed);
+        let bodies = contents.bodies.iter().filter(|(id, _)| partial || self.follows_update(*id));
         pieces.extend(bodies.map(|(id, body)| reduce::body(*id, body)));
 
         let rows = &mut *lock(&self.rows);

@@ -34,6 +34,7 @@ pub struct Recorder {
     rows: Mutex<disks::Rows>,
     disks: Vec<Mutex<disks::Known>>,
     every_commit: AtomicBool,
+    partial: AtomicBool,
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -56,8 +57,14 @@ impl Recorder {
             rows: Mutex::default(),
             disks: devices.iter().map(|_| Mutex::default()).collect(),
             every_commit: AtomicBool::default(),
+            partial: AtomicBool::default(),
             devices,
         }
+    }
+
+    /// It will be told of only some devices, and its history will be merged with the others'.
+    pub fn expect_only_a_part(&self) {
+        self.partial.store(true, Ordering::Relaxed);
     }
 
     pub fn befell(&self, at: Duration, device: DeviceId, fate: Fate) {

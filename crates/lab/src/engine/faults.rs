@@ -3,6 +3,7 @@
 use rand_chacha::rand_core::RngCore;
 
 use super::island::{Island, Slot};
+use super::split::Signal;
 use super::station::Due;
 use crate::device::{Tampering, Trouble};
 use crate::observer::{Happening, Occasion};
@@ -71,6 +72,7 @@ impl Island<'_> {
 
     fn go_down(&mut self, slot: Slot) {
         self.stations[slot].outages += 1;
+        self.signal(Signal::Down);
         self.leave_range(slot);
     }
 
@@ -79,10 +81,8 @@ impl Island<'_> {
         if std::mem::take(&mut station.started) {
             station.device.stop();
         }
-        station.inputs.clear();
-        station.calls.clear();
-        station.heard.clear();
-        station.beacon = None;
+        station.silence();
+        self.signal(Signal::Killed);
         self.abandon_requests(slot);
     }
 
@@ -105,13 +105,18 @@ impl Island<'_> {
             }
         }
         self.observe(slot, Happening::Started);
-        self.rouse(slot);
-        self.listen_soon();
         self.ask_probes_stages(slot);
         self.ask_again_for_opens(slot);
-        if at > Time::ZERO {
+        self.signal(Signal::Up);
+        self.enter_range(slot);
+        Ok(())
+    }
+
+    pub fn enter_range(&mut self, slot: Slot) {
+        self.rouse(slot);
+        self.listen_soon();
+        if self.now > Time::ZERO {
             self.spread_rumours();
         }
-        Ok(())
     }
 }

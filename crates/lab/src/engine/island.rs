@@ -10,6 +10,7 @@ use super::Stage;
 use super::labels::Label;
 use super::plan::Spell;
 use super::radio::Medium;
+use super::split::Signal;
 use super::station::{Due, Station};
 use crate::device::{Input, Output, Trouble};
 use crate::observer::{Happening, Occasion};
@@ -33,6 +34,8 @@ pub struct Island<'a> {
     pub now: Time,
     pub media: Vec<Medium>,
     pub listening: bool,
+    /// For the conductor, if this is a guest's own island. The radio is then there, and not here.
+    pub signals: Option<Vec<Signal>>,
     /// Things due at one time happen in the order in which they were put here.
     agenda: BTreeMap<(Time, u64), Item>,
     scheduled: u64,
@@ -44,17 +47,38 @@ pub struct Island<'a> {
 
 impl<'a> Island<'a> {
     pub fn new(stage: &'a Stage, spell: &'a Spell, stations: Vec<Station>) -> Self {
-        let (media, listening, agenda, scheduled, to_step, begun, busy) = Default::default();
-        Self { stage, spell, stations, now: spell.from, media, listening, agenda, scheduled, to_step, begun, busy }
+        let (media, listening, signals, agenda, scheduled, to_step, begun, busy) = Default::default();
+        Self {
+            stage,
+            spell,
+            stations,
+            now: spell.from,
+            media,
+            listening,
+            signals,
+            agenda,
+            scheduled,
+            to_step,
+            begun,
+            busy,
+        }
     }
 
     /// Plays to the spell's end, or until it needs the id of a record that another camp has yet to make.
     pub fn play(&mut self) -> Result<Option<&'a Label>, LabError> {
+        let awaited = self.play_before(self.spell.to)?;
+        if awaited.is_none() {
+            self.end();
+        }
+        Ok(awaited)
+    }
+
+    pub fn play_before(&mut self, limit: Time) -> Result<Option<&'a Label>, LabError> {
         if !std::mem::replace(&mut self.begun, true) {
             self.begin();
         }
         while !self.stage.settings.progress.is_interrupted() {
-            let next = self.agenda.first_key_value().filter(|((at, _), _)| *at < self.spell.to);
+            let next = self.agenda.first_key_value().filter(|((at, _), _)| *at < limit);
             // A device takes all of an instant's inputs in one step.
             if next.is_none_or(|((at, _), _)| *at > self.now)
                 && let Some(slot) = self.to_step.pop_front()
@@ -62,10 +86,7 @@ impl<'a> Island<'a> {
                 self.step(slot)?;
                 continue;
             }
-            let Some((&(at, _), item)) = next else {
-                self.end();
-                return Ok(None);
-            };
+            let Some((&(at, _), item)) = next else { return Ok(None) };
             if let Item::At(slot, Due::Visit(visit)) = *item
                 && let Some(label) = self.awaited_label(slot, visit, at)
             {
@@ -96,7 +117,11 @@ impl<'a> Island<'a> {
         self.spread_rumours();
     }
 
-    fn end(&mut self) {
+    pub fn next_due(&self) -> Option<Time> {
+        self.agenda.first_key_value().map(|((at, _), _)| *at)
+    }
+
+    pub fn end(&mut self) {
         self.now = self.spell.to;
         self.close_media();
         for ((at, _), item) in std::mem::take(&mut self.agenda) {
@@ -144,7 +169,9 @@ impl<'a> Island<'a> {
         let (at, now) = (self.now, self.clock(slot));
         let station = &mut self.stations[slot];
         station.awaits_step = false;
-        if !station.is_up() {
+        if station.away.is_some() {
+            return self.step_away(slot);
+        } else if !station.is_up() {
             return Ok(());
         }
         station.tally.steps += 1;
@@ -159,21 +186,24 @@ impl<'a> Island<'a> {
         for (ticket, response) in turn.responses {
             self.answered(slot, ticket, response);
         }
-        for output in turn.outputs {
-            match output {
-                Output::Beacon(beacon) => self.set_beacon(slot, beacon),
-                Output::Dial { link, address } => self.dial(slot, link, address),
-                Output::Send { link, bytes, more } => self.send(slot, link, bytes, more),
-                Output::Close(link) => self.hang_up(slot, link),
-                Output::Staged { update, stage } => self.note_stage(slot, update, stage),
-                Output::News => self.note_news(slot),
-            }
-        }
+        turn.outputs.into_iter().for_each(|output| self.output(slot, output));
         Ok(())
     }
 
+    pub fn output(&mut self, slot: Slot, output: Output) {
+        match output {
+            Output::Staged { update, stage } => self.note_stage(slot, update, stage),
+            Output::News => self.note_news(slot),
+            output if self.signals.is_some() => self.signal(Signal::Radio(output)),
+            Output::Beacon(beacon) => self.set_beacon(slot, beacon),
+            Output::Dial { link, address } => self.dial(slot, link, address),
+            Output::Send { link, bytes, more } => self.send(slot, link, bytes, more),
+            Output::Close(link) => self.hang_up(slot, link),
+        }
+    }
+
     /// Most timers are called off, so an alarm that is too early is left to ring, and set again then.
-    fn set_alarm(&mut self, slot: Slot) {
+    pub fn set_alarm(&mut self, slot: Slot) {
         let station = &mut self.stations[slot];
         if let Some(wake) = station.wake.filter(|&wake| station.alarm.is_none_or(|alarm| wake < alarm)) {
             station.alarm = Some(wake);
@@ -212,7 +242,7 @@ impl<'a> Island<'a> {
     }
 
     pub fn observe(&self, slot: Slot, happening: Happening<'_>) {
-        if let Some(observer) = &self.stage.settings.observer {
+        if let Some(observer) = self.stage.settings.observer.as_ref().filter(|_| self.stations[slot].away.is_none()) {
             observer.observe(self.now, self.stations[slot].id(), happening);
         }
     }

@@ -45,6 +45,10 @@ impl Labels {
         self.0.get(label)
     }
 
+    pub fn ids(&self) -> Vec<RecordId> {
+        self.0.values().filter_map(Label::id).collect()
+    }
+
     /// For a label that `admit` has checked.
     pub fn known(&self, label: &str) -> &Label {
         &self.0[label]

@@ -10,6 +10,7 @@ use floodline_api::{Found, MAX_RESULTS, Reading, RecordId, RecordView, Reply, Re
 
 use super::client::Errand;
 use super::island::{Island, Slot};
+use super::split::Signal;
 use super::station::Due;
 use super::watches::ProbeWatch;
 use crate::Time;
@@ -64,11 +65,13 @@ impl Lookout {
 
 impl Island<'_> {
     pub fn start_rumour(&mut self, watch: usize) {
+        self.signal(Signal::Rumour(watch));
         for slot in 0..self.stations.len() {
             if self.stations[slot].is_up() {
                 self.stations[slot].rumours.grow_and_insert(watch);
                 self.await_watch(slot, watch, false);
                 self.stir(slot);
+                self.pass_on_rumours(slot);
             }
         }
     }
@@ -77,15 +80,19 @@ impl Island<'_> {
         let mut all = fixedbitset::FixedBitSet::new();
         self.stations.iter().filter(|station| station.is_up()).for_each(|station| all.union_with(&station.rumours));
         for slot in 0..self.stations.len() {
-            let station = &mut self.stations[slot];
-            if station.is_up() {
-                let before = std::mem::replace(&mut station.rumours, all.clone());
-                if station.lookout.is_some() {
-                    all.difference(&before).for_each(|watch| self.await_watch(slot, watch, true));
-                    self.stir(slot);
-                }
+            if self.stations[slot].is_up() {
+                self.hear_rumours(slot, &all, true);
             }
         }
+    }
+
+    pub fn hear_rumours(&mut self, slot: Slot, all: &fixedbitset::FixedBitSet, too_soon: bool) {
+        let before = std::mem::replace(&mut self.stations[slot].rumours, all.clone());
+        if self.stations[slot].lookout.is_some() {
+            all.difference(&before).for_each(|watch| self.await_watch(slot, watch, too_soon));
+            self.stir(slot);
+        }
+        self.pass_on_rumours(slot);
     }
 
     fn await_watch(&mut self, slot: Slot, watch: usize, too_soon: bool) {
@@ -151,7 +158,12 @@ impl Island<'_> {
     }
 
     fn record_of(&self, watch: usize) -> RecordId {
-        self.stage.labels.known(&self.stage.watches[watch].label).id().expect("a rumour starts once its write is made")
+        let label = self.stage.labels.known(&self.stage.watches[watch].label);
+        if let Some(split) = &self.stage.split {
+            // A rumour that came by way of a third host can outrun the record's id.
+            let _ = split.mesh.learn_until(&self.stage.labels, || label.is_decided());
+        }
+        label.id().expect("a rumour starts once its write is made")
     }
 
     fn look(&mut self, slot: Slot, look: Look) {

@@ -14,6 +14,7 @@ mod lookout;
 mod people;
 mod plan;
 mod radio;
+mod split;
 mod station;
 mod watches;
 
@@ -29,6 +30,8 @@ use self::geography::Geography;
 use self::labels::Labels;
 use self::lookout::Lookout;
 use self::people::Cue;
+pub use self::split::Share;
+use self::split::Split;
 use self::station::{Due, Station};
 use self::watches::Watch;
 use crate::device::Trouble;
@@ -60,12 +63,14 @@ struct Stage {
     watches: Vec<Watch>,
     contact_bytes: Vec<AtomicU64>,
     camp_bytes: AtomicU64,
+    split: Option<Split>,
 }
 
 impl Valley {
     /// Checks the scenario, enrols the fleet, and puts the existing records on its disks.
     pub fn new(scenario: &Scenario, host: &dyn Host, settings: Settings) -> Result<Self, LabError> {
         let geography = Geography::new(scenario)?;
+        let split = settings.share.as_ref().map(|share| Split::join(share, scenario, &settings)).transpose()?;
         let mut labels = Labels::default();
         let mut cues: Vec<VecDeque<Cue>> = scenario.devices.iter().map(|_| VecDeque::new()).collect();
         let mut founder = Founder::new(scenario, &settings);
@@ -87,8 +92,18 @@ impl Valley {
         let (founding, existing) = founder.finish()?;
         existing.into_iter().for_each(|(label, id)| labels.known(&label).decide(Some(id)));
 
+        let devices = match &split {
+            Some(split) => {
+                cues.iter_mut()
+                    .enumerate()
+                    .filter(|(device, _)| !split.owns(*device))
+                    .for_each(|(_, cues)| *cues = [].into());
+                split.devices(host, founding, &settings)?
+            }
+            None => host.devices(&founding, &settings)?,
+        };
         let mut stations = Vec::new();
-        for (index, (device, cues)) in host.devices(&founding, &settings)?.into_iter().zip(cues).enumerate() {
+        for (index, (device, cues)) in devices.into_iter().zip(cues).enumerate() {
             let mut station = Station::new(index, device, geography.homes[index], settings.draw("starts", index));
             station.agenda.extend(cues.front().map(|first| (first.t, Due::Events)));
             station.people.cues = cues;
@@ -103,6 +118,7 @@ impl Valley {
             geography,
             labels,
             watches,
+            split,
         };
         let (heading, specs) = (scenario.heading.clone(), scenario.devices.clone());
         let mut valley = Self { heading, specs, stage, stations, now: Time::ZERO, images: 0 };
@@ -115,9 +131,15 @@ impl Valley {
         self.now
     }
 
-    /// Plays everything before `t`.
+    /// Plays everything before `t`. In a split valley every host must call it, and the latest time counts.
     pub fn run_until(&mut self, t: Time) -> Result<(), LabError> {
-        if t > self.now {
+        if let Some(split) = &self.stage.split {
+            let t = split.mesh.agree(t)?.max(self.now);
+            let spells = plan::spells(&self.stage.geography, self.now, t);
+            self.stations = split::play(&self.stage, split, &spells, std::mem::take(&mut self.stations))?;
+            self.now = split.mesh.agree(t)?;
+            split.mesh.learn(&self.stage.labels);
+        } else if t > self.now {
             let spells = plan::spells(&self.stage.geography, self.now, t);
             self.stations = crew::play(&self.stage, &spells, std::mem::take(&mut self.stations))?;
             self.now = t;
@@ -207,6 +229,11 @@ impl Valley {
         self.stage.labels.get(label)?.id()
     }
 
+    /// If the valley is split, every record that any host has made.
+    pub fn shared_records(&self) -> Option<Vec<RecordId>> {
+        self.stage.split.as_ref().map(|_| self.stage.labels.ids())
+    }
+
     pub fn device(&self, name: &str) -> Result<DeviceId, LabError> {
         Ok(self.stations[self.stage.geography.device(name)?].id())
     }
@@ -229,7 +256,8 @@ impl Valley {
 
     fn show_disks(&mut self, occasion: Occasion) -> Result<(), LabError> {
         let (stage, now) = (&self.stage, self.now);
-        let stations: Vec<_> = self.stations.iter_mut().map(parking_lot::Mutex::new).collect();
+        let is_here = |station: &&mut Station| stage.split.as_ref().is_none_or(|split| split.owns(station.index));
+        let stations: Vec<_> = self.stations.iter_mut().filter(is_here).map(parking_lot::Mutex::new).collect();
         stage
             .settings
             .map(&stations, |station| stage.show_disk(&mut station.lock(), now, occasion))

@@ -83,6 +83,13 @@ impl<'a> Island<'a> {
         Some(self.stage.labels.known(record))
     }
 
+    fn name_record(&self, op: &Op, id: Option<RecordId>) {
+        if let Op::Create { record, .. } = op {
+            self.stage.labels.known(record).decide(id);
+            self.stage.split.as_ref().inspect(|split| split.mesh.announce(record, id));
+        }
+    }
+
     fn label_needed_by(&self, slot: Slot, id: u64) -> Option<&'a Label> {
         Some(self.stage.labels.known(self.stations[slot].people.visits.get(&id)?.cue.op.needs()?))
     }
@@ -164,7 +171,7 @@ impl<'a> Island<'a> {
                     Reply::Written(written) => {
                         let probe = cue.watch.filter(|&watch| self.stage.watches[watch].probe.is_some());
                         station.tally.writes.insert(written.update, Write::new(cue.t, probe));
-                        self.label_made_by(&cue.op).inspect(|label| label.decide(Some(written.record)));
+                        self.name_record(&cue.op, Some(written.record));
                         cue.watch.inspect(|&watch| self.start_rumour(watch));
                     }
                     _ => station.tally.lookups += 1,
@@ -194,7 +201,7 @@ impl<'a> Island<'a> {
 
     fn drop_visit(&mut self, slot: Slot, id: u64, why: &str) {
         let Some(visit) = self.stations[slot].people.visits.remove(&id) else { return };
-        self.label_made_by(&visit.cue.op).inspect(|label| label.decide(None));
+        self.name_record(&visit.cue.op, None);
         let what = if visit.cue.op.is_write() { "writes" } else { "lookups" };
         self.stations[slot].tally.count(format!("{what} {why}"));
     }

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
 
 use floodline_replica::{Address, Heard, LinkId};
+use serde::{Deserialize, Serialize};
 
 use super::geography::{Camp, Side};
 use super::island::{Island, Item, Slot};
@@ -16,19 +17,21 @@ const PACKET_BYTES: usize = 1500;
 const NOTICE: Time = Time::millis(1);
 
 /// A link, as one of its ends names it. A device's own numbers start again when it does, but no wire is ever reused.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Wire {
     link: LinkId,
     peer: usize,
     peer_link: LinkId,
 }
 
+#[derive(Serialize, Deserialize)]
 pub enum Arrival {
     Call,
     Bytes(Vec<u8>),
     Cut,
 }
 
+#[derive(Serialize, Deserialize)]
 pub struct LinkEnd {
     wire: Wire,
     /// The medium, and the peer's slot, in this spell. Missing once the peer is out of range.
@@ -137,7 +140,7 @@ impl Island<'_> {
     }
 
     pub fn listen_soon(&mut self) {
-        if !std::mem::replace(&mut self.listening, true) {
+        if self.signals.is_none() && !std::mem::replace(&mut self.listening, true) {
             self.put(self.now + NOTICE + self.stage.settings.latency, Item::Listen);
         }
     }

@@ -8,18 +8,21 @@ use floodline_node::driven::FIRST_ACCEPTED_LINK;
 use floodline_replica::{Heard, LinkId};
 use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::SeedableRng;
+use serde::{Deserialize, Serialize};
 
 use super::client::Client;
 use super::geography::Camp;
 use super::lookout::Lookout;
 use super::people::People;
 use super::radio::{Arrival, LinkEnd, Wire};
+use super::split::Away;
 use crate::Time;
 use crate::device::{Call, Device, Input};
 use crate::outcome::Tally;
 use crate::scenario::FaultKind;
 
 /// Something that is to happen at one device.
+#[derive(Serialize, Deserialize)]
 pub enum Due {
     Wake,
     /// A step that the device has not asked for.
@@ -81,6 +84,8 @@ pub struct Station {
     pub rumours: FixedBitSet,
     pub lookout: Option<Lookout>,
     pub tally: Tally,
+    /// It only stands in for a device of another host.
+    pub away: Option<Away>,
 }
 
 impl Station {
@@ -110,11 +115,20 @@ impl Station {
             rumours: FixedBitSet::new(),
             lookout: None,
             tally: Tally::default(),
+            away: None,
         }
     }
 
     pub fn id(&self) -> DeviceId {
         DeviceId(self.index as u32 + 1)
+    }
+
+    /// It has been killed.
+    pub fn silence(&mut self) {
+        self.inputs.clear();
+        self.calls.clear();
+        self.heard.clear();
+        self.beacon = None;
     }
 
     pub fn is_up(&self) -> bool {

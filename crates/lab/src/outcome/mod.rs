@@ -1,5 +1,6 @@
 //! What a run measured, and the result files.
 
+mod parts;
 mod spread;
 mod summary;
 
@@ -9,6 +10,7 @@ use std::path::Path;
 
 use floodline_api::{Stage, Status, Traffic, UpdateId};
 use floodline_fleet::Role;
+pub use parts::Part;
 use serde::{Deserialize, Serialize};
 pub use spread::Spread;
 pub use summary::{Summary, Timing, Waits};
@@ -17,6 +19,7 @@ use crate::device::DiskUse;
 use crate::scenario::{DeviceSpec, Heading, write_csv};
 use crate::{LabError, Time};
 
+#[derive(Serialize, Deserialize)]
 pub struct Outcome {
     pub heading: Heading,
     pub devices: Vec<DeviceSpec>,
@@ -31,6 +34,7 @@ pub struct Outcome {
 }
 
 /// A write that was timed on its way to every shelter.
+#[derive(Serialize, Deserialize)]
 pub struct Watched {
     pub sort: Sort,
     pub label: String,
@@ -51,7 +55,7 @@ pub enum Sort {
 }
 
 /// What was measured at one device.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Tally {
     pub writes: BTreeMap<UpdateId, Write>,
     pub lookups: u64,
@@ -69,6 +73,7 @@ pub struct Tally {
 }
 
 /// An acknowledged write, and when its device first said that it had reached each stage.
+#[derive(Serialize, Deserialize)]
 pub struct Write {
     pub made: Time,
     pub custodied: Option<Time>,
@@ -78,6 +83,7 @@ pub struct Write {
 }
 
 /// A watched write, at a device that was looking out for it.
+#[derive(Serialize, Deserialize)]
 pub struct Arrival {
     /// The physical limit.
     pub possible: Time,

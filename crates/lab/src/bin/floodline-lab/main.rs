@@ -5,7 +5,7 @@ mod checking;
 mod passing;
 
 use std::io::{IsTerminal, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::sync::mpsc::{RecvTimeoutError, channel};
@@ -14,10 +14,10 @@ use std::time::{Duration, Instant};
 use clap::{Args, Parser, Subcommand, ValueEnum};
 use floodline_check::History;
 use floodline_lab::demo::{self, Demo};
-use floodline_lab::outcome::Spread;
+use floodline_lab::outcome::{Outcome, Part, Spread};
 use floodline_lab::scenario::Recipe;
 use floodline_lab::{
-    Host, LabError, Processes, Progress, Scenario, Settings, Simulator, Time, Valley, Witness, find_program,
+    Host, LabError, Processes, Progress, Scenario, Settings, Share, Simulator, Time, Valley, Witness, find_program,
 };
 use floodline_replica::Policy;
 use indicatif::{ProgressBar, ProgressStyle};
@@ -58,6 +58,14 @@ enum Command {
     },
     /// Play a scenario in this process: the same protocol and wire bytes, and the same result from the same seed.
     Sim(Play),
+    /// Make one result of the parts that several hosts wrote.
+    Merge {
+        /// The `--out` folder of each share.
+        #[arg(required = true)]
+        parts: Vec<PathBuf>,
+        #[arg(long)]
+        out: PathBuf,
+    },
     /// Judge a run's history against each promise. Exits 1 with the shortest story of a violation.
     Check {
         /// The folder that `run` or `sim` wrote.
@@ -118,6 +126,12 @@ struct Play {
     /// All cores, unless given.
     #[arg(long)]
     threads: Option<usize>,
+    /// Split the scenario over these hosts. Start the same command on each, and `merge` what they write.
+    #[arg(long, value_delimiter = ',', value_name = "NAME:PORT,...", requires = "share")]
+    hosts: Vec<String>,
+    /// Which of the hosts this is, counting from 0.
+    #[arg(long, requires = "hosts")]
+    share: Option<usize>,
 }
 
 #[derive(Args)]
@@ -154,6 +168,9 @@ fn main() -> ExitCode {
         Command::Pass(arguments) => passing::measure(arguments),
         Command::Sim(arguments) => play(arguments, &Simulator::default()),
         Command::Field(field) => return field.run().map_or_else(|error| judged(Err(error)), ExitCode::from),
+        Command::Merge { parts, out } => {
+            Part::merge(&parts).and_then(|(outcome, history)| write(&outcome, &history, &out))
+        }
         Command::Check { result } => return judged(checking::check(&result)),
         Command::Hostile(arguments) => return judged(checking::hostile(arguments)),
         Command::Story { file, real: true, site } => {
@@ -181,7 +198,9 @@ fn play(arguments: Play, host: &dyn Host) -> Result<(), LabError> {
     let scenario = Scenario::read(&arguments.scenario)?;
     std::fs::create_dir_all(&arguments.out).map_err(LabError::in_file(&arguments.out))?;
     let witness = Witness::new(&scenario, host);
-    let spread = host.reports_commits().then(Arc::<Spread>::default);
+    let share = arguments.share.map(|number| Share { number, hosts: arguments.hosts });
+    share.as_ref().inspect(|_| witness.expect_only_a_part());
+    let spread = (host.reports_commits() && share.is_none()).then(Arc::<Spread>::default);
     let mut settings = Settings {
         observer: Some(match spread.clone() {
             Some(spread) => Arc::new((witness.clone(), spread)),
@@ -191,6 +210,7 @@ fn play(arguments: Play, host: &dyn Host) -> Result<(), LabError> {
         policy: arguments.policy,
         latency: Time(i64::from(arguments.round_trip_ms) * 500),
         samples: arguments.samples,
+        share: share.clone(),
         ..Settings::default()
     };
     settings.threads = arguments.threads.unwrap_or(settings.threads).max(1);
@@ -202,9 +222,18 @@ fn play(arguments: Play, host: &dyn Host) -> Result<(), LabError> {
     eprintln!("{} devices ready in {setup:.1} s", scenario.devices.len());
     let mut outcome = showing_progress(&progress, scenario.heading.end, || witness.finish(valley))?;
     outcome.spread = spread.map(|spread| spread.waits(&outcome));
-    witness.history().save(&arguments.out.join(History::FILE)).map_err(|error| LabError::Setup(error.to_string()))?;
-    println!("{}", outcome.write(&arguments.out)?);
+    match share {
+        Some(share) => Part::new(&share, outcome, witness.history()).save(&arguments.out)?,
+        None => write(&outcome, &witness.history(), &arguments.out)?,
+    }
     println!("took {:.1} s, {setup:.1} s of it to set up", began.elapsed().as_secs_f64());
+    Ok(())
+}
+
+fn write(outcome: &Outcome, history: &History, out: &Path) -> Result<(), LabError> {
+    let summary = outcome.write(out)?;
+    history.save(&out.join(History::FILE)).map_err(|error| LabError::Setup(error.to_string()))?;
+    println!("{summary}");
     Ok(())
 }
 

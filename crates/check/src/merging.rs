@@ -1,0 +1,45 @@
+//! One history from those of several hosts, each of which saw its own devices.
+
+use std::collections::HashSet;
+
+use crate::history::{History, Part, What, index};
+
+impl History {
+    /// `owners` says, for each device, which of the parts saw it.
+    pub fn merge(parts: Vec<History>, owners: &[usize]) -> History {
+        let mut whole = History::default();
+        for (number, part) in parts.into_iter().enumerate() {
+            let (mut rows, mut events) = (whole.rows, whole.events);
+            let first_row = rows.len() as u32;
+            // Every part has the censuses and the closing, under the first device.
+            for mut event in part.events.into_iter().filter(|event| owners[index(event.device)] == number) {
+                if let What::Disk { gained, dropped, .. } = &mut event.what {
+                    gained.iter_mut().chain(dropped).for_each(|row| *row += first_row);
+                }
+                events.push(event);
+            }
+            rows.extend(part.rows);
+            whole = History { rows, events, ..part };
+        }
+        whole.events.sort_by_key(|event| {
+            let existed = matches!(&event.what, What::Wrote(write) if write.asked.is_none());
+            (event.at, !existed, matches!(event.what, What::Census))
+        });
+        whole.drop_bodies_not_followed();
+        whole
+    }
+
+    /// A body does not say which record it is of, so no part could tell for the writes of the others.
+    fn drop_bodies_not_followed(&mut self) {
+        if self.one_record_in == 1 {
+            return;
+        }
+        let summaries = self.rows.iter().flatten().filter(|piece| piece.part != Part::Body).map(|piece| piece.id);
+        let writes = self.events.iter().filter_map(|event| match &event.what {
+            What::Wrote(write) => Some(write.id),
+            _ => None,
+        });
+        let followed: HashSet<_> = summaries.chain(writes).collect();
+        self.rows.iter_mut().for_each(|row| row.retain(|piece| followed.contains(&piece.id)));
+    }
+}

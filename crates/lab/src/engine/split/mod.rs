@@ -1,0 +1,142 @@
+//! One scenario played by several hosts, each with a share of the devices.
+//!
+//! Every host reads the scenario and makes the same plan. A spell is conducted by the host that has most of
+//! its devices, and any others take part as guests: the conductor plays their radios, while their processes,
+//! people and faults stay at home. So a camp costs no network traffic until a vehicle passes.
+
+mod guest;
+mod mesh;
+mod troupe;
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use floodline_disk::Disk;
+use floodline_fleet::Role;
+use floodline_replica::Now;
+
+pub(super) use self::guest::{Away, Signal};
+pub(super) use self::mesh::Mesh;
+pub(super) use self::troupe::play;
+use super::plan::Spell;
+use crate::device::{Call, Device, DiskUse, Input, Tampering, Trouble, Turn};
+use crate::scenario::DeviceSpec;
+use crate::{Founding, Host, LabError, Scenario, Settings, Time};
+
+/// Which of several hosts this one is.
+#[derive(Clone, Debug)]
+pub struct Share {
+    /// An index into `hosts`.
+    pub number: usize,
+    /// Each as `name:port`, in the same order on all of them.
+    pub hosts: Vec<String>,
+}
+
+impl Share {
+    /// The host of each device. A camp stays together, and the heaviest places are dealt out first.
+    pub fn owners(&self, devices: &[DeviceSpec]) -> Vec<usize> {
+        let place = |spec: &'_ DeviceSpec| spec.camp.as_ref().unwrap_or(&spec.device).clone();
+        let mut weights: BTreeMap<String, usize> = BTreeMap::new();
+        for spec in devices {
+            *weights.entry(place(spec)).or_default() += match spec.role {
+                Role::Handheld => 1,
+                Role::Truck | Role::Drone => 2,
+                Role::Shelter => 10,
+            };
+        }
+        let mut places: Vec<_> = weights.into_iter().collect();
+        places.sort_by_key(|&(_, weight)| Reverse(weight));
+        let (mut loads, mut hosts) = (vec![0; self.hosts.len()], BTreeMap::new());
+        for (place, weight) in places {
+            let lightest = (0..loads.len()).min_by_key(|&host| loads[host]).expect("there is a host");
+            loads[lightest] += weight;
+            hosts.insert(place, lightest);
+        }
+        devices.iter().map(|spec| hosts[&place(spec)]).collect()
+    }
+}
+
+pub(super) struct Split {
+    number: usize,
+    owners: Vec<usize>,
+    pub mesh: Arc<Mesh>,
+}
+
+impl Split {
+    /// Waits until every other host has been started.
+    pub fn join(share: &Share, scenario: &Scenario, settings: &Settings) -> Result<Self, LabError> {
+        let Scenario { heading, devices, moves, contacts, faults, probes, .. } = scenario;
+        let Settings { seed, policy, latency, samples, .. } = settings;
+        let alike = (heading, devices, moves, contacts, faults, probes, (seed, policy, latency, samples));
+        let fingerprint = *blake3::hash(format!("{alike:?} {}", share.hosts.len()).as_bytes()).as_bytes();
+        let mesh = Mesh::join(share, fingerprint, settings.progress.clone())?;
+        Ok(Self { number: share.number, owners: share.owners(devices), mesh })
+    }
+
+    pub fn owns(&self, device: usize) -> bool {
+        self.owners[device] == self.number
+    }
+
+    fn conductor(&self, spell: &Spell) -> usize {
+        let mut counts: BTreeMap<usize, usize> = BTreeMap::new();
+        spell.devices.iter().for_each(|&(device, _)| *counts.entry(self.owners[device]).or_default() += 1);
+        // Of a camp and a vehicle, the camp's host even if the camp has one device, since a camp is busy for longer.
+        let rank = |&(host, count): &(usize, usize)| {
+            (count, spell.devices.iter().any(|&(device, camp)| camp.is_some() && self.owners[device] == host))
+        };
+        counts.into_iter().max_by_key(rank).expect("a spell has a device").0
+    }
+
+    /// All of the scenario's devices, of which only this host's are really made.
+    pub fn devices(
+        &self,
+        host: &dyn Host,
+        mut founding: Founding,
+        settings: &Settings,
+    ) -> Result<Vec<Box<dyn Device>>, LabError> {
+        let all = std::mem::take(&mut founding.members).into_iter().zip(std::mem::take(&mut founding.specs));
+        (founding.members, founding.specs) =
+            all.enumerate().filter(|&(device, _)| self.owns(device)).map(|(_, own)| own).unzip();
+        let mut own = host.devices(&founding, settings)?.into_iter();
+        let mut device = |index| if self.owns(index) { own.next() } else { None };
+        Ok((0..self.owners.len()).map(|index| device(index).unwrap_or_else(|| Box::new(Elsewhere))).collect())
+    }
+}
+
+impl Drop for Split {
+    fn drop(&mut self) {
+        self.mesh.close();
+    }
+}
+
+/// Another host's device.
+struct Elsewhere;
+
+fn elsewhere<T>() -> Result<T, Trouble> {
+    Err(Trouble::Breakdown("it is on another host".into()))
+}
+
+impl Device for Elsewhere {
+    fn start(&mut self, _: Time, _: Now, _: [u8; 32]) -> Result<(), Trouble> {
+        elsewhere()
+    }
+
+    fn step(&mut self, _: Time, _: Now, _: Vec<Input>, _: Vec<Call>) -> Result<Turn, Trouble> {
+        elsewhere()
+    }
+
+    fn stop(&mut self) {}
+
+    fn tamper(&mut self, _: Tampering) -> Result<(), Trouble> {
+        elsewhere()
+    }
+
+    fn disk_use(&mut self) -> DiskUse {
+        DiskUse::default()
+    }
+
+    fn inspect(&mut self, _: &mut dyn FnMut(&dyn Disk)) -> Result<(), Trouble> {
+        elsewhere()
+    }
+}
