@@ -17,7 +17,7 @@ macro_rules! clauses {
         impl Clause {
             pub const ALL: &[Self] = &[$(Self::$clause,)*];
 
-            fn promise_and_words(self) -> (&'static str, &'static str) {
+            pub fn promise_and_words(self) -> (&'static str, &'static str) {
                 match self {
                     $(Self::$clause => ($promise, $words),)*
                 }
@@ -68,7 +68,7 @@ pub struct Tally {
 pub struct Verdict {
     tallies: BTreeMap<Clause, Tally>,
     /// How much of the run was seen.
-    pub(crate) remarks: Vec<String>,
+    pub remarks: Vec<String>,
 }
 
 impl Verdict {

@@ -14,6 +14,7 @@ pub mod observer;
 pub mod outcome;
 #[cfg(target_os = "linux")]
 pub mod pass;
+mod report;
 mod run;
 pub mod scenario;
 mod settings;
@@ -27,6 +28,7 @@ pub use engine::{Share, Valley};
 pub use error::LabError;
 pub use founding::Founding;
 pub use outcome::Outcome;
+pub use report::Report;
 pub use run::{Processes, find_program};
 pub use scenario::Scenario;
 pub use settings::{Progress, Settings};

@@ -36,7 +36,7 @@ fn start_shares(verb: &str, folder: &Path, seeds: &[&str]) -> Vec<Child> {
 
 /// Vehicles and walkers are guests of other hosts, and one walker fails while it is.
 fn scenario() -> Scenario {
-    let mut scenario = Recipe { existing: 200, writes: 1500, walkers: 2, ..Recipe::default() }.scenario("split");
+    let mut scenario = Recipe { existing: 200, writes: 1500, ..Recipe::walkers() }.scenario("split");
     let visits = scenario.moves.iter().filter(|step| step.camp.is_some() && step.device == scenario.moves[0].device);
     let kinds = [FaultKind::Power, FaultKind::Pause].into_iter().cycle();
     let fault = |(Move { t, device, .. }, kind): (&Move, _)| Fault {

@@ -73,6 +73,24 @@ fn a_seed_replays_a_run_on_any_number_of_threads() {
 }
 
 #[test]
+fn a_report_shows_results_side_by_side_and_against_load() {
+    let runs = [500, 2000].map(|writes| play("sim", &Recipe { writes, ..brook() }.scenario("brook"), &[]));
+    let out = runs[0].1.path();
+    let mut report = Command::new(env!("CARGO_BIN_EXE_floodline-lab"));
+    report.current_dir(out).args(["report", "--svg", "plots"]).args(runs.iter().map(|(_, folder)| folder.path()));
+    succeed(&mut report);
+    let page = fs::read_to_string(out.join("report.html")).unwrap();
+    for (summary, _) in &runs {
+        assert!(page.contains(&format!("{:.1} h", summary.find[&Sort::Probe].measured.p95.unwrap())));
+    }
+    assert_eq!(page.matches("all held").count(), 2);
+    assert!(["src=", "href=", "NaN"].iter().all(|unwanted| !page.contains(unwanted)));
+    for plot in ["find", "load", "bytes", "buffer-handheld", "custody-lasting"] {
+        assert!(page.contains(fs::read_to_string(out.join(format!("plots/{plot}.svg"))).unwrap().trim()));
+    }
+}
+
+#[test]
 fn walkers_alone_take_a_camps_writes_to_custody() {
     let (summary, result) = play("sim", &Recipe::walkers().scenario("walkers"), &[]);
     assert_everything_arrived(&summary, result.path());

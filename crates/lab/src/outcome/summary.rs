@@ -14,6 +14,8 @@ use crate::Time;
 pub struct Summary {
     pub scenario: String,
     pub writes: u64,
+    #[serde(default)]
+    pub writes_a_day: f64,
     pub lookups: u64,
     pub mishaps: BTreeMap<String, u64>,
     pub refused_carries: u64,
@@ -49,6 +51,9 @@ pub struct Waits {
     pub p95: Option<f64>,
     pub p99: Option<f64>,
     pub max: Option<f64>,
+    /// Each percentile from the first, as far as they ever ended.
+    #[serde(default)]
+    pub by_percent: Vec<f64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -59,6 +64,8 @@ pub struct Timing {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct DiskByRole {
+    #[serde(default)]
+    pub capacity_bytes: u64,
     pub peak_bytes: u64,
     /// Of the fullest device, at each hour.
     pub hourly_max_bytes: Vec<u64>,
@@ -71,7 +78,8 @@ impl FromIterator<Option<Time>> for Waits {
         let mut ended: Vec<Time> = waits.into_iter().inspect(|_| count += 1).flatten().collect();
         ended.sort_unstable();
         let at = |percent: usize| Some(ended.get(usize::div_ceil(count * percent, 100).checked_sub(1)?)?.as_hours());
-        Self { count, never: count - ended.len(), p50: at(50), p95: at(95), p99: at(99), max: at(100) }
+        let by_percent = (1..=100).map_while(at).collect();
+        Self { count, never: count - ended.len(), p50: at(50), p95: at(95), p99: at(99), max: at(100), by_percent }
     }
 }
 
@@ -113,6 +121,7 @@ impl Outcome {
                 }
             }
         }
+        summary.writes_a_day = summary.writes as f64 * 24.0 / self.heading.writes_end.max(Time::seconds(1)).as_hours();
         let bodies = summary.contact_bytes_by_use.get("bodies").copied().unwrap_or(0);
         summary.flooded_bytes_an_update = summary.contact_bytes.saturating_sub(bodies) as f64 / news.max(1) as f64;
         summary
@@ -143,7 +152,9 @@ impl Outcome {
         let tallies: Vec<_> = tallies.map(|(_, tally)| tally).collect();
         let hours = 0..tallies.iter().map(|tally| tally.hourly_disk.len()).min().unwrap_or(0);
         let at = |hour: usize| tallies.iter().map(move |tally| tally.hourly_disk[hour]);
+        let specs = self.devices.iter().filter(|spec| spec.role == role);
         DiskByRole {
+            capacity_bytes: specs.map(|spec| spec.capacity_bytes).max().unwrap_or(0),
             peak_bytes: tallies.iter().map(|tally| tally.peak_disk).max().unwrap_or(0),
             hourly_max_bytes: hours.clone().map(|hour| at(hour).max().unwrap_or(0)).collect(),
             hourly_mean_bytes: hours.map(|hour| at(hour).sum::<u64>() / tallies.len() as u64).collect(),

@@ -17,7 +17,8 @@ use floodline_lab::demo::{self, Demo};
 use floodline_lab::outcome::{Outcome, Part, Spread};
 use floodline_lab::scenario::Recipe;
 use floodline_lab::{
-    Host, LabError, Processes, Progress, Scenario, Settings, Share, Simulator, Time, Valley, Witness, find_program,
+    Host, LabError, Processes, Progress, Report, Scenario, Settings, Share, Simulator, Time, Valley, Witness,
+    find_program,
 };
 use floodline_replica::Policy;
 use indicatif::{ProgressBar, ProgressStyle};
@@ -70,6 +71,17 @@ enum Command {
     Check {
         /// The folder that `run` or `sim` wrote.
         result: PathBuf,
+    },
+    /// Make one page that shows some results, side by side.
+    Report {
+        /// Result folders. Write `NAME=FOLDER` to name one. Those with one name make one line against load.
+        #[arg(required = true)]
+        results: Vec<String>,
+        #[arg(long, default_value = "report.html")]
+        out: PathBuf,
+        /// Also write each plot to this folder, as an SVG file.
+        #[arg(long, value_name = "FOLDER")]
+        svg: Option<PathBuf>,
     },
     /// Draw small hostile worlds from seeds, play them in the simulator, and check each.
     Hostile(checking::Hostile),
@@ -171,6 +183,10 @@ fn main() -> ExitCode {
         Command::Merge { parts, out } => {
             Part::merge(&parts).and_then(|(outcome, history)| write(&outcome, &history, &out))
         }
+        Command::Report { results, out, svg } => Report::new(&results).and_then(|report| {
+            svg.iter().try_for_each(|folder| report.write_plots(folder))?;
+            report.write_page(&out).inspect(|()| println!("wrote {}", out.display()))
+        }),
         Command::Check { result } => return judged(checking::check(&result)),
         Command::Hostile(arguments) => return judged(checking::hostile(arguments)),
         Command::Story { file, real: true, site } => {
