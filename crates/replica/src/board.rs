@@ -8,6 +8,7 @@ use floodline_fleet::{Certificate, Role, SecretKey, Signature};
 use floodline_record::{DeviceId, RecordId, UpdateId};
 use serde::{Deserialize, Serialize};
 
+use crate::custody::COPIES;
 use crate::holdings::{Holdings, Lot};
 use crate::roll::{Fault, Roll, Rulings};
 use crate::rows::{Rows, decode, encode};
@@ -111,7 +112,7 @@ pub(crate) struct Board {
     notices: BTreeMap<Pin, Arc<Notice>>,
     holdings: BTreeMap<DeviceId, Holdings>,
     asks: BTreeMap<DeviceId, Asks>,
-    /// Grows whenever a shelter turns out to hold less than was thought.
+    /// Grows whenever a lasting holder turns out to hold less than was thought.
     setbacks: u64,
 }
 
@@ -145,9 +146,11 @@ impl Board {
             }
             Content::Asks(asks) => _ = self.asks.insert(author, asks),
             Content::Holdings(new) => {
-                let is_shelter = roll.get(author).is_some_and(|author| author.role == Role::Shelter);
+                // With few shelters, vehicles and handhelds make up the number of lasting copies.
+                let counts = roll.shelter_sites().len() < COPIES
+                    || roll.get(author).is_some_and(|author| author.role == Role::Shelter);
                 let shrank = |old: &Holdings| old.lots().any(|lot| !new.covers(lot));
-                self.setbacks += u64::from(is_shelter && self.holdings.get(&author).is_some_and(shrank));
+                self.setbacks += u64::from(counts && self.holdings.get(&author).is_some_and(shrank));
                 self.holdings.insert(author, new);
             }
         }

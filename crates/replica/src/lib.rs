@@ -338,6 +338,7 @@ impl Replica {
         self.offer_afresh();
         self.make_room();
         self.log.close_slice();
+        salvage::scrub(&mut *self.disk);
         if self.is_sequencing() || !self.exchanges.is_empty() {
             self.timers.set(Timer::Tidy, self.now + TIDY_EVERY);
         }

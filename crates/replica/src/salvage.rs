@@ -22,6 +22,9 @@ const STRAY_SLICE: &[u8] = b"stray slice ";
 const STRAY_PARCEL: &[u8] = b"stray parcel ";
 /// About this much is taken back in one poll, so that clients are served meanwhile.
 const BATCH_BYTES: usize = 256 << 10;
+const SCRUBBED: &[u8] = b"scrubbed ";
+/// Of each table at each tidying: more than any one row, and a gigabyte in four days.
+const SCRUB_BYTES: usize = 5 << 20;
 
 /// Makes a disk that has only some rows of [`crate::audit::HOLDING`] into one that a replica can open.
 /// It may be run again on its own result. The caller commits.
@@ -58,6 +61,25 @@ fn seal_loose(disk: &mut dyn Disk) {
         }
     }
     disk.clear(Table::Loose, &[]);
+}
+
+/// Reads some more of what is pledged, so that damage is found while there are other copies to repair it from.
+pub(crate) fn scrub(disk: &mut dyn Disk) {
+    for table in [Table::Slices, Table::Parcels] {
+        let key = [SCRUBBED, &[table as u8]].concat();
+        let from = disk.get(Table::State, &key).unwrap_or_default();
+        let (mut bytes, mut next) = (0, Vec::new());
+        disk.scan(table, &from, &mut |key, value| {
+            bytes += value.len();
+            if bytes > SCRUB_BYTES {
+                next = key.to_vec();
+            }
+            next.is_empty()
+        });
+        if next != from {
+            disk.put(Table::State, &key, &next);
+        }
+    }
 }
 
 /// Rows that are on the disk, but not yet in the log or the hold.

@@ -68,10 +68,9 @@ impl Waiting {
         self.0.get(&id).and_then(|_| Self::decode(&disk.get(Table::Waiting, &id.to_key())?))
     }
 
-    fn remove(&mut self, disk: &mut dyn Disk, id: UpdateId) {
-        if self.0.remove(&id).is_some() {
-            disk.delete(Table::Waiting, &id.to_key());
-        }
+    /// Returns whether it was here.
+    fn remove(&mut self, disk: &mut dyn Disk, id: UpdateId) -> bool {
+        self.0.remove(&id).inspect(|_| disk.delete(Table::Waiting, &id.to_key())).is_some()
     }
 
     fn unplaced(&self) -> impl Iterator<Item = (UpdateId, &Wait)> {
@@ -202,7 +201,11 @@ impl Replica {
         let own = entry.place.stream == Stream(self.writer) && self.outbox.pen.written.has(entry.write.update.id);
         let new = self.log.add_entry(&mut *self.disk, entry, own)?;
         self.hold.note_loose(&mut *self.disk, entry);
-        self.waiting.remove(&mut *self.disk, entry.write.update.id);
+        let (id, lane) = (entry.write.update.id, Lane::of(&entry.write.update));
+        if self.waiting.remove(&mut *self.disk, id) && entry.place.stream != Stream(self.writer) {
+            // Another hub had placed it after all, and its writer may not know.
+            self.report_placed(None, id, lane, entry.place);
+        }
         self.log_grew(new.then_some(&entry.write.update).as_slice());
 
         let limit = MAX_LOOSE_BYTES.min(self.disk.capacity() / 16);
