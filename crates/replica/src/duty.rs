@@ -182,7 +182,9 @@ impl Replica {
         let vehicles = || self.audible().filter(|(_, heard)| heard.beacon.role.is_vehicle());
         // Vehicles that wait together all link to one of them, and a newcomer to that one, so that nothing crosses twice.
         let first_vehicle = vehicles().map(|(_, heard)| heard.beacon).max_by_key(Beacon::rank);
-        let aside = matches!(self.duty, Duty::Member { .. }) && first_vehicle.is_some() && self.needs_a_vehicle();
+        let aside = matches!(self.duty, Duty::Member { .. })
+            && first_vehicle.is_some()
+            && (self.needs_a_vehicle() || self.has_stuck_writes());
         // The beacon proves nothing, but the greeting brings the signed ruling.
         let hub = self.upstream.and_then(|hub| self.peer(hub)).map(|hub| hub.device);
         let bond = |other: &Beacon| match (self.duty, other.role.is_vehicle()) {

@@ -103,6 +103,8 @@ pub struct Replica {
 
     // Its own writes and reads.
     outbox: Outbox,
+    /// When a hub last placed a write of its, or had none to place.
+    last_placed: Millis,
     pocket: Pocket,
     clients: Clients,
     past: Past,
@@ -166,6 +168,7 @@ impl Replica {
             room_made: None,
             last_seal: started,
             last_slice: started,
+            last_placed: started,
             clients: Clients::default(),
             past: Past::default(),
             upstream: None,

@@ -72,6 +72,9 @@ impl Replica {
             Retries::note(&mut *self.disk, &self.outbox.pen, &key, &written);
         }
         let handed = Handed { write, needs: self.view_frontier().clone(), after: self.outbox.pen.last };
+        if self.outbox.unplaced().next().is_none() {
+            self.last_placed = self.now;
+        }
         self.outbox.add(&mut *self.disk, handed);
         self.hand_in();
         Ok(written)

@@ -97,6 +97,9 @@ impl Replica {
         let follow = self.should_follow(id).then(|| self.follow(id));
         self.send(id, Trade::Join { follow, versions: (!same_board).then_some(versions) });
         self.pass_on_waiting(id);
+        if bond != Bond::Camp {
+            self.hand_over_stuck(id);
+        }
         self.timers.set(Timer::Tidy, self.now + crate::TIDY_EVERY);
     }
 
@@ -147,6 +150,7 @@ impl Replica {
             Trade::Sealed(through) if self.upstream == Some(id) => self.seal(through),
             Trade::Sealed(_) => return Err(Fault::OutOfTurn),
             Trade::Waiting(handed) => self.take_waiting(id, *handed)?,
+            Trade::Placed(write, place) => self.note_placed_afar(write, place),
             Trade::Piece(piece) => self.take_piece(id, piece)?,
             Trade::Offer { offers, early } => exchange.loading.take_offer(offers, early)?,
             Trade::Want(wanted) => exchange.loading.take_want(&wanted)?,

@@ -141,9 +141,8 @@ impl Replica {
             };
         }
         let is_held = |lane, place: Place| {
-            self.log.vector().has(place.into())
-                && (self.hold.held().covers(Lot { lane, span: place.into() })
-                    || !self.holders_at(lane, place).0.sites().is_empty())
+            self.hold.held().covers(Lot { lane, span: place.into() })
+                || !self.holders_at(lane, place).0.sites().is_empty()
         };
         let awaited = &self.hub.ledger.awaited;
         let mut unheld: BTreeMap<_, _> = awaited.iter().map(|(&(.., writer), &(id, _))| (id, writer)).collect();

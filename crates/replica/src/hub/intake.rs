@@ -127,7 +127,7 @@ impl Replica {
             return Ok(true);
         }
         if !known {
-            let others = self.exchanges.keys().copied().filter(|&to| to != from && self.would_hold(to, id));
+            let others = self.exchanges.keys().copied().filter(|&to| to != from && self.would_hold(to));
             for to in others.collect::<Vec<_>>() {
                 self.send(to, Trade::Waiting(Box::new(handed.clone())));
             }
@@ -139,14 +139,14 @@ impl Replica {
         Ok(true)
     }
 
-    /// A waiting write is held by its camp's keepers, and by whomever its own device meets.
-    fn would_hold(&self, link: LinkId, id: UpdateId) -> bool {
-        self.hub.is_keeper(link) || self.upstream == Some(link) || id.writer.device == self.me.device
+    /// A waiting write is held by its camp's keepers.
+    fn would_hold(&self, link: LinkId) -> bool {
+        self.hub.is_keeper(link) || self.upstream == Some(link)
     }
 
     pub(crate) fn pass_on_waiting(&mut self, to: LinkId) {
         let mut bytes = 0;
-        for id in self.waiting.unplaced().map(|(id, _)| id).filter(|&id| self.would_hold(to, id)).collect::<Vec<_>>() {
+        for id in self.waiting.unplaced().map(|(id, _)| id).filter(|_| self.would_hold(to)).collect::<Vec<_>>() {
             if let Some(handed) = self.waiting.load(&*self.disk, id).filter(|_| bytes < MAX_PASSED_BYTES) {
                 bytes += handed.write.bytes();
                 self.send(to, Trade::Waiting(Box::new(handed)));
@@ -186,6 +186,12 @@ impl Replica {
         if let Some(writer) = writer {
             self.tell(writer, ToMember::Taken(id, Some(place)));
             self.hub.ledger.expect(writer, Awaited { id, place, lane, standing: Default::default() });
+        }
+        let afar = |link: &LinkId| {
+            self.peer(*link).is_some_and(|peer| peer.bond != Bond::Camp && peer.device == id.writer.device)
+        };
+        if let Some(writer) = self.exchanges.keys().copied().find(afar) {
+            self.send(writer, Trade::Placed(id, place));
         }
         let holders = self.hub.neighbours().filter(|(link, guest)| guest.laden && !self.hub.is_keeper(*link));
         let holders = holders

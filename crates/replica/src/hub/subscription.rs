@@ -7,8 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use floodline_api::MAX_RESULTS;
-use floodline_record::{Record, RecordId, Update};
+use floodline_record::{Record, RecordId, Target, Update};
 
+use super::Guest;
 use crate::link::LOCAL;
 use crate::link::message::{Answer, Query, Refresh, Subscribe, ToMember};
 use crate::roll::Fault;
@@ -183,9 +184,26 @@ impl Replica {
     }
 
     fn refresh(&mut self, id: LinkId) {
-        let Ok(Subscription::Live(feed)) = self.subscription(id) else { return };
+        let Some(&mut Guest { device, subscription: Subscription::Live(ref mut feed), .. }) =
+            self.hub.guests.get_mut(&id)
+        else {
+            return;
+        };
         let (mut copies, mut lacking) = (BTreeMap::new(), Vec::new());
-        for record in std::mem::take(&mut feed.owed) {
+        let mut owed = std::mem::take(&mut feed.owed);
+        // A record that was kept before its create came needs its subject now.
+        let subjects: Vec<_> = feed
+            .gathered
+            .iter()
+            .filter_map(|update| match update.target {
+                Target::Create { about, .. } => about.filter(|about| about.seen && update.id.writer.device != device),
+                Target::Edit(_) => None,
+            })
+            .collect();
+        owed.extend(
+            subjects.iter().map(|about| about.record).filter(|&record| !self.hub.watchers.contains(&(record, id))),
+        );
+        for record in owed {
             match self.copy(record) {
                 Some(group) => copies.extend(group),
                 None => lacking.push(record),

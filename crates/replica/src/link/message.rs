@@ -70,6 +70,8 @@ pub(crate) enum Trade {
     /// The hub has sealed up to here, and its keepers should make the same slices.
     Sealed(Place),
     Waiting(Box<Handed>),
+    /// I have placed that write of yours.
+    Placed(UpdateId, Place),
     Piece(Piece),
     Offer {
         offers: Vec<Offer>,

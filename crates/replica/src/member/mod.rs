@@ -4,7 +4,7 @@ mod outbox;
 mod pocket;
 
 use floodline_fleet::Role;
-use floodline_record::{Record, RecordId};
+use floodline_record::{Record, RecordId, UpdateId};
 
 pub(crate) use self::outbox::{Outbox, Retries};
 pub(crate) use self::pocket::{Cut, Grip, Pocket, list};
@@ -12,11 +12,15 @@ use crate::board::{Content, Topic};
 use crate::custody::Holders;
 use crate::holdings::Lot;
 use crate::link::LOCAL;
-use crate::link::message::{Evidence, Refresh, ToHub, ToMember};
+use crate::link::message::{Awaited, Evidence, Refresh, ToHub, ToMember, Trade};
 use crate::roll::Fault;
 use crate::timers::Timer;
-use crate::vector::{Heads, Vector};
+use crate::vector::{Heads, Place, Vector};
 use crate::{Action, LinkId, Millis, Replica};
+
+/// A member waits this long for its hub before it turns to vehicles itself, which costs a pass far more.
+const STUCK_AFTER: Millis = Millis::hours(12);
+const MAX_STUCK_BYTES: u64 = 512 << 10;
 
 impl Replica {
     /// A shelter's index has every record, so it needs no pocket.
@@ -83,11 +87,40 @@ impl Replica {
         }
     }
 
+    /// Whether its hub has long had no room for its writes, or has lacked what they need.
+    pub(crate) fn has_stuck_writes(&self) -> bool {
+        let patience = if self.is_sequencing() { Millis(0) } else { STUCK_AFTER };
+        self.now - self.last_placed >= patience && self.outbox.unplaced().next().is_some()
+    }
+
+    /// Such writes go straight to whoever passes, uncompressed, to be placed there.
+    pub(crate) fn hand_over_stuck(&mut self, to: LinkId) {
+        if !self.has_stuck_writes() {
+            return;
+        }
+        let mut bytes = 0;
+        for number in self.outbox.unplaced().collect::<Vec<_>>() {
+            let Some(handed) = Outbox::row(&*self.disk, number).filter(|_| bytes < MAX_STUCK_BYTES) else { return };
+            bytes += handed.write.bytes();
+            self.send(to, Trade::Waiting(Box::new(handed)));
+        }
+    }
+
+    pub(crate) fn note_placed_afar(&mut self, id: UpdateId, place: Place) {
+        self.outbox.note_taken(&mut *self.disk, id, Some(place));
+        if let (Some(own), Some(hub)) = (self.outbox.get(id), self.upstream) {
+            self.send(hub, ToHub::Await(vec![Awaited { id, place, lane: own.lane, standing: own.standing() }]));
+        }
+    }
+
     pub(crate) fn heed(&mut self, message: ToMember) -> Result<(), Fault> {
         match message {
             ToMember::Appoint(keeper) => self.take_appointment(keeper),
             ToMember::Remember(heads) => self.past.heads.merge(&heads.of(self.me.device)),
             ToMember::Taken(id, place) => {
+                if place.is_some() {
+                    self.last_placed = self.now;
+                }
                 self.outbox.note_taken(&mut *self.disk, id, place);
                 place.into_iter().for_each(|place| self.waiting.note_placed(&mut *self.disk, id, place));
                 self.hand_in();

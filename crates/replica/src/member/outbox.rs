@@ -63,6 +63,8 @@ pub(crate) struct Outbox {
     /// For the present hub, by number.
     unsent: BTreeMap<u64, UpdateId>,
     unanswered: BTreeSet<UpdateId>,
+    /// The numbers of the writes that no hub is known to have placed.
+    unplaced: BTreeSet<u64>,
 }
 
 fn mark_key(number: u64) -> Vec<u8> {
@@ -86,6 +88,7 @@ impl Outbox {
     fn remember(&mut self, number: u64, update: &Update, mark: Mark) {
         let own = Own { number, record: update.record(), lane: Lane::of(update), at: update.at, mark };
         self.writes.insert(update.id, own);
+        self.unplaced.extend((mark.place.is_none() && mark.standing == Standing::Saved).then_some(number));
     }
 
     pub fn add(&mut self, disk: &mut dyn Disk, handed: Handed) {
@@ -122,11 +125,20 @@ impl Outbox {
     }
 
     pub fn body(&self, disk: &dyn Disk, id: UpdateId) -> Option<Body> {
-        disk.load::<Handed>(Table::Outbox, &self.get(id)?.number.to_be_bytes())?.write.body
+        Self::row(disk, self.get(id)?.number)?.write.body
     }
 
     pub fn writes(&self) -> impl Iterator<Item = &Own> {
         self.writes.values()
+    }
+
+    /// Their numbers, oldest first.
+    pub fn unplaced(&self) -> impl Iterator<Item = u64> {
+        self.unplaced.iter().copied()
+    }
+
+    pub fn row(disk: &dyn Disk, number: u64) -> Option<Handed> {
+        disk.load(Table::Outbox, &number.to_be_bytes())
     }
 
     pub fn beyond(&self) -> impl Iterator<Item = &Update> {
@@ -150,7 +162,7 @@ impl Outbox {
     pub fn next_to_hand(&mut self, disk: &dyn Disk) -> Option<Handed> {
         while self.unanswered.len() < WINDOW {
             let (number, id) = self.unsent.pop_first()?;
-            if let Some(handed) = disk.load(Table::Outbox, &number.to_be_bytes()) {
+            if let Some(handed) = Self::row(disk, number) {
                 self.unanswered.insert(id);
                 return Some(handed);
             }
@@ -167,6 +179,7 @@ impl Outbox {
         self.unanswered.remove(&id);
         if let Some(own) = self.writes.get_mut(&id).filter(|own| place.is_some() && own.mark.place != place) {
             own.mark.place = place;
+            self.unplaced.remove(&own.number);
             disk.save(Table::State, &mark_key(own.number), &own.mark);
         }
     }
@@ -174,6 +187,7 @@ impl Outbox {
     /// Returns whether the write has reached a further stage.
     pub fn advance(&mut self, disk: &mut dyn Disk, id: UpdateId, standing: Standing, included: &Heads) -> bool {
         let Some(own) = self.writes.get_mut(&id).filter(|own| own.standing() < standing) else { return false };
+        self.unplaced.remove(&own.number);
         let further = std::mem::replace(&mut own.mark.standing, standing).stage() < standing.stage();
         disk.save(Table::State, &mark_key(own.number), &own.mark);
         if included.has(id) || own.number < self.pen.salvaged {
