@@ -47,7 +47,7 @@ use crate::client::{Clients, Past, Tally};
 use crate::duty::{Duty, Hearing};
 use crate::exchange::{Exchange, Partials};
 pub use crate::freight::{Bookmark, Freight, Loaded, Unloaded};
-use crate::hub::{Hub, Waiting};
+use crate::hub::{Forsaken, Hub, Waiting};
 use crate::index::Index;
 use crate::link::message::Message;
 use crate::link::{LOCAL, Link};
@@ -93,6 +93,7 @@ pub struct Replica {
     hold: Hold,
     waiting: Waiting,
     strays: Strays,
+    forsaken: Forsaken,
     answers: Answers,
     wishes: Wishes,
     full: bool,
@@ -162,6 +163,7 @@ impl Replica {
             index: Index::open(&*disk, &mut log, me.role, me.device),
             hold: Hold::open(&*disk, &log),
             waiting: Waiting::open(&*disk),
+            forsaken: Forsaken::open(&*disk),
             answers: Answers::open(&*disk),
             wishes: Wishes::open(&*disk),
             full: false,
@@ -334,6 +336,7 @@ impl Replica {
     }
 
     fn tidy(&mut self) {
+        self.review_forsaken();
         self.refresh_guests(false);
         self.publish_holdings();
         self.review_wishes();

@@ -314,7 +314,7 @@ impl Staging {
         }
         let mut pocket = Pocket::open(disk, claims.device);
         let (vector, heads) = (self.base.vector.clone(), self.base.heads.of(claims.device));
-        pocket.cut = Cut { frontier: vector.clone(), vector, heads, written: BTreeMap::new() };
+        pocket.cut = Cut { frontier: vector.clone(), vector, heads, ..Cut::default() };
         for (part, index) in own {
             let update = &part.slice.updates[index];
             pocket.keep(disk, update.id, Grip::Exact, &created(update));

@@ -63,7 +63,8 @@ impl Replica {
     pub(super) fn is_behind(&self, token: Option<&Token>) -> bool {
         let behind = |token: &Token| {
             token.device == self.me.device
-                && !(self.view_vector().covers(&token.frontier) && token.last_write.is_none_or(|id| self.remembers(id)))
+                && !(self.pocket.cut.forsaken.covers(&token.frontier.beyond(self.view_vector()))
+                    && token.last_write.is_none_or(|id| self.remembers(id)))
         };
         let forgotten = self.past.heads.iter().any(|(writer, seq)| !self.remembers(UpdateId { writer, seq }));
         forgotten || self.is_catching_up() || token.is_some_and(behind)

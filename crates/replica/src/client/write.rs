@@ -71,7 +71,8 @@ impl Replica {
         if let Some(key) = key {
             Retries::note(&mut *self.disk, &self.outbox.pen, &key, &written);
         }
-        let handed = Handed { write, needs: self.view_frontier().clone(), after: self.outbox.pen.last };
+        let witnesses = if self.has_pocket() { self.pocket.cut.witnesses.clone() } else { vec![self.me.device] };
+        let handed = Handed { write, needs: self.view_frontier().clone(), witnesses, after: self.outbox.pen.last };
         if self.outbox.unplaced().next().is_none() {
             self.last_placed = self.now;
         }

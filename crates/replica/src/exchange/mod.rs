@@ -117,6 +117,9 @@ impl Replica {
         self.keep_partial(id);
         let Some(exchange) = self.exchanges.remove(&id) else { return false };
         if exchange.bond == Bond::Far {
+            if exchange.peer_drained && !exchange.paused {
+                self.forsaken.note_contact(&mut *self.disk);
+            }
             let starved = !exchange.is_drained() && !exchange.overdue;
             self.starved_contacts = if starved { self.starved_contacts + 1 } else { 0 };
             self.timers.set(Timer::MakeRoom, self.now + Millis::seconds(1));

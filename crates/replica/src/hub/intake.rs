@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 
 use floodline_disk::{Disk, Table};
-use floodline_record::{Update, UpdateId};
+use floodline_record::{DeviceId, Update, UpdateId};
 use serde::{Deserialize, Serialize};
 
+use crate::custody::COPIES;
+use crate::duty::Duty;
 use crate::holdings::Lane;
 use crate::link::message::{Awaited, Bond, ToMember, Trade};
 use crate::log::{Entry, Handed};
@@ -28,6 +30,7 @@ pub(crate) struct Waiting(BTreeMap<UpdateId, Wait>);
 
 struct Wait {
     needs: Vector,
+    witnesses: Vec<DeviceId>,
     after: Option<UpdateId>,
     /// Once another hub has placed it, it is only kept until it is safe.
     place: Option<Place>,
@@ -50,8 +53,8 @@ impl Waiting {
         self.0.is_empty()
     }
 
-    fn remember(&mut self, Row { handed: Handed { write, needs, after }, place }: Row) {
-        self.0.insert(write.update.id, Wait { needs, after, place });
+    fn remember(&mut self, Row { handed: Handed { write, needs, witnesses, after }, place }: Row) {
+        self.0.insert(write.update.id, Wait { needs, witnesses, after, place });
     }
 
     pub fn put(&mut self, disk: &mut dyn Disk, handed: Handed, place: Option<Place>) {
@@ -75,6 +78,11 @@ impl Waiting {
 
     fn unplaced(&self) -> impl Iterator<Item = (UpdateId, &Wait)> {
         self.0.iter().filter(|(_, wait)| wait.place.is_none()).map(|(&id, wait)| (id, wait))
+    }
+
+    /// What each unplaced write needs, and who had that.
+    pub(super) fn needs(&self) -> impl Iterator<Item = (&Vector, &[DeviceId])> {
+        self.unplaced().map(|(_, wait)| (&wait.needs, &wait.witnesses[..]))
     }
 
     /// The hub has placed a write that this device was holding for it.
@@ -139,9 +147,10 @@ impl Replica {
         Ok(true)
     }
 
-    /// A waiting write is held by its camp's keepers.
+    /// A waiting write is held by its camp's keepers, and by whomever a camp that has too few meets.
     fn would_hold(&self, link: LinkId) -> bool {
-        self.hub.is_keeper(link) || self.upstream == Some(link)
+        let is_short = self.duty == Duty::Hub && self.hub.keepers.len() < COPIES - 1;
+        self.hub.is_keeper(link) || self.upstream == Some(link) || is_short
     }
 
     pub(crate) fn pass_on_waiting(&mut self, to: LinkId) {
@@ -157,12 +166,13 @@ impl Replica {
     fn can_place(&self, id: UpdateId, needs: &Vector, after: Option<UpdateId>) -> bool {
         let heads = self.log.heads();
         let in_turn = heads.get(id.writer) >= id.seq - 1 && after.is_none_or(|after| heads.has(after));
-        self.is_sequencing() && in_turn && self.log.vector().covers(needs)
+        self.is_sequencing() && in_turn && self.meets(needs)
     }
 
     pub(crate) fn place_waiting(&mut self) {
         loop {
-            let ready = self.waiting.unplaced().find(|(id, wait)| self.can_place(*id, &wait.needs, wait.after));
+            let ready = self.waiting.unplaced().filter(|(id, wait)| self.can_place(*id, &wait.needs, wait.after));
+            let ready = ready.min_by_key(|(_, wait)| self.forsaken.depth(&wait.needs));
             let Some(handed) = ready.and_then(|(id, _)| self.waiting.load(&*self.disk, id)) else { return };
             self.place(None, handed);
         }

@@ -1,6 +1,7 @@
 //! A hub's work for its camp: placing writes, appointing keepers, relaying receipts, and answering questions.
 
 mod evidence;
+mod forsaking;
 mod intake;
 mod keepers;
 mod subscription;
@@ -11,6 +12,7 @@ use floodline_fleet::Role;
 use floodline_record::{DeviceId, RecordId, UpdateId};
 
 use self::evidence::Ledger;
+pub(crate) use self::forsaking::Forsaken;
 pub(crate) use self::intake::Waiting;
 use self::keepers::Muster;
 use self::subscription::Subscription;
@@ -187,14 +189,26 @@ impl Replica {
             .neighbours()
             .filter(|(id, guest)| !guest.full && guest.role != Role::Shelter && !self.hub.muster.stalled.contains(id));
         let needed = able.take(COPIES - 1).count();
-        let confirmed: Vec<_> =
-            self.hub.keepers.iter().filter_map(|id| self.exchanges.get(id)).map(|e| &e.confirmed).collect();
-        let is_safe = |frontier: &Vector| confirmed.iter().filter(|has| has.covers(frontier)).count() >= needed;
+        let confirmed: Vec<_> = self
+            .hub
+            .keepers
+            .iter()
+            .filter_map(|id| Some((self.hub.guests.get(id)?.device, &self.exchanges.get(id)?.confirmed)))
+            .collect();
+        let witnesses = |frontier: &Vector| -> Vec<_> {
+            confirmed.iter().filter(|(_, has)| has.covers(frontier)).map(|&(keeper, _)| keeper).collect()
+        };
+        let is_safe = |frontier: &Vector| witnesses(frontier).len() >= needed;
         let mut released = Vec::new();
         self.hub.holding_back.retain(|id| {
             let Some(guest) = self.hub.guests.get_mut(id) else { return false };
             let safe = guest.held_back.iter().take_while(|(frontier, _)| is_safe(frontier)).count();
-            released.extend(guest.held_back.drain(..safe).map(|(_, message)| (*id, message)));
+            for (frontier, mut message) in guest.held_back.drain(..safe) {
+                if let ToMember::Refresh(refresh) = &mut message {
+                    refresh.witnesses.extend(witnesses(&frontier));
+                }
+                released.push((*id, message));
+            }
             !guest.held_back.is_empty()
         });
         released.into_iter().for_each(|(id, message)| self.send(id, message));

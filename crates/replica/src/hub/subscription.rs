@@ -9,7 +9,6 @@ use std::sync::Arc;
 use floodline_api::MAX_RESULTS;
 use floodline_record::{Record, RecordId, Target, Update};
 
-use super::Guest;
 use crate::link::LOCAL;
 use crate::link::message::{Answer, Query, Refresh, Subscribe, ToMember};
 use crate::roll::Fault;
@@ -36,6 +35,7 @@ pub(super) struct Feed {
     /// What the pocket has, once it has every refresh sent so far.
     vector: Vector,
     heads: Heads,
+    afresh: bool,
     refreshed: Millis,
     gathered: Vec<Arc<Update>>,
     /// Records of which the member needs a copy.
@@ -59,10 +59,11 @@ impl Replica {
     }
 
     fn try_subscription(&mut self, id: LinkId, subscribe: Subscribe) {
-        let has_updates = subscribe.vector.covers(self.log.floor());
+        let afresh = !self.log.vector().covers(&subscribe.vector);
+        let has_updates = !afresh && subscribe.vector.covers(self.log.floor());
         let has_copies = || subscribe.exact.iter().all(|&record| self.copy(record).is_some());
-        let subscription = if self.log.vector().covers(&subscribe.vector) && (has_updates || has_copies()) {
-            let Subscribe { vector, exact, inexact } = subscribe;
+        let subscription = if self.meets(&subscribe.vector) && (has_updates || has_copies()) {
+            let Subscribe { vector, exact, inexact, .. } = subscribe;
             let all: BTreeSet<_> = exact.into_iter().chain(inexact.iter().copied()).collect();
             self.hub.watchers.extend(all.iter().map(|&record| (record, id)));
             self.hub.parked.remove(&id);
@@ -76,7 +77,7 @@ impl Replica {
                 feed.owed = all;
                 feed.gathered.retain(|update| self.copy(update.record()).is_none());
             }
-            Subscription::Live(Feed { vector, ..feed })
+            Subscription::Live(Feed { vector: if afresh { Vector::default() } else { vector }, afresh, ..feed })
         } else {
             self.hub.parked.insert(id);
             Subscription::Parked(subscribe)
@@ -90,10 +91,15 @@ impl Replica {
     /// The log has grown, or copies have come, so parked subscriptions may be able to start.
     pub(crate) fn retry_parked(&mut self, copies_too: bool) {
         for id in self.hub.parked.clone() {
-            let Some(slot) = self.hub.guests.get_mut(&id).map(|guest| &mut guest.subscription) else { continue };
-            let worth_trying = matches!(slot, Subscription::Parked(parked) if self.log.vector().covers(&parked.vector)
-                && (copies_too || parked.exact.is_empty() || parked.vector.covers(self.log.floor())));
-            if worth_trying && let Subscription::Parked(parked) = std::mem::replace(slot, Subscription::None) {
+            let Some(Subscription::Parked(parked)) = self.hub.guests.get(&id).map(|guest| &guest.subscription) else {
+                continue;
+            };
+            let worth_trying = self.meets(&parked.vector)
+                && (copies_too || parked.exact.is_empty() || parked.vector.covers(self.log.floor()));
+            if worth_trying
+                && let Ok(slot) = self.subscription(id)
+                && let Subscription::Parked(parked) = std::mem::replace(slot, Subscription::None)
+            {
                 self.try_subscription(id, parked);
             }
         }
@@ -116,7 +122,7 @@ impl Replica {
         for guest in self.hub.guests.values().filter(|_| !self.index.is_complete()) {
             match &guest.subscription {
                 Subscription::Live(feed) => lacking.extend(&feed.lacking),
-                Subscription::Parked(parked) if self.log.vector().covers(&parked.vector) => {
+                Subscription::Parked(parked) if self.meets(&parked.vector) => {
                     lacking.extend(parked.exact.iter().filter(|&&record| self.copy(record).is_none()));
                 }
                 _ => {}
@@ -184,11 +190,7 @@ impl Replica {
     }
 
     fn refresh(&mut self, id: LinkId) {
-        let Some(&mut Guest { device, subscription: Subscription::Live(ref mut feed), .. }) =
-            self.hub.guests.get_mut(&id)
-        else {
-            return;
-        };
+        let Ok(Subscription::Live(feed)) = self.subscription(id) else { return };
         let (mut copies, mut lacking) = (BTreeMap::new(), Vec::new());
         let mut owed = std::mem::take(&mut feed.owed);
         // A record that was kept before its create came needs its subject now.
@@ -196,7 +198,7 @@ impl Replica {
             .gathered
             .iter()
             .filter_map(|update| match update.target {
-                Target::Create { about, .. } => about.filter(|about| about.seen && update.id.writer.device != device),
+                Target::Create { about, .. } => about.filter(|about| about.seen),
                 Target::Edit(_) => None,
             })
             .collect();
@@ -217,7 +219,7 @@ impl Replica {
         feed.refreshed = self.now;
         let grown = self.log.vector().beyond(&feed.vector);
         let heads = self.log.heads().of(guest.device).beyond(&feed.heads);
-        if grown.is_empty() && heads.is_empty() && copies.is_empty() {
+        if grown.is_empty() && heads.is_empty() && copies.is_empty() && !feed.afresh {
             return;
         }
         feed.vector.merge(&grown);
@@ -225,6 +227,8 @@ impl Replica {
         let refresh = Refresh {
             grown: grown.iter().map(|(stream, n)| (stream, n, self.log.last_written(stream))).collect(),
             frontier: if id == LOCAL { self.log.basis() } else { self.log.frontier() }.clone(),
+            witnesses: vec![self.me.device],
+            afresh: std::mem::take(&mut feed.afresh),
             heads,
             updates: std::mem::take(&mut feed.gathered),
             copies: copies.into_iter().collect(),

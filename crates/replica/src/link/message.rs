@@ -166,6 +166,8 @@ pub(crate) struct Awaited {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Subscribe {
     pub vector: Vector,
+    /// The devices that had all that on disk.
+    pub witnesses: Vec<DeviceId>,
     pub exact: Vec<RecordId>,
     /// Records of which I need a copy as well.
     pub inexact: Vec<RecordId>,
@@ -238,6 +240,10 @@ pub(crate) struct Refresh {
     /// The entries that have grown, each with the time that its stream was last written to.
     pub grown: Vec<(Stream, u32, Timestamp)>,
     pub frontier: Vector,
+    /// The devices that have all that on disk.
+    pub witnesses: Vec<DeviceId>,
+    /// The pocket's vector has places that are lost for good, and `grown` takes its place.
+    pub afresh: bool,
     /// The entries for the member's own writes that have grown.
     pub heads: Heads,
     pub updates: Vec<Arc<Update>>,

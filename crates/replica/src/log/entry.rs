@@ -4,7 +4,7 @@
 //! and the others can be left out when it is sealed.
 
 use floodline_fleet::{SecretKey, Signature};
-use floodline_record::{Body, MAX_WRITE_BYTES, Update, UpdateId};
+use floodline_record::{Body, DeviceId, MAX_WRITE_BYTES, Update, UpdateId};
 use serde::{Deserialize, Serialize};
 
 use crate::roll::{Fault, Roll};
@@ -99,6 +99,8 @@ pub(crate) struct Handed {
     pub write: Write,
     /// Implies everything that the writer had been shown.
     pub needs: Vector,
+    /// The devices that had all that on disk then.
+    pub witnesses: Vec<DeviceId>,
     /// The device's previous write, which may be of an earlier incarnation.
     pub after: Option<UpdateId>,
 }

@@ -147,7 +147,7 @@ impl Replica {
         }
     }
 
-    fn take_refresh(&mut self, refresh: Refresh) -> Result<(), Fault> {
+    fn take_refresh(&mut self, mut refresh: Refresh) -> Result<(), Fault> {
         if !self.has_pocket() || !refresh.updates.iter().all(|update| update.is_well_formed()) {
             return Err(Fault::Garbled);
         }
@@ -156,6 +156,10 @@ impl Replica {
         // A pocket that cannot follow stays as it is, and the device shows nothing newer than it.
         self.subscribed &= self.has_room_to_refresh(bytes as u64);
         if self.subscribed {
+            if self.brings_only_own_writes(&refresh) {
+                // Its last write implies them, wherever they may have to be placed again.
+                refresh.frontier = self.pocket.cut.frontier.clone();
+            }
             self.pocket.refresh(&mut *self.disk, refresh);
             self.note_view_moved();
             let included = self.pocket.cut.heads.clone();
@@ -165,6 +169,15 @@ impl Replica {
             self.timers.set(Timer::Resubscribe, self.now + Millis::minutes(10));
         }
         Ok(())
+    }
+
+    fn brings_only_own_writes(&self, refresh: &Refresh) -> bool {
+        let cut = &self.pocket.cut;
+        let places = refresh.grown.iter().map(|&(stream, n, _)| u64::from(n.saturating_sub(cut.vector.get(stream))));
+        let own = refresh.heads.iter().map(|(writer, seq)| u64::from(seq.saturating_sub(cut.heads.get(writer))));
+        !refresh.afresh
+            && self.outbox.pen.written.covers(&refresh.heads.beyond(&cut.heads))
+            && places.sum::<u64>() == own.sum::<u64>()
     }
 
     pub(crate) fn resubscribe(&mut self) {

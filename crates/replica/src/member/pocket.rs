@@ -34,6 +34,10 @@ pub(crate) enum Grip {
 pub(crate) struct Cut {
     pub vector: Vector,
     pub frontier: Vector,
+    /// The devices that had all of it on disk.
+    pub witnesses: Vec<DeviceId>,
+    /// What the pocket once had, and has given up on. Clients' tokens may still name it.
+    pub forsaken: Vector,
     /// This device's own writes that the vector includes.
     pub heads: Heads,
     pub written: BTreeMap<Stream, Timestamp>,
@@ -87,11 +91,14 @@ impl Pocket {
     }
 
     fn turn(&mut self, Page { refresh, replaced }: Page) {
+        if refresh.afresh {
+            self.cut.forsaken.merge(&std::mem::take(&mut self.cut.vector));
+        }
         for (stream, n, written) in refresh.grown {
             self.cut.vector.raise(stream, n);
             self.cut.written.insert(stream, written);
         }
-        self.cut.frontier = refresh.frontier;
+        (self.cut.frontier, self.cut.witnesses) = (refresh.frontier, refresh.witnesses);
         self.cut.heads.merge(&refresh.heads);
         for update in refresh.updates {
             self.names.iter_mut().for_each(|names| list(names, update.record(), update.names()));
@@ -119,7 +126,7 @@ impl Pocket {
 
     pub fn subscription(&self) -> Subscribe {
         let (exact, inexact) = self.records().partition(|&id| self.grip(id) == Some(Grip::Exact));
-        Subscribe { vector: self.cut.vector.clone(), exact, inexact }
+        Subscribe { vector: self.cut.vector.clone(), witnesses: self.cut.witnesses.clone(), exact, inexact }
     }
 
     /// Starts keeping a record that is not yet kept.
@@ -133,7 +140,8 @@ impl Pocket {
         if self.kept.remove(&id).is_some() {
             disk.delete(Table::Pocket, &id.to_key());
             disk.clear(Table::PocketBodies, &id.to_key());
-            let refresh = Refresh { frontier: self.cut.frontier.clone(), ..Refresh::default() };
+            let (frontier, witnesses) = (self.cut.frontier.clone(), self.cut.witnesses.clone());
+            let refresh = Refresh { frontier, witnesses, ..Refresh::default() };
             self.write_page(disk, Page { refresh, replaced: vec![id] });
         }
     }

@@ -1,0 +1,106 @@
+//! Giving up on a part of the log that was lost with every disk that had it.
+//!
+//! Members are shown only what is on three disks, so this takes more losses than the promises cover. But a flood
+//! can do it, and the survivors' writes and pockets would then wait for ever for places that no log has.
+//! Nobody can prove that no carrier has them, so it takes the absence of all their witnesses, and a long wait.
+
+use std::collections::BTreeMap;
+
+use floodline_disk::{Disk, Table};
+use floodline_record::DeviceId;
+use serde::{Deserialize, Serialize};
+
+use super::subscription::Subscription;
+use crate::custody::COPIES;
+use crate::rows::Rows;
+use crate::vector::{Stream, Vector};
+use crate::{Millis, Replica};
+
+const KEY: &[u8] = b"forsaken";
+const GRACE: Millis = Millis::hours(24);
+/// With fewer than three witnesses, one or two losses are enough, and the promise of order is at stake.
+const LONG_GRACE: Millis = Millis::hours(7 * 24);
+/// A camp that is cut off cannot tell what the carriers have.
+const LEAST_CONTACTS: u32 = 4;
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Absence {
+    since: Millis,
+    /// Contacts since then that brought all that their peers had.
+    contacts: u32,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Forsaken {
+    /// Streams of which something is awaited, and none of whose witnesses can bring it.
+    absent: BTreeMap<Stream, Absence>,
+    vector: Vector,
+}
+
+impl Forsaken {
+    pub fn open(disk: &dyn Disk) -> Self {
+        disk.load(Table::State, KEY).unwrap_or_default()
+    }
+
+    pub fn note_contact(&mut self, disk: &mut dyn Disk) {
+        if !self.absent.is_empty() {
+            self.absent.values_mut().for_each(|absence| absence.contacts += 1);
+            disk.save(Table::State, KEY, self);
+        }
+    }
+
+    /// Writes that needed less of what was lost may be among what others needed, so they go first.
+    pub fn depth(&self, needs: &Vector) -> u64 {
+        self.vector.iter().map(|(stream, _)| u64::from(needs.get(stream))).sum()
+    }
+}
+
+impl Replica {
+    /// Whether the log has all of `needs` that is still worth waiting for.
+    pub(super) fn meets(&self, needs: &Vector) -> bool {
+        needs.iter().all(|(stream, n)| n <= self.log.vector().get(stream).max(self.forsaken.vector.get(stream)))
+    }
+
+    /// A witness that is here would have brought it by now.
+    fn may_yet_bring(&self, witness: DeviceId) -> bool {
+        !self.roll.is_lost(witness) && self.hub.guests.values().all(|guest| guest.device != witness)
+    }
+
+    /// Whether some receipt speaks of more of a stream than the log has.
+    fn is_on_its_way(&self, stream: Stream) -> bool {
+        let mut pledges = self.board.holdings().iter().filter(|&(&holder, _)| self.may_yet_bring(holder));
+        pledges.any(|(_, holdings)| holdings.within(stream).lots().any(|lot| !self.log.vector().has(lot.span)))
+    }
+
+    pub(crate) fn review_forsaken(&mut self) {
+        let parked = self.hub.guests.values().filter_map(|guest| match &guest.subscription {
+            Subscription::Parked(parked) => Some((&parked.vector, &parked.witnesses[..])),
+            _ => None,
+        });
+        let (mut absent, mut lost) = (BTreeMap::new(), Vector::default());
+        for (needs, witnesses) in self.waiting.needs().chain(parked).filter(|_| self.is_sequencing()) {
+            if self.meets(needs) || witnesses.iter().any(|&witness| self.may_yet_bring(witness)) {
+                continue;
+            }
+            let grace = if witnesses.len() >= COPIES { GRACE } else { LONG_GRACE };
+            for (stream, n) in needs.beyond(self.log.vector()).iter().filter(|&(stream, _)| !self.is_on_its_way(stream))
+            {
+                let absence = *self.forsaken.absent.get(&stream).unwrap_or(&Absence { since: self.now, contacts: 0 });
+                absent.insert(stream, absence);
+                if self.now - absence.since >= grace && absence.contacts >= LEAST_CONTACTS {
+                    lost.raise(stream, n);
+                }
+            }
+        }
+        if absent != self.forsaken.absent || !lost.is_empty() {
+            self.forsaken.absent = absent;
+            self.forsaken.vector.merge(&lost);
+            self.disk.save(Table::State, KEY, &self.forsaken);
+        }
+        if !lost.is_empty() {
+            tracing::warn!(streams = lost.len(), "gave up on updates that were lost with all their holders");
+            self.place_waiting();
+            self.retry_parked(true);
+        }
+    }
+}
