@@ -13,7 +13,7 @@ pub mod hostile;
 pub mod observer;
 pub mod outcome;
 #[cfg(target_os = "linux")]
-pub mod pass;
+pub mod real_time;
 mod report;
 mod run;
 pub mod scenario;

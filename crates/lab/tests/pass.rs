@@ -4,7 +4,7 @@
 use std::io::Write;
 use std::time::Duration;
 
-use floodline_lab::pass::{Pass, Radio};
+use floodline_lab::real_time::{Pass, Radio};
 use floodline_lab::{Processes, Settings, find_program};
 
 /// How soon and how full are for the benchmark to say: a busy computer must not fail this.

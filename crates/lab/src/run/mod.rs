@@ -1,7 +1,7 @@
 //! Devices as real `floodline` processes, each with its real store in a data folder of its own.
 
 mod api;
-mod files;
+pub(crate) mod files;
 mod process;
 mod program;
 
@@ -48,6 +48,10 @@ impl Processes {
         &self.site.program
     }
 
+    pub fn scratch(&self) -> &Path {
+        self.site.scratch.path()
+    }
+
     /// The data folder of the scenario's n-th device, counting from 1.
     pub fn folder(&self, device: floodline_api::DeviceId) -> PathBuf {
         self.site.scratch.path().join(device.to_string())
@@ -58,7 +62,7 @@ fn setup(error: impl ToString) -> LabError {
     LabError::Setup(format!("cannot prepare a device's data folder: {}", error.to_string()))
 }
 
-fn open_store(folder: &Path, cap: u64) -> Result<Store, LabError> {
+pub(crate) fn open_store(folder: &Path, cap: u64) -> Result<Store, LabError> {
     Store::open(folder, floodline_store::Settings { cap, syncing: Syncing::Simulated }).map_err(setup)
 }
 

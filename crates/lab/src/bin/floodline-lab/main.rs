@@ -99,6 +99,9 @@ enum Command {
     /// Time one pass in real time: plain processes and real TCP, over a radio with a rate, a delay and losses.
     #[cfg(target_os = "linux")]
     Pass(passing::Arguments),
+    /// Measure one real device at its busiest: how fast it answers, its memory, and what it costs when idle.
+    #[cfg(target_os = "linux")]
+    Device(passing::Device),
     /// Write a small scenario.
     Make {
         preset: Preset,
@@ -178,6 +181,8 @@ fn main() -> ExitCode {
         }
         #[cfg(target_os = "linux")]
         Command::Pass(arguments) => passing::measure(arguments),
+        #[cfg(target_os = "linux")]
+        Command::Device(arguments) => passing::try_device(arguments),
         Command::Sim(arguments) => play(arguments, &Simulator::default()),
         Command::Field(field) => return field.run().map_or_else(|error| judged(Err(error)), ExitCode::from),
         Command::Merge { parts, out } => {

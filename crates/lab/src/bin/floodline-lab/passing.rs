@@ -1,12 +1,13 @@
-//! `floodline-lab pass`.
+//! `floodline-lab pass` and `floodline-lab device`: the measurements in real time.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::{Args, value_parser};
-use floodline_lab::pass::{Pass, Radio};
-use floodline_lab::{LabError, Settings};
+use floodline_lab::real_time::{Backlog, Pass, Radio, Trial};
+use floodline_lab::{LabError, Scenario, Settings, Time};
 
-use crate::{Site, stop_on_ctrl_c};
+use crate::{Site, showing_progress, stop_on_ctrl_c};
 
 #[derive(Args)]
 pub struct Arguments {
@@ -41,5 +42,45 @@ pub fn measure(arguments: Arguments) -> Result<(), LabError> {
     let (pass, settings) = (Pass { radio, lasts, camp_devices, existing }, Settings::default());
     stop_on_ctrl_c(settings.progress.clone())?;
     println!("{}", pass.measure(&arguments.site.processes()?, &settings, |line| eprintln!("{line}"))?);
+    Ok(())
+}
+
+#[derive(Args)]
+pub struct Device {
+    /// Its largest camp with a laptop is cut off, and then met by the best-informed vehicle.
+    scenario: PathBuf,
+    /// How long the camp is cut off for. These hours are simulated.
+    #[arg(long, default_value_t = 48)]
+    hours: u16,
+    /// Keep the simulated data folders here, or use the ones that were kept here before.
+    #[arg(long)]
+    backlog: Option<PathBuf>,
+    /// For the simulation. All cores, unless given.
+    #[arg(long)]
+    threads: Option<usize>,
+    /// Of the pass, and of each other stretch that is measured.
+    #[arg(long, default_value_t = 30, value_parser = value_parser!(u64).range(1..=600))]
+    seconds: u64,
+    #[command(flatten)]
+    site: Site,
+}
+
+pub fn try_device(arguments: Device) -> Result<(), LabError> {
+    let (host, mut settings) = (arguments.site.processes()?, Settings::default());
+    settings.threads = arguments.threads.unwrap_or(settings.threads).max(1);
+    stop_on_ctrl_c(settings.progress.clone())?;
+    let folder = arguments.backlog.unwrap_or_else(|| host.scratch().join("backlog"));
+    let backlog = match Backlog::open(&folder) {
+        Some(backlog) => backlog,
+        None => {
+            let (scenario, span) = (Scenario::read(&arguments.scenario)?, Time::hours(arguments.hours.into()));
+            showing_progress(&settings.progress, span, || Backlog::make(scenario, span, &settings, &folder))?
+        }
+    };
+    let radio = Radio { bits_per_s: 2e6, round_trip: Duration::from_millis(100), loss: 0.0 };
+    for with_laptop in [true, false] {
+        let trial = Trial { backlog: &backlog, with_laptop, radio, span: Duration::from_secs(arguments.seconds) };
+        println!("{}", trial.run(&host, &settings.progress, |line| eprintln!("{line}"))?);
+    }
     Ok(())
 }

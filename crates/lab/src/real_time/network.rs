@@ -45,6 +45,13 @@ impl Network {
         std::thread::spawn(make).join().expect("making a namespace does not panic").map_err(unable)
     }
 
+    /// What its devices have sent, to each other and on the air, with all headers.
+    pub fn bytes_sent(&self) -> Result<u64, LabError> {
+        let table = self.within(|| std::fs::read_to_string("/proc/thread-self/net/dev"))?.map_err(unable)?;
+        let sent = |line: &str| line.split_once(':')?.1.split_whitespace().nth(8)?.parse::<u64>().ok();
+        Ok(table.lines().filter_map(sent).sum())
+    }
+
     /// Sockets and processes that `work` makes belong to this network.
     pub fn within<T>(&self, work: impl FnOnce() -> T) -> Result<T, LabError> {
         setns(&self.namespace, CloneFlags::CLONE_NEWNET).map_err(unable)?;

@@ -77,6 +77,10 @@ impl Air {
         now
     }
 
+    pub fn set_rate(&self, bits_per_s: f64) {
+        self.0.lock().radio.bits_per_s = bits_per_s;
+    }
+
     pub fn close(&self) {
         self.0.lock().open_until = Instant::now();
     }

@@ -1,31 +1,22 @@
-//! One pass in real time: plain `floodline` processes with their own clocks, discovery and TCP, in two network
-//! namespaces, joined for a while by a radio with a rate, a delay and losses.
-
-mod air;
-mod network;
+//! How soon useful bytes flow in a pass, and how much of it they fill.
 
 use std::fmt;
-use std::os::unix::process::CommandExt;
-use std::process::{Child, Command, Stdio};
 use std::thread::sleep;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use floodline_api::{Create, Kind, Reply, Request, Status};
-use floodline_client::Client;
+use floodline_api::{Create, Kind, Request};
 use floodline_fleet::Role;
 use floodline_node::Folder;
 use rand::{Rng, SeedableRng};
 use serde::Serialize;
 
-use self::air::Air;
-pub use self::air::Radio;
-use self::network::Network;
+use super::air::{Air, Radio};
+use super::network::Network;
+use super::plain::{POLL, Plain, is_finished, until, useful};
 use crate::founding::Founder;
 use crate::scenario::{DeviceSpec, Recipe};
-use crate::{LabError, Processes, Progress, Settings};
+use crate::{LabError, Processes, Settings};
 
-const POLL: Duration = Duration::from_millis(20);
-const PATIENCE: Duration = Duration::from_secs(180);
 const NOTE_LETTERS: usize = 3000;
 
 pub struct Pass {
@@ -72,83 +63,17 @@ impl fmt::Display for PassReport {
     }
 }
 
-/// A plain process, with a client of it.
-struct Plain {
-    child: Child,
-    client: Client,
-}
-
-impl Drop for Plain {
-    fn drop(&mut self) {
-        let _ = self.child.kill();
-        let _ = self.child.wait();
-    }
-}
-
-fn failed(error: impl ToString) -> LabError {
-    LabError::Setup(error.to_string())
-}
-
-fn until<T>(
-    what: &str,
-    progress: &Progress,
-    mut met: impl FnMut() -> Result<Option<T>, LabError>,
-) -> Result<T, LabError> {
-    let began = Instant::now();
-    loop {
-        match met()? {
-            Some(value) => return Ok(value),
-            None if progress.is_interrupted() => return Err(LabError::Interrupted),
-            None if began.elapsed() > PATIENCE => return Err(failed(format!("gave up waiting until {what}"))),
-            None => sleep(POLL),
-        }
-    }
-}
-
-impl Plain {
-    /// It is killed when the calling thread ends, however that happens.
-    fn start(host: &Processes, folder: &Folder, network: &Network, progress: &Progress) -> Result<Self, LabError> {
-        let mut command = Command::new(host.program());
-        command.args(["serve", "--log", "error", "--api", "127.0.0.1:0", "--links", "0.0.0.0:0", "--data"]);
-        command.arg(folder.path()).stdin(Stdio::null()).process_group(0);
-        // SAFETY: between fork and exec it makes one system call, and allocates nothing.
-        unsafe { command.pre_exec(|| Ok(nix::sys::prctl::set_pdeathsig(nix::sys::signal::SIGKILL)?)) };
-        let child = network.within(|| command.spawn())?.map_err(failed)?;
-        let mut plain = Self { child, client: Client::new("", "") };
-        let address = until("a device has started", progress, || Ok(folder.addresses().and_then(|found| found.api)))?;
-        plain.client = Client::new(&format!("http://{address}"), &folder.token().map_err(failed)?);
-        Ok(plain)
-    }
-
-    fn ask(&mut self, network: &Network, request: &Request) -> Result<Reply, LabError> {
-        network.within(|| self.client.ask(request))?.map_err(failed)?.result.map_err(failed)
-    }
-
-    fn status(&mut self, network: &Network) -> Result<Status, LabError> {
-        match self.ask(network, &Request::Status)? {
-            Reply::Status(status) => Ok(*status),
-            _ => Err(failed("a device answered a question that it was not asked")),
-        }
-    }
-
+impl Plain<'_> {
     /// Logs sightings whose notes come to about this many bytes, once compressed.
-    fn log(&mut self, network: &Network, bytes: u64, rng: &mut impl Rng) -> Result<(), LabError> {
+    fn log(&mut self, bytes: u64, rng: &mut impl Rng) -> Result<(), LabError> {
         // A random letter holds 4.7 bits.
         for number in 0..bytes * 80 / 47 / NOTE_LETTERS as u64 {
             let text: String = (0..NOTE_LETTERS).map(|_| rng.gen_range('a'..='z')).collect();
             let fields = [("name".into(), format!("Guest {number}").into()), ("text".into(), text.into())].into();
-            self.ask(network, &Request::Create(Create { kind: Kind::Sighting, about: None, fields, key: None }))?;
+            self.ask(&Request::Create(Create { kind: Kind::Sighting, about: None, fields, key: None }))?;
         }
         Ok(())
     }
-}
-
-fn useful(status: &Status) -> u64 {
-    status.contact_traffic.summaries + status.contact_traffic.bodies
-}
-
-fn is_finished(status: &Status) -> bool {
-    !status.neighbours.is_empty() && status.neighbours.iter().all(|it| it.open_s >= 2 && it.backlog_bytes == 0)
 }
 
 impl Pass {
@@ -163,35 +88,32 @@ impl Pass {
         let mut phones = phones?;
         let mut truck = Plain::start(host, truck, &road, progress)?;
         let everyone = phones.len();
-        until("the camp has formed", progress, || {
-            Ok((laptop.status(&camp)?.neighbours.len() >= everyone).then_some(()))
-        })?;
+        until("the camp has formed", progress, || Ok((laptop.status()?.neighbours.len() >= everyone).then_some(())))?;
         say(&format!("the camp has formed: a laptop and {everyone} handhelds"));
 
         air.open();
-        until("the truck has met the camp", progress, || Ok(is_finished(&truck.status(&road)?).then_some(())))?;
+        until("the truck has met the camp", progress, || Ok(is_finished(&truck.status()?).then_some(())))?;
         air.close();
-        until("the truck has left", progress, || Ok(truck.status(&road)?.neighbours.is_empty().then_some(())))?;
+        until("the truck has left", progress, || Ok(truck.status()?.neighbours.is_empty().then_some(())))?;
 
         let room_bytes = (self.radio.bits_per_s / 8.0 * self.lasts.as_secs_f64()) as u64;
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(settings.seed);
         let mut far_laptop = Plain::start(host, far_laptop, &road, progress)?;
-        far_laptop.log(&road, room_bytes, &mut rng)?;
-        phones.iter_mut().try_for_each(|phone| phone.log(&camp, room_bytes / everyone as u64, &mut rng))?;
+        far_laptop.log(room_bytes, &mut rng)?;
+        phones.iter_mut().try_for_each(|phone| phone.log(room_bytes / everyone as u64, &mut rng))?;
         until("the truck is loaded", progress, || {
-            let status = truck.status(&road)?;
+            let status = truck.status()?;
             Ok((is_finished(&status) && useful(&status) > room_bytes / 2).then_some(()))
         })?;
         drop(far_laptop);
         until("the truck is alone, and the camp has forgotten it", progress, || {
-            let alone =
-                truck.status(&road)?.neighbours.is_empty() && laptop.status(&camp)?.neighbours.len() == everyone;
+            let alone = truck.status()?.neighbours.is_empty() && laptop.status()?.neighbours.len() == everyone;
             Ok(alone.then_some(()))
         })?;
         say("both sides are loaded, and the truck comes in range");
 
         let mut received = || -> Result<(u64, usize), LabError> {
-            let (truck, laptop) = (truck.status(&road)?, laptop.status(&camp)?);
+            let (truck, laptop) = (truck.status()?, laptop.status()?);
             Ok((useful(&truck) + useful(&laptop), truck.neighbours.len()))
         };
         let (before, _) = received()?;

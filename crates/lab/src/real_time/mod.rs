@@ -1,0 +1,16 @@
+//! Measurements in real time: plain `floodline` processes with their own clocks, discovery, TCP and syncs, in two
+//! network namespaces that are joined now and then by a radio with a rate, a delay and losses.
+
+mod air;
+mod backlog;
+mod latency;
+mod network;
+mod pass;
+mod plain;
+mod trial;
+
+pub use air::Radio;
+pub use backlog::Backlog;
+pub use latency::{Latencies, Latency};
+pub use pass::{Pass, PassReport};
+pub use trial::{Trial, TrialReport};

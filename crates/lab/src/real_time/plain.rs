@@ -1,0 +1,117 @@
+//! A `floodline` process as it runs in the field, and what can be seen of it from outside.
+
+use std::fs;
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command, Stdio};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use floodline_api::{Reply, Request, Status};
+use floodline_client::Client;
+use floodline_node::Folder;
+
+use super::network::Network;
+use crate::{LabError, Processes, Progress};
+
+pub const POLL: Duration = Duration::from_millis(20);
+const PATIENCE: Duration = Duration::from_secs(300);
+
+pub struct Plain<'a> {
+    child: Child,
+    pub network: &'a Network,
+    url: String,
+    token: String,
+    client: Client,
+}
+
+impl Drop for Plain<'_> {
+    fn drop(&mut self) {
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+}
+
+pub fn failed(error: impl ToString) -> LabError {
+    LabError::Setup(error.to_string())
+}
+
+pub fn until<T>(
+    what: &str,
+    progress: &Progress,
+    mut met: impl FnMut() -> Result<Option<T>, LabError>,
+) -> Result<T, LabError> {
+    let began = Instant::now();
+    loop {
+        match met()? {
+            Some(value) => return Ok(value),
+            None if progress.is_interrupted() => return Err(LabError::Interrupted),
+            None if began.elapsed() > PATIENCE => return Err(failed(format!("gave up waiting until {what}"))),
+            None => sleep(POLL),
+        }
+    }
+}
+
+impl<'a> Plain<'a> {
+    /// It is killed when the calling thread ends, however that happens.
+    pub fn start(
+        host: &Processes,
+        folder: &Folder,
+        network: &'a Network,
+        progress: &Progress,
+    ) -> Result<Self, LabError> {
+        let mut command = Command::new(host.program());
+        command.args(["serve", "--log", "error", "--api", "127.0.0.1:0", "--links", "0.0.0.0:0", "--data"]);
+        command.arg(folder.path()).stdin(Stdio::null()).process_group(0);
+        // SAFETY: between fork and exec it makes one system call, and allocates nothing.
+        unsafe { command.pre_exec(|| Ok(nix::sys::prctl::set_pdeathsig(nix::sys::signal::SIGKILL)?)) };
+        let address = || folder.addresses().and_then(|found| found.api);
+        let (stale, token) = (address(), folder.token().map_err(failed)?);
+        let child = network.within(|| command.spawn())?.map_err(failed)?;
+        let mut plain = Self { child, network, url: String::new(), token, client: Client::new("", "") };
+        let address = until("a device has started", progress, || Ok(address().filter(|&it| Some(it) != stale)))?;
+        plain.url = format!("http://{address}");
+        plain.client = plain.new_client();
+        Ok(plain)
+    }
+
+    /// To be used within its network.
+    pub fn new_client(&self) -> Client {
+        Client::new(&self.url, &self.token)
+    }
+
+    pub fn ask(&mut self, request: &Request) -> Result<Reply, LabError> {
+        self.network.within(|| self.client.ask(request))?.map_err(failed)?.result.map_err(failed)
+    }
+
+    pub fn status(&mut self) -> Result<Status, LabError> {
+        match self.ask(&Request::Status)? {
+            Reply::Status(status) => Ok(*status),
+            _ => Err(failed("a device answered a question that it was not asked")),
+        }
+    }
+
+    /// The most that it has had resident, the program's own pages included.
+    pub fn peak_memory_bytes(&self) -> u64 {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.child.id())).unwrap_or_default();
+        let kibibytes = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.split_whitespace().next());
+        kibibytes.and_then(|it| it.parse::<u64>().ok()).unwrap_or(0) * 1024
+    }
+
+    pub fn cpu_time(&self) -> Duration {
+        let threads = fs::read_dir(format!("/proc/{}/task", self.child.id())).into_iter().flatten().flatten();
+        let nanoseconds = |thread: fs::DirEntry| {
+            fs::read_to_string(thread.path().join("schedstat")).ok()?.split_whitespace().next()?.parse::<u64>().ok()
+        };
+        Duration::from_nanos(threads.filter_map(nanoseconds).sum())
+    }
+}
+
+/// New summaries and bodies that contacts have brought it, as they were framed and encrypted.
+pub fn useful(status: &Status) -> u64 {
+    status.contact_traffic.summaries + status.contact_traffic.bodies
+}
+
+/// A vehicle has neighbours, and nothing left to exchange with them.
+pub fn is_finished(status: &Status) -> bool {
+    !status.neighbours.is_empty() && status.neighbours.iter().all(|it| it.open_s >= 2 && it.backlog_bytes == 0)
+}
