@@ -3,6 +3,7 @@
 //! One engine, the [`Valley`], decides who is in range, carries every byte, plays what people do and
 //! strikes with faults. Its devices come from a [`Host`]: the [`Simulator`], or real [`Processes`].
 
+pub mod ageing;
 pub mod demo;
 pub mod device;
 mod engine;

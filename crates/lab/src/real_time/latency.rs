@@ -37,7 +37,7 @@ pub fn measure(device: &Plain, requests: &Requests, round: usize, span: Duration
         let lists = [(&requests.searches, 0), (&requests.reads, 1), (&requests.writes, 2)];
         let clients = lists.map(|(list, sort)| {
             let mut client = device.new_client();
-            scope.spawn(move || {
+            let ask_all = move || {
                 let began = Instant::now() + EVERY * sort / 3;
                 let count = (span.as_millis() / EVERY.as_millis()) as usize;
                 let (mut waits, mut refused) = (Vec::new(), 0);
@@ -48,12 +48,13 @@ pub fn measure(device: &Plain, requests: &Requests, round: usize, span: Duration
                         sleep(early);
                         Instant::now()
                     });
-                    let response = network.within(|| client.ask(&without_key(request)))?.map_err(failed)?;
+                    let response = client.ask(&without_key(request)).map_err(failed)?;
                     waits.push(asked.elapsed());
                     refused += usize::from(response.result.is_err());
                 }
                 Ok::<_, LabError>(Latency::of(waits, refused))
-            })
+            };
+            scope.spawn(move || network.within(ask_all)?)
         });
         clients.map(|client| client.join().expect("a client does not panic"))
     });

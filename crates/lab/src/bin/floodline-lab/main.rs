@@ -1,5 +1,6 @@
 //! `floodline-lab`: plays scenarios, and measures them.
 
+mod ageing;
 mod checking;
 #[cfg(target_os = "linux")]
 mod passing;
@@ -102,6 +103,8 @@ enum Command {
     /// Measure one real device at its busiest: how fast it answers, its memory, and what it costs when idle.
     #[cfg(target_os = "linux")]
     Device(passing::Device),
+    /// Simulate months of daily restarts and busy records, and see whether what devices keep levels off.
+    Age(ageing::Arguments),
     /// Write a small scenario.
     Make {
         preset: Preset,
@@ -183,6 +186,7 @@ fn main() -> ExitCode {
         Command::Pass(arguments) => passing::measure(arguments),
         #[cfg(target_os = "linux")]
         Command::Device(arguments) => passing::try_device(arguments),
+        Command::Age(arguments) => ageing::age(arguments),
         Command::Sim(arguments) => play(arguments, &Simulator::default()),
         Command::Field(field) => return field.run().map_or_else(|error| judged(Err(error)), ExitCode::from),
         Command::Merge { parts, out } => {
