@@ -1,5 +1,6 @@
 //! What a device keeps about the fleet, and about a busy record, as the weeks go by.
 
+use std::path::Path;
 use std::sync::Arc;
 
 use floodline_api::{DeviceId, Kind, Reply, Request, Status};
@@ -13,7 +14,8 @@ use serde::Serialize;
 use serde_json::json;
 
 use crate::observer::{Happening, Observer};
-use crate::scenario::{Event, Events, Fault, FaultKind, Op, Recipe};
+use crate::report::chart::{self, Axis, Line, Stroke};
+use crate::scenario::{Event, Events, Fault, FaultKind, Op, Recipe, write_csv};
 use crate::{LabError, Scenario, Settings, Simulator, Time, Valley};
 
 const DAY: Time = Time::hours(24);
@@ -154,6 +156,27 @@ impl Day {
     }
 }
 
-pub fn write(days: &[Day], folder: &std::path::Path) -> Result<(), LabError> {
-    crate::scenario::write_csv(&folder.join("ageing.csv"), Day::HEADER, days)
+/// The table, and a plot each of the metadata and of the busy record.
+pub fn write(days: &[Day], folder: &Path) -> Result<(), LabError> {
+    write_csv(&folder.join("ageing.csv"), Day::HEADER, days)?;
+    let metadata = |day: &Day| day.member_metadata.max(day.keeper_metadata) as f64 / 1e3;
+    let plots = [
+        ("metadata.svg", plot("A handheld's vectors, scores and receipts", "kilobytes", days, metadata)),
+        ("busy-record.svg", plot("The largest busy record, at a shelter", "bytes", days, |day| day.busy_record as f64)),
+    ];
+    plots
+        .into_iter()
+        .try_for_each(|(name, svg)| std::fs::write(folder.join(name), svg).map_err(LabError::in_file(folder)))
+}
+
+fn plot(title: &str, unit: &'static str, days: &[Day], figure: impl Fn(&Day) -> f64) -> String {
+    let fleets = days.chunk_by(|one, next| one.handhelds == next.handhelds).enumerate().map(|(number, days)| Line {
+        name: format!("{} handhelds", days[0].handhelds),
+        colour: chart::colour(number),
+        stroke: Stroke::Solid,
+        points: days.iter().map(|day| (day.day as f64, figure(day))).collect(),
+    });
+    let across = Axis::linear("days", 0.0, days.iter().map(|day| day.day).max().unwrap_or(1) as f64);
+    let up = Axis::linear(unit, 0.0, days.iter().map(&figure).fold(1.0, f64::max));
+    chart::lines(title, (640.0, 260.0), &across, &up, &fleets.collect::<Vec<_>>()).into_string()
 }

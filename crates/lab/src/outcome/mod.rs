@@ -13,6 +13,7 @@ use floodline_fleet::Role;
 pub use parts::Part;
 use serde::{Deserialize, Serialize};
 pub use spread::Spread;
+pub(crate) use summary::uses;
 pub use summary::{Summary, Timing, Waits};
 
 use crate::device::DiskUse;

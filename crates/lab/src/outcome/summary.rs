@@ -162,7 +162,8 @@ impl Outcome {
     }
 }
 
-fn uses(traffic: &Traffic) -> [(&'static str, u64); 9] {
+/// Bytes by what they were for.
+pub fn uses(traffic: &Traffic) -> [(&'static str, u64); 9] {
     [
         ("handshakes", traffic.handshakes),
         ("bookkeeping", traffic.bookkeeping),

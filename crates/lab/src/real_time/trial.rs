@@ -1,10 +1,11 @@
 //! One device under the heaviest work that it gets: a large camp's hub, taking in days of the valley's news.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use floodline_api::{Status, Traffic};
+use floodline_api::Status;
 use floodline_node::Folder;
 use serde::Serialize;
 
@@ -13,6 +14,7 @@ use super::backlog::Backlog;
 use super::latency::{self, Latencies, without_key};
 use super::network::Network;
 use super::plain::{Plain, failed, is_finished, until};
+use crate::outcome::uses;
 use crate::{LabError, Processes, Progress};
 
 /// To get what is left of the backlog out of the way.
@@ -44,10 +46,10 @@ pub struct TrialReport {
     pub at_rest: Latencies,
     pub during_pass: Latencies,
     pub after_pass: Latencies,
-    /// Handshakes, scores and bookkeeping, both ways, over the whole of the first pass.
-    pub first_meeting_bytes: u64,
+    /// Both ways, over the whole of the first pass.
+    pub first_meeting: Uses,
     /// Both ways: on the link, and on the air with headers and beacons.
-    pub nothing_new_bytes: u64,
+    pub nothing_new: Uses,
     pub nothing_new_aired_bytes: u64,
     /// From starting the killed hub again to its first answered search.
     pub restart_s: f64,
@@ -64,13 +66,8 @@ struct Camp<'a> {
     hub_folder: Folder,
 }
 
-fn overhead(traffic: Traffic) -> u64 {
-    traffic.handshakes + traffic.scores + traffic.bookkeeping
-}
-
-fn everything(it: Traffic) -> u64 {
-    overhead(it) + it.receipts + it.summaries + it.bodies + it.lookups + it.duplicates + it.cut
-}
+/// Bytes, by what they were for.
+type Uses = BTreeMap<&'static str, u64>;
 
 impl Trial<'_> {
     pub fn run(&self, host: &Processes, progress: &Progress, say: impl Fn(&str)) -> Result<TrialReport, LabError> {
@@ -98,7 +95,7 @@ impl Trial<'_> {
         air.open_for(self.span);
         report.during_pass = latency::measure(&camp.devices[0], requests, 1, self.span)?;
         report.after_pass = latency::measure(&camp.devices[0], requests, 2, self.span)?;
-        report.first_meeting_bytes = sum(&mut camp, &mut truck, overhead)?;
+        report.first_meeting = traffic(&mut camp, &mut truck)?;
         report.updates_brought = camp.devices[0].status()?.contact_traffic.updates;
 
         say("the truck stays until nothing is left, and then passes again");
@@ -111,11 +108,12 @@ impl Trial<'_> {
             wait_until_parted(&mut camp, &mut truck, progress)?;
         }
         air.set_rate(self.radio.bits_per_s);
-        let before = sum(&mut camp, &mut truck, everything)?;
+        let before = traffic(&mut camp, &mut truck)?;
         air.open_for(BRIEF);
         until("the truck has linked", progress, || Ok((!truck.status()?.neighbours.is_empty()).then_some(())))?;
         wait_until_parted(&mut camp, &mut truck, progress)?;
-        report.nothing_new_bytes = sum(&mut camp, &mut truck, everything)? - before;
+        report.nothing_new = traffic(&mut camp, &mut truck)?;
+        report.nothing_new.iter_mut().for_each(|(purpose, bytes)| *bytes -= before[purpose]);
         report.nothing_new_aired_bytes = air.bytes_by_second().iter().sum();
 
         say("measuring the idle camp");
@@ -173,9 +171,20 @@ impl Trial<'_> {
     }
 }
 
-/// Of what contacts have brought to either side.
-fn sum<'a>(camp: &mut Camp<'a>, truck: &mut Plain<'a>, count: fn(Traffic) -> u64) -> Result<u64, LabError> {
-    camp.devices.iter_mut().chain([truck]).map(|device| Ok(count(device.status()?.contact_traffic))).sum()
+/// What contacts have brought to either side.
+fn traffic<'a>(camp: &mut Camp<'a>, truck: &mut Plain<'a>) -> Result<Uses, LabError> {
+    let mut total = Uses::new();
+    for device in camp.devices.iter_mut().chain([truck]) {
+        for (purpose, bytes) in uses(&device.status()?.contact_traffic) {
+            *total.entry(purpose).or_default() += bytes;
+        }
+    }
+    Ok(total)
+}
+
+fn itemised(uses: &Uses) -> String {
+    let items = uses.iter().filter(|(_, bytes)| **bytes > 0).map(|(purpose, bytes)| format!("{purpose} {bytes}"));
+    format!("{} bytes ({})", uses.values().sum::<u64>(), items.collect::<Vec<_>>().join(", "))
 }
 
 fn wait_until_parted(camp: &mut Camp, truck: &mut Plain, progress: &Progress) -> Result<(), LabError> {
@@ -208,11 +217,8 @@ impl fmt::Display for TrialReport {
             f,
             "  idle: hub {hub:.3}% of a core, busiest member {member:.3}%, {bytes:.0} bytes a second in the camp"
         )?;
-        writeln!(f, "  first meeting: {} bytes of handshakes, scores and bookkeeping", self.first_meeting_bytes)?;
-        let (link, air, seconds) = (self.nothing_new_bytes, self.nothing_new_aired_bytes, BRIEF.as_secs());
-        write!(
-            f,
-            "  a contact with nothing new: {link} bytes on the link; {air} on the air in {seconds} s, with beacons"
-        )
+        writeln!(f, "  the first meeting: {}", itemised(&self.first_meeting))?;
+        let (link, air, seconds) = (itemised(&self.nothing_new), self.nothing_new_aired_bytes, BRIEF.as_secs());
+        write!(f, "  a contact with nothing new: {link}; {air} on the air in {seconds} s, with beacons")
     }
 }

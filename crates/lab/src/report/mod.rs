@@ -1,6 +1,6 @@
 //! One page about some results, with nothing in it that must be fetched.
 
-mod chart;
+pub(crate) mod chart;
 mod page;
 mod plots;
 
