@@ -115,3 +115,30 @@ impl FromIterator<Lot> for Holdings {
         holdings
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::rows::{decode, encode};
+
+    fn lot(first: u32, last: u32) -> Lot {
+        Lot { lane: Lane::Edits, span: Span { stream: Stream::default(), first, last } }
+    }
+
+    #[test]
+    fn any_three_ranges_hold_exactly_their_places() {
+        let lots: Vec<_> = (1..=6).flat_map(|first| (first..=6).map(move |last| lot(first, last))).collect();
+        for pick in 0..lots.len().pow(3) {
+            let chosen = [0, 1, 2].map(|digit| lots[pick / lots.len().pow(digit) % lots.len()]);
+            let holdings: Holdings = decode(&encode(&Holdings::from_iter(chosen))).unwrap();
+            let is_held = |n| chosen.iter().any(|lot| (lot.span.first..=lot.span.last).contains(&n));
+            for &asked in &lots {
+                let Span { first, last, .. } = asked.span;
+                assert_eq!(holdings.covers(asked), (first..=last).all(is_held));
+                assert!(!holdings.covers(Lot { lane: Lane::Creates, ..asked }));
+                let changes_after = (first..=6).find(|&n| is_held(n + 1) != is_held(first));
+                assert_eq!(holdings.alike_until(asked), changes_after.unwrap_or(u32::MAX));
+            }
+        }
+    }
+}

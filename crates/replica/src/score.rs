@@ -74,3 +74,40 @@ impl Scores {
         Reach(rounded.filter(|&(_, score)| score > 0).collect())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NORTH: CampId = CampId(0);
+    const SOUTH: CampId = CampId(1);
+
+    fn after_meetings(meetings: impl IntoIterator<Item = (CampId, Millis)>) -> Scores {
+        let mut scores = Scores::default();
+        meetings.into_iter().for_each(|(camp, at)| scores.meet(camp, at));
+        scores
+    }
+
+    #[test]
+    fn a_flapping_link_is_one_encounter() {
+        let flapping = after_meetings((0..30).map(|second| (NORTH, Millis::seconds(second))));
+        let returning = after_meetings([(NORTH, Millis(0)), (NORTH, Millis::hours(3))]);
+        assert!(flapping.reach(Millis::minutes(1)).to(NORTH) < 0.51);
+        assert!(returning.reach(Millis::hours(3)).to(NORTH) > 0.7);
+    }
+
+    #[test]
+    fn a_new_route_overtakes_an_old_one_within_a_day() {
+        let passes = (0..24).map(|pass| (if pass < 20 { NORTH } else { SOUTH }, Millis::hours(6 * pass)));
+        let reach = after_meetings(passes).reach(Millis::hours(6 * 23));
+        assert!(reach.to(SOUTH) > reach.to(NORTH) && reach.to(NORTH) > 0.0);
+    }
+
+    #[test]
+    fn a_carrier_outscores_the_camp_that_hands_to_it() {
+        let truck = after_meetings([(NORTH, Millis(0))]).reach(Millis(0));
+        let mut hub = Scores::default();
+        hub.learn(&truck, Millis(0));
+        assert!((0.1..truck.to(NORTH)).contains(&hub.reach(Millis(0)).to(NORTH)));
+    }
+}

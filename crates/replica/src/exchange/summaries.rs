@@ -46,6 +46,9 @@ impl Replica {
             ),
             _ => (exchange.bond == Bond::Camp || self.now - self.last_slice >= STUCK_AFTER).then_some(u64::MAX),
         };
+        if let Some(link) = self.links.get_mut(&id).filter(|_| at_most.is_some()) {
+            link.expect_long_messages();
+        }
         let vector = self.log.vector();
         exchange.following =
             Some(Following { told: vector.clone(), version: self.log.version(), may_skip: at_most.is_some() });

@@ -47,6 +47,13 @@ pub(crate) struct Link {
     pub sent: u64,
 }
 
+impl Link {
+    /// A refresh or a base grows with the fleet, so only a peer that has been asked for one may send that much.
+    pub fn expect_long_messages(&mut self) {
+        self.channel.max_message_bytes = MAX_QUEUED_BYTES;
+    }
+}
+
 pub(crate) struct Peer {
     pub device: DeviceId,
     pub role: Role,
@@ -166,7 +173,7 @@ impl Replica {
         link.certified = Some((device, role));
         if let Some(bond) = link.bond {
             if bond == Bond::Camp {
-                link.channel.max_message_bytes = MAX_QUEUED_BYTES;
+                link.expect_long_messages();
             }
             self.say_hello(id, bond);
         }
