@@ -136,3 +136,20 @@ fn main() -> ExitCode {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_command_that_the_guide_and_the_help_give_is_understood() {
+        let lines = include_str!("../../../docs/deploy.md").lines().chain(FIRST_STEPS.lines().map(str::trim));
+        let commands: Vec<_> = lines.filter(|line| line.starts_with("floodline ")).collect();
+        assert!(commands.len() > 20);
+        for command in commands {
+            if let Err(error) = Arguments::try_parse_from(shlex::split(command).unwrap()) {
+                panic!("{command}: {error}");
+            }
+        }
+    }
+}

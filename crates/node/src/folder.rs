@@ -98,6 +98,7 @@ impl Folder {
         if !path.join(CONFIG).exists() {
             fs::write(path.join(CONFIG), config::template(capacity)).map_err(FileError::at(&path))?;
         }
+        Self(path.clone()).ensure_token()?;
         // Last, because it is what makes the folder a device's.
         stamped::write(&path.join(KEY), "device key", &(&enrolment.certificate, &enrolment.secret))?;
         Ok(Self(path))
@@ -147,17 +148,21 @@ impl Folder {
         }
     }
 
-    /// What clients of the API must present. It is made when first asked for.
+    /// What clients of the API must present.
     pub fn token(&self) -> Result<String, FolderError> {
         let path = self.0.join(TOKEN);
-        match fs::read_to_string(&path) {
-            Ok(token) if !token.trim().is_empty() => Ok(token.trim().to_owned()),
-            _ => {
-                let token = format!("{:032x}", u128::from_le_bytes(crate::random()));
-                stamped::replace(&path, token.as_bytes())?;
-                Ok(token)
-            }
+        Ok(fs::read_to_string(&path).map_err(FileError::at(&path))?.trim().to_owned())
+    }
+
+    /// Makes a token if there is none, so deleting the file and restarting changes it. Clients never do this:
+    /// one that raced with a starting device would leave the two with different tokens.
+    pub(crate) fn ensure_token(&self) -> Result<String, FolderError> {
+        if self.token().is_ok_and(|token| !token.is_empty()) {
+            return self.token();
         }
+        let token = format!("{:032x}", u128::from_le_bytes(crate::random()));
+        stamped::replace(&self.0.join(TOKEN), token.as_bytes())?;
+        Ok(token)
     }
 
     pub fn addresses(&self) -> Option<Addresses> {

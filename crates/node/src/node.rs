@@ -96,9 +96,9 @@ impl Setup {
     pub fn start(self) -> Result<Node, StartError> {
         let (folder, config) = (&self.folder, &self.config);
         let enrolment = folder.enrolment()?;
-        let token = folder.token()?.into();
         let settings = Settings { cap: config.capacity_for(enrolment.certificate.claims.role), syncing: self.syncing };
         let store = recovery::open(folder.path(), settings)?;
+        let token = folder.ensure_token()?.into();
         folder.make_private();
 
         let sockets = Sockets::start().map_err(StartError::Thread)?;

@@ -10,6 +10,7 @@
 //! | `plan` | How the cap is shared out |
 //! | `files`, `vfs` | What lies under SQLite: the cap, page checksums, and the lab's power cuts |
 //! | `mark` | Noticing that the newest commits have been cut off |
+//! | `scrub` | Reading a large store through in the background |
 //! | `repair` | Rescuing the rows of a damaged store |
 
 mod engine;
@@ -17,6 +18,7 @@ mod files;
 mod mark;
 mod plan;
 mod repair;
+mod scrub;
 mod store;
 mod vfs;
 

@@ -11,6 +11,7 @@ use floodline_disk::{Disk, DiskError, Table};
 use crate::engine::{Batch, Change, Direction, Engine, bad_row};
 use crate::mark::{Mark, Progress};
 use crate::plan::Plan;
+use crate::scrub::Scrub;
 use crate::{OpenError, Settings, drive_error};
 
 /// A database is `NAME.db`, with SQLite's journals and its mark beside it.
@@ -25,6 +26,7 @@ const TALLY_KEY: [u8; 1] = [0xff];
 pub struct Store {
     engine: Engine,
     mark: Mark,
+    scrub: Option<Scrub>,
     plan: Plan,
     batch: Batch,
     tally: Tally,
@@ -134,16 +136,17 @@ impl Store {
         if tally.commits < marked.commits {
             return Err(DiskError::Damaged("the newest commits are missing from the log".into()).into());
         }
-        if plan.checks_at_start() {
-            engine.check_pages()?;
-        }
+        let scrub = match plan.checks_at_start() {
+            true => engine.check_pages(0..u64::MAX).map(|()| None)?,
+            false => Some(engine.start_scrub()?),
+        };
         let used = engine.used()?;
-        Ok(Self { engine, mark, plan, batch: Batch::new(), tally, used, failure: OnceCell::new(), _lock: None })
+        Ok(Self { engine, mark, scrub, plan, batch: Batch::new(), tally, used, failure: OnceCell::new(), _lock: None })
     }
 
     /// Reads every page and every row from the drive, and returns how many rows there are.
     pub fn verify(&self) -> Result<u64, DiskError> {
-        self.engine.check_pages()?;
+        self.engine.check_pages(0..u64::MAX)?;
         let (mut rows, mut sound) = (0, true);
         self.engine.scan(&[], Direction::Up, &mut |key, value| {
             rows += u64::from(key != TALLY_KEY);
@@ -245,6 +248,9 @@ impl Disk for Store {
     }
 
     fn commit(&mut self) -> Result<(), DiskError> {
+        if let Some(offset) = self.scrub.as_ref().and_then(Scrub::suspect) {
+            self.note(self.engine.check_pages(offset..offset + 1));
+        }
         if self.failure.get().is_none() && !self.batch.is_empty() {
             let written = self.write_batch();
             self.note(written);

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
 use floodline_disk::{Disk, DiskError, MemoryDisk, Table};
 use floodline_store::{OpenError, Settings, Store, Syncing, repair};
@@ -276,6 +277,19 @@ fn a_bit_that_flips_while_the_store_is_open_is_never_returned() {
         bytes[at] ^= 4;
     });
     assert_eq!(store.get(*table, key), None);
+    assert!(matches!(store.commit(), Err(DiskError::Damaged(_))));
+}
+
+#[test]
+fn damage_that_nobody_reads_is_found_in_a_large_store_too() {
+    let (folder, _) = filled(1000 * MB, 0.002);
+    alter(&folder.path().join("store.db"), |bytes| bytes[700_000] ^= 1);
+    let mut store = Store::open(folder.path(), settings(1000 * MB)).unwrap();
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while store.commit().is_ok() {
+        assert!(Instant::now() < deadline);
+        std::thread::sleep(Duration::from_millis(10));
+    }
     assert!(matches!(store.commit(), Err(DiskError::Damaged(_))));
 }
 

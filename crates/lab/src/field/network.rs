@@ -56,7 +56,7 @@ impl Network {
         Ok(Self { ports: BTreeMap::new(), has_ipv6 })
     }
 
-    /// A device with no camp is out of range, and has what it needs for either.
+    /// Its interface is down until it is placed. A device with no camp has what it needs for either.
     pub fn add(&mut self, device: &str, camp: Option<Camp>) -> Result<(), LabError> {
         let (port, inside) = (self.ports.len() + 1, format!("nsenter {}", entrance(device)));
         self.ports.insert(device.into(), (port, camp));
@@ -68,14 +68,13 @@ impl Network {
         if camp != Some(Camp::South) || !self.has_ipv6 {
             script += &format!("{inside} ip address add 10.0.{}.{}/16 dev wlan0;", port / 256, port % 256);
         }
-        shell(&format!("{script} {inside} ip link set lo up; {inside} ip link set wlan0 up"))?;
-        self.place(device, camp)
+        shell(&format!("{script} {inside} ip link set lo up")).map(drop)
     }
 
-    /// The device is told nothing: its interface stays up, and packets just stop, or start, coming.
+    /// After the first time the device is told nothing: its interface stays up, and packets just stop or start.
     pub fn place(&self, device: &str, camp: Option<Camp>) -> Result<(), LabError> {
         let master = camp.map_or("nomaster".into(), |camp| format!("master {}", camp.bridge()));
-        shell(&format!("ip link set port{} {master}", self.ports[device].0)).map(drop)
+        shell(&format!("ip link set port{} {master}; nsenter {} ip link set wlan0 up", self.ports[device].0, entrance(device))).map(drop)
     }
 
     /// Every frame that the camp's own devices have sent so far, headers included.

@@ -20,7 +20,7 @@ const FLEET: [(&str, &str, Option<Camp>); 7] = [
     ("stolen", "handheld", Some(Camp::South)),
     ("truck", "truck", None),
 ];
-/// Long enough to take in each idle link's probe twice.
+/// Long enough to take in each idle link's probe.
 const IDLE_FOR: Duration = Duration::from_secs(60);
 const RADIO_BITS_PER_S: f64 = 2e6;
 
@@ -44,6 +44,10 @@ fn until(what: &str, mut holds: impl FnMut() -> Result<bool, LabError>) -> Resul
     let ((), took) = wait_for(what, || Ok(holds()?.then_some(())))?;
     println!("ok: {what}, after {:.2} s", took.as_secs_f64());
     Ok(())
+}
+
+fn desk(camp: Camp) -> &'static str {
+    if camp == Camp::North { "north-desk" } else { "south-desk" }
 }
 
 fn is_linked(status: &Status, to: &str) -> bool {
@@ -76,7 +80,8 @@ impl Rehearsal {
         expect(!self.finds("south-desk", "Ana Ruiz")?, "the south knows nothing of it yet")?;
 
         self.visit(Camp::North, |_| Ok(true))?;
-        self.visit(Camp::South, |field| field.finds("south-desk", "ana ruis"))?;
+        self.arrive(Camp::South)?;
+        until("the south finds her", || self.finds("south-desk", "ana ruis"))?;
         self.devices.run::<Found>("south-desk", &["search", "ana ruis"])?;
         until("a handheld in the south finds her too", || self.finds("south-1", "Ana Ruiz"))?;
         until("the south has dropped the stolen phone", || {
@@ -87,7 +92,7 @@ impl Rehearsal {
         self.devices.run::<Reading>("south-desk", &["fetch", &record])?;
         self.devices.run::<Written>("stolen", &["sighting", "Falk Lindqvist"])?;
         self.devices.run::<Written>("stranger", &["sighting", "Oyelaran Bello"])?;
-        self.visit(Camp::South, |_| Ok(true))?;
+        self.leave(Camp::South, |_| Ok(true))?;
         self.visit(Camp::North, |field| field.finds("north-desk", "Tomas Weber"))?;
         self.visit(Camp::South, |field| {
             let reading: Reading = field.devices.quietly("south-desk", &["read", &record])?;
@@ -133,6 +138,7 @@ impl Rehearsal {
         for (name, _, camp) in fleet.chain([("stranger", "shelter", Some(Camp::North))]) {
             self.network.add(name, camp)?;
             self.devices.serve(name)?;
+            camp.map_or(Ok(()), |camp| self.network.place(name, Some(camp)))?;
         }
         until("each camp's devices have found its laptop", || {
             let [north, south] = ["north-desk", "south-desk"].map(|desk| self.devices.status(desk));
@@ -143,17 +149,25 @@ impl Rehearsal {
     fn take_on_a_volunteer(&mut self) -> Result<(), LabError> {
         println!("\nA volunteer joins in the north. The south has never heard of her.");
         self.network.add("volunteer", Some(Camp::North))?;
+        self.network.place("volunteer", Some(Camp::North))?;
         let Invitation { code, .. } = self.devices.run("north-desk", &["invite"])?;
         self.devices.run::<Value>("volunteer", &["join", &code, "--name", "volunteer"])?;
         self.devices.serve("volunteer")
     }
 
-    /// The truck stays until `done`, and until its own status says that it may go.
     fn visit(&self, camp: Camp, done: impl Fn(&Self) -> Result<bool, LabError>) -> Result<(), LabError> {
-        let desk = if camp == Camp::North { "north-desk" } else { "south-desk" };
-        println!("\nThe truck comes in range of {desk}.");
+        self.arrive(camp).and_then(|()| self.leave(camp, done))
+    }
+
+    fn arrive(&self, camp: Camp) -> Result<(), LabError> {
+        println!("\nThe truck comes in range of {}.", desk(camp));
         self.network.place("truck", Some(camp))?;
-        until("it is syncing", || Ok(is_linked(&self.devices.status("truck")?, desk)))?;
+        until("it is syncing", || Ok(is_linked(&self.devices.status("truck")?, desk(camp))))
+    }
+
+    /// The truck stays until `done`, and until its own status says that it may go.
+    fn leave(&self, camp: Camp, done: impl Fn(&Self) -> Result<bool, LabError>) -> Result<(), LabError> {
+        let desk = desk(camp);
         until("the exchange is finished", || {
             let [truck, desk] = [self.devices.status("truck")?, self.devices.status(desk)?];
             let settled =

@@ -132,10 +132,13 @@ impl Discovery {
         }
         match self.voice.seal.open(datagram) {
             Ok(Announcement { sender, wants_answer, beacon }) if sender != self.voice.name => {
-                if wants_answer {
+                let is_news = self.earshot.hear(sender, beacon, from, Instant::now() + SILENCE);
+                // A newcomer need not wait for the next broadcast. And whoever this device dials will have heard
+                // its beacon, and so will notice when it has gone.
+                if wants_answer || (is_news && self.voice.beacon.borrow().is_some()) {
                     self.voice.say(from, false);
                 }
-                return self.earshot.hear(sender, beacon, from, Instant::now() + SILENCE);
+                return is_news;
             }
             Ok(_) | Err(Foreign::Noise) => {}
             Err(_) if Instant::now() < self.next_complaint => {}

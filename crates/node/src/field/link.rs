@@ -3,18 +3,17 @@
 //! The replica chooses what to send at the moment that it is asked, most urgent first. That choice is worth little
 //! if seconds' worth of bytes are already queued, so it is asked only when the socket has nearly run dry.
 
-use std::convert::Infallible;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use socket2::{SockRef, TcpKeepalive};
+use socket2::SockRef;
 use tokio::net::TcpStream;
-use tokio::sync::{broadcast, mpsc};
+use tokio::sync::{Notify, broadcast, mpsc};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 
-use super::{Reporter, Serial};
+use super::{Reporter, Serial, patience};
 
 /// 65 ms of a 2 Mbps link.
 pub const CHUNK: usize = 16 * 1024;
@@ -23,18 +22,6 @@ const SEND_BUFFER: usize = 96 * 1024;
 const CONNECT_WITHIN: Duration = Duration::from_secs(4);
 /// The head start that each of a device's routes has over the next.
 const NEXT_ROUTE_AFTER: Duration = Duration::from_millis(250);
-
-/// When to probe an idle link, and when to give up on one that acknowledges nothing.
-struct Patience {
-    probe_after: Duration,
-    give_up_after: Duration,
-}
-
-/// Two hundred idle links at this rate take a third of one percent of 2 Mbps.
-const TRUSTING: Patience = Patience { probe_after: Duration::from_secs(30), give_up_after: Duration::from_secs(36) };
-/// For a link whose far end's beacon has fallen silent, which is how a dead link is noticed promptly at no cost.
-const DOUBTFUL: Patience = Patience { probe_after: Duration::from_secs(1), give_up_after: Duration::from_secs(3) };
-const DOUBT_FOR: Duration = Duration::from_secs(8);
 
 pub enum End {
     Accepted(TcpStream),
@@ -90,6 +77,7 @@ async fn carry(
     serial: Serial,
     reporter: &Reporter,
 ) -> io::Result<()> {
+    let (dialled, written) = (matches!(end, End::Dial(_)), Notify::new());
     let stream = match end {
         End::Accepted(stream) => stream,
         End::Dial(routes) => timeout(CONNECT_WITHIN, connect(routes)).await??,
@@ -100,8 +88,8 @@ async fn carry(
     SockRef::from(&stream).set_tcp_notsent_lowat(CHUNK as u32)?;
     tokio::select! {
         ended = read(&stream, serial, reporter) => ended,
-        ended = write(&stream, chunks, serial, reporter) => ended,
-        Err(error) = watch(&stream, silenced) => Err(error),
+        ended = write(&stream, chunks, &written, serial, reporter) => ended,
+        Err(error) = patience::watch(&stream, dialled, &written, silenced) => Err(error),
     }
 }
 
@@ -139,40 +127,22 @@ async fn read(stream: &TcpStream, serial: Serial, reporter: &Reporter) -> io::Re
 async fn write(
     stream: &TcpStream,
     mut chunks: mpsc::Receiver<Vec<u8>>,
+    written: &Notify,
     serial: Serial,
     reporter: &Reporter,
 ) -> io::Result<()> {
     while let Some(chunk) = chunks.recv().await {
+        written.notify_one();
         let mut rest = chunk.as_slice();
         while !rest.is_empty() {
             stream.writable().await?;
             match stream.try_write(rest) {
-                Ok(written) => rest = &rest[written..],
+                Ok(length) => rest = &rest[length..],
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
                 Err(error) => return Err(error),
             }
         }
         reporter.report(super::Report::Link(serial, Report::Room)).await;
     }
-    Ok(())
-}
-
-async fn watch(stream: &TcpStream, mut silenced: broadcast::Receiver<IpAddr>) -> io::Result<Infallible> {
-    let host = stream.peer_addr()?.ip().to_canonical();
-    loop {
-        set_patience(stream, &TRUSTING)?;
-        while silenced.recv().await.is_ok_and(|silent| silent != host) {}
-        set_patience(stream, &DOUBTFUL)?;
-        sleep(DOUBT_FOR).await;
-    }
-}
-
-fn set_patience(stream: &TcpStream, patience: &Patience) -> io::Result<()> {
-    let socket = SockRef::from(stream);
-    let probes = (patience.give_up_after - patience.probe_after).as_secs() as u32;
-    let keepalive = TcpKeepalive::new().with_time(patience.probe_after).with_interval(Duration::from_secs(1));
-    socket.set_tcp_keepalive(&keepalive.with_retries(probes))?;
-    #[cfg(any(target_os = "linux", target_os = "android"))]
-    socket.set_tcp_user_timeout(Some(patience.give_up_after))?;
     Ok(())
 }

@@ -6,6 +6,7 @@ mod discovery;
 mod door;
 mod earshot;
 mod link;
+mod patience;
 mod ports;
 
 use std::collections::{BTreeMap, HashMap};

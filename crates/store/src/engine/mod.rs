@@ -4,7 +4,8 @@ mod commit;
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::{BufReader, Read};
+use std::io::{BufReader, Read, Seek, SeekFrom};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -15,6 +16,7 @@ use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, ffi};
 
 use crate::files::{Files, page_is_sound};
 use crate::plan::{PAGE_SIZES, Plan};
+use crate::scrub::Scrub;
 use crate::vfs::{Vfs, reserve_page_sums};
 use crate::{OpenError, Syncing, drive_error};
 
@@ -218,18 +220,23 @@ impl Engine {
         self.vfs.files().database_length()
     }
 
-    /// Reads every page from the drive.
-    pub fn check_pages(&self) -> Result<(), DiskError> {
+    /// Reads from the drive the pages that start within `offsets`.
+    pub fn check_pages(&self, offsets: Range<u64>) -> Result<(), DiskError> {
         // A power cut may have torn a page that the log is about to replace.
         self.run("PRAGMA wal_checkpoint(TRUNCATE)")?;
         let mut file = BufReader::with_capacity(1 << 16, File::open(&self.path).map_err(drive_error)?);
+        file.seek(SeekFrom::Start(offsets.start)).map_err(drive_error)?;
         let mut page = vec![0; self.page_size as usize];
-        for offset in (0..self.file_length()).step_by(page.len()) {
+        for offset in (offsets.start..offsets.end.min(self.file_length())).step_by(page.len()) {
             if file.read_exact(&mut page).is_err() || !page_is_sound(&page, offset) {
                 return Err(DiskError::Damaged(format!("the page at byte {offset} fails its checksum")));
             }
         }
         Ok(())
+    }
+
+    pub fn start_scrub(&self) -> Result<Scrub, DiskError> {
+        File::open(&self.path).and_then(|file| Scrub::start(file, self.page_size as usize)).map_err(drive_error)
     }
 
     /// Leaves the whole database in its one file.
