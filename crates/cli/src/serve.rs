@@ -12,6 +12,8 @@ use floodline_node::{Folder, Node, Setup};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::Level;
 
+const MAX_OPEN_FILES: u64 = 8192;
+
 #[derive(Args)]
 pub struct Serve {
     /// Where the API and the pages listen, instead of `api` in floodline.toml
@@ -39,6 +41,8 @@ enum LogFormat {
 impl Serve {
     pub fn run(self, data: &Path) -> Result<()> {
         self.start_logging();
+        // A hub has a socket for each device of its camp, and the usual allowance would leave little for anything else.
+        let _ = rlimit::increase_nofile_limit(MAX_OPEN_FILES);
         let mut setup = Setup::new(Folder::open(data)?)?;
         setup.config.api = self.api.unwrap_or(setup.config.api);
         setup.config.links = self.links.unwrap_or(setup.config.links);

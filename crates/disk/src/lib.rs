@@ -75,11 +75,11 @@ impl Table {
 
 #[derive(Clone, Debug, thiserror::Error, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum DiskError {
-    #[error("the disk is full: free some space, and start the device again")]
+    #[error("the disk is full: free some space, and try again")]
     Full,
-    #[error("the data folder is damaged ({0}): start the device again, and it will repair itself from other holders")]
+    #[error("the data folder is damaged ({0}): a running device repairs itself, so try again shortly")]
     Damaged(String),
-    #[error("the disk failed ({0}): check the drive, and start the device again")]
+    #[error("the disk failed ({0}): check the drive, and try again")]
     Failed(String),
 }
 

@@ -128,7 +128,10 @@ impl Setup {
             let pages = self.pages.map(|pages| pages(handle.clone())).unwrap_or_default();
             addresses.api = Some(http::serve(config, handle.clone(), pages)?);
         }
-        folder.note_addresses(addresses)?;
+        // A full drive must not keep a device from answering searches.
+        if let Err(error) = folder.note_addresses(addresses) {
+            tracing::warn!(%error, "commands will look for this device at `api` in floodline.toml");
+        }
 
         let (folder, options, clock_ahead) = (folder.path().to_owned(), self.options, handle.clock_ahead.clone());
         let device = Device {

@@ -6,7 +6,7 @@ use std::fs::{File, OpenOptions};
 use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use crate::Syncing;
 
@@ -20,6 +20,7 @@ pub struct Files {
     /// Off only to rescue rows, which have checksums of their own.
     pub checks_pages: bool,
     ledger: Mutex<Ledger>,
+    itself: Weak<Self>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -40,7 +41,7 @@ struct Ledger {
 impl Files {
     pub fn new(budget: u64, page_size: u64, syncing: Syncing, checks_pages: bool) -> Arc<Self> {
         let ledger = Mutex::new(Ledger { budget, database: 0, promised: 0, journal: 0 });
-        Arc::new(Self { page_size: page_size as usize, syncing, checks_pages, ledger })
+        Arc::new_cyclic(|itself| Self { page_size: page_size as usize, syncing, checks_pages, ledger, itself: itself.clone() })
     }
 
     /// Sets aside room for the database to grow to `length`, if there is any.
@@ -57,13 +58,13 @@ impl Files {
         self.ledger().database
     }
 
-    pub fn open(self: &Arc<Self>, path: &Path, purpose: Purpose) -> io::Result<OpenFile> {
+    pub fn open(&self, path: &Path, purpose: Purpose) -> io::Result<OpenFile> {
         let file = OpenOptions::new().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)?;
         let length = file.metadata()?.len();
         self.record(purpose, length);
         let held = (self.syncing == Syncing::Simulated).then(|| Held { blocks: BTreeMap::new(), intact: length });
         let unsynced_name = (length == 0).then(|| path.to_owned());
-        Ok(OpenFile { files: self.clone(), purpose, file, length, held, unsynced_name })
+        Ok(OpenFile { files: self.shared(), purpose, file, length, held, unsynced_name })
     }
 
     /// Only journals are ever removed.
@@ -99,6 +100,10 @@ impl Files {
             Purpose::Database => self.ledger().database = length,
             Purpose::Journal => self.ledger().journal = length,
         }
+    }
+
+    fn shared(&self) -> Arc<Self> {
+        self.itself.upgrade().expect("it is borrowed, and so alive")
     }
 
     fn ledger(&self) -> MutexGuard<'_, Ledger> {

@@ -19,7 +19,7 @@ use crate::files::{Files, OpenFile, PAGE_SUM_BYTES, Purpose};
 pub struct Vfs {
     table: *mut ffi::sqlite3_vfs,
     name: CString,
-    files: Box<Arc<Files>>,
+    files: Arc<Files>,
 }
 
 // SAFETY: `table` is owned by this value, and SQLite guards its own list of file systems with a mutex.
@@ -27,7 +27,6 @@ unsafe impl Send for Vfs {}
 
 impl Vfs {
     pub fn register(files: Arc<Files>) -> Self {
-        let files = Box::new(files);
         let name = CString::new(format!("floodline-{files:p}")).expect("an address has no zero bytes");
         // SAFETY: the default file system always exists. Its paths, time and randomness keep no state in the
         // table, so they work in a copy. The name and the data are on the heap, and live until `drop`.
@@ -36,7 +35,7 @@ impl Vfs {
                 szOsFile: size_of::<Slot>() as c_int,
                 pNext: ptr::null_mut(),
                 zName: name.as_ptr(),
-                pAppData: ptr::from_ref(&*files).cast_mut().cast(),
+                pAppData: Arc::as_ptr(&files).cast_mut().cast(),
                 xOpen: Some(open),
                 xDelete: Some(delete),
                 ..*ffi::sqlite3_vfs_find(ptr::null())
@@ -116,7 +115,7 @@ fn code(result: io::Result<()>, otherwise: c_int) -> c_int {
     }
 }
 
-unsafe fn named<'a>(vfs: *mut ffi::sqlite3_vfs, name: *const c_char) -> (&'a Arc<Files>, &'a Path) {
+unsafe fn named<'a>(vfs: *mut ffi::sqlite3_vfs, name: *const c_char) -> (&'a Files, &'a Path) {
     unsafe { (&*(*vfs).pAppData.cast(), Path::new(OsStr::from_bytes(CStr::from_ptr(name).to_bytes()))) }
 }
 

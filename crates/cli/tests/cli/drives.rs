@@ -2,6 +2,9 @@
 
 use std::fs;
 
+use floodline_client::Client;
+use floodline_node::{Bookmark, Loaded, Unloaded};
+
 use crate::site::{Site, until};
 
 const PROSE: &str = "Walking towards the school with her daughter and a blue rucksack; both unhurt.";
@@ -73,6 +76,32 @@ fn a_damaged_drive_gives_what_is_sound_and_is_mended_by_filling_it_again() {
     assert!(site.json("north", "drive fill usb")["damaged_files"] == 1);
     site.run("south", "drive take usb");
     until("all are found", || names.iter().all(|name| site.finds("south", name)));
+}
+
+/// Any member of the fleet has the key to a drive, so the encryption is no guard against this.
+#[test]
+fn freight_that_has_been_altered_is_refused() {
+    let mut site = with_drive(&["north,shelter,North", "south,shelter,South"]);
+    let [north, south] = ["north", "south"].map(|shelter| {
+        site.serve(shelter);
+        let url = format!("http://{}", site.addresses(shelter).api.unwrap());
+        Client::new(&url, &site.folder(shelter).token().unwrap())
+    });
+    let record = site.write("north", &format!("sighting 'Ana Ruiz' --text '{PROSE}'"));
+    until("it has its place in the log", || site.json("north", "status")["entries"] == 1);
+    let Loaded { freight, .. } = north.post_packed("/v1/freight/load", &Bookmark::default()).unwrap();
+    let unload = |pieces: &[Vec<u8>]| south.post_packed::<Unloaded>("/v1/freight/unload", &pieces).unwrap();
+    let flipped = |piece: &[u8], at: usize| [&piece[..at], &[piece[at] ^ 0x10], &piece[at + 1..]].concat();
+    for piece in freight.iter().map(|piece| piece.bytes()) {
+        // From the end, because a flip in a compression header may leave the contents as they were. It is then
+        // rightly taken, and later ones are not looked at.
+        let altered: Vec<_> = (0..piece.len()).rev().map(|at| flipped(piece, at)).collect();
+        assert!(unload(&altered).refused as usize > altered.len() / 4);
+        unload(&[piece.to_vec()]);
+    }
+    let [there, here] = ["north", "south"].map(|shelter| site.json(shelter, &format!("read {record}")));
+    assert!(here["availability"] == "whole" && here["fields"] == there["fields"], "{here}");
+    assert!(site.json("south", "status")["entries"] == 1);
 }
 
 #[test]

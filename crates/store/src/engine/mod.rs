@@ -50,6 +50,9 @@ pub enum Direction {
     Down,
 }
 
+/// Is shown each row's key and value, until it returns false. A damaged row has no value.
+type Visitor<'a> = dyn FnMut(&[u8], Option<&[u8]>) -> bool + 'a;
+
 pub struct Engine {
     // Dropped in this order: the connection uses the file system.
     connection: Connection,
@@ -161,12 +164,12 @@ impl Engine {
         found
     }
 
-    /// Visits rows from `from` on, until `visit` returns false. A damaged row has no value.
+    /// Visits the rows from `from` up, or those below it.
     pub fn scan(
         &self,
         from: &[u8],
         direction: Direction,
-        visit: &mut dyn FnMut(&[u8], Option<&[u8]>) -> bool,
+        visit: &mut Visitor,
     ) -> Result<(), DiskError> {
         let sql = match direction {
             Direction::Up => "SELECT key, sum, value FROM rows WHERE key >= ? ORDER BY key",
@@ -179,7 +182,7 @@ impl Engine {
         &self,
         sql: &str,
         key: &[u8],
-        visit: &mut dyn FnMut(&[u8], Option<&[u8]>) -> bool,
+        visit: &mut Visitor,
     ) -> Result<(), DiskError> {
         let mut select = self.connection.prepare_cached(sql).map_err(disk_error)?;
         let mut rows = select.query([key]).map_err(disk_error)?;

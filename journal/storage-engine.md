@@ -1,0 +1,57 @@
+# The storage engine
+
+**The problem.** A handheld's files may never add up to more than 64 MB, even in the middle of a commit. Damage must
+be noticed and never served. The lab must be able to cut the power on the real engine. And a shelter has 4 million rows.
+
+## SQLite, with our own files under it
+
+Measurements made before this project ruled out redb and fjall, which peaked at 143 and 243 MB while churning 45 MB.
+We did not repeat them. But SQLite's `max_page_count` bounds only the database, and nothing bounds its log.
+
+So the store gives SQLite a virtual file system (`vfs.rs`, `files.rs`). One layer then does three jobs:
+
+- **The cap.** A write that would take database and journal together past the budget fails as a full disk would.
+- **Page checksums.** We planned a checksum on each row and no more. That cannot notice a flipped bit in a *key* or
+  an inner page, after which a row is simply absent, and that is a wrong answer. Rows keep theirs, because a repair
+  turns the pages' off to rescue a bad page's other rows.
+- **Power cuts.** In the lab, writes stay in the process until SQLite syncs them, so `kill -9` drops exactly what a power
+  cut may. `tests/power.rs` kills a writer 150 times. It fails if `synchronous` is lowered to `NORMAL`, and also if a staged commit is not finished at the next start.
+
+SQLite takes a flipped bit in its log for the end of the log, and quietly opens an older state. A 24-byte mark, written after
+each commit and never synced, tells that from a power cut.
+
+## Commits that are larger than the room for them
+
+1. *The log alone.* It holds every touched page twice, so no commit could be larger than the reserve (an eighth of the cap).
+2. *Falling back to a rollback journal*, which does not copy new pages. This handled large rows, and passed our tests.
+   We had guessed wrong about what "large" means. Trimming a handheld's index deletes one small row in five, which is
+   few bytes and nearly every page. A test that does so to a full 24 MB store failed with `Full`, and a device would
+   have failed the same way at every start.
+3. *Staging*, which is what we kept. The batch is appended to a table `pending` in one journalled transaction, and moved
+   into place in small ones. It needs room for the batch's own bytes, and not for the pages that it touches.
+
+## Repair inside the cap
+
+A damaged store that is nearly full cannot be copied beside itself. The most precious tables are copied first, into the
+reserve. What does not fit waits in memory (256 MB at most) until the damaged file has gone. So a repair can briefly
+pass a handheld's 32 MB of memory, and a power cut at that moment loses those last rows.
+
+Of 400 single flipped bits, every one is noticed, and at least 396 cost no more than one row (`tests/store.rs`).
+A small store is read through at every start. A large one is read by a thread at 4 MB a second, once a day.
+
+## Figures
+
+`cargo run --release -p floodline-store --example measure -- FOLDER`: 2 million rows of 200 bytes, real syncs, an
+otherwise idle machine. Its virtual disk syncs in about 0.1 ms, which a laptop's will not.
+
+| | p50 | p99 |
+| --- | --- | --- |
+| read a row | 4 µs | 13 µs |
+| change 2 scattered rows, and commit | 0.13 ms | 0.23 ms |
+| 100 rows | 1.4 ms | 13 ms |
+| 1,000 rows | 33 ms | 38 ms |
+| 5,000 rows | 115 ms | 129 ms |
+| append 128 KB | 0.29 ms | 5.6 ms |
+| open | 0.6 ms | |
+
+442 MB of rows took 536 MB of pages.
