@@ -41,7 +41,13 @@ struct Ledger {
 impl Files {
     pub fn new(budget: u64, page_size: u64, syncing: Syncing, checks_pages: bool) -> Arc<Self> {
         let ledger = Mutex::new(Ledger { budget, database: 0, promised: 0, journal: 0 });
-        Arc::new_cyclic(|itself| Self { page_size: page_size as usize, syncing, checks_pages, ledger, itself: itself.clone() })
+        Arc::new_cyclic(|itself| Self {
+            page_size: page_size as usize,
+            syncing,
+            checks_pages,
+            ledger,
+            itself: itself.clone(),
+        })
     }
 
     /// Sets aside room for the database to grow to `length`, if there is any.

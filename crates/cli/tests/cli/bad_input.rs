@@ -128,8 +128,8 @@ fn a_drive_that_fills_up_below_the_cap_fails_writes_and_keeps_the_rest() {
 fn a_damaged_store_is_found_by_verify_and_repaired_by_serve() {
     let mut site = Site::with(&["phone,handheld,North"]);
     site.serve("phone");
-    let records: Vec<_> =
-        (0..8).map(|_| site.write("phone", &format!("sighting Ana --text {}", noise(2000)))).collect();
+    let texts = [(); 8].map(|()| noise(2000));
+    let records = texts.each_ref().map(|text| site.write("phone", &format!("sighting Ana --text {text}")));
     site.signal("phone", "TERM");
     let path = site.path("devices/phone/store.db");
     let mut bytes = fs::read(&path).unwrap();
@@ -138,7 +138,19 @@ fn a_damaged_store_is_found_by_verify_and_repaired_by_serve() {
     site.refuses("phone", "verify", "--repair");
     site.serve("phone");
     assert!(site.log("phone").contains("the store is repaired"));
-    assert_all_whole(&site, "phone", &records);
+    // It may say that it is catching up, but its first answer must be the whole truth.
+    for (record, text) in records.iter().zip(&texts) {
+        until("it has caught up", || match site.attempt("phone", &format!("read {record} --json")) {
+            Ok(reading) => {
+                assert!(reading.contains(r#""availability":"whole""#) && reading.contains(text), "{reading}");
+                true
+            }
+            Err(complaint) => {
+                assert!(complaint.contains("catching_up"), "{complaint}");
+                false
+            }
+        });
+    }
 }
 
 #[test]

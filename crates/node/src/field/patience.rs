@@ -31,7 +31,8 @@ impl Patience {
     fn apply(self, stream: &TcpStream) -> io::Result<()> {
         let (socket, second) = (SockRef::from(stream), Duration::from_secs(1));
         let keepalive = TcpKeepalive::new().with_time(second * self.probe_after).with_interval(second);
-        socket.set_tcp_keepalive(&keepalive.with_retries(self.give_up_after.saturating_sub(self.probe_after).max(1)))?;
+        socket
+            .set_tcp_keepalive(&keepalive.with_retries(self.give_up_after.saturating_sub(self.probe_after).max(1)))?;
         #[cfg(any(target_os = "linux", target_os = "android"))]
         socket.set_tcp_user_timeout(Some(second * self.give_up_after))?;
         Ok(())

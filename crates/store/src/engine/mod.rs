@@ -165,12 +165,7 @@ impl Engine {
     }
 
     /// Visits the rows from `from` up, or those below it.
-    pub fn scan(
-        &self,
-        from: &[u8],
-        direction: Direction,
-        visit: &mut Visitor,
-    ) -> Result<(), DiskError> {
+    pub fn scan(&self, from: &[u8], direction: Direction, visit: &mut Visitor) -> Result<(), DiskError> {
         let sql = match direction {
             Direction::Up => "SELECT key, sum, value FROM rows WHERE key >= ? ORDER BY key",
             Direction::Down => "SELECT key, sum, value FROM rows WHERE key < ? ORDER BY key DESC",
@@ -178,12 +173,7 @@ impl Engine {
         self.select(sql, from, visit)
     }
 
-    fn select(
-        &self,
-        sql: &str,
-        key: &[u8],
-        visit: &mut Visitor,
-    ) -> Result<(), DiskError> {
+    fn select(&self, sql: &str, key: &[u8], visit: &mut Visitor) -> Result<(), DiskError> {
         let mut select = self.connection.prepare_cached(sql).map_err(disk_error)?;
         let mut rows = select.query([key]).map_err(disk_error)?;
         while let Some(row) = rows.next().map_err(disk_error)? {
