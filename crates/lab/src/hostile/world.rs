@@ -157,14 +157,12 @@ impl World {
         tell!(self, "wait {}s", self.between(1.0, 6.0 * 3600.0));
     }
 
-    /// Enough to fill a small disk.
+    /// Enough bodies, or enough summaries, to fill a small disk.
     fn glut(&mut self, camp: &str) {
         self.serial += 1;
         let (device, serial, times) = (self.person(camp), self.serial, self.rng.gen_range(5..40));
-        tell!(
-            self,
-            "repeat {times}\ncreate {device} g{serial}.$ sighting status=seen text=~{LONG_PROSE}\nwait 2s\nend"
-        );
+        let bulk = self.pick(&[format!("text=~{LONG_PROSE}"), "detail*200=~40".into()]);
+        tell!(self, "repeat {times}\ncreate {device} g{serial}.$ sighting status=seen {bulk}\nwait 2s\nend");
     }
 
     fn prose(&mut self) -> u64 {

@@ -52,7 +52,7 @@ pub struct Changes {
     pub add: Vec<(String, i64)>,
 }
 
-/// `field=value`, `-field`, `field+=amount` and `about=label`.
+/// `field=value`, `stem*times=value`, `-field`, `field+=amount` and `about=label`.
 pub fn changes(words: &[&str], line: &str) -> Result<Changes, String> {
     let (mut changes, mut set) = (Changes::default(), Vec::new());
     for word in words {
@@ -64,7 +64,12 @@ pub fn changes(words: &[&str], line: &str) -> Result<Changes, String> {
             changes.add.push((field.into(), amount.parse().map_err(|_| format!("{amount:?} is not a whole number"))?));
         } else {
             let (field, text) = word.split_once('=').ok_or_else(|| format!("{word:?} is not a change to a field"))?;
-            set.push((field, value(field, text, line)));
+            let fields = match field.split_once('*').and_then(|(stem, times)| Some((stem, times.parse::<u16>().ok()?)))
+            {
+                Some((stem, times)) => (0..times).map(|number| format!("{stem}{number}")).collect(),
+                None => vec![field.to_string()],
+            };
+            set.extend(fields.into_iter().map(|field| (field.clone(), value(&field, text, line))));
         }
     }
     Ok(Changes { set: set.into_iter().collect(), ..changes })
