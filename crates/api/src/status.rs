@@ -56,8 +56,8 @@ pub struct Neighbour {
 impl Neighbour {
     /// How much longer the two must stay in range, at the pace that they have kept so far.
     pub fn seconds_to_finish(&self) -> Option<u64> {
-        let pace = (self.received_bytes + self.sent_bytes) / self.open_s.max(1);
-        (pace > 0).then(|| self.backlog_bytes.div_ceil(pace))
+        let moved = self.received_bytes + self.sent_bytes;
+        (moved > 0).then(|| self.backlog_bytes.saturating_mul(self.open_s.max(1)).div_ceil(moved))
     }
 }
 

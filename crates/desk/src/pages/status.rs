@@ -59,15 +59,9 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
     Ok(visit.show(Page::new("status", say!("section.status"), body).live()).await)
 }
 
-/// At the rate so far, if there has been one.
-fn seconds_left(link: &Neighbour) -> Option<u64> {
-    let moved = link.received_bytes + link.sent_bytes;
-    (moved > 0).then(|| link.backlog_bytes.saturating_mul(link.open_s.max(1)).div_ceil(moved))
-}
-
 fn driver_advice(status: &Status) -> Markup {
     html! {
-        @match status.neighbours.iter().filter_map(seconds_left).max() {
+        @match status.neighbours.iter().filter_map(Neighbour::seconds_to_finish).max() {
             None => p.notice { (say!("device.nobody")) },
             Some(0) => p.notice.done.big { (icon("tick")) (say!("device.drive_on")) },
             Some(seconds) => p.notice.match.big { (say!("device.stay", duration = duration(seconds))) },

@@ -74,7 +74,12 @@ impl Network {
     /// After the first time the device is told nothing: its interface stays up, and packets just stop or start.
     pub fn place(&self, device: &str, camp: Option<Camp>) -> Result<(), LabError> {
         let master = camp.map_or("nomaster".into(), |camp| format!("master {}", camp.bridge()));
-        shell(&format!("ip link set port{} {master}; nsenter {} ip link set wlan0 up", self.ports[device].0, entrance(device))).map(drop)
+        shell(&format!(
+            "ip link set port{} {master}; nsenter {} ip link set wlan0 up",
+            self.ports[device].0,
+            entrance(device)
+        ))
+        .map(drop)
     }
 
     /// Every frame that the camp's own devices have sent so far, headers included.
