@@ -3,7 +3,7 @@
 //! "Do not disclose" protects a person, not a record. Whoever logs a new sighting may not know of the mark,
 //! so it also covers entries that nobody has linked, but that could well be the same person.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::{Coverage, Kind, MAX_RESULTS};
 
@@ -48,9 +48,9 @@ pub async fn kiosk_search(device: &Device, name: &str, now: i64) -> Outcome<(Vec
     let floor = if has_initials { KIOSK_FLOOR_FOR_INITIALS } else { KIOSK_FLOOR };
     let found = device.search_down_to(name, floor, 100).await?;
     let entries = found.hits.iter().filter_map(|hit| Entry::of_hit(hit, now)).collect();
-    let mut shown = Vec::new();
+    let (mut shown, mut lookalikes) = (Vec::new(), Lookalikes::new());
     for person in group(follow_links(device, entries, now).await?).into_iter().take(KIOSK_PEOPLE) {
-        let around = around(device, person.entries.clone(), now).await?;
+        let around = around(device, person.entries.clone(), &mut lookalikes, now).await?;
         if !around.iter().any(|entry| entry.withheld) {
             // Until somebody has confirmed it, a stranger's good news must not be shown under the family's spelling.
             let named = if person.unconfirmed { person.newest() } else { person.principal() };
@@ -76,22 +76,30 @@ fn public_news(person: &Person, age: Option<u32>, around: &[Entry]) -> PublicNew
     }
 }
 
+/// The entries under names like each of those looked up so far. Namesakes would each repeat one large search.
+type Lookalikes = BTreeMap<String, Vec<Entry>>;
+
 /// These entries, their lookalikes, and everything linked to either.
-async fn around(device: &Device, entries: Vec<Entry>, now: i64) -> Outcome<Vec<Entry>> {
+async fn around(device: &Device, entries: Vec<Entry>, known: &mut Lookalikes, now: i64) -> Outcome<Vec<Entry>> {
     let mut all = follow_links(device, entries, now).await?;
     let own = all.clone();
     for name in own.iter().map(|entry| &entry.name).collect::<BTreeSet<_>>() {
-        let found = device.search_down_to(name, LOOKALIKE, MAX_RESULTS).await?;
-        all.extend(found.hits.iter().filter_map(|hit| Entry::of_hit(hit, now)).filter(|other| {
+        if !known.contains_key(name) {
+            let found = device.search_down_to(name, LOOKALIKE, MAX_RESULTS).await?;
+            known.insert(name.clone(), found.hits.iter().filter_map(|hit| Entry::of_hit(hit, now)).collect());
+        }
+        let could_be_them = |other: &&Entry| {
             own.iter().any(|entry| entry.could_be(other.age, &other.sex, YEARS_OUT))
                 && own.iter().all(|entry| entry.verdict_on(other) != Some(false))
-        }));
+        };
+        all.extend(known[name].iter().filter(could_be_them).cloned());
     }
     follow_links(device, all, now).await
 }
 
 pub async fn is_protected(device: &Device, entry: &Entry, now: i64) -> Outcome<bool> {
-    Ok(entry.withheld || around(device, vec![entry.clone()], now).await?.iter().any(|entry| entry.withheld))
+    Ok(entry.withheld
+        || around(device, vec![entry.clone()], &mut Lookalikes::new(), now).await?.iter().any(|entry| entry.withheld))
 }
 
 /// Everyone whom an export must leave out. Starting from the few marks is quicker than asking of each entry.
@@ -104,7 +112,12 @@ impl Protected {
             let mut records = device.every(kind);
             while let Some(view) = records.next().await? {
                 for entry in Entry::all_in(&view, now).into_iter().filter(|entry| entry.withheld) {
-                    protected.extend(around(device, vec![entry], now).await?.into_iter().map(|entry| entry.id));
+                    protected.extend(
+                        around(device, vec![entry], &mut Lookalikes::new(), now)
+                            .await?
+                            .into_iter()
+                            .map(|entry| entry.id),
+                    );
                 }
             }
         }

@@ -1,7 +1,10 @@
 //! Desks in different camps, with only vehicles between them.
 
+use floodline_api::{Create, Kind, Reading, RecordId, Reply, Request, Stage, Written};
+use floodline_client::Client;
 use floodline_lab::demo::{Control, Demo, Member, Options};
 use floodline_lab::{Processes, find_program};
+use serde_json::{Value, json};
 
 use crate::browser::Browser;
 use crate::until;
@@ -16,6 +19,27 @@ impl Valley {
 
     fn device(&self, name: &str) -> Member {
         self.0.scene().devices.into_iter().find(|device| device.name == name).unwrap()
+    }
+
+    fn ask(&self, device: &str, request: Request) -> Reply {
+        let device = self.device(device);
+        Client::new(&device.url, &device.token).ask(&request).unwrap().result.unwrap()
+    }
+
+    /// Logs a sighting, lets it reach its three homes, and gives the desk of the shelter that is not one of them.
+    fn shelter_with_only_a_summary(&self, fields: Value) -> (String, RecordId) {
+        let create =
+            Create { kind: Kind::Sighting, about: None, fields: serde_json::from_value(fields).unwrap(), key: None };
+        let Reply::Written(Written { record, .. }) = self.ask("weir-laptop", Request::Create(create)) else { panic!() };
+        until("it is lasting", || self.ask("weir-laptop", Request::Stage(record)) == Reply::Stage(Stage::Lasting));
+        let is_partial =
+            |name: &&str| matches!(self.ask(name, Request::Read(record)), Reply::Reading(Reading::Partial(_)));
+        let mut shelter = None;
+        until("a shelter has only its summary", || {
+            shelter = ["millpond-laptop", "ferry-laptop", "quarry-laptop"].into_iter().find(is_partial);
+            shelter.is_some()
+        });
+        (self.device(shelter.unwrap()).url, record)
     }
 
     fn close_roads(&self, stopped: bool) {
@@ -110,4 +134,23 @@ fn two_camps_disagree_and_one_tap_settles_it_but_do_not_disclose_wins_by_itself(
     south.sees("Looking for someone?");
     south.search(&quarry, "Thaddeus Quill");
     south.sees("No match here yet");
+}
+
+#[test]
+fn the_rest_of_a_record_comes_at_one_tap_or_unasked_for_a_standing_search() {
+    let (valley, desk) = (Valley::start(), Browser::laptop());
+    let notes = "A long note, which travels apart from its summary, to only three of the four shelters.";
+
+    let (shelter, _) = valley.shelter_with_only_a_summary(json!({ "name": "Zebedee Quill", "text": notes }));
+    desk.search(&shelter, "Zebedee Quil");
+    desk.press("Keep looking for me");
+    desk.sees("Leave a search standing");
+    desk.press("Keep looking");
+    desk.sees(notes);
+
+    let (shelter, record) = valley.shelter_with_only_a_summary(json!({ "name": "Odalys Wren", "text": notes }));
+    desk.go(&format!("{shelter}/records/{record}"));
+    desk.sees("Notes Not here yet");
+    desk.press("Ask for the rest");
+    desk.sees(notes);
 }
