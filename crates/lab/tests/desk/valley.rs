@@ -1,10 +1,9 @@
 //! Desks in different camps, with only vehicles between them.
 
-use floodline_api::{Create, Kind, Reading, RecordId, Reply, Request, Stage, Written};
+use floodline_api::{Create, Kind, Reading, RecordId, Reply, Request, Stage};
 use floodline_client::Client;
 use floodline_lab::demo::{Control, Demo, Member, Options};
 use floodline_lab::{Processes, find_program};
-use serde_json::{Value, json};
 
 use crate::browser::Browser;
 use crate::until;
@@ -26,20 +25,38 @@ impl Valley {
         Client::new(&device.url, &device.token).ask(&request).unwrap().result.unwrap()
     }
 
-    /// Logs a sighting, lets it reach its three homes, and gives the desk of the shelter that is not one of them.
-    fn shelter_with_only_a_summary(&self, fields: Value) -> (String, RecordId) {
-        let create =
-            Create { kind: Kind::Sighting, about: None, fields: serde_json::from_value(fields).unwrap(), key: None };
-        let Reply::Written(Written { record, .. }) = self.ask("weir-laptop", Request::Create(create)) else { panic!() };
-        until("it is lasting", || self.ask("weir-laptop", Request::Stage(record)) == Reply::Stage(Stage::Lasting));
-        let is_partial =
-            |name: &&str| matches!(self.ask(name, Request::Read(record)), Reply::Reading(Reading::Partial(_)));
-        let mut shelter = None;
-        until("a shelter has only its summary", || {
-            shelter = ["millpond-laptop", "ferry-laptop", "quarry-laptop"].into_iter().find(is_partial);
-            shelter.is_some()
-        });
-        (self.device(shelter.unwrap()).url, record)
+    /// Logs a sighting at each shelter, until one is lasting and yet another shelter has only its summary.
+    /// Gives that shelter's desk, the record and its notes. Only an ask will now bring the notes there.
+    fn only_a_summary(&self, name: &str) -> (String, RecordId, String) {
+        const SHELTERS: [&str; 4] = ["weir-laptop", "millpond-laptop", "ferry-laptop", "quarry-laptop"];
+        let read = |shelter: &str, record| match self.ask(shelter, Request::Read(record)) {
+            Reply::Reading(reading) => reading,
+            other => panic!("{other:?}"),
+        };
+        for round in 0..8 {
+            let logged = SHELTERS.map(|writer| {
+                let notes =
+                    format!("Notes on {name} that travel apart from their summary, from {writer} in round {round}.");
+                let fields = [("name".into(), name.into()), ("text".into(), notes.clone().into())].into();
+                match self.ask(writer, Request::Create(Create { kind: Kind::Sighting, about: None, fields, key: None }))
+                {
+                    Reply::Written(written) => (writer, written.record, notes),
+                    other => panic!("{other:?}"),
+                }
+            });
+            for (writer, record, notes) in logged {
+                until("it is lasting, and every shelter has heard of it", || {
+                    self.ask(writer, Request::Stage(record)) == Reply::Stage(Stage::Lasting)
+                        && SHELTERS.iter().all(|shelter| read(shelter, record).view().is_some())
+                });
+                if let Some(shelter) =
+                    SHELTERS.iter().find(|shelter| matches!(read(shelter, record), Reading::Partial(_)))
+                {
+                    return (self.device(shelter).url, record, notes);
+                }
+            }
+        }
+        panic!("every body reached every shelter");
     }
 
     fn close_roads(&self, stopped: bool) {
@@ -139,18 +156,19 @@ fn two_camps_disagree_and_one_tap_settles_it_but_do_not_disclose_wins_by_itself(
 #[test]
 fn the_rest_of_a_record_comes_at_one_tap_or_unasked_for_a_standing_search() {
     let (valley, desk) = (Valley::start(), Browser::laptop());
-    let notes = "A long note, which travels apart from its summary, to only three of the four shelters.";
 
-    let (shelter, _) = valley.shelter_with_only_a_summary(json!({ "name": "Zebedee Quill", "text": notes }));
+    let (shelter, record, notes) = valley.only_a_summary("Zebedee Quill");
     desk.search(&shelter, "Zebedee Quil");
     desk.press("Keep looking for me");
     desk.sees("Leave a search standing");
     desk.press("Keep looking");
-    desk.sees(notes);
+    desk.sees("There is news for 1 family");
+    desk.go(&format!("{shelter}/records/{record}"));
+    desk.sees(&notes);
 
-    let (shelter, record) = valley.shelter_with_only_a_summary(json!({ "name": "Odalys Wren", "text": notes }));
+    let (shelter, record, notes) = valley.only_a_summary("Odalys Wren");
     desk.go(&format!("{shelter}/records/{record}"));
     desk.sees("Notes Not here yet");
     desk.press("Ask for the rest");
-    desk.sees(notes);
+    desk.sees(&notes);
 }
