@@ -16,6 +16,16 @@ pub struct Browser {
     driver: Child,
 }
 
+fn start_driver() -> Option<(Child, String)> {
+    let driver = Command::new("chromedriver").arg("--port=0").stdout(Stdio::piped()).stderr(Stdio::null()).spawn();
+    let mut driver = driver.expect("install Debian's chromium and chromium-driver");
+    let mut lines = BufReader::new(driver.stdout.as_mut().unwrap()).lines().map(Result::unwrap);
+    match lines.find_map(|line| Some(line.split_once("successfully on port ")?.1.trim_end_matches('.').to_owned())) {
+        Some(port) => Some((driver, port)),
+        None => driver.wait().map(|_| None).unwrap(),
+    }
+}
+
 impl Browser {
     pub fn laptop() -> Self {
         Self::start(json!({}))
@@ -30,11 +40,8 @@ impl Browser {
     }
 
     fn start(mut options: Value) -> Self {
-        let driver = Command::new("chromedriver").arg("--port=0").stdout(Stdio::piped()).stderr(Stdio::null()).spawn();
-        let mut driver = driver.expect("install Debian's chromium and chromium-driver");
-        let mut lines = BufReader::new(driver.stdout.as_mut().unwrap()).lines().map(Result::unwrap);
-        let port =
-            lines.find_map(|line| Some(line.split_once("successfully on port ")?.1.trim_end_matches('.').to_owned()));
+        // It picks a port that is free for IPv6, and gives up if that one is taken for IPv4.
+        let (driver, port) = (0..5).find_map(|_| start_driver()).expect("chromedriver did not start");
         options["args"] = json!([
             "--headless",
             "--no-sandbox",
@@ -45,7 +52,7 @@ impl Browser {
         ]);
         let capabilities = json!({ "goog:chromeOptions": options }).as_object().unwrap().clone();
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-        let address = format!("http://127.0.0.1:{}", port.expect("chromedriver did not start"));
+        let address = format!("http://127.0.0.1:{port}");
         let client =
             runtime.block_on(ClientBuilder::new(HttpConnector::new()).capabilities(capabilities).connect(&address));
         Self { client: client.unwrap(), runtime, driver }
