@@ -92,8 +92,17 @@ impl<'a> Plain<'a> {
 
     /// The most that it has had resident, the program's own pages included.
     pub fn peak_memory_bytes(&self) -> u64 {
+        self.memory("VmHWM:")
+    }
+
+    /// The program's own resident pages, which the system can drop and read again.
+    pub fn program_bytes(&self) -> u64 {
+        self.memory("RssFile:")
+    }
+
+    fn memory(&self, figure: &str) -> u64 {
         let status = fs::read_to_string(format!("/proc/{}/status", self.child.id())).unwrap_or_default();
-        let kibibytes = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.split_whitespace().next());
+        let kibibytes = status.lines().find_map(|line| line.strip_prefix(figure)?.split_whitespace().next());
         kibibytes.and_then(|it| it.parse::<u64>().ok()).unwrap_or(0) * 1024
     }
 

@@ -58,6 +58,8 @@ pub struct TrialReport {
     pub keeper_memory: u64,
     pub member_memory: u64,
     pub truck_memory: u64,
+    /// The part of the hub's that is the program's own pages.
+    pub program_memory: u64,
 }
 
 /// The hub is first.
@@ -119,6 +121,7 @@ impl Trial<'_> {
         say("measuring the idle camp");
         self.measure_idle(&camp, &ground, &mut report)?;
         (report.hub_memory, report.truck_memory) = (camp.devices[0].peak_memory_bytes(), truck.peak_memory_bytes());
+        report.program_memory = camp.devices[0].program_bytes();
         for device in &mut camp.devices[1..] {
             let peak =
                 if device.status()?.duty == "keeper" { &mut report.keeper_memory } else { &mut report.member_memory };
@@ -212,6 +215,7 @@ impl fmt::Display for TrialReport {
             f,
             "  peak memory: hub {hub:.1} MB, keeper {keeper:.1} MB, member {member:.1} MB, truck {truck:.1} MB"
         )?;
+        writeln!(f, "    of which about {:.1} MB is the program itself", self.program_memory as f64 / 1e6)?;
         let (hub, member, bytes) = (100.0 * self.idle_hub_cpu, 100.0 * self.idle_member_cpu, self.idle_bytes_per_s);
         writeln!(
             f,
