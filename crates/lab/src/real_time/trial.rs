@@ -102,20 +102,16 @@ impl Trial<'_> {
 
         say("the truck stays until nothing is left, and then passes again");
         air.set_rate(DRAINING_BITS_PER_S);
-        // Twice: the receipts for the last of the backlog may be made only after the truck has gone.
-        for _ in 0..2 {
-            air.open();
-            until("the backlog is gone", progress, || Ok(is_finished(&truck.status()?).then_some(())))?;
-            air.close();
-            wait_until_parted(&mut camp, &mut truck, progress)?;
-        }
-        air.set_rate(self.radio.bits_per_s);
-        let before = traffic(&mut camp, &mut truck)?;
-        air.open_for(BRIEF);
-        until("the truck has linked", progress, || Ok((!truck.status()?.neighbours.is_empty()).then_some(())))?;
+        air.open();
+        until("the backlog is gone", progress, || Ok(is_finished(&truck.status()?).then_some(())))?;
+        air.close();
         wait_until_parted(&mut camp, &mut truck, progress)?;
-        report.nothing_new = traffic(&mut camp, &mut truck)?;
-        report.nothing_new.iter_mut().for_each(|(purpose, bytes)| *bytes -= before[purpose]);
+        air.set_rate(self.radio.bits_per_s);
+        // Receipts for the backlog are still being made, and each is news.
+        report.nothing_new = until("a contact brings nothing new", progress, || {
+            let crossed = brief_contact(&air, &mut camp, &mut truck, progress)?;
+            Ok(["summaries", "bodies", "receipts"].iter().all(|news| crossed[news] == 0).then_some(crossed))
+        })?;
         report.nothing_new_aired_bytes = air.bytes_by_second().iter().sum();
 
         say("measuring the idle camp");
@@ -183,6 +179,19 @@ fn traffic<'a>(camp: &mut Camp<'a>, truck: &mut Plain<'a>) -> Result<Uses, LabEr
         }
     }
     Ok(total)
+}
+
+fn brief_contact<'a>(
+    air: &Air,
+    camp: &mut Camp<'a>,
+    truck: &mut Plain<'a>,
+    progress: &Progress,
+) -> Result<Uses, LabError> {
+    let before = traffic(camp, truck)?;
+    air.open_for(BRIEF);
+    until("the truck has linked", progress, || Ok((!truck.status()?.neighbours.is_empty()).then_some(())))?;
+    wait_until_parted(camp, truck, progress)?;
+    Ok(traffic(camp, truck)?.into_iter().map(|(purpose, bytes)| (purpose, bytes - before[purpose])).collect())
 }
 
 fn itemised(uses: &Uses) -> String {
