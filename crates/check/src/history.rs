@@ -172,7 +172,7 @@ pub struct Search {
     pub name: u64,
     pub scope: Scope,
     pub copy_of: Option<DeviceId>,
-    /// There were as many hits as were asked for, so there may be more.
+    /// Exact namesakes filled the page, so there may be more.
     pub cut_short: bool,
     pub views: Vec<View>,
     pub leads: Vec<RecordId>,

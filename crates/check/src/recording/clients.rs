@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use floodline_api::{
-    Create, DeviceId, Edit, Found, Reading, RecordId, RecordView, Refusal, Reply, Request, Response, Stage, UpdateId,
+    Create, DeviceId, Edit, Found, MAX_RESULTS, Reading, RecordId, RecordView, Refusal, Reply, Request, Response,
+    Stage, UpdateId,
 };
 
 use super::{Recorder, lock, reduce};
@@ -116,7 +117,10 @@ impl Recorder {
             name: reduce::hash(search.name.as_bytes()),
             scope: found.coverage.scope,
             copy_of: self.named(&found.coverage.copy_of),
-            cut_short: found.hits.len() >= search.limit as usize,
+            cut_short: found
+                .hits
+                .get(search.limit.clamp(1, MAX_RESULTS) as usize - 1)
+                .is_some_and(|last| last.score >= 1.0),
             views: self.summaries(found.hits.iter().filter_map(|hit| hit.summary.as_ref())),
             leads: leads.map(|hit| hit.record).collect(),
         }))

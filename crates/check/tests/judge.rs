@@ -1,0 +1,174 @@
+//! The judge on histories made by hand. `scripts/planted-bugs` tries it on real bugs.
+
+use std::time::Duration;
+
+use floodline_api::{Age, DeviceId, Kind, Stage, UpdateId, VersionView};
+use floodline_check::history::{Change, Event, Extent, Part, Piece, Shown, Value, View, What, Write};
+use floodline_check::{Clause, Device, Fate, History, judge};
+use floodline_fleet::Role;
+use floodline_record::Writer;
+
+const SHELTER: DeviceId = DeviceId(1);
+const ANA: DeviceId = DeviceId(2);
+const BEN: DeviceId = DeviceId(3);
+const CHE: DeviceId = DeviceId(4);
+
+/// Each event comes a second after the last. Each write has a row of its own, with the same number.
+struct Tale {
+    history: History,
+    writes: Vec<(Write, i64)>,
+}
+
+impl Tale {
+    fn new() -> Self {
+        let device = |(name, role): (&str, _)| Device { name: name.into(), role, capacity_bytes: 1000, camp: None };
+        let devices =
+            [("s0", Role::Shelter), ("ana", Role::Handheld), ("ben", Role::Handheld), ("che", Role::Handheld)];
+        let history =
+            History { one_record_in: 1, every_commit: true, devices: devices.map(device).into(), ..History::default() };
+        Self { history, writes: Vec::new() }
+    }
+
+    fn now(&self) -> i64 {
+        self.history.events.len() as i64
+    }
+
+    fn tell(&mut self, device: DeviceId, what: What) {
+        self.history.events.push(Event { at: Duration::from_secs(self.now() as u64), device, what });
+    }
+
+    fn store(&mut self, device: DeviceId, write: usize) {
+        self.tell(device, What::Disk { gained: vec![write as u32], dropped: Vec::new(), bytes: 1 });
+    }
+
+    fn drop(&mut self, device: DeviceId, write: usize) {
+        self.tell(device, What::Disk { gained: Vec::new(), dropped: vec![write as u32], bytes: 1 });
+    }
+
+    /// Creates a record, or sets its one field in the place of its first value.
+    fn write(&mut self, device: DeviceId, edits: Option<usize>) -> usize {
+        let number = self.writes.len();
+        let id = UpdateId { writer: Writer { device, incarnation: 1 }, seq: number as u32 + 1 };
+        let create = edits.map(|create| self.writes[create].0.id);
+        self.history.rows.push(vec![Piece { id, part: Part::Whole, mark: 0 }]);
+        self.store(device, number);
+        let write = Write {
+            id,
+            record: create.unwrap_or(id),
+            asked: Some(Duration::from_secs(self.now() as u64)),
+            kind: create.is_none().then_some(Kind::Person),
+            about: None,
+            changes: vec![("status".into(), Change::Set(Value::Hashed(number as u64), None))],
+            seen: None,
+            replaced: create.into_iter().collect(),
+            key: None,
+            retried: false,
+            bytes: 1,
+            mark: 0,
+        };
+        self.writes.push((write.clone(), self.now()));
+        self.tell(device, What::Wrote(Box::new(write)));
+        number
+    }
+
+    /// A version with these writes, and the values of those in `values`.
+    fn show(&mut self, device: DeviceId, version: &[usize], values: &[usize]) {
+        let share = |write: &usize| {
+            let [a, b, c, d, ..] = *blake3::hash(&self.writes[*write].0.id.to_key()).as_bytes();
+            u32::from_le_bytes([a, b, c, d])
+        };
+        let shown = |&write: &usize| {
+            let (by, at) = (Some(self.writes[write].0.id), self.writes[write].1);
+            Shown { value: Value::Hashed(write as u64), removed: false, by, at, revoked: false }
+        };
+        let view = View {
+            record: self.writes[version[0]].0.record,
+            extent: Extent::Whole,
+            kind: Some(Kind::Person),
+            about: None,
+            version: VersionView {
+                updates: version.len() as u32,
+                digest: version.iter().map(share).fold(0, u32::wrapping_add),
+            },
+            age: Age { seconds: (self.now() - self.writes[version[version.len() - 1]].1) as u64, clock_suspect: false },
+            news_age_s: None,
+            copy_of: None,
+            fields: vec![("status".into(), values.iter().map(shown).collect())],
+            pending: Vec::new(),
+        };
+        self.tell(device, What::Read { record: view.record, view: Some(Box::new(view)) });
+    }
+
+    fn broken(&self) -> Vec<Clause> {
+        judge(&self.history).violated().map(|(clause, _)| clause).collect()
+    }
+}
+
+#[test]
+fn custody_needs_three_disks_and_a_shelter() {
+    for (holders, broken) in [(&[BEN, SHELTER][..], false), (&[SHELTER], true), (&[BEN, CHE], true)] {
+        let mut tale = Tale::new();
+        let write = tale.write(ANA, None);
+        holders.iter().for_each(|holder| tale.store(*holder, write));
+        tale.tell(ANA, What::Reached(tale.writes[write].0.id, Stage::Custodied));
+        assert_eq!(tale.broken() == [Clause::Custodied], broken, "{holders:?}");
+    }
+}
+
+#[test]
+fn the_second_of_four_holders_may_not_let_go() {
+    let mut tale = Tale::new();
+    let write = tale.write(ANA, None);
+    [SHELTER, BEN, CHE].into_iter().for_each(|holder| tale.store(holder, write));
+    tale.drop(ANA, write);
+    assert_eq!(tale.broken(), []);
+    tale.drop(BEN, write);
+    assert_eq!(tale.broken(), [Clause::Eviction]);
+}
+
+#[test]
+fn a_dependency_is_followed_through_other_records_and_devices() {
+    let mut tale = Tale::new();
+    let report = tale.write(SHELTER, None);
+    let correction = tale.write(SHELTER, Some(report));
+    tale.show(ANA, &[report, correction], &[correction]);
+    let sighting = tale.write(ANA, None);
+    tale.show(BEN, &[sighting], &[sighting]);
+    let roster = tale.write(BEN, None);
+    tale.show(CHE, &[report], &[report]);
+    tale.show(CHE, &[roster], &[roster]);
+    assert_eq!(tale.broken(), []);
+
+    tale.show(CHE, &[report], &[report]);
+    let verdict = judge(&tale.history);
+    let (clause, tally) = verdict.violated().next().unwrap();
+    let actors: Vec<_> = tally.story.iter().map(|line| line.split_whitespace().nth(2).unwrap()).collect();
+    assert_eq!((clause, &actors[..]), (Clause::Dependencies, &["s0", "ana", "ana", "ben", "ben", "che", "che"][..]));
+}
+
+#[test]
+fn an_old_disk_excuses_an_old_answer_only_in_a_new_session() {
+    for (new_session, broken) in [(true, vec![]), (false, vec![Clause::NeverBackward])] {
+        let mut tale = Tale::new();
+        let report = tale.write(SHELTER, None);
+        let correction = tale.write(SHELTER, Some(report));
+        tale.show(ANA, &[report, correction], &[correction]);
+        tale.tell(ANA, What::Befell(Fate::DiskLost));
+        if new_session {
+            tale.tell(ANA, What::NewSession);
+        }
+        tale.show(ANA, &[report], &[report]);
+        assert_eq!(tale.broken(), broken);
+    }
+}
+
+#[test]
+fn concurrent_values_must_both_be_shown() {
+    let mut tale = Tale::new();
+    let report = tale.write(SHELTER, None);
+    let (alive, injured) = (tale.write(ANA, Some(report)), tale.write(BEN, Some(report)));
+    tale.show(CHE, &[report, alive, injured], &[alive, injured]);
+    assert_eq!(tale.broken(), []);
+    tale.show(CHE, &[report, alive, injured], &[injured]);
+    assert_eq!(tale.broken(), [Clause::Concurrent]);
+}
