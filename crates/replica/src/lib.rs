@@ -43,7 +43,7 @@ use rand_chacha::rand_core::{RngCore, SeedableRng};
 use crate::board::Board;
 use crate::cargo::{Answers, Hold, Wishes};
 pub use crate::checks::Checks;
-use crate::client::{Clients, Past, Tally};
+use crate::client::{Clients, Past, Shown, Tally};
 use crate::duty::{Duty, Hearing};
 use crate::exchange::{Exchange, Partials};
 pub use crate::freight::{Bookmark, Freight, Loaded, Unloaded};
@@ -107,6 +107,7 @@ pub struct Replica {
     /// When a hub last placed a write of its, or had none to place.
     last_placed: Millis,
     pocket: Pocket,
+    shown: Shown,
     clients: Clients,
     past: Past,
     /// The link to its hub.
@@ -171,6 +172,7 @@ impl Replica {
             last_seal: started,
             last_slice: started,
             last_placed: started,
+            shown: Shown::open(&*disk),
             clients: Clients::default(),
             past: Past::default(),
             upstream: None,
@@ -320,6 +322,7 @@ impl Replica {
             Timer::PublishHoldings => self.publish_holdings(),
             Timer::PublishAsks => self.publish_asks(),
             Timer::Evidence => self.review_all_awaited(),
+            Timer::Recount => self.recount_copies(),
             Timer::Roundup => self.round_up(),
             // Exchanges are looked at in every poll.
             Timer::Offer => {}

@@ -16,10 +16,12 @@ use crate::{Millis, Replica};
 /// Percentages of the capacity that must stay free after taking each kind of thing.
 const FREE_AFTER_SPARE: u64 = 40;
 const FREE_AFTER_CARRY: u64 = 18;
-const FREE_AFTER_SUMMARIES: u64 = 12;
+const FREE_AFTER_SUMMARIES: u64 = 14;
 const FREE_AFTER_NOTICE: u64 = 8;
-const FREE_AFTER_OWN_WRITE: u64 = 5;
-const FREE_AFTER_REFRESH: u64 = 3;
+const FREE_AFTER_OWN_WRITE: u64 = 4;
+const FREE_AFTER_REFRESH: u64 = 1;
+/// A log may take this much however full the disk is, or a device full of its own writes would never hear of others'.
+const LEAST_LOG_SHARE: u64 = 4;
 /// With less free, everything that is safe elsewhere is let go.
 const LOW: u64 = 28;
 /// A device is full below the first of these, and until it is above the second again.
@@ -56,7 +58,9 @@ impl Replica {
     }
 
     pub(crate) fn has_room_for_summaries(&mut self, bytes: u64) -> bool {
-        self.can_leave(FREE_AFTER_SUMMARIES, if self.me.role.is_vehicle() { bytes / 2 } else { bytes })
+        let bytes = if self.me.role.is_vehicle() { bytes / 2 } else { bytes };
+        let is_small = self.disk.bytes(Table::Slices) + self.disk.bytes(Table::Records) < self.share(LEAST_LOG_SHARE);
+        self.can_leave(if is_small { 2 * FREE_AFTER_REFRESH } else { FREE_AFTER_SUMMARIES }, bytes)
     }
 
     pub(crate) fn has_room_for_notice(&self, bytes: usize) -> bool {

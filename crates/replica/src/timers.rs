@@ -34,6 +34,8 @@ pub(crate) enum Timer {
     Evidence,
     /// See whether anybody still holds the writes that members are awaiting.
     Roundup,
+    /// A guest has left with its parcels, so the hub may want those that it declined.
+    Recount,
     Offer,
     MakeRoom,
     /// The occasional chores of a device that keeps a log.

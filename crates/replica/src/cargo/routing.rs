@@ -11,6 +11,7 @@ use rand_chacha::rand_core::RngCore;
 
 use super::hold::{Manifest, Provenance};
 use crate::custody::{COPIES, Holders};
+use crate::duty::Duty;
 use crate::holdings::{Holdings, Lane, Lot};
 use crate::link::Peer;
 use crate::link::message::{Bond, Load, Offer, Urgency};
@@ -81,15 +82,24 @@ impl Replica {
     fn urgency(&self, case: &Case, id: LinkId, peer: &Peer, own_reach: &Reach, luck: u64) -> Option<Urgency> {
         let Case { manifest, sites, .. } = case;
         let (native, homeless) = (manifest.provenance == Provenance::Native, sites.is_empty());
+        // A member counts only itself: its hub declines what the camp has enough of.
+        let in_camp = 1 + self.guests_holding(case.lot).count();
         if peer.bond == Bond::Camp {
             // The camp keeps three copies of what it wrote, until firmer holders have taken over.
             let keeps = self.upstream == Some(id) || self.hub.is_keeper(id);
             if !keeps {
                 return None;
             }
-            if native && !case.holders.relieve(Role::Handheld) {
+            if native && !case.holders.relieve(Role::Handheld) && (in_camp < COPIES || peer.role == Role::Shelter) {
                 return Some(Urgency::Custody);
             }
+        } else if native
+            && self.duty == Duty::Hub
+            && peer.role.is_vehicle()
+            && in_camp + manifest.handed_to.len() < COPIES
+        {
+            // A vehicle that is in range makes up the number.
+            return Some(Urgency::Custody);
         }
         if !homeless && !case.holders.is_custodied() && self.now - manifest.arrived >= SHORT_AFTER {
             return Some(Urgency::Delivery);

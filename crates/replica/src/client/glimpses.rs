@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use floodline_api::{Reading, Reply};
 use floodline_disk::{Disk, Table};
 use floodline_record::{Record, RecordId};
+use serde::{Deserialize, Serialize};
 
 use crate::Replica;
 use crate::link::message::Answer;
@@ -14,6 +15,7 @@ use crate::rows::{Rows, encode, fingerprint};
 /// The most fields in all glimpses together. The latest is kept whatever its size.
 const MAX_FIELDS: usize = 512;
 const SHOWN: &[u8] = b"shown ";
+const SHOWN_COUNT: &[u8] = b"shown";
 
 #[derive(Clone)]
 pub(super) struct Glimpse {
@@ -46,9 +48,18 @@ impl Glimpses {
 
 /// Every record that this device has ever shown without keeping it, as fingerprints in 256 rows.
 /// A row that is full counts as having all of its records, which errs towards "unavailable here".
-pub(super) struct Shown;
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Shown {
+    pub count: u32,
+    /// An earlier disk had rows that this one lacks, so any record may have been shown.
+    incomplete: bool,
+}
 
 impl Shown {
+    pub fn open(disk: &dyn Disk) -> Self {
+        disk.load(Table::State, SHOWN_COUNT).unwrap_or_default()
+    }
+
     /// The row's key and contents, unless they stand for the record already.
     fn row_without(disk: &dyn Disk, id: RecordId) -> Option<(Vec<u8>, Vec<[u8; 4]>)> {
         let [row, a, b, c, d, ..] = fingerprint(&id);
@@ -65,9 +76,21 @@ impl Shown {
         Self::row_without(disk, id).is_none()
     }
 
-    pub fn add(disk: &mut dyn Disk, id: RecordId) {
+    pub fn may_have(&self, disk: &dyn Disk, id: RecordId) -> bool {
+        self.incomplete || Self::has(disk, id)
+    }
+
+    pub fn note_incomplete(&mut self, disk: &mut dyn Disk) {
+        if !std::mem::replace(&mut self.incomplete, true) {
+            disk.save(Table::State, SHOWN_COUNT, self);
+        }
+    }
+
+    pub fn add(&mut self, disk: &mut dyn Disk, id: RecordId) {
         if let Some((key, marks)) = Self::row_without(disk, id) {
+            self.count += 1;
             disk.save(Table::State, &key, &marks);
+            disk.save(Table::State, SHOWN_COUNT, self);
         }
     }
 }
@@ -102,7 +125,7 @@ impl Replica {
                 _ => false,
             };
             if is_shown {
-                Shown::add(&mut *self.disk, glimpse.id);
+                self.shown.add(&mut *self.disk, glimpse.id);
             }
             if is_shown || matches!(reply, Reply::Reading(_)) {
                 self.clients.glimpses.add(glimpse);
@@ -116,7 +139,7 @@ impl Replica {
         while let Some(id) = next.filter(|&id| !self.keeps(id) && copies.iter().all(|&(other, _)| other != id)) {
             let glimpse = self.clients.glimpses.0.iter().find(|glimpse| glimpse.id == id)?;
             let record = (glimpse.exact_at == Some(self.pocket.cut.vector.total())).then_some(&glimpse.record)?;
-            next = record.origin?.about.filter(|about| about.seen).map(|about| about.record);
+            next = record.origin.and_then(|origin| origin.about).filter(|about| about.seen).map(|about| about.record);
             copies.insert(0, (id, record.clone()));
         }
         Some(copies)

@@ -13,7 +13,8 @@ use floodline_api::{Reading, Refusal, Reply, Request, Response, Session, Stage};
 use floodline_fleet::Role;
 use floodline_record::{DeviceId, RecordId, UpdateId};
 
-use self::glimpses::{Glimpses, Shown};
+use self::glimpses::Glimpses;
+pub(crate) use self::glimpses::Shown;
 pub(crate) use self::session::Past;
 use self::session::Token;
 pub(crate) use self::status::Tally;
@@ -65,6 +66,7 @@ impl Replica {
         });
         match admitted {
             Ok(token) => {
+                token.iter().for_each(|token| self.learn_from(token));
                 self.clients.pending.insert(number, Pending { request, token, deadline: self.now + PATIENCE });
                 self.pursue(number);
             }
@@ -112,7 +114,9 @@ impl Replica {
             Request::Edit(record, _) => keep(*record),
             &(Request::Read(record) | Request::Fetch(record)) => {
                 let kept = self.pocket.grip(record).is_some_and(|grip| grip != Grip::Blind);
-                let kept_with = kept.then(|| self.pocket.body_ids(&*self.disk, record));
+                let kept_with = kept.then(|| {
+                    self.pocket.body_ids(&*self.disk, record).into_iter().chain(self.outbox.writes_to(record)).collect()
+                });
                 Some(Query::Read { record, kept_with, fetch: matches!(request, Request::Fetch(_)) })
             }
             Request::Search(search) => Some(Query::Search(search.clone())),
@@ -211,7 +215,7 @@ impl Replica {
             return Err(Refusal::NotCustodied);
         }
         if self.pocket.grip(record).is_some() {
-            Shown::add(&mut *self.disk, record);
+            self.shown.add(&mut *self.disk, record);
         }
         self.pocket.release(&mut *self.disk, record);
         Ok(Reply::Done)

@@ -6,7 +6,6 @@ use floodline_api::{Found, Hit, List, Listing, MAX_RESULTS, Reading, Scope, Sear
 use floodline_names::{Mention, NameList};
 use floodline_record::{Body, Digest, Record, RecordId, UpdateId};
 
-use super::glimpses::Shown;
 use crate::Replica;
 use crate::index::{Match, headline};
 use crate::link::LOCAL;
@@ -30,7 +29,7 @@ impl Replica {
         match theirs {
             Some(theirs) if !self.keeps(id) => Some((self.with_own_writes(id, Some(theirs))?, self.source())),
             // Its own edits alone would be an older version than one that it has shown.
-            None if self.has_pocket() && !self.keeps(id) && Shown::has(&*self.disk, id) => None,
+            None if self.has_pocket() && !self.keeps(id) && self.shown.may_have(&*self.disk, id) => None,
             _ => self.own_copy(id).filter(|record| record.version.updates > 0).map(|record| (record, None)),
         }
     }

@@ -25,6 +25,7 @@ pub(super) struct Token {
     device: DeviceId,
     frontier: Vector,
     last_write: Option<UpdateId>,
+    shown: u32,
 }
 
 impl Token {
@@ -52,7 +53,20 @@ pub(crate) struct Past {
 
 impl Replica {
     pub(super) fn token(&self) -> Token {
-        Token { device: self.me.device, frontier: self.view_frontier().clone(), last_write: self.outbox.pen.last }
+        Token {
+            device: self.me.device,
+            frontier: self.view_frontier().clone(),
+            last_write: self.outbox.pen.last,
+            shown: self.shown.count,
+        }
+    }
+
+    /// A token may prove that this disk has forgotten records that it wrote or showed.
+    pub(super) fn learn_from(&mut self, token: &Token) {
+        let forgot_write = token.last_write.is_some_and(|id| !self.outbox.pen.written.has(id));
+        if token.device == self.me.device && (forgot_write || token.shown > self.shown.count) {
+            self.shown.note_incomplete(&mut *self.disk);
+        }
     }
 
     fn remembers(&self, write: UpdateId) -> bool {

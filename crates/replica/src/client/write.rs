@@ -7,7 +7,7 @@ use super::glimpses::Shown;
 use crate::Replica;
 use crate::link::message::ToHub;
 use crate::log::{Handed, Write};
-use crate::member::{Grip, Pocket, Retries};
+use crate::member::{Grip, Retries};
 
 impl Replica {
     pub(super) fn create(&mut self, Create { kind, about, fields, key }: Create) -> Result<Written, Refusal> {
@@ -54,7 +54,7 @@ impl Replica {
             _ => Refusal::Invalid(error.to_string()),
         })?;
         let write = Write::sign(&self.enrolment.secret, self.outbox.chain, update, body);
-        if !self.has_room_to_write(2 * write.bytes() + 512) {
+        if !self.has_room_to_write(write.bytes() + write.update.weight() as u64 + 512) {
             self.tally.refused_writes += 1;
             return Err(Refusal::Full);
         }
@@ -63,10 +63,7 @@ impl Replica {
         if self.has_pocket() && self.pocket.grip(record).is_none() {
             self.keep(record, if record == id { Grip::Unconfirmed } else { Grip::Blind }, &Record::default());
         }
-        // A shelter too: it may not be the one to hold the parcel.
-        if let Some(body) = &write.body {
-            Pocket::put_body(&mut *self.disk, record, id, body);
-        }
+
         let written = Written { record, update: id, replaced: write.update.replaces.clone(), retried: false };
         if let Some(key) = key {
             Retries::note(&mut *self.disk, &self.outbox.pen, &key, &written);

@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use floodline_disk::Table;
+use floodline_fleet::Role;
 
 use super::Exchange;
 use super::pieces::Outgoing;
@@ -65,6 +66,13 @@ impl Loading {
         Ok(())
     }
 
+    pub fn start_afresh(&mut self) {
+        if self.wanted.is_empty() {
+            self.offered.clear();
+        }
+        self.stale = true;
+    }
+
     pub fn stop_expecting(&mut self, load: Load) {
         self.expected.remove(&load);
     }
@@ -100,10 +108,15 @@ impl Replica {
 
     /// What a peer declined long ago, it may want now.
     pub(crate) fn offer_afresh(&mut self) {
-        for exchange in self.exchanges.values_mut().filter(|exchange| exchange.loading.wanted.is_empty()) {
-            exchange.loading.offered.clear();
-            exchange.loading.stale = true;
-        }
+        self.exchanges.values_mut().for_each(|exchange| exchange.loading.start_afresh());
+    }
+
+    pub(crate) fn recount_copies(&mut self) {
+        let guests =
+            self.exchanges.iter().filter(|&(&id, exchange)| exchange.bond == Bond::Camp && self.upstream != Some(id));
+        guests.map(|(&id, _)| id).collect::<Vec<_>>().into_iter().for_each(|id| self.send(id, Trade::OfferAfresh));
+        self.offer_afresh();
+        self.timers.set(Timer::Roundup, self.now);
     }
 
     pub(super) fn offer(&mut self, id: LinkId) {
@@ -183,6 +196,10 @@ impl Replica {
         if exchange.bond == Bond::Aside && self.exchanges.iter().any(busy) {
             return self.timers.set(Timer::Offer, self.now + OFFER_EVERY);
         }
+        if exchange.bond == Bond::Camp && self.now < self.hub.informed && self.me.role == Role::Handheld {
+            return self.timers.set(Timer::Offer, self.hub.informed);
+        }
+        let in_camp = exchange.bond == Bond::Camp;
         let live = self.exchanges.iter().filter(|&(link, _)| heard_lately(link));
         let coming: BTreeSet<_> = live.flat_map(|(_, exchange)| exchange.loading.expected.keys().copied()).collect();
         let mut promised: u64 = self.exchanges.values().map(|exchange| exchange.loading.expected_bytes()).sum();
@@ -191,7 +208,8 @@ impl Replica {
         let Some((offers, early)) = their_offer else { return };
         let (mut wanted, mut expected) = (Vec::new(), Vec::new());
         for (index, offer) in offers.into_iter().enumerate() {
-            if coming.contains(&offer.load) || !self.lacks(offer.load) {
+            let is_spread = in_camp && matches!(offer.load, Load::Parcel(lot) if self.leaves_to_guests(lot));
+            if is_spread || coming.contains(&offer.load) || !self.lacks(offer.load) {
                 continue;
             }
             if self.has_room_for(offer.urgency, promised + u64::from(offer.bytes)) {

@@ -157,6 +157,7 @@ impl Replica {
             Trade::Piece(piece) => self.take_piece(id, piece)?,
             Trade::Offer { offers, early } => exchange.loading.take_offer(offers, early)?,
             Trade::Want(wanted) => exchange.loading.take_want(&wanted)?,
+            Trade::OfferAfresh => exchange.loading.start_afresh(),
             Trade::Got(load) => self.note_got(id, load),
             Trade::Withdrawn(load) => exchange.loading.stop_expecting(load),
         }

@@ -3,11 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
+use floodline_fleet::Role;
 use floodline_record::{DeviceId, UpdateId};
 
 use crate::board::Topic;
-use crate::custody::{Holders, Receipt, Standing};
+use crate::custody::{COPIES, Holders, Receipt, Standing};
 use crate::holdings::{Holdings, Lane, Lot};
+use crate::link::LOCAL;
 use crate::link::message::{Awaited, Bond, Evidence, ToHub, ToMember};
 use crate::roll::Fault;
 use crate::timers::Timer;
@@ -25,7 +27,7 @@ type Key = (Lane, Place, LinkId);
 pub(super) struct Ledger {
     /// Guests' writes, each with what its writer has been told.
     awaited: BTreeMap<Key, (UpdateId, Standing)>,
-    /// The latest receipt of each keeper that is here, for each stream.
+    /// The latest receipt of each guest, for each stream.
     receipts: BTreeMap<Stream, BTreeMap<DeviceId, Receipt>>,
     /// From these places on, more may be held than when they were last looked at.
     unreviewed: BTreeMap<Stream, u32>,
@@ -47,7 +49,7 @@ impl Ledger {
         self.forget_receipts(device);
     }
 
-    pub fn forget_receipts(&mut self, device: DeviceId) {
+    fn forget_receipts(&mut self, device: DeviceId) {
         self.receipts.retain(|_, receipts| {
             receipts.remove(&device);
             !receipts.is_empty()
@@ -56,9 +58,9 @@ impl Ledger {
 }
 
 impl Replica {
-    /// A keeper's part: a receipt for each stream of which it now holds more.
+    /// A member's part: a receipt for each stream of which it now holds more.
     pub(crate) fn give_receipts(&mut self, streams: BTreeSet<Stream>) {
-        if let Some(hub) = self.upstream.filter(|_| self.keeper && !self.is_sequencing()) {
+        if let Some(hub) = self.upstream.filter(|&hub| hub != LOCAL) {
             for stream in streams {
                 self.send(hub, ToHub::Receipt(self.own_receipt(stream)));
             }
@@ -74,7 +76,7 @@ impl Replica {
             return Err(Fault::Forged);
         }
         let ledger = &mut self.hub.ledger;
-        let Some(stream) = receipt.holdings.streams().next().filter(|_| self.hub.keepers.contains(&from)) else {
+        let Some(stream) = receipt.holdings.streams().next() else {
             return Ok(());
         };
         if ledger.receipts.len() >= MAX_RECEIPTS && !ledger.receipts.contains_key(&stream) {
@@ -92,6 +94,22 @@ impl Replica {
         receipts.insert(receipt.holder, receipt);
         news.into_iter().for_each(|n| ledger.review_from(Place { stream, n }));
         Ok(())
+    }
+
+    pub(crate) fn guests_holding(&self, lot: Lot) -> impl Iterator<Item = DeviceId> {
+        let receipts = self.hub.ledger.receipts.get(&lot.span.stream).into_iter().flatten();
+        receipts.filter(move |(_, receipt)| receipt.holdings.covers(lot)).map(|(&holder, _)| holder)
+    }
+
+    /// Whether a handheld hub can do without a parcel: three guests have it, and one will take it to a vehicle itself.
+    /// This is how a camp that fills up spreads what it holds.
+    pub(crate) fn leaves_to_guests(&self, lot: Lot) -> bool {
+        let is_steady_keeper = |device| {
+            self.hub.keepers.iter().map(|id| &self.hub.guests[id]).any(|keeper| keeper.device == device && !keeper.full)
+        };
+        self.me.role == Role::Handheld
+            && self.guests_holding(lot).count() >= COPIES
+            && !self.guests_holding(lot).all(is_steady_keeper)
     }
 
     /// The last place in this run's stream that a keeper has given a receipt for.
@@ -141,7 +159,9 @@ impl Replica {
             };
         }
         let is_held = |lane, place: Place| {
-            self.hold.held().covers(Lot { lane, span: place.into() })
+            let lot = Lot { lane, span: place.into() };
+            self.hold.held().covers(lot)
+                || (self.log.vector().has(lot.span) && self.guests_holding(lot).next().is_some())
                 || !self.holders_at(lane, place).0.sites().is_empty()
         };
         let awaited = &self.hub.ledger.awaited;

@@ -101,7 +101,6 @@ impl Replica {
             self.start_exchange(id, Shared::default());
             if let Some(guest) = self.hub.guests.get_mut(&id) {
                 guest.laden = true;
-                self.hub.ledger.forget_receipts(guest.device);
             }
             self.cargo_changed();
             self.muster_soon();

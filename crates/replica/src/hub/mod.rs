@@ -43,6 +43,8 @@ pub(crate) struct Hub {
     muster: Muster,
     /// The head of this run's stream.
     chain: Chain,
+    /// By then a new hub has heard from its guests what they hold.
+    pub informed: Millis,
 }
 
 /// A member of the camp, as its hub knows it. A device is also a guest of its own while it has no other hub.
@@ -99,7 +101,8 @@ impl Replica {
         self.hand_in();
         self.ask_again();
         self.place_waiting();
-        self.timers.set(Timer::Roundup, self.now + evidence::ROUNDUP_DELAY);
+        self.hub.informed = self.now + evidence::ROUNDUP_DELAY;
+        self.timers.set(Timer::Roundup, self.hub.informed);
         self.timers.set(Timer::Tidy, self.now + crate::TIDY_EVERY);
     }
 
@@ -140,6 +143,10 @@ impl Replica {
         self.hub.holding_back.remove(&id);
         self.hub.parked.remove(&id);
         self.hub.ledger.forget(id, guest.device);
+        if guest.laden {
+            // The camp may be a copy short now.
+            self.timers.set(Timer::Recount, self.now + evidence::ROUNDUP_DELAY);
+        }
         if self.hub.keepers.remove(&id) {
             self.hub.muster.doubt(guest.device, self.now);
             self.timers.set(Timer::Appoint, self.now + APPOINT_DELAY);

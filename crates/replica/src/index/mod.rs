@@ -20,6 +20,7 @@ use crate::log::Log;
 /// With more updates than this in memory, on a shelter and on anything else, a device stops to fold them.
 const MAX_BACKLOG: (usize, usize) = (100_000, 6_000);
 const MAX_ABOUT_DEPTH: usize = 8;
+const MAX_UNABRIDGED_FIELDS: usize = 24;
 
 /// A search result. Without its record it is only a lead.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -151,9 +152,8 @@ impl Index {
             let mut seen = BTreeSet::new();
             let current = mentions.into_iter().filter_map(|(Mention { record, field, name }, score)| {
                 let whole = self.showable(disk, record);
-                let fields = whole.as_ref().map_or(0, |whole| whole.fields.len());
-                let copy = whole.map(|whole| headline(whole, &field));
-                let abridged = copy.as_ref().is_some_and(|copy| copy.fields.len() < fields);
+                let abridged = whole.as_ref().is_some_and(|whole| whole.fields.len() > MAX_UNABRIDGED_FIELDS);
+                let copy = whole.map(|whole| if abridged { headline(whole, &field) } else { whole });
                 let holds = copy.as_ref().is_none_or(|copy| copy.names_in(&field).any(|held| held == name));
                 (holds && seen.insert((record, field.clone()))).then_some(Match {
                     record,

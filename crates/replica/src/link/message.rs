@@ -82,6 +82,8 @@ pub(crate) enum Trade {
     Want(Vec<(u16, u32)>),
     /// It is on my disk.
     Got(Load),
+    /// Offer again what I declined.
+    OfferAfresh,
     /// It was offered, but I no longer have it.
     Withdrawn(Load),
 }

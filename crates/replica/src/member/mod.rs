@@ -13,6 +13,7 @@ use crate::custody::Holders;
 use crate::holdings::Lot;
 use crate::link::LOCAL;
 use crate::link::message::{Awaited, Evidence, Refresh, ToHub, ToMember, Trade};
+use crate::log::Write;
 use crate::roll::Fault;
 use crate::timers::Timer;
 use crate::vector::{Heads, Place, Vector};
@@ -73,6 +74,7 @@ impl Replica {
             self.send(hub, ToHub::Subscribe(self.pocket.subscription()));
         }
         self.subscribed = true;
+        self.give_receipts(self.hold.held().streams().collect());
         if !placed.is_empty() {
             self.send(hub, ToHub::Await(placed));
         }
@@ -139,9 +141,7 @@ impl Replica {
     fn take_appointment(&mut self, keeper: bool) {
         self.keeper = keeper;
         self.upstream.into_iter().for_each(|hub| self.review_following(hub));
-        if keeper {
-            self.give_receipts(self.hold.held().streams().collect());
-        } else if self.log.loose_count() > 0 {
+        if !keeper && self.log.loose_count() > 0 {
             // The hub may be about to think again, and sealing alone would make slices that overlap its own.
             self.timers.set(Timer::Seal, self.now + Millis::minutes(1));
         }
@@ -193,7 +193,20 @@ impl Replica {
 
     pub(crate) fn note_view_moved(&mut self) {
         let included = if self.has_pocket() { &self.pocket.cut.heads } else { self.log.heads() };
-        self.outbox.note_included(&mut *self.disk, included);
+        self.outbox.note_included(included);
+        self.clear_outbox();
+    }
+
+    /// A settled write leaves the outbox. Its body stays, for as long as its record is kept and shows it.
+    fn clear_outbox(&mut self) {
+        while let Some(Write { update, body, .. }) = self.outbox.take_settled(&mut *self.disk) {
+            let record = update.record();
+            let needed = || self.own_copy(record).is_some_and(|copy| copy.bodies().contains_key(&update.id));
+            let held = !self.has_pocket() && self.hold.has_body(&*self.disk, update.id);
+            if let Some(body) = body.filter(|_| !held && needed()) {
+                Pocket::put_body(&mut *self.disk, record, update.id, &body);
+            }
+        }
     }
 
     /// A write's stage rests on signatures that this device checks itself.
@@ -217,6 +230,7 @@ impl Replica {
                 self.actions.push(Action::Staged { update: id, stage: standing.stage() });
             }
         }
+        self.clear_outbox();
         Ok(())
     }
 }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::custody::Standing;
 use crate::holdings::Lane;
 use crate::link::message::Awaited;
-use crate::log::{Chain, Handed};
+use crate::log::{Chain, Handed, Write};
 use crate::rows::{Rows, number_in};
 use crate::vector::{Heads, Place};
 
@@ -65,6 +65,8 @@ pub(crate) struct Outbox {
     unanswered: BTreeSet<UpdateId>,
     /// The numbers of the writes that no hub is known to have placed.
     unplaced: BTreeSet<u64>,
+    /// Settled, and in the view, so their rows can go.
+    leaving: Vec<UpdateId>,
 }
 
 fn mark_key(number: u64) -> Vec<u8> {
@@ -141,6 +143,10 @@ impl Outbox {
         disk.load(Table::Outbox, &number.to_be_bytes())
     }
 
+    pub fn writes_to(&self, record: RecordId) -> impl Iterator<Item = UpdateId> {
+        self.writes.iter().filter(move |(_, own)| own.record == record).map(|(&id, _)| id)
+    }
+
     pub fn beyond(&self) -> impl Iterator<Item = &Update> {
         self.beyond.iter()
     }
@@ -191,24 +197,30 @@ impl Outbox {
         let further = std::mem::replace(&mut own.mark.standing, standing).stage() < standing.stage();
         disk.save(Table::State, &mark_key(own.number), &own.mark);
         if included.has(id) || own.number < self.pen.salvaged {
-            self.drop_if_settled(disk, id);
+            self.leaving.push(id);
         }
         further
     }
 
     /// The device's view has moved on to include these writes.
-    pub fn note_included(&mut self, disk: &mut dyn Disk, included: &Heads) {
+    pub fn note_included(&mut self, included: &Heads) {
         while let Some(update) = self.beyond.pop_front_if(|update| included.has(update.id)) {
-            self.drop_if_settled(disk, update.id);
+            self.leaving.push(update.id);
         }
     }
 
-    fn drop_if_settled(&mut self, disk: &mut dyn Disk, id: UpdateId) {
-        if let Some(own) = self.writes.get(&id).filter(|own| own.standing() == Standing::Settled) {
-            disk.delete(Table::Outbox, &own.number.to_be_bytes());
-            disk.delete(Table::State, &mark_key(own.number));
-            self.writes.remove(&id);
+    /// Takes out the next write that is no longer needed here.
+    pub fn take_settled(&mut self, disk: &mut dyn Disk) -> Option<Write> {
+        while let Some(id) = self.leaving.pop() {
+            if let Some(number) = self.get(id).filter(|own| own.standing() == Standing::Settled).map(|own| own.number) {
+                let handed = Self::row(disk, number);
+                disk.delete(Table::Outbox, &number.to_be_bytes());
+                disk.delete(Table::State, &mark_key(number));
+                self.writes.remove(&id);
+                return handed.map(|handed| handed.write);
+            }
         }
+        None
     }
 }
 
