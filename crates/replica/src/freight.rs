@@ -195,7 +195,7 @@ impl Replica {
         if !self.log.vector().admits(span, &slice.needs) {
             return Ok(Outcome::Early);
         }
-        if !self.has_room_for_summaries(slice.bytes_on_disk(bytes)) {
+        if !self.has_room_for_summaries(slice.bytes_on_disk(bytes, self.index.is_complete())) {
             return Ok(Outcome::NoRoom);
         }
         let new = self.log.add_slice(&mut *self.disk, &slice, bytes)?;

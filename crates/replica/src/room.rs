@@ -3,7 +3,7 @@
 //! As the disk fills, spare copies are refused first, then carrying, then summaries. The last of the
 //! room is kept for the device's own writes.
 
-use floodline_disk::Table;
+use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
 
 use crate::custody::Holders;
@@ -31,13 +31,19 @@ const SLICES_SHARE: u64 = 22;
 const RECORDS_SHARE: u64 = 22;
 const NAMES_SHARE: u64 = 20;
 
+pub(crate) fn has_room_to_index(disk: &dyn Disk, bytes: u64) -> bool {
+    disk.room() >= disk.capacity() / 100 * FREE_AFTER_SUMMARIES + bytes
+}
+
 impl Replica {
     fn share(&self, percent: u64) -> u64 {
         self.disk.capacity() / 100 * percent
     }
 
     fn leaves(&self, percent: u64, bytes: u64) -> bool {
-        self.disk.room() >= self.share(percent).saturating_add(bytes)
+        // Own writes cannot leave the outbox until the pocket has had room for them.
+        let promised = if self.has_pocket() && percent > FREE_AFTER_REFRESH { self.outbox.beyond_weight() } else { 0 };
+        self.disk.room() >= (self.share(percent) + promised).saturating_add(bytes)
     }
 
     /// As `leaves`, but lets go of what it may before saying no.
@@ -58,8 +64,7 @@ impl Replica {
     }
 
     pub(crate) fn has_room_for_summaries(&mut self, bytes: u64) -> bool {
-        let bytes = if self.me.role.is_vehicle() { bytes / 2 } else { bytes };
-        let is_small = self.disk.bytes(Table::Slices) + self.disk.bytes(Table::Records) < self.share(LEAST_LOG_SHARE);
+        let is_small = self.disk.bytes(Table::Slices) + bytes < self.share(LEAST_LOG_SHARE);
         self.can_leave(if is_small { 2 * FREE_AFTER_REFRESH } else { FREE_AFTER_SUMMARIES }, bytes)
     }
 

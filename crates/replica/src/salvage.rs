@@ -11,7 +11,7 @@ use floodline_record::{DeviceId, Record};
 
 use crate::cargo::{Hold, Parcel, Provenance};
 use crate::holdings::Lot;
-use crate::log::{Entry, Position, Sealed, Slice, next_slice};
+use crate::log::{Entry, Position, Sealed, Slice};
 use crate::member::{Grip, Outbox, Pocket};
 use crate::rows::{Rows, decode, encode, number_in};
 use crate::timers::Timer;
@@ -54,8 +54,9 @@ fn seal_loose(disk: &mut dyn Disk) {
     for (keys, entries) in streams.values() {
         let mut from = 0;
         while from < entries.len() {
-            let run = &entries[from..][..next_slice(&entries[from..])];
-            disk.put(Table::Slices, &keys[from], &Slice::seal(run));
+            let (count, slice) = Slice::seal_next(&entries[from..]);
+            let run = &entries[from..][..count];
+            disk.put(Table::Slices, &keys[from], &slice);
             Parcel::wrap_entries(run).iter().for_each(|parcel| disk.save(Table::Parcels, &encode(&parcel.lot), parcel));
             from += run.len();
         }

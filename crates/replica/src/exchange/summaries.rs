@@ -206,7 +206,13 @@ impl Replica {
             return Ok(false);
         }
         let slice = Slice::verify(bytes, &self.roll)?;
-        if !self.wants_item(id, slice.span, &slice.needs, slice.bytes_on_disk(bytes), false)? {
+        if !self.wants_item(
+            id,
+            slice.span,
+            &slice.needs,
+            slice.bytes_on_disk(bytes, self.index.is_complete()),
+            false,
+        )? {
             return Ok(false);
         }
         let new = self.log.add_slice(&mut *self.disk, &slice, bytes)?;

@@ -61,7 +61,7 @@ impl Replica {
     fn try_subscription(&mut self, id: LinkId, subscribe: Subscribe) {
         let afresh = !self.log.vector().covers(&subscribe.vector);
         let has_updates = !afresh && subscribe.vector.covers(self.log.floor());
-        let has_copies = || subscribe.exact.iter().all(|&record| self.copy(record).is_some());
+        let has_copies = || subscribe.records().all(|record| self.copy(record).is_some());
         let subscription = if self.meets(&subscribe.vector) && (has_updates || has_copies()) {
             let Subscribe { vector, exact, inexact, .. } = subscribe;
             let all: BTreeSet<_> = exact.into_iter().chain(inexact.iter().copied()).collect();
@@ -95,7 +95,7 @@ impl Replica {
                 continue;
             };
             let worth_trying = self.meets(&parked.vector)
-                && (copies_too || parked.exact.is_empty() || parked.vector.covers(self.log.floor()));
+                && (copies_too || parked.records().next().is_none() || parked.vector.covers(self.log.floor()));
             if worth_trying
                 && let Ok(slot) = self.subscription(id)
                 && let Subscription::Parked(parked) = std::mem::replace(slot, Subscription::None)
@@ -123,7 +123,7 @@ impl Replica {
             match &guest.subscription {
                 Subscription::Live(feed) => lacking.extend(&feed.lacking),
                 Subscription::Parked(parked) if self.meets(&parked.vector) => {
-                    lacking.extend(parked.exact.iter().filter(|&&record| self.copy(record).is_none()));
+                    lacking.extend(parked.records().filter(|&record| self.copy(record).is_none()));
                 }
                 _ => {}
             }

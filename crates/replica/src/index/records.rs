@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::Millis;
 use crate::log::Log;
-use crate::rows::{Rows, decode};
+use crate::room::has_room_to_index;
+use crate::rows::{Rows, decode, encode};
 use crate::vector::Vector;
 
 const PROGRESS: &[u8] = b"folded";
@@ -137,7 +138,7 @@ impl Records {
             effort += 1;
             if let Some(record) = self.merged(id, row, Some(&updates)) {
                 effort += 3 + record.fields.len() / 16;
-                disk.save(Table::Records, &id.to_key(), &(hour(now), record));
+                self.save_if_it_fits(disk, id, &encode(&(hour(now), record)));
             }
             self.progress.through = Some(id);
         }
@@ -145,6 +146,17 @@ impl Records {
             (self.progress.from, self.progress.through) = (self.progress.to.clone(), None);
         }
         disk.save(Table::State, PROGRESS, &self.progress);
+    }
+
+    /// A small device's index has only what fits. A row that cannot be brought up to date must go.
+    fn save_if_it_fits(&mut self, disk: &mut dyn Disk, id: RecordId, row: &[u8]) {
+        if self.role == Role::Shelter || has_room_to_index(disk, row.len() as u64) {
+            return disk.put(Table::Records, &id.to_key(), row);
+        }
+        disk.delete(Table::Records, &id.to_key());
+        if self.early.contains(&id) && self.unknowable.insert(id) {
+            disk.save(Table::State, UNKNOWABLE, &self.unknowable);
+        }
     }
 
     /// Puts in a record that is exact as of the log's vector. Nothing may be left to fold.

@@ -175,6 +175,12 @@ pub(crate) struct Subscribe {
     pub inexact: Vec<RecordId>,
 }
 
+impl Subscribe {
+    pub fn records(&self) -> impl Iterator<Item = RecordId> {
+        self.exact.iter().chain(&self.inexact).copied()
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Query {
     /// Only bring my pocket up to date.

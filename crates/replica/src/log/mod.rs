@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::entry::{Chain, Entry, Handed, Proof, Write};
 pub(crate) use self::floor::Base;
-pub(crate) use self::slice::{Sealed, Slice, next_slice};
+pub(crate) use self::slice::{Sealed, Slice};
 use crate::roll::Fault;
 use crate::rows::{Rows, encode, number_in};
 use crate::vector::{Heads, Place, Span, Stream, Vector};
@@ -169,10 +169,6 @@ impl Log {
         self.items.values().filter(|item| !item.sealed).map(|item| item.span)
     }
 
-    pub fn loose_count(&self) -> usize {
-        self.loose.len()
-    }
-
     /// Adds a verified slice that the vector admits. Returns the updates that are new, in order.
     pub fn add_slice<'a>(
         &mut self,
@@ -231,7 +227,7 @@ impl Log {
 
     /// The streams that have loose entries.
     pub fn loose_streams(&self) -> BTreeSet<Stream> {
-        self.loose.values().map(|place| place.stream).collect()
+        self.loose_spans().map(|span| span.stream).collect()
     }
 
     /// Seals a stream's loose entries up to `through`. Returns each new slice's entries, whose bodies
@@ -244,16 +240,17 @@ impl Log {
 
         let (mut positions, mut entries, mut slices) = (&positions[..], entries, Vec::new());
         while !entries.is_empty() {
-            let rest = entries.split_off(next_slice(&entries));
+            let (count, bytes) = Slice::seal_next(&entries);
+            let rest = entries.split_off(count);
             let taken = positions.split_off(..entries.len()).unwrap_or_default();
-            self.replace_with_slice(disk, taken, &entries);
+            self.replace_with_slice(disk, taken, &entries, &bytes);
             slices.push(std::mem::replace(&mut entries, rest));
         }
         slices
     }
 
     /// The slice takes its first entry's position, which is after all that it needs and before all that needs it.
-    fn replace_with_slice(&mut self, disk: &mut dyn Disk, positions: &[Position], entries: &[Entry]) {
+    fn replace_with_slice(&mut self, disk: &mut dyn Disk, positions: &[Position], entries: &[Entry], bytes: &[u8]) {
         let mut merged: Option<Shelved> = None;
         for (position, entry) in positions.iter().zip(entries) {
             let key = position.to_be_bytes();
@@ -276,10 +273,10 @@ impl Log {
                 }
             }
         }
-        let (Some(mut shelved), bytes) = (merged, Slice::seal(entries)) else { return };
+        let Some(mut shelved) = merged else { return };
         let written = typical_time(entries.iter().map(|entry| &entry.write.update));
         shelved.item = Item { sealed: true, bytes: bytes.len() as u32, written, ..shelved.item };
-        disk.put(Table::Slices, &positions[0].to_be_bytes(), &bytes);
+        disk.put(Table::Slices, &positions[0].to_be_bytes(), bytes);
         disk.save(Table::Shelf, &positions[0].to_be_bytes(), &shelved);
         self.by_end.insert(Place { stream: shelved.item.span.stream, n: shelved.item.span.last }, positions[0]);
         self.items.insert(positions[0], shelved.item);

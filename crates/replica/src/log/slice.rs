@@ -11,6 +11,11 @@ use crate::roll::{Fault, Roll};
 use crate::rows::{decode, encode};
 use crate::vector::{Place, Span, Vector};
 
+/// Ordinary summaries stay far below this. Bulky ones are split, so that a nearly full device can take some.
+const MAX_SLICE_BYTES: usize = 64 << 10;
+/// About what an update adds to the shelf and to the index of names.
+const NAME_BYTES: usize = 48;
+
 /// A slice as it is stored and sent. It proves itself: no other slice is needed to verify it.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Sealed {
@@ -53,7 +58,7 @@ impl Runs {
 }
 
 /// How many of `entries`, which are of one stream and in order, go in the next slice.
-pub(crate) fn next_slice(entries: &[Entry]) -> usize {
+fn next_slice(entries: &[Entry]) -> usize {
     let mut weight = 0;
     let mut chains = BTreeMap::new();
     let mut chain = None;
@@ -71,8 +76,19 @@ pub(crate) fn next_slice(entries: &[Entry]) -> usize {
 }
 
 impl Slice {
-    /// `entries` are as `next_slice` chose them. Any device that holds them makes the same bytes.
-    pub fn seal(entries: &[Entry]) -> Vec<u8> {
+    /// Seals the first of `entries`, and says how many. Any device that holds them makes the same bytes.
+    pub fn seal_next(entries: &[Entry]) -> (usize, Vec<u8>) {
+        let mut count = next_slice(entries);
+        loop {
+            let bytes = Self::seal(&entries[..count]);
+            if bytes.len() <= MAX_SLICE_BYTES || count == 1 {
+                return (count, bytes);
+            }
+            count = (count * MAX_SLICE_BYTES / bytes.len() * 3 / 4).max(1);
+        }
+    }
+
+    fn seal(entries: &[Entry]) -> Vec<u8> {
         let (first, last) = (&entries[0], &entries[entries.len() - 1]);
         let (mut numbers, mut runs) = (Runs::default(), Vec::<Proof>::new());
         for Entry { write, .. } in entries {
@@ -119,10 +135,10 @@ impl Slice {
         })
     }
 
-    /// About what it takes to keep and index this slice, whose sealed form is `bytes`.
-    pub fn bytes_on_disk(&self, bytes: &[u8]) -> u64 {
-        let created = self.updates.iter().filter(|update| update.is_create());
-        (4 * bytes.len() + created.map(|update| update.weight() / 2).sum::<usize>()) as u64
+    /// About the most that taking it needs. Only a complete index must have room for all its records.
+    pub fn bytes_on_disk(&self, sealed: &[u8], complete: bool) -> u64 {
+        let creates = self.updates.iter().filter(|update| complete && update.is_create());
+        (sealed.len() + NAME_BYTES * self.updates.len() + creates.map(Update::weight).sum::<usize>()) as u64
     }
 
     /// Each update with its place's number.

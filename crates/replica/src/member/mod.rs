@@ -141,7 +141,7 @@ impl Replica {
     fn take_appointment(&mut self, keeper: bool) {
         self.keeper = keeper;
         self.upstream.into_iter().for_each(|hub| self.review_following(hub));
-        if !keeper && self.log.loose_count() > 0 {
+        if !keeper && self.log.loose_spans().next().is_some() {
             // The hub may be about to think again, and sealing alone would make slices that overlap its own.
             self.timers.set(Timer::Seal, self.now + Millis::minutes(1));
         }
@@ -151,7 +151,7 @@ impl Replica {
         if !self.has_pocket() || !refresh.updates.iter().all(|update| update.is_well_formed()) {
             return Err(Fault::Garbled);
         }
-        let updates: usize = refresh.updates.iter().map(|update| update.weight() / 2).sum();
+        let updates: usize = refresh.updates.iter().map(|update| update.weight()).sum();
         let bytes = updates + refresh.copies.iter().map(|copy| crate::rows::encode(copy).len()).sum::<usize>();
         // A pocket that cannot follow stays as it is, and the device shows nothing newer than it.
         self.subscribed &= self.has_room_to_refresh(bytes as u64);
@@ -181,7 +181,7 @@ impl Replica {
     }
 
     pub(crate) fn resubscribe(&mut self) {
-        let has_room = self.has_room_to_write(0);
+        let has_room = self.has_room_to_refresh(self.outbox.beyond_weight());
         match self.upstream {
             _ if self.subscribed => {}
             _ if !has_room => self.timers.set(Timer::Resubscribe, self.now + Millis::minutes(10)),

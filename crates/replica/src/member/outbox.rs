@@ -60,6 +60,7 @@ pub(crate) struct Outbox {
     writes: BTreeMap<UpdateId, Own>,
     /// Writes that this device's view of the valley does not include yet, in order. Reads lay them on top.
     beyond: VecDeque<Update>,
+    beyond_weight: u64,
     /// For the present hub, by number.
     unsent: BTreeMap<u64, UpdateId>,
     unanswered: BTreeSet<UpdateId>,
@@ -84,6 +85,7 @@ impl Outbox {
             let is_beyond = number >= outbox.pen.salvaged && !included.has(write.update.id);
             outbox.beyond.extend(is_beyond.then_some(write.update));
         });
+        outbox.beyond_weight = outbox.beyond().map(|update| update.weight() as u64).sum();
         outbox
     }
 
@@ -102,6 +104,7 @@ impl Outbox {
         disk.save(Table::State, PEN, &self.pen);
         self.chain = handed.write.head();
         self.unsent.insert(number, handed.write.update.id);
+        self.beyond_weight += handed.write.update.weight() as u64;
         self.beyond.push_back(handed.write.update);
     }
 
@@ -145,6 +148,10 @@ impl Outbox {
 
     pub fn writes_to(&self, record: RecordId) -> impl Iterator<Item = UpdateId> {
         self.writes.iter().filter(move |(_, own)| own.record == record).map(|(&id, _)| id)
+    }
+
+    pub fn beyond_weight(&self) -> u64 {
+        self.beyond_weight
     }
 
     pub fn beyond(&self) -> impl Iterator<Item = &Update> {
@@ -205,6 +212,7 @@ impl Outbox {
     /// The device's view has moved on to include these writes.
     pub fn note_included(&mut self, included: &Heads) {
         while let Some(update) = self.beyond.pop_front_if(|update| included.has(update.id)) {
+            self.beyond_weight -= update.weight() as u64;
             self.leaving.push(update.id);
         }
     }
