@@ -45,6 +45,14 @@ by the benchmark's generator.
 With 3 million names the index opens in 85 ms, takes 34 bytes a name on disk, and its slowest 1,000
 adds with their flush take 7 ms.
 
+Once, by hand, on the real store, with the same names, half of them guests, and 20 results a search. Memory is the
+whole process's, SQLite's cache included.
+
+| index | on disk | open | search, mean and p99 | memory after 1,000 searches |
+| --- | --- | --- | --- | --- |
+| a shelter's, 3 million mentions | 116 MB | 134 ms | 7.3 ms, 15.9 ms | 82 MB |
+| a handheld's, trimmed to 8 MB | 8 MB | 34 ms | 2.3 ms, 4.2 ms | 7 MB (14 MB after taking in 600,000) |
+
 ## What went wrong
 
 - The first try beat the baseline on FEBRL and lost to it on two sets of our own. Words are blind to a
