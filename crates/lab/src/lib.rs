@@ -6,6 +6,7 @@
 pub mod ageing;
 pub mod demo;
 pub mod device;
+pub mod drill;
 mod engine;
 mod error;
 pub mod field;

@@ -14,6 +14,7 @@ use floodline_node::Folder;
 use floodline_store::{Store, Syncing};
 use tempfile::TempDir;
 
+pub(crate) use self::files::bytes_in;
 use self::process::Process;
 pub use self::program::find_program;
 use crate::device::Device;

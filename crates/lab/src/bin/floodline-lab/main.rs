@@ -73,6 +73,9 @@ enum Command {
         /// The folder that `run` or `sim` wrote.
         result: PathBuf,
     },
+    /// Record real clients of plain processes on real machines, while you break those machines.
+    #[command(subcommand)]
+    Drill(floodline_lab::drill::Drill),
     /// Make one page that shows some results, side by side.
     Report {
         /// Result folders. Write `NAME=FOLDER` to name one. Those with one name make one line against load.
@@ -196,6 +199,7 @@ fn main() -> ExitCode {
             svg.iter().try_for_each(|folder| report.write_plots(folder))?;
             report.write_page(&out).inspect(|()| println!("wrote {}", out.display()))
         }),
+        Command::Drill(drill) => drill.run(),
         Command::Check { result } => return judged(checking::check(&result)),
         Command::Hostile(arguments) => return judged(checking::hostile(arguments)),
         Command::Story { file, real: true, site } => {
