@@ -33,6 +33,8 @@ pub enum Purpose {
 struct Ledger {
     budget: u64,
     database: u64,
+    /// How much of that is surely on the drive. A write that the drive refused has been counted, but is not there.
+    synced: u64,
     /// The length that the database will have once the log is folded into it, which must never be refused.
     promised: u64,
     journal: u64,
@@ -40,7 +42,7 @@ struct Ledger {
 
 impl Files {
     pub fn new(budget: u64, page_size: u64, syncing: Syncing, checks_pages: bool) -> Arc<Self> {
-        let ledger = Mutex::new(Ledger { budget, database: 0, promised: 0, journal: 0 });
+        let ledger = Mutex::new(Ledger { budget, database: 0, synced: 0, promised: 0, journal: 0 });
         Arc::new_cyclic(|itself| Self {
             page_size: page_size as usize,
             syncing,
@@ -60,14 +62,17 @@ impl Files {
         fits
     }
 
+    /// As far as it is synced.
     pub fn database_length(&self) -> u64 {
-        self.ledger().database
+        let ledger = self.ledger();
+        ledger.synced.min(ledger.database)
     }
 
     pub fn open(&self, path: &Path, purpose: Purpose) -> io::Result<OpenFile> {
         let file = OpenOptions::new().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)?;
         let length = file.metadata()?.len();
         self.record(purpose, length);
+        self.record_synced(purpose, length);
         let held = (self.syncing == Syncing::Simulated).then(|| Held { blocks: BTreeMap::new(), intact: length });
         let unsynced_name = (length == 0).then(|| path.to_owned());
         Ok(OpenFile { files: self.shared(), purpose, file, length, held, unsynced_name })
@@ -105,6 +110,12 @@ impl Files {
         match purpose {
             Purpose::Database => self.ledger().database = length,
             Purpose::Journal => self.ledger().journal = length,
+        }
+    }
+
+    fn record_synced(&self, purpose: Purpose, length: u64) {
+        if purpose == Purpose::Database {
+            self.ledger().synced = length;
         }
     }
 
@@ -198,6 +209,7 @@ impl OpenFile {
             Some(held) => held.release(&self.file, self.length)?,
             None => self.file.sync_data()?,
         }
+        self.files.record_synced(self.purpose, self.length);
         self.unsynced_name.take().map_or(Ok(()), |path| self.files.sync_name(&path))
     }
 

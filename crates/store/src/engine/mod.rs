@@ -208,7 +208,7 @@ impl Engine {
         Ok(self.length()?.saturating_sub(self.number("PRAGMA freelist_count")? * self.page_size))
     }
 
-    /// How long the database's file is at this moment, without what is still in the log.
+    /// How long the database's file surely is, without what is still in the log.
     pub fn file_length(&self) -> u64 {
         self.vfs.files().database_length()
     }
