@@ -35,7 +35,7 @@ the write when it was lost is still good. That would hide a wiped shelter that s
 the end only real copies count, and those of devices that nobody has declared lost.
 
 **Worlds are stories.** A hostile world is drawn as lines of text, and shrinking is just taking lines out. Most
-failures came down from about 400 lines to between 6 and 18, which can be read, and kept as tests.
+failures came down from about 250 lines to between 6 and 18, which can be read, and kept as tests.
 
 **Bugs are planted in a copy.** Hooks in the replica would clutter it and could reach a release. One patched build
 for each of 28 bugs would be slow. The script puts them all in one scratch copy, each behind a variable.

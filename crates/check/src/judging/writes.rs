@@ -62,8 +62,8 @@ impl<'h> Judge<'h> {
         standing.amnesiac = false;
         standing.bytes_written += u64::from(write.bytes);
         // A device that once showed a record, and has no copy now, can only answer "unavailable here": its edit
-        // alone would be an older version.
-        if write.kind.is_some() || origin.blind || sight.is_some() {
+        // alone would be an older version. One that has lost a disk cannot know what it once showed.
+        if write.kind.is_some() || (origin.blind && standing.disk_lost_at.is_none()) || sight.is_some() {
             standing.keeps.entry(write.record).or_insert(number);
         }
     }
