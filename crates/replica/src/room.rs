@@ -26,10 +26,10 @@ const LEAST_LOG_SHARE: u64 = 4;
 const LOW: u64 = 28;
 /// A device is full below the first of these, and until it is above the second again.
 const FULL: (u64, u64) = (22, 26);
-/// The shares of a small device's disk that what it could get again may take.
-const SLICES_SHARE: u64 = 22;
-const RECORDS_SHARE: u64 = 22;
-const NAMES_SHARE: u64 = 20;
+/// What a small device could get again, in the order in which it is given up: the most of the disk that each
+/// may take, and the least that it is squeezed to. Slices go last, because a vehicle that lacks one which this
+/// device has dropped can be given nothing that came after it, not even the camp's own news.
+const SHARES: [(Table, u64, u64); 3] = [(Table::Records, 14, 3), (Table::Names, 16, 4), (Table::Slices, 38, 0)];
 
 pub(crate) fn has_room_to_index(disk: &dyn Disk, bytes: u64) -> bool {
     disk.room() >= disk.capacity() / 100 * FREE_AFTER_SUMMARIES + bytes
@@ -124,28 +124,35 @@ impl Replica {
             return;
         }
         self.evict_parcels(low);
-        let (role, now) = (self.me.role, self.now);
-        let allowed = |replica: &Self, table, percent| {
-            // When the disk is low, a quarter at a time, so that a moment's need does not cost everything.
-            let (used, squeezed) = (replica.disk.bytes(table), !replica.leaves(FULL.1, 0));
-            let limit = if squeezed { used / 4 * 3 } else { u64::MAX }.min(replica.share(percent));
-            (used > limit).then_some(limit / 10 * 9)
-        };
-        if let Some(bytes) = allowed(self, Table::Slices, SLICES_SHARE).filter(|_| role != Role::Truck || low) {
-            // Members whose pockets are behind would have to be sent copies of everything once the floor passed them.
-            self.refresh_guests(true);
-            let end = self.log.prefix(bytes, |item| item.sealed, |item| self.is_safe_elsewhere(item.span, role));
-            self.index.fold_all(&mut *self.disk, &self.log, now);
-            self.log.drop_before(&mut *self.disk, end);
-        }
-        if let Some(bytes) = allowed(self, Table::Records, RECORDS_SHARE) {
-            let local = |id: floodline_record::RecordId| self.roll.camp_of(id.writer.device) == self.me.camp;
-            self.index.trim(&mut *self.disk, &self.log, bytes, local, now);
-        }
-        if let Some(bytes) = allowed(self, Table::Names, NAMES_SHARE) {
-            self.index.trim_names(&mut *self.disk, bytes);
+        for (table, most, least) in SHARES {
+            let (used, squeezed) = (self.disk.bytes(table), !self.leaves(FULL.1, 0));
+            let short = self.share(FULL.1 + 1).saturating_sub(self.disk.room());
+            let limit = if squeezed { self.share(least).max(used.saturating_sub(short)) } else { u64::MAX }
+                .min(self.share(most));
+            if used > limit {
+                self.shrink(table, limit / 10 * 9, low);
+            }
         }
         self.drop_relieved_waiting();
+    }
+
+    fn shrink(&mut self, table: Table, bytes: u64, low: bool) {
+        let role = self.me.role;
+        match table {
+            Table::Records => {
+                let local = |id: floodline_record::RecordId| self.roll.camp_of(id.writer.device) == self.me.camp;
+                self.index.trim(&mut *self.disk, &self.log, bytes, local, self.now);
+            }
+            Table::Names => self.index.trim_names(&mut *self.disk, bytes),
+            _ if role == Role::Truck && !low => {}
+            _ => {
+                // Members whose pockets are behind would have to be sent copies of everything once the floor passed them.
+                self.refresh_guests(true);
+                let end = self.log.prefix(bytes, |item| item.sealed, |item| self.is_safe_elsewhere(item.span, role));
+                self.index.fold_all(&mut *self.disk, &self.log, self.now);
+                self.log.drop_before(&mut *self.disk, end);
+            }
+        }
     }
 
     /// A keeper holds on to its camp's bodies while it has room, so that the camp can read them. A vehicle

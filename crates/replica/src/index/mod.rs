@@ -45,7 +45,7 @@ impl Index {
     pub fn open(disk: &dyn Disk, log: &mut Log, role: Role, device: DeviceId) -> Self {
         let (records, recent) = Records::open(disk, log, role, device);
         let mut index = Self { role, records, names: NameIndex::open(disk) };
-        recent.iter().for_each(|update| index.gather(log, update));
+        recent.iter().for_each(|update| index.gather(disk, log, update));
         index
     }
 
@@ -53,18 +53,26 @@ impl Index {
         self.role == Role::Shelter
     }
 
-    fn gather(&mut self, log: &Log, update: &Update) {
-        self.records.gather(log, update);
+    fn gather(&mut self, disk: &dyn Disk, log: &Log, update: &Update) {
+        let record = update.record();
+        // A guest who moves bed is named again. A handheld has no room for that, and an old guest is not news.
+        let is_stale = |field: &str, name: &str| {
+            self.role == Role::Handheld
+                && field != "name"
+                && !update.replaces.is_empty()
+                && self.records.get(disk, record).is_none_or(|roster| roster.names_in(field).any(|old| old == name))
+        };
         if !self.role.is_vehicle() {
-            for (field, name) in update.names() {
-                self.names.add(Mention { record: update.record(), field: field.into(), name });
+            for (field, name) in update.names().filter(|(field, name)| !is_stale(field, name)) {
+                self.names.add(Mention { record, field: field.into(), name });
             }
         }
+        self.records.gather(log, update);
     }
 
     /// `updates` are all that the log has gained since the last call.
     pub fn merge(&mut self, disk: &mut dyn Disk, log: &Log, updates: &[&Update], now: Millis) {
-        updates.iter().for_each(|update| self.gather(log, update));
+        updates.iter().for_each(|update| self.gather(disk, log, update));
         if self.records.backlog() > if self.is_complete() { MAX_BACKLOG.0 } else { MAX_BACKLOG.1 } {
             self.fold_all(disk, log, now);
         }

@@ -15,8 +15,8 @@ use crate::rows::{Rows, number_in};
 use crate::vector::{Heads, Stream, Vector};
 
 const CUT: &[u8] = b"pocket";
-/// A longer list of names is thrown away now and then, stale ones and all.
-const MAX_LISTED_NAMES: usize = 8192;
+/// The list of names is thrown away once it has doubled, and grown by this many, since most may be stale.
+const MAX_STALE_NAMES: usize = 1024;
 const MAX_JOURNAL_BYTES: u64 = 48 << 10;
 
 /// How much of a record's past the pocket's copy has.
@@ -58,8 +58,8 @@ pub(crate) struct Pocket {
     /// Records whose bodies may include some that are no longer needed.
     unswept: BTreeSet<RecordId>,
     pages: u64,
-    /// Every name that the records have had since a search first needed them.
-    names: Option<NameList>,
+    /// Every name that the records have had since a search first needed them, and how many there were then.
+    names: Option<(NameList, usize)>,
 }
 
 fn body_key(record: RecordId, id: UpdateId) -> Vec<u8> {
@@ -101,7 +101,7 @@ impl Pocket {
         (self.cut.frontier, self.cut.witnesses) = (refresh.frontier, refresh.witnesses);
         self.cut.heads.merge(&refresh.heads);
         for update in refresh.updates {
-            self.names.iter_mut().for_each(|names| list(names, update.record(), update.names()));
+            self.names.iter_mut().for_each(|(names, _)| list(names, update.record(), update.names()));
             self.unfolded.entry(update.record()).or_default().push(update);
         }
         for id in replaced {
@@ -131,7 +131,7 @@ impl Pocket {
 
     /// Starts keeping a record that is not yet kept.
     pub fn keep(&mut self, disk: &mut dyn Disk, id: RecordId, grip: Grip, record: &Record) {
-        self.names.iter_mut().for_each(|names| list(names, id, record.names()));
+        self.names.iter_mut().for_each(|(names, _)| list(names, id, record.names()));
         disk.save(Table::Pocket, &id.to_key(), &(grip, record));
         self.kept.insert(id, grip);
     }
@@ -179,9 +179,10 @@ impl Pocket {
             for (id, record) in self.records().filter_map(|id| Some((id, self.get(disk, id)?))) {
                 list(&mut names, id, record.names());
             }
-            names
+            let count = names.count();
+            (names, count)
         });
-        self.names.insert(names).search(query)
+        self.names.insert(names).0.search(query)
     }
 
     /// Folds the journal in, if it has grown long. `is_beyond` tells own writes that the cut does not include yet.
@@ -208,7 +209,7 @@ impl Pocket {
                 }
             }
         }
-        self.names.take_if(|names| names.count() > MAX_LISTED_NAMES);
+        self.names.take_if(|(names, built_with)| names.count() > 2 * *built_with + MAX_STALE_NAMES);
         self.unfolded.clear();
         self.unswept.clear();
         disk.save(Table::State, CUT, &self.cut);
