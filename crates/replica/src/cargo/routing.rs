@@ -43,7 +43,13 @@ impl Replica {
         let (luck, own_reach, setbacks) = (self.rng.next_u64(), self.scores.reach(self.now), self.board.setbacks());
         let Some(peer) = self.peer(id) else { return Vec::new() };
         let (theirs, mut lasting) = (self.board.holdings().get(&peer.device), Vec::new());
-        for (&lot, manifest) in &self.hold.parcels {
+        // Weighing a parcel is slow, and a shelter may hold ten thousand that are not yet lasting.
+        let only_keeps = self.hub.is_keeper(id) && !self.hub.is_carrier(id) && peer.role == Role::Handheld;
+        let only_native = only_keeps && self.roll.shelter_sites().len() >= COPIES;
+        let is_open = |lot, manifest: &Manifest| {
+            !(only_native && manifest.provenance != Provenance::Native) && !self.has_offered(id, Load::Parcel(lot))
+        };
+        for (&lot, manifest) in self.hold.parcels.iter().filter(|&(&lot, manifest)| is_open(lot, manifest)) {
             let known_lasting = manifest.lasting_at == Some(setbacks);
             if (known_lasting && lot.lane == Lane::Creates) || theirs.is_some_and(|theirs| theirs.covers(lot)) {
                 continue;

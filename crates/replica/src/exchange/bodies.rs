@@ -106,6 +106,10 @@ impl Replica {
         self.exchanges.values_mut().for_each(|exchange| exchange.loading.stale = true);
     }
 
+    pub(crate) fn has_offered(&self, id: LinkId, load: Load) -> bool {
+        self.exchanges.get(&id).is_some_and(|exchange| exchange.loading.offered.contains(&load))
+    }
+
     /// What a peer declined long ago, it may want now.
     pub(crate) fn offer_afresh(&mut self) {
         self.exchanges.values_mut().for_each(|exchange| exchange.loading.start_afresh());
@@ -167,7 +171,9 @@ impl Replica {
     }
 
     fn next_offers(&mut self, id: LinkId) -> Vec<Offer> {
-        let mut offers = self.offers_for(id);
+        // With plenty queued, only what somebody is waiting for is worth looking for.
+        let queued = self.exchanges[&id].loading.queued_bytes() >= OFFER_BYTES / 4;
+        let mut offers = if queued { self.answers_for(id) } else { self.offers_for(id) };
         let Some(Exchange { loading, .. }) = self.exchanges.get_mut(&id) else { return Vec::new() };
         offers.retain(|offer| !loading.offered.contains(&offer.load));
         let mut room = OFFER_BYTES.saturating_sub(loading.queued_bytes());
@@ -177,7 +183,7 @@ impl Replica {
             fits
         });
         let fit = fit.count();
-        loading.more = fit < offers.len();
+        loading.more = fit < offers.len() || queued;
         offers.truncate(fit);
         offers
     }
@@ -280,7 +286,7 @@ impl Replica {
         }
         self.cargo_changed();
         self.review_wishes();
-        self.timers.set(Timer::MakeRoom, self.now + Millis::seconds(1));
+        self.timers.set(Timer::MakeRoom, self.now + Millis::seconds(if self.has_room_to_spare() { 60 } else { 5 }));
         Ok(true)
     }
 
