@@ -3,9 +3,9 @@
 ## The problem
 
 `valley` is 4,100 devices for 14 days, with 1.2 million writes. It has to run many times a day, replay exactly from a
-seed, and agree with a run on real processes. A step of one device costs about 90 µs in `creek` and 230 µs in `valley`,
+seed, and agree with a run on real processes. A step of one device costs about 90 µs in `creek` and 200 µs in `valley`,
 nearly all of it the replica's own work: signatures, searches, compression. `valley` takes 16.6 million steps, so one
-event loop would need over an hour.
+event loop would need about an hour.
 
 ## What we chose
 
@@ -34,7 +34,7 @@ have made yet. Waiting for it naively can deadlock, or depend on timing. So a cr
 camp that needs a fresh label from elsewhere waits out those 2 minutes in scenario time before it waits for the thread.
 The thread that it waits for is then always behind it, so the slowest camp can always move.
 
-**Rumours say when to look.** Asking 40 shelters about 600 probes whenever their logs grow would be hundreds of millions
+**Rumours say when to look.** Asking 40 shelters about 600 probes whenever their logs grow could come to hundreds of millions
 of reads. Each timed write also spreads as a bit, at infinite speed, and a shelter is asked only once the bit is there.
 That gives the physical limit for nothing: on `valley` it is 49.1 h at p95, as the benchmark's own scorer finds. It would
 also hide a leak, so the first look comes before any link has opened, and a write that is already there is counted as one.
@@ -74,5 +74,5 @@ frames between two network namespaces, and the devices are the plain ones of the
 | no loss | 0.75 s | 90.3% |
 | 1% loss | 0.72 s | 88.1% |
 
-The air was full from the third second, but for a few dips. IP and TCP headers, acknowledgements and bookkeeping took 5.5
+In the second run, the air was full from the third second, but for two dips. IP and TCP headers, acknowledgements and bookkeeping took 5.5
 to 6.3% of what was aired, and 8% with loss. The rest is the start: hearing a beacon, ARP, TCP's handshake and then ours.
