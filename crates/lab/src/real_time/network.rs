@@ -28,18 +28,21 @@ fn this_threads_namespace() -> std::io::Result<File> {
     File::open("/proc/thread-self/ns/net")
 }
 
+fn set_link(settings: &[&str]) -> std::io::Result<()> {
+    let done = Command::new("ip").args(["link", "set"]).args(settings).status()?.success();
+    if done { Ok(()) } else { Err(std::io::Error::other("`ip link` failed")) }
+}
+
 impl Network {
     pub fn new(host: u8) -> Result<Self, LabError> {
         let home = this_threads_namespace().map_err(unable)?;
         let make = move || -> std::io::Result<Self> {
             unshare(CloneFlags::CLONE_NEWNET)?;
-            if !Command::new("ip").args(["link", "set", "lo", "up"]).status()?.success() {
-                return Err(std::io::Error::other("`ip link` failed"));
-            }
+            set_link(&["lo", "up"])?;
             let builder =
                 DeviceBuilder::new().name("radio").layer(Layer::L2).ipv4(Ipv4Addr::new(10, 73, 0, host), 24, None);
             let radio = builder.build_sync()?;
-            radio.set_tx_queue_len(QUEUE_FRAMES)?;
+            set_link(&["radio", "txqueuelen", &QUEUE_FRAMES.to_string()])?;
             Ok(Self { namespace: this_threads_namespace()?, home, radio: Arc::new(radio) })
         };
         std::thread::spawn(make).join().expect("making a namespace does not panic").map_err(unable)
