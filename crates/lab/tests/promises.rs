@@ -53,6 +53,15 @@ stories! {
     wrong_clocks
 }
 
+/// Each of these once broke a promise. `journal/bugs.md` tells how.
+#[test]
+fn mended_bugs_stay_mended() {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stories/mended");
+    let files: Vec<_> = std::fs::read_dir(folder).unwrap().map(|file| file.unwrap().path()).collect();
+    assert!(!files.is_empty());
+    files.par_iter().for_each(|file| assert_ends_well(&std::fs::read_to_string(file).unwrap(), &Simulator::default()));
+}
+
 #[test]
 #[ignore = "takes a minute or two"]
 fn cut_off_camp_fills_64mb() {

@@ -15,17 +15,17 @@ use crate::{Millis, Replica};
 
 /// Percentages of the capacity that must stay free after taking each kind of thing.
 const FREE_AFTER_SPARE: u64 = 40;
-const FREE_AFTER_CARRY: u64 = 18;
-const FREE_AFTER_SUMMARIES: u64 = 14;
+const FREE_AFTER_CARRY: u64 = 22;
+const FREE_AFTER_SUMMARIES: u64 = 18;
 const FREE_AFTER_NOTICE: u64 = 8;
-const FREE_AFTER_OWN_WRITE: u64 = 4;
+const FREE_AFTER_OWN_WRITE: u64 = 3;
 const FREE_AFTER_REFRESH: u64 = 1;
 /// A log may take this much however full the disk is, or a device full of its own writes would never hear of others'.
 const LEAST_LOG_SHARE: u64 = 4;
 /// With less free, everything that is safe elsewhere is let go.
-const LOW: u64 = 28;
+const LOW: u64 = 30;
 /// A device is full below the first of these, and until it is above the second again.
-const FULL: (u64, u64) = (22, 26);
+const FULL: (u64, u64) = (25, 28);
 /// What a small device could get again, in the order in which it is given up: the most of the disk that each
 /// may take, and the least that it is squeezed to. Slices go last, because a vehicle that lacks one which this
 /// device has dropped can be given nothing that came after it, not even the camp's own news.
@@ -42,7 +42,7 @@ impl Replica {
 
     fn leaves(&self, percent: u64, bytes: u64) -> bool {
         // Own writes cannot leave the outbox until the pocket has had room for them.
-        let promised = if self.has_pocket() && percent > FREE_AFTER_REFRESH { self.outbox.beyond_weight() } else { 0 };
+        let promised = if self.has_pocket() && percent > FREE_AFTER_REFRESH { self.outbox.beyond_bytes() } else { 0 };
         self.disk.room() >= (self.share(percent) + promised).saturating_add(bytes)
     }
 

@@ -7,7 +7,8 @@ use super::glimpses::Shown;
 use crate::Replica;
 use crate::link::message::ToHub;
 use crate::log::{Handed, Write};
-use crate::member::{Grip, Retries};
+use crate::member::{Grip, Retries, pocket_bytes};
+use crate::rows::encode;
 
 impl Replica {
     pub(super) fn create(&mut self, Create { kind, about, fields, key }: Create) -> Result<Written, Refusal> {
@@ -54,7 +55,7 @@ impl Replica {
             _ => Refusal::Invalid(error.to_string()),
         })?;
         let write = Write::sign(&self.enrolment.secret, self.outbox.chain, update, body);
-        if !self.has_room_to_write(write.bytes() + write.update.weight() as u64 + 512) {
+        if !self.has_room_to_write(encode(&write).len() as u64 + pocket_bytes(&write.update) + 512) {
             self.tally.refused_writes += 1;
             return Err(Refusal::Full);
         }

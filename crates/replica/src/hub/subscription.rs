@@ -216,6 +216,7 @@ impl Replica {
         let Subscription::Live(feed) = &mut guest.subscription else { return };
         feed.lacking.extend(lacking);
         feed.lacking.retain(|record| !copies.contains_key(record));
+        feed.gathered.retain(|update| !copies.contains_key(&update.record()));
         feed.refreshed = self.now;
         let grown = self.log.vector().beyond(&feed.vector);
         let heads = self.log.heads().of(guest.device).beyond(&feed.heads);

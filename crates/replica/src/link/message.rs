@@ -255,7 +255,7 @@ pub(crate) struct Refresh {
     /// The entries for the member's own writes that have grown.
     pub heads: Heads,
     pub updates: Vec<Arc<Update>>,
-    /// Exact as of the later vector, `updates` included.
+    /// Exact as of the later vector.
     pub copies: Vec<(RecordId, Record)>,
 }
 

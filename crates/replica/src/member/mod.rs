@@ -7,7 +7,7 @@ use floodline_fleet::Role;
 use floodline_record::{Record, RecordId, UpdateId};
 
 pub(crate) use self::outbox::{Outbox, Retries};
-pub(crate) use self::pocket::{Cut, Grip, Pocket, list};
+pub(crate) use self::pocket::{Cut, Grip, Pocket, list, pocket_bytes};
 use crate::board::{Content, Topic};
 use crate::custody::Holders;
 use crate::holdings::Lot;
@@ -151,10 +151,10 @@ impl Replica {
         if !self.has_pocket() || !refresh.updates.iter().all(|update| update.is_well_formed()) {
             return Err(Fault::Garbled);
         }
-        let updates: usize = refresh.updates.iter().map(|update| update.weight()).sum();
-        let bytes = updates + refresh.copies.iter().map(|copy| crate::rows::encode(copy).len()).sum::<usize>();
+        let copies = refresh.copies.iter().map(|copy| crate::rows::encode(copy).len() as u64);
+        let bytes: u64 = refresh.updates.iter().map(|update| pocket_bytes(update)).chain(copies).sum();
         // A pocket that cannot follow stays as it is, and the device shows nothing newer than it.
-        self.subscribed &= self.has_room_to_refresh(bytes as u64);
+        self.subscribed &= self.has_room_to_refresh(bytes);
         if self.subscribed {
             if self.brings_only_own_writes(&refresh) {
                 // Its last write implies them, wherever they may have to be placed again.
@@ -181,7 +181,7 @@ impl Replica {
     }
 
     pub(crate) fn resubscribe(&mut self) {
-        let has_room = self.has_room_to_refresh(self.outbox.beyond_weight());
+        let has_room = self.has_room_to_refresh(self.outbox.beyond_bytes());
         match self.upstream {
             _ if self.subscribed => {}
             _ if !has_room => self.timers.set(Timer::Resubscribe, self.now + Millis::minutes(10)),

@@ -7,6 +7,7 @@ use floodline_disk::{Disk, Table};
 use floodline_record::{Body, RecordId, Timestamp, Update, UpdateId};
 use serde::{Deserialize, Serialize};
 
+use super::pocket_bytes;
 use crate::custody::Standing;
 use crate::holdings::Lane;
 use crate::link::message::Awaited;
@@ -60,7 +61,8 @@ pub(crate) struct Outbox {
     writes: BTreeMap<UpdateId, Own>,
     /// Writes that this device's view of the valley does not include yet, in order. Reads lay them on top.
     beyond: VecDeque<Update>,
-    beyond_weight: u64,
+    /// The room that those will take in the pocket.
+    beyond_bytes: u64,
     /// For the present hub, by number.
     unsent: BTreeMap<u64, UpdateId>,
     unanswered: BTreeSet<UpdateId>,
@@ -85,7 +87,7 @@ impl Outbox {
             let is_beyond = number >= outbox.pen.salvaged && !included.has(write.update.id);
             outbox.beyond.extend(is_beyond.then_some(write.update));
         });
-        outbox.beyond_weight = outbox.beyond().map(|update| update.weight() as u64).sum();
+        outbox.beyond_bytes = outbox.beyond().map(pocket_bytes).sum();
         outbox
     }
 
@@ -104,7 +106,7 @@ impl Outbox {
         disk.save(Table::State, PEN, &self.pen);
         self.chain = handed.write.head();
         self.unsent.insert(number, handed.write.update.id);
-        self.beyond_weight += handed.write.update.weight() as u64;
+        self.beyond_bytes += pocket_bytes(&handed.write.update);
         self.beyond.push_back(handed.write.update);
     }
 
@@ -150,8 +152,8 @@ impl Outbox {
         self.writes.iter().filter(move |(_, own)| own.record == record).map(|(&id, _)| id)
     }
 
-    pub fn beyond_weight(&self) -> u64 {
-        self.beyond_weight
+    pub fn beyond_bytes(&self) -> u64 {
+        self.beyond_bytes
     }
 
     pub fn beyond(&self) -> impl Iterator<Item = &Update> {
@@ -212,7 +214,7 @@ impl Outbox {
     /// The device's view has moved on to include these writes.
     pub fn note_included(&mut self, included: &Heads) {
         while let Some(update) = self.beyond.pop_front_if(|update| included.has(update.id)) {
-            self.beyond_weight -= update.weight() as u64;
+            self.beyond_bytes -= pocket_bytes(&update);
             self.leaving.push(update.id);
         }
     }

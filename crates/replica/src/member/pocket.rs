@@ -11,7 +11,7 @@ use floodline_record::{Body, DeviceId, Record, RecordId, Timestamp, Update, Upda
 use serde::{Deserialize, Serialize};
 
 use crate::link::message::{Refresh, Subscribe};
-use crate::rows::{Rows, number_in};
+use crate::rows::{Rows, encode, number_in};
 use crate::vector::{Heads, Stream, Vector};
 
 const CUT: &[u8] = b"pocket";
@@ -60,6 +60,11 @@ pub(crate) struct Pocket {
     pages: u64,
     /// Every name that the records have had since a search first needed them, and how many there were then.
     names: Option<(NameList, usize)>,
+}
+
+/// About the most that an update adds to a pocket.
+pub(crate) fn pocket_bytes(update: &Update) -> u64 {
+    (encode(update).len() + 16 * update.changes.len() + 64) as u64
 }
 
 fn body_key(record: RecordId, id: UpdateId) -> Vec<u8> {
