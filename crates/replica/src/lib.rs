@@ -300,6 +300,7 @@ impl Replica {
     fn ring(&mut self, timer: Timer) {
         match timer {
             Timer::Greeting(link) | Timer::Overflow(link) => self.drop_link(link, Fault::Overloaded),
+            Timer::Follow(link) => self.review_following(link),
             Timer::Duty => self.choose_duty(),
             Timer::Lag => self.review_past(),
             Timer::Muster => self.muster(),
@@ -340,6 +341,7 @@ impl Replica {
 
     fn tidy(&mut self) {
         self.review_forsaken();
+        self.seal_leftovers();
         self.refresh_guests(false);
         self.publish_holdings();
         self.review_wishes();

@@ -16,7 +16,7 @@ use crate::{Millis, Replica};
 /// Percentages of the capacity that must stay free after taking each kind of thing.
 const FREE_AFTER_SPARE: u64 = 40;
 const FREE_AFTER_CARRY: u64 = 22;
-const FREE_AFTER_SUMMARIES: u64 = 18;
+const FREE_AFTER_SUMMARIES: u64 = 14;
 const FREE_AFTER_NOTICE: u64 = 8;
 const FREE_AFTER_OWN_WRITE: u64 = 3;
 const FREE_AFTER_REFRESH: u64 = 1;
@@ -32,7 +32,7 @@ const FULL: (u64, u64) = (25, 28);
 const SHARES: [(Table, u64, u64); 3] = [(Table::Records, 14, 3), (Table::Names, 16, 4), (Table::Slices, 38, 0)];
 
 pub(crate) fn has_room_to_index(disk: &dyn Disk, bytes: u64) -> bool {
-    disk.room() >= disk.capacity() / 100 * FREE_AFTER_SUMMARIES + bytes
+    disk.room() >= disk.capacity() / 100 * FREE_AFTER_CARRY + bytes
 }
 
 impl Replica {

@@ -12,6 +12,8 @@ pub(crate) enum Timer {
     Overflow(LinkId),
     /// Think again about who is the hub, and whom to dial.
     Duty,
+    /// Think again about following this peer's log.
+    Follow(LinkId),
     /// A shelter that is behind may be unfit to be the hub, or fit again.
     Lag,
     Appoint,

@@ -108,7 +108,7 @@ impl Replica {
             return Some(Urgency::Custody);
         }
         if !homeless && !case.holders.is_custodied() && self.now - manifest.arrived >= SHORT_AFTER {
-            return Some(Urgency::Delivery);
+            return Some(if peer.role == Role::Handheld { Urgency::Spare } else { Urgency::Delivery });
         }
         if peer.role == Role::Shelter {
             let adds_a_site = self.roll.get(peer.device).is_some_and(|shelter| !sites.contains(&Site::of(shelter)));

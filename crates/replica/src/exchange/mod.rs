@@ -26,6 +26,9 @@ use crate::{LinkId, Millis, Replica};
 /// a few bodies go first. Otherwise an overloaded camp would never hear that it can let anything go.
 const MAX_STARVED_CONTACTS: u32 = 3;
 
+/// A vehicle gives the hub this long before it takes summaries from a member, which has mostly the same ones.
+const HUB_FIRST: Millis = Millis::seconds(10);
+
 pub(crate) struct Exchange {
     pub bond: Bond,
     shared: Shared,
@@ -96,6 +99,9 @@ impl Replica {
         self.exchanges.insert(id, exchange);
         let follow = self.should_follow(id).then(|| self.follow(id));
         self.send(id, Trade::Join { follow, versions: (!same_board).then_some(versions) });
+        if bond == Bond::Aside {
+            self.timers.set(Timer::Follow(id), self.now + HUB_FIRST);
+        }
         self.pass_on_waiting(id);
         if bond != Bond::Camp {
             self.hand_over_stuck(id);
@@ -107,6 +113,9 @@ impl Replica {
         match self.exchanges.get(&id).map(|exchange| exchange.bond) {
             Some(Bond::Far) => true,
             Some(Bond::Camp) => self.upstream != Some(id) || self.keeper,
+            Some(Bond::Aside) if self.me.role.is_vehicle() => {
+                self.links.get(&id).is_some_and(|link| self.now - link.opened >= HUB_FIRST)
+            }
             Some(Bond::Aside) => self.me.role == Role::Shelter,
             None => false,
         }

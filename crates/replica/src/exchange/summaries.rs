@@ -6,9 +6,11 @@
 use floodline_disk::Table;
 use floodline_fleet::Role;
 
+use crate::hub::LEAN_SEAL;
 use crate::link::message::{Bond, Follow, Load, Message, Trade};
 use crate::log::{Base, Entry, Position, Slice};
 use crate::roll::Fault;
+use crate::timers::Timer;
 use crate::vector::{Span, Vector};
 use crate::{LinkId, Millis, Replica};
 
@@ -26,6 +28,7 @@ pub(super) struct Feeding {
     from: Position,
     /// The log's version when nothing was found to send.
     idle_at: Option<u64>,
+    lean: bool,
     partial: Vec<(Span, u32)>,
 }
 
@@ -34,6 +37,7 @@ pub(super) struct Following {
     told: Vector,
     version: u64,
     may_skip: bool,
+    lean: bool,
 }
 
 impl Replica {
@@ -50,18 +54,26 @@ impl Replica {
             link.expect_long_messages();
         }
         let vector = self.log.vector();
-        exchange.following =
-            Some(Following { told: vector.clone(), version: self.log.version(), may_skip: at_most.is_some() });
+        exchange.following = Some(Following {
+            told: vector.clone(),
+            version: self.log.version(),
+            may_skip: at_most.is_some(),
+            lean: self.full,
+        });
         exchange.paused = false;
         let vector = (exchange.shared.vector.as_ref() != Some(vector)).then(|| vector.clone());
-        Follow { vector, partial: self.partials.slices(), at_most }
+        Follow { vector, partial: self.partials.slices(), at_most, lean: self.full }
     }
 
     /// Starts or stops following, as this device's duty and room now call for.
     pub(crate) fn review_following(&mut self, id: LinkId) {
         let should = self.should_follow(id);
         let Some(exchange) = self.exchanges.get_mut(&id) else { return };
-        if should && exchange.following.is_none() && !(exchange.paused && self.full) {
+        let is_due = match &exchange.following {
+            Some(following) => exchange.bond == Bond::Camp && following.lean != self.full,
+            None => !(exchange.paused && self.full),
+        };
+        if should && is_due {
             let follow = self.follow(id);
             self.send(id, Trade::Follow(follow));
         } else if !should && exchange.following.take().is_some() {
@@ -83,6 +95,9 @@ impl Replica {
         let mut sent = follow.vector.or_else(|| exchange.shared.vector.clone()).ok_or(Fault::OutOfTurn)?;
         self.note_confirmed(id, &sent)?;
         self.suspect_past(id, &sent);
+        if follow.lean && self.exchanges[&id].bond == Bond::Camp {
+            self.timers.set(Timer::Seal, self.now + LEAN_SEAL);
+        }
         if let Some(bytes) = follow.at_most {
             let end = self.log.prefix(
                 bytes,
@@ -99,7 +114,8 @@ impl Replica {
             }
         }
         if let Some(exchange) = self.exchanges.get_mut(&id) {
-            exchange.feeding = Some(Feeding { sent, from: 0, idle_at: None, partial: follow.partial });
+            exchange.feeding =
+                Some(Feeding { sent, from: 0, idle_at: None, lean: follow.lean, partial: follow.partial });
         }
         Ok(())
     }
@@ -128,6 +144,11 @@ impl Replica {
         }
     }
 
+    /// Whether the peer follows this log, and if so, whether it takes slices only.
+    pub(crate) fn follows_lean(&self, id: LinkId) -> Option<bool> {
+        self.exchanges.get(&id)?.feeding.as_ref().map(|feeding| feeding.lean)
+    }
+
     pub(crate) fn has_caught_up_with(&self, id: LinkId) -> bool {
         let exchange = self.exchanges.get(&id).filter(|exchange| exchange.peer_drained && exchange.following.is_some());
         exchange.is_some_and(|exchange| self.log.vector().covers(&exchange.confirmed))
@@ -144,7 +165,9 @@ impl Replica {
                 feeding.from = position;
             }
             if !feeding.sent.has(item.span) {
-                if (item.sealed || exchange.bond == Bond::Camp) && feeding.sent.admits(item.span, &item.needs) {
+                if (item.sealed || (exchange.bond == Bond::Camp && !feeding.lean))
+                    && feeding.sent.admits(item.span, &item.needs)
+                {
                     return Some(position);
                 }
                 passed_over = true;
@@ -186,7 +209,11 @@ impl Replica {
             return Ok(false);
         }
         let fits = if whole { self.has_room_to_carry(bytes) } else { self.has_room_for_summaries(bytes) };
-        if !fits {
+        if !fits && whole {
+            // What members are shown must still reach three disks, if only as summaries.
+            self.refuse_carry();
+            self.review_following(id);
+        } else if !fits {
             self.pause(id);
         }
         Ok(fits)

@@ -21,6 +21,8 @@ use crate::{Action, LinkId, Millis, Replica};
 const MAX_LOOSE_BYTES: u64 = 4 << 20;
 /// While a contact lasts, what is written meanwhile is sealed this often: at first, and once it proves to be a stay.
 const RESEAL: (Millis, Millis) = (Millis::seconds(12), Millis::seconds(60));
+/// And this soon, while the camp has to rely on a keeper that takes slices only.
+pub(crate) const LEAN_SEAL: Millis = Millis(500);
 /// The most waiting writes that are passed on when a link opens.
 const MAX_PASSED_BYTES: u64 = 2 << 20;
 
@@ -229,6 +231,9 @@ impl Replica {
         if self.disk.bytes(Table::Loose) > if self.is_sequencing() { limit } else { limit + limit / 2 } {
             self.timers.set(Timer::Seal, self.now);
         }
+        if self.hub.keepers.iter().any(|&keeper| self.follows_lean(keeper) == Some(true)) {
+            self.timers.set(Timer::Seal, self.now + LEAN_SEAL);
+        }
         let far = self.exchanges.iter().filter(|(_, exchange)| exchange.bond == Bond::Far);
         if let Some(opened) = far.filter_map(|(id, _)| self.links.get(id)).map(|link| link.opened).max() {
             self.timers
@@ -259,6 +264,14 @@ impl Replica {
             let through = Place { stream, n: self.log.vector().get(stream) };
             self.seal(through);
             self.hub.keepers.clone().into_iter().for_each(|keeper| self.send(keeper, Trade::Sealed(through)));
+        }
+    }
+
+    /// A member seals what its hub is not going to, such as entries from another camp that the hub had no room for.
+    pub(crate) fn seal_leftovers(&mut self) {
+        let Some(hub) = self.upstream.and_then(|hub| self.peer(hub)).map(|hub| hub.device) else { return };
+        for stream in self.log.loose_streams().into_iter().filter(|stream| stream.0.device != hub) {
+            self.seal(Place { stream, n: self.log.vector().get(stream) });
         }
     }
 

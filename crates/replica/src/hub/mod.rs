@@ -13,7 +13,7 @@ use floodline_record::{DeviceId, RecordId, UpdateId};
 
 use self::evidence::Ledger;
 pub(crate) use self::forsaking::Forsaken;
-pub(crate) use self::intake::Waiting;
+pub(crate) use self::intake::{LEAN_SEAL, Waiting};
 use self::keepers::Muster;
 use self::subscription::Subscription;
 use crate::custody::COPIES;
@@ -191,10 +191,10 @@ impl Replica {
         if self.hub.holding_back.is_empty() {
             return;
         }
-        let able = self
-            .hub
-            .neighbours()
-            .filter(|(id, guest)| !guest.full && guest.role != Role::Shelter && !self.hub.muster.stalled.contains(id));
+        let able = self.hub.neighbours().filter(|&(id, guest)| {
+            let has_room = !guest.full || self.follows_lean(id).is_some();
+            has_room && guest.role != Role::Shelter && !self.hub.muster.stalled.contains(&id)
+        });
         let needed = able.take(COPIES - 1).count();
         let confirmed: Vec<_> = self
             .hub

@@ -15,8 +15,10 @@ use crate::roll::Fault;
 use crate::vector::{Heads, Vector};
 use crate::{LinkId, Millis, Replica};
 
-/// An idle member is refreshed when this many updates have gathered for it, or at the hub's next tidying.
-const MAX_GATHERED: usize = 1024;
+/// A pocket that lacks more updates than this is sent copies instead.
+const MAX_REPLAYED: usize = 8192;
+/// An idle member is refreshed when this much has gathered for it, or at the hub's next tidying.
+const MAX_GATHERED_WEIGHT: usize = 128 << 10;
 /// One for which none have gathered is refreshed this seldom, only so that it stays above the floor.
 const IDLE_REFRESH: Millis = Millis::hours(6);
 const MAX_WATCHED: usize = 1 << 20;
@@ -38,6 +40,7 @@ pub(super) struct Feed {
     afresh: bool,
     refreshed: Millis,
     gathered: Vec<Arc<Update>>,
+    weight: usize,
     /// Records of which the member needs a copy.
     owed: BTreeSet<RecordId>,
     /// The same, but this device has none to give.
@@ -73,7 +76,7 @@ impl Replica {
                 feed.gathered = updates.into_iter().map(Arc::new).collect();
             }
             // Copies are the only way up from below the floor, and the shorter way from far behind.
-            if !has_updates || (feed.gathered.len() > 8 * MAX_GATHERED && self.index.is_complete()) {
+            if !has_updates || (feed.gathered.len() > MAX_REPLAYED && self.index.is_complete()) {
                 feed.owed = all;
                 feed.gathered.retain(|update| self.copy(update.record()).is_none());
             }
@@ -161,7 +164,8 @@ impl Replica {
                 if let Some(Subscription::Live(feed)) = self.hub.guests.get_mut(id).map(|guest| &mut guest.subscription)
                 {
                     feed.gathered.push(shared.get_or_insert_with(|| Arc::new(Update::clone(update))).clone());
-                    overflowing.extend((feed.gathered.len() >= MAX_GATHERED).then_some(*id));
+                    feed.weight += update.weight();
+                    overflowing.extend((feed.weight >= MAX_GATHERED_WEIGHT).then_some(*id));
                 }
             }
         }
@@ -217,7 +221,7 @@ impl Replica {
         feed.lacking.extend(lacking);
         feed.lacking.retain(|record| !copies.contains_key(record));
         feed.gathered.retain(|update| !copies.contains_key(&update.record()));
-        feed.refreshed = self.now;
+        (feed.refreshed, feed.weight) = (self.now, 0);
         let grown = self.log.vector().beyond(&feed.vector);
         let heads = self.log.heads().of(guest.device).beyond(&feed.heads);
         if grown.is_empty() && heads.is_empty() && copies.is_empty() && !feed.afresh {

@@ -96,6 +96,8 @@ pub(crate) struct Follow {
     pub partial: Vec<(Span, u32)>,
     /// Let me skip what is safe elsewhere, so as to be sent about this many bytes at most.
     pub at_most: Option<u64>,
+    /// I have no room for bodies, so send slices only.
+    pub lean: bool,
 }
 
 /// Something sent in pieces, which any later contact can finish.
