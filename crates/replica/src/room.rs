@@ -15,17 +15,17 @@ use crate::{Millis, Replica};
 
 /// Percentages of the capacity that must stay free after taking each kind of thing.
 const FREE_AFTER_SPARE: u64 = 40;
-const FREE_AFTER_CARRY: u64 = 22;
-const FREE_AFTER_SUMMARIES: u64 = 14;
+const FREE_AFTER_CARRY: u64 = 24;
+const FREE_AFTER_SUMMARIES: u64 = 18;
 const FREE_AFTER_NOTICE: u64 = 8;
 const FREE_AFTER_OWN_WRITE: u64 = 3;
 const FREE_AFTER_REFRESH: u64 = 1;
 /// A log may take this much however full the disk is, or a device full of its own writes would never hear of others'.
 const LEAST_LOG_SHARE: u64 = 4;
 /// With less free, everything that is safe elsewhere is let go.
-const LOW: u64 = 30;
+const LOW: u64 = 32;
 /// A device is full below the first of these, and until it is above the second again.
-const FULL: (u64, u64) = (25, 28);
+const FULL: (u64, u64) = (27, 30);
 /// What a small device could get again, in the order in which it is given up: the most of the disk that each
 /// may take, and the least that it is squeezed to. Slices go last, because a vehicle that lacks one which this
 /// device has dropped can be given nothing that came after it, not even the camp's own news.

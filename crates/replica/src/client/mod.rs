@@ -21,7 +21,7 @@ pub(crate) use self::status::Tally;
 use crate::custody::Standing;
 use crate::link::LOCAL;
 use crate::link::message::{Answer, Query, ToHub};
-use crate::member::Grip;
+use crate::member::{Grip, Pocket};
 use crate::roll::Rulings;
 use crate::timers::Timer;
 
@@ -50,6 +50,8 @@ struct Pending {
     request: Request,
     token: Option<Token>,
     deadline: Millis,
+    /// The hub was told not to send the record, since the pocket had it.
+    was_kept: Option<RecordId>,
 }
 
 impl Replica {
@@ -67,7 +69,9 @@ impl Replica {
         match admitted {
             Ok(token) => {
                 token.iter().for_each(|token| self.learn_from(token));
-                self.clients.pending.insert(number, Pending { request, token, deadline: self.now + PATIENCE });
+                self.clients
+                    .pending
+                    .insert(number, Pending { request, token, deadline: self.now + PATIENCE, was_kept: None });
                 self.pursue(number);
             }
             Err(refusal) => {
@@ -99,6 +103,9 @@ impl Replica {
         let unsure = !matches!(pending.request, Request::Status) && (behind || !self.clients.vouched_for);
         match (query.or(unsure.then_some(Query::Nothing)), self.upstream) {
             (Some(query), hub) if self.now < deadline && self.subscribed => {
+                let was_kept =
+                    if let Query::Read { record, kept_with: Some(_), .. } = query { Some(record) } else { None };
+                self.clients.pending.entry(number).and_modify(|pending| pending.was_kept = was_kept);
                 hub.into_iter().for_each(|hub| self.send(hub, ToHub::Query(number, query.clone())));
                 self.timers.set(Timer::Requests, deadline);
             }
@@ -147,6 +154,10 @@ impl Replica {
 
     pub(crate) fn take_reply(&mut self, number: u64, answer: Answer) {
         self.clients.vouched_for |= self.upstream != Some(LOCAL);
+        if self.clients.pending.get(&number).and_then(|pending| pending.was_kept).is_some_and(|id| !self.keeps(id)) {
+            // It has been released meanwhile.
+            return self.pursue(number);
+        }
         // An answer may be shown only if the refresh before it was taken.
         self.respond(number, if self.subscribed { answer } else { Answer::Nothing });
     }
@@ -214,10 +225,18 @@ impl Replica {
         if unsafe_write || self.outbox.beyond().any(|update| update.record() == record && self.has_pocket()) {
             return Err(Refusal::NotCustodied);
         }
-        if self.pocket.grip(record).is_some() {
+        let is_about_it = |id| {
+            self.own_copy(id)
+                .and_then(|copy| copy.origin?.about)
+                .is_some_and(|about| about.seen && about.record == record)
+        };
+        if self.pocket.records().any(is_about_it) {
+            // Its summary must stay visible for as long as that record is.
+            Pocket::drop_bodies(&mut *self.disk, record);
+        } else if self.pocket.grip(record).is_some() {
             self.shown.add(&mut *self.disk, record);
+            self.pocket.release(&mut *self.disk, record);
         }
-        self.pocket.release(&mut *self.disk, record);
         Ok(Reply::Done)
     }
 

@@ -144,7 +144,7 @@ impl Pocket {
     pub fn release(&mut self, disk: &mut dyn Disk, id: RecordId) {
         if self.kept.remove(&id).is_some() {
             disk.delete(Table::Pocket, &id.to_key());
-            disk.clear(Table::PocketBodies, &id.to_key());
+            Self::drop_bodies(disk, id);
             let (frontier, witnesses) = (self.cut.frontier.clone(), self.cut.witnesses.clone());
             let refresh = Refresh { frontier, witnesses, ..Refresh::default() };
             self.write_page(disk, Page { refresh, replaced: vec![id] });
@@ -219,6 +219,10 @@ impl Pocket {
         self.unswept.clear();
         disk.save(Table::State, CUT, &self.cut);
         (0..std::mem::take(&mut self.pages)).for_each(|page| disk.delete(Table::PocketJournal, &page.to_be_bytes()));
+    }
+
+    pub fn drop_bodies(disk: &mut dyn Disk, record: RecordId) {
+        disk.clear(Table::PocketBodies, &record.to_key());
     }
 
     pub fn put_body(disk: &mut dyn Disk, record: RecordId, id: UpdateId, body: &Body) {
