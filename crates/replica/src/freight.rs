@@ -211,7 +211,7 @@ impl Replica {
         if !self.log.retains(lot.span) || self.hold.held().covers(lot) {
             return Ok(Outcome::Had);
         }
-        if !self.has_room_for(Urgency::Spare, bytes.len() as u64) {
+        if !self.has_room_for(Urgency::Spare, bytes.len() as u64, 0) {
             return Ok(Outcome::NoRoom);
         }
         let bodies = Hold::verify(&*self.disk, &mut self.log, &self.roll, lot, bytes)?;

@@ -22,6 +22,7 @@ const FREE_AFTER_OWN_WRITE: u64 = 3;
 const FREE_AFTER_REFRESH: u64 = 1;
 /// A log may take this much however full the disk is, or a device full of its own writes would never hear of others'.
 const LEAST_LOG_SHARE: u64 = 4;
+const EMPTY_PARCEL_BYTES: u64 = 32;
 /// With less free, everything that is safe elsewhere is let go.
 const LOW: u64 = 32;
 /// A device is full below the first of these, and until it is above the second again.
@@ -55,8 +56,13 @@ impl Replica {
         self.leaves(percent, bytes)
     }
 
-    pub(crate) fn has_room_for(&mut self, urgency: Urgency, bytes: u64) -> bool {
-        if urgency >= Urgency::Spare { self.leaves(FREE_AFTER_SPARE, bytes) } else { self.has_room_to_carry(bytes) }
+    pub(crate) fn has_room_for(&mut self, urgency: Urgency, bytes: u64, promised: u64) -> bool {
+        match urgency {
+            // Without a lot's empty parcel, no receipt can be given for its updates that have no body.
+            _ if bytes <= EMPTY_PARCEL_BYTES => self.has_room_for_summaries(bytes),
+            Urgency::Spare | Urgency::Spread => self.leaves(FREE_AFTER_SPARE, bytes + promised),
+            _ => self.has_room_to_carry(bytes + promised),
+        }
     }
 
     pub(crate) fn has_room_to_carry(&mut self, bytes: u64) -> bool {

@@ -181,7 +181,11 @@ impl Replica {
     pub(crate) fn needs_a_vehicle(&self) -> bool {
         let homeless = |lot: &Lot| Holders::new(&self.roll, self.board.holders(*lot)).sites().is_empty();
         match self.me.role {
-            Role::Shelter => self.is_catching_up(),
+            // A handheld is its hub only while it is behind, and may have let go of what it lacks.
+            Role::Shelter => {
+                self.is_catching_up()
+                    || self.upstream.and_then(|hub| self.peer(hub)).is_some_and(|hub| hub.role == Role::Handheld)
+            }
             _ => (!self.keeper || self.full) && self.hold.parcels.keys().any(homeless),
         }
     }

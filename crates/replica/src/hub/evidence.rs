@@ -193,10 +193,27 @@ impl Replica {
                 {
                     let (holders, until) = self.holders_at(lane, first.1);
                     let (standing, witnesses) = (holders.standing(), holders.witnesses());
+                    // A writer's outbox counts too, once its log has all that the write depends on.
+                    let with_writer = |&(_, place, writer): &Key| {
+                        let log =
+                            if writer == LOCAL { self.log.vector() } else { &self.exchanges.get(&writer)?.confirmed };
+                        let devices = witnesses.iter().copied().chain([self.hub.guests.get(&writer)?.device]);
+                        log.has(place.into()).then(|| Holders::new(&self.roll, devices).standing())
+                    };
+                    let is_one_short = holders.count() == COPIES - 1 && !holders.sites().is_empty();
+                    let keys = self
+                        .hub
+                        .ledger
+                        .awaited
+                        .range(first..=last(until))
+                        .map(|(key, _)| key)
+                        .take_while(|_| is_one_short);
+                    let helped: BTreeMap<_, _> = keys.filter_map(|key| Some((*key, with_writer(key)?))).collect();
                     let mut settled = Vec::new();
                     for (&key @ (_, place, writer), (id, told)) in
                         self.hub.ledger.awaited.range_mut(first..=last(until))
                     {
+                        let standing = helped.get(&key).map_or(standing, |&helped| helped.min(Standing::Lasting));
                         if standing > *told {
                             *told = standing;
                             let (evidence, needed) = proofs.entry(writer).or_default();

@@ -9,7 +9,7 @@ use floodline_record::{Record, RecordId, UpdateId};
 pub(crate) use self::outbox::{Outbox, Retries};
 pub(crate) use self::pocket::{Cut, Grip, Pocket, list, pocket_bytes};
 use crate::board::{Content, Topic};
-use crate::custody::Holders;
+use crate::custody::{Holders, Standing};
 use crate::holdings::Lot;
 use crate::link::LOCAL;
 use crate::link::message::{Awaited, Evidence, Refresh, ToHub, ToMember, Trade};
@@ -224,7 +224,10 @@ impl Replica {
         for (id, place) in evidence.writes {
             let Some(lot) = self.outbox.get(id).map(|own| Lot { lane: own.lane, span: place.into() }) else { continue };
             let holders = pledges.iter().filter(|(_, holdings)| holdings.covers(lot)).map(|&(holder, _)| holder);
-            let standing = Holders::new(&self.roll, holders).standing();
+            // Its own copy counts if its log has the write's past, but never towards letting that copy go.
+            let own = self.log.vector().has(lot.span).then_some(self.me.device);
+            let with_own = Holders::new(&self.roll, holders.clone().chain(own)).standing().min(Standing::Lasting);
+            let standing = Holders::new(&self.roll, holders).standing().max(with_own);
             let included = if self.has_pocket() { &self.pocket.cut.heads } else { self.log.heads() };
             if self.outbox.advance(&mut *self.disk, id, standing, included) {
                 self.actions.push(Action::Staged { update: id, stage: standing.stage() });
