@@ -65,9 +65,9 @@ struct Author<'a> {
 }
 
 impl Recipe {
-    /// Only three camps have a laptop, so every body must cross the whole valley, and the quiet is ten days.
+    /// Only three camps have a laptop, so every body must cross the whole valley.
     pub fn walkers() -> Self {
-        Self { walkers: 2, end: Time::hours(288), ..Self::default() }
+        Self { walkers: 2, ..Self::default() }
     }
 
     pub fn scenario(&self, name: &str) -> Scenario {
