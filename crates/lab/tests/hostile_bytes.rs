@@ -49,7 +49,7 @@ fn real_rows() -> Vec<(Table, Vec<u8>)> {
     std::mem::take(&mut rows.0.lock().unwrap())
 }
 
-fn mutate(bytes: &mut Vec<u8>, rng: &mut ChaCha8Rng) {
+fn mutate(bytes: &mut [u8], rng: &mut ChaCha8Rng) {
     for _ in 0..rng.gen_range(1..4) {
         let at = rng.gen_range(0..bytes.len());
         match rng.gen_range(0..5) {

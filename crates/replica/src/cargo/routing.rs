@@ -47,7 +47,7 @@ impl Replica {
         let only_keeps = self.hub.is_keeper(id) && !self.hub.is_carrier(id) && peer.role == Role::Handheld;
         let only_native = only_keeps && self.roll.shelter_sites().len() >= COPIES;
         let is_open = |lot, manifest: &Manifest| {
-            !(only_native && manifest.provenance != Provenance::Native) && !self.has_offered(id, Load::Parcel(lot))
+            (!only_native || manifest.provenance == Provenance::Native) && !self.has_offered(id, Load::Parcel(lot))
         };
         for (&lot, manifest) in self.hold.parcels.iter().filter(|&(&lot, manifest)| is_open(lot, manifest)) {
             let known_lasting = manifest.lasting_at == Some(setbacks);
