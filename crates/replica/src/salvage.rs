@@ -23,8 +23,8 @@ const STRAY_PARCEL: &[u8] = b"stray parcel ";
 /// About this much is taken back in one poll, so that clients are served meanwhile.
 const BATCH_BYTES: usize = 256 << 10;
 const SCRUBBED: &[u8] = b"scrubbed ";
-/// Of each table at each tidying: more than any one row, and a gigabyte in four days.
-const SCRUB_BYTES: usize = 5 << 20;
+/// At each tidying: of slices and of parcels, which makes a gigabyte in four days, and of each other table.
+const SCRUB_BYTES: (usize, usize) = (5 << 20, 32 << 10);
 
 /// Makes a disk that has only some rows of [`crate::audit::HOLDING`] into one that a replica can open.
 /// It may be run again on its own result. The caller commits.
@@ -64,17 +64,16 @@ fn seal_loose(disk: &mut dyn Disk) {
     disk.clear(Table::Loose, &[]);
 }
 
-/// Reads some more of what is pledged, so that damage is found while there are other copies to repair it from.
+/// Reads some more of the disk, so that damage is found while there are other copies to repair it from.
 pub(crate) fn scrub(disk: &mut dyn Disk) {
-    for table in [Table::Slices, Table::Parcels] {
+    for table in Table::ALL {
+let most = if matches!(table, Table::Slices | Table::Parcels) { SCRUB_BYTES.0 } else { SCRUB_BYTES.1 };
         let key = [SCRUBBED, &[table as u8]].concat();
         let from = disk.get(Table::State, &key).unwrap_or_default();
         let (mut bytes, mut next) = (0, Vec::new());
         disk.scan(table, &from, &mut |key, value| {
-            bytes += value.len();
-            if bytes > SCRUB_BYTES {
-                next = key.to_vec();
-            }
+            if bytes > most { next = key.to_vec(); }
+bytes += key.len() + value.len();
             next.is_empty()
         });
         if next != from {

@@ -158,16 +158,21 @@ impl Replica {
                 self.timers.set(Timer::Roundup, self.now + ROUNDUP_DELAY)
             };
         }
-        let is_held = |lane, place: Place| {
-            let lot = Lot { lane, span: place.into() };
-            self.hold.held().covers(lot)
-                || (self.log.vector().has(lot.span) && self.guests_holding(lot).next().is_some())
-                || !self.holders_at(lane, place).0.sites().is_empty()
-        };
+let is_passing = |id: &LinkId| self.links.get(id).is_some_and(|link| self.now - link.opened < Millis::minutes(2));
+if self.full && self.has_contact() && self.exchanges.keys().any(is_passing) {
+// A vehicle may have placed some, and has yet to give its receipt.
+return self.timers.set(Timer::Roundup, self.now + ROUNDUP_DELAY);
+}
+// A full hub cannot make the camp's three copies, so for it any holder will do.
+let is_held = |lane, place: Place, told| {
+let (lot, (holders, _)) = (Lot { lane, span: place.into() }, self.holders_at(lane, place));
+let is_safe = if told == Standing::Saved { holders.is_custodied() } else { !holders.sites().is_empty() };
+let in_camp = self.hold.held().covers(lot) || (self.log.vector().has(lot.span) && self.guests_holding(lot).next().is_some());
+is_safe || in_camp || (self.full && holders.count() > 0)
+};
         let awaited = &self.hub.ledger.awaited;
         let mut unheld: BTreeMap<_, _> = awaited.iter().map(|(&(.., writer), &(id, _))| (id, writer)).collect();
-        for (&(lane, place, _), (id, _)) in awaited {
-            if is_held(lane, place) {
+        for (&(lane, place, _), (id, told)) in awaited { if is_held(lane, place, *told) {
                 unheld.remove(id);
             }
         }

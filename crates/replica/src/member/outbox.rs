@@ -66,7 +66,7 @@ pub(crate) struct Outbox {
     /// For the present hub, by number.
     unsent: BTreeMap<u64, UpdateId>,
     unanswered: BTreeSet<UpdateId>,
-    /// The numbers of the writes that no hub is known to have placed.
+    /// The numbers of the writes that no hub is known to have placed, or that must be placed again.
     unplaced: BTreeSet<u64>,
     /// Settled, and in the view, so their rows can go.
     leaving: Vec<UpdateId>,
@@ -188,13 +188,14 @@ impl Outbox {
     pub fn resend(&mut self, id: UpdateId) {
         self.unanswered.remove(&id);
         self.unsent.extend(self.writes.get(&id).map(|own| (own.number, id)));
+self.unplaced.extend(self.writes.get(&id).map(|own| own.number));
     }
 
     pub fn note_taken(&mut self, disk: &mut dyn Disk, id: UpdateId, place: Option<Place>) {
         self.unanswered.remove(&id);
-        if let Some(own) = self.writes.get_mut(&id).filter(|own| place.is_some() && own.mark.place != place) {
+        if let Some(own) = self.writes.get(&id).filter(|_| place.is_some()) { self.unplaced.remove(&own.number); }
+if let Some(own) = self.writes.get_mut(&id).filter(|own| place.is_some() && own.mark.place != place) {
             own.mark.place = place;
-            self.unplaced.remove(&own.number);
             disk.save(Table::State, &mark_key(own.number), &own.mark);
         }
     }

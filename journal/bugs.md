@@ -1,0 +1,76 @@
+# Bugs in the protocol
+
+The replica scored 1.000 on `creek` on its first day, and broke a promise in a quarter of the hostile worlds that had no fault
+at all. [How they were found](checking-the-promises.md) is told elsewhere. This is what was wrong. Stories are in
+`crates/lab/tests/stories/mended/`; each was cut down from a failing world, unless it says otherwise.
+
+## Wrong answers and lost data
+
+| symptom | cause | fix | story |
+| --- | --- | --- | --- |
+| A handheld showed the hub's copy, lost the hub, edited, and showed its edit alone | It did not remember what it had shown | A set of fingerprints on disk. Such a record is "unavailable here" until a hub sends a copy | `shown-then-edited-alone` |
+| The same after a wipe | The set went with the disk | The token counts its entries, so a new disk learns that it has forgotten | hostile worlds |
+| An edit just after a read did not replace what was read | Only one copy was remembered, and not if it had a subject or the pocket had moved | The last copies are *glimpses*. A stale one still says what an edit replaces | `edit-after-a-glimpse` |
+| A sighting was shown, and its subject was unavailable | The second read timed out; or the record was kept before its create came; or a release overtook a read | Subjects come with an answer, and with a late create. A subject is not released | `subject-on-a-slow-radio`, `create-after-keeping`, `released-during-a-read` |
+| A handheld called its own record unavailable | It skipped past the create while the pocket's copy was unconfirmed | Coming up from below the floor takes a copy of every record | `own-record-below-the-floor` |
+| A repair dropped intact slices and parcels | `salvage` kept only loose entries | They become *strays*, and are taken back when the log admits them | `salvage-keeps-slices` |
+| A repaired handheld showed an edit without its create | Salvaged writes were laid on an empty pocket | They are handed in, but shown only once placed, and new writes do not wait for them | `salvaged-edit-without-its-past` |
+| A shelter's own text was pending there | It has no pocket, and another shelter held the parcel | A body that leaves the outbox stays, unless the hold has it | `second-shelters-own-body` |
+| A count was pending though its device had set it | Too wide a rule for records with no create | Only a count with no value is pending | hostile worlds |
+| A full handheld stopped with a full disk | The index was folded with no look at the room | A row that does not fit is forgotten | `index-overruns-the-disk` |
+
+## Too few copies
+
+| symptom | cause | fix | story |
+| --- | --- | --- | --- |
+| With fewer than 3 shelters and vehicles, a write stayed on 2 disks | Handhelds took no foreign parcels, and their receipts never left the camp | After 8 hours they take a parcel that is short, and publish a receipt for such parcels only | `few-shelters` |
+| A wiped truck's copy was not made again | Only a shelter's loss reopened the question | With few shelters, any holder's does | `wiped-truck-was-the-third` |
+| A parcel rested 36 hours at each shelter | One patience for every carrier | 8 hours, for a carrier that can reach a new site | `parcel-rests-at-a-shelter` |
+| A newcomer's write reached the hub only | It arrived as a hub itself, so its parcel did not count as the camp's | What comes on foot for custody does | `written-on-the-way-in` |
+| A parked drone was not given the third copy | Only keepers were counted on | A camp that is short turns to any vehicle | `parked-drone-makes-three` |
+| A keeper that stalled was never replaced | Nothing watched it | The hub musters its keepers, and verifies their receipts | `hostile_peers` |
+| A cut-off camp was full after 2,240 writes of 60 KB | Each new hub and keeper took the whole backlog, and had it placed again | Every guest gives receipts, and the hub leaves alone what three have. Now 6,041 writes | `cut-off-camp-fills-64mb` |
+| Members were shown what was on one disk | A keeper with no room for bodies stopped following | It follows *lean*: slices only | hostile worlds |
+| A write stayed on 2 disks after its laptop lost power | The new hub took the laptop's receipt for enough | A write that is not yet custodied is handed in again | `laptop-goes-before-the-parcel` |
+| A damaged parcel was pledged for days | Nobody read it | Some of the disk is read through at each tidying | `damage-that-nobody-reads` |
+
+## Stalls
+
+| symptom | cause | fix | story |
+| --- | --- | --- | --- |
+| A revoked hub's camp never synced again | Vehicles refused the only device that could have told it | A vehicle's beacon names the hub that it shuns, and members fetch the ruling | `revoked-hub` |
+| A writer that moved was never told of custody | Its waiting write was dropped in silence when the old hub's entry turned up | It is told that place | `placed-as-the-writer-left` |
+| An entry was never sealed | Loose entries were listed by update, and one update can have two places | By place | `loose-twice` |
+| A full handheld's own write never left | Only its own full log could place it | It is handed to whoever passes | `full-and-alone` |
+| The same, once the hub that had placed it was lost | Only writes that never had a place were handed over | So is one that must be placed again | `full-and-bereaved` |
+| A small device stopped following for good | It asked four times a slice's size, and a slice could be 4 MB | The index yields instead, and slices are split at 64 KB | `bulky-slices` |
+| A lone device's writes waited for ever after a repair | Each needed the place of the one before, which only the damaged log had | A write needs the log's *basis*, which leaves out its own device's entries | `lone-shelter-damaged` |
+| One false vector left a shelter catching up for good, and a mere restart could refuse clients | Hearsay was taken for proof | Only its own signed receipt proves an old disk. Hearsay delays an answer by 3 seconds at most | `hostile_peers` |
+| A shelter stayed behind a handheld hub that had dropped what it lacked | The fix above took away its reason to meet vehicles | Under such a hub it always does | hostile worlds |
+| An offer of bodies overtook their summaries, and was declined | Offers are control messages, and slices are bulk | Offers wait for the summaries | `valley-1000 --faults` |
+
+Found by reading, with no test of their own: a fetch was forgotten when the hub changed; a writer with the only copy left was asked for it
+only on a new link; a refresh could outgrow a message; a chain of timers could hold up a poll.
+
+## Places that are lost for good
+
+A write names what it depends on by places in streams. If a hub and both keepers drown before a vehicle comes, the survivors' writes and
+pockets name places that no log has, and every later write waits behind them.
+
+- **Name updates, not places.** Exact, if every writer survives. But it costs up to 200 entries in each refresh and each write, and the drowned
+  devices' own writes still leave holes. Rejected.
+- **Give up after a time.** A long partition looks the same, so it would break the promise of order with no loss at all. Rejected.
+- **Witnesses (chosen).** A refresh says which devices had its log on disk. A hub gives up on a place once every witness is declared lost or is back without
+  it, no receipt speaks of it, and 24 hours and 4 drained contacts have passed; 7 days, if there were fewer than three witnesses. The story is
+  `hub-and-keepers-drown`, written by hand.
+
+This trades one thing. If a vehicle took those places before the flood and is not heard of for all that time, a write can be shown before
+an update that it depended on.
+
+## What is still so
+
+- Survivors of such a flood wait until somebody declares the witnesses lost.
+- With fewer than three shelters and vehicles, a handheld may never drop a summary. Once the log outgrows it, its own records go stale, and
+  a write that only full handhelds could receipt stays *saved*.
+- A salvaged slice behind a gap that nobody can refill stays a stray. Its updates are shown only if their writers still have them.
+- A shelter that edits another camp's record does not send for the rest of it.
