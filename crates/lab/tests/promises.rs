@@ -92,7 +92,7 @@ fn a_custodied_write_survives_any_two_losses_at_any_moment() {
              alone t0 t1
              wait 1m
              create h3 r0 sighting name=Ana_Ruiz text=~2000
-             wait 5s
+             wait 1s
              expect h3 custodied r0
              {}
              lose {a}

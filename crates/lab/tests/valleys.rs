@@ -92,7 +92,7 @@ fn a_report_shows_results_side_by_side_and_against_load() {
 
 #[test]
 fn walkers_alone_take_a_camps_writes_to_custody() {
-    let (summary, result) = play("sim", &Recipe::walkers().scenario("walkers"), &[]);
+    let (summary, result) = play("sim", &Recipe { walkers: 2, ..brook() }.scenario("walkers"), &[]);
     assert_everything_arrived(&summary, result.path());
 }
 

@@ -87,7 +87,7 @@ impl<'h> Judge<'h> {
 
     pub(super) fn refused_as_catching_up(&self, device: DeviceId, with_session: bool, verdict: &mut Verdict) {
         // A token may name what no longer exists, and no device can know that. Only the person can give it up.
-        let hopeless = with_session && self.holders.news_was_lost;
+        let hopeless = with_session && self.standing(device).token_may_be_hopeless;
         let overdue =
             !hopeless && self.shelters.iter().any(|shelter| *shelter != device && self.are_connected(device, *shelter));
         let lost_at = self.standing(device).disk_lost_at;

@@ -47,8 +47,6 @@ enum Claim {
 pub struct Holders {
     pub holds: Vec<Vec<Hold>>,
     pub stages: Vec<Stage>,
-    /// A disk was lost with a write on it that had reached no other device, unless its own writer.
-    pub news_was_lost: bool,
     claims: Vec<(WriteNo, Claim)>,
     /// Writes whose two minutes are running, oldest first.
     spreading: VecDeque<WriteNo>,
@@ -60,7 +58,6 @@ impl Holders {
         Self {
             holds: vec![Vec::new(); writes],
             stages: vec![Stage::Saved; writes],
-            news_was_lost: false,
             claims: Vec::new(),
             spreading: VecDeque::new(),
         }
@@ -71,12 +68,16 @@ impl Holders {
         self.spreading.push_back(number);
     }
 
-    pub fn lose(&mut self, ledger: &Ledger, device: DeviceId) {
-        for (holds, entry) in self.holds.iter().zip(&ledger.entries) {
+    /// It has a write that has reached no other device, unless its own writer.
+    pub fn has_untold_news(&self, ledger: &Ledger, device: DeviceId) -> bool {
+        self.holds.iter().zip(&ledger.entries).any(|(holds, entry)| {
             let mut knowers = holds.iter().filter(|hold| hold.has_summary()).map(|hold| hold.device);
-            self.news_was_lost |= knowers.clone().any(|knower| knower == device)
-                && knowers.all(|knower| knower == device || knower == entry.device);
-        }
+            knowers.clone().any(|knower| knower == device)
+                && knowers.all(|knower| knower == device || knower == entry.device)
+        })
+    }
+
+    pub fn lose(&mut self, device: DeviceId) {
         for hold in self.holds.iter_mut().flatten().filter(|hold| hold.device == device) {
             hold.lost |= hold.is_whole();
             hold.rows = [0; 3];

@@ -22,7 +22,7 @@ pub struct Origin {
     pub blind: bool,
     /// It had been shown the record that this one is about.
     pub knew_subject: bool,
-    /// And it still had a copy of that.
+    /// And it still had a copy of that: it had just shown it, or nothing has befallen anyone since it did.
     pub had_subject: bool,
 }
 
@@ -40,7 +40,7 @@ impl<'h> Judge<'h> {
             had_subject: write
                 .about
                 .and_then(|subject| self.sights.last(device, subject))
-                .is_some_and(|sight| self.is_fresh(sight)),
+                .is_some_and(|sight| self.is_fresh(sight) || (!sight.withdrawn && self.last_upset < sight.at)),
         };
         self.origins[number] = origin;
 
