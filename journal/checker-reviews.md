@@ -1,0 +1,42 @@
+# Changes to the fault tests, reviewed
+
+When a fault test fails, the system is what gets fixed. If the test itself is wrong, it is replaced by one as strict,
+and the author may not approve that. Each change below was reviewed by someone who did not write the change, from
+its diff and against the promises. Two questions were asked: was the old test wrong, and is the new one as strict?
+
+## Undone or tightened
+
+| change | was the old test wrong? | what was done |
+| --- | --- | --- |
+| The walkers' valley got 10 quiet days in place of 4 (`valleys.rs`, `hosts.rs`) | **No.** It had caught a real bug: a shelter sat on a parcel for 36 hours at each hop. More time only hid that | Undone. With that bug mended, both tests pass on their first scenarios |
+| `Running`: a token that may name what is gone excuses "catching up" in the end | Yes. No device can know that such a token is hopeless | **Too wide:** one write lost anywhere excused every device. Now only the device that lost it, and its camp. A refusal with no token was, and is, a violation |
+| `About`: a writer need not show a subject that it had already let go of | Only in part. The promise has no such exception | **Too wide:** it excused any writer that took over 10 seconds between reading the subject and writing, which is every person. Now there must also have been a fault or a move since, or an "unavailable here" |
+| Stories: `expect` takes 4 seconds | Yes. A fault on the next line struck before any answer could come | It also put off the earliest loss in `a_custodied_write_survives_any_two_losses_at_any_moment` from 5 seconds after the write to 9. That is 5 again, and the mark is now due in 1 |
+
+The two narrower excuses raised no new complaint in 1,000 hostile worlds.
+
+## Kept, as exceptions to a promise
+
+These are not corrections of the checker. They are places where a handheld gives less than was asked, because "see your
+own writes" and "never move backward" cannot both be kept with no copy. [The promises](../docs/promises.md) list them.
+
+| change | verdict |
+| --- | --- |
+| `About`, as tightened above | The handheld shows its own sighting, and says that the subject is unavailable here |
+| `OwnWrites`: a device that has lost its disk may say "unavailable here" of a record that it then edits with no copy | The alternative could be an older version, so this is the safe side. It is weaker than before, and lasts for the rest of the run. The edit must still reach every shelter |
+
+## Kept
+
+| change | was the old test wrong? | as strict? |
+| --- | --- | --- |
+| A count may be pending in a view that lacks its create | Yes. Any number shown there would be a guess | Yes. It must still show no value, and views with the create are held as before |
+| `power-cuts`: the cuts come 1 to 41 ms after the request, not 0 to 40 | Yes. It expected a write that was never acknowledged | Yes, for what is promised. Only the hostile worlds now cut before an answer |
+| `shelter-wiped`, `shelter-rolled-back`: the camp is paused | Yes. A shelter that has caught up from its keepers may answer | Stricter: the token alone must stop it. The hostile worlds lose disks with the camp awake |
+| `cut-off-camp-fills`: someone, not `h0`, refuses carry work | Yes. Nothing says which device is offered any | Yes. `Eviction` and `Cap` still hold for each |
+| Impostors: what two of them tell each other is not counted | Yes | Yes. The peer is tested against the real fleet's root, so the count can still rise, and the bound is 0 |
+| `ThreeDisks` on real processes: the others must still have room at the next census | Yes. It took disks for empty that had filled | Nearly. One that had room for the 2 minutes and filled later is missed there, but not in the simulator |
+| `OwnWrites`, `Coverage`: values written before a release need not be readable | Yes. That is what a release is for | Yes. Later writes are held again |
+| `Remade`, `Running`: a third holder is due only if a third device has room | Yes. A full buffer refuses carry work | As strict as `ThreeDisks`. Both excuse a device from half full, which is generous |
+| `OwnRoom`: the refused write's own size counts | Yes. It asked for room beyond the allowance | Yes |
+| A repaired handheld may say "catching up" first (`bad_input.rs`) | Yes. The promise demands that of a damaged disk | Stricter: any other refusal fails, and the first answer must have the exact text |
+| Harder hostile worlds; full pages of hits are held to their coverage | They were too lax | Stricter. Each seed now draws another world, so regressions rest on the stories in `stories/mended` |
