@@ -45,7 +45,7 @@ them: 2.3 million states over six fleets. It does not model ranges, parcels or l
 
 ## What it found
 
-Rates are in worlds out of 1,000, when first seen.
+[bugs.md](bugs.md) has the causes and the mends. Rates are in worlds out of 1,000, when first seen.
 
 | bug | found by | rate |
 | --- | --- | --- |
@@ -81,7 +81,8 @@ has no moves, no tight disks and at least four shelters, so it is no substitute 
   we knew. Filling them with bodies, and then with summaries, brought out the last eight bugs above.
 - `ignore-the-session` also went uncaught at first: a device was seldom asked for the same record just before and
   just after a rollback. Now it always is.
-- The cut-off camp passed with 4 MB disks, and failed with the real 64 MB.
+- The cut-off camp passed with 4 MB disks, and failed with the real 64 MB, twice. First it did not spread. Once
+  it did, it no longer drained: with 8 and 64 MB, though it did with 4 and 16.
 - Several checks asked for more than is promised, and were narrowed: values written before a release; a third copy
   when every other device is full; an answer to a token that names a write which no longer exists; the subject of
   a writer's own record, when it was already unavailable. On real processes, a neighbour's room was judged from a
