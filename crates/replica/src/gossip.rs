@@ -141,7 +141,7 @@ impl Replica {
         self.cargo_changed();
         if pin.0 != Topic::Asks {
             self.timers.set(Timer::Evidence, self.now + EVIDENCE_DELAY);
-            self.timers.set(Timer::MakeRoom, self.now + Millis::minutes(1));
+            self.timers.set(Timer::MakeRoom, self.now + if self.full { EVIDENCE_DELAY } else { Millis::minutes(1) });
         }
     }
 

@@ -120,6 +120,7 @@ impl Replica {
         if !self.full {
             self.exchanges.keys().copied().collect::<Vec<_>>().into_iter().for_each(|id| self.review_following(id));
             self.invite_refused();
+            self.invite_offers();
         }
     }
 

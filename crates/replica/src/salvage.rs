@@ -67,13 +67,15 @@ fn seal_loose(disk: &mut dyn Disk) {
 /// Reads some more of the disk, so that damage is found while there are other copies to repair it from.
 pub(crate) fn scrub(disk: &mut dyn Disk) {
     for table in Table::ALL {
-let most = if matches!(table, Table::Slices | Table::Parcels) { SCRUB_BYTES.0 } else { SCRUB_BYTES.1 };
+        let most = if matches!(table, Table::Slices | Table::Parcels) { SCRUB_BYTES.0 } else { SCRUB_BYTES.1 };
         let key = [SCRUBBED, &[table as u8]].concat();
         let from = disk.get(Table::State, &key).unwrap_or_default();
         let (mut bytes, mut next) = (0, Vec::new());
         disk.scan(table, &from, &mut |key, value| {
-            if bytes > most { next = key.to_vec(); }
-bytes += key.len() + value.len();
+            if bytes > most {
+                next = key.to_vec();
+            }
+            bytes += key.len() + value.len();
             next.is_empty()
         });
         if next != from {

@@ -151,6 +151,26 @@ impl Hold {
         }
     }
 
+    /// Pledges the updates of a lot that have no body, and so are whole in the log. Returns whether there were any.
+    pub fn stow_bodiless(&mut self, disk: &mut dyn Disk, log: &mut Log, lot: Lot, now: Millis) -> bool {
+        let (mut runs, mut is_open) = (Vec::<Span>::new(), false);
+        log.visit(disk, lot.span, |n, update| match (Lane::of(update) == lot.lane, &update.body, runs.last_mut()) {
+            (false, ..) => {}
+            (true, Some(_), _) => is_open = false,
+            (true, None, Some(run)) if is_open => run.last = n,
+            (true, None, _) => {
+                runs.push(Span { first: n, last: n, ..lot.span });
+                is_open = true;
+            }
+        });
+        runs.retain(|&span| !self.held.covers(Lot { span, ..lot }));
+        for &span in &runs {
+            let lot = Lot { span, ..lot };
+            self.stow(disk, lot, &encode(&Parcel::new(lot, &[])), &[], Provenance::Spare, now);
+        }
+        !runs.is_empty()
+    }
+
     /// Lets go of parcels that are safe elsewhere.
     pub fn evict(&mut self, disk: &mut dyn Disk, log: &Log, lots: &[Lot]) {
         let mut bodies = Vec::new();

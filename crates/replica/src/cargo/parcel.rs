@@ -48,7 +48,7 @@ impl Parcel {
         Self::wrap(Span { stream: first.stream, first: first.n, last: last.n }, &with_body.collect::<Vec<_>>())
     }
 
-    fn new(lot: Lot, bodies: &[(UpdateId, &Body)]) -> Self {
+    pub fn new(lot: Lot, bodies: &[(UpdateId, &Body)]) -> Self {
         let packed = match bodies {
             [] => Vec::new(),
             _ => zstd::bulk::compress(&encode(bodies), LEVEL).expect("compressing in memory cannot fail"),

@@ -98,22 +98,18 @@ impl Shown {
 impl Replica {
     /// The copies in a hub's answer, of records that the pocket does not keep.
     pub(super) fn glimpses_in(&self, asked: Option<RecordId>, answer: &Answer) -> Vec<Glimpse> {
-        let now = Some(self.pocket.cut.vector.total());
-        let copies: Vec<_> = match answer {
-            _ if !self.has_pocket() => Vec::new(),
-            Answer::Copy { record, subjects, .. } => {
-                let subjects = subjects.iter().map(|(id, subject)| (*id, subject));
-                subjects.chain(asked.zip(record.as_ref())).map(|(id, record)| (id, record, now)).collect()
-            }
-            Answer::Matches { matches, .. } => matches
-                .iter()
-                .filter_map(|found| Some((found.record, found.copy.as_ref()?, now.filter(|_| !found.abridged))))
-                .collect(),
-            Answer::Page { records, .. } => records.iter().map(|(id, record)| (*id, record, now)).collect(),
-            Answer::Nothing => Vec::new(),
-        };
-        let unkept = copies.into_iter().filter(|(id, ..)| !self.keeps(*id));
-        unkept.map(|(id, record, exact_at)| Glimpse { id, record: record.clone(), exact_at }).collect()
+        let now = self.pocket.cut.vector.total();
+        let unkept = answer.copies(asked).into_iter().filter(|(id, ..)| self.has_pocket() && !self.keeps(*id));
+        unkept
+            .map(|(id, record, whole)| Glimpse { id, record: record.clone(), exact_at: whole.then_some(now) })
+            .collect()
+    }
+
+    /// The pocket has moved on from the total `before`, and these records have not.
+    pub(crate) fn renew_glimpses(&mut self, before: u64, unchanged: &[RecordId]) {
+        let now = self.pocket.cut.vector.total();
+        let exact = self.clients.glimpses.0.iter_mut().filter(|glimpse| glimpse.exact_at == Some(before));
+        exact.filter(|glimpse| unchanged.contains(&glimpse.id)).for_each(|glimpse| glimpse.exact_at = Some(now));
     }
 
     pub(super) fn note_shown(&mut self, glimpses: Vec<Glimpse>, reply: &Reply) {

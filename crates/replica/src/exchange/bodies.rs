@@ -10,6 +10,7 @@ use floodline_fleet::Role;
 use super::Exchange;
 use super::pieces::Outgoing;
 use crate::cargo::{Hold, Provenance};
+use crate::custody::{COPIES, Holders};
 use crate::link::message::{Bond, Load, Message, Offer, Trade, Urgency};
 use crate::roll::Fault;
 use crate::rows::encode;
@@ -46,6 +47,8 @@ pub(super) struct Loading {
     /// The peer's offer, until it is answered, and whether it is early.
     their_offer: Option<(Vec<Offer>, bool)>,
     has_answered: bool,
+    /// The room that there was when a load was last refused.
+    refused_with: Option<u64>,
     expected: BTreeMap<Load, Offer>,
 }
 
@@ -69,6 +72,7 @@ impl Loading {
     pub fn start_afresh(&mut self) {
         if self.wanted.is_empty() {
             self.offered.clear();
+            self.more = true;
         }
         self.stale = true;
     }
@@ -222,8 +226,8 @@ impl Replica {
                 promised += u64::from(offer.bytes);
                 wanted.push((index as u16, self.partials.offset(offer.load, offer.bytes)));
                 expected.push((offer.load, offer));
-            } else if offer.urgency < Urgency::Spare {
-                self.tally.refused_carries += 1;
+            } else {
+                self.refuse_load(id, offer);
             }
         }
         if let Some(exchange) = self.exchanges.get_mut(&id) {
@@ -231,6 +235,37 @@ impl Replica {
             exchange.loading.has_answered |= !early;
         }
         self.send(id, Trade::Want(wanted));
+    }
+
+    fn refuse_load(&mut self, id: LinkId, offer: Offer) {
+        if offer.urgency < Urgency::Spare {
+            self.tally.refused_carries += 1;
+            let room = self.disk.room();
+            self.exchanges.entry(id).and_modify(|exchange| exchange.loading.refused_with = Some(room));
+        }
+        // In a small fleet, this device's log may be the only third copy that those updates can get.
+        if let Load::Parcel(lot) = offer.load
+            && self.roll.shelter_sites().len() < COPIES
+            && !Holders::new(&self.roll, self.board.holders(lot)).is_custodied()
+            && self.has_room_for_notice(0)
+            && self.hold.stow_bodiless(&mut *self.disk, &mut self.log, lot, self.now)
+        {
+            self.timers.set(Timer::PublishHoldings, self.now);
+        }
+    }
+
+    /// Room has been made, so what was refused may fit now.
+    pub(crate) fn invite_offers(&mut self) {
+        let room = self.disk.room();
+        for id in self.exchanges.keys().copied().collect::<Vec<_>>() {
+            if self
+                .exchanges
+                .get_mut(&id)
+                .is_some_and(|exchange| exchange.loading.refused_with.take_if(|then| *then < room).is_some())
+            {
+                self.send(id, Trade::OfferAfresh);
+            }
+        }
     }
 
     fn lacks(&self, load: Load) -> bool {

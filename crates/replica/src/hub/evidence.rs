@@ -104,12 +104,9 @@ impl Replica {
     /// Whether a handheld hub can do without a parcel: three guests have it, and one will take it to a vehicle itself.
     /// This is how a camp that fills up spreads what it holds.
     pub(crate) fn leaves_to_guests(&self, lot: Lot) -> bool {
-        let is_steady_keeper = |device| {
-            self.hub.keepers.iter().map(|id| &self.hub.guests[id]).any(|keeper| keeper.device == device && !keeper.full)
-        };
         self.me.role == Role::Handheld
             && self.guests_holding(lot).count() >= COPIES
-            && !self.guests_holding(lot).all(is_steady_keeper)
+            && !self.guests_holding(lot).all(|holder| self.hub.is_steady_keeper(holder))
     }
 
     /// The last place in this run's stream that a keeper has given a receipt for.
@@ -158,21 +155,24 @@ impl Replica {
                 self.timers.set(Timer::Roundup, self.now + ROUNDUP_DELAY)
             };
         }
-let is_passing = |id: &LinkId| self.links.get(id).is_some_and(|link| self.now - link.opened < Millis::minutes(2));
-if self.full && self.has_contact() && self.exchanges.keys().any(is_passing) {
-// A vehicle may have placed some, and has yet to give its receipt.
-return self.timers.set(Timer::Roundup, self.now + ROUNDUP_DELAY);
-}
-// A full hub cannot make the camp's three copies, so for it any holder will do.
-let is_held = |lane, place: Place, told| {
-let (lot, (holders, _)) = (Lot { lane, span: place.into() }, self.holders_at(lane, place));
-let is_safe = if told == Standing::Saved { holders.is_custodied() } else { !holders.sites().is_empty() };
-let in_camp = self.hold.held().covers(lot) || (self.log.vector().has(lot.span) && self.guests_holding(lot).next().is_some());
-is_safe || in_camp || (self.full && holders.count() > 0)
-};
+        let is_passing =
+            |id: &LinkId| self.links.get(id).is_some_and(|link| self.now - link.opened < Millis::minutes(2));
+        if self.full && self.has_contact() && self.exchanges.keys().any(is_passing) {
+            // A vehicle may have placed some, and has yet to give its receipt.
+            return self.timers.set(Timer::Roundup, self.now + ROUNDUP_DELAY);
+        }
+        // A full hub cannot make the camp's three copies, so for it any holder will do.
+        let is_held = |lane, place: Place, told| {
+            let (lot, (holders, _)) = (Lot { lane, span: place.into() }, self.holders_at(lane, place));
+            let is_safe = if told == Standing::Saved { holders.is_custodied() } else { !holders.sites().is_empty() };
+            let in_camp = self.hold.held().covers(lot)
+                || (self.log.vector().has(lot.span) && self.guests_holding(lot).next().is_some());
+            is_safe || in_camp || (self.full && holders.count() > 0)
+        };
         let awaited = &self.hub.ledger.awaited;
         let mut unheld: BTreeMap<_, _> = awaited.iter().map(|(&(.., writer), &(id, _))| (id, writer)).collect();
-        for (&(lane, place, _), (id, told)) in awaited { if is_held(lane, place, *told) {
+        for (&(lane, place, _), (id, told)) in awaited {
+            if is_held(lane, place, *told) {
                 unheld.remove(id);
             }
         }
@@ -198,28 +198,17 @@ is_safe || in_camp || (self.full && holders.count() > 0)
                 {
                     let (holders, until) = self.holders_at(lane, first.1);
                     let (standing, witnesses) = (holders.standing(), holders.witnesses());
-                    // A writer's outbox counts too, once its log has all that the write depends on.
-                    let with_writer = |&(_, place, writer): &Key| {
-                        let log =
-                            if writer == LOCAL { self.log.vector() } else { &self.exchanges.get(&writer)?.confirmed };
-                        let devices = witnesses.iter().copied().chain([self.hub.guests.get(&writer)?.device]);
-                        log.has(place.into()).then(|| Holders::new(&self.roll, devices).standing())
-                    };
-                    let is_one_short = holders.count() == COPIES - 1 && !holders.sites().is_empty();
-                    let keys = self
-                        .hub
-                        .ledger
-                        .awaited
-                        .range(first..=last(until))
-                        .map(|(key, _)| key)
-                        .take_while(|_| is_one_short);
-                    let helped: BTreeMap<_, _> = keys.filter_map(|key| Some((*key, with_writer(key)?))).collect();
+                    // Where the camp has had no room, the writer's own copy may make the third. That is for it to say.
+                    let is_one_short = holders.count() == COPIES - 1
+                        && !holders.sites().is_empty()
+                        && witnesses
+                            .iter()
+                            .any(|&witness| witness != self.me.device && !self.hub.is_steady_keeper(witness));
                     let mut settled = Vec::new();
                     for (&key @ (_, place, writer), (id, told)) in
                         self.hub.ledger.awaited.range_mut(first..=last(until))
                     {
-                        let standing = helped.get(&key).map_or(standing, |&helped| helped.min(Standing::Lasting));
-                        if standing > *told {
+                        if standing > *told || (is_one_short && *told == Standing::Saved) {
                             *told = standing;
                             let (evidence, needed) = proofs.entry(writer).or_default();
                             evidence.writes.push((*id, place));

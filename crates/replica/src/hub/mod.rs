@@ -35,6 +35,8 @@ pub(crate) struct Hub {
     guests: BTreeMap<LinkId, Guest>,
     keepers: BTreeSet<LinkId>,
     watchers: BTreeSet<(RecordId, LinkId)>,
+    /// Copies lately sent to be shown, for as long as they are up to date.
+    glimpsed: BTreeSet<(RecordId, LinkId)>,
     /// Guests with messages held back.
     holding_back: BTreeSet<LinkId>,
     /// Guests whose subscription waits for this log to catch up with their pocket.
@@ -91,6 +93,10 @@ impl Hub {
         self.keepers.contains(&id)
     }
 
+    fn is_steady_keeper(&self, device: DeviceId) -> bool {
+        self.keepers.iter().map(|id| &self.guests[id]).any(|keeper| keeper.device == device && !keeper.full)
+    }
+
     pub fn is_carrier(&self, id: LinkId) -> bool {
         self.is_keeper(id) && self.guests.get(&id).is_some_and(|guest| guest.walker)
     }
@@ -140,6 +146,7 @@ impl Replica {
     pub(crate) fn dismiss_guest(&mut self, id: LinkId) {
         let Some(guest) = self.hub.guests.remove(&id) else { return };
         self.hub.watchers.retain(|&(_, watcher)| watcher != id);
+        self.hub.glimpsed.retain(|&(_, reader)| reader != id);
         self.hub.holding_back.remove(&id);
         self.hub.parked.remove(&id);
         self.hub.ledger.forget(id, guest.device);

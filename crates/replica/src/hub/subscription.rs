@@ -3,7 +3,7 @@
 //! Every answer follows a refresh. So whatever a member shows of the hub's, the records in its own
 //! pocket are at least as new as that depends on, and it can go on showing them when it is alone.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use floodline_api::MAX_RESULTS;
@@ -21,6 +21,8 @@ const MAX_REPLAYED: usize = 8192;
 const MAX_GATHERED_WEIGHT: usize = 128 << 10;
 /// One for which none have gathered is refreshed this seldom, only so that it stays above the floor.
 const IDLE_REFRESH: Millis = Millis::hours(6);
+/// For this many copies and this long, refreshes say whether what a member was shown is still up to date.
+const GLIMPSES: (usize, Millis) = (16, Millis::minutes(1));
 const MAX_WATCHED: usize = 1 << 20;
 /// A page or a search's results stop short of this many bytes, so that they fit in a message.
 const MAX_ANSWER_BYTES: usize = 4 << 20;
@@ -41,6 +43,8 @@ pub(super) struct Feed {
     refreshed: Millis,
     gathered: Vec<Arc<Update>>,
     weight: usize,
+    /// The latest first, each with when it was sent.
+    glimpsed: VecDeque<(RecordId, Millis)>,
     /// Records of which the member needs a copy.
     owed: BTreeSet<RecordId>,
     /// The same, but this device has none to give.
@@ -160,6 +164,9 @@ impl Replica {
         let mut overflowing = BTreeSet::new();
         for update in updates {
             let (record, mut shared) = (update.record(), None);
+            while let Some(&stale) = self.hub.glimpsed.range((record, LinkId(0))..=(record, LinkId(u64::MAX))).next() {
+                self.hub.glimpsed.remove(&stale);
+            }
             for (_, id) in self.hub.watchers.range((record, LinkId(0))..=(record, LinkId(u64::MAX))) {
                 if let Some(Subscription::Live(feed)) = self.hub.guests.get_mut(id).map(|guest| &mut guest.subscription)
                 {
@@ -229,7 +236,11 @@ impl Replica {
         }
         feed.vector.merge(&grown);
         feed.heads.merge(&heads);
+        let recent =
+            feed.glimpsed.iter().take_while(|&&(_, sent)| self.now - sent < GLIMPSES.1).map(|&(record, _)| record);
+        let unchanged = recent.filter(|&record| self.hub.glimpsed.contains(&(record, id))).collect();
         let refresh = Refresh {
+            unchanged,
             grown: grown.iter().map(|(stream, n)| (stream, n, self.log.last_written(stream))).collect(),
             frontier: if id == LOCAL { self.log.basis() } else { self.log.frontier() }.clone(),
             witnesses: vec![self.me.device],
@@ -252,8 +263,24 @@ impl Replica {
         }
         self.refresh(id);
         let answer = self.answer(query);
+        self.note_glimpsed(id, query, &answer);
         self.tell(id, ToMember::Answer(number, answer));
         Ok(())
+    }
+
+    fn note_glimpsed(&mut self, id: LinkId, query: &Query, answer: &Answer) {
+        let Some(Subscription::Live(feed)) = self.hub.guests.get_mut(&id).map(|guest| &mut guest.subscription) else {
+            return;
+        };
+        let asked = if let Query::Read { record, .. } = *query { Some(record) } else { None };
+        for (record, ..) in answer.copies(asked).into_iter().take(GLIMPSES.0) {
+            feed.glimpsed.retain(|&(other, _)| other != record);
+            feed.glimpsed.push_front((record, self.now));
+            self.hub.glimpsed.insert((record, id));
+        }
+        for (record, _) in feed.glimpsed.split_off(feed.glimpsed.len().min(GLIMPSES.0)) {
+            self.hub.glimpsed.remove(&(record, id));
+        }
     }
 
     /// Answers from this device's own index.

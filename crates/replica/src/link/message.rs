@@ -220,6 +220,23 @@ pub(crate) enum Answer {
     },
 }
 
+impl Answer {
+    /// The records in it, each with whether it is the whole of the hub's copy. `asked` is the one that a read named.
+    pub fn copies(&self, asked: Option<RecordId>) -> Vec<(RecordId, &Record, bool)> {
+        match self {
+            Self::Copy { record, subjects, .. } => {
+                let subjects = subjects.iter().map(|(id, subject)| (*id, subject));
+                subjects.chain(asked.zip(record.as_ref())).map(|(id, record)| (id, record, true)).collect()
+            }
+            Self::Matches { matches, .. } => {
+                matches.iter().filter_map(|found| Some((found.record, found.copy.as_ref()?, !found.abridged))).collect()
+            }
+            Self::Page { records, .. } => records.iter().map(|(id, record)| (*id, record, true)).collect(),
+            Self::Nothing => Vec::new(),
+        }
+    }
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum ToMember {
     /// Whether you are one of the camp's keepers.
@@ -254,6 +271,8 @@ pub(crate) struct Refresh {
     pub witnesses: Vec<DeviceId>,
     /// The pocket's vector has places that are lost for good, and `grown` takes its place.
     pub afresh: bool,
+    /// Records that the member has lately been shown without keeping them, and that have had no update since.
+    pub unchanged: Vec<RecordId>,
     /// The entries for the member's own writes that have grown.
     pub heads: Heads,
     pub updates: Vec<Arc<Update>>,

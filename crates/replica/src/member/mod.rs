@@ -4,16 +4,16 @@ mod outbox;
 mod pocket;
 
 use floodline_fleet::Role;
-use floodline_record::{Record, RecordId, UpdateId};
+use floodline_record::{DeviceId, Record, RecordId, UpdateId};
 
 pub(crate) use self::outbox::{Outbox, Retries};
 pub(crate) use self::pocket::{Cut, Grip, Pocket, list, pocket_bytes};
 use crate::board::{Content, Topic};
-use crate::custody::{Holders, Standing};
+use crate::custody::{COPIES, Holders, Standing};
 use crate::holdings::Lot;
 use crate::link::LOCAL;
 use crate::link::message::{Awaited, Evidence, Refresh, ToHub, ToMember, Trade};
-use crate::log::Write;
+use crate::log::{Handed, Write};
 use crate::roll::Fault;
 use crate::timers::Timer;
 use crate::vector::{Heads, Place, Vector};
@@ -160,7 +160,9 @@ impl Replica {
                 // Its last write implies them, wherever they may have to be placed again.
                 refresh.frontier = self.pocket.cut.frontier.clone();
             }
+            let (before, unchanged) = (self.pocket.cut.vector.total(), std::mem::take(&mut refresh.unchanged));
             self.pocket.refresh(&mut *self.disk, refresh);
+            self.renew_glimpses(before, &unchanged);
             self.note_view_moved();
             let included = self.pocket.cut.heads.clone();
             let device = self.me.device;
@@ -224,8 +226,18 @@ impl Replica {
         for (id, place) in evidence.writes {
             let Some(lot) = self.outbox.get(id).map(|own| Lot { lane: own.lane, span: place.into() }) else { continue };
             let holders = pledges.iter().filter(|(_, holdings)| holdings.covers(lot)).map(|&(holder, _)| holder);
-            // Its own copy counts if its log has the write's past, but never towards letting that copy go.
-            let own = self.log.vector().has(lot.span).then_some(self.me.device);
+            // Its own copy counts if the write's past would outlive the other two, but never towards letting that copy go.
+            let outlives = |Handed { needs, witnesses, .. }| {
+                let is_third = |&witness: &DeviceId| {
+                    witness != self.me.device
+                        && !self.roll.is_lost(witness)
+                        && holders.clone().all(|holder| holder != witness)
+                };
+                self.log.vector().covers(&needs) || witnesses.iter().any(is_third)
+            };
+            let own = (holders.clone().count() == COPIES - 1
+                && self.outbox.handed(&*self.disk, id).is_some_and(outlives))
+            .then_some(self.me.device);
             let with_own = Holders::new(&self.roll, holders.clone().chain(own)).standing().min(Standing::Lasting);
             let standing = Holders::new(&self.roll, holders).standing().max(with_own);
             let included = if self.has_pocket() { &self.pocket.cut.heads } else { self.log.heads() };

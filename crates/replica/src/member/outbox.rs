@@ -132,7 +132,11 @@ impl Outbox {
     }
 
     pub fn body(&self, disk: &dyn Disk, id: UpdateId) -> Option<Body> {
-        Self::row(disk, self.get(id)?.number)?.write.body
+        self.handed(disk, id)?.write.body
+    }
+
+    pub fn handed(&self, disk: &dyn Disk, id: UpdateId) -> Option<Handed> {
+        Self::row(disk, self.get(id)?.number)
     }
 
     pub fn writes(&self) -> impl Iterator<Item = &Own> {
@@ -188,13 +192,15 @@ impl Outbox {
     pub fn resend(&mut self, id: UpdateId) {
         self.unanswered.remove(&id);
         self.unsent.extend(self.writes.get(&id).map(|own| (own.number, id)));
-self.unplaced.extend(self.writes.get(&id).map(|own| own.number));
+        self.unplaced.extend(self.writes.get(&id).map(|own| own.number));
     }
 
     pub fn note_taken(&mut self, disk: &mut dyn Disk, id: UpdateId, place: Option<Place>) {
         self.unanswered.remove(&id);
-        if let Some(own) = self.writes.get(&id).filter(|_| place.is_some()) { self.unplaced.remove(&own.number); }
-if let Some(own) = self.writes.get_mut(&id).filter(|own| place.is_some() && own.mark.place != place) {
+        if let Some(own) = self.writes.get(&id).filter(|_| place.is_some()) {
+            self.unplaced.remove(&own.number);
+        }
+        if let Some(own) = self.writes.get_mut(&id).filter(|own| place.is_some() && own.mark.place != place) {
             own.mark.place = place;
             disk.save(Table::State, &mark_key(own.number), &own.mark);
         }
