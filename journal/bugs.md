@@ -10,7 +10,7 @@ at all. [How they were found](checking-the-promises.md) is told elsewhere. This 
 | --- | --- | --- | --- |
 | A handheld showed the hub's copy, lost the hub, edited, and showed its edit alone | It did not remember what it had shown | A set of fingerprints on disk. Such a record is "unavailable here" until a hub sends a copy | `shown-then-edited-alone` |
 | The same after a wipe | The set went with the disk | The token counts its entries, so a new disk learns that it has forgotten | hostile worlds |
-| An edit just after a read did not replace what was read | Only one copy was remembered, and not if it had a subject or the pocket had moved | The last copies are *glimpses*. A stale one still says what an edit replaces | `edit-after-a-glimpse` |
+| An edit just after a read did not replace what was read | Only one copy was remembered, and not if it had a subject or the pocket had moved | The last copies are *glimpses*. The hub says which are still exact, and a stale one still says what an edit replaces | `edit-after-a-glimpse` |
 | A sighting was shown, and its subject was unavailable | The second read timed out; or the record was kept before its create came; or a release overtook a read | Subjects come with an answer, and with a late create. A subject is not released | `subject-on-a-slow-radio`, `create-after-keeping`, `released-during-a-read` |
 | A handheld called its own record unavailable | It skipped past the create while the pocket's copy was unconfirmed | Coming up from below the floor takes a copy of every record | `own-record-below-the-floor` |
 | A repair dropped intact slices and parcels | `salvage` kept only loose entries | They become *strays*, and are taken back when the log admits them | `salvage-keeps-slices` |
@@ -32,6 +32,7 @@ at all. [How they were found](checking-the-promises.md) is told elsewhere. This 
 | A cut-off camp was full after 2,240 writes of 60 KB | Each new hub and keeper took the whole backlog, and had it placed again | Every guest gives receipts, and the hub leaves alone what three have. Now 6,041 writes | `cut-off-camp-fills-64mb` |
 | Members were shown what was on one disk | A keeper with no room for bodies stopped following | It follows *lean*: slices only | hostile worlds |
 | A write stayed on 2 disks after its laptop lost power | The new hub took the laptop's receipt for enough | A write that is not yet custodied is handed in again | `laptop-goes-before-the-parcel` |
+| A keeper that had made room was not offered what it had refused | Offers were repeated only at a tidying | It asks for them | hostile worlds |
 | A damaged parcel was pledged for days | Nobody read it | Some of the disk is read through at each tidying | `damage-that-nobody-reads` |
 
 ## Stalls
@@ -43,6 +44,9 @@ at all. [How they were found](checking-the-promises.md) is told elsewhere. This 
 | An entry was never sealed | Loose entries were listed by update, and one update can have two places | By place | `loose-twice` |
 | A full handheld's own write never left | Only its own full log could place it | It is handed to whoever passes | `full-and-alone` |
 | The same, once the hub that had placed it was lost | Only writes that never had a place were handed over | So is one that must be placed again | `full-and-bereaved` |
+| A full camp never drained | The fix above: 19 members each put 512 KB of such writes ahead of everything, in every pass | They go last | `full-camp-drains` |
+| A full device never offered its parcels | Its peer said *drained* only at its next poll, and a device that takes nothing prompts none | It is said when the last of the backlog is sent | hostile worlds |
+| In a small, full fleet a write on 3 disks stayed *saved* | The writer's own copy never counted, nor a log's copy of an update with no body | The writer counts itself if the write's past would outlive the other two. A device that refuses a parcel pledges the bodiless updates in it | hostile worlds |
 | A small device stopped following for good | It asked four times a slice's size, and a slice could be 4 MB | The index yields instead, and slices are split at 64 KB | `bulky-slices` |
 | A lone device's writes waited for ever after a repair | Each needed the place of the one before, which only the damaged log had | A write needs the log's *basis*, which leaves out its own device's entries | `lone-shelter-damaged` |
 | One false vector left a shelter catching up for good, and a mere restart could refuse clients | Hearsay was taken for proof | Only its own signed receipt proves an old disk. Hearsay delays an answer by 3 seconds at most | `hostile_peers` |
@@ -71,6 +75,6 @@ an update that it depended on.
 
 - Survivors of such a flood wait until somebody declares the witnesses lost.
 - With fewer than three shelters and vehicles, a handheld may never drop a summary. Once the log outgrows it, its own records go stale, and
-  a write that only full handhelds could receipt stays *saved*.
+  its writes may stay *saved*: what they depend on is then on two disks only.
 - A salvaged slice behind a gap that nobody can refill stays a stray. Its updates are shown only if their writers still have them.
 - A shelter that edits another camp's record does not send for the rest of it.

@@ -8,6 +8,7 @@ use floodline_record::{Record, RecordId};
 use serde::{Deserialize, Serialize};
 
 use crate::Replica;
+use crate::hub::GLIMPSES;
 use crate::link::message::Answer;
 use crate::member::Grip;
 use crate::rows::{Rows, encode, fingerprint};
@@ -102,6 +103,19 @@ impl Replica {
         let unkept = answer.copies(asked).into_iter().filter(|(id, ..)| self.has_pocket() && !self.keeps(*id));
         unkept
             .map(|(id, record, whole)| Glimpse { id, record: record.clone(), exact_at: whole.then_some(now) })
+            .collect()
+    }
+
+    /// The last few glimpses that are exact.
+    pub(crate) fn glimpsed(&self) -> Vec<RecordId> {
+        let now = Some(self.pocket.cut.vector.total());
+        self.clients
+            .glimpses
+            .0
+            .iter()
+            .filter(|glimpse| glimpse.exact_at == now)
+            .take(GLIMPSES.0)
+            .map(|glimpse| glimpse.id)
             .collect()
     }
 

@@ -81,6 +81,10 @@ impl Loading {
         self.expected.remove(&load);
     }
 
+    pub fn has_nothing_to_send(&self) -> bool {
+        self.has_offered && self.unanswered.is_none() && self.wanted.is_empty() && !self.more
+    }
+
     pub fn is_early(&self) -> bool {
         !self.has_offered
     }

@@ -17,6 +17,7 @@ use self::summaries::{Feeding, Following};
 use crate::board::{Pin, Topic, Versions};
 use crate::link::Shared;
 use crate::link::message::{Bond, Message, Trade};
+use crate::member::Outbox;
 use crate::roll::Fault;
 use crate::timers::Timer;
 use crate::vector::Vector;
@@ -47,6 +48,8 @@ pub(crate) struct Exchange {
     peer_drained: bool,
     overdue: bool,
     loading: Loading,
+    /// The number from which this device's stuck writes are still to be handed over.
+    stuck_from: Option<u64>,
     outgoing: Option<Outgoing>,
     incoming: Option<Incoming>,
     /// Bytes of pieces that are not yet counted as useful or not.
@@ -56,6 +59,10 @@ pub(crate) struct Exchange {
 impl Exchange {
     pub fn is_drained(&self) -> bool {
         self.drained && self.peer_drained
+    }
+
+    fn has_stuck_due(&self) -> bool {
+        self.stuck_from.is_some() && self.is_drained() && self.loading.has_nothing_to_send()
     }
 }
 
@@ -92,6 +99,7 @@ impl Replica {
             peer_drained: false,
             overdue: bond == Bond::Far && self.starved_contacts >= MAX_STARVED_CONTACTS,
             loading: Loading::default(),
+            stuck_from: (bond != Bond::Camp && self.has_stuck_writes()).then_some(0),
             outgoing: None,
             incoming: None,
             uncharged: 0,
@@ -103,9 +111,7 @@ impl Replica {
             self.timers.set(Timer::Follow(id), self.now + HUB_FIRST);
         }
         self.pass_on_waiting(id);
-        if bond != Bond::Camp {
-            self.hand_over_stuck(id);
-        }
+
         self.timers.set(Timer::Tidy, self.now + crate::TIDY_EVERY);
     }
 
@@ -188,7 +194,11 @@ impl Replica {
             self.offer(id);
             self.answer_offer(id);
             let exchange = &self.exchanges[&id];
-            if more || exchange.outgoing.is_some() || exchange.loading.next_wanted().is_some() {
+            if more
+                || exchange.outgoing.is_some()
+                || exchange.loading.next_wanted().is_some()
+                || exchange.has_stuck_due()
+            {
                 self.sendable.insert(id);
             }
         }
@@ -208,7 +218,26 @@ impl Replica {
         }
         let jumps_the_queue = self.exchanges.get(&id)?.loading.is_early();
         let first = if jumps_the_queue { self.next_load(id) } else { None };
-        first.or_else(|| self.next_summaries(id)).or_else(|| self.next_notice(id)).or_else(|| self.next_load(id))
+        let backlog = first.or_else(|| self.next_summaries(id)).or_else(|| self.next_notice(id));
+        backlog.or_else(|| self.say_drained(id)).or_else(|| self.next_load(id)).or_else(|| self.next_stuck(id))
+    }
+
+    /// No poll need follow the last of a backlog, since a peer that has no room confirms nothing.
+    fn say_drained(&mut self, id: LinkId) -> Option<Message> {
+        let exchange =
+            self.exchanges.get_mut(&id).filter(|exchange| !exchange.drained && exchange.their_notices.is_some())?;
+        exchange.drained = true;
+        Some(Trade::Drained.into())
+    }
+
+    /// Writes that no hub has had room for go to whoever passes, to be placed there. They are uncompressed, and
+    /// parcels that leave make room for them at home, so they go last.
+    fn next_stuck(&mut self, id: LinkId) -> Option<Message> {
+        let exchange = self.exchanges.get_mut(&id).filter(|exchange| exchange.has_stuck_due())?;
+        let from = exchange.stuck_from.take()?;
+        let number = self.outbox.unplaced().find(|&number| number >= from)?;
+        exchange.stuck_from = Some(number + 1);
+        Outbox::row(&*self.disk, number).map(|handed| Trade::Waiting(Box::new(handed)).into())
     }
 
     fn due_notice(&mut self, id: LinkId) -> Option<Pin> {

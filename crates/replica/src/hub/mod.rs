@@ -15,6 +15,7 @@ use self::evidence::Ledger;
 pub(crate) use self::forsaking::Forsaken;
 pub(crate) use self::intake::{LEAN_SEAL, Waiting};
 use self::keepers::Muster;
+pub(crate) use self::subscription::GLIMPSES;
 use self::subscription::Subscription;
 use crate::custody::COPIES;
 use crate::link::message::{ToHub, ToMember};

@@ -22,7 +22,7 @@ const MAX_GATHERED_WEIGHT: usize = 128 << 10;
 /// One for which none have gathered is refreshed this seldom, only so that it stays above the floor.
 const IDLE_REFRESH: Millis = Millis::hours(6);
 /// For this many copies and this long, refreshes say whether what a member was shown is still up to date.
-const GLIMPSES: (usize, Millis) = (16, Millis::minutes(1));
+pub(crate) const GLIMPSES: (usize, Millis) = (16, Millis::minutes(1));
 const MAX_WATCHED: usize = 1 << 20;
 /// A page or a search's results stop short of this many bytes, so that they fit in a message.
 const MAX_ANSWER_BYTES: usize = 4 << 20;
@@ -70,15 +70,21 @@ impl Replica {
         let has_updates = !afresh && subscribe.vector.covers(self.log.floor());
         let has_copies = || subscribe.records().all(|record| self.copy(record).is_some());
         let subscription = if self.meets(&subscribe.vector) && (has_updates || has_copies()) {
-            let Subscribe { vector, exact, inexact, .. } = subscribe;
+            let Subscribe { vector, exact, inexact, mut glimpsed, .. } = subscribe;
+            glimpsed.truncate(if has_updates { GLIMPSES.0 } else { 0 });
             let all: BTreeSet<_> = exact.into_iter().chain(inexact.iter().copied()).collect();
             self.hub.watchers.extend(all.iter().map(|&record| (record, id)));
             self.hub.parked.remove(&id);
             let mut feed = Feed { owed: inexact.into_iter().collect(), ..Feed::default() };
-            if !all.is_empty() {
-                let updates = self.log.since(&*self.disk, &vector, |update| all.contains(&update.record()));
-                feed.gathered = updates.into_iter().map(Arc::new).collect();
+            if !all.is_empty() || !glimpsed.is_empty() {
+                let wanted = |update: &Update| all.contains(&update.record()) || glimpsed.contains(&update.record());
+                let updates = self.log.since(&*self.disk, &vector, wanted);
+                glimpsed.retain(|&record| updates.iter().all(|update| update.record() != record));
+                feed.gathered =
+                    updates.into_iter().filter(|update| all.contains(&update.record())).map(Arc::new).collect();
             }
+            self.hub.glimpsed.extend(glimpsed.iter().map(|&record| (record, id)));
+            feed.glimpsed = glimpsed.into_iter().map(|record| (record, self.now)).collect();
             // Copies are the only way up from below the floor, and the shorter way from far behind.
             if !has_updates || (feed.gathered.len() > MAX_REPLAYED && self.index.is_complete()) {
                 feed.owed = all;

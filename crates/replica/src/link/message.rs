@@ -175,6 +175,8 @@ pub(crate) struct Subscribe {
     pub exact: Vec<RecordId>,
     /// Records of which I need a copy as well.
     pub inexact: Vec<RecordId>,
+    /// Records that I have just been shown, as of that vector, and do not keep.
+    pub glimpsed: Vec<RecordId>,
 }
 
 impl Subscribe {

@@ -12,7 +12,7 @@ use crate::board::{Content, Topic};
 use crate::custody::{COPIES, Holders, Standing};
 use crate::holdings::Lot;
 use crate::link::LOCAL;
-use crate::link::message::{Awaited, Evidence, Refresh, ToHub, ToMember, Trade};
+use crate::link::message::{Awaited, Evidence, Refresh, Subscribe, ToHub, ToMember};
 use crate::log::{Handed, Write};
 use crate::roll::Fault;
 use crate::timers::Timer;
@@ -21,7 +21,6 @@ use crate::{Action, LinkId, Millis, Replica};
 
 /// A member waits this long for its hub before it turns to vehicles itself, which costs a pass far more.
 const STUCK_AFTER: Millis = Millis::hours(12);
-const MAX_STUCK_BYTES: u64 = 512 << 10;
 
 impl Replica {
     /// A shelter's index has every record, so it needs no pocket.
@@ -71,7 +70,7 @@ impl Replica {
             self.admit_self();
         }
         if self.has_pocket() {
-            self.send(hub, ToHub::Subscribe(self.pocket.subscription()));
+            self.send(hub, ToHub::Subscribe(Subscribe { glimpsed: self.glimpsed(), ..self.pocket.subscription() }));
         }
         self.subscribed = true;
         self.give_receipts(self.hold.held().streams().collect());
@@ -93,19 +92,6 @@ impl Replica {
     pub(crate) fn has_stuck_writes(&self) -> bool {
         let patience = if self.is_sequencing() { Millis(0) } else { STUCK_AFTER };
         self.now - self.last_placed >= patience && self.outbox.unplaced().next().is_some()
-    }
-
-    /// Such writes go straight to whoever passes, uncompressed, to be placed there.
-    pub(crate) fn hand_over_stuck(&mut self, to: LinkId) {
-        if !self.has_stuck_writes() {
-            return;
-        }
-        let mut bytes = 0;
-        for number in self.outbox.unplaced().collect::<Vec<_>>() {
-            let Some(handed) = Outbox::row(&*self.disk, number).filter(|_| bytes < MAX_STUCK_BYTES) else { return };
-            bytes += handed.write.bytes();
-            self.send(to, Trade::Waiting(Box::new(handed)));
-        }
     }
 
     pub(crate) fn note_placed_afar(&mut self, id: UpdateId, place: Place) {

@@ -131,7 +131,13 @@ impl Pocket {
 
     pub fn subscription(&self) -> Subscribe {
         let (exact, inexact) = self.records().partition(|&id| self.grip(id) == Some(Grip::Exact));
-        Subscribe { vector: self.cut.vector.clone(), witnesses: self.cut.witnesses.clone(), exact, inexact }
+        Subscribe {
+            vector: self.cut.vector.clone(),
+            witnesses: self.cut.witnesses.clone(),
+            exact,
+            inexact,
+            glimpsed: Vec::new(),
+        }
     }
 
     /// Starts keeping a record that is not yet kept.
