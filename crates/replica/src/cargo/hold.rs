@@ -147,6 +147,7 @@ impl Hold {
             }
             manifest.best_carrier = manifest.best_carrier.max(score);
             manifest.moved = now;
+            manifest.lasting_at = None;
             disk.save(Table::Manifest, &encode(&lot), manifest);
         }
     }

@@ -129,7 +129,9 @@ impl Replica {
         if !travels && (self.policy == Policy::Score || self.policy == Policy::Spray) {
             return None;
         }
-        let impatient = self.now - manifest.moved >= if worth > 0.0 { RESTLESS } else { PATIENCE };
+        // It was lasting, so a home has lost its copy, and no carrier that had it before has it now.
+        let fallen = manifest.lasting_at.is_some() && worth > 0.0;
+        let impatient = fallen || self.now - manifest.moved >= if worth > 0.0 { RESTLESS } else { PATIENCE };
         let first = native && manifest.handed_to.is_empty();
         let chosen = match self.policy {
             Policy::Flood => true,
