@@ -29,6 +29,8 @@ every shelter. So a part keeps every body, and `merge` drops those outside the s
 clock. So `drill` runs plain processes in real time. Its first run found what no simulated disk had: when the drive
 (not the cap) filled up, a checkpoint's refused write was still counted in the length that the store's mark records.
 Every store on that drive then took itself for truncated, and salvaged itself. Writers lost their pockets' prose and
-their writes' stages, and `check` said so. The mark now records only what has been synced.
+their writes' stages, and `check` said so. The mark now records only what has been synced. The second run showed that
+a parcel which had stopped being lasting waited out the same 8 hours as one whose carriers are still on the road. It now
+leaves with the next carrier that could help.
 
 The results are in [docs/machines.md](../docs/machines.md).

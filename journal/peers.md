@@ -13,8 +13,9 @@ against the physical limit, which is the check that the adapter holds neither ba
 would keep the process busy for ever, and a long one would waste the pass. So a preloaded `clock_gettime` puts its clock
 forward as a contact begins. That favours dtn7: by default it would wait up to 10 of the pass's 30 seconds.
 
-**A wrong guess.** From the bytes an update, we expected both to fall behind on `creek` by 13,000 updates a day. Both
-lasted about twice as long, and PouchDB longer than dtn7 although it sends more in all: dtn7 offers a peer every bundle
-that it has not itself exchanged with that peer, oldest first, so the news waits behind the offers.
+**A mistake that flattered us.** In the first sweep, PouchDB spent 2.8 MB on a contact with nothing new, and 9,600 bytes
+an update. The fault was ours: it files checkpoints under the server's uuid, the minimal server gave none, and so it
+fell back on an address that the adapter changed at every contact. With a uuid it spends 4 KB and 4,000 bytes. All of
+its runs were made again. A peer's bad figure is a reason to look at the adapter first.
 
 The results are in [docs/peers.md](../docs/peers.md).
