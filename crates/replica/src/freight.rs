@@ -14,7 +14,7 @@ use crate::board::Notice;
 use crate::cargo::{Hold, Provenance};
 use crate::holdings::Lot;
 use crate::link::LOCAL;
-use crate::link::message::Urgency;
+use crate::link::message::{Load, Offer, Urgency};
 use crate::log::{Position, Slice};
 use crate::roll::Fault;
 use crate::rows::{decode, encode};
@@ -211,7 +211,8 @@ impl Replica {
         if !self.log.retains(lot.span) || self.hold.held().covers(lot) {
             return Ok(Outcome::Had);
         }
-        if !self.has_room_for(Urgency::Spare, bytes.len() as u64, 0) {
+        if !self.has_room_for(Offer { urgency: Urgency::Spare, load: Load::Parcel(lot), bytes: bytes.len() as u32 }, 0)
+        {
             return Ok(Outcome::NoRoom);
         }
         let bodies = Hold::verify(&*self.disk, &mut self.log, &self.roll, lot, bytes)?;

@@ -60,6 +60,7 @@ use crate::salvage::Strays;
 pub use crate::salvage::salvage;
 use crate::score::Scores;
 use crate::timers::{Timer, Timers};
+use crate::vector::Vector;
 
 /// The row with the scores, and the steady clock when they were saved.
 const SCORES: &[u8] = b"scores";
@@ -114,6 +115,8 @@ pub struct Replica {
     upstream: Option<LinkId>,
     /// The pocket has taken every refresh from that hub.
     subscribed: bool,
+    /// When the log had this frontier, which the pocket has yet to reach.
+    overtaken: (Millis, Vector),
 
     // Its neighbours.
     duty: Duty,
@@ -176,7 +179,8 @@ impl Replica {
             clients: Clients::default(),
             past: Past::default(),
             upstream: None,
-            subscribed: false,
+            subscribed: true,
+            overtaken: Default::default(),
             duty: Duty::Carrier,
             keeper: false,
             hearing: Hearing::default(),
@@ -343,6 +347,7 @@ impl Replica {
         self.review_forsaken();
         self.seal_leftovers();
         self.refresh_guests(false);
+        self.rescue_pocket();
         self.publish_holdings();
         self.review_wishes();
         self.review_strays();

@@ -8,7 +8,7 @@ use floodline_fleet::Role;
 
 use crate::custody::Holders;
 use crate::holdings::{Lane, Lot};
-use crate::link::message::{ToHub, Urgency};
+use crate::link::message::{Load, Offer, ToHub, Urgency};
 use crate::timers::Timer;
 use crate::vector::Span;
 use crate::{Millis, Replica};
@@ -56,8 +56,13 @@ impl Replica {
         self.leaves(percent, bytes)
     }
 
-    pub(crate) fn has_room_for(&mut self, urgency: Urgency, bytes: u64, promised: u64) -> bool {
-        match urgency {
+    pub(crate) fn has_room_for(&mut self, offer: Offer, promised: u64) -> bool {
+        let bytes = u64::from(offer.bytes);
+        match offer.urgency {
+            // It is for the records that this device and its camp have written.
+            _ if matches!(offer.load, Load::Report(asker, _) if asker == self.me.device) => {
+                self.has_room_to_write(bytes)
+            }
             // Without a lot's empty parcel, no receipt can be given for its updates that have no body.
             _ if bytes <= EMPTY_PARCEL_BYTES => self.has_room_for_summaries(bytes),
             Urgency::Spare | Urgency::Spread => self.leaves(FREE_AFTER_SPARE, bytes + promised),

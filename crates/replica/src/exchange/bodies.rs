@@ -226,7 +226,7 @@ impl Replica {
             if is_spread || coming.contains(&offer.load) || !self.lacks(offer.load) {
                 continue;
             }
-            if self.has_room_for(offer.urgency, offer.bytes.into(), promised) {
+            if self.has_room_for(offer, promised) {
                 promised += u64::from(offer.bytes);
                 wanted.push((index as u16, self.partials.offset(offer.load, offer.bytes)));
                 expected.push((offer.load, offer));
@@ -303,7 +303,7 @@ impl Replica {
         let exchange = self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?;
         let offer = exchange.loading.expected.remove(&load).ok_or(Fault::OutOfTurn)?;
         exchange.loading.offered.insert(load);
-        if !self.lacks(load) || !self.has_room_for(offer.urgency, bytes.len() as u64, 0) {
+        if !self.lacks(load) || !self.has_room_for(Offer { bytes: bytes.len() as u32, ..offer }, 0) {
             return Ok(false);
         }
         if let Load::Parcel(lot) = load {

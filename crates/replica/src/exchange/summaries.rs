@@ -198,8 +198,15 @@ impl Replica {
         self.start_load(id, Load::Slice(span), self.disk.get(Table::Slices, &key)?, offset)
     }
 
-    /// Whether an item from this peer should go into the log. `bytes` is all that it may take on disk.
-    fn wants_item(&mut self, id: LinkId, span: Span, needs: &Vector, bytes: u64, whole: bool) -> Result<bool, Fault> {
+    /// Whether an item from this peer should go into the log. `bytes` is all that it may take on disk, if it is to be kept.
+    fn wants_item(
+        &mut self,
+        id: LinkId,
+        span: Span,
+        needs: &Vector,
+        bytes: Option<u64>,
+        whole: bool,
+    ) -> Result<bool, Fault> {
         self.note_confirmed(id, &[(span.stream, span.last)].into_iter().collect())?;
         if self.log.vector().has(span) || self.exchanges[&id].following.is_none() {
             return Ok(false);
@@ -208,6 +215,7 @@ impl Replica {
         if !self.log.vector().admits(span, needs) {
             return Ok(false);
         }
+        let Some(bytes) = bytes else { return Ok(true) };
         let fits = if whole { self.has_room_to_carry(bytes) } else { self.has_room_for_summaries(bytes) };
         if !fits && whole {
             // What members are shown must still reach three disks, if only as summaries.
@@ -221,7 +229,7 @@ impl Replica {
 
     pub(super) fn take_entry(&mut self, id: LinkId, entry: &Entry) -> Result<(), Fault> {
         entry.verify(&self.roll)?;
-        if self.wants_item(id, entry.place.into(), &entry.needs, entry.write.bytes(), true)? {
+        if self.wants_item(id, entry.place.into(), &entry.needs, Some(entry.write.bytes()), true)? {
             self.append(entry)?;
         }
         Ok(())
@@ -233,21 +241,36 @@ impl Replica {
             return Ok(false);
         }
         let slice = Slice::verify(bytes, &self.roll)?;
-        if !self.wants_item(
-            id,
-            slice.span,
-            &slice.needs,
-            slice.bytes_on_disk(bytes, self.index.is_complete()),
-            false,
-        )? {
+        let on_disk = slice.bytes_on_disk(bytes, self.index.is_complete());
+        let passing = self.may_pass_over(id, slice.span) && !self.has_room_for_summaries(on_disk);
+        // While the pocket is ahead of the log, it would miss what is passed over. That can come at a later contact.
+        let cut = &self.pocket.cut.vector;
+        if passing && !self.log.vector().covers(cut) && cut.get(slice.span.stream) < slice.span.first {
+            return Ok(false);
+        }
+        if !self.wants_item(id, slice.span, &slice.needs, (!passing).then_some(on_disk), false)? {
             return Ok(false);
         }
         let new = self.log.add_slice(&mut *self.disk, &slice, bytes)?;
         self.traffic(id).updates += new.len() as u64;
         self.last_slice = self.now;
         self.log_grew(&new);
+        if passing {
+            self.retry_parked(false);
+            self.index.fold_all(&mut *self.disk, &self.log, self.now);
+            self.log.pass_over_last(&mut *self.disk);
+            self.refresh_guests(true);
+            self.refuse_carry();
+        }
         self.review_wishes();
         Ok(true)
+    }
+
+    /// A handheld hub with no room for a slice would leave its camp's pockets stale for good. It may read the slice
+    /// without keeping it, if a firmer device has it.
+    fn may_pass_over(&self, id: LinkId, span: Span) -> bool {
+        let firmer = self.peer(id).is_some_and(|peer| peer.bond == Bond::Far && peer.role > Role::Handheld);
+        self.me.role == Role::Handheld && firmer && span.stream.0.device != self.me.device
     }
 
     pub(super) fn take_base(&mut self, id: LinkId, base: Base) -> Result<(), Fault> {

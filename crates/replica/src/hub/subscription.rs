@@ -125,6 +125,8 @@ impl Replica {
             }
         }
         self.retry_parked(true);
+        // A short disk may not keep them for long.
+        self.refresh_guests(false);
         self.actions.push(crate::Action::News);
     }
 

@@ -74,6 +74,28 @@ impl Log {
         base
     }
 
+    /// Takes the slice that was added last out again, before it has reached the disk. The floor rises over
+    /// it, and over all that it depends on, though whatever of that is here stays here.
+    pub fn pass_over_last(&mut self, disk: &mut dyn Disk) {
+        let Some((&last, item)) = self.items.last_key_value() else { return };
+        let end = Place { stream: item.span.stream, n: item.span.last };
+        let mut needed: Vector = [(end.stream, end.n)].into_iter().collect();
+        for (position, item) in self.items.iter().rev() {
+            if needed.get(item.span.stream) >= item.span.first {
+                needed.merge(&item.needs);
+                disk.load(Table::Shelf, &position.to_be_bytes())
+                    .into_iter()
+                    .for_each(|shelved| self.floor.add(shelved));
+            }
+        }
+        disk.save(Table::State, KEY, &self.floor);
+        disk.delete(Table::Shelf, &last.to_be_bytes());
+        disk.delete(Table::Slices, &last.to_be_bytes());
+        self.items.remove(&last);
+        self.by_end.remove(&end);
+        self.close_slice();
+    }
+
     /// Lets go of the slices before `end`.
     pub fn drop_before(&mut self, disk: &mut dyn Disk, end: Position) {
         if self.items.range(..end).next().is_none() {

@@ -21,6 +21,8 @@ use crate::{Action, LinkId, Millis, Replica};
 
 /// A member waits this long for its hub before it turns to vehicles itself, which costs a pass far more.
 const STUCK_AFTER: Millis = Millis::hours(12);
+/// Longer than a hub leaves an idle pocket unrefreshed.
+const OVERTAKEN_FOR: Millis = Millis::hours(8);
 
 impl Replica {
     /// A shelter's index has every record, so it needs no pocket.
@@ -70,7 +72,12 @@ impl Replica {
             self.admit_self();
         }
         if self.has_pocket() {
-            self.send(hub, ToHub::Subscribe(Subscribe { glimpsed: self.glimpsed(), ..self.pocket.subscription() }));
+            let mut subscription = Subscribe { glimpsed: self.glimpsed(), ..self.pocket.subscription() };
+            if !self.subscribed {
+                // There was no room for the updates, and copies take only as much as the records have grown.
+                subscription.inexact.append(&mut subscription.exact);
+            }
+            self.send(hub, ToHub::Subscribe(subscription));
         }
         self.subscribed = true;
         self.give_receipts(self.hold.held().streams().collect());
@@ -137,7 +144,7 @@ impl Replica {
         if !self.has_pocket() || !refresh.updates.iter().all(|update| update.is_well_formed()) {
             return Err(Fault::Garbled);
         }
-        let copies = refresh.copies.iter().map(|copy| crate::rows::encode(copy).len() as u64);
+        let copies = refresh.copies.iter().map(|(id, copy)| Pocket::growth(&*self.disk, *id, copy));
         let bytes: u64 = refresh.updates.iter().map(|update| pocket_bytes(update)).chain(copies).sum();
         // A pocket that cannot follow stays as it is, and the device shows nothing newer than it.
         self.subscribed &= self.has_room_to_refresh(bytes);
@@ -176,6 +183,22 @@ impl Replica {
             Some(LOCAL) => self.attach(Some(LOCAL)),
             Some(hub) => self.hang_up(hub),
             None => {}
+        }
+    }
+
+    /// A hub whose floor is above the pocket cannot refresh it, but a keeper's own log may. It does so between hubs.
+    pub(crate) fn rescue_pocket(&mut self) {
+        let (vector, Some(hub)) = (&self.pocket.cut.vector, self.upstream.filter(|&hub| hub != LOCAL)) else { return };
+        let (since, had) = &self.overtaken;
+        if !self.has_pocket()
+            || vector.covers(had)
+            || !vector.covers(self.log.floor())
+            || !self.log.vector().covers(vector)
+        {
+            self.overtaken = (self.now, self.log.frontier().clone());
+        } else if self.now - *since >= OVERTAKEN_FOR {
+            self.overtaken.0 = self.now;
+            self.hang_up(hub);
         }
     }
 

@@ -231,6 +231,12 @@ impl Pocket {
         disk.clear(Table::PocketBodies, &record.to_key());
     }
 
+    /// How much more room the pocket would take with this copy of a record.
+    pub fn growth(disk: &dyn Disk, id: RecordId, copy: &Record) -> u64 {
+        let old = disk.get(Table::Pocket, &id.to_key()).map_or(0, |row| row.len());
+        crate::rows::encode(copy).len().saturating_sub(old) as u64
+    }
+
     pub fn put_body(disk: &mut dyn Disk, record: RecordId, id: UpdateId, body: &Body) {
         disk.save(Table::PocketBodies, &body_key(record, id), body);
     }
