@@ -123,6 +123,9 @@ impl Replica {
     pub(super) fn note_confirmed(&mut self, id: LinkId, grown: &Vector) -> Result<(), Fault> {
         let exchange = self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?;
         exchange.confirmed.merge(grown);
+        if exchange.bond == Bond::Far && self.hub.exported.len() <= MAX_STREAMS {
+            self.hub.exported.merge(grown);
+        }
         if let Some(feeding) = exchange.feeding.as_mut().filter(|feeding| !feeding.sent.covers(grown)) {
             feeding.sent.merge(grown);
             feeding.idle_at = None;

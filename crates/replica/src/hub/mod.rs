@@ -43,6 +43,8 @@ pub(crate) struct Hub {
     /// Guests whose subscription waits for this log to catch up with their pocket.
     parked: BTreeSet<LinkId>,
     ledger: Ledger,
+    /// What devices outside the camp have said that they have.
+    pub exported: Vector,
     muster: Muster,
     /// The head of this run's stream.
     chain: Chain,
@@ -214,16 +216,31 @@ impl Replica {
             confirmed.iter().filter(|(_, has)| has.covers(frontier)).map(|&(keeper, _)| keeper).collect()
         };
         let is_safe = |frontier: &Vector| witnesses(frontier).len() >= needed;
+        // Even where no keeper has room, losing one handheld must not leave a pocket ahead of every log.
+        let outlives_hub = |frontier: &Vector| {
+            self.me.role != Role::Handheld
+                || needed > 0
+                || self.hub.exported.covers(frontier)
+                || !witnesses(frontier).is_empty()
+        };
         let mut released = Vec::new();
         self.hub.holding_back.retain(|id| {
             let Some(guest) = self.hub.guests.get_mut(id) else { return false };
             let safe = guest.held_back.iter().take_while(|(frontier, _)| is_safe(frontier)).count();
+            let mut kept = VecDeque::new();
             for (frontier, mut message) in guest.held_back.drain(..safe) {
+                let shows = matches!(message, ToMember::Refresh(_) | ToMember::Answer(..));
+                if shows && (!kept.is_empty() || !outlives_hub(&frontier)) {
+                    kept.push_back((frontier, message));
+                    continue;
+                }
                 if let ToMember::Refresh(refresh) = &mut message {
                     refresh.witnesses.extend(witnesses(&frontier));
                 }
                 released.push((*id, message));
             }
+            kept.append(&mut guest.held_back);
+            guest.held_back = kept;
             !guest.held_back.is_empty()
         });
         released.into_iter().for_each(|(id, message)| self.send(id, message));
