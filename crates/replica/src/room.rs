@@ -6,7 +6,7 @@
 use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
 
-use crate::custody::Holders;
+use crate::custody::{COPIES, Holders};
 use crate::holdings::{Lane, Lot};
 use crate::link::message::{Load, Offer, ToHub, Urgency};
 use crate::timers::Timer;
@@ -17,6 +17,7 @@ use crate::{Millis, Replica};
 const FREE_AFTER_SPARE: u64 = 40;
 const FREE_AFTER_CARRY: u64 = 24;
 const FREE_AFTER_SUMMARIES: u64 = 18;
+const FREE_AFTER_THIRD_SUMMARY: u64 = 12;
 const FREE_AFTER_NOTICE: u64 = 8;
 const FREE_AFTER_OWN_WRITE: u64 = 3;
 const FREE_AFTER_REFRESH: u64 = 1;
@@ -76,7 +77,10 @@ impl Replica {
 
     pub(crate) fn has_room_for_summaries(&mut self, bytes: u64) -> bool {
         let is_small = self.disk.bytes(Table::Slices) + bytes < self.share(LEAST_LOG_SHARE);
-        self.can_leave(if is_small { 2 * FREE_AFTER_REFRESH } else { FREE_AFTER_SUMMARIES }, bytes)
+        // With few shelters, a write can be custodied only once some handheld has its past too.
+        let is_needed = self.roll.shelter_sites().len() < COPIES;
+        let free = if is_needed { FREE_AFTER_THIRD_SUMMARY } else { FREE_AFTER_SUMMARIES };
+        self.can_leave(if is_small { 2 * FREE_AFTER_REFRESH } else { free }, bytes)
     }
 
     pub(crate) fn has_room_for_notice(&self, bytes: usize) -> bool {

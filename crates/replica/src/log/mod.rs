@@ -306,7 +306,19 @@ impl Log {
 
     /// Whether every summary in `span` is on the disk.
     pub fn retains(&self, span: Span) -> bool {
-        self.vector.has(span) && self.floor.vector.get(span.stream) < span.first
+        // Some of what is below the floor may still be here, after a skip.
+        let mut next = span.first;
+        for (_, position) in self.by_end.range(Place { stream: span.stream, n: next }..) {
+            let held = self.items[position].span;
+            if held.stream != span.stream || held.first > next {
+                return false;
+            }
+            if held.last >= span.last {
+                return true;
+            }
+            next = held.last + 1;
+        }
+        false
     }
 
     /// Visits the summaries in a span that the log retains. Returns whether it could.
