@@ -43,7 +43,7 @@ at all. [How they were found](checking-the-promises.md) is told elsewhere. This 
 | A writer that moved was never told of custody | Its waiting write was dropped in silence when the old hub's entry turned up | It is told that place | `placed-as-the-writer-left` |
 | An entry was never sealed | Loose entries were listed by update, and one update can have two places | By place | `loose-twice` |
 | A full handheld's own write never left | Only its own full log could place it | It is handed to whoever passes | `full-and-alone` |
-| The same, once the hub that had placed it was lost | Only writes that never had a place were handed over | So is one that must be placed again | `full-and-bereaved` |
+| The same, once the hub that had placed it was lost | Only writes that never had a place were handed over | So is one that must be placed again | hostile worlds |
 | A full camp never drained | The fix above: 19 members each put 512 KB of such writes ahead of everything, in every pass | They go last | `full-camp-drains` |
 | A full device never offered its parcels | Its peer said *drained* only at its next poll, and a device that takes nothing prompts none | It is said when the last of the backlog is sent | hostile worlds |
 | In a small, full fleet a write on 3 disks stayed *saved* | The writer's own copy never counted, nor a log's copy of an update with no body | The writer counts itself if the write's past would outlive the other two. A device that refuses a parcel pledges the bodiless updates in it | hostile worlds |
