@@ -18,6 +18,7 @@ at all. [How they were found](checking-the-promises.md) is told elsewhere. This 
 | A shelter's own text was pending there | It has no pocket, and another shelter held the parcel | A body that leaves the outbox stays, unless the hold has it | `second-shelters-own-body` |
 | A count was pending though its device had set it | Too wide a rule for records with no create | Only a count with no value is pending | hostile worlds |
 | A full handheld stopped with a full disk | The index was folded with no look at the room | A row that does not fit is forgotten | `index-overruns-the-disk` |
+| A nearly full handheld's store refused every commit, for good | Hundreds of writes settled at once, and their bodies moved to the pocket in one commit, which needs room for both copies | A commit moves 256 KB at most. The simulator's disk cannot show this | a real process, by hand |
 
 ## Too few copies
 
@@ -29,7 +30,7 @@ at all. [How they were found](checking-the-promises.md) is told elsewhere. This 
 | A newcomer's write reached the hub only | It arrived as a hub itself, so its parcel did not count as the camp's | What comes on foot for custody does | `written-on-the-way-in` |
 | A parked drone was not given the third copy | Only keepers were counted on | A camp that is short turns to any vehicle | `parked-drone-makes-three` |
 | A keeper that stalled was never replaced | Nothing watched it | The hub musters its keepers, and verifies their receipts | `hostile_peers` |
-| A cut-off camp was full after 2,240 writes of 60 KB | Each new hub and keeper took the whole backlog, and had it placed again | Every guest gives receipts, and the hub leaves alone what three have. Now 6,041 writes | `cut-off-camp-fills-64mb` |
+| A cut-off camp was full after 2,240 writes of 60 KB | Each new hub and keeper took the whole backlog, and had it placed again | Every guest gives receipts, and the hub leaves alone what three have. Now 7,009 writes | `cut-off-camp-fills-64mb` |
 | Members were shown what was on one disk | A keeper with no room for bodies stopped following | It follows *lean*: slices only | hostile worlds |
 | A write stayed on 2 disks after its laptop lost power | The new hub took the laptop's receipt for enough | A write that is not yet custodied is handed in again | `laptop-goes-before-the-parcel` |
 | A keeper that had made room was not offered what it had refused | Offers were repeated only at a tidying | It asks for them | hostile worlds |

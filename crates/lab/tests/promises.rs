@@ -63,7 +63,6 @@ fn mended_bugs_stay_mended() {
 }
 
 #[test]
-#[ignore = "takes a minute or two"]
 fn cut_off_camp_fills_64mb() {
     assert_ends_well(&story("cut_off_camp_fills_64mb"), &Simulator::default());
 }

@@ -93,6 +93,8 @@ pub struct Replica {
     index: Index,
     hold: Hold,
     waiting: Waiting,
+    /// Bytes, since the last commit.
+    placed_from_waiting: u64,
     strays: Strays,
     forsaken: Forsaken,
     answers: Answers,
@@ -167,6 +169,7 @@ impl Replica {
             index: Index::open(&*disk, &mut log, me.role, me.device),
             hold: Hold::open(&*disk, &log),
             waiting: Waiting::open(&*disk),
+            placed_from_waiting: 0,
             forsaken: Forsaken::open(&*disk),
             answers: Answers::open(&*disk),
             wishes: Wishes::open(&*disk),
@@ -209,6 +212,7 @@ impl Replica {
     }
 
     fn start(&mut self) {
+        self.clear_outbox_soon();
         self.review_strays();
         self.announce_self();
         self.fold_soon();
@@ -284,6 +288,7 @@ impl Replica {
             }
         }
         self.disk.commit()?;
+        self.placed_from_waiting = 0;
         self.actions.extend(std::mem::take(&mut self.sendable).into_iter().map(Action::Sendable));
         Ok(std::mem::take(&mut self.actions))
     }
@@ -311,6 +316,7 @@ impl Replica {
             Timer::Appoint => self.appoint(true),
             Timer::Requests => self.expire_requests(),
             Timer::Resubscribe => self.resubscribe(),
+            Timer::ClearOutbox => self.clear_outbox(),
             Timer::Reclaim => self.reclaim_strays(),
             Timer::Review => {
                 self.review_strays();

@@ -101,6 +101,11 @@ impl Replica {
         self.leaves(LOW, 0)
     }
 
+    /// How much may move from one table to another in one commit, which needs room for both copies.
+    pub(crate) fn movable_bytes(&self) -> u64 {
+        (self.disk.capacity() / 32).min(256 << 10)
+    }
+
     pub(crate) fn refuse_carry(&mut self) {
         self.tally.refused_carries += 1;
         self.set_full(true);

@@ -29,6 +29,8 @@ pub(crate) enum Timer {
     Fold,
     /// Salvaged rows may fit in now.
     Reclaim,
+    /// Take a few more settled writes out of the outbox.
+    ClearOutbox,
     Seal,
     PublishHoldings,
     PublishAsks,

@@ -1,4 +1,4 @@
-# As cut-off-camp-fills, with real 64 MB disks. It takes a minute or two, so the tests run it only when asked to.
+# As cut-off-camp-fills, with real 64 MB disks.
 camp hill h0 h1 h2 h3 h4 h5 h6 h7 h8 h9 h10 h11 h12 h13 h14 h15 h16 h17 h18 h19
 camp north s0 h20
 camp south s1 h21

@@ -173,9 +173,14 @@ impl Replica {
 
     pub(crate) fn place_waiting(&mut self) {
         loop {
+            // The rest waits for the next commit.
+            if self.placed_from_waiting >= self.movable_bytes() {
+                return self.timers.set(Timer::Review, self.now + Millis(1));
+            }
             let ready = self.waiting.unplaced().filter(|(id, wait)| self.can_place(*id, &wait.needs, wait.after));
             let ready = ready.min_by_key(|(_, wait)| self.forsaken.depth(&wait.needs));
             let Some(handed) = ready.and_then(|(id, _)| self.waiting.load(&*self.disk, id)) else { return };
+            self.placed_from_waiting += handed.write.bytes();
             self.place(None, handed);
         }
     }

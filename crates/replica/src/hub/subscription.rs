@@ -22,7 +22,7 @@ const MAX_GATHERED_WEIGHT: usize = 128 << 10;
 /// One for which none have gathered is refreshed this seldom, only so that it stays above the floor.
 const IDLE_REFRESH: Millis = Millis::hours(6);
 /// For this many copies and this long, refreshes say whether what a member was shown is still up to date.
-pub(crate) const GLIMPSES: (usize, Millis) = (16, Millis::minutes(1));
+pub(crate) const GLIMPSES: (usize, Millis) = (32, Millis::hours(2));
 const MAX_WATCHED: usize = 1 << 20;
 /// A page or a search's results stop short of this many bytes, so that they fit in a message.
 const MAX_ANSWER_BYTES: usize = 4 << 20;

@@ -205,18 +205,30 @@ impl Replica {
     pub(crate) fn note_view_moved(&mut self) {
         let included = if self.has_pocket() { &self.pocket.cut.heads } else { self.log.heads() };
         self.outbox.note_included(included);
-        self.clear_outbox();
+        self.clear_outbox_soon();
     }
 
     /// A settled write leaves the outbox. Its body stays, for as long as its record is kept and shows it.
-    fn clear_outbox(&mut self) {
-        while let Some(Write { update, body, .. }) = self.outbox.take_settled(&mut *self.disk) {
+    pub(crate) fn clear_outbox(&mut self) {
+        let mut moved = 0;
+        while moved < self.movable_bytes()
+            && let Some(write) = self.outbox.take_settled(&mut *self.disk)
+        {
+            moved += write.bytes();
+            let Write { update, body, .. } = write;
             let record = update.record();
             let needed = || self.own_copy(record).is_some_and(|copy| copy.bodies().contains_key(&update.id));
             let held = !self.has_pocket() && self.hold.has_body(&*self.disk, update.id);
             if let Some(body) = body.filter(|_| !held && needed()) {
                 Pocket::put_body(&mut *self.disk, record, update.id, &body);
             }
+        }
+        self.clear_outbox_soon();
+    }
+
+    pub(crate) fn clear_outbox_soon(&mut self) {
+        if self.outbox.has_leaving() {
+            self.timers.set(Timer::ClearOutbox, self.now + Millis(1));
         }
     }
 
@@ -254,7 +266,7 @@ impl Replica {
                 self.actions.push(Action::Staged { update: id, stage: standing.stage() });
             }
         }
-        self.clear_outbox();
+        self.clear_outbox_soon();
         Ok(())
     }
 }

@@ -85,6 +85,8 @@ impl Outbox {
             let number = number_in(key);
             outbox.remember(number, &write.update, marks.remove(&number).unwrap_or_default());
             let is_beyond = number >= outbox.pen.salvaged && !included.has(write.update.id);
+            let is_settled = outbox.get(write.update.id).is_some_and(|own| own.standing() == Standing::Settled);
+            outbox.leaving.extend((is_settled && !is_beyond).then_some(write.update.id));
             outbox.beyond.extend(is_beyond.then_some(write.update));
         });
         outbox.beyond_bytes = outbox.beyond().map(pocket_bytes).sum();
@@ -212,7 +214,7 @@ impl Outbox {
         self.unplaced.remove(&own.number);
         let further = std::mem::replace(&mut own.mark.standing, standing).stage() < standing.stage();
         disk.save(Table::State, &mark_key(own.number), &own.mark);
-        if included.has(id) || own.number < self.pen.salvaged {
+        if standing == Standing::Settled && (included.has(id) || own.number < self.pen.salvaged) {
             self.leaving.push(id);
         }
         further
@@ -222,8 +224,13 @@ impl Outbox {
     pub fn note_included(&mut self, included: &Heads) {
         while let Some(update) = self.beyond.pop_front_if(|update| included.has(update.id)) {
             self.beyond_bytes -= pocket_bytes(&update);
-            self.leaving.push(update.id);
+            self.leaving
+                .extend(self.get(update.id).filter(|own| own.standing() == Standing::Settled).map(|_| update.id));
         }
+    }
+
+    pub fn has_leaving(&self) -> bool {
+        !self.leaving.is_empty()
     }
 
     /// Takes out the next write that is no longer needed here.
