@@ -12,6 +12,7 @@ its diff and against the promises. Two questions were asked: was the old test wr
 | `Running`: a token that may name what is gone excuses "catching up" in the end | Yes. No device can know that such a token is hopeless | **Too wide:** one write lost anywhere excused every device. Now only the device that lost it, and its camp. A refusal with no token was, and is, a violation |
 | `About`: a writer need not show a subject that it had already let go of | Only in part. The promise has no such exception | **Too wide:** it excused any writer that took over 10 seconds between reading the subject and writing, which is every person. Now there must also have been a fault or a move since, or an "unavailable here" |
 | Stories: `expect` takes 4 seconds | Yes. A fault on the next line struck before any answer could come | It also put off the earliest loss in `a_custodied_write_survives_any_two_losses_at_any_moment` from 5 seconds after the write to 9. That is 5 again, and the mark is now due in 1 |
+| The story `mended/full-and-bereaved` was deleted, with no reason given | No. It passes | Put back |
 
 The two narrower excuses raised no new complaint in 1,000 hostile worlds.
 
