@@ -1,6 +1,6 @@
 # Bugs in the protocol
 
-The replica scored 1.000 on `creek` on its first day, and broke a promise in a quarter of the hostile worlds that had no fault
+The replica scored 1.000 on `creek` on its first day, and broke a promise in about a fifth of the hostile worlds that had no fault
 at all. [How they were found](checking-the-promises.md) is told elsewhere. This is what was wrong. Stories are in
 `crates/lab/tests/stories/mended/`; each was cut down from a failing world, unless it says otherwise.
 
@@ -75,7 +75,9 @@ an update that it depended on.
 ## What is still so
 
 - Survivors of such a flood wait until somebody declares the witnesses lost.
-- With fewer than three shelters and vehicles, a handheld may never drop a summary. Once the log outgrows it, its own records go stale, and
-  its writes may stay *saved*: what they depend on is then on two disks only.
+- With fewer than three shelters and vehicles, a handheld may never drop a summary. Once the log outgrows it, it reads slices without keeping them,
+  and its receipts for what comes after can then make [a false mark](../docs/promises.md#where-they-do-not-hold-yet).
+- If a laptop is lost while no handheld in its camp has room even for summaries, what they write next waits the 7 days.
+- A handheld that edits a record with no hub in range says "unavailable here" for it, if the copy that it was shown is no longer exact.
 - A salvaged slice behind a gap that nobody can refill stays a stray. Its updates are shown only if their writers still have them.
 - A shelter that edits another camp's record does not send for the rest of it.
