@@ -38,6 +38,7 @@ own writes" and "never move backward" cannot both be kept with no copy. [The pro
 | `ThreeDisks` on real processes: the others must still have room at the next census | Yes. It took disks for empty that had filled | Nearly. One that had room for the 2 minutes and filled later is missed there, but not in the simulator |
 | `OwnWrites`, `Coverage`: values written before a release need not be readable | Yes. That is what a release is for | Yes. Later writes are held again |
 | `Remade`, `Running`: a third holder is due only if a third device has room | Yes. A full buffer refuses carry work | As strict as `ThreeDisks`. Both excuse a device from half full, which is generous |
+| `Running`: no mark is due where an update in the write's past is on only 2 disks, and no other device has room | Yes. Two losses would strand that write, so the mark would be false | Yes, with the same generous "room". `Remade` still applies, and `Survives` gained a check: in a run with no loss, a marked write's whole past ends on 3 disks |
 | `OwnRoom`: the refused write's own size counts | Yes. It asked for room beyond the allowance | Yes |
 | A repaired handheld may say "catching up" first (`bad_input.rs`) | Yes. The promise demands that of a damaged disk | Stricter: any other refusal fails, and the first answer must have the exact text |
 | Harder hostile worlds; full pages of hits are held to their coverage | They were too lax | Stricter. Each seed now draws another world, so regressions rest on the stories in `stories/mended` |

@@ -87,6 +87,18 @@ fn a_handheld_that_fills_up_refuses_writes_and_keeps_the_rest() {
     assert_all_whole(&site, "phone", &records);
 }
 
+/// A commit needs its old and its new pages at once, which a full disk cannot give to a whole outbox.
+#[test]
+fn a_full_handheld_whose_writes_all_settle_at_once_goes_on_answering() {
+    let mut site = Site::with(&["phone,handheld,Marsh,3 MB", "n,shelter,North", "e,shelter,East", "s,shelter,South"]);
+    site.tune(&["phone", "n", "e", "s"], radio());
+    site.serve("phone");
+    let (records, _) = write_until_refused(&site, "phone");
+    ["n", "e", "s"].iter().for_each(|shelter| site.serve(shelter));
+    until("they are all lasting", || site.json("phone", "status")["not_lasting"] == 0);
+    assert_all_whole(&site, "phone", &records);
+}
+
 fn write_until_refused(site: &Site, device: &str) -> (Vec<String>, String) {
     let mut records = Vec::new();
     loop {
