@@ -57,6 +57,19 @@ at all. [How they were found](checking-the-promises.md) is told elsewhere. This 
 Found by reading, with no test of their own: a fetch was forgotten when the hub changed; a writer with the only copy left was asked for it
 only on a new link; a refresh could outgrow a message; a chain of timers could hold up a poll.
 
+## Full handhelds that did not converge
+
+All were found by hostile worlds, or by `check` on `valley-1000 --faults`.
+
+| symptom | cause | fix |
+| --- | --- | --- |
+| A write was on two disks after 2 minutes | An offer of its parcel overtook its slice, was declined, and was not made again for half an hour | Offers wait for the summaries |
+| A lone, full handheld showed an old version for good | It had no room for the slices that would have refreshed its pocket | It reads such a slice without keeping it |
+| The same, with a blind edit left partial | It had no room for the shelter's report either | A report on its own inquiry may use the room kept for its own writes |
+| A full member never took another refresh | The updates did not fit, though the record that they add up to did | It asks for copies, and counts only their growth |
+| A keeper's pocket fell below its hub's floor | Only a hub refreshed it | After 8 hours it refreshes from its own log |
+| Losing one handheld froze another's pocket for a week | With every keeper full, the hub showed members what it alone had | A handheld hub waits for one other disk, if only a vehicle's |
+
 ## Places that are lost for good
 
 A write names what it depends on by places in streams. If a hub and both keepers drown before a vehicle comes, the survivors' writes and
@@ -75,8 +88,8 @@ an update that it depended on.
 ## What is still so
 
 - Survivors of such a flood wait until somebody declares the witnesses lost.
-- With fewer than three shelters and vehicles, a handheld may never drop a summary. Once the log outgrows it, it reads slices without keeping them,
-  and its receipts for what comes after can then make [a false mark](../docs/promises.md#where-they-do-not-hold-yet).
+- With fewer than three shelters and vehicles, a handheld may never drop a summary. Once the log outgrows it, its writes may stay
+  *saved*: what they depend on is then on two disks only.
 - If a laptop is lost while no handheld in its camp has room even for summaries, what they write next waits the 7 days.
 - A handheld that edits a record with no hub in range says "unavailable here" for it, if the copy that it was shown is no longer exact.
 - A salvaged slice behind a gap that nobody can refill stays a stray. Its updates are shown only if their writers still have them.
