@@ -65,7 +65,8 @@ All were found by hostile worlds, or by `check` on `valley-1000 --faults`.
 | --- | --- | --- |
 | A write was on two disks after 2 minutes | An offer of its parcel overtook its slice, was declined, and was not made again for half an hour | Offers wait for the summaries |
 | A lone, full handheld showed an old version for good | It had no room for the slices that would have refreshed its pocket | It reads such a slice without keeping it |
-| The same, with a blind edit left partial | It had no room for the shelter's report either | A report on its own inquiry may use the room kept for its own writes |
+| Found by reading, after that fix: such a handheld's copy could count towards custody, though the write's past was on two disks | Its log's vector claimed what it had not kept | It pledges nothing beyond its first hole until the hole is safe elsewhere (`hollow.rs`) |
+| A stale pocket, with a blind edit left partial | It had no room for the shelter's report either | A report on its own inquiry may use the room kept for its own writes |
 | A full member never took another refresh | The updates did not fit, though the record that they add up to did | It asks for copies, and counts only their growth |
 | A keeper's pocket fell below its hub's floor | Only a hub refreshed it | After 8 hours it refreshes from its own log |
 | Losing one handheld froze another's pocket for a week | With every keeper full, the hub showed members what it alone had | A handheld hub waits for one other disk, if only a vehicle's |

@@ -16,6 +16,7 @@ mod exchange;
 mod freight;
 mod gossip;
 mod holdings;
+mod hollow;
 mod hub;
 mod index;
 mod link;
@@ -47,6 +48,7 @@ use crate::client::{Clients, Past, Shown, Tally};
 use crate::duty::{Duty, Hearing};
 use crate::exchange::{Exchange, Partials};
 pub use crate::freight::{Bookmark, Freight, Loaded, Unloaded};
+use crate::hollow::Hollow;
 use crate::hub::{Forsaken, Hub, Waiting};
 use crate::index::Index;
 use crate::link::message::Message;
@@ -90,6 +92,7 @@ pub struct Replica {
     board: Board,
     scores: Scores,
     log: Log,
+    hollow: Option<Hollow>,
     index: Index,
     hold: Hold,
     waiting: Waiting,
@@ -173,6 +176,7 @@ impl Replica {
             forsaken: Forsaken::open(&*disk),
             answers: Answers::open(&*disk),
             wishes: Wishes::open(&*disk),
+            hollow: disk.load(Table::State, hollow::KEY),
             full: false,
             room_made: None,
             last_seal: started,
@@ -354,6 +358,7 @@ impl Replica {
         self.seal_leftovers();
         self.refresh_guests(false);
         self.rescue_pocket();
+        self.review_holes();
         self.publish_holdings();
         self.review_wishes();
         self.review_strays();

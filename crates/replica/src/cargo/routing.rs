@@ -166,7 +166,7 @@ impl Replica {
                 !holders.sites().is_empty() && !holders.relieve(Role::Handheld)
             }
         };
-        self.hold.parcels.iter().filter(is_short).map(|(&lot, _)| lot).collect()
+        self.pledgeable(self.hold.parcels.iter().filter(is_short).map(|(&lot, _)| lot).collect())
     }
 
     /// A peer has confirmed a copy.

@@ -245,7 +245,9 @@ impl Replica {
         }
         let slice = Slice::verify(bytes, &self.roll)?;
         let on_disk = slice.bytes_on_disk(bytes, self.index.is_complete());
-        let passing = self.may_pass_over(id, slice.span) && !self.has_room_for_summaries(on_disk);
+        // What follows a hole cannot be pledged, so it is not worth the last of the room.
+        let is_useless = self.hollow.is_some() && self.full;
+        let passing = self.may_pass_over(id, slice.span) && (is_useless || !self.has_room_for_summaries(on_disk));
         // While the pocket is ahead of the log, it would miss what is passed over. That can come at a later contact.
         let cut = &self.pocket.cut.vector;
         if passing && !self.log.vector().covers(cut) && cut.get(slice.span.stream) < slice.span.first {
@@ -253,6 +255,9 @@ impl Replica {
         }
         if !self.wants_item(id, slice.span, &slice.needs, (!passing).then_some(on_disk), false)? {
             return Ok(false);
+        }
+        if passing {
+            self.note_hole(slice.span);
         }
         let new = self.log.add_slice(&mut *self.disk, &slice, bytes)?;
         self.traffic(id).updates += new.len() as u64;

@@ -254,7 +254,7 @@ impl Replica {
                         && !self.roll.is_lost(witness)
                         && holders.clone().all(|holder| holder != witness)
                 };
-                self.log.vector().covers(&needs) || witnesses.iter().any(is_third)
+                self.sound_vector().covers(&needs) || witnesses.iter().any(is_third)
             };
             let own = (holders.clone().count() == COPIES - 1
                 && self.outbox.handed(&*self.disk, id).is_some_and(outlives))
