@@ -114,8 +114,14 @@ impl<'h> Judge<'h> {
                 self.shelters.iter().partition(|shelter| members.contains(shelter));
             let absent_shelters = absent.into_iter().filter(|lost| !self.knows_is_lost(shelters[0], *lost)).count();
             let group = Group { members, shelters, absent_shelters };
+            // Two losses could strand these, and no device has room to mend that. A mark would be a false one.
+            let unmarkable = self.pasts.resting_on(|earlier| {
+                let has_it = |member: &DeviceId| self.summary_holders(earlier).any(|holder| holder == *member);
+                self.summary_holders(earlier).count() <= LOSSES_COVERED
+                    && group.members.iter().all(|member| has_it(member) || !self.has_room(*member))
+            });
             for number in (0..self.ledger.entries.len()).filter(|number| self.is_due(&group, *number)) {
-                self.check_copies(&group, number, verdict);
+                self.check_copies(&group, number, unmarkable[number], verdict);
             }
             for (record, answers) in &closing.answers {
                 self.check_record(&group, *record, answers, verdict);
@@ -125,7 +131,14 @@ impl<'h> Judge<'h> {
 
     fn check_none_stranded(&self, verdict: &mut Verdict) {
         let shelters_lost = self.losses.iter().filter(|device| self.is_shelter(**device)).count();
+        let frail = self.pasts.resting_on(|earlier| self.summary_holders(earlier).count() <= LOSSES_COVERED);
         for (number, stage) in self.holders.stages.iter().enumerate() {
+            if *stage >= Stage::Custodied && self.losses.is_empty() {
+                verdict.expect(Clause::Survives, !frail[number], || {
+                    let words = "marked it, and an update that it depends on would go with two disks";
+                    self.tell_travels(number, self.ledger.entries[number].device, words)
+                });
+            }
             let covered = match stage {
                 Stage::Saved => false,
                 Stage::Custodied => self.losses.len() <= LOSSES_COVERED,
@@ -145,6 +158,10 @@ impl<'h> Judge<'h> {
         }
     }
 
+    fn summary_holders(&self, number: WriteNo) -> impl Iterator<Item = DeviceId> {
+        self.holders.holds[number].iter().filter(|hold| hold.has_summary()).map(|hold| hold.device)
+    }
+
     fn whole_holders(&self, group: &Group, number: WriteNo) -> impl Iterator<Item = DeviceId> {
         let holds = self.holders.holds[number].iter();
         holds.filter(|hold| hold.is_whole() && group.members.contains(&hold.device)).map(|hold| hold.device)
@@ -160,7 +177,7 @@ impl<'h> Judge<'h> {
         self.homes_needed().saturating_sub(group.absent_shelters).clamp(1, reachable)
     }
 
-    fn check_copies(&self, group: &Group, number: WriteNo, verdict: &mut Verdict) {
+    fn check_copies(&self, group: &Group, number: WriteNo, unmarkable: bool, verdict: &mut Verdict) {
         let (entry, holders) = (&self.ledger.entries[number], || self.whole_holders(group, number));
         let still_counted = self.holders.holds[number].iter().filter(|hold| {
             (hold.lost || hold.is_whole())
@@ -188,6 +205,7 @@ impl<'h> Judge<'h> {
             && group.members.contains(&entry.device)
             && !self.lost_disk_since(number)
             && able >= 3
+            && !unmarkable
         {
             let due = if group.absent_shelters == 0 { Stage::Lasting } else { Stage::Custodied };
             let stage = self.holders.stages[number];

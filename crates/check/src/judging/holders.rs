@@ -26,7 +26,7 @@ impl Hold {
         self.has(Part::Whole) || (self.has(Part::Summary) && self.has(Part::Body))
     }
 
-    fn has_summary(&self) -> bool {
+    pub fn has_summary(&self) -> bool {
         self.has(Part::Whole) || self.has(Part::Summary)
     }
 

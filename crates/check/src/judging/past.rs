@@ -87,6 +87,15 @@ impl Pasts {
         *past = Past { counts: vec![0; past.counts.len()], ..Past::default() };
     }
 
+    /// For each write, whether it depends, however indirectly, on one that is `frail`.
+    pub fn resting_on(&self, frail: impl Fn(WriteNo) -> bool) -> Vec<bool> {
+        let mut resting = vec![false; self.depends_on.len()];
+        for (number, direct) in self.depends_on.iter().enumerate() {
+            resting[number] = direct.iter().any(|&(earlier, _)| resting[earlier] || frail(earlier));
+        }
+        resting
+    }
+
     /// What a device had learnt lately, and before each of its earlier writes.
     fn all_learnt<'a>(&'a self, ledger: &Ledger, device: DeviceId, mut lately: &'a [Learnt]) -> Vec<Learnt> {
         let mut all = lately.to_vec();
