@@ -10,7 +10,7 @@ pub(crate) use self::outbox::{Outbox, Retries};
 pub(crate) use self::pocket::{Cut, Grip, Pocket, list, pocket_bytes};
 use crate::board::{Content, Topic};
 use crate::custody::{COPIES, Holders, Standing};
-use crate::holdings::Lot;
+use crate::holdings::{Holdings, Lot};
 use crate::link::LOCAL;
 use crate::link::message::{Awaited, Evidence, Refresh, Subscribe, ToHub, ToMember};
 use crate::log::{Handed, Write};
@@ -254,7 +254,14 @@ impl Replica {
                         && !self.roll.is_lost(witness)
                         && holders.clone().all(|holder| holder != witness)
                 };
-                self.sound_vector().covers(&needs) || witnesses.iter().any(is_third)
+                // Whoever pledges a place has all that comes before it.
+                let has_past = |holdings: &Holdings| {
+                    needs.iter().all(|(stream, n)| holdings.within(stream).lots().any(|lot| lot.span.last >= n))
+                };
+                let mut pledgers = self.board.holdings().iter().filter(|(_, holdings)| has_past(holdings));
+                self.sound_vector().covers(&needs)
+                    || witnesses.iter().any(is_third)
+                    || pledgers.any(|(device, _)| is_third(device))
             };
             let own = (holders.clone().count() == COPIES - 1
                 && self.outbox.handed(&*self.disk, id).is_some_and(outlives))
