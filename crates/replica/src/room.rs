@@ -43,9 +43,13 @@ impl Replica {
     }
 
     fn leaves(&self, percent: u64, bytes: u64) -> bool {
+        self.leaves_with(percent, bytes, 0)
+    }
+
+    fn leaves_with(&self, percent: u64, bytes: u64, freed: u64) -> bool {
         // Own writes cannot leave the outbox until the pocket has had room for them.
         let promised = if self.has_pocket() && percent > FREE_AFTER_REFRESH { self.outbox.beyond_bytes() } else { 0 };
-        self.disk.room() >= (self.share(percent) + promised).saturating_add(bytes)
+        self.disk.room() + freed >= (self.share(percent) + promised).saturating_add(bytes)
     }
 
     /// As `leaves`, but lets go of what it may before saying no.
@@ -80,7 +84,13 @@ impl Replica {
         // With few shelters, a write can be custodied only once some handheld has its past too.
         let is_needed = self.roll.shelter_sites().len() < COPIES;
         let free = if is_needed { FREE_AFTER_THIRD_SUMMARY } else { FREE_AFTER_SUMMARIES };
-        self.can_leave(if is_small { 2 * FREE_AFTER_REFRESH } else { free }, bytes)
+        let free = if is_small { 2 * FREE_AFTER_REFRESH } else { free };
+        // Even the last of the index is worth less than that, but it goes only if that is enough.
+        let index = self.disk.bytes(Table::Records);
+        if !self.can_leave(free, bytes) && is_needed && self.has_pocket() && self.leaves_with(free, bytes, index) {
+            self.shrink(Table::Records, 0, true);
+        }
+        self.leaves(free, bytes)
     }
 
     pub(crate) fn has_room_for_notice(&self, bytes: usize) -> bool {
