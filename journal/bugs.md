@@ -71,6 +71,11 @@ All were found by hostile worlds, or by `check` on `valley-1000 --faults`.
 | A keeper's pocket fell below its hub's floor | Only a hub refreshed it | After 8 hours it refreshes from its own log |
 | Losing one handheld froze another's pocket for a week | With every keeper full, the hub showed members what it alone had | A handheld hub waits for one other disk, if only a vehicle's |
 
+The false mark was missed at first because `check` judged survival only by the losses that really happened, while demanding a mark whenever three devices held a write. It now also fails
+a mark whose past is on two disks, and does not demand one there ([reviewed](checker-reviews.md)). That left one world, seed 1090, in which a mark was due and not given. Three fixes were tried for it and dropped: putting off a
+dependency until something is shown, a smaller reserve for small slices, and always giving up the whole index, which broke seeds 49 and 1349 instead. What stayed gives up the index only when that lets a summary in. So those 2,000 worlds are
+not independent evidence any more: the count from 100,000 is.
+
 ## Places that are lost for good
 
 A write names what it depends on by places in streams. If a hub and both keepers drown before a vehicle comes, the survivors' writes and
@@ -93,5 +98,6 @@ an update that it depended on.
   *saved*: what they depend on is then on two disks only.
 - If a laptop is lost while no handheld in its camp has room even for summaries, what they write next waits the 7 days.
 - A handheld that edits a record with no hub in range says "unavailable here" for it, if the copy that it was shown is no longer exact.
+- A write depends, in the log, on all that its hub had, which is more than its writer was shown. So where no third device has room, a mark can be withheld that would have been safe.
 - A salvaged slice behind a gap that nobody can refill stays a stray. Its updates are shown only if their writers still have them.
 - A shelter that edits another camp's record does not send for the rest of it.
