@@ -76,6 +76,9 @@ a mark whose past is on two disks, and does not demand one there ([reviewed](che
 dependency until something is shown, a smaller reserve for small slices, and always giving up the whole index, which broke seeds 49 and 1349 instead. What stayed gives up the index only when that lets a summary in. So those 2,000 worlds are
 not independent evidence any more: the count from 100,000 is.
 
+One fault test on real processes then failed once, with "the data folder is in use". A folder's lock was released only by closing it, and a child process that another thread was starting
+still shared the file. The store now unlocks it outright.
+
 ## Places that are lost for good
 
 A write names what it depends on by places in streams. If a hub and both keepers drown before a vehicle comes, the survivors' writes and

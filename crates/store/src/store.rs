@@ -35,7 +35,7 @@ pub struct Store {
     /// The first error. Nothing is committed after it.
     failure: OnceCell<DiskError>,
     /// Last, so that it is held until the database is closed.
-    _lock: Option<File>,
+    _lock: Option<Lock>,
 }
 
 /// Committed along with every batch, so that nothing has to be counted at a start.
@@ -66,10 +66,20 @@ fn footprint(bytes: usize) -> u64 {
     (bytes + 16 + (bytes / 2).min(512) + bytes / 64) as u64
 }
 
-pub fn lock(folder: &Path) -> Result<File, OpenError> {
+/// A folder's lock. Closing it would not be enough to release it: a child that another thread is starting
+/// shares every open file until it runs its program.
+pub struct Lock(File);
+
+impl Drop for Lock {
+    fn drop(&mut self) {
+        let _ = self.0.unlock();
+    }
+}
+
+pub fn lock(folder: &Path) -> Result<Lock, OpenError> {
     let file = File::open(folder).map_err(drive_error)?;
     match file.try_lock() {
-        Ok(()) => Ok(file),
+        Ok(()) => Ok(Lock(file)),
         Err(TryLockError::WouldBlock) => Err(OpenError::InUse(folder.to_owned())),
         Err(TryLockError::Error(error)) => Err(drive_error(error).into()),
     }
@@ -268,5 +278,20 @@ impl Disk for Store {
 
     fn room(&self) -> u64 {
         self.plan.capacity().saturating_sub(self.used)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::lock;
+
+    #[test]
+    fn a_lock_ends_though_a_child_still_shares_its_file() {
+        let folder = tempfile::tempdir().unwrap();
+        let first = lock(folder.path()).unwrap();
+        let _shared = first.0.try_clone().unwrap();
+        assert!(lock(folder.path()).is_err());
+        drop(first);
+        assert!(lock(folder.path()).is_ok());
     }
 }
