@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 use crate::update::name_in;
 use crate::{About, Action, Digest, Json, Kind, Target, Timestamp, Update, UpdateId};
 
+const MAX_VALUELESS: usize = 12;
+
 /// Which updates a record includes, in constant space.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Version {
@@ -67,6 +69,9 @@ pub struct Record {
     pub latest: (Timestamp, UpdateId),
     /// The earliest timestamp. One from before the create shows that some writer's clock was wrong.
     pub earliest: Timestamp,
+    /// Of the updates that left no value with their id on it, such as amounts, each writer's last.
+    /// Nothing once there have been too many writers.
+    pub valueless: Option<Vec<UpdateId>>,
     #[serde(with = "crate::compact")]
     pub fields: BTreeMap<Box<str>, Field>,
 }
@@ -82,6 +87,13 @@ impl Record {
         let [a, b, c, d, ..] = *blake3::hash(&update.id.to_key()).as_bytes();
         self.version.updates = self.version.updates.saturating_add(1);
         self.version.digest = self.version.digest.wrapping_add(u32::from_le_bytes([a, b, c, d]));
+
+        if first {
+            self.valueless = Some(Vec::new());
+        }
+        if !update.is_create() && update.changes.iter().all(|change| matches!(change.action, Action::Add(_))) {
+            self.note_valueless(update.id);
+        }
 
         self.drop_replaced(update);
         let mut indexes = 0..;
@@ -111,6 +123,23 @@ impl Record {
                 field.values.retain(|value| !update.replaces.contains(&value.by));
             }
         }
+    }
+
+    fn note_valueless(&mut self, id: UpdateId) {
+        let Some(lasts) = &mut self.valueless else { return };
+        match lasts.binary_search_by_key(&id.writer, |last| last.writer) {
+            Ok(at) => lasts[at] = lasts[at].max(id),
+            Err(_) if lasts.len() == MAX_VALUELESS => self.valueless = None,
+            Err(at) => lasts.insert(at, id),
+        }
+    }
+
+    /// The updates that, with the create, imply all the others in it. Nothing if it cannot name them all.
+    pub fn newest(&self) -> Option<impl Iterator<Item = UpdateId>> {
+        let valueless = if self.version.updates == 0 { &[][..] } else { self.valueless.as_deref()? };
+        Some(
+            self.fields.values().flat_map(|field| &field.values).map(|value| value.by).chain(valueless.iter().copied()),
+        )
     }
 
     /// The bodies that the record needs to be whole.

@@ -8,7 +8,7 @@ use floodline_fleet::{Certificate, Role, SecretKey, Signature};
 use floodline_record::{DeviceId, RecordId, UpdateId};
 use serde::{Deserialize, Serialize};
 
-use crate::custody::COPIES;
+use crate::anchor::Anchor;
 use crate::holdings::{Holdings, Lot};
 use crate::roll::{Fault, Roll, Rulings};
 use crate::rows::{Rows, decode, encode};
@@ -25,6 +25,7 @@ pub(crate) enum Topic {
     Asks,
     /// A shelter's or a vehicle's receipt for all that it holds, or a handheld's for what they are short of.
     Holdings,
+    Anchor,
 }
 
 impl Topic {
@@ -65,6 +66,7 @@ pub(crate) enum Content {
     Rulings(Rulings),
     Asks(Asks),
     Holdings(Holdings),
+    Anchor(Anchor),
 }
 
 impl Notice {
@@ -87,6 +89,7 @@ impl Notice {
             Topic::Rulings => Content::Rulings(decode(&self.content)?),
             Topic::Asks => Content::Asks(decode(&self.content)?),
             Topic::Holdings => Content::Holdings(decode(&self.content)?),
+            Topic::Anchor => Content::Anchor(decode(&self.content)?),
         })
     }
 
@@ -96,7 +99,7 @@ impl Notice {
         roll.checks.once(&[b"notice", &signed, &encode(&self.signature)], || {
             let entitled = match (topic, roll.get(author).ok_or(Fault::UnknownSigner)?.role) {
                 (Topic::Rulings, role) => role == Role::Shelter,
-                (Topic::Enrolled | Topic::Asks | Topic::Holdings, _) => true,
+                (Topic::Enrolled | Topic::Asks | Topic::Holdings | Topic::Anchor, _) => true,
             };
             if !entitled || self.content.len() > MAX_NOTICE_BYTES {
                 return Err(Fault::Forged);
@@ -145,10 +148,11 @@ impl Board {
                 self.setbacks += 1;
             }
             Content::Asks(asks) => _ = self.asks.insert(author, asks),
+            Content::Anchor(_) => {}
             Content::Holdings(new) => {
                 // With few shelters, vehicles and handhelds make up the number of lasting copies.
-                let counts = roll.shelter_sites().len() < COPIES
-                    || roll.get(author).is_some_and(|author| author.role == Role::Shelter);
+                let counts =
+                    roll.has_few_shelters() || roll.get(author).is_some_and(|author| author.role == Role::Shelter);
                 let shrank = |old: &Holdings| old.lots().any(|lot| !new.covers(lot));
                 self.setbacks += u64::from(counts && self.holdings.get(&author).is_some_and(shrank));
                 self.holdings.insert(author, new);
@@ -159,6 +163,10 @@ impl Board {
 
     pub fn get(&self, pin: Pin) -> Option<&Arc<Notice>> {
         self.notices.get(&pin)
+    }
+
+    pub fn on(&self, topic: Topic) -> impl Iterator<Item = &Arc<Notice>> {
+        self.notices.range((topic, DeviceId(0))..=(topic, DeviceId(u32::MAX))).map(|(_, notice)| notice)
     }
 
     pub fn version(&self, pin: Pin) -> u64 {

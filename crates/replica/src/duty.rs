@@ -84,7 +84,7 @@ impl Replica {
 
     fn beacon(&self) -> Beacon {
         let (device, role, camp) = (self.me.device, self.me.role, self.me.camp);
-        let fit = role.is_vehicle() || !(self.full || self.is_lagging());
+        let fit = role.is_vehicle() || !(self.is_full() || self.is_lagging());
         let is_centre =
             |link: &Link| link.address.is_none() && link.peer.as_ref().is_some_and(|peer| peer.role.is_vehicle());
         let attended = if role.is_vehicle() { self.links.values().any(is_centre) } else { self.hub.has_guests() };

@@ -17,6 +17,7 @@ use crate::link::LOCAL;
 use crate::link::message::{Load, Offer, Urgency};
 use crate::log::{Position, Slice};
 use crate::roll::Fault;
+use crate::room::Use;
 use crate::rows::{decode, encode};
 use crate::timers::Timer;
 use crate::vector::Span;
@@ -195,7 +196,7 @@ impl Replica {
         if !self.log.vector().admits(span, &slice.needs) {
             return Ok(Outcome::Early);
         }
-        if !self.has_room_for_summaries(slice.bytes_on_disk(bytes, self.index.is_complete())) {
+        if !self.has_room(Use::Summaries, slice.bytes_on_disk(bytes, self.index.is_complete())) {
             return Ok(Outcome::NoRoom);
         }
         let new = self.log.add_slice(&mut *self.disk, &slice, bytes)?;

@@ -10,6 +10,7 @@ use crate::board::{Content, Notice, Pin, Topic, Versions};
 use crate::holdings::Holdings;
 use crate::link::message::Message;
 use crate::roll::{Fault, Rulings};
+use crate::room::Use;
 use crate::timers::Timer;
 use crate::{LinkId, Millis, Replica};
 
@@ -36,6 +37,7 @@ impl Replica {
 
     pub(crate) fn publish_holdings(&mut self) {
         self.timers.cancel(Timer::PublishHoldings);
+        self.publish_anchor();
         let pledge = self.pledge();
         if pledge.streams().next().is_some() || self.board.version((Topic::Holdings, self.me.device)) > 0 {
             self.publish(Topic::Holdings, &pledge);
@@ -100,7 +102,7 @@ impl Replica {
         if author == self.me.device {
             self.outbid(version, content);
         } else if topic.is_about_the_roll()
-            || (!self.roll.is_revoked(author) && self.has_room_for_notice(notice.bytes()))
+            || (!self.roll.is_revoked(author) && self.fits(Use::Notice, notice.bytes() as u64))
         {
             self.pin(notice, content);
         }
@@ -113,6 +115,7 @@ impl Replica {
             Content::Enrolled(old) => self.publish_above(version, Topic::Enrolled, &self.certificates_with(old)),
             Content::Rulings(old) => self.publish_above(version, Topic::Rulings, &self.rulings_with(old)),
             Content::Asks(_) => self.publish_above(version, Topic::Asks, &self.wishes.asks()),
+            Content::Anchor(_) => self.publish_above(version, Topic::Anchor, &self.anchor()),
             Content::Holdings(old) => {
                 self.learn_of_past(&old);
                 self.publish_above(version, Topic::Holdings, &self.pledge());
@@ -141,7 +144,8 @@ impl Replica {
         self.cargo_changed();
         if pin.0 != Topic::Asks {
             self.timers.set(Timer::Evidence, self.now + EVIDENCE_DELAY);
-            self.timers.set(Timer::MakeRoom, self.now + if self.full { EVIDENCE_DELAY } else { Millis::minutes(1) });
+            self.timers
+                .set(Timer::MakeRoom, self.now + if self.is_full() { EVIDENCE_DELAY } else { Millis::minutes(1) });
         }
     }
 

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::Replica;
 use crate::holdings::{Holdings, Lot};
 use crate::rows::Rows;
-use crate::vector::{Span, Stream, Vector};
+use crate::vector::{Heads, Span, Stream, Vector};
 
 pub(crate) const KEY: &[u8] = b"hollow";
 
@@ -19,6 +19,7 @@ pub(crate) const KEY: &[u8] = b"hollow";
 pub(crate) struct Hollow {
     /// The log's vector before the first hole.
     sound: Vector,
+    heads: Heads,
     holes: BTreeMap<Stream, Span>,
 }
 
@@ -26,8 +27,11 @@ impl Replica {
     /// `span` is about to be read and not kept.
     pub(crate) fn note_hole(&mut self, span: Span) {
         if !self.is_safe_elsewhere(span, self.me.role) {
-            let hollow =
-                self.hollow.get_or_insert_with(|| Hollow { sound: self.log.vector().clone(), holes: BTreeMap::new() });
+            let hollow = self.hollow.get_or_insert_with(|| Hollow {
+                sound: self.log.vector().clone(),
+                heads: self.log.heads().clone(),
+                holes: BTreeMap::new(),
+            });
             hollow.holes.entry(span.stream).or_insert(span).last = span.last;
             self.disk.save(Table::State, KEY, hollow);
         }
@@ -45,6 +49,10 @@ impl Replica {
     /// As much of the log as is on this disk, or safe elsewhere.
     pub(crate) fn sound_vector(&self) -> &Vector {
         self.hollow.as_ref().map_or(self.log.vector(), |hollow| &hollow.sound)
+    }
+
+    pub(crate) fn sound_heads(&self) -> &Heads {
+        self.hollow.as_ref().map_or(self.log.heads(), |hollow| &hollow.heads)
     }
 
     /// The part of `held` that a receipt may speak of.

@@ -4,6 +4,7 @@
 //! it returns what to do. Nothing can leave a replica in any other way, so no acknowledgement, receipt
 //! or answer can rest on bytes that a power cut could still take back.
 
+mod anchor;
 pub mod audit;
 mod beacon;
 mod board;
@@ -57,6 +58,7 @@ use crate::log::Log;
 use crate::member::{Outbox, Pocket};
 pub use crate::port::*;
 use crate::roll::{Fault, Roll};
+use crate::room::Room;
 use crate::rows::Rows;
 use crate::salvage::Strays;
 pub use crate::salvage::salvage;
@@ -102,7 +104,7 @@ pub struct Replica {
     forsaken: Forsaken,
     answers: Answers,
     wishes: Wishes,
-    full: bool,
+    room: Room,
     /// When it last let go of all that it could.
     room_made: Option<Millis>,
     last_seal: Millis,
@@ -177,7 +179,7 @@ impl Replica {
             answers: Answers::open(&*disk),
             wishes: Wishes::open(&*disk),
             hollow: disk.load(Table::State, hollow::KEY),
-            full: false,
+            room: Room::default(),
             room_made: None,
             last_seal: started,
             last_slice: started,
@@ -216,6 +218,7 @@ impl Replica {
     }
 
     fn start(&mut self) {
+        self.clients.seen = self.seen_before();
         self.clear_outbox_soon();
         self.review_strays();
         self.announce_self();

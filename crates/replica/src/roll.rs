@@ -92,6 +92,11 @@ impl Roll {
     }
 
     /// A revoked device is lost too.
+    /// Then vehicles and handhelds must make up the number of lasting copies.
+    pub fn has_few_shelters(&self) -> bool {
+        self.shelter_sites().len() < crate::custody::COPIES
+    }
+
     pub fn is_lost(&self, device: DeviceId) -> bool {
         self.rulings.lost.contains(&device) || self.is_revoked(device)
     }

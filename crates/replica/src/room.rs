@@ -1,28 +1,66 @@
 //! Staying inside the disk's cap: what may be let go, and what is refused.
 //!
-//! As the disk fills, spare copies are refused first, then carrying, then summaries. The last of the
-//! room is kept for the device's own writes.
+//! Everything that takes room is a [`Use`]. As the disk fills they are refused in order, spare copies first, and the
+//! last of the room is kept for the device's own writes.
 
 use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
+use serde::{Deserialize, Serialize};
 
-use crate::custody::{COPIES, Holders};
+use crate::custody::Holders;
 use crate::holdings::{Lane, Lot};
 use crate::link::message::{Load, Offer, ToHub, Urgency};
 use crate::timers::Timer;
 use crate::vector::Span;
 use crate::{Millis, Replica};
 
-/// Percentages of the capacity that must stay free after taking each kind of thing.
-const FREE_AFTER_SPARE: u64 = 40;
-const FREE_AFTER_CARRY: u64 = 24;
-const FREE_AFTER_SUMMARIES: u64 = 18;
-const FREE_AFTER_THIRD_SUMMARY: u64 = 12;
-const FREE_AFTER_NOTICE: u64 = 8;
-const FREE_AFTER_OWN_WRITE: u64 = 3;
-const FREE_AFTER_REFRESH: u64 = 1;
-/// A log may take this much however full the disk is, or a device full of its own writes would never hear of others'.
-const LEAST_LOG_SHARE: u64 = 4;
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Use {
+    /// A copy that may make things quicker.
+    Spare,
+    /// A body that needs this device, or a row of a small device's index.
+    Carry,
+    Summaries,
+    Notice,
+    OwnWrite,
+    /// Bringing the pocket up to date, without which own writes cannot leave the outbox.
+    Refresh,
+}
+
+impl Use {
+    /// The percentage of the disk that must stay free after it.
+    fn leaves(self) -> u64 {
+        match self {
+            Self::Spare => 40,
+            Self::Carry => 24,
+            Self::Summaries => 22,
+            Self::Notice => 8,
+            Self::OwnWrite => 3,
+            Self::Refresh => 1,
+        }
+    }
+
+    /// A table that may have this percentage however full the disk is, or a device full of its own writes
+    /// would never hear of anything.
+    fn least(self) -> Option<(Table, u64)> {
+        match self {
+            Self::Summaries => Some((Table::Slices, 4)),
+            Self::Notice => Some((Table::Notices, 2)),
+            _ => None,
+        }
+    }
+}
+
+/// How a device stands, as it tells its hub.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Room {
+    /// It would take a spare copy.
+    #[default]
+    Ample,
+    Tight,
+    Full,
+}
+
 const EMPTY_PARCEL_BYTES: u64 = 32;
 /// With less free, everything that is safe elsewhere is let go.
 const LOW: u64 = 32;
@@ -33,82 +71,74 @@ const FULL: (u64, u64) = (27, 30);
 /// device has dropped can be given nothing that came after it, not even the camp's own news.
 const SHARES: [(Table, u64, u64); 3] = [(Table::Records, 14, 3), (Table::Names, 16, 4), (Table::Slices, 38, 0)];
 
+fn share(disk: &dyn Disk, percent: u64) -> u64 {
+    disk.capacity() / 100 * percent
+}
+
 pub(crate) fn has_room_to_index(disk: &dyn Disk, bytes: u64) -> bool {
-    disk.room() >= disk.capacity() / 100 * FREE_AFTER_CARRY + bytes
+    disk.room() >= share(disk, Use::Carry.leaves()) + bytes
 }
 
 impl Replica {
     fn share(&self, percent: u64) -> u64 {
-        self.disk.capacity() / 100 * percent
+        share(&*self.disk, percent)
     }
 
-    fn leaves(&self, percent: u64, bytes: u64) -> bool {
-        self.leaves_with(percent, bytes, 0)
+    /// The room that own writes will take in the pocket.
+    fn promised(&self) -> u64 {
+        if self.has_pocket() { self.outbox.beyond_bytes() } else { 0 }
     }
 
-    fn leaves_with(&self, percent: u64, bytes: u64, freed: u64) -> bool {
-        // Own writes cannot leave the outbox until the pocket has had room for them.
-        let promised = if self.has_pocket() && percent > FREE_AFTER_REFRESH { self.outbox.beyond_bytes() } else { 0 };
-        self.disk.room() + freed >= (self.share(percent) + promised).saturating_add(bytes)
+    fn is_free(&self, percent: u64) -> bool {
+        self.disk.room() >= self.share(percent) + self.promised()
     }
 
-    /// As `leaves`, but lets go of what it may before saying no.
-    fn can_leave(&mut self, percent: u64, bytes: u64) -> bool {
+    /// Whether there is room as things are.
+    pub(crate) fn fits(&self, what: Use, bytes: u64) -> bool {
+        let is_least = what.least().is_some_and(|(table, least)| self.disk.bytes(table) + bytes < self.share(least));
+        let kept = match what {
+            Use::Refresh => self.share(what.leaves()),
+            _ if is_least => self.share(Use::Refresh.leaves() + 1) + self.promised(),
+            // Most of what summaries leave is for own writes, and some of those may be here already.
+            Use::Summaries => {
+                let unspent = self.share(what.leaves()).saturating_sub(self.disk.bytes(Table::Outbox));
+                unspent.max(self.share(Use::Notice.leaves()) + self.promised())
+            }
+            _ => self.share(what.leaves()) + self.promised(),
+        };
+        self.disk.room() >= kept.saturating_add(bytes)
+    }
+
+    /// As `fits`, but lets go of what it may before saying no.
+    pub(crate) fn has_room(&mut self, what: Use, bytes: u64) -> bool {
         // Looking for something to let go is slow, and finds nothing new until receipts have come.
-        if !self.leaves(percent, bytes) && self.room_made != Some(self.now) {
+        if what != Use::Spare && !self.fits(what, bytes) && self.room_made != Some(self.now) {
             self.evict(true);
         }
-        self.leaves(percent, bytes)
+        self.fits(what, bytes)
     }
 
-    pub(crate) fn has_room_for(&mut self, offer: Offer, promised: u64) -> bool {
+    pub(crate) fn has_room_for(&mut self, offer: Offer, expected: u64) -> bool {
         let bytes = u64::from(offer.bytes);
         match offer.urgency {
             // It is for the records that this device and its camp have written.
             _ if matches!(offer.load, Load::Report(asker, _) if asker == self.me.device) => {
-                self.has_room_to_write(bytes)
+                self.has_room(Use::OwnWrite, bytes)
             }
             // Without a lot's empty parcel, no receipt can be given for its updates that have no body.
-            _ if bytes <= EMPTY_PARCEL_BYTES => self.has_room_for_summaries(bytes),
-            Urgency::Spare | Urgency::Spread => self.leaves(FREE_AFTER_SPARE, bytes + promised),
-            _ => self.has_room_to_carry(bytes + promised),
+            _ if bytes <= EMPTY_PARCEL_BYTES => self.has_room(Use::Notice, bytes),
+            Urgency::Spare | Urgency::Spread => self.has_room(Use::Spare, bytes + expected),
+            _ => self.has_room(Use::Carry, bytes + expected),
         }
-    }
-
-    pub(crate) fn has_room_to_carry(&mut self, bytes: u64) -> bool {
-        self.can_leave(FREE_AFTER_CARRY, bytes)
-    }
-
-    pub(crate) fn has_room_for_summaries(&mut self, bytes: u64) -> bool {
-        let is_small = self.disk.bytes(Table::Slices) + bytes < self.share(LEAST_LOG_SHARE);
-        // With few shelters, a write can be custodied only once some handheld has its past too.
-        let is_needed = self.roll.shelter_sites().len() < COPIES;
-        let free = if is_needed { FREE_AFTER_THIRD_SUMMARY } else { FREE_AFTER_SUMMARIES };
-        let free = if is_small { 2 * FREE_AFTER_REFRESH } else { free };
-        // Even the last of the index is worth less than that, but it goes only if that is enough.
-        let index = self.disk.bytes(Table::Records);
-        if !self.can_leave(free, bytes) && is_needed && self.has_pocket() && self.leaves_with(free, bytes, index) {
-            self.shrink(Table::Records, 0, true);
-        }
-        self.leaves(free, bytes)
-    }
-
-    pub(crate) fn has_room_for_notice(&self, bytes: usize) -> bool {
-        self.leaves(FREE_AFTER_NOTICE, bytes as u64)
-            || (self.leaves(1, bytes as u64) && self.disk.bytes(Table::Notices) < self.share(2))
-    }
-
-    pub(crate) fn has_room_to_write(&mut self, bytes: u64) -> bool {
-        self.can_leave(FREE_AFTER_OWN_WRITE, bytes)
-    }
-
-    pub(crate) fn has_room_to_refresh(&mut self, bytes: u64) -> bool {
-        self.can_leave(FREE_AFTER_REFRESH, bytes)
     }
 
     /// Whether there is room for what is only nice to have.
     pub(crate) fn has_room_to_spare(&self) -> bool {
-        self.leaves(LOW, 0)
+        self.is_free(LOW)
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
+        self.room == Room::Full
     }
 
     /// How much may move from one table to another in one commit, which needs room for both copies.
@@ -118,14 +148,14 @@ impl Replica {
 
     pub(crate) fn refuse_carry(&mut self) {
         self.tally.refused_carries += 1;
-        self.set_full(true);
+        self.set_room(Room::Full);
         self.timers.set(Timer::MakeRoom, self.now + Millis::minutes(1));
     }
 
-    fn set_full(&mut self, full: bool) {
-        if std::mem::replace(&mut self.full, full) != full {
+    fn set_room(&mut self, room: Room) {
+        if std::mem::replace(&mut self.room, room) != room {
             if let Some(hub) = self.upstream {
-                self.send(hub, ToHub::Full(full));
+                self.send(hub, ToHub::Room(room));
             }
             self.reconsider();
         }
@@ -139,9 +169,14 @@ impl Replica {
     }
 
     pub(crate) fn make_room(&mut self) {
-        self.evict(!self.leaves(LOW, 0));
-        self.set_full(!self.leaves(if self.full { FULL.1 } else { FULL.0 }, 0));
-        if !self.full {
+        self.evict(!self.is_free(LOW));
+        self.set_room(match self.is_free(if self.is_full() { FULL.1 } else { FULL.0 }) {
+            true if self.fits(Use::Spare, 0) => Room::Ample,
+            true => Room::Tight,
+            false => Room::Full,
+        });
+        self.publish_anchor();
+        if !self.is_full() {
             self.exchanges.keys().copied().collect::<Vec<_>>().into_iter().for_each(|id| self.review_following(id));
             self.invite_refused();
             self.invite_offers();
@@ -156,7 +191,7 @@ impl Replica {
         }
         self.evict_parcels(low);
         for (table, most, least) in SHARES {
-            let (used, squeezed) = (self.disk.bytes(table), !self.leaves(FULL.1, 0));
+            let (used, squeezed) = (self.disk.bytes(table), !self.is_free(FULL.1));
             let short = self.share(FULL.1 + 1).saturating_sub(self.disk.room());
             let limit = if squeezed { self.share(least).max(used.saturating_sub(short)) } else { u64::MAX }
                 .min(self.share(most));

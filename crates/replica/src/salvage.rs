@@ -13,6 +13,7 @@ use crate::cargo::{Hold, Parcel, Provenance};
 use crate::holdings::Lot;
 use crate::log::{Entry, Position, Sealed, Slice};
 use crate::member::{Grip, Outbox, Pocket};
+use crate::room::Use;
 use crate::rows::{Rows, decode, encode, number_in};
 use crate::timers::Timer;
 use crate::vector::{Span, Stream, Vector};
@@ -145,7 +146,7 @@ impl Replica {
         }
         let bytes = self.disk.get(Table::Slices, &key)?;
         if is_next {
-            let slice = Slice::reopen(&bytes).filter(|_| self.has_room_for_summaries(bytes.len() as u64))?;
+            let slice = Slice::reopen(&bytes).filter(|_| self.has_room(Use::Summaries, bytes.len() as u64))?;
             let new = self.log.add_slice(&mut *self.disk, &slice, &bytes).ok()?;
             self.log_grew(&new);
         }

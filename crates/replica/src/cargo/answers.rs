@@ -11,6 +11,7 @@ use super::wishes::{MAX_INQUIRY_NAMES, MAX_INQUIRY_RECORDS};
 use crate::board::Inquiry;
 use crate::link::message::{Bond, Load, Offer, Urgency};
 use crate::roll::Fault;
+use crate::room::Use;
 use crate::rows::{decode, encode};
 use crate::vector::Vector;
 use crate::{LinkId, Replica};
@@ -127,7 +128,7 @@ impl Replica {
         let packed = compress(&Report { vector: self.log.vector().clone(), records: records.into_iter().collect() });
         let signature = self.enrolment.secret.sign(REPORT, &encode(&(load, &packed)));
         let signed = encode(&SignedReport { shelter: self.me.device, packed, signature });
-        self.has_room_to_carry(signed.len() as u64).then(|| {
+        self.has_room(Use::Carry, signed.len() as u64).then(|| {
             self.answers.put(&mut *self.disk, load, &signed);
             signed.len() as u32
         })
@@ -189,7 +190,7 @@ impl Replica {
             }
             // One from below the floor cannot be brought up to date. Whatever is still lacking is asked for again.
             if let Some(report) = report.filter(|report| report.vector.covers(self.log.floor()))
-                && self.has_room_to_write(2 * encode(&report).len() as u64)
+                && self.has_room(Use::OwnWrite, 2 * encode(&report).len() as u64)
             {
                 let mut records: BTreeMap<_, _> = report.records.into_iter().collect();
                 records.retain(|&id, _| self.index.get(&*self.disk, id).is_none());

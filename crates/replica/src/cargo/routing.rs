@@ -16,7 +16,9 @@ use crate::holdings::{Holdings, Lane, Lot};
 use crate::link::Peer;
 use crate::link::message::{Bond, Load, Offer, Urgency};
 use crate::roll::Site;
+use crate::room::Room;
 use crate::score::Reach;
+use crate::vector::Span;
 use crate::{LinkId, Millis, Policy, Replica};
 
 /// A parcel that has not been heard of for this long is given to any carrier again.
@@ -45,7 +47,7 @@ impl Replica {
         let (theirs, mut lasting) = (self.board.holdings().get(&peer.device), Vec::new());
         // Weighing a parcel is slow, and a shelter may hold ten thousand that are not yet lasting.
         let only_keeps = self.hub.is_keeper(id) && !self.hub.is_carrier(id) && peer.role == Role::Handheld;
-        let only_native = only_keeps && self.roll.shelter_sites().len() >= COPIES;
+        let only_native = only_keeps && !self.roll.has_few_shelters();
         let is_open = |lot, manifest: &Manifest| {
             (!only_native || manifest.provenance == Provenance::Native) && !self.has_offered(id, Load::Parcel(lot))
         };
@@ -96,7 +98,9 @@ impl Replica {
             if !keeps {
                 return None;
             }
-            if native && !case.holders.relieve(Role::Handheld) && (in_camp < COPIES || peer.role == Role::Shelter) {
+            // Whatever its shelters have lost starts out again as if it had been written here.
+            let is_ours = native || (homeless && self.upstream == Some(id));
+            if is_ours && !case.holders.relieve(Role::Handheld) && (in_camp < COPIES || peer.role == Role::Shelter) {
                 return Some(Urgency::Custody);
             }
         } else if native
@@ -108,7 +112,7 @@ impl Replica {
             return Some(Urgency::Custody);
         }
         if !homeless && !case.holders.is_custodied() && self.now - manifest.arrived >= SHORT_AFTER {
-            return Some(if peer.role == Role::Handheld { Urgency::Spare } else { Urgency::Delivery });
+            return Some(Urgency::Delivery);
         }
         if peer.role == Role::Shelter {
             let adds_a_site = self.roll.get(peer.device).is_some_and(|shelter| !sites.contains(&Site::of(shelter)));
@@ -188,7 +192,30 @@ impl Replica {
                 self.is_catching_up()
                     || self.upstream.and_then(|hub| self.peer(hub)).is_some_and(|hub| hub.role == Role::Handheld)
             }
-            _ => (!self.keeper || self.full) && self.hold.parcels.keys().any(homeless),
+            _ => {
+                self.could_stop_a_gap() || ((!self.keeper || self.is_full()) && self.hold.parcels.keys().any(homeless))
+            }
         }
+    }
+
+    /// Whether this keeper has room for a third copy of something that has none. Its hub may not.
+    pub(crate) fn could_stop_a_gap(&self) -> bool {
+        let is_short = |lot: Lot| {
+            let mut next = Some(lot.span.first);
+            while let Some(first) = next {
+                let place = Lot { span: Span { first, last: first, ..lot.span }, ..lot };
+                if !self.hold.held().covers(place) && self.board.holders(place).count() < COPIES {
+                    return true;
+                }
+                let all = self.board.holdings().values().chain([self.hold.held()]);
+                next =
+                    all.map(|holdings| holdings.alike_until(place)).min().filter(|&n| n < lot.span.last).map(|n| n + 1);
+            }
+            false
+        };
+        self.keeper
+            && self.room == Room::Ample
+            && self.roll.has_few_shelters()
+            && self.board.holdings().values().flat_map(Holdings::lots).any(is_short)
     }
 }

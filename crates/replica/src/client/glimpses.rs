@@ -11,6 +11,7 @@ use crate::Replica;
 use crate::hub::GLIMPSES;
 use crate::link::message::Answer;
 use crate::member::Grip;
+use crate::room::Use;
 use crate::rows::{Rows, encode, fingerprint};
 
 /// The most fields in all glimpses together. The latest is kept whatever its size.
@@ -166,7 +167,7 @@ impl Replica {
         let copies = self.exact_glimpses(id).unwrap_or_default();
         // A blind copy has news of its own waiting in the journal.
         let is_new = !copies.is_empty() && copies.iter().all(|&(id, _)| self.pocket.grip(id).is_none());
-        if is_new && self.has_room_to_write(encode(&copies).len() as u64) {
+        if is_new && self.has_room(Use::OwnWrite, encode(&copies).len() as u64) {
             copies.iter().for_each(|(id, record)| self.keep(*id, Grip::Unconfirmed, record));
         }
     }

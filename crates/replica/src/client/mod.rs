@@ -2,6 +2,7 @@
 
 mod glimpses;
 mod read;
+mod seen;
 mod session;
 mod status;
 mod view;
@@ -15,6 +16,7 @@ use floodline_record::{DeviceId, RecordId, UpdateId};
 
 use self::glimpses::Glimpses;
 pub(crate) use self::glimpses::Shown;
+pub(crate) use self::seen::Seen;
 pub(crate) use self::session::Past;
 use self::session::Token;
 pub(crate) use self::status::Tally;
@@ -42,6 +44,7 @@ pub(crate) struct Clients {
     /// A hub has answered since this start, so an old disk would have been noticed.
     vouched_for: bool,
     glimpses: Glimpses,
+    pub seen: Seen,
     /// Records that have been sent for, and not yet read whole. Each new hub is asked for them.
     fetching: VecDeque<RecordId>,
 }
@@ -89,7 +92,7 @@ impl Replica {
     fn pursue(&mut self, number: u64) {
         let Some(pending) = self.clients.pending.get(&number) else { return };
         let (query, behind) = (self.query_for(&pending.request), self.is_behind(pending.token.as_ref()));
-        let deadline = pending.deadline;
+        let (deadline, doubt) = (pending.deadline, pending.token.as_ref().and_then(|token| self.unproven(token)));
         if !self.has_pocket() {
             let first_word = self.started + FIRST_WORD;
             let is_local = matches!(pending.request, Request::Status);
@@ -106,7 +109,9 @@ impl Replica {
                 let was_kept =
                     if let Query::Read { record, kept_with: Some(_), .. } = query { Some(record) } else { None };
                 self.clients.pending.entry(number).and_modify(|pending| pending.was_kept = was_kept);
-                hub.into_iter().for_each(|hub| self.send(hub, ToHub::Query(number, query.clone())));
+                for query in doubt.map(Query::Vouch).into_iter().chain([query]) {
+                    hub.into_iter().for_each(|hub| self.send(hub, ToHub::Query(number, query.clone())));
+                }
                 self.timers.set(Timer::Requests, deadline);
             }
             _ => self.respond(number, Answer::Nothing),
@@ -154,6 +159,10 @@ impl Replica {
 
     pub(crate) fn take_reply(&mut self, number: u64, answer: Answer) {
         self.clients.vouched_for |= self.upstream != Some(LOCAL);
+        if let Answer::Vouched = answer {
+            let token = self.clients.pending.get_mut(&number).and_then(|pending| pending.token.as_mut());
+            return token.filter(|_| self.subscribed).into_iter().for_each(Token::vouch);
+        }
         if self.clients.pending.get(&number).and_then(|pending| pending.was_kept).is_some_and(|id| !self.keeps(id)) {
             // It has been released meanwhile.
             return self.pursue(number);
@@ -178,6 +187,8 @@ impl Replica {
             (answer, _) => answer,
         };
         let glimpses = self.glimpses_in(asked, &answer);
+        let seen = self.clients.seen.clone();
+        token.iter().filter(|_| !behind).for_each(|token| self.inherit(token));
         let result = match request {
             Request::Status => Ok(Reply::Status(Box::new(self.status(behind)))),
             _ if behind => Err(Refusal::CatchingUp),
@@ -197,6 +208,7 @@ impl Replica {
             self.note_shown(glimpses, reply);
             asked.into_iter().for_each(|record| self.note_fetching(record, fetch, reply));
         }
+        self.save_seen(&seen);
         let session = token.filter(|_| behind).unwrap_or_else(|| self.token()).session();
         self.actions.push(Action::Respond { ticket: Ticket(number), response: Response { session, result } });
     }

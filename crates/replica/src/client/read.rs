@@ -108,7 +108,7 @@ impl Replica {
         Found { hits, coverage: self.coverage(scope, self.source()) }
     }
 
-    pub(super) fn list(&self, list: &List, answer: Answer) -> Listing {
+    pub(super) fn list(&mut self, list: &List, answer: Answer) -> Listing {
         let (theirs, mut next, scope) = match answer {
             Answer::Page { records, next, complete } => {
                 (records, next, if complete { Scope::AllArrived } else { Scope::Recent })
@@ -121,14 +121,15 @@ impl Replica {
             .filter(|&id| Some(id) > list.after && next.is_none_or(|next| id <= next));
         let page: BTreeMap<_, _> =
             own.map(|id| (id, None)).chain(theirs.into_iter().map(|(id, copy)| (id, Some(copy)))).collect();
-        let mut views = page.into_iter().filter_map(|(id, theirs)| {
+        let mut copies = page.into_iter().filter_map(|(id, theirs)| {
             let (record, of) = self.choose(id, theirs)?;
-            (record.origin?.kind == list.kind).then(|| self.view(id, &record, &BTreeMap::new(), of))
+            (record.origin?.kind == list.kind).then_some((id, record, of))
         });
-        let records: Vec<_> = views.by_ref().take(list.limit.clamp(1, MAX_RESULTS) as usize).collect();
-        if views.next().is_some() {
-            next = records.last().map(|view| view.id);
+        let listed: Vec<_> = copies.by_ref().take(list.limit.clamp(1, MAX_RESULTS) as usize).collect();
+        if copies.next().is_some() {
+            next = listed.last().map(|&(id, ..)| id);
         }
+        let records = listed.into_iter().map(|(id, record, of)| self.view(id, &record, &BTreeMap::new(), of)).collect();
         Listing { records, next, coverage: self.coverage(scope, self.source()) }
     }
 }

@@ -7,6 +7,7 @@ use floodline_fleet::Role;
 use floodline_record::{DeviceId, UpdateId};
 use serde::{Deserialize, Serialize};
 
+use super::Seen;
 use crate::holdings::Holdings;
 use crate::link::message::Bond;
 use crate::rows::{decode, encode};
@@ -24,6 +25,8 @@ const LAGGING_AFTER: Millis = Millis::seconds(5);
 pub(super) struct Token {
     device: DeviceId,
     frontier: Vector,
+    /// The same past, more exactly.
+    seen: Seen,
     last_write: Option<UpdateId>,
     shown: u32,
 }
@@ -32,6 +35,11 @@ impl Token {
     pub fn parse(session: &Session) -> Result<Self, Refusal> {
         let token = URL_SAFE_NO_PAD.decode(&session.0).ok().and_then(|bytes| decode(&bytes));
         token.ok_or_else(|| Refusal::Invalid("that is not a session token: send back the last one, or none".into()))
+    }
+
+    /// A hub has all that the client saw, and the pocket is as new as that hub.
+    pub fn vouch(&mut self) {
+        self.frontier = Vector::default();
     }
 
     pub fn session(&self) -> Session {
@@ -56,6 +64,7 @@ impl Replica {
         Token {
             device: self.me.device,
             frontier: self.view_frontier().clone(),
+            seen: self.clients.seen.clone(),
             last_write: self.outbox.pen.last,
             shown: self.shown.count,
         }
@@ -69,6 +78,23 @@ impl Replica {
         }
     }
 
+    /// What a client saw before the device lost its disk, the next write depends on too.
+    pub(super) fn inherit(&mut self, token: &Token) {
+        if token.device == self.me.device {
+            self.clients.seen.base.merge(&token.seen.base);
+            let updates = token.seen.updates.iter().map(|(writer, seq)| UpdateId { writer, seq });
+            self.note_seen(Some(updates.chain(token.last_write)));
+        }
+    }
+
+    /// What the client has seen, if the view is not known to include it.
+    pub(super) fn unproven(&self, token: &Token) -> Option<Seen> {
+        let is_proven = token.device != self.me.device
+            || self.pocket.cut.forsaken.covers(&token.frontier.beyond(self.view_vector()))
+            || (!self.has_pocket() && self.has_all(&token.seen));
+        (!is_proven).then(|| token.seen.clone())
+    }
+
     fn remembers(&self, write: UpdateId) -> bool {
         self.outbox.pen.written.has(write) || self.view_heads().has(write)
     }
@@ -76,9 +102,8 @@ impl Replica {
     /// Whether this device's view is behind what it is known to have had. Another device's token says nothing.
     pub(super) fn is_behind(&self, token: Option<&Token>) -> bool {
         let behind = |token: &Token| {
-            token.device == self.me.device
-                && !(self.pocket.cut.forsaken.covers(&token.frontier.beyond(self.view_vector()))
-                    && token.last_write.is_none_or(|id| self.remembers(id)))
+            let forgot_write = token.device == self.me.device && token.last_write.is_some_and(|id| !self.remembers(id));
+            forgot_write || self.unproven(token).is_some()
         };
         let forgotten = self.past.heads.iter().any(|(writer, seq)| !self.remembers(UpdateId { writer, seq }));
         forgotten || self.is_catching_up() || token.is_some_and(behind)

@@ -13,12 +13,13 @@ const CLOCK_SLACK_S: i64 = 600;
 
 impl Replica {
     pub(super) fn view(
-        &self,
+        &mut self,
         id: RecordId,
         record: &Record,
         bodies: &BTreeMap<UpdateId, Body>,
         copy_of: Option<String>,
     ) -> RecordView {
+        self.note_record_seen(id, record);
         let (mut fields, mut pending) = (BTreeMap::new(), Vec::new());
         for (name, field) in record.fields.iter().filter(|(_, field)| !field.is_gone()) {
             match self.values(record, field, bodies) {

@@ -8,6 +8,7 @@ use crate::Replica;
 use crate::link::message::ToHub;
 use crate::log::{Handed, Write};
 use crate::member::{Grip, Retries, pocket_bytes};
+use crate::room::Use;
 use crate::rows::encode;
 
 impl Replica {
@@ -50,12 +51,16 @@ impl Replica {
             },
             Target::Create { .. } => Record::default(),
         };
+        match target {
+            Target::Edit(record) => self.note_record_seen(record, &current),
+            Target::Create { about, .. } => self.note_seen(Some(about.filter(|it| it.seen).map(|it| it.record))),
+        }
         let (update, body) = draft.into_update(id, self.wall, target, &current).map_err(|error| match error {
             BadWrite::TooLarge(_) | BadWrite::TooManyFields(_) => Refusal::TooLarge(error.to_string()),
             _ => Refusal::Invalid(error.to_string()),
         })?;
         let write = Write::sign(&self.enrolment.secret, self.outbox.chain, update, body);
-        if !self.has_room_to_write(encode(&write).len() as u64 + pocket_bytes(&write.update) + 512) {
+        if !self.has_room(Use::OwnWrite, encode(&write).len() as u64 + pocket_bytes(&write.update) + 512) {
             self.tally.refused_writes += 1;
             return Err(Refusal::Full);
         }
@@ -70,7 +75,11 @@ impl Replica {
             Retries::note(&mut *self.disk, &self.outbox.pen, &key, &written);
         }
         let witnesses = if self.has_pocket() { self.pocket.cut.witnesses.clone() } else { vec![self.me.device] };
-        let handed = Handed { write, needs: self.view_frontier().clone(), witnesses, after: self.outbox.pen.last };
+        // It may have written things that only its view remembers.
+        let earlier = self.view_heads().of(self.me.device);
+        self.note_seen(Some(earlier.iter().map(|(writer, seq)| UpdateId { writer, seq })));
+        let (needs, seen) = (self.view_frontier().clone(), std::mem::take(&mut self.clients.seen));
+        let handed = Handed { write, needs, witnesses, seen, after: self.outbox.pen.last };
         if self.outbox.unplaced().next().is_none() {
             self.last_placed = self.now;
         }

@@ -10,9 +10,10 @@ use floodline_fleet::Role;
 use super::Exchange;
 use super::pieces::Outgoing;
 use crate::cargo::{Hold, Provenance};
-use crate::custody::{COPIES, Holders};
+use crate::custody::Holders;
 use crate::link::message::{Bond, Load, Message, Offer, Trade, Urgency};
 use crate::roll::Fault;
+use crate::room::Use;
 use crate::rows::encode;
 use crate::timers::Timer;
 use crate::{LinkId, Millis, Replica};
@@ -249,9 +250,9 @@ impl Replica {
         }
         // In a small fleet, this device's log may be the only third copy that those updates can get.
         if let Load::Parcel(lot) = offer.load
-            && self.roll.shelter_sites().len() < COPIES
+            && self.roll.has_few_shelters()
             && !Holders::new(&self.roll, self.board.holders(lot)).is_custodied()
-            && self.has_room_for_notice(0)
+            && self.fits(Use::Notice, 0)
             && self.hold.stow_bodiless(&mut *self.disk, &mut self.log, lot, self.now)
         {
             self.timers.set(Timer::PublishHoldings, self.now);

@@ -35,6 +35,10 @@ pub(crate) struct Exchange {
     shared: Shared,
     /// What the peer has on its disk, as far as it has said.
     pub confirmed: Vector,
+    /// Some of that, the peer read and did not keep.
+    pub is_hollow: bool,
+    /// What a keeper has been told that this hub has sealed.
+    pub sealed: Vector,
     /// While the peer follows this log.
     feeding: Option<Feeding>,
     /// While this device follows the peer's log.
@@ -90,6 +94,8 @@ impl Replica {
             bond,
             shared,
             confirmed: Vector::default(),
+            is_hollow: false,
+            sealed: Vector::default(),
             feeding: None,
             following: None,
             paused: false,
@@ -122,7 +128,7 @@ impl Replica {
             Some(Bond::Aside) if self.me.role.is_vehicle() => {
                 self.links.get(&id).is_some_and(|link| self.now - link.opened >= HUB_FIRST)
             }
-            Some(Bond::Aside) => self.me.role == Role::Shelter,
+            Some(Bond::Aside) => self.me.role == Role::Shelter || self.could_stop_a_gap(),
             None => false,
         }
     }
@@ -165,7 +171,7 @@ impl Replica {
             }
             Trade::Base(base) => self.take_base(id, base)?,
             Trade::Entry(entry) => self.take_entry(id, &entry)?,
-            Trade::Sealed(through) if self.upstream == Some(id) => self.seal(through),
+            Trade::Sealed(through) if self.upstream == Some(id) => self.seal(&through),
             Trade::Sealed(_) => return Err(Fault::OutOfTurn),
             Trade::Waiting(handed) => self.take_waiting(id, *handed)?,
             Trade::Placed(write, place) => self.note_placed_afar(write, place),

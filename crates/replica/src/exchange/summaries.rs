@@ -10,6 +10,7 @@ use crate::hub::LEAN_SEAL;
 use crate::link::message::{Bond, Follow, Load, Message, Trade};
 use crate::log::{Base, Entry, Position, Slice};
 use crate::roll::Fault;
+use crate::room::Use;
 use crate::timers::Timer;
 use crate::vector::{Span, Vector};
 use crate::{LinkId, Millis, Replica};
@@ -42,6 +43,7 @@ pub(super) struct Following {
 
 impl Replica {
     pub(super) fn follow(&mut self, id: LinkId) -> Follow {
+        let full = self.is_full();
         let exchange = self.exchanges.get_mut(&id).expect("only an exchange is followed");
         let at_most = match self.me.role {
             Role::Shelter | Role::Truck => None,
@@ -58,20 +60,20 @@ impl Replica {
             told: vector.clone(),
             version: self.log.version(),
             may_skip: at_most.is_some(),
-            lean: self.full,
+            lean: full,
         });
         exchange.paused = false;
         let vector = (exchange.shared.vector.as_ref() != Some(vector)).then(|| vector.clone());
-        Follow { vector, partial: self.partials.slices(), at_most, lean: self.full }
+        Follow { vector, partial: self.partials.slices(), at_most, lean: full, hollow: self.hollow.is_some() }
     }
 
     /// Starts or stops following, as this device's duty and room now call for.
     pub(crate) fn review_following(&mut self, id: LinkId) {
-        let should = self.should_follow(id);
+        let (should, full) = (self.should_follow(id), self.is_full());
         let Some(exchange) = self.exchanges.get_mut(&id) else { return };
         let is_due = match &exchange.following {
-            Some(following) => exchange.bond == Bond::Camp && following.lean != self.full,
-            None => !(exchange.paused && self.full),
+            Some(following) => exchange.bond == Bond::Camp && following.lean != full,
+            None => !(exchange.paused && full),
         };
         if should && is_due {
             let follow = self.follow(id);
@@ -93,6 +95,7 @@ impl Replica {
     pub(super) fn start_feeding(&mut self, id: LinkId, follow: Follow) -> Result<(), Fault> {
         let exchange = self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?;
         let mut sent = follow.vector.or_else(|| exchange.shared.vector.clone()).ok_or(Fault::OutOfTurn)?;
+        exchange.is_hollow = follow.hollow;
         self.note_confirmed(id, &sent)?;
         self.suspect_past(id, &sent);
         if follow.lean && self.exchanges[&id].bond == Bond::Camp {
@@ -219,7 +222,7 @@ impl Replica {
             return Ok(false);
         }
         let Some(bytes) = bytes else { return Ok(true) };
-        let fits = if whole { self.has_room_to_carry(bytes) } else { self.has_room_for_summaries(bytes) };
+        let fits = if whole { self.has_room(Use::Carry, bytes) } else { self.has_room(Use::Summaries, bytes) };
         if !fits && whole {
             // What members are shown must still reach three disks, if only as summaries.
             self.refuse_carry();
@@ -246,8 +249,8 @@ impl Replica {
         let slice = Slice::verify(bytes, &self.roll)?;
         let on_disk = slice.bytes_on_disk(bytes, self.index.is_complete());
         // What follows a hole cannot be pledged, so it is not worth the last of the room.
-        let is_useless = self.hollow.is_some() && self.full;
-        let passing = self.may_pass_over(id, slice.span) && (is_useless || !self.has_room_for_summaries(on_disk));
+        let is_useless = self.hollow.is_some() && self.is_full();
+        let passing = self.may_pass_over(id, slice.span) && (is_useless || !self.has_room(Use::Summaries, on_disk));
         // While the pocket is ahead of the log, it would miss what is passed over. That can come at a later contact.
         let cut = &self.pocket.cut.vector;
         if passing && !self.log.vector().covers(cut) && cut.get(slice.span.stream) < slice.span.first {

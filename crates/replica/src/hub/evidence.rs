@@ -157,7 +157,7 @@ impl Replica {
         }
         let is_passing =
             |id: &LinkId| self.links.get(id).is_some_and(|link| self.now - link.opened < Millis::minutes(2));
-        if self.full && self.has_contact() && self.exchanges.keys().any(is_passing) {
+        if self.is_full() && self.has_contact() && self.exchanges.keys().any(is_passing) {
             // A vehicle may have placed some, and has yet to give its receipt.
             return self.timers.set(Timer::Roundup, self.now + ROUNDUP_DELAY);
         }
@@ -167,7 +167,7 @@ impl Replica {
             let is_safe = if told == Standing::Saved { holders.is_custodied() } else { !holders.sites().is_empty() };
             let in_camp = self.hold.held().covers(lot)
                 || (self.log.vector().has(lot.span) && self.guests_holding(lot).next().is_some());
-            is_safe || in_camp || (self.full && holders.count() > 0)
+            is_safe || in_camp || (self.is_full() && holders.count() > 0)
         };
         let awaited = &self.hub.ledger.awaited;
         let mut unheld: BTreeMap<_, _> = awaited.iter().map(|(&(.., writer), &(id, _))| (id, writer)).collect();
@@ -212,6 +212,9 @@ impl Replica {
                             *told = standing;
                             let (evidence, needed) = proofs.entry(writer).or_default();
                             evidence.writes.push((*id, place));
+                            if is_one_short && evidence.notices.is_empty() {
+                                evidence.notices.extend(self.board.on(Topic::Anchor).cloned());
+                            }
                             needed.extend(witnesses.iter().map(|&witness| (witness, stream)));
                         }
                         settled.extend((*told == Standing::Settled).then_some(key));

@@ -57,7 +57,7 @@ impl Forsaken {
 
 impl Replica {
     /// Whether the log has all of `needs` that is still worth waiting for.
-    pub(super) fn meets(&self, needs: &Vector) -> bool {
+    pub(crate) fn meets(&self, needs: &Vector) -> bool {
         needs.iter().all(|(stream, n)| n <= self.log.vector().get(stream).max(self.forsaken.vector.get(stream)))
     }
 

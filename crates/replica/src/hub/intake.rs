@@ -6,12 +6,14 @@ use floodline_disk::{Disk, Table};
 use floodline_record::{DeviceId, Update, UpdateId};
 use serde::{Deserialize, Serialize};
 
+use crate::client::Seen;
 use crate::custody::COPIES;
 use crate::duty::Duty;
 use crate::holdings::Lane;
 use crate::link::message::{Awaited, Bond, ToMember, Trade};
 use crate::log::{Entry, Handed};
 use crate::roll::Fault;
+use crate::room::Use;
 use crate::rows::Rows;
 use crate::timers::Timer;
 use crate::vector::{Place, Stream, Vector};
@@ -33,6 +35,7 @@ pub(crate) struct Waiting(BTreeMap<UpdateId, Wait>);
 struct Wait {
     needs: Vector,
     witnesses: Vec<DeviceId>,
+    seen: Seen,
     after: Option<UpdateId>,
     /// Once another hub has placed it, it is only kept until it is safe.
     place: Option<Place>,
@@ -55,8 +58,8 @@ impl Waiting {
         self.0.is_empty()
     }
 
-    fn remember(&mut self, Row { handed: Handed { write, needs, witnesses, after }, place }: Row) {
-        self.0.insert(write.update.id, Wait { needs, witnesses, after, place });
+    fn remember(&mut self, Row { handed: Handed { write, needs, witnesses, seen, after }, place }: Row) {
+        self.0.insert(write.update.id, Wait { needs, witnesses, seen, after, place });
     }
 
     pub fn put(&mut self, disk: &mut dyn Disk, handed: Handed, place: Option<Place>) {
@@ -127,11 +130,11 @@ impl Replica {
             return Ok(true);
         }
         let known = self.waiting.0.get(&id).is_some_and(|wait| wait.place.is_none());
-        if !known && !self.has_room_to_carry(handed.write.bytes()) {
+        if !known && !self.has_room(Use::Carry, handed.write.bytes()) {
             self.refuse_carry();
             return Ok(false);
         }
-        if self.can_place(id, &handed.needs, handed.after) {
+        if self.can_place(id, &handed.needs, &handed.seen, handed.after) {
             self.place(Some(from), handed);
             self.place_waiting();
             return Ok(true);
@@ -165,10 +168,10 @@ impl Replica {
         }
     }
 
-    fn can_place(&self, id: UpdateId, needs: &Vector, after: Option<UpdateId>) -> bool {
+    fn can_place(&self, id: UpdateId, needs: &Vector, seen: &Seen, after: Option<UpdateId>) -> bool {
         let heads = self.log.heads();
         let in_turn = heads.get(id.writer) >= id.seq - 1 && after.is_none_or(|after| heads.has(after));
-        self.is_sequencing() && in_turn && self.meets(needs)
+        self.is_sequencing() && in_turn && (self.meets(needs) || self.has_all(seen))
     }
 
     pub(crate) fn place_waiting(&mut self) {
@@ -177,7 +180,8 @@ impl Replica {
             if self.placed_from_waiting >= self.movable_bytes() {
                 return self.timers.set(Timer::Review, self.now + Millis(1));
             }
-            let ready = self.waiting.unplaced().filter(|(id, wait)| self.can_place(*id, &wait.needs, wait.after));
+            let ready =
+                self.waiting.unplaced().filter(|(id, wait)| self.can_place(*id, &wait.needs, &wait.seen, wait.after));
             let ready = ready.min_by_key(|(_, wait)| self.forsaken.depth(&wait.needs));
             let Some(handed) = ready.and_then(|(id, _)| self.waiting.load(&*self.disk, id)) else { return };
             self.placed_from_waiting += handed.write.bytes();
@@ -265,25 +269,33 @@ impl Replica {
     pub(crate) fn seal_all(&mut self) {
         self.timers.cancel(Timer::Seal);
         self.last_seal = self.now;
-        for stream in self.log.loose_streams() {
-            let through = Place { stream, n: self.log.vector().get(stream) };
-            self.seal(through);
-            self.hub.keepers.clone().into_iter().for_each(|keeper| self.send(keeper, Trade::Sealed(through)));
+        let through = self.log.vector().clone();
+        self.seal(&through);
+        // A keeper may have loose entries that reached this hub only as a slice, with no bodies.
+        for keeper in self.hub.keepers.clone() {
+            let Some(exchange) = self.exchanges.get_mut(&keeper) else { continue };
+            let news = through.beyond(&std::mem::replace(&mut exchange.sealed, through.clone()));
+            if !news.is_empty() {
+                self.send(keeper, Trade::Sealed(news));
+            }
         }
     }
 
     /// A member seals what its hub is not going to, such as entries from another camp that the hub had no room for.
     pub(crate) fn seal_leftovers(&mut self) {
         let Some(hub) = self.upstream.and_then(|hub| self.peer(hub)).map(|hub| hub.device) else { return };
-        for stream in self.log.loose_streams().into_iter().filter(|stream| stream.0.device != hub) {
-            self.seal(Place { stream, n: self.log.vector().get(stream) });
-        }
+        let mut through = self.log.vector().clone();
+        through.retain(|stream, _| stream.0.device != hub);
+        self.seal(&through);
     }
 
-    pub(crate) fn seal(&mut self, through: Place) {
-        for entries in self.log.seal(&mut *self.disk, through) {
-            self.hold.wrap(&mut *self.disk, &entries, self.now);
+    pub(crate) fn seal(&mut self, through: &Vector) {
+        let streams = self.log.loose_streams().into_iter().map(|stream| Place { stream, n: through.get(stream) });
+        let slices: Vec<_> = streams.flat_map(|through| self.log.seal(&mut *self.disk, through)).collect();
+        if slices.is_empty() {
+            return;
         }
+        slices.iter().for_each(|entries| self.hold.wrap(&mut *self.disk, entries, self.now));
         self.rewind_feeds();
         self.cargo_changed();
         if self.has_contact() {

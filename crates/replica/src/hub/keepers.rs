@@ -5,9 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use floodline_fleet::Role;
 use floodline_record::DeviceId;
 
+use super::Guest;
 use crate::custody::COPIES;
 use crate::link::Shared;
 use crate::link::message::ToMember;
+use crate::room::Room;
 use crate::timers::Timer;
 use crate::vector::{Place, Stream, Vector};
 use crate::{LinkId, Millis, Replica};
@@ -81,19 +83,25 @@ impl Replica {
         candidates.retain(|(_, guest)| guest.laden || guest.walker || guest.role == Role::Shelter || anyone);
         candidates.sort_by_key(|&(id, guest)| {
             let doubted = hub.muster.doubts(guest.device, self.now);
-            (guest.full, doubted, !hub.is_keeper(id), !guest.laden, guest.walker, guest.device)
+            (guest.is_full(), doubted, !hub.is_keeper(id), !guest.laden, guest.walker, guest.device)
         });
         let (mut chosen, mut steady, mut walkers) = (BTreeSet::new(), 1, 0);
         for (id, guest) in candidates {
             // A shelter that is catching up may be days from being of any use.
             let counts = guest.role != Role::Shelter
                 || self.exchanges.get(&id).is_some_and(|e| e.confirmed.covers(self.log.floor()));
-            let walks = guest.walker && !guest.full && walkers < MAX_WALKERS;
+            let walks = guest.walker && !guest.is_full() && walkers < MAX_WALKERS;
             if guest.role == Role::Shelter || steady < COPIES || walks {
                 chosen.insert(id);
                 steady += usize::from(counts && !hub.muster.stalled.contains(&id));
                 walkers += usize::from(walks);
             }
+        }
+        // With few shelters, third copies fall to handhelds, so some keeper should have room for more.
+        let is_ample = |guest: &Guest| guest.room == Room::Ample && guest.role != Role::Shelter;
+        if self.roll.has_few_shelters() && anyone && !chosen.iter().any(|id| is_ample(&hub.guests[id])) {
+            let ample = hub.neighbours().filter(|(_, guest)| is_ample(guest));
+            chosen.extend(ample.max_by_key(|&(id, guest)| (hub.is_keeper(id), guest.laden)).map(|(id, _)| id));
         }
         let before = std::mem::replace(&mut self.hub.keepers, chosen.clone());
         for &id in before.symmetric_difference(&chosen) {

@@ -22,6 +22,7 @@ use crate::link::message::{ToHub, ToMember};
 use crate::link::{LOCAL, Shared};
 use crate::log::Chain;
 use crate::roll::Fault;
+use crate::room::Room;
 use crate::timers::Timer;
 use crate::vector::Vector;
 use crate::{LinkId, Millis, Replica};
@@ -57,7 +58,7 @@ struct Guest {
     device: DeviceId,
     role: Role,
     laden: bool,
-    full: bool,
+    room: Room,
     walker: bool,
     subscription: Subscription,
     /// Messages that rest on parts of the log, each held back until enough keepers have those parts.
@@ -68,12 +69,16 @@ struct Guest {
 }
 
 impl Guest {
+    fn is_full(&self) -> bool {
+        self.room == Room::Full
+    }
+
     fn new(device: DeviceId, role: Role) -> Self {
         Self {
             device,
             role,
             laden: false,
-            full: false,
+            room: Room::default(),
             walker: false,
             subscription: Subscription::None,
             held_back: VecDeque::new(),
@@ -97,7 +102,7 @@ impl Hub {
     }
 
     fn is_steady_keeper(&self, device: DeviceId) -> bool {
-        self.keepers.iter().map(|id| &self.guests[id]).any(|keeper| keeper.device == device && !keeper.full)
+        self.keepers.iter().map(|id| &self.guests[id]).any(|keeper| keeper.device == device && !keeper.is_full())
     }
 
     pub fn is_carrier(&self, id: LinkId) -> bool {
@@ -119,14 +124,14 @@ impl Replica {
         self.hub.guests.insert(LOCAL, Guest::new(self.me.device, self.me.role));
     }
 
-    pub(crate) fn admit_guest(&mut self, id: LinkId, laden: bool, full: bool) {
+    pub(crate) fn admit_guest(&mut self, id: LinkId, laden: bool, room: Room) {
         let Some(peer) = self.peer(id) else { return };
         let (device, role, own, reach) = (peer.device, peer.role, self.scores.reach(self.now), peer.reach.clone());
         let walker = reach.iter().any(|(camp, score)| Some(camp) != self.me.camp && score > own.to(camp));
         // A device that has started again may be heard from before its old link is known to be dead.
         let stale = self.hub.neighbours().find(|(_, guest)| guest.device == device).map(|(id, _)| id);
         stale.into_iter().for_each(|id| self.hang_up(id));
-        self.hub.guests.insert(id, Guest { laden, full, walker, ..Guest::new(device, role) });
+        self.hub.guests.insert(id, Guest { laden, room, walker, ..Guest::new(device, role) });
         self.send(id, ToMember::Remember(self.log.heads().of(device)));
         if walker {
             self.scores.learn(&reach, self.now);
@@ -176,8 +181,8 @@ impl Replica {
             ToHub::Fetch(record) => self.wish_for(record),
             ToHub::Query(number, query) => self.query(id, number, &query)?,
             ToHub::Receipt(receipt) => self.take_receipt(id, receipt)?,
-            ToHub::Full(full) => {
-                guest.full = full;
+            ToHub::Room(room) => {
+                guest.room = room;
                 self.timers.set(Timer::Appoint, self.now);
             }
         }
@@ -202,7 +207,7 @@ impl Replica {
             return;
         }
         let able = self.hub.neighbours().filter(|&(id, guest)| {
-            let has_room = !guest.full || self.follows_lean(id).is_some();
+            let has_room = !guest.is_full() || self.follows_lean(id).is_some();
             has_room && guest.role != Role::Shelter && !self.hub.muster.stalled.contains(&id)
         });
         let needed = able.take(COPIES - 1).count();
@@ -210,10 +215,10 @@ impl Replica {
             .hub
             .keepers
             .iter()
-            .filter_map(|id| Some((self.hub.guests.get(id)?.device, &self.exchanges.get(id)?.confirmed)))
+            .filter_map(|id| Some((self.hub.guests.get(id)?.device, self.exchanges.get(id)?)))
             .collect();
         let witnesses = |frontier: &Vector| -> Vec<_> {
-            confirmed.iter().filter(|(_, has)| has.covers(frontier)).map(|&(keeper, _)| keeper).collect()
+            confirmed.iter().filter(|(_, keeper)| keeper.confirmed.covers(frontier)).collect()
         };
         let is_safe = |frontier: &Vector| witnesses(frontier).len() >= needed;
         // Even where no keeper has room, losing one handheld must not leave a pocket ahead of every log.
@@ -235,7 +240,8 @@ impl Replica {
                     continue;
                 }
                 if let ToMember::Refresh(refresh) = &mut message {
-                    refresh.witnesses.extend(witnesses(&frontier));
+                    let sound = witnesses(&frontier).into_iter().filter(|(_, keeper)| !keeper.is_hollow);
+                    refresh.witnesses.extend(sound.map(|&(device, _)| device));
                 }
                 released.push((*id, message));
             }

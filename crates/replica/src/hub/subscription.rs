@@ -251,7 +251,7 @@ impl Replica {
             unchanged,
             grown: grown.iter().map(|(stream, n)| (stream, n, self.log.last_written(stream))).collect(),
             frontier: if id == LOCAL { self.log.basis() } else { self.log.frontier() }.clone(),
-            witnesses: vec![self.me.device],
+            witnesses: self.hollow.is_none().then_some(self.me.device).into_iter().collect(),
             afresh: std::mem::take(&mut feed.afresh),
             heads,
             updates: std::mem::take(&mut feed.gathered),
@@ -266,8 +266,10 @@ impl Replica {
             self.send(id, ToMember::Answer(number, Answer::Nothing));
             return Ok(());
         }
-        if let Query::Keep(record) = *query {
-            self.watch(id, record)?;
+        match query {
+            Query::Keep(record) => self.watch(id, *record)?,
+            Query::Vouch(seen) if !self.has_all(seen) => return Ok(()),
+            _ => {}
         }
         self.refresh(id);
         let answer = self.answer(query);
@@ -297,6 +299,7 @@ impl Replica {
         let limit = |asked: u32| asked.clamp(1, MAX_RESULTS) as usize;
         match query {
             Query::Nothing | Query::Keep(_) => Answer::Nothing,
+            Query::Vouch(_) => Answer::Vouched,
             Query::Read { record: id, kept_with, fetch } => {
                 let record = self.index.showable(disk, *id);
                 let except = kept_with.as_deref().unwrap_or_default();

@@ -8,10 +8,12 @@ use floodline_record::{Body, DeviceId, Record, RecordId, Timestamp, Update, Upda
 use serde::{Deserialize, Serialize};
 
 use crate::board::{Notice, Versions};
+use crate::client::Seen;
 use crate::custody::{Receipt, Standing};
 use crate::holdings::{Lane, Lot};
 use crate::index::Match;
 use crate::log::{Base, Entry, Handed};
+use crate::room::Room;
 use crate::score::Reach;
 use crate::vector::{Heads, Place, Span, Stream, Vector};
 
@@ -47,7 +49,7 @@ pub(crate) struct Hello {
     pub reach: Reach,
     /// It has a log, or others' writes.
     pub laden: bool,
-    pub full: bool,
+    pub room: Room,
 }
 
 /// Between devices that keep logs.
@@ -68,7 +70,7 @@ pub(crate) enum Trade {
     Base(Base),
     Entry(Box<Entry>),
     /// The hub has sealed up to here, and its keepers should make the same slices.
-    Sealed(Place),
+    Sealed(Vector),
     Waiting(Box<Handed>),
     /// I have placed that write of yours.
     Placed(UpdateId, Place),
@@ -98,6 +100,8 @@ pub(crate) struct Follow {
     pub at_most: Option<u64>,
     /// I have no room for bodies, so send slices only.
     pub lean: bool,
+    /// My vector counts slices that I did not keep.
+    pub hollow: bool,
 }
 
 /// Something sent in pieces, which any later contact can finish.
@@ -155,7 +159,7 @@ pub(crate) enum ToHub {
     Fetch(RecordId),
     Query(u64, Query),
     Receipt(Receipt),
-    Full(bool),
+    Room(Room),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -189,6 +193,8 @@ impl Subscribe {
 pub(crate) enum Query {
     /// Only bring my pocket up to date.
     Nothing,
+    /// Say if you have all this, which a client of mine saw. Another query follows.
+    Vouch(Seen),
     /// Add this record to my pocket.
     Keep(RecordId),
     Read {
@@ -205,6 +211,7 @@ pub(crate) enum Query {
 pub(crate) enum Answer {
     #[default]
     Nothing,
+    Vouched,
     Copy {
         record: Option<Record>,
         /// The record that it is about, and so on, which the reader may well open next.
@@ -234,7 +241,7 @@ impl Answer {
                 matches.iter().filter_map(|found| Some((found.record, found.copy.as_ref()?, !found.abridged))).collect()
             }
             Self::Page { records, .. } => records.iter().map(|(id, record)| (*id, record, true)).collect(),
-            Self::Nothing => Vec::new(),
+            Self::Nothing | Self::Vouched => Vec::new(),
         }
     }
 }

@@ -193,7 +193,7 @@ impl Replica {
             board: fingerprint(&versions),
             reach: if bond == Bond::Camp && !dialled { Reach::default() } else { self.scores.reach(self.now) },
             laden: !self.log.vector().is_empty() || !self.waiting.is_empty(),
-            full: self.full,
+            room: self.room,
         };
         if let Some(link) = self.links.get_mut(&id) {
             link.told = Some((self.log.vector().clone(), roll, versions));
@@ -226,7 +226,7 @@ impl Replica {
         self.note_encounter(id);
         match hello.bond {
             Bond::Camp if dialled => self.attach(Some(id)),
-            Bond::Camp => self.admit_guest(id, hello.laden, hello.full),
+            Bond::Camp => self.admit_guest(id, hello.laden, hello.room),
             Bond::Far | Bond::Aside => self.start_exchange(id, shared),
         }
         Ok(())

@@ -7,6 +7,7 @@ use floodline_fleet::{SecretKey, Signature};
 use floodline_record::{Body, DeviceId, MAX_WRITE_BYTES, Update, UpdateId};
 use serde::{Deserialize, Serialize};
 
+use crate::client::Seen;
 use crate::roll::{Fault, Roll};
 use crate::rows::encode;
 use crate::vector::{Place, Vector};
@@ -101,6 +102,8 @@ pub(crate) struct Handed {
     pub needs: Vector,
     /// The devices that had all that on disk then.
     pub witnesses: Vec<DeviceId>,
+    /// Just what it had been shown since its previous write, which will do in place of `needs`.
+    pub seen: Seen,
     /// The device's previous write, which may be of an earlier incarnation.
     pub after: Option<UpdateId>,
 }

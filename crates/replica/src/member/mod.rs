@@ -8,13 +8,14 @@ use floodline_record::{DeviceId, Record, RecordId, UpdateId};
 
 pub(crate) use self::outbox::{Outbox, Retries};
 pub(crate) use self::pocket::{Cut, Grip, Pocket, list, pocket_bytes};
-use crate::board::{Content, Topic};
+use crate::board::Content;
 use crate::custody::{COPIES, Holders, Standing};
-use crate::holdings::{Holdings, Lot};
+use crate::holdings::Lot;
 use crate::link::LOCAL;
 use crate::link::message::{Awaited, Evidence, Refresh, Subscribe, ToHub, ToMember};
-use crate::log::{Handed, Write};
+use crate::log::Write;
 use crate::roll::Fault;
+use crate::room::Use;
 use crate::timers::Timer;
 use crate::vector::{Heads, Place, Vector};
 use crate::{Action, LinkId, Millis, Replica};
@@ -147,7 +148,7 @@ impl Replica {
         let copies = refresh.copies.iter().map(|(id, copy)| Pocket::growth(&*self.disk, *id, copy));
         let bytes: u64 = refresh.updates.iter().map(|update| pocket_bytes(update)).chain(copies).sum();
         // A pocket that cannot follow stays as it is, and the device shows nothing newer than it.
-        self.subscribed &= self.has_room_to_refresh(bytes);
+        self.subscribed &= self.has_room(Use::Refresh, bytes);
         if self.subscribed {
             if self.brings_only_own_writes(&refresh) {
                 // Its last write implies them, wherever they may have to be placed again.
@@ -176,7 +177,7 @@ impl Replica {
     }
 
     pub(crate) fn resubscribe(&mut self) {
-        let has_room = self.has_room_to_refresh(self.outbox.beyond_bytes());
+        let has_room = self.has_room(Use::Refresh, self.outbox.beyond_bytes());
         match self.upstream {
             _ if self.subscribed => {}
             _ if !has_room => self.timers.set(Timer::Resubscribe, self.now + Millis::minutes(10)),
@@ -212,14 +213,17 @@ impl Replica {
     pub(crate) fn clear_outbox(&mut self) {
         let mut moved = 0;
         while moved < self.movable_bytes()
-            && let Some(write) = self.outbox.take_settled(&mut *self.disk)
+            && let Some((write, place)) = self.outbox.take_settled(&mut *self.disk)
         {
             moved += write.bytes();
             let Write { update, body, .. } = write;
             let record = update.record();
+            // Its own receipt may be among those that settled it, so it reads that copy: damage stops the commit.
+            let is_firm = self.me.role != Role::Handheld;
+            place.filter(|_| is_firm).into_iter().for_each(|it| _ = self.log.visit(&*self.disk, it.into(), |_, _| {}));
+            let is_held = is_firm && self.hold.body(&*self.disk, &self.log, update.id).is_some();
             let needed = || self.own_copy(record).is_some_and(|copy| copy.bodies().contains_key(&update.id));
-            let held = !self.has_pocket() && self.hold.has_body(&*self.disk, update.id);
-            if let Some(body) = body.filter(|_| !held && needed()) {
+            if let Some(body) = body.filter(|_| (self.has_pocket() || !is_held) && needed()) {
                 Pocket::put_body(&mut *self.disk, record, update.id, &body);
             }
         }
@@ -233,46 +237,47 @@ impl Replica {
     }
 
     /// A write's stage rests on signatures that this device checks itself.
-    fn weigh(&mut self, evidence: Evidence) -> Result<(), Fault> {
-        let mut pledges = Vec::new();
+    fn weigh(&mut self, mut evidence: Evidence) -> Result<(), Fault> {
+        let (mut pledges, mut anchors) = (Vec::new(), Vec::new());
         for receipt in evidence.receipts {
             receipt.verify(&self.roll)?;
             pledges.push((receipt.holder, receipt.holdings));
         }
-        for notice in evidence.notices.iter().filter(|notice| notice.pin.0 == Topic::Holdings) {
-            if let Content::Holdings(holdings) = notice.verify(&self.roll)? {
-                pledges.push((notice.pin.1, holdings));
+        for notice in evidence.notices {
+            match notice.verify(&self.roll)? {
+                Content::Holdings(holdings) => pledges.push((notice.pin.1, holdings)),
+                Content::Anchor(anchor) if notice.pin.1 != self.me.device => anchors.push((notice.pin.1, anchor)),
+                _ => {}
             }
         }
+        // One write's mark may rest on the one before.
+        evidence.writes.sort_by_key(|&(id, _)| self.outbox.get(id).map(|own| own.number));
+        let mut own_anchor = None;
         for (id, place) in evidence.writes {
             let Some(lot) = self.outbox.get(id).map(|own| Lot { lane: own.lane, span: place.into() }) else { continue };
+            // A pledge of its own may be from before it lost its disk.
+            let stands = |holder: &DeviceId| *holder != self.me.device || self.hold.held().covers(lot);
             let holders = pledges.iter().filter(|(_, holdings)| holdings.covers(lot)).map(|&(holder, _)| holder);
-            // Its own copy counts if the write's past would outlive the other two, but never towards letting that copy go.
-            let outlives = |Handed { needs, witnesses, .. }| {
-                let is_third = |&witness: &DeviceId| {
-                    witness != self.me.device
-                        && !self.roll.is_lost(witness)
-                        && holders.clone().all(|holder| holder != witness)
-                };
-                // Whoever pledges a place has all that comes before it.
-                let has_past = |holdings: &Holdings| {
-                    needs.iter().all(|(stream, n)| holdings.within(stream).lots().any(|lot| lot.span.last >= n))
-                };
-                let mut pledgers = self.board.holdings().iter().filter(|(_, holdings)| has_past(holdings));
-                self.sound_vector().covers(&needs)
-                    || witnesses.iter().any(is_third)
-                    || pledgers.any(|(device, _)| is_third(device))
-            };
-            let own = (holders.clone().count() == COPIES - 1
-                && self.outbox.handed(&*self.disk, id).is_some_and(outlives))
-            .then_some(self.me.device);
-            let with_own = Holders::new(&self.roll, holders.clone().chain(own)).standing().min(Standing::Lasting);
-            let standing = Holders::new(&self.roll, holders).standing().max(with_own);
+            let holders: Vec<_> = holders.filter(stands).collect();
+            let mut standing = Holders::new(&self.roll, holders.iter().copied()).standing();
+            if standing == Standing::Saved && holders.len() == COPIES - 1 {
+                own_anchor.get_or_insert_with(|| {
+                    anchors.push((self.me.device, self.anchor()));
+                    anchors.len() - 1
+                });
+                if self.outbox.handed(&*self.disk, id).is_some_and(|it| self.past_outlives(&it, &holders, &anchors)) {
+                    // Its own copy never counts towards letting that copy go.
+                    let with_own = holders.into_iter().chain([self.me.device]);
+                    standing = Holders::new(&self.roll, with_own).standing().min(Standing::Lasting);
+                }
+            }
             let included = if self.has_pocket() { &self.pocket.cut.heads } else { self.log.heads() };
             if self.outbox.advance(&mut *self.disk, id, standing, included) {
+                own_anchor.into_iter().for_each(|at| anchors[at].1.marked.add(id));
                 self.actions.push(Action::Staged { update: id, stage: standing.stage() });
             }
         }
+        self.publish_anchor();
         self.clear_outbox_soon();
         Ok(())
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use floodline_api::Written;
 use floodline_disk::{Disk, Table};
-use floodline_record::{Body, RecordId, Timestamp, Update, UpdateId};
+use floodline_record::{Body, RecordId, Timestamp, Update, UpdateId, Writer};
 use serde::{Deserialize, Serialize};
 
 use super::pocket_bytes;
@@ -40,7 +40,7 @@ struct Mark {
 }
 
 pub(crate) struct Own {
-    number: u64,
+    pub number: u64,
     pub record: RecordId,
     pub lane: Lane,
     pub at: Timestamp,
@@ -145,6 +145,15 @@ impl Outbox {
         self.writes.values()
     }
 
+    pub fn writes_by(&self, writer: Writer) -> impl Iterator<Item = &Own> {
+        self.writes.range(UpdateId { writer, seq: 0 }..=UpdateId { writer, seq: u32::MAX }).map(|(_, own)| own)
+    }
+
+    /// The writes that have got at least this far.
+    pub fn ids_from(&self, standing: Standing) -> impl Iterator<Item = UpdateId> {
+        self.writes.iter().filter(move |(_, own)| own.standing() >= standing).map(|(&id, _)| id)
+    }
+
     /// Their numbers, oldest first.
     pub fn unplaced(&self) -> impl Iterator<Item = u64> {
         self.unplaced.iter().copied()
@@ -234,14 +243,13 @@ impl Outbox {
     }
 
     /// Takes out the next write that is no longer needed here.
-    pub fn take_settled(&mut self, disk: &mut dyn Disk) -> Option<Write> {
+    pub fn take_settled(&mut self, disk: &mut dyn Disk) -> Option<(Write, Option<Place>)> {
         while let Some(id) = self.leaving.pop() {
             if let Some(number) = self.get(id).filter(|own| own.standing() == Standing::Settled).map(|own| own.number) {
                 let handed = Self::row(disk, number);
                 disk.delete(Table::Outbox, &number.to_be_bytes());
                 disk.delete(Table::State, &mark_key(number));
-                self.writes.remove(&id);
-                return handed.map(|handed| handed.write);
+                return Some((handed?.write, self.writes.remove(&id)?.mark.place));
             }
         }
         None

@@ -1,0 +1,55 @@
+//! Counting a writer's own copy as the third, in a fleet that has no room for another.
+//!
+//! That copy is only as good as the write's past: were the other two holders lost, all that it depends on would
+//! have to be on some disk still. So a device that is too full to take bodies says which summaries it has.
+
+use floodline_fleet::Role;
+use floodline_record::{DeviceId, UpdateId};
+use serde::{Deserialize, Serialize};
+
+use crate::Replica;
+use crate::board::Topic;
+use crate::custody::Standing;
+use crate::log::Handed;
+use crate::room::Room;
+use crate::vector::{Heads, Vector};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Anchor {
+    /// The part of its log that has no hole in it, by place and by update.
+    pub vector: Vector,
+    pub heads: Heads,
+    /// Its own writes that are custodied, and so are on three disks with all their past.
+    pub marked: Heads,
+}
+
+impl Replica {
+    pub(crate) fn anchor(&self) -> Anchor {
+        let mut marked = self.outbox.pen.written.clone();
+        marked.retain(|writer, _| self.outbox.writes_by(writer).next().is_none());
+        self.outbox.ids_from(Standing::Custodied).for_each(|id| marked.add(id));
+        Anchor { vector: self.sound_vector().clone(), heads: self.sound_heads().clone(), marked }
+    }
+
+    pub(crate) fn publish_anchor(&mut self) {
+        if self.me.role != Role::Shelter && self.roll.has_few_shelters() && self.room != Room::Ample {
+            self.publish(Topic::Anchor, &self.anchor());
+        }
+    }
+
+    /// Whether a write's past would outlive its other `holders`, going by this device's anchor and some others.
+    pub(crate) fn past_outlives(&self, write: &Handed, holders: &[DeviceId], anchors: &[(DeviceId, Anchor)]) -> bool {
+        let is_third = |device: &DeviceId| !self.roll.is_lost(*device) && !holders.contains(device);
+        let thirds = || anchors.iter().filter(|(device, _)| is_third(device)).map(|(_, anchor)| anchor);
+        let has_places =
+            |places: &Vector| places.iter().all(|(stream, n)| thirds().any(|anchor| anchor.vector.get(stream) >= n));
+        let has_update = |id: UpdateId| {
+            thirds().any(|anchor| anchor.heads.has(id)) || anchors.iter().any(|(_, anchor)| anchor.marked.has(id))
+        };
+        let is_witnessed = write.witnesses.iter().any(|witness| *witness != self.me.device && is_third(witness));
+        let seen = write.seen.updates.iter().map(|(writer, seq)| UpdateId { writer, seq });
+        is_witnessed
+            || has_places(&write.needs)
+            || (has_places(&write.seen.base) && seen.chain(write.after).all(has_update))
+    }
+}
