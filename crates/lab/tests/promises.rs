@@ -50,6 +50,7 @@ stories! {
     summary_outlives_body
     writer_and_laptop_destroyed
     writer_destroyed_far_from_a_laptop
+    writer_forgotten
     wrong_clocks
 }
 

@@ -22,7 +22,7 @@ pub struct Writer {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct UpdateId {
     pub writer: Writer,
-    /// Counts from 1.
+    /// Counts from 1, and goes on from a device's last writer to its next, as far as the device remembers.
     pub seq: u32,
 }
 

@@ -75,7 +75,7 @@ const MAX_RINGS: usize = 4096;
 pub struct Replica {
     enrolment: Enrolment,
     me: Claims,
-    /// This run's name, for its writes and for its stream.
+    /// This run's name, for its stream and for its first writes.
     writer: Writer,
     policy: Policy,
     rng: ChaCha20Rng,
@@ -159,6 +159,7 @@ impl Replica {
         let mut log = Log::open(&*disk);
         let strays = Strays::open(&*disk);
         log.keep_clear_of(strays.end());
+        log.forgets_writers = me.role == floodline_fleet::Role::Handheld;
         let pocket = Pocket::open(&*disk, me.device);
         let included = if me.role == floodline_fleet::Role::Shelter { log.heads() } else { &pocket.cut.heads };
         let mut replica = Self {

@@ -117,7 +117,7 @@ impl Part {
             chain = chain.placed(&needs, run.1);
         }
         let secret = |device| &member(members, device).secret;
-        let sealed = encode(&Sealed {
+        let sealed = Sealed {
             span,
             needs: needs.clone(),
             proof: Proof::of_places(
@@ -131,8 +131,8 @@ impl Part {
                 .map(|writer| Proof::of_writes(secret(writer.device), start, runs[writer].0, runs[writer].1))
                 .collect(),
             packed: pack(updates.iter()),
-        });
-        let slice = Slice { span, needs, updates };
+        };
+        let (slice, sealed) = (Slice::new(span, needs, &sealed.runs, updates), encode(&sealed));
         let long = slice
             .entries()
             .zip(&bodies)
@@ -173,7 +173,7 @@ impl Staging {
         for (part, number) in parts.iter().zip(0..) {
             base.vector.raise(part.slice.span.stream, part.slice.span.last);
             for (update, index) in part.slice.updates.iter().zip(0..) {
-                base.heads.add(update.id);
+                base.writers.heads.add(update.id);
                 written.entry(update.id.writer.device).or_default().push((number, index));
             }
         }
@@ -313,7 +313,7 @@ impl Staging {
             return;
         }
         let mut pocket = Pocket::open(disk, claims.device);
-        let (vector, heads) = (self.base.vector.clone(), self.base.heads.of(claims.device));
+        let (vector, heads) = (self.base.vector.clone(), self.base.writers.heads.of(claims.device));
         pocket.cut = Cut { frontier: vector.clone(), vector, heads, ..Cut::default() };
         for (part, index) in own {
             let update = &part.slice.updates[index];

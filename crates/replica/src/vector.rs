@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use floodline_record::{UpdateId, Writer};
+use floodline_record::{DeviceId, UpdateId, Writer};
 use serde::{Deserialize, Serialize};
 
 /// The updates that one hub took in during one run, in the order that it took them.
@@ -116,8 +116,13 @@ impl Heads {
         self.raise(id.writer, id.seq);
     }
 
+    /// The highest number that any of a device's writers has reached.
+    pub fn highest(&self, device: DeviceId) -> u32 {
+        self.of(device).0.into_values().max().unwrap_or(0)
+    }
+
     /// The entries of one device's incarnations.
-    pub fn of(&self, device: floodline_record::DeviceId) -> Self {
+    pub fn of(&self, device: DeviceId) -> Self {
         let writers = Writer { device, incarnation: 0 }..=Writer { device, incarnation: u32::MAX };
         self.0.range(writers).map(|(&writer, &seq)| (writer, seq)).collect()
     }

@@ -107,8 +107,9 @@ impl Replica {
     fn report(&mut self, load: Load, inquiry: &Inquiry) -> Option<u32> {
         let disk = &*self.disk;
         let asked = || inquiry.records.iter().take(MAX_INQUIRY_RECORDS).copied();
-        // The asker has had those records' creates, so a shelter that has not is in no position to answer.
-        if self.is_catching_up() || !asked().all(|id| self.log.heads().has(id) || self.log.is_early(id)) {
+        // The asker has had as much of those records' writers, so a shelter that has not is in no position to answer.
+        let is_reached = |id: RecordId| self.log.heads().highest(id.writer.device) >= id.seq || self.log.is_early(id);
+        if self.is_catching_up() || !asked().all(is_reached) {
             return None;
         }
         let named = inquiry
@@ -194,10 +195,11 @@ impl Replica {
             {
                 let mut records: BTreeMap<_, _> = report.records.into_iter().collect();
                 records.retain(|&id, _| self.index.get(&*self.disk, id).is_none());
-                for update in
-                    self.log.since(&*self.disk, &report.vector, |update| records.contains_key(&update.record()))
-                {
-                    records.entry(update.record()).and_modify(|record| record.apply(&update));
+                match self.log.since(&*self.disk, &report.vector, |update| records.contains_key(&update.record())) {
+                    Some(updates) => updates
+                        .iter()
+                        .for_each(|it| _ = records.entry(it.record()).and_modify(|record| record.apply(it))),
+                    None => records.clear(),
                 }
                 self.index.adopt(&mut *self.disk, &self.log, records.into_iter().collect(), self.now);
                 self.copies_arrived();

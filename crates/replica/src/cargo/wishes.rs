@@ -90,7 +90,7 @@ impl Replica {
         self.wishes.inquiries.retain(|_, (_, since)| now - *since < GIVE_UP_AFTER);
         for id in self.wishes.whole.keys().copied().collect::<Vec<_>>() {
             let Some(record) = self.index.showable(&*self.disk, id) else {
-                if !self.index.is_complete() && self.log.heads().has(id) {
+                if !self.index.is_complete() && self.log.writers().may_have(id) {
                     self.wishes.inquire_after_record(id);
                 }
                 continue;

@@ -1,15 +1,19 @@
 //! Making a write: signed, on this device's disk, and on its way to the hub.
 
 use floodline_api::{Create, Edit, Refusal, Written};
-use floodline_record::{About, BadWrite, Draft, Record, RecordId, Target, UpdateId};
+use floodline_record::{About, BadWrite, Draft, Record, RecordId, Target, UpdateId, Writer};
+use rand_chacha::rand_core::RngCore;
 
 use super::glimpses::Shown;
 use crate::Replica;
 use crate::link::message::ToHub;
-use crate::log::{Handed, Write};
-use crate::member::{Grip, Retries, pocket_bytes};
+use crate::log::{Chain, Handed, Write};
+use crate::member::{Grip, Outbox, Retries, pocket_bytes};
 use crate::room::Use;
 use crate::rows::encode;
+
+/// A hub cannot use up a device's numbers by claiming that it has written more than this.
+const MAX_LEARNT_SEQ: u32 = 1 << 31;
 
 impl Replica {
     pub(super) fn create(&mut self, Create { kind, about, fields, key }: Create) -> Result<Written, Refusal> {
@@ -35,11 +39,24 @@ impl Replica {
         self.upstream.into_iter().for_each(|hub| self.send(hub, ToHub::Watch(id)));
     }
 
+    /// The next write's id, and the chain that it goes on from. It is numbered above all that this device is known
+    /// to have written. A writer's numbers have no gaps, so learning of writes that a lost disk had takes a new one.
+    fn next_write(&mut self) -> (UpdateId, Chain) {
+        let (device, Outbox { pen, chain, .. }) = (self.me.device, &self.outbox);
+        let highest = self.view_heads().highest(device).min(MAX_LEARNT_SEQ).max(pen.written.highest(device));
+        let (writer, chain) = match pen.last.filter(|_| !chain.is_start()) {
+            None => (self.writer, Chain::default()),
+            Some(last) if last.seq == highest => (last.writer, *chain),
+            Some(_) => (Writer { device, incarnation: self.rng.next_u32() }, Chain::default()),
+        };
+        (UpdateId { writer, seq: highest + 1 }, chain)
+    }
+
     fn write(&mut self, target: Target, draft: Draft, key: Option<String>) -> Result<Written, Refusal> {
         if let Some(earlier) = key.as_ref().and_then(|key| Retries::earlier(&*self.disk, key)) {
             return Ok(earlier);
         }
-        let id = UpdateId { writer: self.writer, seq: self.outbox.pen.written.get(self.writer) + 1 };
+        let (id, chain) = self.next_write();
         let current = match target {
             Target::Edit(record) if record.writer == id.writer && record.seq >= id.seq => {
                 return Err(Refusal::Invalid(format!("this device never made a record {record}: check the id")));
@@ -59,7 +76,7 @@ impl Replica {
             BadWrite::TooLarge(_) | BadWrite::TooManyFields(_) => Refusal::TooLarge(error.to_string()),
             _ => Refusal::Invalid(error.to_string()),
         })?;
-        let write = Write::sign(&self.enrolment.secret, self.outbox.chain, update, body);
+        let write = Write::sign(&self.enrolment.secret, chain, update, body);
         if !self.has_room(Use::OwnWrite, encode(&write).len() as u64 + pocket_bytes(&write.update) + 512) {
             self.tally.refused_writes += 1;
             return Err(Refusal::Full);

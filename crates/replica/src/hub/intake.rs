@@ -37,6 +37,7 @@ struct Wait {
     witnesses: Vec<DeviceId>,
     seen: Seen,
     after: Option<UpdateId>,
+    is_first: bool,
     /// Once another hub has placed it, it is only kept until it is safe.
     place: Option<Place>,
 }
@@ -45,6 +46,13 @@ struct Wait {
 pub(crate) struct Row {
     pub handed: Handed,
     place: Option<Place>,
+}
+
+impl Wait {
+    fn of(Handed { write, needs, witnesses, seen, after }: &Handed) -> Self {
+        let (needs, witnesses, seen) = (needs.clone(), witnesses.clone(), seen.clone());
+        Self { needs, witnesses, seen, after: *after, is_first: write.is_first(), place: None }
+    }
 }
 
 impl Waiting {
@@ -58,8 +66,8 @@ impl Waiting {
         self.0.is_empty()
     }
 
-    fn remember(&mut self, Row { handed: Handed { write, needs, witnesses, seen, after }, place }: Row) {
-        self.0.insert(write.update.id, Wait { needs, witnesses, seen, after, place });
+    fn remember(&mut self, Row { handed, place }: Row) {
+        self.0.insert(handed.write.update.id, Wait { place, ..Wait::of(&handed) });
     }
 
     pub fn put(&mut self, disk: &mut dyn Disk, handed: Handed, place: Option<Place>) {
@@ -134,7 +142,7 @@ impl Replica {
             self.refuse_carry();
             return Ok(false);
         }
-        if self.can_place(id, &handed.needs, &handed.seen, handed.after) {
+        if self.can_place(id, &Wait::of(&handed)) {
             self.place(Some(from), handed);
             self.place_waiting();
             return Ok(true);
@@ -168,9 +176,9 @@ impl Replica {
         }
     }
 
-    fn can_place(&self, id: UpdateId, needs: &Vector, seen: &Seen, after: Option<UpdateId>) -> bool {
+    fn can_place(&self, id: UpdateId, Wait { needs, seen, after, is_first, .. }: &Wait) -> bool {
         let heads = self.log.heads();
-        let in_turn = heads.get(id.writer) >= id.seq - 1 && after.is_none_or(|after| heads.has(after));
+        let in_turn = (*is_first || heads.get(id.writer) >= id.seq - 1) && after.is_none_or(|after| heads.has(after));
         self.is_sequencing() && in_turn && (self.meets(needs) || self.has_all(seen))
     }
 
@@ -180,8 +188,7 @@ impl Replica {
             if self.placed_from_waiting >= self.movable_bytes() {
                 return self.timers.set(Timer::Review, self.now + Millis(1));
             }
-            let ready =
-                self.waiting.unplaced().filter(|(id, wait)| self.can_place(*id, &wait.needs, &wait.seen, wait.after));
+            let ready = self.waiting.unplaced().filter(|(id, wait)| self.can_place(*id, wait));
             let ready = ready.min_by_key(|(_, wait)| self.forsaken.depth(&wait.needs));
             let Some(handed) = ready.and_then(|(id, _)| self.waiting.load(&*self.disk, id)) else { return };
             self.placed_from_waiting += handed.write.bytes();
@@ -254,6 +261,11 @@ impl Replica {
     /// Everything that follows from the log having gained these updates.
     pub(crate) fn log_grew(&mut self, new: &[&Update]) {
         self.index.merge(&mut *self.disk, &self.log, new, self.now);
+        let doubted = self.log.take_doubted();
+        if !doubted.is_empty() {
+            self.index.forget(&mut *self.disk, &self.log, &doubted, self.now);
+            self.restart_subscriptions();
+        }
         self.fold_soon();
         self.feed_watchers(new);
         self.muster_soon();

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use floodline_api::MAX_RESULTS;
-use floodline_record::{Record, RecordId, Target, Update};
+use floodline_record::{Record, RecordId, Target, Update, UpdateId};
 
 use crate::link::LOCAL;
 use crate::link::message::{Answer, Query, Refresh, Subscribe, ToMember};
@@ -65,24 +65,45 @@ impl Replica {
         Ok(())
     }
 
-    fn try_subscription(&mut self, id: LinkId, subscribe: Subscribe) {
+    /// Whether the log can tell which of a guest's writes it has. Placing the others again will settle that.
+    fn is_sure_of(&mut self, id: LinkId, writes: &[UpdateId]) -> bool {
+        let unsure: Vec<_> = writes.iter().copied().filter(|&write| self.log.writers().is_unsure_of(write)).collect();
+        let is_sure = unsure.is_empty();
+        if !is_sure {
+            self.send(id, ToMember::Resend(unsure));
+        }
+        is_sure
+    }
+
+    /// The updates that a pocket lacks, if the log can tell. If not, the pocket counts as below the floor.
+    fn replay(&mut self, subscribe: &mut Subscribe) -> Vec<Update> {
+        let wanted: BTreeSet<_> = subscribe.records().chain(subscribe.glimpsed.iter().copied()).collect();
+        let cut = &mut subscribe.vector;
+        if wanted.is_empty() || !self.log.vector().covers(cut) || !cut.covers(self.log.floor()) {
+            return Vec::new();
+        }
+        let updates = self.log.since(&*self.disk, cut, |update| wanted.contains(&update.record()));
+        if updates.is_none() {
+            *cut = Vector::default();
+        }
+        updates.unwrap_or_default()
+    }
+
+    fn try_subscription(&mut self, id: LinkId, mut subscribe: Subscribe) {
+        let is_sure = self.is_sure_of(id, &subscribe.beyond);
+        let updates = if is_sure { self.replay(&mut subscribe) } else { Vec::new() };
         let afresh = !self.log.vector().covers(&subscribe.vector);
         let has_updates = !afresh && subscribe.vector.covers(self.log.floor());
         let has_copies = || subscribe.records().all(|record| self.copy(record).is_some());
-        let subscription = if self.meets(&subscribe.vector) && (has_updates || has_copies()) {
+        let subscription = if is_sure && self.meets(&subscribe.vector) && (has_updates || has_copies()) {
             let Subscribe { vector, exact, inexact, mut glimpsed, .. } = subscribe;
             glimpsed.truncate(if has_updates { GLIMPSES.0 } else { 0 });
             let all: BTreeSet<_> = exact.into_iter().chain(inexact.iter().copied()).collect();
             self.hub.watchers.extend(all.iter().map(|&record| (record, id)));
             self.hub.parked.remove(&id);
             let mut feed = Feed { owed: inexact.into_iter().collect(), ..Feed::default() };
-            if !all.is_empty() || !glimpsed.is_empty() {
-                let wanted = |update: &Update| all.contains(&update.record()) || glimpsed.contains(&update.record());
-                let updates = self.log.since(&*self.disk, &vector, wanted);
-                glimpsed.retain(|&record| updates.iter().all(|update| update.record() != record));
-                feed.gathered =
-                    updates.into_iter().filter(|update| all.contains(&update.record())).map(Arc::new).collect();
-            }
+            glimpsed.retain(|&record| updates.iter().all(|update| update.record() != record));
+            feed.gathered = updates.into_iter().filter(|update| all.contains(&update.record())).map(Arc::new).collect();
             self.hub.glimpsed.extend(glimpsed.iter().map(|&record| (record, id)));
             feed.glimpsed = glimpsed.into_iter().map(|record| (record, self.now)).collect();
             // Copies are the only way up from below the floor, and the shorter way from far behind.
@@ -146,7 +167,7 @@ impl Replica {
         lacking.into_iter().for_each(|record| self.wishes.inquire_after_record(record));
     }
 
-    /// The log has skipped ahead, past updates that feeds have not had.
+    /// The log has gained updates that it cannot give to feeds: it skipped them, or they may be repeats.
     pub(crate) fn restart_subscriptions(&mut self) {
         let live = self.hub.neighbours().filter(|(_, guest)| matches!(guest.subscription, Subscription::Live(_)));
         live.map(|(id, _)| id).collect::<Vec<_>>().into_iter().for_each(|id| self.hang_up(id));

@@ -122,7 +122,7 @@ impl Index {
 
     /// Whether the log has had no update to this record, as far as can be told.
     pub fn has_had_nothing_of(&self, log: &Log, id: RecordId) -> bool {
-        !log.is_early(id) && (self.is_complete() || !log.heads().has(id))
+        !log.is_early(id) && (self.is_complete() || !log.writers().may_have(id))
     }
 
     /// Takes in records that are exact as of the log's vector.
@@ -135,6 +135,12 @@ impl Index {
             self.records.adopt(disk, id, record, now);
         }
         self.names.flush(disk);
+    }
+
+    /// These records have had an update that may have been a repeat, so their rows can no longer be kept exact.
+    pub fn forget(&mut self, disk: &mut dyn Disk, log: &Log, records: &BTreeSet<RecordId>, now: Millis) {
+        self.fold_all(disk, log, now);
+        records.iter().for_each(|&id| self.records.forget(disk, id, log.is_early(id)));
     }
 
     /// The log has skipped ahead, so no record is exact any more. The names stay, as leads.

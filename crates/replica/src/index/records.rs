@@ -58,13 +58,14 @@ impl Records {
     /// Also returns the updates that have come since the present batch was begun.
     pub fn open(disk: &dyn Disk, log: &mut Log, role: Role, device: DeviceId) -> (Self, Vec<Update>) {
         let progress: Progress = disk.load(Table::State, PROGRESS).unwrap_or_default();
-        let recent = log.since(disk, &progress.to, |_| true);
+        const SURE: &str = "the index is folded whenever the log comes to doubt an update";
+        let recent = log.since(disk, &progress.to, |_| true).expect(SURE);
         let mut folding = Batch::new();
         if progress.from != progress.to {
             let is_recent: BTreeSet<_> = recent.iter().map(|update| update.id).collect();
             let unfolded =
                 |update: &Update| Some(update.record()) > progress.through && !is_recent.contains(&update.id);
-            for update in log.since(disk, &progress.from, unfolded) {
+            for update in log.since(disk, &progress.from, unfolded).expect(SURE) {
                 folding.entry(update.record()).or_default().push(update);
             }
         }
@@ -153,8 +154,14 @@ impl Records {
         if self.role == Role::Shelter || has_room_to_index(disk, row.len() as u64) {
             return disk.put(Table::Records, &id.to_key(), row);
         }
+        self.forget(disk, id, self.early.contains(&id));
+    }
+
+    /// Nothing of the record may be left to fold. Later updates do not start it again.
+    pub fn forget(&mut self, disk: &mut dyn Disk, id: RecordId, is_early: bool) {
         disk.delete(Table::Records, &id.to_key());
-        if self.early.contains(&id) && self.unknowable.insert(id) {
+        self.early.extend(is_early.then_some(id));
+        if is_early && self.unknowable.insert(id) {
             disk.save(Table::State, UNKNOWABLE, &self.unknowable);
         }
     }

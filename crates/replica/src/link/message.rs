@@ -179,6 +179,8 @@ pub(crate) struct Subscribe {
     pub exact: Vec<RecordId>,
     /// Records of which I need a copy as well.
     pub inexact: Vec<RecordId>,
+    /// My writes that the vector does not include. A refresh must say which of them it does.
+    pub beyond: Vec<UpdateId>,
     /// Records that I have just been shown, as of that vector, and do not keep.
     pub glimpsed: Vec<RecordId>,
 }

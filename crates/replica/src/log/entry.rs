@@ -25,6 +25,10 @@ impl Chain {
         Self(hash)
     }
 
+    pub fn is_start(self) -> bool {
+        self == Self::default()
+    }
+
     /// A writer's chain, one update further.
     pub fn written(self, update: &Update) -> Self {
         self.then(update)
@@ -72,6 +76,11 @@ pub(crate) struct Write {
 impl Write {
     pub fn sign(secret: &SecretKey, before: Chain, update: Update, body: Option<Body>) -> Self {
         Self { proof: Proof::of_writes(secret, before, update.id, before.written(&update)), update, body }
+    }
+
+    /// Whether it is its writer's first, which its number does not tell.
+    pub fn is_first(&self) -> bool {
+        self.proof.before.is_start()
     }
 
     pub fn head(&self) -> Chain {

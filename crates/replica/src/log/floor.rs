@@ -6,9 +6,9 @@ use floodline_disk::{Disk, Table};
 use floodline_record::RecordId;
 use serde::{Deserialize, Serialize};
 
-use super::{Item, Log, Position, Shelved};
+use super::{Item, Log, Position, Shelved, Writers};
 use crate::rows::{Rows, number_in};
-use crate::vector::{Heads, Place, Vector};
+use crate::vector::{Place, Vector};
 
 pub(super) const KEY: &[u8] = b"floor";
 
@@ -16,7 +16,7 @@ pub(super) const KEY: &[u8] = b"floor";
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Base {
     pub vector: Vector,
-    pub heads: Heads,
+    pub writers: Writers,
     /// Records to which an edit came before the create.
     pub early: BTreeSet<RecordId>,
 }
@@ -24,7 +24,7 @@ pub(crate) struct Base {
 impl Base {
     fn add(&mut self, shelved: Shelved) {
         self.vector.raise(shelved.item.span.stream, shelved.item.span.last);
-        self.heads.merge(&shelved.heads);
+        self.writers.heads.merge(&shelved.heads);
         self.early.extend(shelved.early);
     }
 }
@@ -38,18 +38,25 @@ impl Log {
         self.frontier.merge(&base.vector.beyond(&self.vector));
         self.basis.merge(&base.vector.beyond(&self.vector));
         self.vector.merge(&base.vector);
-        self.heads.merge(&base.heads);
+        self.writers.merge(&base.writers);
         self.early.extend(&base.early);
         self.floor.vector.merge(&base.vector);
-        self.floor.heads.merge(&base.heads);
+        self.floor.writers.merge(&base.writers);
         self.floor.early.extend(base.early);
         self.version += 1;
+    }
+
+    fn save_floor(&mut self, disk: &mut dyn Disk) {
+        if self.forgets_writers {
+            self.floor.writers.forget_old(&mut self.writers);
+        }
+        disk.save(Table::State, KEY, &self.floor);
     }
 
     /// Carries on from a peer's base, without the summaries below it.
     pub fn skip_to(&mut self, disk: &mut dyn Disk, base: Base) {
         self.stand_on(base);
-        disk.save(Table::State, KEY, &self.floor);
+        self.save_floor(disk);
     }
 
     /// The end of the longest prefix that `may_go` allows, and that leaves about `keep` bytes of items that `count`.
@@ -88,7 +95,7 @@ impl Log {
                     .for_each(|shelved| self.floor.add(shelved));
             }
         }
-        disk.save(Table::State, KEY, &self.floor);
+        self.save_floor(disk);
         disk.delete(Table::Shelf, &last.to_be_bytes());
         disk.delete(Table::Slices, &last.to_be_bytes());
         self.items.remove(&last);
@@ -102,7 +109,7 @@ impl Log {
             return;
         }
         self.floor = self.base_before(disk, end);
-        disk.save(Table::State, KEY, &self.floor);
+        self.save_floor(disk);
         let kept = self.items.split_off(&end);
         for (position, item) in std::mem::replace(&mut self.items, kept) {
             disk.delete(Table::Shelf, &position.to_be_bytes());

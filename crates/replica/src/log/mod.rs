@@ -5,6 +5,7 @@
 mod entry;
 mod floor;
 mod slice;
+mod writers;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::entry::{Chain, Entry, Handed, Proof, Write};
 pub(crate) use self::floor::Base;
 pub(crate) use self::slice::{Sealed, Slice};
+use self::writers::Writers;
 use crate::roll::Fault;
 use crate::rows::{Rows, encode, number_in};
 use crate::vector::{Heads, Place, Span, Stream, Vector};
@@ -70,7 +72,10 @@ pub(crate) struct Log {
     frontier: Vector,
     /// The same, for all but the `own` items. Those may be on no other disk, and can be placed again.
     basis: Vector,
-    heads: Heads,
+    writers: Writers,
+    pub forgets_writers: bool,
+    /// Records that have had an update which may or may not have been a repeat, since `take_doubted`.
+    doubted: BTreeSet<RecordId>,
     /// Records to which an edit came before the create.
     early: BTreeSet<RecordId>,
     /// When each stream was last written to.
@@ -107,7 +112,7 @@ impl Log {
             }
         }
         self.vector.raise(stream, last);
-        self.heads.merge(&heads);
+        self.writers.heads.merge(&heads);
         self.early.extend(early);
         self.written.insert(stream, item.written);
         self.by_end.insert(Place { stream, n: last }, position);
@@ -129,8 +134,17 @@ impl Log {
         &self.basis
     }
 
+    /// What the log has certainly had. On a handheld it may have had more.
     pub fn heads(&self) -> &Heads {
-        &self.heads
+        &self.writers.heads
+    }
+
+    pub fn writers(&self) -> &Writers {
+        &self.writers
+    }
+
+    pub fn take_doubted(&mut self) -> BTreeSet<RecordId> {
+        std::mem::take(&mut self.doubted)
     }
 
     pub fn version(&self) -> u64 {
@@ -169,23 +183,22 @@ impl Log {
         self.items.values().filter(|item| !item.sealed).map(|item| item.span)
     }
 
-    /// Adds a verified slice that the vector admits. Returns the updates that are new, in order.
+    /// Adds a verified slice that the vector admits. Returns the updates that are certainly new, in order.
     pub fn add_slice<'a>(
         &mut self,
         disk: &mut dyn Disk,
         slice: &'a Slice,
         bytes: &[u8],
     ) -> Result<Vec<&'a Update>, Fault> {
-        let (position, new) = self.shelve(disk, slice.span, &slice.needs, &slice.updates, Form::Sealed, bytes.len())?;
+        let (position, new) = self.shelve(disk, slice, Form::Sealed, bytes.len())?;
         disk.put(Table::Slices, &position.to_be_bytes(), bytes);
         Ok(new)
     }
 
     /// Adds a verified entry that the vector admits. Returns whether its update is new.
     pub fn add_entry(&mut self, disk: &mut dyn Disk, entry: &Entry, own: bool) -> Result<bool, Fault> {
-        let (bytes, update) = (encode(entry), std::slice::from_ref(&entry.write.update));
-        let (position, new) =
-            self.shelve(disk, entry.place.into(), &entry.needs, update, Form::Loose { own }, bytes.len())?;
+        let (bytes, slice) = (encode(entry), Slice::from(entry));
+        let (position, new) = self.shelve(disk, &slice, Form::Loose { own }, bytes.len())?;
         disk.put(Table::Loose, &position.to_be_bytes(), &bytes);
         self.loose.insert(entry.write.update.id, entry.place);
         Ok(!new.is_empty())
@@ -194,22 +207,21 @@ impl Log {
     fn shelve<'a>(
         &mut self,
         disk: &mut dyn Disk,
-        span: Span,
-        needs: &Vector,
-        updates: &'a [Update],
+        &Slice { span, ref needs, ref updates, ref firsts }: &'a Slice,
         form: Form,
         bytes: usize,
     ) -> Result<(Position, Vec<&'a Update>), Fault> {
         let new_from = self.vector.get(span.stream) + 1;
         let (mut heads, mut early, mut repeats, mut new) = (Heads::default(), Vec::new(), Vec::new(), Vec::new());
+        let mut doubted = Vec::new();
         for (n, update) in (span.first..=span.last).zip(updates).filter(|(n, _)| *n >= new_from) {
-            let head = |writer| self.heads.get(writer).max(heads.get(writer));
+            let may_have = |id| heads.has(id) || self.writers.may_have(id);
             let (id, record) = (update.id, update.record());
-            if id.seq <= head(id.writer) {
+            if heads.has(id) || self.heads().has(id) {
                 repeats.push((n, id));
-            } else if id.seq - 1 == head(id.writer) {
-                early.extend((!update.is_create() && record.seq > head(record.writer)).then_some(record));
-                new.push(update);
+            } else if firsts.contains(&id) || may_have(UpdateId { seq: id.seq - 1, ..id }) {
+                early.extend((!update.is_create() && !may_have(record)).then_some(record));
+                if may_have(id) { doubted.push(record) } else { new.push(update) }
             } else {
                 // No honest hub skips one of a writer's updates.
                 return Err(Fault::Forged);
@@ -222,6 +234,7 @@ impl Log {
         let (position, shelved) = (self.next, Shelved { item, heads, early });
         disk.save(Table::Shelf, &position.to_be_bytes(), &shelved);
         self.remember(position, shelved);
+        self.doubted.extend(doubted);
         Ok((position, new))
     }
 
@@ -290,8 +303,7 @@ impl Log {
     fn contents(&mut self, disk: &dyn Disk, position: Position) -> Option<Arc<Slice>> {
         let key = position.to_be_bytes();
         if !self.items.get(&position)?.sealed {
-            let Entry { write, place, needs, .. } = disk.load(Table::Loose, &key)?;
-            return Some(Arc::new(Slice { span: place.into(), needs, updates: vec![write.update] }));
+            return Some(Arc::new(Slice::from(&disk.load::<Entry>(Table::Loose, &key)?)));
         }
         if self.opened.as_ref().is_none_or(|(opened, _)| *opened != position) {
             self.opened = Some((position, Arc::new(Slice::reopen(&disk.get(Table::Slices, &key)?)?)));
@@ -340,8 +352,8 @@ impl Log {
     }
 
     /// The updates that the log has and `cut` does not, once each and in causal order.
-    /// `cut` must lie between the floor and the vector.
-    pub fn since(&mut self, disk: &dyn Disk, cut: &Vector, wanted: impl Fn(&Update) -> bool) -> Vec<Update> {
+    /// `cut` must lie between the floor and the vector. Nothing, if one of them may also be below the floor.
+    pub fn since(&mut self, disk: &dyn Disk, cut: &Vector, wanted: impl Fn(&Update) -> bool) -> Option<Vec<Update>> {
         let outside = |stream, n| n > cut.get(stream);
         let unread = self.items.iter().filter(|(_, item)| outside(item.span.stream, item.span.last));
         let (mut found, mut first_seen_outside) = (Vec::new(), BTreeSet::new());
@@ -350,7 +362,8 @@ impl Log {
             let item = &self.items[&position];
             for (n, update) in slice.entries() {
                 if n >= item.new_from && outside(item.span.stream, n) && wanted(update) {
-                    if item.repeats.binary_search(&(n, update.id)).is_err() && !self.floor.heads.has(update.id) {
+                    if item.repeats.binary_search(&(n, update.id)).is_err() && !self.floor.writers.heads.has(update.id)
+                    {
                         first_seen_outside.insert(update.id);
                     }
                     found.push(update.clone());
@@ -365,7 +378,7 @@ impl Log {
             }
         }
         found.retain(|update| first_seen_outside.remove(&update.id));
-        found
+        found.iter().all(|update| !self.floor.writers.is_unsure_of(update.id)).then_some(found)
     }
 }
 

@@ -1,6 +1,6 @@
 //! A slice: the summaries of a span of one stream, sealed once and never changed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use floodline_record::{MAX_PACKED, MAX_PACKED_WEIGHT, Update, UpdateId, Writer, pack, unpack};
@@ -34,6 +34,8 @@ pub(crate) struct Slice {
     pub span: Span,
     pub needs: Vector,
     pub updates: Vec<Update>,
+    /// The updates that are their writers' first.
+    pub firsts: BTreeSet<UpdateId>,
 }
 
 /// Numbers the runs of a sequence of updates.
@@ -75,7 +77,24 @@ fn next_slice(entries: &[Entry]) -> usize {
     entries.iter().take(MAX_PACKED).enumerate().take_while(fits).count()
 }
 
+impl From<&Entry> for Slice {
+    fn from(Entry { write, place, needs, .. }: &Entry) -> Self {
+        Self::new((*place).into(), needs.clone(), &[write.proof], vec![write.update.clone()])
+    }
+}
+
 impl Slice {
+    pub fn new(span: Span, needs: Vector, runs: &[Proof], updates: Vec<Update>) -> Self {
+        let (mut numbers, mut firsts) = (Runs::default(), BTreeSet::new());
+        for id in updates.iter().map(|update| update.id) {
+            let next = numbers.count;
+            if numbers.of(id) == next && runs.get(next).is_some_and(|run| run.before.is_start()) {
+                firsts.insert(id);
+            }
+        }
+        Self { span, needs, updates, firsts }
+    }
+
     /// Seals the first of `entries`, and says how many. Any device that holds them makes the same bytes.
     pub fn seal_next(entries: &[Entry]) -> (usize, Vec<u8>) {
         let mut count = next_slice(entries);
@@ -109,7 +128,7 @@ impl Slice {
     /// Opens a slice from this device's own disk, which was verified when it came.
     pub fn reopen(bytes: &[u8]) -> Option<Self> {
         let sealed: Sealed = decode(bytes)?;
-        Some(Self { span: sealed.span, needs: sealed.needs, updates: unpack(&sealed.packed).ok()? })
+        Some(Self::new(sealed.span, sealed.needs, &sealed.runs, unpack(&sealed.packed).ok()?))
     }
 
     /// Opens a slice from a peer.
@@ -131,7 +150,7 @@ impl Slice {
             }
             proof.verify_places(roll, Place { stream: span.stream, n: span.last }, chain)?;
             runs.iter().zip(heads).try_for_each(|(run, (last, head))| run.verify_writes(roll, last, head))?;
-            Ok(Self { span, needs, updates })
+            Ok(Self::new(span, needs, &runs, updates))
         })
     }
 

@@ -74,6 +74,7 @@ impl Replica {
         }
         if self.has_pocket() {
             let mut subscription = Subscribe { glimpsed: self.glimpsed(), ..self.pocket.subscription() };
+            subscription.beyond = self.outbox.beyond().map(|update| update.id).collect();
             if !self.subscribed {
                 // There was no room for the updates, and copies take only as much as the records have grown.
                 subscription.inexact.append(&mut subscription.exact);
@@ -158,6 +159,8 @@ impl Replica {
             self.pocket.refresh(&mut *self.disk, refresh);
             self.renew_glimpses(before, &unchanged);
             self.note_view_moved();
+            // The hub has brought all that it remembers now, which may be less than it did.
+            self.past.heads = Heads::default();
             let included = self.pocket.cut.heads.clone();
             let device = self.me.device;
             self.pocket.tidy(&mut *self.disk, |id| id.writer.device == device && !included.has(id));
@@ -170,10 +173,8 @@ impl Replica {
     fn brings_only_own_writes(&self, refresh: &Refresh) -> bool {
         let cut = &self.pocket.cut;
         let places = refresh.grown.iter().map(|&(stream, n, _)| u64::from(n.saturating_sub(cut.vector.get(stream))));
-        let own = refresh.heads.iter().map(|(writer, seq)| u64::from(seq.saturating_sub(cut.heads.get(writer))));
-        !refresh.afresh
-            && self.outbox.pen.written.covers(&refresh.heads.beyond(&cut.heads))
-            && places.sum::<u64>() == own.sum::<u64>()
+        let own = self.outbox.beyond().take_while(|update| refresh.heads.has(update.id));
+        !refresh.afresh && places.sum::<u64>() == own.count() as u64
     }
 
     pub(crate) fn resubscribe(&mut self) {

@@ -136,6 +136,7 @@ impl Pocket {
             witnesses: self.cut.witnesses.clone(),
             exact,
             inexact,
+            beyond: Vec::new(),
             glimpsed: Vec::new(),
         }
     }

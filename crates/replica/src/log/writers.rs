@@ -1,0 +1,49 @@
+//! Which updates a log has had, by writer, so that one with several places is applied once.
+//!
+//! Every start of every device makes a writer, so a handheld forgets the old ones. Numbers go on counting from
+//! one writer of a device to the next, so one number for each device says which updates it can still be sure of.
+//! Of the rest it never guesses: it gives up its copy of their record, and a shelter sends another.
+
+use floodline_record::{DeviceId, UpdateId};
+use serde::{Deserialize, Serialize};
+
+use crate::vector::{Heads, Prefixes};
+
+/// How many of each device's latest writers a handheld remembers below its floor.
+const REMEMBERED: usize = 8;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Writers {
+    pub heads: Heads,
+    /// For each device, the highest number that a forgotten writer had reached.
+    horizons: Prefixes<DeviceId>,
+}
+
+impl Writers {
+    /// Whether this may be a forgotten writer's update. If not, `heads` tells whether the log has had it.
+    pub fn is_unsure_of(&self, id: UpdateId) -> bool {
+        id.seq <= self.horizons.get(id.writer.device) && !self.heads.has(id)
+    }
+
+    pub fn may_have(&self, id: UpdateId) -> bool {
+        self.heads.has(id) || self.is_unsure_of(id)
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        self.heads.merge(&other.heads);
+        self.horizons.merge(&other.horizons);
+    }
+
+    /// Forgets all but each device's latest writers, here and in `whole`, which includes these.
+    pub fn forget_old(&mut self, whole: &mut Self) {
+        let mut lasts: Vec<_> = self.heads.iter().map(|(writer, seq)| UpdateId { writer, seq }).collect();
+        lasts.sort_by_key(|last| (last.writer.device, std::cmp::Reverse(last.seq)));
+        let devices = lasts.chunk_by(|one, next| one.writer.device == next.writer.device);
+        let old: Heads =
+            devices.flat_map(|lasts| lasts.iter().skip(REMEMBERED)).map(|id| (id.writer, id.seq)).collect();
+        for writers in [self, whole] {
+            old.iter().for_each(|(writer, seq)| writers.horizons.raise(writer.device, seq));
+            writers.heads.retain(|writer, seq| seq > old.get(writer));
+        }
+    }
+}
