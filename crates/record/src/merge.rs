@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::update::name_in;
-use crate::{About, Action, Digest, Json, Kind, Target, Timestamp, Update, UpdateId};
+use crate::{About, Action, Digest, Json, Kind, RecordId, Target, Timestamp, Update, UpdateId};
 
 const MAX_VALUELESS: usize = 12;
 
@@ -116,8 +116,7 @@ impl Record {
         }
     }
 
-    /// Takes out the values that `update` replaces, without putting its own in.
-    pub fn drop_replaced(&mut self, update: &Update) {
+    fn drop_replaced(&mut self, update: &Update) {
         for change in update.changes.iter().filter(|change| !matches!(change.action, Action::Add(_))) {
             if let Some(field) = self.fields.get_mut(&change.field) {
                 field.values.retain(|value| !update.replaces.contains(&value.by));
@@ -140,6 +139,11 @@ impl Record {
         Some(
             self.fields.values().flat_map(|field| &field.values).map(|value| value.by).chain(valueless.iter().copied()),
         )
+    }
+
+    /// The record that this one is about, if its writer had been shown that. It must be visible wherever this one is.
+    pub fn subject(&self) -> Option<RecordId> {
+        self.origin?.about.filter(|about| about.seen).map(|about| about.record)
     }
 
     /// The bodies that the record needs to be whole.

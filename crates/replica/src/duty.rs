@@ -78,7 +78,7 @@ impl Replica {
         match bond {
             Bond::Camp => self.duty == Duty::Hub && !role.is_vehicle(),
             Bond::Far => self.is_sequencing(),
-            Bond::Aside => self.duty == Duty::Carrier,
+            Bond::Aside => self.duty == Duty::Carrier || (self.duty == Duty::Hub && self.beacon().shuns.is_some()),
         }
     }
 
@@ -184,7 +184,7 @@ impl Replica {
         let first_vehicle = vehicles().map(|(_, heard)| heard.beacon).max_by_key(Beacon::rank);
         let aside = matches!(self.duty, Duty::Member { .. })
             && first_vehicle.is_some()
-            && (self.needs_a_vehicle() || self.has_stuck_writes());
+            && (self.needs_a_vehicle() || self.has_stuck_writes() || self.rescue.is_wanted);
         // The beacon proves nothing, but the greeting brings the signed ruling.
         let hub = self.upstream.and_then(|hub| self.peer(hub)).map(|hub| hub.device);
         let bond = |other: &Beacon| match (self.duty, other.role.is_vehicle()) {
@@ -193,8 +193,7 @@ impl Replica {
                 (Some(*other) == first_vehicle && other.rank() > self.beacon().rank()).then_some(Bond::Far)
             }
             (Duty::Hub, false) => (other.device < self.me.device).then_some(Bond::Far),
-            (_, true) => (aside || (hub.is_some() && other.shuns == hub)).then_some(Bond::Aside),
-            _ => None,
+            (_, is_vehicle) => ((is_vehicle && aside) || (hub.is_some() && other.shuns == hub)).then_some(Bond::Aside),
         };
         let wanted =
             self.audible().filter_map(|(address, heard)| Some((address, bond(&heard.beacon)?, heard.next_try)));
@@ -222,6 +221,9 @@ impl Replica {
             heard.next_try = self.now + wait;
         }
         if matches!(self.duty, Duty::Member { link, .. } if link == id) {
+            // A link that was opened only to hear a ruling on that hub has no more to do.
+            let idle = self.links.iter().filter(|(id, link)| link.peer.is_some() && !self.exchanges.contains_key(id));
+            idle.map(|(&id, _)| id).collect::<Vec<_>>().into_iter().for_each(|id| self.hang_up(id));
             self.search_for_hub();
         }
         self.reconsider();

@@ -55,7 +55,7 @@ use crate::index::Index;
 use crate::link::message::Message;
 use crate::link::{LOCAL, Link};
 use crate::log::Log;
-use crate::member::{Outbox, Pocket};
+use crate::member::{Outbox, Pocket, Rescue};
 pub use crate::port::*;
 use crate::roll::{Fault, Roll};
 use crate::room::Room;
@@ -64,7 +64,6 @@ use crate::salvage::Strays;
 pub use crate::salvage::salvage;
 use crate::score::Scores;
 use crate::timers::{Timer, Timers};
-use crate::vector::Vector;
 
 /// The row with the scores, and the steady clock when they were saved.
 const SCORES: &[u8] = b"scores";
@@ -122,8 +121,7 @@ pub struct Replica {
     upstream: Option<LinkId>,
     /// The pocket has taken every refresh from that hub.
     subscribed: bool,
-    /// When the log had this frontier, which the pocket has yet to reach.
-    overtaken: (Millis, Vector),
+    rescue: Rescue,
 
     // Its neighbours.
     duty: Duty,
@@ -190,7 +188,7 @@ impl Replica {
             past: Past::default(),
             upstream: None,
             subscribed: true,
-            overtaken: Default::default(),
+            rescue: Rescue::default(),
             duty: Duty::Carrier,
             keeper: false,
             hearing: Hearing::default(),
@@ -361,7 +359,6 @@ impl Replica {
         self.review_forsaken();
         self.seal_leftovers();
         self.refresh_guests(false);
-        self.rescue_pocket();
         self.review_holes();
         self.publish_holdings();
         self.review_wishes();

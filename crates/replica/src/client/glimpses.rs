@@ -1,50 +1,42 @@
-//! What a device remembers of the neighbours' copies that it has shown, and does not keep.
+//! What a device remembers of the neighbours' copies that it has shown.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
-use floodline_api::{Reading, Reply};
+use floodline_api::Reply;
 use floodline_disk::{Disk, Table};
 use floodline_record::{Record, RecordId};
 use serde::{Deserialize, Serialize};
 
 use crate::Replica;
-use crate::hub::GLIMPSES;
 use crate::link::message::Answer;
 use crate::member::Grip;
-use crate::room::Use;
-use crate::rows::{Rows, encode, fingerprint};
+use crate::rows::{Rows, fingerprint};
 
 /// The most fields in all glimpses together. The latest is kept whatever its size.
 const MAX_FIELDS: usize = 512;
 const SHOWN: &[u8] = b"shown ";
 const SHOWN_COUNT: &[u8] = b"shown";
 
-#[derive(Clone)]
-pub(super) struct Glimpse {
-    id: RecordId,
-    pub record: Record,
-    /// The total of the pocket's vector when it came. None if it is only a search's headline.
-    exact_at: Option<u64>,
-}
+type Glimpse = (RecordId, Record);
 
-/// The copies shown last, the latest first. An edit usually follows a read, and the hub may be gone by then.
+/// The copies shown last, the latest first. They say what an edit replaces, if the pocket has no loan of its record.
 #[derive(Default)]
 pub(super) struct Glimpses(VecDeque<Glimpse>);
 
 impl Glimpses {
     fn add(&mut self, glimpse: Glimpse) {
-        self.take(glimpse.id);
+        self.take(glimpse.0);
         self.0.push_front(glimpse);
         let mut fields = 0;
-        self.0.retain(|glimpse| {
+        self.0.retain(|(_, record)| {
             let fits = fields < MAX_FIELDS;
-            fields += 1 + glimpse.record.fields.len();
+            fields += 1 + record.fields.len();
             fits
         });
     }
 
-    pub fn take(&mut self, id: RecordId) -> Option<Glimpse> {
-        self.0.remove(self.0.iter().position(|glimpse| glimpse.id == id)?)
+    pub fn take(&mut self, id: RecordId) -> Option<Record> {
+        self.0.remove(self.0.iter().position(|(other, _)| *other == id)?).map(|(_, record)| record)
     }
 }
 
@@ -99,76 +91,23 @@ impl Shown {
 
 impl Replica {
     /// The copies in a hub's answer, of records that the pocket does not keep.
-    pub(super) fn glimpses_in(&self, asked: Option<RecordId>, answer: &Answer) -> Vec<Glimpse> {
-        let now = self.pocket.cut.vector.total();
-        let unkept = answer.copies(asked).into_iter().filter(|(id, ..)| self.has_pocket() && !self.keeps(*id));
-        unkept
-            .map(|(id, record, whole)| Glimpse { id, record: record.clone(), exact_at: whole.then_some(now) })
-            .collect()
+    pub(super) fn glimpses_in(&self, answer: &Answer) -> Vec<Glimpse> {
+        let unkept = answer.copies().into_iter().filter(|(id, ..)| self.has_pocket() && !self.keeps(*id));
+        unkept.map(|(id, record, _)| (id, record.clone())).collect()
     }
 
-    /// The last few glimpses that are exact.
-    pub(crate) fn glimpsed(&self) -> Vec<RecordId> {
-        let now = Some(self.pocket.cut.vector.total());
-        self.clients
-            .glimpses
-            .0
-            .iter()
-            .filter(|glimpse| glimpse.exact_at == now)
-            .take(GLIMPSES.0)
-            .map(|glimpse| glimpse.id)
-            .collect()
-    }
-
-    /// The pocket has moved on from the total `before`, and these records have not.
-    pub(crate) fn renew_glimpses(&mut self, before: u64, unchanged: &[RecordId]) {
-        let now = self.pocket.cut.vector.total();
-        let exact = self.clients.glimpses.0.iter_mut().filter(|glimpse| glimpse.exact_at == Some(before));
-        exact.filter(|glimpse| unchanged.contains(&glimpse.id)).for_each(|glimpse| glimpse.exact_at = Some(now));
-    }
-
-    pub(super) fn note_shown(&mut self, glimpses: Vec<Glimpse>, reply: &Reply) {
-        for glimpse in glimpses {
-            let is_shown = match reply {
-                Reply::Reading(Reading::Whole(view) | Reading::Partial(view)) => view.id == glimpse.id,
-                Reply::Found(found) => found.hits.iter().any(|hit| hit.record == glimpse.id && hit.summary.is_some()),
-                Reply::Listing(listing) => listing.records.iter().any(|view| view.id == glimpse.id),
-                _ => false,
-            };
-            if is_shown {
-                self.shown.add(&mut *self.disk, glimpse.id);
-            }
-            if is_shown || matches!(reply, Reply::Reading(_)) {
-                self.clients.glimpses.add(glimpse);
-            }
+    pub(super) fn note_shown(&mut self, mut glimpses: Vec<Glimpse>, reply: &Reply) {
+        let shown: BTreeSet<_> = match reply {
+            Reply::Reading(reading) => reading.view().map(|view| view.id).into_iter().collect(),
+            Reply::Found(found) => found.hits.iter().filter_map(|hit| Some(hit.summary.as_ref()?.id)).collect(),
+            Reply::Listing(listing) => listing.records.iter().map(|view| view.id).collect(),
+            _ => return,
+        };
+        glimpses.retain(|(id, _)| shown.contains(id));
+        let lent = shown.into_iter().filter(|&id| self.pocket.grip(id) == Some(Grip::Lent));
+        for id in lent.chain(glimpses.iter().map(|&(id, _)| id)) {
+            self.shown.add(&mut *self.disk, id);
         }
-    }
-
-    /// A record and its subjects, if nothing newer than their glimpses can have been shown. The record is last.
-    fn exact_glimpses(&self, id: RecordId) -> Option<Vec<(RecordId, Record)>> {
-        let (mut copies, mut next) = (Vec::new(), Some(id));
-        while let Some(id) = next.filter(|&id| !self.keeps(id) && copies.iter().all(|&(other, _)| other != id)) {
-            let glimpse = self.clients.glimpses.0.iter().find(|glimpse| glimpse.id == id)?;
-            let record = (glimpse.exact_at == Some(self.pocket.cut.vector.total())).then_some(&glimpse.record)?;
-            next = record.origin.and_then(|origin| origin.about).filter(|about| about.seen).map(|about| about.record);
-            copies.insert(0, (id, record.clone()));
-        }
-        Some(copies)
-    }
-
-    /// What stands in for a hub that has not answered a read.
-    pub(super) fn answer_from_glimpses(&self, id: RecordId) -> Answer {
-        let record = self.exact_glimpses(id).and_then(|mut copies| copies.pop()).map(|(_, record)| record);
-        Answer::Copy { record, subjects: Vec::new(), bodies: Default::default() }
-    }
-
-    /// A write is about to rest on this record, and no hub has sent a copy to keep.
-    pub(super) fn keep_glimpse(&mut self, id: RecordId) {
-        let copies = self.exact_glimpses(id).unwrap_or_default();
-        // A blind copy has news of its own waiting in the journal.
-        let is_new = !copies.is_empty() && copies.iter().all(|&(id, _)| self.pocket.grip(id).is_none());
-        if is_new && self.has_room(Use::OwnWrite, encode(&copies).len() as u64) {
-            copies.iter().for_each(|(id, record)| self.keep(*id, Grip::Unconfirmed, record));
-        }
+        glimpses.into_iter().for_each(|glimpse| self.clients.glimpses.add(glimpse));
     }
 }

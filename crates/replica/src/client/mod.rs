@@ -23,7 +23,7 @@ pub(crate) use self::status::Tally;
 use crate::custody::Standing;
 use crate::link::LOCAL;
 use crate::link::message::{Answer, Query, ToHub};
-use crate::member::{Grip, Pocket};
+use crate::member::Pocket;
 use crate::roll::Rulings;
 use crate::timers::Timer;
 
@@ -119,14 +119,13 @@ impl Replica {
     }
 
     fn query_for(&self, request: &Request) -> Option<Query> {
-        let keep = |record: RecordId| self.pocket.grip(record).is_none().then_some(Query::Keep(record));
+        let keep = |record| (!self.pocket.owns(record) && !self.has_loan_of(record)).then_some(Query::Keep(record));
         match request {
             Request::Create(_) | Request::Edit(..) if !self.has_pocket() => None,
             Request::Create(create) => create.about.and_then(keep),
             Request::Edit(record, _) => keep(*record),
             &(Request::Read(record) | Request::Fetch(record)) => {
-                let kept = self.pocket.grip(record).is_some_and(|grip| grip != Grip::Blind);
-                let kept_with = kept.then(|| {
+                let kept_with = self.keeps(record).then(|| {
                     self.pocket.body_ids(&*self.disk, record).into_iter().chain(self.outbox.writes_to(record)).collect()
                 });
                 Some(Query::Read { record, kept_with, fetch: matches!(request, Request::Fetch(_)) })
@@ -182,11 +181,7 @@ impl Replica {
             _ => None,
         };
         let fetch = matches!(request, Request::Fetch(_));
-        let answer = match (answer, asked) {
-            (Answer::Nothing, Some(record)) => self.answer_from_glimpses(record),
-            (answer, _) => answer,
-        };
-        let glimpses = self.glimpses_in(asked, &answer);
+        let glimpses = self.glimpses_in(&answer);
         let seen = self.clients.seen.clone();
         token.iter().filter(|_| !behind).for_each(|token| self.inherit(token));
         let result = match request {
@@ -237,17 +232,15 @@ impl Replica {
         if unsafe_write || self.outbox.beyond().any(|update| update.record() == record && self.has_pocket()) {
             return Err(Refusal::NotCustodied);
         }
-        let is_about_it = |id| {
-            self.own_copy(id)
-                .and_then(|copy| copy.origin?.about)
-                .is_some_and(|about| about.seen && about.record == record)
-        };
+        let is_about_it = |id| self.own_copy(id).is_some_and(|copy| copy.subject() == Some(record));
         if self.pocket.records().any(is_about_it) {
             // Its summary must stay visible for as long as that record is.
             Pocket::drop_bodies(&mut *self.disk, record);
-        } else if self.pocket.grip(record).is_some() {
+        } else if self.pocket.owns(record) {
             self.shown.add(&mut *self.disk, record);
-            self.pocket.release(&mut *self.disk, record);
+            self.pocket.release(&mut *self.disk, vec![record]);
+        } else {
+            self.return_loans(vec![record]);
         }
         Ok(Reply::Done)
     }

@@ -21,13 +21,21 @@ impl Replica {
 
     /// Whether the pocket's copy of a record is as good as a hub's.
     pub(super) fn keeps(&self, id: RecordId) -> bool {
-        self.pocket.grip(id).is_some_and(|grip| grip != Grip::Blind)
+        matches!(self.pocket.grip(id), Some(Grip::Exact | Grip::Unconfirmed))
+    }
+
+    /// A loan may be shown only while its subjects can be.
+    pub(super) fn has_loan_of(&self, id: RecordId) -> bool {
+        self.pocket.grip(id) == Some(Grip::Lent) && self.pocket.with_subjects(&*self.disk, id).1
     }
 
     /// The record to show, given the hub's copy, and whose it is.
     fn choose(&self, id: RecordId, theirs: Option<Record>) -> Option<(Record, Option<String>)> {
         match theirs {
             Some(theirs) if !self.keeps(id) => Some((self.with_own_writes(id, Some(theirs))?, self.source())),
+            None if self.pocket.grip(id) == Some(Grip::Lent) => {
+                self.own_copy(id).filter(|_| self.has_loan_of(id)).map(|record| (record, None))
+            }
             // Its own edits alone would be an older version than one that it has shown.
             None if self.has_pocket() && !self.keeps(id) && self.shown.may_have(&*self.disk, id) => None,
             _ => self.own_copy(id).filter(|record| record.version.updates > 0).map(|record| (record, None)),
@@ -36,7 +44,7 @@ impl Replica {
 
     pub(super) fn read(&mut self, id: RecordId, answer: Answer) -> Reading {
         let (theirs, mut bodies) = match answer {
-            Answer::Copy { record, bodies, .. } => (record, bodies),
+            Answer::Copy { record, bodies, .. } => (record.map(|(_, record)| record), bodies),
             _ => (None, BTreeMap::new()),
         };
 

@@ -18,7 +18,6 @@ const MAX_LEARNT_SEQ: u32 = 1 << 31;
 impl Replica {
     pub(super) fn create(&mut self, Create { kind, about, fields, key }: Create) -> Result<Written, Refusal> {
         let about = about.map(|record| {
-            self.keep_glimpse(record);
             let has_it = self.own_copy(record).is_some_and(|copy| copy.origin.is_some());
             About { record, seen: has_it || Shown::has(&*self.disk, record) }
         });
@@ -30,13 +29,7 @@ impl Replica {
         record: RecordId,
         Edit { set, unset, add, seen, key }: Edit,
     ) -> Result<Written, Refusal> {
-        self.keep_glimpse(record);
         self.write(Target::Edit(record), Draft { set, unset, add, seen }, key)
-    }
-
-    pub(super) fn keep(&mut self, id: RecordId, grip: Grip, record: &Record) {
-        self.pocket.keep(&mut *self.disk, id, grip, record);
-        self.upstream.into_iter().for_each(|hub| self.send(hub, ToHub::Watch(id)));
     }
 
     /// The next write's id, and the chain that it goes on from. It is numbered above all that this device is known
@@ -57,13 +50,14 @@ impl Replica {
             return Ok(earlier);
         }
         let (id, chain) = self.next_write();
+        let has_no_copy = |record| self.pocket.grip(record).is_none_or(|grip| grip == Grip::Blind);
         let current = match target {
             Target::Edit(record) if record.writer == id.writer && record.seq >= id.seq => {
                 return Err(Refusal::Invalid(format!("this device never made a record {record}: check the id")));
             }
             // A copy that is too old to show again is still what the writer means to change.
-            Target::Edit(record) => match self.clients.glimpses.take(record).filter(|_| !self.keeps(record)) {
-                Some(glimpse) => self.with_own_writes(record, Some(glimpse.record)).unwrap_or_default(),
+            Target::Edit(record) => match self.clients.glimpses.take(record).filter(|_| has_no_copy(record)) {
+                Some(glimpse) => self.with_own_writes(record, Some(glimpse)).unwrap_or_default(),
                 None => self.own_copy(record).unwrap_or_default(),
             },
             Target::Create { .. } => Record::default(),
@@ -77,14 +71,23 @@ impl Replica {
             _ => Refusal::Invalid(error.to_string()),
         })?;
         let write = Write::sign(&self.enrolment.secret, chain, update, body);
+        let rests_on = match target {
+            Target::Create { about, .. } => about.map(|about| about.record),
+            Target::Edit(record) => Some(record),
+        };
+        rests_on.into_iter().for_each(|record| self.renew_loan(record));
+        self.return_overdue_loans();
         if !self.has_room(Use::OwnWrite, encode(&write).len() as u64 + pocket_bytes(&write.update) + 512) {
             self.tally.refused_writes += 1;
             return Err(Refusal::Full);
         }
 
         let record = write.update.record();
+        rests_on.into_iter().for_each(|record| self.keep_loan(record));
         if self.has_pocket() && self.pocket.grip(record).is_none() {
-            self.keep(record, if record == id { Grip::Unconfirmed } else { Grip::Blind }, &Record::default());
+            let grip = if record == id { Grip::Unconfirmed } else { Grip::Blind };
+            self.pocket.keep(&mut *self.disk, record, grip, &Record::default());
+            self.upstream.into_iter().for_each(|hub| self.send(hub, ToHub::Watch(record)));
         }
 
         let written = Written { record, update: id, replaced: write.update.replaces.clone(), retried: false };

@@ -248,6 +248,10 @@ impl Replica {
             let room = self.disk.room();
             self.exchanges.entry(id).and_modify(|exchange| exchange.loading.refused_with = Some(room));
         }
+        // Its hub must turn to another keeper, or its keepers to another hub.
+        if offer.urgency == Urgency::Custody && self.exchanges[&id].bond == Bond::Camp {
+            self.refuse_carry();
+        }
         // In a small fleet, this device's log may be the only third copy that those updates can get.
         if let Load::Parcel(lot) = offer.load
             && self.roll.has_few_shelters()

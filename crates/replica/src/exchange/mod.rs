@@ -116,7 +116,7 @@ impl Replica {
         if bond == Bond::Aside {
             self.timers.set(Timer::Follow(id), self.now + HUB_FIRST);
         }
-        self.pass_on_waiting(id);
+        self.pass_on_waiting();
 
         self.timers.set(Timer::Tidy, self.now + crate::TIDY_EVERY);
     }
@@ -180,6 +180,8 @@ impl Replica {
             Trade::Want(wanted) => exchange.loading.take_want(&wanted)?,
             Trade::OfferAfresh => exchange.loading.start_afresh(),
             Trade::Got(load) => self.note_got(id, load),
+            Trade::Stale(plea) => self.rescue(id, &plea),
+            Trade::Refresh(refresh) => self.take_rescue(id, *refresh)?,
             Trade::Withdrawn(load) => exchange.loading.stop_expecting(load),
         }
         Ok(())
@@ -199,6 +201,7 @@ impl Replica {
             }
             self.offer(id);
             self.answer_offer(id);
+            self.ask_for_rescue(id);
             let exchange = &self.exchanges[&id];
             if more
                 || exchange.outgoing.is_some()

@@ -160,15 +160,25 @@ impl Replica {
         Ok(true)
     }
 
-    /// A waiting write is held by its camp's keepers, and by whomever a camp that has too few meets.
+    /// A waiting write is held by its camp's keepers, and by whomever a camp that has too few with room meets.
     fn would_hold(&self, link: LinkId) -> bool {
-        let is_short = self.duty == Duty::Hub && self.hub.keepers.len() < COPIES - 1;
-        self.hub.is_keeper(link) || self.upstream == Some(link) || is_short
+        let has_room = |link: &LinkId| self.hub.guests.get(link).is_none_or(|guest| !guest.is_full());
+        let is_short = self.duty == Duty::Hub && self.hub.keepers.iter().filter(|id| has_room(id)).count() < COPIES - 1;
+        has_room(&link) && (self.hub.is_keeper(link) || self.upstream == Some(link) || is_short)
     }
 
-    pub(crate) fn pass_on_waiting(&mut self, to: LinkId) {
+    /// Gives the waiting writes to each peer that should now hold them, and did not before.
+    pub(crate) fn pass_on_waiting(&mut self) {
+        let holders = self.exchanges.keys().copied().filter(|&link| self.would_hold(link)).collect();
+        let before = std::mem::replace(&mut self.hub.holding_waiting, holders);
+        for to in self.hub.holding_waiting.difference(&before).copied().collect::<Vec<_>>() {
+            self.pass_waiting_to(to);
+        }
+    }
+
+    fn pass_waiting_to(&mut self, to: LinkId) {
         let mut bytes = 0;
-        for id in self.waiting.unplaced().map(|(id, _)| id).filter(|_| self.would_hold(to)).collect::<Vec<_>>() {
+        for id in self.waiting.unplaced().map(|(id, _)| id).collect::<Vec<_>>() {
             if let Some(handed) = self.waiting.load(&*self.disk, id).filter(|_| bytes < MAX_PASSED_BYTES) {
                 bytes += handed.write.bytes();
                 self.send(to, Trade::Waiting(Box::new(handed)));

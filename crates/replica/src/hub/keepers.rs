@@ -113,5 +113,6 @@ impl Replica {
             self.cargo_changed();
             self.muster_soon();
         }
+        self.pass_on_waiting();
     }
 }

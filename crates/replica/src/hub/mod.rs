@@ -15,7 +15,6 @@ use self::evidence::Ledger;
 pub(crate) use self::forsaking::Forsaken;
 pub(crate) use self::intake::{LEAN_SEAL, Waiting};
 use self::keepers::Muster;
-pub(crate) use self::subscription::GLIMPSES;
 use self::subscription::Subscription;
 use crate::custody::COPIES;
 use crate::link::message::{ToHub, ToMember};
@@ -37,12 +36,12 @@ pub(crate) struct Hub {
     guests: BTreeMap<LinkId, Guest>,
     keepers: BTreeSet<LinkId>,
     watchers: BTreeSet<(RecordId, LinkId)>,
-    /// Copies lately sent to be shown, for as long as they are up to date.
-    glimpsed: BTreeSet<(RecordId, LinkId)>,
     /// Guests with messages held back.
     holding_back: BTreeSet<LinkId>,
     /// Guests whose subscription waits for this log to catch up with their pocket.
     parked: BTreeSet<LinkId>,
+    /// The peers that have been given the waiting writes.
+    holding_waiting: BTreeSet<LinkId>,
     ledger: Ledger,
     /// What devices outside the camp have said that they have.
     pub exported: Vector,
@@ -154,7 +153,6 @@ impl Replica {
     pub(crate) fn dismiss_guest(&mut self, id: LinkId) {
         let Some(guest) = self.hub.guests.remove(&id) else { return };
         self.hub.watchers.retain(|&(_, watcher)| watcher != id);
-        self.hub.glimpsed.retain(|&(_, reader)| reader != id);
         self.hub.holding_back.remove(&id);
         self.hub.parked.remove(&id);
         self.hub.ledger.forget(id, guest.device);
@@ -178,6 +176,7 @@ impl Replica {
             ToHub::Await(writes) => self.await_writes(id, writes)?,
             ToHub::Subscribe(subscribe) => self.subscribe(id, subscribe)?,
             ToHub::Watch(record) => self.watch(id, record)?,
+            ToHub::Return(loans) => self.take_back(id, loans)?,
             ToHub::Fetch(record) => self.wish_for(record),
             ToHub::Query(number, query) => self.query(id, number, &query)?,
             ToHub::Receipt(receipt) => self.take_receipt(id, receipt)?,

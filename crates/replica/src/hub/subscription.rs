@@ -3,14 +3,14 @@
 //! Every answer follows a refresh. So whatever a member shows of the hub's, the records in its own
 //! pocket are at least as new as that depends on, and it can go on showing them when it is alone.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use floodline_api::MAX_RESULTS;
 use floodline_record::{Record, RecordId, Target, Update, UpdateId};
 
 use crate::link::LOCAL;
-use crate::link::message::{Answer, Query, Refresh, Subscribe, ToMember};
+use crate::link::message::{Answer, Answered, Query, Refresh, Subscribe, ToMember};
 use crate::roll::Fault;
 use crate::vector::{Heads, Vector};
 use crate::{LinkId, Millis, Replica};
@@ -21,8 +21,8 @@ const MAX_REPLAYED: usize = 8192;
 const MAX_GATHERED_WEIGHT: usize = 128 << 10;
 /// One for which none have gathered is refreshed this seldom, only so that it stays above the floor.
 const IDLE_REFRESH: Millis = Millis::hours(6);
-/// For this many copies and this long, refreshes say whether what a member was shown is still up to date.
-pub(crate) const GLIMPSES: (usize, Millis) = (32, Millis::hours(2));
+/// An answer brings about this much of what its records are about. The rest must be asked for.
+const MAX_SUBJECT_BYTES: usize = 64 << 10;
 const MAX_WATCHED: usize = 1 << 20;
 /// A page or a search's results stop short of this many bytes, so that they fit in a message.
 const MAX_ANSWER_BYTES: usize = 4 << 20;
@@ -43,8 +43,9 @@ pub(super) struct Feed {
     refreshed: Millis,
     gathered: Vec<Arc<Update>>,
     weight: usize,
-    /// The latest first, each with when it was sent.
-    glimpsed: VecDeque<(RecordId, Millis)>,
+    /// Watched records that the member may return, each with the last answer that had a copy.
+    lent: BTreeMap<RecordId, u64>,
+    lapsed: Vec<RecordId>,
     /// Records of which the member needs a copy.
     owed: BTreeSet<RecordId>,
     /// The same, but this device has none to give.
@@ -57,7 +58,7 @@ impl Replica {
     }
 
     pub(super) fn subscribe(&mut self, id: LinkId, subscribe: Subscribe) -> Result<(), Fault> {
-        if self.hub.watchers.len() + subscribe.exact.len() + subscribe.inexact.len() > MAX_WATCHED {
+        if self.hub.watchers.len() + subscribe.records().count() + subscribe.lent.len() > MAX_WATCHED {
             return Err(Fault::Overloaded);
         }
         let Subscription::None = self.subscription(id)? else { return Err(Fault::OutOfTurn) };
@@ -77,7 +78,7 @@ impl Replica {
 
     /// The updates that a pocket lacks, if the log can tell. If not, the pocket counts as below the floor.
     fn replay(&mut self, subscribe: &mut Subscribe) -> Vec<Update> {
-        let wanted: BTreeSet<_> = subscribe.records().chain(subscribe.glimpsed.iter().copied()).collect();
+        let wanted: BTreeSet<_> = subscribe.records().chain(subscribe.lent.iter().copied()).collect();
         let cut = &mut subscribe.vector;
         if wanted.is_empty() || !self.log.vector().covers(cut) || !cut.covers(self.log.floor()) {
             return Vec::new();
@@ -96,21 +97,18 @@ impl Replica {
         let has_updates = !afresh && subscribe.vector.covers(self.log.floor());
         let has_copies = || subscribe.records().all(|record| self.copy(record).is_some());
         let subscription = if is_sure && self.meets(&subscribe.vector) && (has_updates || has_copies()) {
-            let Subscribe { vector, exact, inexact, mut glimpsed, .. } = subscribe;
-            glimpsed.truncate(if has_updates { GLIMPSES.0 } else { 0 });
+            let Subscribe { vector, exact, inexact, lent, .. } = subscribe;
             let all: BTreeSet<_> = exact.into_iter().chain(inexact.iter().copied()).collect();
-            self.hub.watchers.extend(all.iter().map(|&record| (record, id)));
-            self.hub.parked.remove(&id);
-            let mut feed = Feed { owed: inexact.into_iter().collect(), ..Feed::default() };
-            glimpsed.retain(|&record| updates.iter().all(|update| update.record() != record));
-            feed.gathered = updates.into_iter().filter(|update| all.contains(&update.record())).map(Arc::new).collect();
-            self.hub.glimpsed.extend(glimpsed.iter().map(|&record| (record, id)));
-            feed.glimpsed = glimpsed.into_iter().map(|record| (record, self.now)).collect();
+            let lent = lent.into_iter().filter(|record| !all.contains(record)).map(|record| (record, 0)).collect();
+            let mut feed = Feed { owed: inexact.into_iter().collect(), lent, ..Feed::default() };
+            feed.gathered = updates.into_iter().map(Arc::new).collect();
             // Copies are the only way up from below the floor, and the shorter way from far behind.
             if !has_updates || (feed.gathered.len() > MAX_REPLAYED && self.index.is_complete()) {
-                feed.owed = all;
-                feed.gathered.retain(|update| self.copy(update.record()).is_none());
+                feed.gathered.retain(|update| all.contains(&update.record()) && self.copy(update.record()).is_none());
+                (feed.owed, feed.lapsed) = (all.clone(), std::mem::take(&mut feed.lent).into_keys().collect());
             }
+            self.hub.watchers.extend(all.iter().chain(feed.lent.keys()).map(|&record| (record, id)));
+            self.hub.parked.remove(&id);
             Subscription::Live(Feed { vector: if afresh { Vector::default() } else { vector }, afresh, ..feed })
         } else {
             self.hub.parked.insert(id);
@@ -151,20 +149,22 @@ impl Replica {
         self.actions.push(crate::Action::News);
     }
 
-    /// Asks shelters for the records that guests need and this device lacks.
+    /// A contact has begun. Asks shelters for the records that guests need and this device lacks, and tells those guests.
     pub(crate) fn inquire_for_guests(&mut self) {
         self.retry_parked(true);
-        let mut lacking = BTreeSet::new();
-        for guest in self.hub.guests.values().filter(|_| !self.index.is_complete()) {
+        let (mut lacking, mut unserved) = (BTreeSet::new(), Vec::new());
+        for (&id, guest) in self.hub.guests.iter().filter(|_| !self.index.is_complete()) {
             match &guest.subscription {
-                Subscription::Live(feed) => lacking.extend(&feed.lacking),
+                Subscription::Live(feed) if !feed.lacking.is_empty() => lacking.extend(&feed.lacking),
                 Subscription::Parked(parked) if self.meets(&parked.vector) => {
                     lacking.extend(parked.records().filter(|&record| self.copy(record).is_none()));
                 }
-                _ => {}
+                _ => continue,
             }
+            unserved.push(id);
         }
         lacking.into_iter().for_each(|record| self.wishes.inquire_after_record(record));
+        unserved.into_iter().for_each(|id| self.send(id, ToMember::Unserved { parked: self.hub.parked.contains(&id) }));
     }
 
     /// The log has gained updates that it cannot give to feeds: it skipped them, or they may be repeats.
@@ -182,9 +182,19 @@ impl Replica {
             Subscription::Parked(parked) if parked.inexact.len() < MAX_WATCHED => parked.inexact.push(record),
             Subscription::Live(feed) if !crowded => {
                 feed.owed.insert(record);
+                feed.lent.remove(&record);
                 self.hub.watchers.insert((record, id));
             }
             _ => return Err(Fault::Overloaded),
+        }
+        Ok(())
+    }
+
+    pub(super) fn take_back(&mut self, id: LinkId, mut loans: Vec<(RecordId, u64)>) -> Result<(), Fault> {
+        if let Subscription::Live(feed) = self.subscription(id)? {
+            loans
+                .retain(|(record, answer)| feed.lent.get(record) == Some(answer) && feed.lent.remove(record).is_some());
+            loans.into_iter().for_each(|(record, _)| _ = self.hub.watchers.remove(&(record, id)));
         }
         Ok(())
     }
@@ -193,9 +203,6 @@ impl Replica {
         let mut overflowing = BTreeSet::new();
         for update in updates {
             let (record, mut shared) = (update.record(), None);
-            while let Some(&stale) = self.hub.glimpsed.range((record, LinkId(0))..=(record, LinkId(u64::MAX))).next() {
-                self.hub.glimpsed.remove(&stale);
-            }
             for (_, id) in self.hub.watchers.range((record, LinkId(0))..=(record, LinkId(u64::MAX))) {
                 if let Some(Subscription::Live(feed)) = self.hub.guests.get_mut(id).map(|guest| &mut guest.subscription)
                 {
@@ -256,35 +263,45 @@ impl Replica {
         let Subscription::Live(feed) = &mut guest.subscription else { return };
         feed.lacking.extend(lacking);
         feed.lacking.retain(|record| !copies.contains_key(record));
+        feed.lent.retain(|record, _| !copies.contains_key(record));
         feed.gathered.retain(|update| !copies.contains_key(&update.record()));
         (feed.refreshed, feed.weight) = (self.now, 0);
-        let grown = self.log.vector().beyond(&feed.vector);
         let heads = self.log.heads().of(guest.device).beyond(&feed.heads);
-        if grown.is_empty() && heads.is_empty() && copies.is_empty() && !feed.afresh {
+        let is_news = !feed.vector.covers(self.log.vector()) || !heads.is_empty();
+        if !is_news && copies.is_empty() && feed.lapsed.is_empty() && !feed.afresh {
             return;
         }
-        feed.vector.merge(&grown);
+        let before = std::mem::replace(&mut feed.vector, self.log.vector().clone());
         feed.heads.merge(&heads);
-        let recent =
-            feed.glimpsed.iter().take_while(|&&(_, sent)| self.now - sent < GLIMPSES.1).map(|&(record, _)| record);
-        let unchanged = recent.filter(|&record| self.hub.glimpsed.contains(&(record, id))).collect();
-        let refresh = Refresh {
-            unchanged,
-            grown: grown.iter().map(|(stream, n)| (stream, n, self.log.last_written(stream))).collect(),
-            frontier: if id == LOCAL { self.log.basis() } else { self.log.frontier() }.clone(),
-            witnesses: self.hollow.is_none().then_some(self.me.device).into_iter().collect(),
+        let mut refresh = Refresh {
+            lapsed: std::mem::take(&mut feed.lapsed),
             afresh: std::mem::take(&mut feed.afresh),
-            heads,
             updates: std::mem::take(&mut feed.gathered),
             copies: copies.into_iter().collect(),
+            ..self.refresh_from(&before, heads)
         };
+        if id == LOCAL {
+            refresh.frontier = self.log.basis().clone();
+        }
         self.tell(id, ToMember::Refresh(refresh));
+    }
+
+    /// What brings an empty pocket from that vector to the log's.
+    pub(crate) fn refresh_from(&self, vector: &Vector, heads: Heads) -> Refresh {
+        let grown = self.log.vector().beyond(vector);
+        Refresh {
+            grown: grown.iter().map(|(stream, n)| (stream, n, self.log.last_written(stream))).collect(),
+            frontier: self.log.frontier().clone(),
+            witnesses: self.hollow.is_none().then_some(self.me.device).into_iter().collect(),
+            heads,
+            ..Refresh::default()
+        }
     }
 
     pub(super) fn query(&mut self, id: LinkId, number: u64, query: &Query) -> Result<(), Fault> {
         let live = matches!(self.subscription(id)?, Subscription::Live(_));
         if !live || self.is_catching_up() {
-            self.send(id, ToMember::Answer(number, Answer::Nothing));
+            self.send(id, ToMember::Answer(Answered { number, ..Answered::default() }));
             return Ok(());
         }
         match query {
@@ -294,24 +311,33 @@ impl Replica {
         }
         self.refresh(id);
         let answer = self.answer(query);
-        self.note_glimpsed(id, query, &answer);
-        self.tell(id, ToMember::Answer(number, answer));
-        Ok(())
+        self.lend(id, Answered { number, answer, subjects: Vec::new() })
     }
 
-    fn note_glimpsed(&mut self, id: LinkId, query: &Query, answer: &Answer) {
+    fn lend(&mut self, id: LinkId, mut answered: Answered) -> Result<(), Fault> {
         let Some(Subscription::Live(feed)) = self.hub.guests.get_mut(&id).map(|guest| &mut guest.subscription) else {
-            return;
+            return Ok(());
         };
-        let asked = if let Query::Read { record, .. } = *query { Some(record) } else { None };
-        for (record, ..) in answer.copies(asked).into_iter().take(GLIMPSES.0) {
-            feed.glimpsed.retain(|&(other, _)| other != record);
-            feed.glimpsed.push_front((record, self.now));
-            self.hub.glimpsed.insert((record, id));
+        let (loans, mut subjects, mut bytes) = (answered.loans(), BTreeMap::new(), 0);
+        let is_sent = |record| {
+            (self.hub.watchers.contains(&(record, id)) && !feed.lacking.contains(&record))
+                || loans.iter().any(|&(lent, _)| lent == record)
+        };
+        for (_, record) in &loans {
+            for (subject, copy) in self.index.subjects(&*self.disk, record).into_iter().flatten() {
+                if bytes < MAX_SUBJECT_BYTES && !is_sent(subject) && !subjects.contains_key(&subject) {
+                    bytes += crate::rows::encode(&copy).len();
+                    subjects.insert(subject, copy);
+                }
+            }
         }
-        for (record, _) in feed.glimpsed.split_off(feed.glimpsed.len().min(GLIMPSES.0)) {
-            self.hub.glimpsed.remove(&(record, id));
+        answered.subjects = subjects.into_iter().collect();
+        for (record, _) in answered.loans() {
+            feed.lent.insert(record, answered.number);
+            self.hub.watchers.insert((record, id));
         }
+        self.tell(id, ToMember::Answer(answered));
+        if self.hub.watchers.len() > MAX_WATCHED { Err(Fault::Overloaded) } else { Ok(()) }
     }
 
     /// Answers from this device's own index.
@@ -330,9 +356,7 @@ impl Replica {
                 if *fetch && record.as_ref().is_none_or(|record| record.origin.is_none() || lacks(record)) {
                     self.wish_for(*id);
                 }
-                let record = record.filter(|_| kept_with.is_none());
-                let subjects = record.as_ref().and_then(|record| self.index.subjects(&*self.disk, record));
-                Answer::Copy { record, subjects: subjects.unwrap_or_default(), bodies }
+                Answer::Copy { record: record.filter(|_| kept_with.is_none()).map(|record| (*id, record)), bodies }
             }
             Query::Search(search) => {
                 let matches = self.index.search(disk, &search.name, limit(search.limit));

@@ -19,7 +19,7 @@ use crate::log::Log;
 
 /// With more updates than this in memory, on a shelter and on anything else, a device stops to fold them.
 const MAX_BACKLOG: (usize, usize) = (100_000, 6_000);
-const MAX_ABOUT_DEPTH: usize = 8;
+pub(crate) const MAX_ABOUT_DEPTH: usize = 8;
 const MAX_UNABRIDGED_FIELDS: usize = 24;
 
 /// A search result. Without its record it is only a lead.
@@ -110,11 +110,10 @@ impl Index {
 
     /// The record that this one is about, if its writer had seen it, and so on. Nothing if one is not here.
     pub fn subjects(&self, disk: &dyn Disk, record: &Record) -> Option<Vec<(RecordId, Record)>> {
-        let seen = |record: &Record| record.origin?.about.filter(|about| about.seen).map(|about| about.record);
-        let (mut subjects, mut next) = (Vec::new(), seen(record));
+        let (mut subjects, mut next) = (Vec::new(), record.subject());
         while let Some(id) = next.filter(|_| subjects.len() < MAX_ABOUT_DEPTH) {
             let subject = self.get(disk, id)?;
-            next = seen(&subject);
+            next = subject.subject();
             subjects.push((id, subject));
         }
         Some(subjects)

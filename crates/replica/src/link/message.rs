@@ -13,6 +13,7 @@ use crate::custody::{Receipt, Standing};
 use crate::holdings::{Lane, Lot};
 use crate::index::Match;
 use crate::log::{Base, Entry, Handed};
+use crate::member::MAX_LOANS;
 use crate::room::Room;
 use crate::score::Reach;
 use crate::vector::{Heads, Place, Span, Stream, Vector};
@@ -35,7 +36,8 @@ pub(crate) enum Bond {
     Camp,
     /// Hubs and vehicles, as equals.
     Far,
-    /// A device in a camp and a vehicle, for what the hub cannot pass between them.
+    /// A device in a camp and a vehicle, for what the hub cannot pass between them. Or a device and
+    /// another hub, only to hear that its own has been revoked.
     Aside,
 }
 
@@ -88,6 +90,9 @@ pub(crate) enum Trade {
     OfferAfresh,
     /// It was offered, but I no longer have it.
     Withdrawn(Load),
+    /// My hub cannot bring my pocket up to date. Do it once, if you can.
+    Stale(Subscribe),
+    Refresh(Box<Refresh>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -155,6 +160,8 @@ pub(crate) enum ToHub {
     Subscribe(Subscribe),
     /// I now keep this record too, and may not have all of it.
     Watch(RecordId),
+    /// I no longer have these loans. Each is named with its last answer, in case another is on its way.
+    Return(Vec<(RecordId, u64)>),
     /// Send for this record, as I asked an earlier hub to.
     Fetch(RecordId),
     Query(u64, Query),
@@ -181,8 +188,8 @@ pub(crate) struct Subscribe {
     pub inexact: Vec<RecordId>,
     /// My writes that the vector does not include. A refresh must say which of them it does.
     pub beyond: Vec<UpdateId>,
-    /// Records that I have just been shown, as of that vector, and do not keep.
-    pub glimpsed: Vec<RecordId>,
+    /// Records that I can do without, if that is too much trouble.
+    pub lent: Vec<RecordId>,
 }
 
 impl Subscribe {
@@ -215,9 +222,7 @@ pub(crate) enum Answer {
     Nothing,
     Vouched,
     Copy {
-        record: Option<Record>,
-        /// The record that it is about, and so on, which the reader may well open next.
-        subjects: Vec<(RecordId, Record)>,
+        record: Option<(RecordId, Record)>,
         bodies: BTreeMap<UpdateId, Body>,
     },
     Matches {
@@ -232,19 +237,34 @@ pub(crate) enum Answer {
 }
 
 impl Answer {
-    /// The records in it, each with whether it is the whole of the hub's copy. `asked` is the one that a read named.
-    pub fn copies(&self, asked: Option<RecordId>) -> Vec<(RecordId, &Record, bool)> {
+    /// The records in it, each with whether it is the whole of the hub's copy.
+    pub fn copies(&self) -> Vec<(RecordId, &Record, bool)> {
         match self {
-            Self::Copy { record, subjects, .. } => {
-                let subjects = subjects.iter().map(|(id, subject)| (*id, subject));
-                subjects.chain(asked.zip(record.as_ref())).map(|(id, record)| (id, record, true)).collect()
-            }
+            Self::Copy { record, .. } => record.iter().map(|(id, record)| (*id, record, true)).collect(),
             Self::Matches { matches, .. } => {
                 matches.iter().filter_map(|found| Some((found.record, found.copy.as_ref()?, !found.abridged))).collect()
             }
             Self::Page { records, .. } => records.iter().map(|(id, record)| (*id, record, true)).collect(),
             Self::Nothing | Self::Vouched => Vec::new(),
         }
+    }
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Answered {
+    /// The query's.
+    pub number: u64,
+    pub answer: Answer,
+    /// What its records are about, and so on, where the member has no copy. The reader may well open those next.
+    pub subjects: Vec<(RecordId, Record)>,
+}
+
+impl Answered {
+    /// The copies that the hub keeps up to date from now on, until they are returned.
+    pub fn loans(&self) -> Vec<(RecordId, &Record)> {
+        let whole = self.answer.copies().into_iter().filter(|&(.., whole)| whole).take(MAX_LOANS / 2);
+        let subjects = self.subjects.iter().map(|(id, subject)| (*id, subject));
+        whole.map(|(id, record, _)| (id, record)).chain(subjects).collect()
     }
 }
 
@@ -261,7 +281,11 @@ pub(crate) enum ToMember {
     Evidence(Evidence),
     Refresh(Refresh),
     /// It follows the refresh that makes it safe to show.
-    Answer(u64, Answer),
+    Answer(Answered),
+    /// A contact has begun. I cannot refresh your pocket at all, if `parked`, or else I lack a copy that you need.
+    Unserved {
+        parked: bool,
+    },
 }
 
 /// Signed proof of who holds these writes.
@@ -282,8 +306,8 @@ pub(crate) struct Refresh {
     pub witnesses: Vec<DeviceId>,
     /// The pocket's vector has places that are lost for good, and `grown` takes its place.
     pub afresh: bool,
-    /// Records that the member has lately been shown without keeping them, and that have had no update since.
-    pub unchanged: Vec<RecordId>,
+    /// Loans that this hub cannot bring up to date.
+    pub lapsed: Vec<RecordId>,
     /// The entries for the member's own writes that have grown.
     pub heads: Heads,
     pub updates: Vec<Arc<Update>>,

@@ -227,6 +227,7 @@ impl Replica {
         match hello.bond {
             Bond::Camp if dialled => self.attach(Some(id)),
             Bond::Camp => self.admit_guest(id, hello.laden, hello.room),
+            Bond::Aside if !role.is_vehicle() && !self.me.role.is_vehicle() => {}
             Bond::Far | Bond::Aside => self.start_exchange(id, shared),
         }
         Ok(())

@@ -1,9 +1,9 @@
 //! The bottom of a small device's log: what it has let go of, or skipped, because it is safe elsewhere.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_disk::{Disk, Table};
-use floodline_record::RecordId;
+use floodline_record::{Record, RecordId};
 use serde::{Deserialize, Serialize};
 
 use super::{Item, Log, Position, Shelved, Writers};
@@ -79,6 +79,19 @@ impl Log {
             }
         });
         base
+    }
+
+    /// Makes these records again from their updates, if all of those come after `base`.
+    pub fn replay(&mut self, disk: &dyn Disk, base: &Base, mut ids: BTreeSet<RecordId>) -> BTreeMap<RecordId, Record> {
+        ids.retain(|id| !base.writers.may_have(*id) && !base.early.contains(id));
+        let mut records = BTreeMap::<_, Record>::new();
+        if !ids.is_empty() {
+            for update in self.since(disk, &base.vector, |update| ids.contains(&update.record())).into_iter().flatten()
+            {
+                records.entry(update.record()).or_default().apply(&update);
+            }
+        }
+        records
     }
 
     /// Takes the slice that was added last out again, before it has reached the disk. The floor rises over

@@ -1,18 +1,22 @@
 //! A device's own side: its writes, the records that it keeps, and its dealings with its hub.
 
+mod loans;
 mod outbox;
 mod pocket;
+mod rescue;
 
 use floodline_fleet::Role;
 use floodline_record::{DeviceId, Record, RecordId, UpdateId};
 
+pub(crate) use self::loans::MAX_LOANS;
 pub(crate) use self::outbox::{Outbox, Retries};
 pub(crate) use self::pocket::{Cut, Grip, Pocket, list, pocket_bytes};
+pub(crate) use self::rescue::Rescue;
 use crate::board::Content;
 use crate::custody::{COPIES, Holders, Standing};
 use crate::holdings::Lot;
 use crate::link::LOCAL;
-use crate::link::message::{Awaited, Evidence, Refresh, Subscribe, ToHub, ToMember};
+use crate::link::message::{Awaited, Evidence, Refresh, ToHub, ToMember};
 use crate::log::Write;
 use crate::roll::Fault;
 use crate::room::Use;
@@ -22,8 +26,6 @@ use crate::{Action, LinkId, Millis, Replica};
 
 /// A member waits this long for its hub before it turns to vehicles itself, which costs a pass far more.
 const STUCK_AFTER: Millis = Millis::hours(12);
-/// Longer than a hub leaves an idle pocket unrefreshed.
-const OVERTAKEN_FOR: Millis = Millis::hours(8);
 
 impl Replica {
     /// A shelter's index has every record, so it needs no pocket.
@@ -65,6 +67,7 @@ impl Replica {
         self.dismiss_guest(LOCAL);
         self.loopback.clear();
         self.upstream = upstream;
+        self.rescue.is_wanted = false;
         // Only the hub that remembered those writes can be counted on to bring them.
         self.past.heads = Heads::default();
         let placed = self.outbox.change_hub();
@@ -73,7 +76,8 @@ impl Replica {
             self.admit_self();
         }
         if self.has_pocket() {
-            let mut subscription = Subscribe { glimpsed: self.glimpsed(), ..self.pocket.subscription() };
+            self.pocket.loans.change_hub();
+            let mut subscription = self.pocket.subscription();
             subscription.beyond = self.outbox.beyond().map(|update| update.id).collect();
             if !self.subscribed {
                 // There was no room for the updates, and copies take only as much as the records have grown.
@@ -128,7 +132,11 @@ impl Replica {
             }
             ToMember::Evidence(evidence) => self.weigh(evidence)?,
             ToMember::Refresh(refresh) => self.take_refresh(refresh)?,
-            ToMember::Answer(number, answer) => self.take_reply(number, answer),
+            ToMember::Unserved { parked } => self.note_unserved(parked),
+            ToMember::Answer(answered) => {
+                self.borrow(answered.number, answered.loans());
+                self.take_reply(answered.number, answered.answer);
+            }
         }
         Ok(())
     }
@@ -146,18 +154,22 @@ impl Replica {
         if !self.has_pocket() || !refresh.updates.iter().all(|update| update.is_well_formed()) {
             return Err(Fault::Garbled);
         }
-        let copies = refresh.copies.iter().map(|(id, copy)| Pocket::growth(&*self.disk, *id, copy));
-        let bytes: u64 = refresh.updates.iter().map(|update| pocket_bytes(update)).chain(copies).sum();
+        // A loan may have been edited since the hub was told that it could lapse.
+        let is_complete = !refresh.lapsed.iter().any(|&id| self.pocket.owns(id));
         // A pocket that cannot follow stays as it is, and the device shows nothing newer than it.
-        self.subscribed &= self.has_room(Use::Refresh, bytes);
+        self.subscribed = self.subscribed
+            && is_complete
+            && (self.can_take(&mut refresh) || (self.return_all_loans() && self.can_take(&mut refresh)));
         if self.subscribed {
             if self.brings_only_own_writes(&refresh) {
                 // Its last write implies them, wherever they may have to be placed again.
                 refresh.frontier = self.pocket.cut.frontier.clone();
             }
-            let (before, unchanged) = (self.pocket.cut.vector.total(), std::mem::take(&mut refresh.unchanged));
+            self.return_loans(std::mem::take(&mut refresh.lapsed));
+            let created: Vec<_> = refresh.updates.iter().filter(|it| it.is_create()).map(|it| it.id).collect();
             self.pocket.refresh(&mut *self.disk, refresh);
-            self.renew_glimpses(before, &unchanged);
+            created.into_iter().for_each(|id| self.keep_subjects(id));
+            self.return_overdue_loans();
             self.note_view_moved();
             // The hub has brought all that it remembers now, which may be less than it did.
             self.past.heads = Heads::default();
@@ -170,6 +182,13 @@ impl Replica {
         Ok(())
     }
 
+    /// Takes out of a refresh what the pocket does not need, and says whether there is room for the rest.
+    fn can_take(&mut self, refresh: &mut Refresh) -> bool {
+        refresh.updates.retain(|update| self.pocket.grip(update.record()).is_some());
+        let copies = refresh.copies.iter().map(|(id, copy)| Pocket::growth(&*self.disk, *id, copy));
+        self.has_room(Use::Refresh, refresh.updates.iter().map(|update| pocket_bytes(update)).chain(copies).sum())
+    }
+
     fn brings_only_own_writes(&self, refresh: &Refresh) -> bool {
         let cut = &self.pocket.cut;
         let places = refresh.grown.iter().map(|&(stream, n, _)| u64::from(n.saturating_sub(cut.vector.get(stream))));
@@ -179,28 +198,19 @@ impl Replica {
 
     pub(crate) fn resubscribe(&mut self) {
         let has_room = self.has_room(Use::Refresh, self.outbox.beyond_bytes());
-        match self.upstream {
-            _ if self.subscribed => {}
-            _ if !has_room => self.timers.set(Timer::Resubscribe, self.now + Millis::minutes(10)),
-            Some(LOCAL) => self.attach(Some(LOCAL)),
-            Some(hub) => self.hang_up(hub),
-            None => {}
+        match (self.subscribed, has_room) {
+            (true, _) => {}
+            (false, true) => self.subscribe_afresh(),
+            (false, false) => self.timers.set(Timer::Resubscribe, self.now + Millis::minutes(10)),
         }
     }
 
-    /// A hub whose floor is above the pocket cannot refresh it, but a keeper's own log may. It does so between hubs.
-    pub(crate) fn rescue_pocket(&mut self) {
-        let (vector, Some(hub)) = (&self.pocket.cut.vector, self.upstream.filter(|&hub| hub != LOCAL)) else { return };
-        let (since, had) = &self.overtaken;
-        if !self.has_pocket()
-            || vector.covers(had)
-            || !vector.covers(self.log.floor())
-            || !self.log.vector().covers(vector)
-        {
-            self.overtaken = (self.now, self.log.frontier().clone());
-        } else if self.now - *since >= OVERTAKEN_FOR {
-            self.overtaken.0 = self.now;
-            self.hang_up(hub);
+    /// A hub takes one subscription on a link.
+    fn subscribe_afresh(&mut self) {
+        match self.upstream {
+            Some(LOCAL) => self.attach(Some(LOCAL)),
+            Some(hub) => self.hang_up(hub),
+            None => {}
         }
     }
 

@@ -1,4 +1,4 @@
-//! The pocket: the records that this device wrote, exactly as of one vector.
+//! The pocket: the records that this device wrote, and its loans, exactly as of one vector.
 //!
 //! A refresh is one row in a journal, however many records it touches. They are folded in later.
 
@@ -10,6 +10,8 @@ use floodline_names::{Mention, NameList};
 use floodline_record::{Body, DeviceId, Record, RecordId, Timestamp, Update, UpdateId};
 use serde::{Deserialize, Serialize};
 
+use super::loans::Loans;
+use crate::index::MAX_ABOUT_DEPTH;
 use crate::link::message::{Refresh, Subscribe};
 use crate::rows::{Rows, encode, number_in};
 use crate::vector::{Heads, Stream, Vector};
@@ -27,6 +29,8 @@ pub(crate) enum Grip {
     Unconfirmed,
     /// It was edited without being seen. Only this device's own values are in it.
     Blind,
+    /// Exact, but only here because it was shown lately.
+    Lent,
 }
 
 /// What the pocket is exact as of.
@@ -54,6 +58,7 @@ pub(crate) struct Pocket {
     device: DeviceId,
     pub cut: Cut,
     kept: BTreeMap<RecordId, Grip>,
+    pub(super) loans: Loans,
     unfolded: BTreeMap<RecordId, Vec<Arc<Update>>>,
     /// Records whose bodies may include some that are no longer needed.
     unswept: BTreeSet<RecordId>,
@@ -82,6 +87,7 @@ impl Pocket {
             device,
             cut,
             kept: BTreeMap::new(),
+            loans: Loans::open(disk),
             unfolded: BTreeMap::new(),
             unswept: BTreeSet::new(),
             pages: 0,
@@ -106,7 +112,7 @@ impl Pocket {
         (self.cut.frontier, self.cut.witnesses) = (refresh.frontier, refresh.witnesses);
         self.cut.heads.merge(&refresh.heads);
         for update in refresh.updates {
-            self.names.iter_mut().for_each(|(names, _)| list(names, update.record(), update.names()));
+            self.list_names(update.record(), update.names());
             self.unfolded.entry(update.record()).or_default().push(update);
         }
         for id in replaced {
@@ -125,41 +131,105 @@ impl Pocket {
         self.kept.get(&id).copied()
     }
 
+    /// Whether it is here for good: this device wrote to it, or about it.
+    pub fn owns(&self, id: RecordId) -> bool {
+        self.grip(id).is_some_and(|grip| grip != Grip::Lent)
+    }
+
+    /// All but the loans.
     pub fn records(&self) -> impl Iterator<Item = RecordId> + '_ {
-        self.kept.keys().copied()
+        self.held_with(|grip| grip != Grip::Lent)
+    }
+
+    fn held_with(&self, wanted: fn(Grip) -> bool) -> impl Iterator<Item = RecordId> + '_ {
+        self.kept.iter().filter(move |&(_, &grip)| wanted(grip)).map(|(&id, _)| id)
+    }
+
+    pub fn blind(&self) -> impl Iterator<Item = RecordId> + '_ {
+        self.held_with(|grip| grip == Grip::Blind)
     }
 
     pub fn subscription(&self) -> Subscribe {
-        let (exact, inexact) = self.records().partition(|&id| self.grip(id) == Some(Grip::Exact));
         Subscribe {
             vector: self.cut.vector.clone(),
             witnesses: self.cut.witnesses.clone(),
-            exact,
-            inexact,
             beyond: Vec::new(),
-            glimpsed: Vec::new(),
+            exact: self.held_with(|grip| grip == Grip::Exact).collect(),
+            inexact: self.held_with(|grip| matches!(grip, Grip::Unconfirmed | Grip::Blind)).collect(),
+            lent: self.held_with(|grip| grip == Grip::Lent).collect(),
+        }
+    }
+
+    fn list_names<'a>(&mut self, id: RecordId, names: impl Iterator<Item = (&'a str, String)>) {
+        if let (true, Some((known, _))) = (self.owns(id), &mut self.names) {
+            list(known, id, names);
+        }
+    }
+
+    fn save(&mut self, disk: &mut dyn Disk, id: RecordId, grip: Grip, record: &Record) {
+        let row = encode(&(grip, record));
+        disk.put(Table::Pocket, &id.to_key(), &row);
+        self.kept.insert(id, grip);
+        if grip == Grip::Lent {
+            self.loans.weigh(id, row.len());
+        } else if self.loans.end(id).is_some() {
+            self.loans.save(disk);
         }
     }
 
     /// Starts keeping a record that is not yet kept.
     pub fn keep(&mut self, disk: &mut dyn Disk, id: RecordId, grip: Grip, record: &Record) {
-        self.names.iter_mut().for_each(|(names, _)| list(names, id, record.names()));
-        disk.save(Table::Pocket, &id.to_key(), &(grip, record));
-        self.kept.insert(id, grip);
+        self.save(disk, id, grip, record);
+        self.list_names(id, record.names());
     }
 
-    pub fn release(&mut self, disk: &mut dyn Disk, id: RecordId) {
-        if self.kept.remove(&id).is_some() {
-            disk.delete(Table::Pocket, &id.to_key());
-            Self::drop_bodies(disk, id);
-            let (frontier, witnesses) = (self.cut.frontier.clone(), self.cut.witnesses.clone());
-            let refresh = Refresh { frontier, witnesses, ..Refresh::default() };
-            self.write_page(disk, Page { refresh, replaced: vec![id] });
+    /// Puts in a copy that is exact as of the cut, in place of whatever was here.
+    pub fn replace(&mut self, disk: &mut dyn Disk, id: RecordId, grip: Grip, record: &Record) {
+        if self.kept.contains_key(&id) {
+            self.supersede(disk, vec![id]);
+        }
+        self.keep(disk, id, grip, record);
+    }
+
+    /// Keeps a loan for good.
+    pub fn adopt(&mut self, disk: &mut dyn Disk, id: RecordId, grip: Grip) {
+        if let Some(record) = self.get(disk, id) {
+            self.replace(disk, id, grip, &record);
         }
     }
 
+    pub fn release(&mut self, disk: &mut dyn Disk, records: Vec<RecordId>) {
+        for &id in &records {
+            self.kept.remove(&id);
+            disk.delete(Table::Pocket, &id.to_key());
+            Self::drop_bodies(disk, id);
+        }
+        self.supersede(disk, records);
+    }
+
+    /// What the journal has for these records no longer applies to their rows.
+    fn supersede(&mut self, disk: &mut dyn Disk, mut replaced: Vec<RecordId>) {
+        replaced.retain(|id| self.unfolded.contains_key(id));
+        if !replaced.is_empty() {
+            let (frontier, witnesses) = (self.cut.frontier.clone(), self.cut.witnesses.clone());
+            self.write_page(disk, Page { refresh: Refresh { frontier, witnesses, ..Refresh::default() }, replaced });
+        }
+    }
+
+    /// The record, what it is about, and so on, as far as there are copies here. Also says whether that is all of them.
+    pub fn with_subjects(&self, disk: &dyn Disk, id: RecordId) -> (Vec<RecordId>, bool) {
+        let (mut records, mut next) = (Vec::new(), Some(id));
+        while let Some(id) = next.filter(|id| !records.contains(id) && records.len() <= MAX_ABOUT_DEPTH) {
+            let Some(record) = self.get(disk, id).filter(|_| self.grip(id) != Some(Grip::Blind)) else {
+                return (records, false);
+            };
+            next = record.subject();
+            records.push(id);
+        }
+        (records, true)
+    }
+
     pub fn refresh(&mut self, disk: &mut dyn Disk, mut refresh: Refresh) {
-        refresh.updates.retain(|update| self.kept.contains_key(&update.record()));
         let mut replaced = Vec::new();
         for (id, record) in std::mem::take(&mut refresh.copies) {
             self.keep(disk, id, Grip::Exact, &record);
@@ -172,15 +242,11 @@ impl Pocket {
     pub fn get(&self, disk: &dyn Disk, id: RecordId) -> Option<Record> {
         self.kept.get(&id)?;
         let (grip, mut record): (Grip, Record) = disk.load(Table::Pocket, &id.to_key())?;
-        for update in self.unfolded.get(&id).into_iter().flatten() {
-            // Another's edit may depend on parts of the record that are not here, so it cannot be shown.
-            // What it replaces is stale all the same.
-            if grip == Grip::Blind && update.id.writer.device != self.device {
-                record.drop_replaced(update);
-            } else {
-                record.apply(update);
-            }
-        }
+        // Another's edit may depend on parts of the record that a blind copy lacks, so it cannot be shown.
+        let updates = self.unfolded.get(&id).into_iter().flatten();
+        updates
+            .filter(|update| grip != Grip::Blind || update.id.writer.device == self.device)
+            .for_each(|update| record.apply(update));
         Some(record)
     }
 
@@ -210,7 +276,7 @@ impl Pocket {
             let (Some(record), Some(grip)) = (self.get(disk, id), self.grip(id)) else { continue };
             let updates = self.unfolded.remove(&id).unwrap_or_default();
             if !updates.is_empty() {
-                disk.save(Table::Pocket, &id.to_key(), &(grip, &record));
+                self.save(disk, id, grip, &record);
             }
             if self.unswept.contains(&id) || updates.iter().any(|update| !update.replaces.is_empty()) {
                 let needed = record.bodies();

@@ -1,0 +1,161 @@
+//! Loans: copies of the records that a device has shown lately, which its hub keeps exact like the rest of the pocket.
+//!
+//! An edit usually follows a read, and the hub may be gone by then. An old copy could not be shown again, since
+//! whatever was shown meanwhile may depend on a later one.
+
+use std::collections::BTreeMap;
+
+use floodline_disk::{Disk, Table};
+use floodline_record::{Record, RecordId};
+use serde::{Deserialize, Serialize};
+
+use super::{Grip, Pocket};
+use crate::link::message::ToHub;
+use crate::room::Use;
+use crate::rows::Rows;
+use crate::{Millis, Replica};
+
+const KEY: &[u8] = b"loans";
+pub(crate) const MAX_LOANS: usize = 256;
+/// They take this part of the disk at most, but for those just shown, which the reader may be about to use.
+const SHARE: u64 = 64;
+const JUST_SHOWN: Millis = Millis::seconds(30);
+const TERM: Millis = Millis::hours(24);
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Loan {
+    shown: Millis,
+    bytes: u32,
+    /// The present hub's last answer that had a copy.
+    #[serde(skip)]
+    answer: u64,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Loans {
+    loans: BTreeMap<RecordId, Loan>,
+    /// It never stands still or goes back, so that it gives an order.
+    clock: Millis,
+}
+
+impl Loans {
+    pub fn open(disk: &dyn Disk) -> Self {
+        disk.load(Table::State, KEY).unwrap_or_default()
+    }
+
+    pub fn save(&self, disk: &mut dyn Disk) {
+        disk.save(Table::State, KEY, self);
+    }
+
+    pub fn weigh(&mut self, id: RecordId, bytes: usize) {
+        self.loans.entry(id).or_default().bytes = bytes as u32;
+    }
+
+    /// Returns the answer that it came with.
+    pub fn end(&mut self, id: RecordId) -> Option<u64> {
+        self.loans.remove(&id).map(|loan| loan.answer)
+    }
+
+    pub fn change_hub(&mut self) {
+        self.loans.values_mut().for_each(|loan| loan.answer = 0);
+    }
+
+    fn renew(&mut self, id: RecordId, now: Millis) {
+        self.clock = now.max(self.clock + Millis(1));
+        self.loans.entry(id).and_modify(|loan| loan.shown = self.clock);
+    }
+
+    fn overdue(&self, now: Millis, most_bytes: u64, most_beyond: usize) -> Vec<RecordId> {
+        let mut latest_first: Vec<_> = self.loans.iter().collect();
+        latest_first.sort_by_key(|(_, loan)| std::cmp::Reverse(loan.shown));
+        let mut bytes = 0;
+        let overdue = latest_first.into_iter().enumerate().skip_while(|&(newer, (_, loan))| {
+            bytes += u64::from(loan.bytes);
+            let age = now - loan.shown;
+            age < TERM && newer < MAX_LOANS && (bytes <= most_bytes || (age < JUST_SHOWN && newer < most_beyond))
+        });
+        overdue.map(|(_, (&id, _))| id).collect()
+    }
+}
+
+impl Replica {
+    /// Takes in the copies that came with an answer, the most wanted first. They are exact as of the pocket's cut.
+    pub(crate) fn borrow(&mut self, answer: u64, copies: Vec<(RecordId, &Record)>) {
+        let (mut declined, mut changed) = (Vec::new(), false);
+        for &(id, record) in &copies {
+            let grip = self.pocket.grip(id);
+            if matches!(grip, Some(Grip::Exact | Grip::Lent)) {
+                continue;
+            }
+            let growth = Pocket::growth(&*self.disk, id, record);
+            if self.subscribed && self.has_room(Use::Refresh, growth) {
+                self.pocket.replace(&mut *self.disk, id, if grip.is_some() { Grip::Exact } else { Grip::Lent }, record);
+                changed = true;
+            } else if grip.is_none() {
+                declined.push((id, answer));
+            }
+        }
+        for &(id, _) in copies.iter().rev() {
+            self.pocket.loans.loans.entry(id).and_modify(|loan| loan.answer = answer);
+            self.renew_loan(id);
+            self.keep_subjects(id);
+        }
+        self.tell_of_returns(declined);
+        self.return_overdue_loans();
+        if changed {
+            self.pocket.loans.save(&mut *self.disk);
+        }
+    }
+
+    /// Its subjects last longer than it does, since it may not be shown without them.
+    pub(crate) fn renew_loan(&mut self, id: RecordId) {
+        for id in self.pocket.with_subjects(&*self.disk, id).0 {
+            self.pocket.loans.renew(id, self.now);
+        }
+    }
+
+    pub(crate) fn return_overdue_loans(&mut self) {
+        // However short the disk is, a record and its subject.
+        let most_beyond = if self.has_room_to_spare() { MAX_LOANS } else { 2 };
+        self.return_loans(self.pocket.loans.overdue(self.now, self.disk.capacity() / SHARE, most_beyond));
+    }
+
+    /// Says whether there were any.
+    pub(super) fn return_all_loans(&mut self) -> bool {
+        let any = !self.pocket.loans.loans.is_empty();
+        self.return_loans(self.pocket.loans.loans.keys().copied().collect());
+        any
+    }
+
+    pub(crate) fn return_loans(&mut self, records: Vec<RecordId>) {
+        let ended: Vec<_> = records.into_iter().filter_map(|id| Some((id, self.pocket.loans.end(id)?))).collect();
+        if !ended.is_empty() {
+            self.pocket.release(&mut *self.disk, ended.iter().map(|&(id, _)| id).collect());
+            self.pocket.loans.save(&mut *self.disk);
+            self.tell_of_returns(ended);
+        }
+    }
+
+    fn tell_of_returns(&mut self, loans: Vec<(RecordId, u64)>) {
+        if let Some(hub) = self.upstream.filter(|_| !loans.is_empty()) {
+            self.send(hub, ToHub::Return(loans));
+        }
+    }
+
+    /// A write is about to rest on this record, so a loan of it, or of its subjects, is kept for good.
+    pub(crate) fn keep_loan(&mut self, id: RecordId) {
+        let (records, complete) = self.pocket.with_subjects(&*self.disk, id);
+        for id in records.into_iter().filter(|&id| self.pocket.grip(id) == Some(Grip::Lent)).collect::<Vec<_>>() {
+            self.pocket.adopt(&mut *self.disk, id, if complete { Grip::Exact } else { Grip::Unconfirmed });
+            // A hub sends a record with its subjects.
+            self.upstream.into_iter().filter(|_| !complete).for_each(|hub| self.send(hub, ToHub::Watch(id)));
+        }
+    }
+
+    /// What a record of its own is about must stay visible for as long as that record is.
+    pub(super) fn keep_subjects(&mut self, id: RecordId) {
+        if self.pocket.owns(id) {
+            self.keep_loan(id);
+        }
+    }
+}
