@@ -124,6 +124,12 @@ impl Record {
         }
     }
 
+    /// Leaves out some fields. It still names the updates that set them.
+    pub fn abridge(&mut self, keep: impl Fn(&str) -> bool) {
+        let left_out: Vec<_> = self.fields.extract_if(.., |name, _| !keep(name)).collect();
+        left_out.iter().flat_map(|(_, field)| &field.values).for_each(|value| self.note_valueless(value.by));
+    }
+
     fn note_valueless(&mut self, id: UpdateId) {
         let Some(lasts) = &mut self.valueless else { return };
         match lasts.binary_search_by_key(&id.writer, |last| last.writer) {

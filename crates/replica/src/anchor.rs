@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::Replica;
 use crate::board::Topic;
 use crate::custody::Standing;
+use crate::holdings::Holdings;
 use crate::log::Handed;
 use crate::room::Room;
 use crate::vector::{Heads, Vector};
@@ -21,6 +22,8 @@ pub(crate) struct Anchor {
     pub heads: Heads,
     /// Its own writes that are custodied, and so are on three disks with all their past.
     pub marked: Heads,
+    /// What it holds whole. Its receipts leave out what comes after a hole.
+    pub held: Holdings,
 }
 
 impl Replica {
@@ -28,11 +31,19 @@ impl Replica {
         let mut marked = self.outbox.pen.written.clone();
         marked.retain(|writer, _| self.outbox.writes_by(writer).next().is_none());
         self.outbox.ids_from(Standing::Custodied).for_each(|id| marked.add(id));
-        Anchor { vector: self.sound_vector().clone(), heads: self.sound_heads().clone(), marked }
+        Anchor {
+            vector: self.sound_vector().clone(),
+            heads: self.sound_heads().clone(),
+            marked,
+            held: self.hold.held().clone(),
+        }
     }
 
     pub(crate) fn publish_anchor(&mut self) {
-        if self.me.role != Role::Shelter && self.roll.has_few_shelters() && self.room != Room::Ample {
+        if self.me.role != Role::Shelter
+            && self.roll.has_few_shelters()
+            && (self.room != Room::Ample || self.hollow.is_some())
+        {
             self.publish(Topic::Anchor, &self.anchor());
         }
     }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::anchor::Anchor;
 use crate::holdings::{Holdings, Lot};
-use crate::roll::{Fault, Roll, Rulings};
+use crate::roll::{Fault, Roll, Ruling};
 use crate::rows::{Rows, decode, encode};
 
 const NOTICE: &str = "notice";
@@ -21,7 +21,8 @@ const MAX_NOTICE_BYTES: usize = 512 << 10;
 pub(crate) enum Topic {
     /// Certificates of devices that joined after the fleet set out.
     Enrolled,
-    Rulings,
+    /// Each has a notice to itself, so that a shelter with an old disk cannot replace one that it has forgotten.
+    Ruling(Ruling),
     Asks,
     /// A shelter's or a vehicle's receipt for all that it holds, or a handheld's for what they are short of.
     Holdings,
@@ -31,7 +32,7 @@ pub(crate) enum Topic {
 impl Topic {
     /// Whether every device needs it, and ahead of everything else.
     pub fn is_about_the_roll(self) -> bool {
-        self <= Self::Rulings
+        self < Self::Asks
     }
 }
 
@@ -63,7 +64,7 @@ pub(crate) struct Notice {
 
 pub(crate) enum Content {
     Enrolled(Vec<Certificate>),
-    Rulings(Rulings),
+    Ruling(Ruling),
     Asks(Asks),
     Holdings(Holdings),
     Anchor(Anchor),
@@ -86,7 +87,7 @@ impl Notice {
     pub fn read(&self) -> Option<Content> {
         Some(match self.pin.0 {
             Topic::Enrolled => Content::Enrolled(decode(&self.content)?),
-            Topic::Rulings => Content::Rulings(decode(&self.content)?),
+            Topic::Ruling(ruling) => Content::Ruling(ruling),
             Topic::Asks => Content::Asks(decode(&self.content)?),
             Topic::Holdings => Content::Holdings(decode(&self.content)?),
             Topic::Anchor => Content::Anchor(decode(&self.content)?),
@@ -98,7 +99,7 @@ impl Notice {
         let signed = encode(&(self.pin, self.version, &self.content));
         roll.checks.once(&[b"notice", &signed, &encode(&self.signature)], || {
             let entitled = match (topic, roll.get(author).ok_or(Fault::UnknownSigner)?.role) {
-                (Topic::Rulings, role) => role == Role::Shelter,
+                (Topic::Ruling(_), role) => role == Role::Shelter,
                 (Topic::Enrolled | Topic::Asks | Topic::Holdings | Topic::Anchor, _) => true,
             };
             if !entitled || self.content.len() > MAX_NOTICE_BYTES {
@@ -124,27 +125,26 @@ impl Board {
         let mut board = Self::default();
         disk.each(Table::Notices, &[], |_, notice: Notice| {
             if let Some(content) = notice.read() {
-                board.remember(roll, Arc::new(notice), content);
+                board.pin(roll, Arc::new(notice), content);
             }
         });
         board
     }
 
-    /// `notice` must be verified, and newer than the one that it replaces.
-    pub fn pin(&mut self, disk: &mut dyn Disk, roll: &mut Roll, notice: Arc<Notice>, content: Content) {
-        disk.save(Table::Notices, &encode(&notice.pin), &notice);
-        self.remember(roll, notice, content);
+    pub fn save(disk: &mut dyn Disk, notice: &Notice) {
+        disk.save(Table::Notices, &encode(&notice.pin), notice);
     }
 
-    fn remember(&mut self, roll: &mut Roll, notice: Arc<Notice>, content: Content) {
+    /// `notice` must be verified, and newer than the one that it replaces.
+    pub fn pin(&mut self, roll: &mut Roll, notice: Arc<Notice>, content: Content) {
         let author = notice.pin.1;
         match content {
             Content::Enrolled(certificates) => {
                 certificates.iter().for_each(|certificate| _ = roll.admit(certificate));
                 self.setbacks += 1;
             }
-            Content::Rulings(rulings) => {
-                roll.apply(&rulings);
+            Content::Ruling(ruling) => {
+                roll.apply(ruling);
                 self.setbacks += 1;
             }
             Content::Asks(asks) => _ = self.asks.insert(author, asks),
@@ -167,6 +167,10 @@ impl Board {
 
     pub fn on(&self, topic: Topic) -> impl Iterator<Item = &Arc<Notice>> {
         self.notices.range((topic, DeviceId(0))..=(topic, DeviceId(u32::MAX))).map(|(_, notice)| notice)
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.notices.values().map(|notice| notice.bytes()).sum()
     }
 
     pub fn version(&self, pin: Pin) -> u64 {

@@ -6,16 +6,17 @@ use floodline_fleet::{Certificate, Role};
 use rand_chacha::rand_core::RngCore;
 use serde::Serialize;
 
-use crate::board::{Content, Notice, Pin, Topic, Versions};
+use crate::board::{Board, Content, Notice, Pin, Topic, Versions};
 use crate::holdings::Holdings;
 use crate::link::message::Message;
-use crate::roll::{Fault, Rulings};
+use crate::roll::Fault;
 use crate::room::Use;
 use crate::timers::Timer;
 use crate::{LinkId, Millis, Replica};
 
 /// Receipts come in bursts, and are looked at together.
 const EVIDENCE_DELAY: Millis = Millis::seconds(5);
+const MAX_UNSAVED_BYTES: usize = 2 << 20;
 
 impl Replica {
     /// Pins a notice of this device's, unless the last one says the same.
@@ -52,15 +53,6 @@ impl Replica {
         self.board.get((topic, self.me.device))?.read()
     }
 
-    /// This device's rulings, and `more`.
-    fn rulings_with(&self, mut more: Rulings) -> Rulings {
-        if let Some(Content::Rulings(own)) = self.own(Topic::Rulings) {
-            more.lost.extend(own.lost);
-            more.revoked.extend(own.revoked);
-        }
-        more
-    }
-
     /// The certificates that this device has announced, and `more`.
     fn certificates_with(&self, mut more: Vec<Certificate>) -> Vec<Certificate> {
         if let Some(Content::Enrolled(own)) = self.own(Topic::Enrolled) {
@@ -69,10 +61,6 @@ impl Replica {
         more.sort_by_key(|certificate| certificate.claims.device);
         more.dedup();
         more
-    }
-
-    pub(crate) fn rule(&mut self, rulings: Rulings) {
-        self.publish(Topic::Rulings, &self.rulings_with(rulings));
     }
 
     /// A device that joined after the fleet set out tells everyone, since they must verify its writes.
@@ -101,19 +89,22 @@ impl Replica {
         };
         if author == self.me.device {
             self.outbid(version, content);
-        } else if topic.is_about_the_roll()
-            || (!self.roll.is_revoked(author) && self.fits(Use::Notice, notice.bytes() as u64))
-        {
+        } else if topic.is_about_the_roll() || (!self.roll.is_revoked(author) && self.has_room_to_pin(&notice)) {
             self.pin(notice, content);
         }
         Ok(())
+    }
+
+    /// A full disk is drained by receipts, so it must go on hearing of them, if only in memory.
+    fn has_room_to_pin(&self, notice: &Notice) -> bool {
+        self.fits(Use::Notice, notice.bytes() as u64) || self.board.bytes() + notice.bytes() <= MAX_UNSAVED_BYTES
     }
 
     /// Others remember a notice of this device's that its disk does not. What is true now must replace it.
     fn outbid(&mut self, version: u64, remembered: Content) {
         match remembered {
             Content::Enrolled(old) => self.publish_above(version, Topic::Enrolled, &self.certificates_with(old)),
-            Content::Rulings(old) => self.publish_above(version, Topic::Rulings, &self.rulings_with(old)),
+            Content::Ruling(ruling) => self.publish_above(version, Topic::Ruling(ruling), &()),
             Content::Asks(_) => self.publish_above(version, Topic::Asks, &self.wishes.asks()),
             Content::Anchor(_) => self.publish_above(version, Topic::Anchor, &self.anchor()),
             Content::Holdings(old) => {
@@ -126,7 +117,11 @@ impl Replica {
     fn pin(&mut self, notice: Arc<Notice>, content: Content) {
         let pin = notice.pin;
         let setbacks = self.board.setbacks();
-        self.board.pin(&mut *self.disk, &mut self.roll, notice, content);
+        let is_own = pin.1 == self.me.device && pin.0 != Topic::Anchor;
+        if is_own || pin.0.is_about_the_roll() || self.fits(Use::Notice, notice.bytes() as u64) {
+            Board::save(&mut *self.disk, &notice);
+        }
+        self.board.pin(&mut self.roll, notice, content);
         if self.board.setbacks() != setbacks {
             // Some writer may now have the only copy.
             self.timers.set(Timer::Roundup, self.now + Millis::minutes(1));

@@ -156,8 +156,9 @@ impl Replica {
         let mut roll = Roll::new(&enrolment, options.checks);
         let mut log = Log::open(&*disk);
         let strays = Strays::open(&*disk);
-        log.keep_clear_of(strays.end());
         log.forgets_writers = me.role == floodline_fleet::Role::Handheld;
+        let hollow: Option<Hollow> = disk.load(Table::State, hollow::KEY);
+        log.keep_clear_of(strays.end().max(hollow.as_ref().map_or(0, Hollow::end)));
         let pocket = Pocket::open(&*disk, me.device);
         let included = if me.role == floodline_fleet::Role::Shelter { log.heads() } else { &pocket.cut.heads };
         let mut replica = Self {
@@ -177,7 +178,7 @@ impl Replica {
             forsaken: Forsaken::open(&*disk),
             answers: Answers::open(&*disk),
             wishes: Wishes::open(&*disk),
-            hollow: disk.load(Table::State, hollow::KEY),
+            hollow,
             room: Room::default(),
             room_made: None,
             last_seal: started,

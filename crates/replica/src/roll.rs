@@ -9,11 +9,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::Checks;
 
-/// What shelters have decided about other devices. Nothing is ever taken back.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Rulings {
-    pub lost: BTreeSet<DeviceId>,
-    pub revoked: BTreeSet<DeviceId>,
+/// A shelter's word on a device. It is never taken back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Ruling {
+    Lost(DeviceId),
+    Revoked(DeviceId),
 }
 
 /// Where one flood could take everything.
@@ -34,7 +34,8 @@ pub(crate) struct Roll {
     pub checks: Checks,
     /// Devices enrolled after this one.
     later: BTreeMap<DeviceId, Certificate>,
-    rulings: Rulings,
+    lost: BTreeSet<DeviceId>,
+    revoked: BTreeSet<DeviceId>,
     /// The sites that still have a shelter.
     shelter_sites: BTreeSet<Site>,
 }
@@ -45,7 +46,8 @@ impl Roll {
             fleet: enrolment.fleet.clone(),
             checks,
             later: BTreeMap::new(),
-            rulings: Rulings::default(),
+            lost: BTreeSet::new(),
+            revoked: BTreeSet::new(),
             shelter_sites: BTreeSet::new(),
         };
         roll.admit(&enrolment.certificate);
@@ -75,9 +77,10 @@ impl Roll {
         good
     }
 
-    pub fn apply(&mut self, rulings: &Rulings) {
-        self.rulings.lost.extend(rulings.lost.iter().chain(&rulings.revoked));
-        self.rulings.revoked.extend(&rulings.revoked);
+    pub fn apply(&mut self, ruling: Ruling) {
+        let (Ruling::Lost(device) | Ruling::Revoked(device)) = ruling;
+        self.lost.insert(device);
+        self.revoked.extend((ruling == Ruling::Revoked(device)).then_some(device));
         self.count_sites();
     }
 
@@ -91,19 +94,19 @@ impl Roll {
         &self.shelter_sites
     }
 
-    /// A revoked device is lost too.
     /// Then vehicles and handhelds must make up the number of lasting copies.
     pub fn has_few_shelters(&self) -> bool {
         self.shelter_sites().len() < crate::custody::COPIES
     }
 
+    /// A revoked device is lost too.
     pub fn is_lost(&self, device: DeviceId) -> bool {
-        self.rulings.lost.contains(&device) || self.is_revoked(device)
+        self.lost.contains(&device) || self.is_revoked(device)
     }
 
     /// Whoever has a revoked shelter can enrol any number of handhelds, so those that it enrolled are revoked too.
     pub fn is_revoked(&self, device: DeviceId) -> bool {
-        let Rulings { revoked, .. } = &self.rulings;
+        let revoked = &self.revoked;
         let sponsor = || self.later.get(&device)?.sponsor();
         !revoked.is_empty()
             && (revoked.contains(&device) || sponsor().is_some_and(|shelter| revoked.contains(&shelter)))

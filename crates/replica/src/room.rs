@@ -96,15 +96,14 @@ impl Replica {
     /// Whether there is room as things are.
     pub(crate) fn fits(&self, what: Use, bytes: u64) -> bool {
         let is_least = what.least().is_some_and(|(table, least)| self.disk.bytes(table) + bytes < self.share(least));
+        let leaving = |what: Use| self.share(if is_least { Use::OwnWrite } else { what }.leaves()) + self.promised();
         let kept = match what {
             Use::Refresh => self.share(what.leaves()),
-            _ if is_least => self.share(Use::Refresh.leaves() + 1) + self.promised(),
             // Most of what summaries leave is for own writes, and some of those may be here already.
             Use::Summaries => {
-                let unspent = self.share(what.leaves()).saturating_sub(self.disk.bytes(Table::Outbox));
-                unspent.max(self.share(Use::Notice.leaves()) + self.promised())
+                leaving(Use::Notice).max(self.share(what.leaves()).saturating_sub(self.disk.bytes(Table::Outbox)))
             }
-            _ => self.share(what.leaves()) + self.promised(),
+            _ => leaving(what),
         };
         self.disk.room() >= kept.saturating_add(bytes)
     }
@@ -123,7 +122,7 @@ impl Replica {
         match offer.urgency {
             // It is for the records that this device and its camp have written.
             _ if matches!(offer.load, Load::Report(asker, _) if asker == self.me.device) => {
-                self.has_room(Use::OwnWrite, bytes)
+                self.has_room(Use::Refresh, bytes)
             }
             // Without a lot's empty parcel, no receipt can be given for its updates that have no body.
             _ if bytes <= EMPTY_PARCEL_BYTES => self.has_room(Use::Notice, bytes),

@@ -55,6 +55,10 @@ impl<K: Ord + Copy> Prefixes<K> {
         *have = to.max(*have);
     }
 
+    pub fn lower(&mut self, key: K, to: u32) {
+        self.0.entry(key).and_modify(|have| *have = to.min(*have));
+    }
+
     pub fn merge(&mut self, other: &Self) {
         other.iter().for_each(|(key, n)| self.raise(key, n));
     }

@@ -191,7 +191,7 @@ impl Replica {
             }
             // One from below the floor cannot be brought up to date. Whatever is still lacking is asked for again.
             if let Some(report) = report.filter(|report| report.vector.covers(self.log.floor()))
-                && self.has_room(Use::OwnWrite, 2 * encode(&report).len() as u64)
+                && self.has_room(Use::Refresh, 2 * encode(&report).len() as u64)
             {
                 let mut records: BTreeMap<_, _> = report.records.into_iter().collect();
                 records.retain(|&id, _| self.index.get(&*self.disk, id).is_none());

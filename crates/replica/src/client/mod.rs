@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use floodline_api::{Reading, Refusal, Reply, Request, Response, Session, Stage};
 use floodline_fleet::Role;
-use floodline_record::{DeviceId, RecordId, UpdateId};
+use floodline_record::{RecordId, UpdateId};
 
 use self::glimpses::Glimpses;
 pub(crate) use self::glimpses::Shown;
@@ -20,11 +20,12 @@ pub(crate) use self::seen::Seen;
 pub(crate) use self::session::Past;
 use self::session::Token;
 pub(crate) use self::status::Tally;
+use crate::board::Topic;
 use crate::custody::Standing;
 use crate::link::LOCAL;
 use crate::link::message::{Answer, Query, ToHub};
 use crate::member::Pocket;
-use crate::roll::Rulings;
+use crate::roll::Ruling;
 use crate::timers::Timer;
 
 use crate::{Action, Millis, Replica, Ticket};
@@ -194,10 +195,8 @@ impl Replica {
             Request::List(list) => Ok(Reply::Listing(self.list(&list, answer))),
             Request::Stage(update) => self.stage(update).map(Reply::Stage),
             Request::Release(record) => self.release(record),
-            Request::DeclareLost(device) => {
-                self.declare(device, Rulings { lost: [device].into(), ..Rulings::default() })
-            }
-            Request::Revoke(device) => self.declare(device, Rulings { revoked: [device].into(), ..Rulings::default() }),
+            Request::DeclareLost(device) => self.declare(Ruling::Lost(device)),
+            Request::Revoke(device) => self.declare(Ruling::Revoked(device)),
         };
         if let Ok(reply) = &result {
             self.note_shown(glimpses, reply);
@@ -245,14 +244,15 @@ impl Replica {
         Ok(Reply::Done)
     }
 
-    fn declare(&mut self, device: DeviceId, rulings: Rulings) -> Result<Reply, Refusal> {
+    fn declare(&mut self, ruling: Ruling) -> Result<Reply, Refusal> {
+        let (Ruling::Lost(device) | Ruling::Revoked(device)) = ruling;
         if self.me.role != Role::Shelter {
             return Err(Refusal::NotAShelter);
         }
         if device == self.me.device || self.roll.get(device).is_none() {
             return Err(Refusal::Invalid(format!("no other device of this fleet is known here as number {device}")));
         }
-        self.rule(rulings);
+        self.publish(Topic::Ruling(ruling), &());
         Ok(Reply::Done)
     }
 }

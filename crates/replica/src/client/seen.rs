@@ -32,7 +32,10 @@ impl Seen {
 impl Replica {
     /// As of the end of its last run. A shelter does not slow each read with a sync, and so cannot say.
     pub(crate) fn seen_before(&self) -> Seen {
-        self.disk.load(Table::State, KEY).unwrap_or_else(|| Seen::everything_in(self.view_frontier()))
+        match self.has_pocket() {
+            true => self.disk.load(Table::State, KEY).unwrap_or_default(),
+            false => Seen::everything_in(self.view_frontier()),
+        }
     }
 
     pub(super) fn save_seen(&mut self, before: &Seen) {

@@ -6,7 +6,7 @@ mod bodies;
 mod pieces;
 mod summaries;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use floodline_fleet::Role;
 
@@ -20,7 +20,7 @@ use crate::link::message::{Bond, Message, Trade};
 use crate::member::Outbox;
 use crate::roll::Fault;
 use crate::timers::Timer;
-use crate::vector::Vector;
+use crate::vector::{Place, Vector};
 use crate::{LinkId, Millis, Replica};
 
 /// After this many contacts in a row have ended before their summaries did, the next lets notices and
@@ -52,8 +52,8 @@ pub(crate) struct Exchange {
     peer_drained: bool,
     overdue: bool,
     loading: Loading,
-    /// The number from which this device's stuck writes are still to be handed over.
-    stuck_from: Option<u64>,
+    /// The numbers of this device's writes that must be handed over whole. Known once the summaries are through.
+    stuck: Option<VecDeque<u64>>,
     outgoing: Option<Outgoing>,
     incoming: Option<Incoming>,
     /// Bytes of pieces that are not yet counted as useful or not.
@@ -66,7 +66,7 @@ impl Exchange {
     }
 
     fn has_stuck_due(&self) -> bool {
-        self.stuck_from.is_some() && self.is_drained() && self.loading.has_nothing_to_send()
+        self.stuck.as_ref().is_some_and(|stuck| !stuck.is_empty()) && self.loading.has_nothing_to_send()
     }
 }
 
@@ -105,7 +105,7 @@ impl Replica {
             peer_drained: false,
             overdue: bond == Bond::Far && self.starved_contacts >= MAX_STARVED_CONTACTS,
             loading: Loading::default(),
-            stuck_from: (bond != Bond::Camp && self.has_stuck_writes()).then_some(0),
+            stuck: None,
             outgoing: None,
             incoming: None,
             uncharged: 0,
@@ -169,7 +169,7 @@ impl Replica {
                 self.settle_past(id);
                 self.reconsider();
             }
-            Trade::Base(base) => self.take_base(id, base)?,
+            Trade::Base(base, holes) => self.take_base(id, base, &holes)?,
             Trade::Entry(entry) => self.take_entry(id, &entry)?,
             Trade::Sealed(through) if self.upstream == Some(id) => self.seal(&through),
             Trade::Sealed(_) => return Err(Fault::OutOfTurn),
@@ -199,6 +199,7 @@ impl Replica {
                 exchange.drained = true;
                 self.send(id, Trade::Drained);
             }
+            self.find_stuck(id);
             self.offer(id);
             self.answer_offer(id);
             self.ask_for_rescue(id);
@@ -239,13 +240,27 @@ impl Replica {
         Some(Trade::Drained.into())
     }
 
-    /// Writes that no hub has had room for go to whoever passes, to be placed there. They are uncompressed, and
+    /// A write is stuck if it has no place, or one that a peer with room for it could not be brought up to.
+    fn find_stuck(&mut self, id: LinkId) {
+        let exchange = &self.exchanges[&id];
+        if exchange.stuck.is_some() || exchange.bond == Bond::Camp || !exchange.is_drained() {
+            return;
+        }
+        let sent = exchange.feeding.as_ref().filter(|_| self.is_sequencing()).map(Feeding::sent);
+        let is_stuck = |place: Option<Place>| match place {
+            Some(place) => sent.is_some_and(|sent| !sent.has(place.into())) && !self.log.is_loose(place),
+            None => self.has_stuck_writes(),
+        };
+        let stuck = self.outbox.saved().into_iter().filter(|&(_, place)| is_stuck(place)).map(|(number, _)| number);
+        let stuck = stuck.collect();
+        self.exchanges.entry(id).and_modify(|exchange| exchange.stuck = Some(stuck));
+    }
+
+    /// Stuck writes go to whoever passes, to be placed there. They are uncompressed, and
     /// parcels that leave make room for them at home, so they go last.
     fn next_stuck(&mut self, id: LinkId) -> Option<Message> {
         let exchange = self.exchanges.get_mut(&id).filter(|exchange| exchange.has_stuck_due())?;
-        let from = exchange.stuck_from.take()?;
-        let number = self.outbox.unplaced().find(|&number| number >= from)?;
-        exchange.stuck_from = Some(number + 1);
+        let number = exchange.stuck.as_mut()?.pop_front()?;
         Outbox::row(&*self.disk, number).map(|handed| Trade::Waiting(Box::new(handed)).into())
     }
 

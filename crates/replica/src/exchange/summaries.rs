@@ -33,6 +33,12 @@ pub(super) struct Feeding {
     partial: Vec<(Span, u32)>,
 }
 
+impl Feeding {
+    pub fn sent(&self) -> &Vector {
+        &self.sent
+    }
+}
+
 pub(super) struct Following {
     /// What the peer has been told that this device has, and the log's version then.
     told: Vector,
@@ -43,7 +49,7 @@ pub(super) struct Following {
 
 impl Replica {
     pub(super) fn follow(&mut self, id: LinkId) -> Follow {
-        let full = self.is_full();
+        let (full, vector) = (self.is_full(), self.vector_to_follow_from());
         let exchange = self.exchanges.get_mut(&id).expect("only an exchange is followed");
         let at_most = match self.me.role {
             Role::Shelter | Role::Truck => None,
@@ -55,15 +61,14 @@ impl Replica {
         if let Some(link) = self.links.get_mut(&id).filter(|_| at_most.is_some()) {
             link.expect_long_messages();
         }
-        let vector = self.log.vector();
         exchange.following = Some(Following {
-            told: vector.clone(),
+            told: self.log.vector().clone(),
             version: self.log.version(),
             may_skip: at_most.is_some(),
             lean: full,
         });
         exchange.paused = false;
-        let vector = (exchange.shared.vector.as_ref() != Some(vector)).then(|| vector.clone());
+        let vector = (exchange.shared.vector.as_ref() != Some(&vector)).then_some(vector);
         Follow { vector, partial: self.partials.slices(), at_most, lean: full, hollow: self.hollow.is_some() }
     }
 
@@ -110,10 +115,13 @@ impl Replica {
             // Skipping costs the peer its index, so it is not done for nothing.
             let lacks_some =
                 self.log.items_from(0).take_while(|&(at, _)| at < end).any(|(_, item)| !sent.has(item.span));
-            if lacks_some || !sent.covers(self.log.floor()) {
+            // Only its keepers have reason to take on a device's holes, so that they can hold its camp's writes.
+            let holes: Vec<_> = self.holes().filter(|&hole| !sent.has(hole)).collect();
+            if (lacks_some || !sent.covers(self.log.floor())) && (holes.is_empty() || self.hub.is_keeper(id)) {
                 let base = self.log.base_before(&*self.disk, end);
                 sent.merge(&base.vector);
-                self.send(id, Trade::Base(base));
+                self.exchanges.entry(id).and_modify(|exchange| exchange.is_hollow |= !holes.is_empty());
+                self.send(id, Trade::Base(base, holes));
             }
         }
         if let Some(exchange) = self.exchanges.get_mut(&id) {
@@ -243,10 +251,13 @@ impl Replica {
 
     /// Returns whether it brought anything.
     pub(super) fn take_slice(&mut self, id: LinkId, span: Span, bytes: &[u8]) -> Result<bool, Fault> {
-        if self.log.vector().has(span) {
+        if self.sound_vector().has(span) {
             return Ok(false);
         }
         let slice = Slice::verify(bytes, &self.roll)?;
+        if self.log.vector().has(slice.span) {
+            return Ok(self.fill_hole(&slice, bytes));
+        }
         let on_disk = slice.bytes_on_disk(bytes, self.index.is_complete());
         // What follows a hole cannot be pledged, so it is not worth the last of the room.
         let is_useless = self.hollow.is_some() && self.is_full();
@@ -284,10 +295,14 @@ impl Replica {
         self.me.role == Role::Handheld && firmer && span.stream.0.device != self.me.device
     }
 
-    pub(super) fn take_base(&mut self, id: LinkId, base: Base) -> Result<(), Fault> {
+    pub(super) fn take_base(&mut self, id: LinkId, base: Base, holes: &[Span]) -> Result<(), Fault> {
         let following = self.exchanges.get(&id).and_then(|exchange| exchange.following.as_ref());
         if following.is_some_and(|following| following.may_skip) && !self.log.vector().covers(&base.vector) {
             self.note_confirmed(id, &base.vector)?;
+            for &hole in holes {
+                self.note_hole(hole);
+                self.log.keep_clear_of(self.log.next_position() + 1);
+            }
             self.log.skip_to(&mut *self.disk, base);
             self.index.start_over(&mut *self.disk, &self.log);
             self.restart_subscriptions();

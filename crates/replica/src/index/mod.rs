@@ -200,8 +200,6 @@ impl Index {
 
 /// The record without the guests other than the one in `field`.
 pub(crate) fn headline(mut record: Record, field: &str) -> Record {
-    let fields = record.fields.len();
-    record.fields.retain(|name, _| **name == *field || !name.starts_with("guest/"));
-    record.valueless.take_if(|_| record.fields.len() < fields);
+    record.abridge(|name| name == field || !name.starts_with("guest/"));
     record
 }

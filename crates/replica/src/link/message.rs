@@ -69,7 +69,8 @@ pub(crate) enum Trade {
     Have(Vector),
     /// I have sent all the summaries and notices that you lacked when we met.
     Drained,
-    Base(Base),
+    /// Carry on from here. All below it is safe elsewhere, but for these holes.
+    Base(Base, Vec<Span>),
     Entry(Box<Entry>),
     /// The hub has sealed up to here, and its keepers should make the same slices.
     Sealed(Vector),

@@ -6,7 +6,7 @@ use floodline_disk::{Disk, Table};
 use floodline_record::{Record, RecordId};
 use serde::{Deserialize, Serialize};
 
-use super::{Item, Log, Position, Shelved, Writers};
+use super::{Item, Log, Position, Shelved, Slice, Writers};
 use crate::rows::{Rows, number_in};
 use crate::vector::{Place, Vector};
 
@@ -114,6 +114,29 @@ impl Log {
         self.items.remove(&last);
         self.by_end.remove(&end);
         self.close_slice();
+    }
+
+    pub fn next_position(&self) -> Position {
+        self.next
+    }
+
+    /// Keeps a slice that was passed over, at the position that it had. The floor stands for all that it brought.
+    pub fn put_back(&mut self, disk: &mut dyn Disk, position: Position, slice: &Slice, bytes: &[u8]) {
+        let Slice { span, needs, .. } = slice;
+        let item = Item {
+            span: *span,
+            needs: needs.clone(),
+            sealed: true,
+            bytes: bytes.len() as u32,
+            new_from: span.last + 1,
+            repeats: Vec::new(),
+            written: self.last_written(span.stream),
+            own: false,
+        };
+        let shelved = Shelved { item, heads: Heads::default(), early: Vec::new() };
+        disk.save(Table::Shelf, &position.to_be_bytes(), &shelved);
+        disk.put(Table::Slices, &position.to_be_bytes(), bytes);
+        self.remember(position, shelved);
     }
 
     /// Lets go of the slices before `end`.

@@ -277,9 +277,10 @@ impl Replica {
                     anchors.len() - 1
                 });
                 if self.outbox.handed(&*self.disk, id).is_some_and(|it| self.past_outlives(&it, &holders, &anchors)) {
-                    // Its own copy never counts towards letting that copy go.
-                    let with_own = holders.into_iter().chain([self.me.device]);
-                    standing = Holders::new(&self.roll, with_own).standing().min(Standing::Lasting);
+                    // These copies never count towards letting its own go.
+                    let others = anchors.iter().filter(|(_, anchor)| anchor.held.covers(lot)).map(|&(other, _)| other);
+                    let all = holders.into_iter().chain(others).chain([self.me.device]);
+                    standing = Holders::new(&self.roll, all).standing().min(Standing::Lasting);
                 }
             }
             let included = if self.has_pocket() { &self.pocket.cut.heads } else { self.log.heads() };

@@ -63,6 +63,8 @@ pub(crate) struct Outbox {
     beyond: VecDeque<Update>,
     /// The room that those will take in the pocket.
     beyond_bytes: u64,
+    /// The same for salvaged writes, which are not shown meanwhile.
+    salvaged_bytes: BTreeMap<UpdateId, u64>,
     /// For the present hub, by number.
     unsent: BTreeMap<u64, UpdateId>,
     unanswered: BTreeSet<UpdateId>,
@@ -85,6 +87,9 @@ impl Outbox {
             let number = number_in(key);
             outbox.remember(number, &write.update, marks.remove(&number).unwrap_or_default());
             let is_beyond = number >= outbox.pen.salvaged && !included.has(write.update.id);
+            if !is_beyond && !included.has(write.update.id) {
+                outbox.salvaged_bytes.insert(write.update.id, pocket_bytes(&write.update));
+            }
             let is_settled = outbox.get(write.update.id).is_some_and(|own| own.standing() == Standing::Settled);
             outbox.leaving.extend((is_settled && !is_beyond).then_some(write.update.id));
             outbox.beyond.extend(is_beyond.then_some(write.update));
@@ -159,6 +164,13 @@ impl Outbox {
         self.unplaced.iter().copied()
     }
 
+    /// The writes that are not yet custodied, oldest first, each with its place unless it needs another.
+    pub fn saved(&self) -> BTreeMap<u64, Option<Place>> {
+        let placed =
+            self.writes().filter(|own| own.standing() == Standing::Saved).map(|own| (own.number, own.mark.place));
+        placed.chain(self.unplaced().map(|number| (number, None))).collect()
+    }
+
     pub fn row(disk: &dyn Disk, number: u64) -> Option<Handed> {
         disk.load(Table::Outbox, &number.to_be_bytes())
     }
@@ -168,7 +180,7 @@ impl Outbox {
     }
 
     pub fn beyond_bytes(&self) -> u64 {
-        self.beyond_bytes
+        self.beyond_bytes + self.salvaged_bytes.values().sum::<u64>()
     }
 
     pub fn beyond(&self) -> impl Iterator<Item = &Update> {
@@ -231,6 +243,7 @@ impl Outbox {
 
     /// The device's view has moved on to include these writes.
     pub fn note_included(&mut self, included: &Heads) {
+        self.salvaged_bytes.retain(|&id, _| !included.has(id));
         while let Some(update) = self.beyond.pop_front_if(|update| included.has(update.id)) {
             self.beyond_bytes -= pocket_bytes(&update);
             self.leaving
