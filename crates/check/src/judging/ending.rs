@@ -87,7 +87,11 @@ impl<'h> Judge<'h> {
 
     pub(super) fn refused_as_catching_up(&self, device: DeviceId, with_session: bool, verdict: &mut Verdict) {
         // A token may name what no longer exists, and no device can know that. Only the person can give it up.
-        let hopeless = with_session && self.standing(device).token_may_be_hopeless;
+        let is_gone = |&number: &WriteNo| {
+            self.pasts.stranded[number]
+                || !self.summary_holders(number).any(|holder| self.are_connected(device, holder))
+        };
+        let hopeless = with_session && self.closing.is_some() && self.standing(device).forgotten.iter().any(is_gone);
         let overdue =
             !hopeless && self.shelters.iter().any(|shelter| *shelter != device && self.are_connected(device, *shelter));
         let lost_at = self.standing(device).disk_lost_at;

@@ -68,15 +68,6 @@ impl Holders {
         self.spreading.push_back(number);
     }
 
-    /// It has a write that has reached no other device, unless its own writer.
-    pub fn has_untold_news(&self, ledger: &Ledger, device: DeviceId) -> bool {
-        self.holds.iter().zip(&ledger.entries).any(|(holds, entry)| {
-            let mut knowers = holds.iter().filter(|hold| hold.has_summary()).map(|hold| hold.device);
-            knowers.clone().any(|knower| knower == device)
-                && knowers.all(|knower| knower == device || knower == entry.device)
-        })
-    }
-
     pub fn lose(&mut self, device: DeviceId) {
         for hold in self.holds.iter_mut().flatten().filter(|hold| hold.device == device) {
             hold.lost |= hold.is_whole();

@@ -76,8 +76,8 @@ struct Standing<'h> {
     disk_lost_at: Option<Duration>,
     /// It has lost its disk, and not yet answered a client.
     amnesiac: bool,
-    /// News went down with its own disk, or with one in its camp, so its token may name what no longer exists.
-    token_may_be_hopeless: bool,
+    /// The writes that were in its past when it lost a disk. Its token may name them.
+    forgotten: Vec<WriteNo>,
     disk_bytes: u64,
     bytes_written: u64,
     /// The write that each retry key was first used for.
@@ -160,13 +160,9 @@ impl<'h> Judge<'h> {
                 standing.keys.clear();
                 standing.keeps.clear();
                 self.losses.extend((*fate != Fate::Salvaged).then_some(device));
-                if self.holders.has_untold_news(self.ledger, device) {
-                    let camp = self.standing(device).camp;
-                    self.standing_mut(device).token_may_be_hopeless = true;
-                    for neighbour in self.devices.iter_mut().filter(|other| camp.is_some() && other.camp == camp) {
-                        neighbour.token_may_be_hopeless = true;
-                    }
-                }
+                let past = (0..).zip(&self.ledger.entries).filter(|(_, entry)| self.pasts.includes(device, entry));
+                let past: Vec<_> = past.map(|(number, _)| number).collect();
+                self.standing_mut(device).forgotten.extend(past);
                 self.holders.lose(device);
                 if self.pasts.forget_stranded(self.ledger, device, now) {
                     self.sights.forget(device);
