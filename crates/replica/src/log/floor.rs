@@ -133,7 +133,7 @@ impl Log {
             written: self.last_written(span.stream),
             own: false,
         };
-        let shelved = Shelved { item, heads: Heads::default(), early: Vec::new() };
+        let shelved = Shelved { item, heads: Default::default(), early: Vec::new() };
         disk.save(Table::Shelf, &position.to_be_bytes(), &shelved);
         disk.put(Table::Slices, &position.to_be_bytes(), bytes);
         self.remember(position, shelved);
