@@ -91,3 +91,19 @@ pub struct Traffic {
     /// Not bytes: how many new updates the `summaries` brought.
     pub updates: u64,
 }
+
+impl Traffic {
+    pub fn by_purpose(&self) -> [(&'static str, u64); 9] {
+        [
+            ("handshakes", self.handshakes),
+            ("bookkeeping", self.bookkeeping),
+            ("scores", self.scores),
+            ("receipts", self.receipts),
+            ("summaries", self.summaries),
+            ("bodies", self.bodies),
+            ("lookups", self.lookups),
+            ("duplicates", self.duplicates),
+            ("cut", self.cut),
+        ]
+    }
+}

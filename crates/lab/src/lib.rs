@@ -16,6 +16,7 @@ pub mod observer;
 pub mod outcome;
 #[cfg(target_os = "linux")]
 pub mod real_time;
+mod recall;
 mod report;
 mod run;
 pub mod scenario;
@@ -30,6 +31,7 @@ pub use engine::{Share, Valley};
 pub use error::LabError;
 pub use founding::Founding;
 pub use outcome::Outcome;
+pub use recall::Recall;
 pub use report::Report;
 pub use run::{Processes, find_program};
 pub use scenario::Scenario;

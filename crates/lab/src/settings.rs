@@ -24,6 +24,8 @@ pub struct Settings {
     pub careful_edits: bool,
     /// How many writes of each sort to time on their way to every shelter, besides the probes.
     pub samples: usize,
+    /// Devices are asked for their counters as each pass of under 2 seconds begins and ends.
+    pub meters_short_passes: bool,
     pub observer: Option<Arc<dyn Observer>>,
     pub progress: Arc<Progress>,
     /// Other hosts play the rest of the devices.
@@ -40,6 +42,7 @@ impl Default for Settings {
             ragged: false,
             careful_edits: false,
             samples: 0,
+            meters_short_passes: false,
             observer: None,
             progress: Arc::default(),
             share: None,

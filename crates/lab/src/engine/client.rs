@@ -18,6 +18,7 @@ pub enum Errand {
     Look(Look),
     Stage(UpdateId),
     Status,
+    Meter { in_pass: bool },
 }
 
 #[derive(Default)]
@@ -28,6 +29,8 @@ pub struct Client {
     pending: BTreeMap<Ticket, Errand>,
     /// Measurements that wait their turn.
     backlog: VecDeque<(Errand, Request)>,
+    /// How many are going on now.
+    short_passes: u32,
 }
 
 /// The lab holds back its measurements beyond this many requests, so that it never makes a device busy.
@@ -76,7 +79,10 @@ impl Island<'_> {
             (Errand::Look(look), _) => self.look_answered(slot, look, response.result.ok()),
             (Errand::Stage(update), Ok(Reply::Stage(stage))) => station.tally.confirm_stage(update, *stage, self.now),
             (Errand::Status, Ok(Reply::Status(status))) => station.tally.note_status(status),
-            (Errand::Stage(_) | Errand::Status, _) => {}
+            (Errand::Meter { in_pass }, Ok(Reply::Status(status))) => {
+                station.tally.meter.read(status.contact_traffic, in_pass)
+            }
+            (Errand::Stage(_) | Errand::Status | Errand::Meter { .. }, _) => {}
         }
         self.work_off_backlog(slot);
     }
@@ -89,13 +95,22 @@ impl Island<'_> {
             match errand {
                 Errand::Visit(visit) => self.retry_later(slot, visit),
                 Errand::Look(look) => self.look_answered(slot, look, None),
-                Errand::Stage(_) | Errand::Status => {}
+                Errand::Stage(_) | Errand::Status | Errand::Meter { .. } => {}
             }
         }
     }
 
     pub fn ask_status(&mut self, slot: Slot) {
         self.ask(slot, Errand::Status, Request::Status);
+    }
+
+    pub fn read_meter(&mut self, slot: Slot, pass_begins: bool) {
+        let passes = &mut self.stations[slot].client.short_passes;
+        let in_pass = *passes > 0;
+        *passes = if pass_begins { *passes + 1 } else { *passes - 1 };
+        if self.stations[slot].is_up() {
+            self.ask(slot, Errand::Meter { in_pass }, Request::Status);
+        }
     }
 
     /// A probe's stage counts only once the device has said it to a client.

@@ -159,6 +159,7 @@ impl<'a> Island<'a> {
                 self.show_disk(slot, Occasion::Hourly)?;
                 self.schedule(self.now + Time::hours(1), slot, Due::Hourly);
             }
+            Due::ShortPass { begins } => self.read_meter(slot, begins),
             Due::Closing => self.take_last_measurements(slot),
         }
         Ok(())

@@ -37,7 +37,7 @@ use self::watches::Watch;
 use crate::device::Trouble;
 use crate::founding::Founder;
 use crate::observer::{Happening, Occasion};
-use crate::outcome::Watched;
+use crate::outcome::{SHORT_PASS, Watched};
 use crate::scenario::{Contact, DeviceSpec, Event, Fault, FaultKind, Heading, Move, Op};
 use crate::{Host, LabError, Outcome, Scenario, Settings, Time};
 
@@ -50,6 +50,7 @@ pub struct Valley {
     specs: Vec<DeviceSpec>,
     stage: Stage,
     stations: Vec<Station>,
+    short_contacts: Vec<usize>,
     now: Time,
     images: u32,
 }
@@ -110,6 +111,8 @@ impl Valley {
             stations.push(station);
         }
         post_lookouts(scenario, &mut stations);
+        let short_contacts =
+            if settings.meters_short_passes { post_meters(&geography, &settings, &mut stations) } else { Vec::new() };
         let stage = Stage {
             settings,
             start: Timestamp(scenario.heading.start.as_second()),
@@ -121,7 +124,7 @@ impl Valley {
             split,
         };
         let (heading, specs) = (scenario.heading.clone(), scenario.devices.clone());
-        let mut valley = Self { heading, specs, stage, stations, now: Time::ZERO, images: 0 };
+        let mut valley = Self { heading, specs, stage, stations, short_contacts, now: Time::ZERO, images: 0 };
         scenario.faults.iter().try_for_each(|fault| valley.add_fault(fault.clone()))?;
         valley.show_disks(Occasion::Start)?;
         Ok(valley)
@@ -167,6 +170,7 @@ impl Valley {
             devices: self.specs,
             watched: self.stage.watches.into_iter().map(watched).collect(),
             contact_bytes: self.stage.contact_bytes.into_iter().map(AtomicU64::into_inner).collect(),
+            short_contacts: self.short_contacts,
             camp_bytes: self.stage.camp_bytes.into_inner(),
             spread: None,
         })
@@ -309,4 +313,20 @@ fn post_lookouts(scenario: &Scenario, stations: &mut [Station]) {
             station.lookout = Some(Lookout::new(false));
         }
     }
+}
+
+/// Has every device that could be at a short pass read its counters before and after. Returns those contacts.
+fn post_meters(geography: &Geography, settings: &Settings, stations: &mut [Station]) -> Vec<usize> {
+    let short = geography.meetings.iter().enumerate().filter(|(_, meeting)| meeting.end - meeting.start < SHORT_PASS);
+    let homes = geography.homes.iter().copied().enumerate();
+    let haunts: Vec<_> = homes.chain(geography.moves.iter().map(|&(_, device, camp)| (device, camp))).collect();
+    for (_, meeting) in short.clone() {
+        let present = haunts.iter().filter(|&&(device, camp)| meeting.sides.iter().any(|it| it.holds(device, camp)));
+        let all_arrived = meeting.end + settings.latency + Time::millis(1);
+        for device in present.map(|&(device, _)| device).collect::<BTreeSet<_>>() {
+            let readings = [(meeting.start, true), (all_arrived, false)];
+            stations[device].agenda.extend(readings.map(|(at, begins)| (at, Due::ShortPass { begins })));
+        }
+    }
+    short.map(|(contact, _)| contact).collect()
 }

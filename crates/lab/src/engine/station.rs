@@ -47,6 +47,10 @@ pub enum Due {
     /// One of its outages ends.
     ComeBack,
     Hourly,
+    /// A short pass that it may have a part in begins, or has ended.
+    ShortPass {
+        begins: bool,
+    },
     /// The scenario has ended: take the last measurements.
     Closing,
 }

@@ -1,6 +1,7 @@
 //! What a run measured, and the result files.
 
 mod parts;
+mod short_passes;
 mod spread;
 mod summary;
 
@@ -12,8 +13,8 @@ use floodline_api::{Stage, Status, Traffic, UpdateId};
 use floodline_fleet::Role;
 pub use parts::Part;
 use serde::{Deserialize, Serialize};
+pub use short_passes::{Meter, SHORT_PASS, ShortPasses};
 pub use spread::Spread;
-pub(crate) use summary::uses;
 pub use summary::{Summary, Timing, Waits};
 
 use crate::device::DiskUse;
@@ -29,6 +30,8 @@ pub struct Outcome {
     pub watched: Vec<Watched>,
     /// For each of the scenario's contacts, as the lab counted them.
     pub contact_bytes: Vec<u64>,
+    /// Those of the contacts that were metered as short passes.
+    pub short_contacts: Vec<usize>,
     pub camp_bytes: u64,
     /// From a [`Spread`], if one was watching.
     pub spread: Option<(Waits, Waits)>,
@@ -66,6 +69,7 @@ pub struct Tally {
     pub arrivals: BTreeMap<usize, Arrival>,
     /// One for each time that the device ran.
     pub contact_traffic: Vec<Traffic>,
+    pub meter: Meter,
     pub refused_carries: u64,
     pub hourly_disk: Vec<u64>,
     pub peak_disk: u64,

@@ -3,11 +3,10 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use floodline_api::Traffic;
 use floodline_fleet::Role;
 use serde::{Deserialize, Serialize};
 
-use super::{Arrival, Outcome, Sort, Watched, Write};
+use super::{Arrival, Outcome, ShortPasses, Sort, Watched, Write};
 use crate::Time;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -38,6 +37,8 @@ pub struct Summary {
     pub contact_bytes_by_use: BTreeMap<String, u64>,
     /// All of the contacts' bytes but those of bodies, for each update that a contact brought as news.
     pub flooded_bytes_an_update: f64,
+    #[serde(default)]
+    pub short_passes: Option<ShortPasses>,
     pub disk: BTreeMap<Role, DiskByRole>,
     pub steps: u64,
 }
@@ -116,14 +117,15 @@ impl Outcome {
             }
             for traffic in &tally.contact_traffic {
                 news += traffic.updates;
-                for (purpose, bytes) in uses(traffic) {
+                for (purpose, bytes) in traffic.by_purpose() {
                     *summary.contact_bytes_by_use.entry(purpose.into()).or_default() += bytes;
                 }
             }
         }
         summary.writes_a_day = summary.writes as f64 * 24.0 / self.heading.writes_end.max(Time::seconds(1)).as_hours();
         let bodies = summary.contact_bytes_by_use.get("bodies").copied().unwrap_or(0);
-        summary.flooded_bytes_an_update = summary.contact_bytes.saturating_sub(bodies) as f64 / news.max(1) as f64;
+        summary.flooded_bytes_an_update = (summary.carried_bytes() - bodies) as f64 / news.max(1) as f64;
+        summary.short_passes = self.short_passes(&summary);
         summary
     }
 
@@ -162,23 +164,18 @@ impl Outcome {
     }
 }
 
-/// Bytes by what they were for.
-pub fn uses(traffic: &Traffic) -> [(&'static str, u64); 9] {
-    [
-        ("handshakes", traffic.handshakes),
-        ("bookkeeping", traffic.bookkeeping),
-        ("scores", traffic.scores),
-        ("receipts", traffic.receipts),
-        ("summaries", traffic.summaries),
-        ("bodies", traffic.bodies),
-        ("lookups", traffic.lookups),
-        ("duplicates", traffic.duplicates),
-        ("cut", traffic.cut),
-    ]
-}
-
 impl Summary {
     pub const FILE: &str = "summary.json";
+
+    /// Vehicles that wait at a depot are in one place, so the lab counts their bytes as a camp's. They count them as a contact's.
+    fn carried_bytes(&self) -> u64 {
+        self.contact_bytes.max(self.contact_bytes_by_use.values().sum())
+    }
+
+    /// What crossed contacts and no device counted: beacons, and the counts that died with a device.
+    pub(super) fn unclaimed_bytes(&self) -> u64 {
+        self.carried_bytes() - self.contact_bytes_by_use.values().sum::<u64>()
+    }
 }
 
 impl Waits {
@@ -243,14 +240,14 @@ impl fmt::Display for Summary {
 
         let (crossed, inside) = (megabytes(self.contact_bytes), megabytes(self.camp_bytes));
         writeln!(f, "\n{} contacts moved {crossed:.1} MB, and camps {inside:.1} MB", self.contacts)?;
-        let unclaimed = self.contact_bytes.saturating_sub(self.contact_bytes_by_use.values().sum());
         let mut uses: Vec<_> = self.contact_bytes_by_use.iter().map(|(purpose, bytes)| (*bytes, &**purpose)).collect();
         uses.sort_unstable_by(|a, b| b.cmp(a));
-        for (bytes, purpose) in uses.into_iter().chain([(unclaimed, "beacons and others")]) {
-            let share = 100.0 * bytes as f64 / self.contact_bytes.max(1) as f64;
+        for (bytes, purpose) in uses.into_iter().chain([(self.unclaimed_bytes(), "beacons and others")]) {
+            let share = 100.0 * bytes as f64 / self.carried_bytes().max(1) as f64;
             writeln!(f, "  {purpose:<20}{:>10.2} MB {share:>5.1}%", megabytes(bytes))?;
         }
         writeln!(f, "a flooded update cost {:.1} bytes, all in", self.flooded_bytes_an_update)?;
+        self.short_passes.iter().try_for_each(|short| writeln!(f, "{short}"))?;
         let peaks =
             self.disk.iter().map(|(role, disk)| format!("{} {:.1} MB", role.name(), megabytes(disk.peak_bytes)));
         write!(f, "fullest disks: {}", peaks.collect::<Vec<_>>().join(", "))

@@ -1,10 +1,12 @@
 //! Carries frames between two networks. Both directions share one rate, as they do on a radio.
 
+use std::collections::BTreeMap;
 use std::sync::mpsc::{Sender, channel};
 use std::sync::{Arc, Weak};
 use std::thread::{sleep, spawn};
 use std::time::{Duration, Instant};
 
+use etherparse::{SlicedPacket, TransportSlice};
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -30,6 +32,7 @@ struct Medium {
     open_until: Instant,
     busy_until: Instant,
     bytes: Vec<u64>,
+    by_use: BTreeMap<&'static str, u64>,
 }
 
 pub struct Air(Arc<Mutex<Medium>>);
@@ -51,6 +54,7 @@ impl Air {
             open_until: now,
             busy_until: now,
             bytes: Vec::new(),
+            by_use: BTreeMap::new(),
         }));
         for (from, to) in [(one, other), (other, one)] {
             let (from, to, medium) = (from.radio.clone(), to.radio.clone(), Arc::downgrade(&medium));
@@ -74,6 +78,7 @@ impl Air {
     pub fn open_for(&self, span: Duration) -> Instant {
         let (mut medium, now) = (self.0.lock(), Instant::now());
         (medium.opened, medium.open_until, medium.bytes) = (now, now + span, Vec::new());
+        medium.by_use.clear();
         now
     }
 
@@ -89,6 +94,21 @@ impl Air {
     pub fn bytes_by_second(&self) -> Vec<u64> {
         self.0.lock().bytes.clone()
     }
+
+    /// What was aired since it last opened, other than the bytes of links.
+    pub fn overheads(&self) -> BTreeMap<&'static str, u64> {
+        self.0.lock().by_use.clone()
+    }
+}
+
+/// The bytes of a frame's packet that are not a link's, and what they are for.
+fn overhead(frame: &[u8]) -> (&'static str, usize) {
+    let bytes = frame.len().saturating_sub(ETHERNET_HEADER_BYTES);
+    match SlicedPacket::from_ethernet(frame).ok().and_then(|packet| packet.transport) {
+        Some(TransportSlice::Tcp(tcp)) if tcp.payload().is_empty() => ("TCP's acknowledgements", bytes),
+        Some(TransportSlice::Tcp(tcp)) => ("TCP and IP headers", bytes - tcp.payload().len()),
+        _ => ("beacons and ARP", bytes),
+    }
 }
 
 fn transmit(from: &SyncDevice, medium: &Weak<Mutex<Medium>>, launch: &Sender<Flight>) {
@@ -103,6 +123,8 @@ fn transmit(from: &SyncDevice, medium: &Weak<Mutex<Medium>>, launch: &Sender<Fli
             let second = (starts - medium.opened).as_secs() as usize;
             medium.bytes.resize(second + 1, 0);
             medium.bytes[second] += bytes as u64;
+            let (purpose, overhead) = overhead(&frame[..length]);
+            *medium.by_use.entry(purpose).or_default() += overhead as u64;
             medium.busy_until = ends;
             if !medium.rng.gen_bool(loss) {
                 let _ = launch.send((arrives, frame[..length].to_vec()));

@@ -8,6 +8,7 @@ mod network;
 mod pass;
 mod plain;
 mod trial;
+mod uses;
 
 pub use air::Radio;
 pub use backlog::Backlog;

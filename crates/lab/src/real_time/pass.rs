@@ -1,5 +1,6 @@
 //! How soon useful bytes flow in a pass, and how much of it they fill.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::thread::sleep;
 use std::time::Duration;
@@ -12,7 +13,8 @@ use serde::Serialize;
 
 use super::air::{Air, Radio};
 use super::network::Network;
-use super::plain::{POLL, Plain, is_finished, until, useful};
+use super::plain::{POLL, Plain, is_finished, until};
+use super::uses::Uses;
 use crate::founding::Founder;
 use crate::scenario::{DeviceSpec, Recipe};
 use crate::{LabError, Processes, Settings};
@@ -39,6 +41,8 @@ pub struct PassReport {
     /// Summaries and bodies that were new to whoever received them.
     pub useful_bytes: u64,
     pub first_useful_s: Option<f64>,
+    /// Where the rest of the room went.
+    pub other_bytes: BTreeMap<&'static str, u64>,
     /// Devices of the camp that the vehicle had links with.
     pub most_links: usize,
 }
@@ -59,6 +63,9 @@ impl fmt::Display for PassReport {
         writeln!(f, "the pass had room for {room} bytes, and aired {aired}, with IP and TCP headers")?;
         let busy: Vec<String> = self.busy.iter().map(|share| format!("{:.0}", 100.0 * share)).collect();
         writeln!(f, "percent of each second that the air was busy: {}", busy.join(" "))?;
+        for (purpose, bytes) in self.other_bytes.iter().filter(|(_, bytes)| **bytes > 0) {
+            writeln!(f, "  {purpose:<40}{bytes:>8} {:>5.2}%", 100.0 * *bytes as f64 / room as f64)?;
+        }
         write!(f, "{useful} were new summaries and bodies: {:.1}% of the pass", 100.0 * self.useful_share())
     }
 }
@@ -103,7 +110,7 @@ impl Pass {
         phones.iter_mut().try_for_each(|phone| phone.log(room_bytes / everyone as u64, &mut rng))?;
         until("the truck is loaded", progress, || {
             let status = truck.status()?;
-            Ok((is_finished(&status) && useful(&status) > room_bytes / 2).then_some(()))
+            Ok((is_finished(&status) && Uses::of([&status]).useful() > room_bytes / 2).then_some(()))
         })?;
         drop(far_laptop);
         until("the truck is alone, and the camp has forgotten it", progress, || {
@@ -112,29 +119,38 @@ impl Pass {
         })?;
         say("both sides are loaded, and the truck comes in range");
 
-        let mut received = || -> Result<(u64, usize), LabError> {
+        let mut received = || -> Result<(Uses, usize), LabError> {
             let (truck, laptop) = (truck.status()?, laptop.status()?);
-            Ok((useful(&truck) + useful(&laptop), truck.neighbours.len()))
+            Ok((Uses::of([&truck, &laptop]), truck.neighbours.len()))
         };
-        let (before, _) = received()?;
+        let ((before, _), mut uses) = (received()?, Uses::default());
         let mut report = PassReport {
             room_bytes,
             aired_bytes: 0,
             busy: Vec::new(),
             useful_bytes: 0,
             first_useful_s: None,
+            other_bytes: BTreeMap::new(),
             most_links: 0,
         };
         let began = air.open_for(self.lasts);
         // A second more, for the devices to read what has reached their sockets.
         while began.elapsed() < self.lasts + Duration::from_secs(1) && !progress.is_interrupted() {
-            let (bytes, links) = received()?;
-            (report.useful_bytes, report.most_links) = (bytes - before, report.most_links.max(links));
-            report.first_useful_s = report.first_useful_s.or((bytes > before).then(|| began.elapsed().as_secs_f64()));
+            let (so_far, links) = received()?;
+            (uses, report.most_links) = (so_far.since(&before), report.most_links.max(links));
+            report.useful_bytes = uses.useful();
+            report.first_useful_s =
+                report.first_useful_s.or((uses.useful() > 0).then(|| began.elapsed().as_secs_f64()));
             sleep(POLL);
         }
         report.aired_bytes = air.bytes_by_second().iter().sum();
         report.busy = air.bytes_by_second().iter().map(|&bytes| bytes as f64 * 8.0 / self.radio.bits_per_s).collect();
+        report.other_bytes = air.overheads().into_iter().chain(uses.others()).collect();
+        let counted = report.useful_bytes + report.other_bytes.values().sum::<u64>();
+        report
+            .other_bytes
+            .insert("sent again, or of loads left unfinished", report.aired_bytes.saturating_sub(counted));
+        report.other_bytes.insert("idle air", room_bytes.saturating_sub(report.aired_bytes));
         if progress.is_interrupted() { Err(LabError::Interrupted) } else { Ok(report) }
     }
 

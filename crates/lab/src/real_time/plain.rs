@@ -115,11 +115,6 @@ impl<'a> Plain<'a> {
     }
 }
 
-/// New summaries and bodies that contacts have brought it, as they were framed and encrypted.
-pub fn useful(status: &Status) -> u64 {
-    status.contact_traffic.summaries + status.contact_traffic.bodies
-}
-
 /// A vehicle has neighbours, and nothing left to exchange with them.
 pub fn is_finished(status: &Status) -> bool {
     !status.neighbours.is_empty() && status.neighbours.iter().all(|it| it.open_s >= 2 && it.backlog_bytes == 0)

@@ -1,6 +1,5 @@
 //! One device under the heaviest work that it gets: a large camp's hub, taking in days of the valley's news.
 
-use std::collections::BTreeMap;
 use std::fmt;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -14,7 +13,7 @@ use super::backlog::Backlog;
 use super::latency::{self, Latencies, without_key};
 use super::network::Network;
 use super::plain::{Plain, failed, is_finished, until};
-use crate::outcome::uses;
+use super::uses::Uses;
 use crate::{LabError, Processes, Progress};
 
 /// To get what is left of the backlog out of the way.
@@ -68,9 +67,6 @@ struct Camp<'a> {
     hub_folder: Folder,
 }
 
-/// Bytes, by what they were for.
-type Uses = BTreeMap<&'static str, u64>;
-
 impl Trial<'_> {
     pub fn run(&self, host: &Processes, progress: &Progress, say: impl Fn(&str)) -> Result<TrialReport, LabError> {
         let scratch = tempfile::tempdir_in(host.scratch()).map_err(failed)?;
@@ -110,7 +106,7 @@ impl Trial<'_> {
         // Receipts for the backlog are still being made, and each is news.
         report.nothing_new = until("a contact brings nothing new", progress, || {
             let crossed = brief_contact(&air, &mut camp, &mut truck, progress)?;
-            Ok(["summaries", "bodies", "receipts"].iter().all(|news| crossed[news] == 0).then_some(crossed))
+            Ok(Some(crossed).filter(|crossed| !crossed.has_news()))
         })?;
         report.nothing_new_aired_bytes = air.bytes_by_second().iter().sum();
 
@@ -172,13 +168,8 @@ impl Trial<'_> {
 
 /// What contacts have brought to either side.
 fn traffic<'a>(camp: &mut Camp<'a>, truck: &mut Plain<'a>) -> Result<Uses, LabError> {
-    let mut total = Uses::new();
-    for device in camp.devices.iter_mut().chain([truck]) {
-        for (purpose, bytes) in uses(&device.status()?.contact_traffic) {
-            *total.entry(purpose).or_default() += bytes;
-        }
-    }
-    Ok(total)
+    let statuses: Vec<Status> = camp.devices.iter_mut().chain([truck]).map(Plain::status).collect::<Result<_, _>>()?;
+    Ok(Uses::of(&statuses))
 }
 
 fn brief_contact<'a>(
@@ -191,12 +182,7 @@ fn brief_contact<'a>(
     air.open_for(BRIEF);
     until("the truck has linked", progress, || Ok((!truck.status()?.neighbours.is_empty()).then_some(())))?;
     wait_until_parted(camp, truck, progress)?;
-    Ok(traffic(camp, truck)?.into_iter().map(|(purpose, bytes)| (purpose, bytes - before[purpose])).collect())
-}
-
-fn itemised(uses: &Uses) -> String {
-    let items = uses.iter().filter(|(_, bytes)| **bytes > 0).map(|(purpose, bytes)| format!("{purpose} {bytes}"));
-    format!("{} bytes ({})", uses.values().sum::<u64>(), items.collect::<Vec<_>>().join(", "))
+    Ok(traffic(camp, truck)?.since(&before))
 }
 
 fn wait_until_parted(camp: &mut Camp, truck: &mut Plain, progress: &Progress) -> Result<(), LabError> {
@@ -230,8 +216,8 @@ impl fmt::Display for TrialReport {
             f,
             "  idle: hub {hub:.3}% of a core, busiest member {member:.3}%, {bytes:.0} bytes a second in the camp"
         )?;
-        writeln!(f, "  the first meeting: {}", itemised(&self.first_meeting))?;
-        let (link, air, seconds) = (itemised(&self.nothing_new), self.nothing_new_aired_bytes, BRIEF.as_secs());
+        writeln!(f, "  the first meeting: {}", self.first_meeting)?;
+        let (link, air, seconds) = (&self.nothing_new, self.nothing_new_aired_bytes, BRIEF.as_secs());
         write!(f, "  a contact with nothing new: {link}; {air} on the air in {seconds} s, with beacons")
     }
 }

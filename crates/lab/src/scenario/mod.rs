@@ -1,5 +1,6 @@
 //! Who exists, who can hear whom when, and what people do. `docs/lab.md` describes the files.
 
+mod busiest;
 mod events;
 mod files;
 mod generate;

@@ -37,18 +37,7 @@ fn labels(pairs: &[(&str, &str)]) -> String {
 }
 
 fn purposes(link: &str, traffic: Traffic) -> [(String, u64); 9] {
-    [
-        ("handshakes", traffic.handshakes),
-        ("bookkeeping", traffic.bookkeeping),
-        ("scores", traffic.scores),
-        ("receipts", traffic.receipts),
-        ("summaries", traffic.summaries),
-        ("bodies", traffic.bodies),
-        ("lookups", traffic.lookups),
-        ("duplicates", traffic.duplicates),
-        ("cut", traffic.cut),
-    ]
-    .map(|(purpose, bytes)| (labels(&[("link", link), ("purpose", purpose)]), bytes))
+    traffic.by_purpose().map(|(purpose, bytes)| (labels(&[("link", link), ("purpose", purpose)]), bytes))
 }
 
 fn render(status: &Status) -> String {

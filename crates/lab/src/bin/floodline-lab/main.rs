@@ -16,13 +16,14 @@ use clap::{Args, Parser, Subcommand, ValueEnum};
 use floodline_check::History;
 use floodline_lab::demo::{self, Demo};
 use floodline_lab::outcome::{Outcome, Part, Spread};
-use floodline_lab::scenario::Recipe;
+use floodline_lab::scenario::{FaultKind, Recipe};
 use floodline_lab::{
-    Host, LabError, Processes, Progress, Report, Scenario, Settings, Share, Simulator, Time, Valley, Witness,
+    Host, LabError, Processes, Progress, Recall, Report, Scenario, Settings, Share, Simulator, Time, Valley, Witness,
     find_program,
 };
 use floodline_replica::Policy;
 use indicatif::{ProgressBar, ProgressStyle};
+use serde::de::DeserializeOwned;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -108,6 +109,29 @@ enum Command {
     Device(passing::Device),
     /// Simulate months of daily restarts and busy records, and see whether what devices keep levels off.
     Age(ageing::Arguments),
+    /// Ask camps that have no laptop for names of every age, and send out a search for those that they lack.
+    Recall {
+        /// A scenario's folder. The camps are asked when its writes end.
+        scenario: PathBuf,
+        /// How many names to ask each camp for, from each day.
+        #[arg(long, default_value_t = 30)]
+        samples: usize,
+        /// All cores, unless given.
+        #[arg(long)]
+        threads: Option<usize>,
+    },
+    /// Copy a scenario, and add a failure of the busiest camp's laptop in its busiest hour.
+    Strike {
+        scenario: PathBuf,
+        /// The folder to write.
+        out: PathBuf,
+        /// As in faults.csv: lose, wipe, power...
+        #[arg(long, default_value = "lose", value_parser = parse_word::<FaultKind>)]
+        fault: FaultKind,
+        /// How long the laptop is away, unless it is lost.
+        #[arg(long, default_value_t = 6)]
+        hours: u16,
+    },
     /// Write a small scenario.
     Make {
         preset: Preset,
@@ -136,7 +160,7 @@ struct Play {
     #[arg(long, default_value_t = 1)]
     seed: u64,
     /// How bodies choose their carriers: score, flood, random or spray.
-    #[arg(long, default_value = "score", value_parser = parse_policy)]
+    #[arg(long, default_value = "score", value_parser = parse_word::<Policy>)]
     policy: Policy,
     /// The round trip on every link.
     #[arg(long, default_value_t = 0)]
@@ -175,7 +199,7 @@ impl Site {
     }
 }
 
-fn parse_policy(name: &str) -> Result<Policy, serde_json::Error> {
+fn parse_word<T: DeserializeOwned>(name: &str) -> Result<T, serde_json::Error> {
     serde_json::from_value(name.into())
 }
 
@@ -206,6 +230,8 @@ fn main() -> ExitCode {
             return judged(site.processes().and_then(|host| checking::story(&file, &host)));
         }
         Command::Story { file, .. } => return judged(checking::story(&file, &Simulator::default())),
+        Command::Recall { scenario, samples, threads } => recall(&scenario, samples, threads),
+        Command::Strike { scenario, out, fault, hours } => strike(&scenario, &out, fault, Time::hours(hours.into())),
         Command::Make { preset: Preset::Brook, out, seed } => {
             Recipe { seed, ..Recipe::default() }.scenario("brook").write(&out)
         }
@@ -239,6 +265,7 @@ fn play(arguments: Play, host: &dyn Host) -> Result<(), LabError> {
         policy: arguments.policy,
         latency: Time(i64::from(arguments.round_trip_ms) * 500),
         samples: arguments.samples,
+        meters_short_passes: true,
         share: share.clone(),
         ..Settings::default()
     };
@@ -264,6 +291,25 @@ fn write(outcome: &Outcome, history: &History, out: &Path) -> Result<(), LabErro
     history.save(&out.join(History::FILE)).map_err(|error| LabError::Setup(error.to_string()))?;
     println!("{summary}");
     Ok(())
+}
+
+fn recall(scenario: &Path, samples: usize, threads: Option<usize>) -> Result<(), LabError> {
+    let (scenario, mut settings) = (Scenario::read(scenario)?, Settings::default());
+    settings.threads = threads.unwrap_or(settings.threads).max(1);
+    let progress = settings.progress.clone();
+    stop_on_ctrl_c(progress.clone())?;
+    println!(
+        "{}",
+        showing_progress(&progress, scenario.heading.end, || Recall::measure(&scenario, samples, settings))?
+    );
+    Ok(())
+}
+
+fn strike(scenario: &Path, out: &Path, kind: FaultKind, span: Time) -> Result<(), LabError> {
+    let mut scenario = Scenario::read(scenario)?;
+    let (fault, writes) = scenario.strike_busiest_laptop(kind, span)?;
+    println!("{} fails at hour {:.1}, in which its camp makes {writes} writes", fault.device, fault.t.as_hours());
+    scenario.write(out)
 }
 
 fn demonstrate(site: Site, options: demo::Options, open_browser: bool) -> Result<(), LabError> {
