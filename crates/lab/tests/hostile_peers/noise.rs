@@ -1,18 +1,30 @@
 //! One end of a link, written from the wire's description: for reading and rewriting what a device says.
 
-use floodline_fleet::{Certificate, Enrolment};
+use std::sync::Arc;
+
+use floodline_api::DeviceId;
+use floodline_fleet::{Certificate, Enrolment, Fleet};
+use serde::{Deserialize, Serialize};
 use snow::{HandshakeState, TransportState};
 
-const VERSION: u8 = 1;
+pub const VERSION: u8 = 2;
 const PATTERN: &str = "Noise_XXpsk0_25519_ChaChaPoly_BLAKE2s";
 const FRAME_BYTES: usize = 8192;
 /// More than either side's half of a handshake.
 pub const HANDSHAKE_BYTES: u64 = 320;
 
+#[derive(Serialize, Deserialize)]
+enum Credential {
+    Founder(DeviceId),
+    Certificate(Box<Certificate>),
+}
+
 pub struct End {
+    fleet: Arc<Fleet>,
     shaking: Option<HandshakeState>,
     open: Option<TransportState>,
-    certificate: Vec<u8>,
+    /// Its fingerprints match nothing.
+    introduction: Vec<u8>,
     pub peer: Option<Certificate>,
     arrived: Vec<u8>,
     /// How much of `arrived` has been read. The version byte is skipped.
@@ -21,14 +33,20 @@ pub struct End {
 }
 
 impl End {
-    pub fn new(enrolment: &Enrolment, dialled: bool) -> Self {
+    /// `as_founder` gives only the device's number, and not its certificate.
+    pub fn new(enrolment: &Enrolment, dialled: bool, as_founder: bool) -> Self {
+        let credential = match as_founder {
+            true => Credential::Founder(enrolment.certificate.claims.device),
+            false => Credential::Certificate(Box::new(enrolment.certificate.clone())),
+        };
         let (secret, fleet) = (enrolment.secret.link_secret(), &enrolment.fleet);
         let builder = snow::Builder::new(PATTERN.parse().unwrap());
         let builder = builder.local_private_key(&secret).prologue(&fleet.root.0).psk(0, &fleet.password);
         let mut end = Self {
             shaking: Some(if dialled { builder.build_initiator() } else { builder.build_responder() }.unwrap()),
             open: None,
-            certificate: postcard::to_stdvec(&enrolment.certificate).unwrap(),
+            fleet: fleet.clone(),
+            introduction: postcard::to_stdvec(&(credential, [0_u8; 24])).unwrap(),
             peer: None,
             arrived: Vec::new(),
             read: 1,
@@ -73,9 +91,16 @@ impl End {
                 continue;
             };
             let length = handshake.read_message(frame, &mut plain).unwrap();
-            self.peer = postcard::from_bytes(&plain[..length]).ok();
+            self.peer = postcard::from_bytes(&plain[..length]).ok().and_then(|credential| match credential {
+                // Only if it is that founder's key, since another impostor may be at the far end.
+                Credential::Founder(device) => {
+                    let founder = self.fleet.members.get(&device).cloned();
+                    founder.filter(|it| handshake.get_remote_static() == Some(&it.claims.link_key))
+                }
+                Credential::Certificate(certificate) => Some(*certificate),
+            });
             if !handshake.is_handshake_finished() {
-                self.frame(&self.certificate.clone());
+                self.frame(&self.introduction.clone());
             }
             if let Some(finished) = self.shaking.take_if(|handshake| handshake.is_handshake_finished()) {
                 self.open = Some(finished.into_transport_mode().unwrap());

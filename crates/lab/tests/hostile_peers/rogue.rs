@@ -13,7 +13,7 @@ use floodline_replica::{Heard, LinkId, Now};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::noise::End;
+use crate::noise::{End, VERSION};
 
 /// The links that a trick dials itself are numbered from here.
 const FIRST_OWN_LINK: u64 = 1 << 40;
@@ -32,7 +32,7 @@ pub enum Trick {
     Echo,
     /// Dials again, and sends the bytes of an earlier link.
     Replay,
-    /// Shakes hands with a certificate from another fleet.
+    /// Shakes hands with a certificate from another fleet, or with its key and the number of one of the founders.
     Impostor,
 }
 
@@ -118,7 +118,8 @@ struct Link {
 
 impl Rogue {
     fn open(&mut self, link: LinkId, dialled: bool) {
-        let outer = matches!(self.trick, Trick::Forge | Trick::Impostor).then(|| End::new(&self.enrolment, dialled));
+        let end = || End::new(&self.enrolment, dialled, link.0.is_multiple_of(2));
+        let outer = matches!(self.trick, Trick::Forge | Trick::Impostor).then(end);
         let most = 64 << self.rng.gen_range(0..8);
         self.links.insert(link, Link { dialled, outer, stalls_after: self.rng.gen_range(0..most), ..Link::default() });
         self.haul.tries.fetch_add(u64::from(self.trick == Trick::Impostor), Relaxed);
@@ -126,7 +127,7 @@ impl Rogue {
 
     fn hear(&mut self, heard: &[Heard]) {
         let (count, bytes) = match self.trick {
-            Trick::Swarm => (300, vec![1, 0x1f, 0xff, 0]),
+            Trick::Swarm => (300, vec![VERSION, 0x1f, 0xff, 0]),
             Trick::Replay if !self.recorded.is_empty() => (1, self.recorded.clone()),
             _ => (0, Vec::new()),
         };
@@ -220,7 +221,7 @@ impl Rogue {
         let mut link = self.links.remove(&id)?;
         if let Some(outer) = &mut link.outer {
             if let Some(peer) = outer.peer.as_ref().filter(|_| outer.is_open() && link.inner.is_none()) {
-                link.inner = Some(End::new(&self.members[peer.claims.device.0 as usize - 1], !link.dialled));
+                link.inner = Some(End::new(&self.members[peer.claims.device.0 as usize - 1], !link.dialled, true));
             }
             if let Some(inner) = &mut link.inner {
                 link.plain.extend(inner.receive(&take(&mut link.early)));
