@@ -59,6 +59,10 @@ impl Replica {
             {
                 let new = Neighbour { beacon, since: self.now, failures: 0, next_try: self.now };
                 let known = before.remove(&address).filter(|known| known.beacon.device == beacon.device);
+                if known.is_none() && beacon.role.is_vehicle() && self.duty == Duty::Hub {
+                    // It is about to dial, and sealing can be done while it does.
+                    self.timers.set(Timer::Seal, self.now);
+                }
                 self.hearing.neighbours.insert(address, Neighbour { beacon, ..known.unwrap_or(new) });
             }
         }

@@ -1,13 +1,13 @@
 //! An encrypted, mutually authenticated stream of messages over a stream of bytes.
 //!
 //! After a version byte, both sides send frames of a two-byte length and a Noise message. The
-//! handshake is XX, so that each proves its certificate's key; the fleet's password comes first, so
-//! that a stranger learns nothing and costs nothing.
+//! handshake is XX, so that each proves its key, and each sends an introduction with its proof. The fleet's password
+//! comes first, so that a stranger learns nothing and costs nothing.
 
 use std::collections::VecDeque;
 use std::sync::Mutex;
 
-use floodline_fleet::{Certificate, Enrolment};
+use floodline_fleet::Enrolment;
 use rand_chacha::ChaCha20Rng;
 use rand_chacha::rand_core::{CryptoRng, Error, RngCore, SeedableRng};
 use snow::params::{CipherChoice, DHChoice, HashChoice};
@@ -15,6 +15,7 @@ use snow::resolvers::{CryptoResolver, DefaultResolver};
 use snow::types::{Cipher, Dh, Hash, Random};
 use snow::{HandshakeState, TransportState};
 
+use super::message::Introduction;
 use crate::roll::Fault;
 use crate::rows::{decode, encode};
 
@@ -31,15 +32,15 @@ enum State {
 }
 
 pub(crate) enum Event {
-    /// The peer holds this certificate's key. Whether the certificate is good is for the caller to say.
-    Introduced(Box<Certificate>),
+    /// The peer holds this key. Whether that makes it who it says is for the caller to decide.
+    Introduced(Introduction, Vec<u8>),
     /// A message, and the bytes that it took on the link.
     Message(Vec<u8>, usize),
 }
 
 pub(crate) struct Channel {
     state: State,
-    certificate: Vec<u8>,
+    introduction: Vec<u8>,
     version_seen: bool,
     /// Received bytes short of a frame, and decrypted bytes short of a message.
     frames_in: Vec<u8>,
@@ -52,7 +53,7 @@ pub(crate) struct Channel {
 }
 
 impl Channel {
-    pub fn new(enrolment: &Enrolment, dialled: bool, seed: [u8; 32]) -> Self {
+    pub fn new(enrolment: &Enrolment, introduction: &Introduction, dialled: bool, seed: [u8; 32]) -> Self {
         let (secret, fleet) = (enrolment.secret.link_secret(), &enrolment.fleet);
         let resolver = Box::new(Seeded(Mutex::new(Some(ChaCha20Rng::from_seed(seed)))));
         let builder = snow::Builder::with_resolver(PATTERN.parse().expect("the pattern is valid"), resolver)
@@ -62,7 +63,7 @@ impl Channel {
         let handshake = if dialled { builder.build_initiator() } else { builder.build_responder() };
         let mut channel = Self {
             state: State::Shaking(Box::new(handshake.expect("the pattern has all its keys"))),
-            certificate: encode(&enrolment.certificate),
+            introduction: encode(introduction),
             version_seen: false,
             frames_in: Vec::new(),
             plain_in: Vec::new(),
@@ -128,14 +129,11 @@ impl Channel {
             State::Shaking(handshake) => {
                 let length = handshake.read_message(frame, &mut plain).map_err(|_| Fault::Stranger)?;
                 if let Some(key) = handshake.get_remote_static() {
-                    let certificate: Certificate = decode(&plain[..length]).ok_or(Fault::Garbled)?;
-                    if certificate.claims.link_key != key {
-                        return Err(Fault::Stranger);
-                    }
-                    events.push(Event::Introduced(Box::new(certificate)));
+                    events.push(Event::Introduced(decode(&plain[..length]).ok_or(Fault::Garbled)?, key.to_vec()));
                 }
                 if !handshake.is_handshake_finished() {
-                    self.shake(&self.certificate.clone());
+                    let introduction = std::mem::take(&mut self.introduction);
+                    self.shake(&introduction);
                 }
                 self.state = match std::mem::replace(&mut self.state, State::Broken) {
                     State::Shaking(handshake) if handshake.is_handshake_finished() => {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use floodline_api::{List, Search};
+use floodline_fleet::Certificate;
 use floodline_record::{Body, DeviceId, Record, RecordId, Timestamp, Update, UpdateId};
 use serde::{Deserialize, Serialize};
 
@@ -41,13 +42,32 @@ pub(crate) enum Bond {
     Aside,
 }
 
+/// It goes in the handshake. The end that was dialled sends it before it knows who is asking, so it tells nothing of records.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Hello {
-    pub bond: Bond,
-    /// Fingerprints, so that a contact with nothing new costs next to nothing.
+pub(crate) struct Introduction {
+    pub credential: Credential,
+    pub fingerprints: Fingerprints,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Credential {
+    /// Every member has had its certificate from the start.
+    Founder(DeviceId),
+    Certificate(Box<Certificate>),
+}
+
+/// So that a contact with nothing new costs next to nothing.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Fingerprints {
     pub vector: [u8; 8],
     pub roll: [u8; 8],
     pub board: [u8; 8],
+}
+
+/// The first message each way. The end that was dialled says it only if it accepts the bond.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Hello {
+    pub bond: Bond,
     pub reach: Reach,
     /// It has a log, or others' writes.
     pub laden: bool,

@@ -1,22 +1,23 @@
-//! Links: opening them, greeting the peer, passing messages to whatever they are for, and closing them.
+//! Links: opening them, passing messages to whatever they are for, and closing them.
 
 mod channel;
+mod greeting;
 pub(crate) mod message;
 
 use floodline_api::{Contact, Traffic};
-use floodline_fleet::{Certificate, Role};
+use floodline_fleet::Role;
 use floodline_record::DeviceId;
 use rand_chacha::rand_core::RngCore;
 
 use self::channel::{Channel, Event};
 pub(crate) use self::channel::{FRAME_BYTES, WIRE_VERSION};
+pub(crate) use self::greeting::Shared;
 use self::message::{Bond, Hello, Message, Trade};
 use crate::board::Versions;
 use crate::roll::Fault;
-use crate::rows::{decode, encode, fingerprint};
+use crate::rows::{decode, encode};
 use crate::score::Reach;
 use crate::timers::Timer;
-use crate::vector::Vector;
 use crate::{Action, Address, LinkId, Millis, Replica};
 
 /// A device is its own hub when it has no other. Messages on this link never leave it.
@@ -25,7 +26,6 @@ pub(crate) const LOCAL: LinkId = LinkId(0);
 const MAX_LINKS: usize = 1024;
 /// Links that have not yet proved who they are. The oldest makes way for a newer one.
 const MAX_UNPROVEN: usize = 300;
-const MAX_LINKS_PER_PEER: usize = 3;
 const GREETING_TIME: Millis = Millis::seconds(20);
 /// The most that may be queued for a peer that is not reading, and the longest message from one's own hub.
 const MAX_QUEUED_BYTES: usize = 8 << 20;
@@ -37,9 +37,10 @@ pub(crate) struct Link {
     pub address: Option<Address>,
     bond: Option<Bond>,
     certified: Option<(DeviceId, Role)>,
-    /// What this device's hello gave the fingerprints of.
-    told: Option<(Vector, Versions, Versions)>,
-    /// Once both have said hello.
+    /// What this device's introduction gave the fingerprints of, and later, what the peer's matched.
+    shared: Shared,
+    greeted: bool,
+    /// Once both ends have proved who they are, and this one has said hello.
     pub peer: Option<Peer>,
     pub opened: Millis,
     pub last_heard: Millis,
@@ -63,24 +64,19 @@ pub(crate) struct Peer {
     pub roll_versions: Option<Versions>,
 }
 
-/// What turned out to be the same on both sides, and so need not be sent.
-#[derive(Default)]
-pub(crate) struct Shared {
-    pub vector: Option<Vector>,
-    pub board: Option<Versions>,
-}
-
 impl Replica {
     pub(crate) fn open_link(&mut self, dial: Option<(Address, Bond)>) -> LinkId {
         self.last_link.0 += 1;
         let (id, mut seed) = (self.last_link, [0; 32]);
         self.rng.fill_bytes(&mut seed);
+        let (introduction, shared) = self.introduction();
         let link = Link {
-            channel: Channel::new(&self.enrolment, dial.is_some(), seed),
+            channel: Channel::new(&self.enrolment, &introduction, dial.is_some(), seed),
             address: dial.map(|(address, _)| address),
             bond: dial.map(|(_, bond)| bond),
             certified: None,
-            told: None,
+            shared,
+            greeted: false,
             peer: None,
             opened: self.now,
             last_heard: self.now,
@@ -146,7 +142,7 @@ impl Replica {
         for event in events {
             match event {
                 _ if !self.links.contains_key(&id) => break,
-                Event::Introduced(certificate) => self.introduce(id, &certificate)?,
+                Event::Introduced(introduction, key) => self.introduce(id, introduction, &key)?,
                 Event::Message(bytes, charge) => {
                     let message = decode(&bytes).ok_or(Fault::Garbled)?;
                     self.charge(id, &message, charge as u64);
@@ -157,86 +153,10 @@ impl Replica {
         Ok(())
     }
 
-    fn introduce(&mut self, id: LinkId, certificate: &Certificate) -> Result<(), Fault> {
-        let (device, role) = (certificate.claims.device, certificate.claims.role);
-        if !self.roll.admit(certificate) || device == self.me.device {
-            return Err(Fault::Stranger);
-        }
-        if self.roll.is_revoked(device) {
-            return Err(Fault::Revoked);
-        }
-        let same = self.links.iter().filter(|(_, link)| link.certified == Some((device, role)));
-        if let Some((&oldest, _)) = same.rev().nth(MAX_LINKS_PER_PEER - 1) {
-            self.drop_link(oldest, Fault::Overloaded);
-        }
-        let Some(link) = self.links.get_mut(&id) else { return Ok(()) };
-        link.certified = Some((device, role));
-        if let Some(bond) = link.bond {
-            if bond == Bond::Camp {
-                link.expect_long_messages();
-            }
-            self.say_hello(id, bond);
-        }
-        Ok(())
-    }
-
-    fn say_hello(&mut self, id: LinkId, bond: Bond) {
-        if bond != Bond::Camp {
-            self.prepare_for_contact(bond);
-        }
-        let dialled = self.links.get(&id).is_some_and(|link| link.address.is_some());
-        let (roll, versions) = (self.board.versions(true), self.board.versions(false));
-        let hello = Hello {
-            bond,
-            vector: fingerprint(self.log.vector()),
-            roll: fingerprint(&roll),
-            board: fingerprint(&versions),
-            reach: if bond == Bond::Camp && !dialled { Reach::default() } else { self.scores.reach(self.now) },
-            laden: !self.log.vector().is_empty() || !self.waiting.is_empty(),
-            room: self.room,
-        };
-        if let Some(link) = self.links.get_mut(&id) {
-            link.told = Some((self.log.vector().clone(), roll, versions));
-        }
-        self.send(id, Message::Hello(hello));
-    }
-
-    fn greet(&mut self, id: LinkId, hello: Hello) -> Result<(), Fault> {
-        let link = self.links.get(&id).filter(|link| link.peer.is_none()).ok_or(Fault::OutOfTurn)?;
-        let ((device, role), dialled) = (link.certified.ok_or(Fault::OutOfTurn)?, link.address.is_some());
-        if if dialled { link.bond != Some(hello.bond) } else { !self.welcomes(hello.bond, role) } {
-            return Err(Fault::OutOfTurn);
-        }
-        if !dialled {
-            self.say_hello(id, hello.bond);
-        }
-        let link = self.links.get_mut(&id).ok_or(Fault::OutOfTurn)?;
-        let (vector, roll, board) = link.told.take().ok_or(Fault::OutOfTurn)?;
-        let shared = Shared {
-            board: Some(board).filter(|board| fingerprint(board) == hello.board),
-            vector: Some(vector).filter(|v| fingerprint(v) == hello.vector),
-        };
-        link.peer = Some(Peer { device, role, bond: hello.bond, reach: hello.reach, roll_versions: None });
-        self.timers.cancel(Timer::Greeting(id));
-        if fingerprint(&roll) == hello.roll {
-            self.compare_rolls(id, roll);
-        } else {
-            self.send(id, Message::RollVersions(self.board.versions(true)));
-        }
-        self.note_encounter(id);
-        match hello.bond {
-            Bond::Camp if dialled => self.attach(Some(id)),
-            Bond::Camp => self.admit_guest(id, hello.laden, hello.room),
-            Bond::Aside if !role.is_vehicle() && !self.me.role.is_vehicle() => {}
-            Bond::Far | Bond::Aside => self.start_exchange(id, shared),
-        }
-        Ok(())
-    }
-
     pub(crate) fn dispatch(&mut self, id: LinkId, message: Message) -> Result<(), Fault> {
         match message {
             Message::Hello(hello) => self.greet(id, hello),
-            _ if id != LOCAL && self.peer(id).is_none() => Err(Fault::OutOfTurn),
+            _ if id != LOCAL && !self.links.get(&id).is_some_and(|link| link.greeted) => Err(Fault::OutOfTurn),
             Message::RollVersions(versions) => {
                 self.compare_rolls(id, versions);
                 Ok(())
@@ -246,21 +166,6 @@ impl Replica {
             Message::ToHub(message) => self.serve(id, message),
             Message::ToMember(message) if self.upstream == Some(id) => self.heed(message),
             Message::ToMember(_) => Err(Fault::OutOfTurn),
-        }
-    }
-
-    fn note_encounter(&mut self, id: LinkId) {
-        let Some(Link { peer: Some(peer), address, .. }) = self.links.get(&id) else { return };
-        let is_hub =
-            !peer.role.is_vehicle() && (peer.bond == Bond::Far || (peer.bond == Bond::Camp && address.is_some()));
-        if let Some(camp) = self.roll.camp_of(peer.device).filter(|_| is_hub) {
-            self.scores.meet(camp, self.now);
-        }
-        if peer.bond == Bond::Far {
-            self.scores.learn(&peer.reach, self.now);
-        }
-        if is_hub || peer.bond == Bond::Far {
-            self.save_scores();
         }
     }
 

@@ -1,0 +1,159 @@
+//! The first round trips of a link: who is there, what the link is for, and what need not be sent.
+//!
+//! | from | what |
+//! | --- | --- |
+//! | the dialler | The start of the handshake |
+//! | the other | Its proof and its introduction |
+//! | the dialler | Its proof and its introduction, its hello, and the opening of the exchange |
+//! | the other | Its hello, the opening of the exchange, and the first summaries |
+
+use super::message::{Bond, Credential, Fingerprints, Hello, Introduction, Message};
+use super::{Link, Peer};
+use crate::board::Versions;
+use crate::roll::Fault;
+use crate::rows::fingerprint;
+use crate::score::Reach;
+use crate::timers::Timer;
+use crate::vector::Vector;
+use crate::{LinkId, Replica};
+
+const MAX_LINKS_PER_PEER: usize = 3;
+
+/// What was the same on both sides when the link was opened, and so need not be sent.
+#[derive(Default)]
+pub(crate) struct Shared {
+    pub vector: Option<Vector>,
+    pub board: Option<Versions>,
+    roll: Option<Versions>,
+}
+
+impl Shared {
+    fn keep_matching(&mut self, theirs: Fingerprints) {
+        self.vector.take_if(|vector| fingerprint(vector) != theirs.vector);
+        self.board.take_if(|board| fingerprint(board) != theirs.board);
+        self.roll.take_if(|roll| fingerprint(roll) != theirs.roll);
+    }
+}
+
+impl Replica {
+    /// Also returns all that the peer may turn out to share.
+    pub(super) fn introduction(&self) -> (Introduction, Shared) {
+        let credential = match self.roll.is_founder(self.me.device) {
+            true => Credential::Founder(self.me.device),
+            false => Credential::Certificate(Box::new(self.enrolment.certificate.clone())),
+        };
+        let (vector, roll, board) = (self.log.vector().clone(), self.board.versions(true), self.board.versions(false));
+        let fingerprints =
+            Fingerprints { vector: fingerprint(&vector), roll: fingerprint(&roll), board: fingerprint(&board) };
+        let shared = Shared { vector: Some(vector), board: Some(board), roll: Some(roll) };
+        (Introduction { credential, fingerprints }, shared)
+    }
+
+    /// The peer has proved that it holds `key`.
+    pub(super) fn introduce(&mut self, id: LinkId, introduction: Introduction, key: &[u8]) -> Result<(), Fault> {
+        let device = match introduction.credential {
+            Credential::Founder(device) => device,
+            Credential::Certificate(certificate) if self.roll.admit(&certificate) => certificate.claims.device,
+            Credential::Certificate(_) => return Err(Fault::Stranger),
+        };
+        let claims = self.roll.get(device).filter(|claims| claims.link_key == key && device != self.me.device);
+        let role = claims.ok_or(Fault::Stranger)?.role;
+        if self.roll.is_revoked(device) {
+            return Err(Fault::Revoked);
+        }
+        let same = self.links.iter().filter(|(_, link)| link.certified == Some((device, role)));
+        if let Some((&oldest, _)) = same.rev().nth(MAX_LINKS_PER_PEER - 1) {
+            self.drop_link(oldest, Fault::Overloaded);
+        }
+        let Some(link) = self.links.get_mut(&id) else { return Ok(()) };
+        link.certified = Some((device, role));
+        link.shared.keep_matching(introduction.fingerprints);
+        match link.bond {
+            Some(Bond::Camp) => {
+                link.expect_long_messages();
+                self.say_hello(id, Bond::Camp);
+            }
+            // A pass is short, so the exchange is opened without waiting to hear that it is welcome.
+            Some(bond) => {
+                self.say_hello(id, bond);
+                let shared = self.bond_with(id, bond)?;
+                self.open_exchange(id, shared);
+            }
+            None => {}
+        }
+        Ok(())
+    }
+
+    fn say_hello(&mut self, id: LinkId, bond: Bond) {
+        if bond != Bond::Camp {
+            self.prepare_for_contact(bond);
+        }
+        let dialled = self.links.get(&id).is_some_and(|link| link.address.is_some());
+        let hello = Hello {
+            bond,
+            reach: if bond == Bond::Camp && !dialled { Reach::default() } else { self.scores.reach(self.now) },
+            laden: !self.log.vector().is_empty() || !self.waiting.is_empty(),
+            room: self.room,
+        };
+        self.send(id, Message::Hello(hello));
+    }
+
+    /// Makes a peer of the device at the other end, and compares rolls with it.
+    fn bond_with(&mut self, id: LinkId, bond: Bond) -> Result<Shared, Fault> {
+        let link = self.links.get_mut(&id).ok_or(Fault::OutOfTurn)?;
+        let ((device, role), mut shared) = (link.certified.ok_or(Fault::OutOfTurn)?, std::mem::take(&mut link.shared));
+        link.peer = Some(Peer { device, role, bond, reach: Reach::default(), roll_versions: None });
+        match shared.roll.take() {
+            Some(roll) => self.compare_rolls(id, roll),
+            None => self.send(id, Message::RollVersions(self.board.versions(true))),
+        }
+        Ok(shared)
+    }
+
+    /// An aside has an exchange only if one of the two is a vehicle.
+    fn open_exchange(&mut self, id: LinkId, shared: Shared) {
+        let is_due = |peer: &Peer| peer.bond == Bond::Far || peer.role.is_vehicle() || self.me.role.is_vehicle();
+        if self.peer(id).is_some_and(is_due) {
+            self.start_exchange(id, shared);
+        }
+    }
+
+    pub(super) fn greet(&mut self, id: LinkId, Hello { bond, reach, laden, room }: Hello) -> Result<(), Fault> {
+        let link = self.links.get(&id).filter(|link| !link.greeted).ok_or(Fault::OutOfTurn)?;
+        let ((_, role), dialled) = (link.certified.ok_or(Fault::OutOfTurn)?, link.address.is_some());
+        if if dialled { link.bond != Some(bond) } else { !self.welcomes(bond, role) } {
+            return Err(Fault::OutOfTurn);
+        }
+        if !dialled {
+            self.say_hello(id, bond);
+        }
+        let shared = if self.peer(id).is_none() { self.bond_with(id, bond)? } else { Shared::default() };
+        if let Some(Link { peer: Some(peer), greeted, .. }) = self.links.get_mut(&id) {
+            (peer.reach, *greeted) = (reach, true);
+        }
+        self.timers.cancel(Timer::Greeting(id));
+        self.note_encounter(id);
+        match (bond, dialled) {
+            (Bond::Camp, true) => self.attach(Some(id)),
+            (Bond::Camp, false) => self.admit_guest(id, laden, room),
+            (_, true) => {}
+            (_, false) => self.open_exchange(id, shared),
+        }
+        Ok(())
+    }
+
+    pub(super) fn note_encounter(&mut self, id: LinkId) {
+        let Some(Link { peer: Some(peer), address, .. }) = self.links.get(&id) else { return };
+        let is_hub =
+            !peer.role.is_vehicle() && (peer.bond == Bond::Far || (peer.bond == Bond::Camp && address.is_some()));
+        if let Some(camp) = self.roll.camp_of(peer.device).filter(|_| is_hub) {
+            self.scores.meet(camp, self.now);
+        }
+        if peer.bond == Bond::Far {
+            self.scores.learn(&peer.reach, self.now);
+        }
+        if is_hub || peer.bond == Bond::Far {
+            self.save_scores();
+        }
+    }
+}
