@@ -20,6 +20,8 @@ use crate::scenario::{DeviceSpec, Recipe};
 use crate::{LabError, Processes, Settings};
 
 const NOTE_LETTERS: usize = 3000;
+/// Long enough for the truck to have missed the far laptop's beacon, as it would on any road.
+const DRIVE: Duration = Duration::from_secs(5);
 
 pub struct Pass {
     pub radio: Radio,
@@ -117,6 +119,7 @@ impl Pass {
             let alone = truck.status()?.neighbours.is_empty() && laptop.status()?.neighbours.len() == everyone;
             Ok(alone.then_some(()))
         })?;
+        sleep(DRIVE);
         say("both sides are loaded, and the truck comes in range");
 
         let mut received = || -> Result<(Uses, usize), LabError> {

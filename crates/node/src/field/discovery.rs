@@ -11,7 +11,7 @@ use std::time::Duration;
 use floodline_replica::Address;
 use tokio::net::{UdpSocket, lookup_host};
 use tokio::sync::{broadcast, watch};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::announcement::{Announcement, Foreign, Seal};
 use super::broadcast::{everyone, receive, send};
@@ -21,12 +21,16 @@ use crate::{Config, Handle};
 
 /// Often enough that a vehicle is heard within a second even if an announcement is lost.
 const ANNOUNCE_EVERY: Duration = Duration::from_millis(400);
+/// A vehicle that hears nobody is in nobody's way, and its next pass may be only seconds long.
+const SEEK_EVERY: Duration = Duration::from_millis(100);
 /// Radios lose broadcasts in runs, and a hub that seems to vanish costs its camp an election.
 const SILENCE: Duration = Duration::from_secs(4);
 /// Fixed peers may be at the end of a link that is paid for by the byte.
 const ASK_EVERY: Duration = Duration::from_secs(1);
 const LOOK_UP_EVERY: Duration = Duration::from_secs(30);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(300);
+
+type InEarshot = BTreeMap<Address, InRange>;
 
 /// This device's side of every announcement.
 #[derive(Clone)]
@@ -43,7 +47,7 @@ impl Voice {
         send(&self.socket, &self.seal.close(&Announcement { sender: self.name, wants_answer, beacon }), to);
     }
 
-    async fn broadcast(mut self, config: Config) {
+    async fn broadcast(mut self, config: Config, mut in_range: watch::Receiver<InEarshot>, is_vehicle: bool) {
         while self.beacon.wait_for(Option::is_some).await.is_ok() {
             loop {
                 let withdrawn = self.beacon.borrow_and_update().is_none();
@@ -51,8 +55,12 @@ impl Voice {
                 if withdrawn {
                     break;
                 }
-                if let Ok(Err(_)) = timeout(ANNOUNCE_EVERY, self.beacon.changed()).await {
-                    return;
+                let is_alone = in_range.borrow_and_update().is_empty();
+                tokio::select! {
+                    () = sleep(if is_alone && is_vehicle { SEEK_EVERY } else { ANNOUNCE_EVERY }) => {}
+                    changed = self.beacon.changed() => if changed.is_err() { return },
+                    // The first newcomer is answered in this way too, since a broadcast need not wait for ARP.
+                    Ok(()) = in_range.changed(), if is_alone => {}
                 }
             }
         }
@@ -74,7 +82,7 @@ pub struct Discovery {
     voice: Voice,
     shared: Option<UdpSocket>,
     earshot: Earshot,
-    in_range: watch::Sender<BTreeMap<Address, InRange>>,
+    in_range: watch::Sender<InEarshot>,
     silenced: broadcast::Sender<IpAddr>,
     handle: Handle,
     next_complaint: Instant,
@@ -92,17 +100,18 @@ impl Discovery {
     ) -> Self {
         let name = Address(u64::from_le_bytes(crate::random()));
         let voice = Voice { socket: Arc::new(own), seal: Seal::of(handle.fleet()), name, beacon };
+        let (earshot, in_range) = (Earshot::default(), watch::Sender::default());
         if config.discovery {
-            tokio::spawn(voice.clone().broadcast(config.clone()));
+            let is_vehicle = handle.claims().role.is_vehicle();
+            tokio::spawn(voice.clone().broadcast(config.clone(), in_range.subscribe(), is_vehicle));
         }
         for peer in &config.peers {
             tokio::spawn(voice.clone().ask(peer.clone()));
         }
-        let (earshot, in_range) = Default::default();
         Self { voice, shared, earshot, in_range, silenced, handle, next_complaint: Instant::now() }
     }
 
-    pub fn in_range(&self) -> watch::Receiver<BTreeMap<Address, InRange>> {
+    pub fn in_range(&self) -> watch::Receiver<InEarshot> {
         self.in_range.subscribe()
     }
 

@@ -13,7 +13,7 @@ use tokio::sync::{Notify, broadcast, mpsc};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 
-use super::{Reporter, Serial, patience};
+use super::{Reporter, Serial, pace, patience};
 
 /// 65 ms of a 2 Mbps link.
 pub const CHUNK: usize = 16 * 1024;
@@ -90,6 +90,7 @@ async fn carry(
         ended = read(&stream, serial, reporter) => ended,
         ended = write(&stream, chunks, &written, serial, reporter) => ended,
         Err(error) = patience::watch(&stream, dialled, &written, silenced) => Err(error),
+        never = pace::keep_sending(&stream) => match never {},
     }
 }
 
@@ -111,13 +112,20 @@ async fn connect(routes: Vec<SocketAddr>) -> io::Result<TcpStream> {
 }
 
 async fn read(stream: &TcpStream, serial: Serial, reporter: &Reporter) -> io::Result<()> {
+    let mut reading = pace::Reading::begin();
     loop {
         // The buffer is made only when there are bytes for it, so that hundreds of idle links cost nothing.
         stream.readable().await?;
         let mut bytes = Vec::with_capacity(CHUNK);
         match stream.try_read_buf(&mut bytes) {
             Ok(0) => return Ok(()),
-            Ok(_) => reporter.report(super::Report::Link(serial, Report::Received(bytes))).await,
+            Ok(length) => {
+                reporter.report(super::Report::Link(serial, Report::Received(bytes))).await;
+                reading.count(length);
+                if length < CHUNK {
+                    reading.pause().await;
+                }
+            }
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
             Err(error) => return Err(error),
         }

@@ -6,6 +6,7 @@ mod discovery;
 mod door;
 mod earshot;
 mod link;
+mod pace;
 mod patience;
 mod ports;
 
