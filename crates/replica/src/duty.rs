@@ -226,7 +226,7 @@ impl Replica {
         }
         if matches!(self.duty, Duty::Member { link, .. } if link == id) {
             // A link that was opened only to hear a ruling on that hub has no more to do.
-            let idle = self.links.iter().filter(|(id, link)| link.peer.is_some() && !self.exchanges.contains_key(id));
+            let idle = self.links.iter().filter(|(id, link)| link.greeted && !self.exchanges.contains_key(id));
             idle.map(|(&id, _)| id).collect::<Vec<_>>().into_iter().for_each(|id| self.hang_up(id));
             self.search_for_hub();
         }

@@ -39,7 +39,8 @@ pub(crate) struct Link {
     certified: Option<(DeviceId, Role)>,
     /// What this device's introduction gave the fingerprints of, and later, what the peer's matched.
     shared: Shared,
-    greeted: bool,
+    /// The peer has said hello.
+    pub greeted: bool,
     /// Once both ends have proved who they are, and this one has said hello.
     pub peer: Option<Peer>,
     pub opened: Millis,
