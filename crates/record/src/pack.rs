@@ -34,7 +34,11 @@ const NAMED_WRITER: usize = 10;
 const NAMED_SEQ: usize = 11;
 const ABSORBED: usize = 12;
 const DIGEST: usize = 13;
-const FIRST_HOLE: usize = 14;
+const REPLACED: usize = 14;
+const FIRST_HOLE: usize = 15;
+
+/// What an edit replaces is mostly one of its record's last few updates, and is then named by how far back that is.
+const LOOK_BACK: usize = 127;
 
 const KINDS: [Kind; 4] = [Kind::Person, Kind::Sighting, Kind::Roster, Kind::Supply];
 /// A shape's first part is this for an edit, and otherwise `3 * kind + (0, or 1 + about.seen)`.
@@ -77,6 +81,7 @@ struct Packer<'a> {
     last_seq: BTreeMap<Writer, u32>,
     last_time: i64,
     records: BTreeMap<UpdateId, u64>,
+    updates_of: BTreeMap<UpdateId, Vec<UpdateId>>,
     shapes: BTreeMap<(u64, usize, Vec<String>), u64>,
     templates: BTreeMap<String, u64>,
     hole_columns: BTreeMap<String, Vec<usize>>,
@@ -113,7 +118,15 @@ impl<'a> Packer<'a> {
         {
             self.id(record);
         }
-        update.replaces.iter().for_each(|&id| self.id(id));
+        for &id in &update.replaces {
+            let earlier = self.updates_of.get(&update.record()).into_iter().flatten();
+            let back = earlier.rev().take(LOOK_BACK).position(|&earlier| earlier == id);
+            self.out.number(REPLACED, back.map_or(0, |back| back as u64 + 1));
+            if back.is_none() {
+                self.id(id);
+            }
+        }
+        self.updates_of.entry(update.record()).or_default().push(update.id);
         for ((template, fillings), change) in templates.iter().zip(fillings).zip(&update.changes) {
             self.fill(template, fillings);
             if change.absorbed != 0 {
@@ -202,6 +215,7 @@ struct Unpacker {
     last_seq: BTreeMap<Writer, u32>,
     last_time: i64,
     records: Vec<UpdateId>,
+    updates_of: BTreeMap<UpdateId, Vec<UpdateId>>,
     shapes: Vec<Shape>,
     templates: Vec<(String, Vec<usize>)>,
     labels: Labels,
@@ -217,6 +231,7 @@ pub fn unpack(packed: &[u8]) -> Result<Vec<Update>, Malformed> {
         last_seq: BTreeMap::new(),
         last_time: 0,
         records: Vec::new(),
+        updates_of: BTreeMap::new(),
         shapes: Vec::new(),
         templates: Vec::new(),
         labels: Labels::default(),
@@ -253,7 +268,9 @@ impl Unpacker {
                 about: if about == 0 { None } else { Some(About { record: self.record()?, seen: about == 2 }) },
             },
         };
-        let replaces = (0..replaces).map(|_| self.id()).collect::<Result<_, _>>()?;
+        let record = if let Target::Edit(record) = target { record } else { id };
+        let replaces = (0..replaces).map(|_| self.replaced(record)).collect::<Result<_, _>>()?;
+        self.updates_of.entry(record).or_default().push(id);
         let (mut changes, mut bytes) = (Vec::with_capacity(self.shapes[shape].templates.len()), 0);
         for index in 0..self.shapes[shape].templates.len() {
             changes.push(self.change(self.shapes[shape].templates[index], &mut bytes)?);
@@ -279,6 +296,14 @@ impl Unpacker {
         let writer = self.writer(NAMED_WRITER)?;
         let near = self.input.number(NAMED_SEQ)? as u32;
         Ok(UpdateId { writer, seq: self.last_seq.get(&writer).map_or(near, |last| last.wrapping_sub(near)) })
+    }
+
+    fn replaced(&mut self, record: UpdateId) -> Result<UpdateId, Malformed> {
+        let earlier = self.updates_of.get(&record).map_or(&[][..], Vec::as_slice);
+        match known(&mut self.input, REPLACED, earlier.len())? {
+            Some(back) => Ok(earlier[earlier.len() - 1 - back]),
+            None => self.id(),
+        }
     }
 
     fn record(&mut self) -> Result<UpdateId, Malformed> {
