@@ -41,6 +41,7 @@ stories! {
     cut_off_camp_fills
     damaged_disks
     handheld_revoked
+    only_current_bodies_spread
     only_relay_destroyed
     power_cuts
     relay_and_writer_destroyed

@@ -212,8 +212,7 @@ impl Replica {
         if !self.log.retains(lot.span) || self.hold.held().covers(lot) {
             return Ok(Outcome::Had);
         }
-        if !self.has_room_for(Offer { urgency: Urgency::Spare, load: Load::Parcel(lot), bytes: bytes.len() as u32 }, 0)
-        {
+        if !self.has_room_for(Offer::new(Urgency::Spare, Load::Parcel(lot), bytes.len() as u32), 0) {
             return Ok(Outcome::NoRoom);
         }
         let bodies = Hold::verify(&*self.disk, &mut self.log, &self.roll, lot, bytes)?;

@@ -2,24 +2,32 @@
 
 use std::collections::BTreeMap;
 
-use floodline_record::Update;
+use floodline_record::{DeviceId, Update};
 use serde::{Deserialize, Serialize};
 
 use crate::vector::{Span, Stream};
 
 /// The bodies of creates and of edits travel apart. A create's stays at a few shelters. Edits' bodies
-/// are few and spread to them all, so that whoever holds a record's create has the record whole.
+/// spread to them all, so that whoever holds a record's create has the record whole.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Lane {
     Creates,
     Edits,
+    /// Spare copies of the edits' bodies that were still current when a shelter looked. Custody never rests on them.
+    Remains,
 }
 
 impl Lane {
+    /// Each update is in one of these.
     pub const BOTH: [Lane; 2] = [Lane::Creates, Lane::Edits];
+    const ALL: [Lane; 3] = [Lane::Creates, Lane::Edits, Lane::Remains];
 
     pub fn of(update: &Update) -> Self {
         if update.is_create() { Self::Creates } else { Self::Edits }
+    }
+
+    pub fn carries(self, update: &Update) -> bool {
+        update.body.is_some() && update.is_create() == (self == Self::Creates)
     }
 }
 
@@ -28,6 +36,12 @@ impl Lane {
 pub(crate) struct Lot {
     pub lane: Lane,
     pub span: Span,
+}
+
+impl Lot {
+    pub fn remains(self) -> Self {
+        Self { lane: Lane::Remains, ..self }
+    }
 }
 
 /// Sorted ranges that neither overlap nor touch. They are encoded as gaps and lengths, which are small.
@@ -61,6 +75,10 @@ impl Ranges {
         self.0.get(self.0.partition_point(|&(_, last)| last < n)).copied()
     }
 
+    fn covers(&self, span: Span) -> bool {
+        self.reaching(span.first).is_some_and(|(first, last)| first <= span.first && span.last <= last)
+    }
+
     fn insert(&mut self, first: u32, last: u32) {
         let from = self.0.partition_point(|&(_, end)| end.saturating_add(1) < first);
         let to = self.0.partition_point(|&(start, _)| start <= last.saturating_add(1));
@@ -70,11 +88,15 @@ impl Ranges {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Holdings(BTreeMap<Stream, [Ranges; 2]>);
+pub(crate) struct Holdings(BTreeMap<Stream, [Ranges; 3]>);
 
 impl Holdings {
+    fn ranges(&self, lot: Lot) -> Option<&Ranges> {
+        Some(&self.0.get(&lot.span.stream)?[lot.lane as usize])
+    }
+
     fn reaching(&self, lot: Lot) -> Option<(u32, u32)> {
-        self.0.get(&lot.span.stream)?[lot.lane as usize].reaching(lot.span.first)
+        self.ranges(lot)?.reaching(lot.span.first)
     }
 
     pub fn insert(&mut self, lot: Lot) {
@@ -82,7 +104,7 @@ impl Holdings {
     }
 
     pub fn covers(&self, lot: Lot) -> bool {
-        self.reaching(lot).is_some_and(|(first, last)| first <= lot.span.first && lot.span.last <= last)
+        self.ranges(lot).is_some_and(|ranges| ranges.covers(lot.span))
     }
 
     /// The last place up to which it stays the same whether a place is held, from the start of `lot`.
@@ -92,7 +114,7 @@ impl Holdings {
 
     pub fn lots(&self) -> impl Iterator<Item = Lot> + '_ {
         self.0.iter().flat_map(|(&stream, lanes)| {
-            Lane::BOTH.into_iter().zip(lanes).flat_map(move |(lane, ranges)| {
+            Lane::ALL.into_iter().zip(lanes).flat_map(move |(lane, ranges)| {
                 ranges.0.iter().map(move |&(first, last)| Lot { lane, span: Span { stream, first, last } })
             })
         })
@@ -105,6 +127,28 @@ impl Holdings {
 
     pub fn streams(&self) -> impl Iterator<Item = Stream> + '_ {
         self.0.keys().copied()
+    }
+}
+
+/// Who holds what of one lane of one stream. It answers for many lots far sooner than everyone's holdings do.
+pub(crate) struct Census<'a> {
+    of: (Lane, Stream),
+    holders: Vec<(DeviceId, &'a Ranges)>,
+}
+
+impl<'a> Census<'a> {
+    pub fn around(lot: Lot, all: &'a BTreeMap<DeviceId, Holdings>) -> Self {
+        let ranges = |(&device, holdings): (_, &'a Holdings)| Some((device, holdings.ranges(lot)?));
+        let holders = all.iter().filter_map(ranges).filter(|(_, ranges)| !ranges.0.is_empty());
+        Self { of: (lot.lane, lot.span.stream), holders: holders.collect() }
+    }
+
+    pub fn is_around(&self, lot: Lot) -> bool {
+        self.of == (lot.lane, lot.span.stream)
+    }
+
+    pub fn holders(&self, lot: Lot) -> impl Iterator<Item = DeviceId> {
+        self.holders.iter().filter(move |(_, ranges)| ranges.covers(lot.span)).map(|&(device, _)| device)
     }
 }
 

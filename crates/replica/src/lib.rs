@@ -336,6 +336,7 @@ impl Replica {
                 self.index.fold_some(&mut *self.disk, &self.log, self.now);
                 self.fold_soon();
             }
+            Timer::Thin => self.thin_next(),
             Timer::Seal => self.seal_all(),
             Timer::PublishHoldings => self.publish_holdings(),
             Timer::PublishAsks => self.publish_asks(),
@@ -363,6 +364,7 @@ impl Replica {
         self.review_holes();
         self.publish_holdings();
         self.review_wishes();
+        self.review_remains();
         self.review_strays();
         self.offer_afresh();
         self.make_room();

@@ -109,6 +109,8 @@ pub enum Policy {
     Flood,
     Random,
     Spray,
+    /// Spraying, with the first carrier charged as the score would charge it.
+    Charge,
 }
 
 #[derive(Clone, Default)]

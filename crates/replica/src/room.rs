@@ -221,11 +221,11 @@ impl Replica {
     }
 
     /// A keeper holds on to its camp's bodies while it has room, so that the camp can read them. A vehicle
-    /// holds on to edits' bodies, which it spreads.
+    /// holds on to those that it spreads.
     fn evict_parcels(&mut self, low: bool) {
         let role = self.me.role;
         let unneeded = |lot: &Lot| {
-            let useful = if role.is_vehicle() { lot.lane == Lane::Edits } else { self.keeper };
+            let useful = if role.is_vehicle() { self.hold.parcels[lot].spreads(*lot) } else { self.keeper };
             (low || !useful) && {
                 let holders = Holders::new(&self.roll, self.board.holders(*lot));
                 holders.relieve(role) && (holders.is_spread() || (low && !role.is_vehicle()))

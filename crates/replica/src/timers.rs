@@ -31,6 +31,8 @@ pub(crate) enum Timer {
     Reclaim,
     /// Take a few more settled writes out of the outbox.
     ClearOutbox,
+    /// Make the remains of one more parcel.
+    Thin,
     Seal,
     PublishHoldings,
     PublishAsks,

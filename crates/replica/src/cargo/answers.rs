@@ -101,7 +101,7 @@ impl Replica {
         for (load, inquiry) in unreported {
             sizes.extend(self.report(load, &inquiry).map(|size| (load, size)));
         }
-        sizes.into_iter().map(|(load, bytes)| Offer { urgency: Urgency::Asked, load, bytes }).collect()
+        sizes.into_iter().map(|(load, bytes)| Offer::new(Urgency::Asked, load, bytes)).collect()
     }
 
     fn report(&mut self, load: Load, inquiry: &Inquiry) -> Option<u32> {

@@ -19,7 +19,7 @@ use crate::vector::{Place, Span, Stream};
 pub(crate) enum Provenance {
     /// It was written in this device's camp.
     Native,
-    /// It is the first copy to have left its camp, or it is not yet at any shelter.
+    /// This is the copy that is counted on to reach the three sites.
     Charge,
     /// Other copies are on their way too.
     Spare,
@@ -33,6 +33,8 @@ pub(crate) struct Manifest {
     /// The devices outside the camp that have confirmed a copy from this one.
     pub handed_to: Vec<DeviceId>,
     pub arrived: Millis,
+    /// Its age in hours then.
+    age: u8,
     /// When it came, or was last handed on.
     pub moved: Millis,
     /// The best score among the carriers that it was handed to.
@@ -42,6 +44,12 @@ pub(crate) struct Manifest {
     pub lasting_at: Option<u64>,
 }
 
+impl Manifest {
+    pub fn age(&self, now: Millis) -> u8 {
+        self.age.saturating_add(((now - self.arrived).0 / Millis::hours(1).0).try_into().unwrap_or(u8::MAX))
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Hold {
     pub parcels: BTreeMap<Lot, Manifest>,
@@ -49,6 +57,8 @@ pub(crate) struct Hold {
     held: Holdings,
     /// Streams of which more is held than when `take_grown` was last called.
     grown: BTreeSet<Stream>,
+    /// Heavy parcels of edits, whose remains are about to be made.
+    pub(super) rested: Vec<Lot>,
 }
 
 impl Hold {
@@ -99,14 +109,11 @@ impl Hold {
     ) -> Result<std::sync::Arc<Vec<(u32, UpdateId)>>, Fault> {
         roll.checks.once(&[b"parcel", &encode(&lot), bytes], || {
             let parcel = decode::<Parcel>(bytes).filter(|parcel| parcel.lot == lot).ok_or(Fault::Garbled)?;
-            let (mut places, mut announced) = (Vec::new(), Vec::new());
+            let mut announced = Vec::new();
             let known = log.visit(disk, lot.span, |n, update| {
-                if let Some(digest) = update.body.filter(|_| Lane::of(update) == lot.lane) {
-                    places.push((n, update.id));
-                    announced.push((update.id, digest));
-                }
+                announced.extend(update.body.filter(|_| lot.lane.carries(update)).map(|digest| (n, update.id, digest)));
             });
-            if known && parcel.has(&announced) { Ok(places) } else { Err(Fault::Forged) }
+            if known { parcel.verify(roll, announced) } else { Err(Fault::Forged) }
         })
     }
 
@@ -128,6 +135,7 @@ impl Hold {
             provenance,
             handed_to: Vec::new(),
             arrived: now,
+            age: 0,
             moved: now,
             best_carrier: 0.0,
             lasting_at: None,
@@ -137,6 +145,13 @@ impl Hold {
         self.parcels.insert(lot, manifest);
         self.held.insert(lot);
         self.grown.insert(lot.span.stream);
+    }
+
+    pub fn note_age(&mut self, disk: &mut dyn Disk, lot: Lot, age: u8) {
+        if let Some(manifest) = self.parcels.get_mut(&lot).filter(|manifest| manifest.age != age) {
+            manifest.age = age;
+            disk.save(Table::Manifest, &encode(&lot), manifest);
+        }
     }
 
     pub fn note_handed(&mut self, disk: &mut dyn Disk, lot: Lot, to: DeviceId, score: f32, now: Millis) {

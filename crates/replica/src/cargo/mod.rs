@@ -3,6 +3,7 @@
 mod answers;
 mod hold;
 mod parcel;
+mod remains;
 mod routing;
 mod wishes;
 

@@ -1,10 +1,14 @@
 //! A parcel: the bodies of one lot, compressed together.
 
-use floodline_record::{Body, Digest, MAX_WRITE_BYTES, UpdateId, inflate};
+use std::collections::BTreeSet;
+
+use floodline_fleet::{Role, SecretKey, Signature};
+use floodline_record::{Body, DeviceId, Digest, MAX_WRITE_BYTES, UpdateId, inflate};
 use serde::{Deserialize, Serialize};
 
 use crate::holdings::{Lane, Lot};
 use crate::log::Entry;
+use crate::roll::{Fault, Roll};
 use crate::rows::{decode, encode};
 use crate::vector::Span;
 
@@ -12,12 +16,15 @@ use crate::vector::Span;
 const FULL_BYTES: usize = 128 << 10;
 const MAX_BYTES: usize = 2 * FULL_BYTES + 4 * MAX_WRITE_BYTES;
 const LEVEL: i32 = 9;
+const REMAINS: &str = "remains";
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Parcel {
     pub lot: Lot,
     #[serde(with = "serde_bytes")]
     packed: Vec<u8>,
+    /// On remains: the word of the shelter that made them, since no carrier can tell what may be left out.
+    thinned_by: Option<(DeviceId, Signature)>,
 }
 
 impl Parcel {
@@ -53,18 +60,39 @@ impl Parcel {
             [] => Vec::new(),
             _ => zstd::bulk::compress(&encode(bodies), LEVEL).expect("compressing in memory cannot fail"),
         };
-        Self { lot, packed }
+        Self { lot, packed, thinned_by: None }
+    }
+
+    pub fn remains(span: Span, bodies: &[(UpdateId, Body)], shelter: DeviceId, secret: &SecretKey) -> Self {
+        let bodies: Vec<_> = bodies.iter().map(|(id, body)| (*id, body)).collect();
+        let parcel = Self::new(Lot { lane: Lane::Remains, span }, &bodies);
+        Self { thinned_by: Some((shelter, secret.sign(REMAINS, &encode(&parcel)))), ..parcel }
     }
 
     pub fn open(&self) -> Option<Vec<(UpdateId, Body)>> {
         if self.packed.is_empty() { Some(Vec::new()) } else { decode(&inflate(&self.packed, MAX_BYTES).ok()?) }
     }
 
-    /// Whether it has exactly the bodies that its lot's summaries announce.
-    pub fn has(&self, announced: &[(UpdateId, Digest)]) -> bool {
-        let same = |bodies: Vec<(UpdateId, Body)>| {
-            bodies.iter().map(|(id, body)| (*id, body.digest(*id))).eq(announced.iter().copied())
-        };
-        self.open().is_some_and(same)
+    /// Checks that it has exactly the bodies that its lot's summaries announce, or some of them on a
+    /// shelter's word. Returns those that it has, with their places' numbers.
+    pub fn verify(
+        mut self,
+        roll: &Roll,
+        mut announced: Vec<(u32, UpdateId, Digest)>,
+    ) -> Result<Vec<(u32, UpdateId)>, Fault> {
+        let bodies = self.open().ok_or(Fault::Forged)?;
+        match (self.lot.lane, self.thinned_by.take()) {
+            (Lane::Creates | Lane::Edits, None) => {}
+            (Lane::Remains, Some((shelter, signature))) => {
+                roll.verify(shelter, REMAINS, &encode(&self), &signature)?;
+                roll.get(shelter).filter(|author| author.role == Role::Shelter).ok_or(Fault::Forged)?;
+                let kept: BTreeSet<_> = bodies.iter().map(|(id, _)| id).collect();
+                announced.retain(|(_, id, _)| kept.contains(id));
+            }
+            _ => return Err(Fault::Forged),
+        }
+        let digests = bodies.iter().map(|(id, body)| (*id, body.digest(*id)));
+        let is_true = digests.eq(announced.iter().map(|&(_, id, digest)| (id, digest)));
+        is_true.then(|| announced.into_iter().map(|(n, id, _)| (n, id)).collect()).ok_or(Fault::Forged)
     }
 }

@@ -2,7 +2,11 @@
 //!
 //! A parcel is not addressed. It is lasting at *any* three shelters in different camps, so a carrier is
 //! worth the sum of its best scores for the camps that could still count.
+//!
+//! Word of a delivery takes a day to get round, so carriers that all press on with one parcel fill the passes with
+//! fourth and fifth copies. So one is *charged* with it, and the others race it with whatever room is left.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use floodline_fleet::Role;
@@ -12,7 +16,7 @@ use rand_chacha::rand_core::RngCore;
 use super::hold::{Manifest, Provenance};
 use crate::custody::{COPIES, Holders};
 use crate::duty::Duty;
-use crate::holdings::{Holdings, Lane, Lot};
+use crate::holdings::{Census, Holdings, Lane, Lot};
 use crate::link::Peer;
 use crate::link::message::{Bond, Load, Offer, Urgency};
 use crate::roll::Site;
@@ -25,6 +29,8 @@ use crate::{LinkId, Millis, Policy, Replica};
 const PATIENCE: Millis = Millis::hours(36);
 /// After this long, to any carrier that could bring it to another site.
 const RESTLESS: Millis = Millis::hours(8);
+/// A carrier that is worth this many times the best so far is charged as well.
+const OUTDOES: f32 = 3.0;
 /// The copies that `Policy::Spray` hands out.
 const SPRAY_COPIES: usize = 3;
 /// A parcel that shelters and vehicles have not made three copies of in this long falls back on handhelds.
@@ -39,9 +45,9 @@ struct Case<'a> {
 }
 
 impl Replica {
-    /// Most urgent first, and among equals, the fewest copies and then the oldest.
+    /// By rank, and among equals the oldest first.
     pub(crate) fn offers_for(&mut self, id: LinkId) -> Vec<Offer> {
-        let mut offers: Vec<_> = self.answers_for(id).into_iter().map(|offer| (offer, 0, Millis(0))).collect();
+        let mut offers: Vec<_> = self.answers_for(id);
         let (luck, own_reach, setbacks) = (self.rng.next_u64(), self.scores.reach(self.now), self.board.setbacks());
         let Some(peer) = self.peer(id) else { return Vec::new() };
         let (theirs, mut lasting) = (self.board.holdings().get(&peer.device), Vec::new());
@@ -51,33 +57,43 @@ impl Replica {
         let is_open = |lot, manifest: &Manifest| {
             (!only_native || manifest.provenance == Provenance::Native) && !self.has_offered(id, Load::Parcel(lot))
         };
+        let mut census = None::<Census>;
         for (&lot, manifest) in self.hold.parcels.iter().filter(|&(&lot, manifest)| is_open(lot, manifest)) {
-            let known_lasting = manifest.lasting_at == Some(setbacks);
-            if (known_lasting && lot.lane == Lane::Creates) || theirs.is_some_and(|theirs| theirs.covers(lot)) {
+            let known_lasting = lot.lane == Lane::Remains || manifest.lasting_at == Some(setbacks);
+            let spreads = manifest.spreads(lot) && peer.role != Role::Handheld;
+            if (known_lasting && !spreads) || theirs.is_some_and(|theirs| theirs.covers(lot)) {
                 continue;
             }
-            let case = (!known_lasting).then(|| self.case(lot, manifest));
-            let (urgency, copies) = match case {
+            let case = (!known_lasting).then(|| {
+                census.take_if(|census| !census.is_around(lot));
+                let census = census.get_or_insert_with(|| Census::around(lot, self.board.holdings()));
+                self.case(lot, manifest, census.holders(lot))
+            });
+            let (urgency, age) = match case {
                 Some(case) if case.holders.standing() < crate::custody::Standing::Settled => {
-                    (self.urgency(&case, id, peer, &own_reach, luck), case.sites.len() + manifest.handed_to.len())
+                    (self.urgency(&case, id, peer, &own_reach, luck), manifest.age(self.now))
                 }
                 _ => {
                     lasting.push(lot);
-                    ((lot.lane == Lane::Edits && peer.role != Role::Handheld).then_some(Urgency::Spread), 0)
+                    (spreads.then_some(Urgency::Spread), 0)
                 }
             };
-            let offer = urgency.map(|urgency| Offer { urgency, load: Load::Parcel(lot), bytes: manifest.bytes });
-            offers.extend(offer.map(|offer| (offer, copies, manifest.arrived)));
+            offers.extend(urgency.map(|urgency| Offer {
+                urgency,
+                load: Load::Parcel(lot),
+                bytes: manifest.bytes,
+                age,
+            }));
         }
         for lot in lasting {
             self.hold.parcels.entry(lot).and_modify(|manifest| manifest.lasting_at = Some(setbacks));
         }
-        offers.sort_by_key(|&(offer, copies, arrived)| (offer.urgency, copies, arrived));
-        offers.into_iter().map(|(offer, ..)| offer).collect()
+        offers.sort_by_key(|offer| (offer.rank(), Reverse(offer.age)));
+        offers
     }
 
-    fn case<'a>(&'a self, lot: Lot, manifest: &'a Manifest) -> Case<'a> {
-        let others = self.board.holders(lot).filter(|&holder| holder != self.me.device);
+    fn case<'a>(&'a self, lot: Lot, manifest: &'a Manifest, pledgers: impl Iterator<Item = DeviceId>) -> Case<'a> {
+        let others = pledgers.filter(|&holder| holder != self.me.device);
         let holders = Holders::new(&self.roll, others.chain([self.me.device]));
         let mut sites = holders.sites();
         if self.now - manifest.moved < Millis::minutes(1) {
@@ -116,10 +132,14 @@ impl Replica {
         }
         if peer.role == Role::Shelter {
             let adds_a_site = self.roll.get(peer.device).is_some_and(|shelter| !sites.contains(&Site::of(shelter)));
+            // It has had no receipt for the last parcels of a pass, but it knows where it left them.
+            let has_delivered =
+                Holders::new(&self.roll, manifest.handed_to.iter().copied()).sites().union(sites).count() >= COPIES;
             return match manifest.provenance {
                 _ if homeless => Some(Urgency::Custody),
                 _ if sites.len() >= COPIES || !(adds_a_site || case.holders.is_spread()) => None,
-                Provenance::Spare if self.policy == Policy::Score => Some(Urgency::Spare),
+                _ if has_delivered => Some(Urgency::Spare),
+                Provenance::Spare if matches!(self.policy, Policy::Score | Policy::Charge) => Some(Urgency::Race),
                 _ => Some(Urgency::Delivery),
             };
         }
@@ -130,7 +150,7 @@ impl Replica {
         let (worth, own_worth) = (self.worth(&peer.reach, sites), self.worth(own_reach, sites));
         // A handheld stays in its camp unless its score says otherwise, and has little room to waste.
         let travels = peer.role.is_vehicle() || worth > own_worth;
-        if !travels && (self.policy == Policy::Score || self.policy == Policy::Spray) {
+        if !travels && !matches!(self.policy, Policy::Flood | Policy::Random) {
             return None;
         }
         // It was lasting, so a home has lost its copy, and no carrier that had it before has it now.
@@ -140,17 +160,19 @@ impl Replica {
         let chosen = match self.policy {
             Policy::Flood => true,
             Policy::Random => crate::rows::fingerprint(&(luck, case.lot))[0] < 128,
-            Policy::Spray => (native && manifest.handed_to.len() < SPRAY_COPIES) || impatient,
+            Policy::Spray | Policy::Charge => (native && manifest.handed_to.len() < SPRAY_COPIES) || impatient,
             // Delegation: a further copy goes only to a carrier better than any so far.
             Policy::Score if native => first || homeless || impatient || worth > manifest.best_carrier,
             Policy::Score => {
                 impatient || (self.me.role != Role::Shelter && worth > own_worth.max(manifest.best_carrier))
             }
         };
+        let outdoes = self.policy == Policy::Score && native && worth > OUTDOES * manifest.best_carrier;
         chosen.then_some(match (homeless, first) {
             (true, true) => Urgency::Custody,
-            (true, false) | (false, true) => Urgency::Departure,
-            (false, false) => Urgency::Spare,
+            _ if first || outdoes => Urgency::Departure,
+            (true, _) => Urgency::Race,
+            (false, _) => Urgency::Spare,
         })
     }
 
@@ -176,9 +198,9 @@ impl Replica {
     /// A peer has confirmed a copy.
     pub(crate) fn note_handed(&mut self, id: LinkId, lot: Lot) {
         let (Some(peer), Some(manifest)) = (self.peer(id), self.hold.parcels.get(&lot)) else { return };
-        if peer.bond != Bond::Camp && manifest.lasting_at != Some(self.board.setbacks()) {
+        if peer.bond != Bond::Camp && lot.lane != Lane::Remains && manifest.lasting_at != Some(self.board.setbacks()) {
             let (device, worth): (DeviceId, _) =
-                (peer.device, self.worth(&peer.reach, &self.case(lot, manifest).sites));
+                (peer.device, self.worth(&peer.reach, &self.case(lot, manifest, self.board.holders(lot)).sites));
             self.hold.note_handed(&mut *self.disk, lot, device, worth, self.now);
         }
     }
@@ -216,6 +238,11 @@ impl Replica {
         self.keeper
             && self.room == Room::Ample
             && self.roll.has_few_shelters()
-            && self.board.holdings().values().flat_map(Holdings::lots).any(is_short)
+            && self
+                .board
+                .holdings()
+                .values()
+                .flat_map(Holdings::lots)
+                .any(|lot| lot.lane != Lane::Remains && is_short(lot))
     }
 }

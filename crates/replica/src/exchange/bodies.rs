@@ -11,6 +11,7 @@ use super::Exchange;
 use super::pieces::Outgoing;
 use crate::cargo::{Hold, Provenance};
 use crate::custody::Holders;
+use crate::holdings::{Lane, Lot};
 use crate::link::message::{Bond, Load, Message, Offer, Trade, Urgency};
 use crate::roll::Fault;
 use crate::room::Use;
@@ -66,7 +67,7 @@ impl Loading {
             self.early_bytes += if self.has_offered { 0 } else { u64::from(offer.bytes) };
             self.wanted.push_back((offer, offset));
         }
-        self.wanted.make_contiguous().sort_by_key(|(offer, _)| offer.urgency);
+        self.wanted.make_contiguous().sort_by_key(|(offer, _)| offer.rank());
         Ok(())
     }
 
@@ -92,7 +93,7 @@ impl Loading {
 
     pub fn next_wanted(&self) -> Option<Offer> {
         let &(offer, _) = self.wanted.front()?;
-        let its_turn = self.has_answered && self.expected.values().all(|coming| coming.urgency >= offer.urgency);
+        let its_turn = self.has_answered && self.expected.values().all(|coming| coming.rank() >= offer.rank());
         (its_turn || self.is_early()).then_some(offer)
     }
 
@@ -254,6 +255,7 @@ impl Replica {
         }
         // In a small fleet, this device's log may be the only third copy that those updates can get.
         if let Load::Parcel(lot) = offer.load
+            && lot.lane != Lane::Remains
             && self.roll.has_few_shelters()
             && !Holders::new(&self.roll, self.board.holders(lot)).is_custodied()
             && self.fits(Use::Notice, 0)
@@ -294,8 +296,11 @@ impl Replica {
             _ => self.answer_bytes(load),
         };
         match bytes {
-            // Two shelters' reports on one inquiry differ, so only a parcel or a body can be resumed.
-            Some(bytes) if bytes.len() == length as usize && !matches!(load, Load::Report(..)) => {
+            // Two shelters' reports on one inquiry differ, as do their remains of one parcel, so those cannot be resumed.
+            Some(bytes)
+                if bytes.len() == length as usize
+                    && !matches!(load, Load::Report(..) | Load::Parcel(Lot { lane: Lane::Remains, .. })) =>
+            {
                 self.start_load(id, load, bytes, offset)
             }
             Some(bytes) => self.start_load(id, load, bytes, 0),
@@ -317,10 +322,11 @@ impl Replica {
             let on_foot = !self.me.role.is_vehicle() && self.peer(id).is_some_and(|peer| !peer.role.is_vehicle());
             let provenance = match offer.urgency {
                 Urgency::Custody if on_foot => Provenance::Native,
-                Urgency::Spare | Urgency::Spread => Provenance::Spare,
+                Urgency::Race | Urgency::Spare | Urgency::Spread => Provenance::Spare,
                 _ => Provenance::Charge,
             };
             self.hold.stow(&mut *self.disk, lot, bytes, &bodies, provenance, self.now);
+            self.hold.note_age(&mut *self.disk, lot, offer.age);
             // A writer may be waiting for this receipt, and the carrier may leave at any moment.
             let delay = if offer.urgency == Urgency::Custody { Millis(0) } else { Millis::seconds(4) };
             self.timers.set(Timer::PublishHoldings, self.now + delay);

@@ -1,5 +1,6 @@
 //! Everything that two devices say to each other.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -156,10 +157,12 @@ pub(crate) enum Urgency {
     Custody,
     /// Somebody is waiting for it.
     Asked,
-    /// No copy has left the camp.
+    /// No copy has left the camp, or none with so good a carrier. The carrier is charged with it.
     Departure,
     /// It brings the parcel to one more site of its three.
     Delivery,
+    /// The same, but a carrier that was charged with it may have got there first.
+    Race,
     /// Another copy may be quicker.
     Spare,
     /// It is lasting already, and makes records whole at more shelters.
@@ -171,6 +174,27 @@ pub(crate) struct Offer {
     pub urgency: Urgency,
     pub load: Load,
     pub bytes: u32,
+    /// Hours since it was sealed, added up by its holders, so that no two clocks need agree.
+    pub age: u8,
+}
+
+impl Offer {
+    pub fn new(urgency: Urgency, load: Load, bytes: u32) -> Self {
+        Self { urgency, load, bytes, age: 0 }
+    }
+
+    /// Lowest first. On the way to lasting, age makes up for urgency, so that a backlog leaves no parcel behind.
+    /// The steps are coarse, since the two directions of a link take turns whenever the rank changes.
+    pub fn rank(&self) -> (Urgency, Reverse<u32>) {
+        let weight = match self.urgency {
+            Urgency::Departure => 16,
+            Urgency::Delivery => 8,
+            Urgency::Race => 3,
+            Urgency::Spare => 1,
+            Urgency::Custody | Urgency::Asked | Urgency::Spread => return (self.urgency, Reverse(0)),
+        };
+        (Urgency::Departure, Reverse((weight * (u32::from(self.age) + 4)).pow(2).ilog2()))
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -159,7 +159,7 @@ struct Play {
     out: PathBuf,
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    /// How bodies choose their carriers: score, flood, random or spray.
+    /// How bodies choose their carriers: score, flood, random, spray or charge.
     #[arg(long, default_value = "score", value_parser = parse_word::<Policy>)]
     policy: Policy,
     /// The round trip on every link.
