@@ -4,6 +4,7 @@ use floodline_disk::Table;
 use floodline_record::{Body, Update, UpdateId};
 
 use crate::cargo::Parcel;
+use crate::holdings::Lane;
 use crate::hub::Waiting;
 use crate::log::{Entry, Handed, Slice, Write};
 use crate::rows::decode;
@@ -28,7 +29,10 @@ pub fn row(table: Table, value: &[u8]) -> Option<Contents> {
         Table::Waiting => Waiting::decode(value).map(|handed| whole(handed.write)),
         Table::Loose => decode::<Entry>(value).map(|entry| whole(entry.write)),
         Table::Slices => Some(Contents { summaries: Slice::reopen(value)?.updates, bodies: Vec::new() }),
-        Table::Parcels => Some(Contents { summaries: Vec::new(), bodies: decode::<Parcel>(value)?.open()? }),
+        Table::Parcels => match decode::<Parcel>(value)? {
+            spare if spare.lot.lane == Lane::Remains => Some(Contents::default()),
+            parcel => Some(Contents { summaries: Vec::new(), bodies: parcel.open()? }),
+        },
         _ => None,
     }
 }
