@@ -45,7 +45,7 @@ use rand_chacha::rand_core::{RngCore, SeedableRng};
 use crate::board::Board;
 use crate::cargo::{Answers, Hold, Wishes};
 pub use crate::checks::Checks;
-use crate::client::{Clients, Past, Shown, Tally};
+use crate::client::{Clients, Moment, Past, Shown, Sights, Tally};
 use crate::duty::{Duty, Hearing};
 use crate::exchange::{Exchange, Partials};
 pub use crate::freight::{Bookmark, Freight, Loaded, Unloaded};
@@ -115,12 +115,15 @@ pub struct Replica {
     last_placed: Millis,
     pocket: Pocket,
     shown: Shown,
+    sights: Sights,
     clients: Clients,
     past: Past,
     /// The link to its hub.
     upstream: Option<LinkId>,
     /// The pocket has taken every refresh from that hub.
     subscribed: bool,
+    /// How far its past had got when it subscribed.
+    subscribed_at: Option<Moment>,
     rescue: Rescue,
 
     // Its neighbours.
@@ -171,6 +174,7 @@ impl Replica {
             timers: Timers::default(),
             outbox: Outbox::open(&*disk, included),
             board: Board::open(&*disk, &mut roll),
+            sights: Sights::open(&*disk, (me.role == floodline_fleet::Role::Shelter).then(|| log.basis())),
             index: Index::open(&*disk, &mut log, me.role, me.device),
             hold: Hold::open(&*disk, &log),
             waiting: Waiting::open(&*disk),
@@ -189,6 +193,7 @@ impl Replica {
             past: Past::default(),
             upstream: None,
             subscribed: true,
+            subscribed_at: None,
             rescue: Rescue::default(),
             duty: Duty::Carrier,
             keeper: false,
@@ -218,7 +223,6 @@ impl Replica {
     }
 
     fn start(&mut self) {
-        self.clients.seen = self.seen_before();
         self.clear_outbox_soon();
         self.review_strays();
         self.announce_self();
@@ -324,6 +328,7 @@ impl Replica {
             Timer::Requests => self.expire_requests(),
             Timer::Resubscribe => self.resubscribe(),
             Timer::ClearOutbox => self.clear_outbox(),
+            Timer::Parked => self.retry_parked(true),
             Timer::Reclaim => self.reclaim_strays(),
             Timer::Review => {
                 self.review_strays();

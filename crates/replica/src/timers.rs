@@ -25,6 +25,8 @@ pub(crate) enum Timer {
     Resubscribe,
     /// The log has grown, so things that were waiting for it may go ahead.
     Review,
+    /// A pocket has been ahead of the log for a while.
+    Parked,
     /// Fold a few more updates into the index.
     Fold,
     /// Salvaged rows may fit in now.

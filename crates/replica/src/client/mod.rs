@@ -16,7 +16,7 @@ use floodline_record::{RecordId, UpdateId};
 
 use self::glimpses::Glimpses;
 pub(crate) use self::glimpses::Shown;
-pub(crate) use self::seen::Seen;
+pub(crate) use self::seen::{Moment, Seen, Sights};
 pub(crate) use self::session::Past;
 use self::session::Token;
 pub(crate) use self::status::Tally;
@@ -45,7 +45,6 @@ pub(crate) struct Clients {
     /// A hub has answered since this start, so an old disk would have been noticed.
     vouched_for: bool,
     glimpses: Glimpses,
-    pub seen: Seen,
     /// Records that have been sent for, and not yet read whole. Each new hub is asked for them.
     fetching: VecDeque<RecordId>,
 }
@@ -183,7 +182,6 @@ impl Replica {
         };
         let fetch = matches!(request, Request::Fetch(_));
         let glimpses = self.glimpses_in(&answer);
-        let seen = self.clients.seen.clone();
         token.iter().filter(|_| !behind).for_each(|token| self.inherit(token));
         let result = match request {
             Request::Status => Ok(Reply::Status(Box::new(self.status(behind)))),
@@ -202,7 +200,6 @@ impl Replica {
             self.note_shown(glimpses, reply);
             asked.into_iter().for_each(|record| self.note_fetching(record, fetch, reply));
         }
-        self.save_seen(&seen);
         let session = token.filter(|_| behind).unwrap_or_else(|| self.token()).session();
         self.actions.push(Action::Respond { ticket: Ticket(number), response: Response { session, result } });
     }

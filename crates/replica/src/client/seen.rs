@@ -1,10 +1,12 @@
 //! What a device has shown since its last write, by the updates' own ids.
 //!
 //! A frontier names the same past in fewer bytes, but by places, and takes in all that a hub had. Places can be
-//! lost with a few disks while every update that was shown survives. Ids let a write or a client go on then.
+//! lost with a few disks while every update that was shown survives. Ids let a write, a pocket or a client go on then.
 
-use floodline_disk::Table;
-use floodline_record::{Record, UpdateId};
+use std::collections::VecDeque;
+
+use floodline_disk::{Disk, Table};
+use floodline_record::{Record, UpdateId, Writer};
 use serde::{Deserialize, Serialize};
 
 use crate::Replica;
@@ -14,6 +16,7 @@ use crate::vector::{Heads, Vector};
 const KEY: &[u8] = b"seen";
 /// Beyond this many writers it is not worth the bytes, in each write that is handed in and each session token.
 const MAX_WRITERS: usize = 16;
+const MAX_RUNS: usize = 8;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Seen {
@@ -29,35 +32,74 @@ impl Seen {
     }
 }
 
+/// A run of the device, and how often its past has grown in that run.
+pub(crate) type Moment = (Writer, u32);
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Sights {
+    pub seen: Seen,
+    /// How far each of the last few runs got on this disk, the latest first.
+    runs: VecDeque<Moment>,
+}
+
+impl Sights {
+    /// A shelter does not slow each read with a sync, so it must take it that all of its log has been shown.
+    pub fn open(disk: &dyn Disk, unsaved: Option<&Vector>) -> Self {
+        match unsaved {
+            Some(frontier) => Self { seen: Seen::everything_in(frontier), ..Self::default() },
+            None => disk.load(Table::State, KEY).unwrap_or_default(),
+        }
+    }
+
+    pub fn moment(&self) -> Option<Moment> {
+        self.runs.front().copied()
+    }
+
+    /// Whether this disk has lived through that moment, and so has all that was shown by then.
+    pub fn includes(&self, (run, count): Moment) -> bool {
+        self.runs.iter().any(|&(known, reached)| known == run && reached >= count)
+    }
+}
+
 impl Replica {
-    /// As of the end of its last run. A shelter does not slow each read with a sync, and so cannot say.
-    pub(crate) fn seen_before(&self) -> Seen {
-        match self.has_pocket() {
-            true => self.disk.load(Table::State, KEY).unwrap_or_default(),
-            false => Seen::everything_in(self.view_frontier()),
-        }
-    }
-
-    pub(super) fn save_seen(&mut self, before: &Seen) {
-        if self.has_pocket() && self.clients.seen != *before {
-            self.disk.save(Table::State, KEY, &self.clients.seen);
-        }
-    }
-
     /// The next write will depend on these updates, or if they cannot be named, on the whole view.
-    pub(super) fn note_seen(&mut self, updates: Option<impl IntoIterator<Item = UpdateId>>) {
-        let seen = &mut self.clients.seen.updates;
-        let named = updates.map(|updates| {
-            // Its last write implies its earlier ones.
-            updates.into_iter().filter(|&id| !self.outbox.pen.written.has(id)).for_each(|id| seen.add(id))
-        });
-        if named.is_none() || seen.len() > MAX_WRITERS {
-            self.clients.seen = Seen::everything_in(self.view_frontier());
+    pub(crate) fn note_seen(&mut self, base: &Vector, updates: Option<impl IntoIterator<Item = UpdateId>>) {
+        let mut seen = self.sights.seen.clone();
+        seen.base.merge(base);
+        // Its last write implies its earlier ones.
+        let is_named = updates.is_some();
+        let news = updates.into_iter().flatten().filter(|&id| !self.outbox.pen.written.has(id));
+        news.for_each(|id| seen.updates.add(id));
+        if !is_named || seen.updates.len() > MAX_WRITERS {
+            seen = Seen::everything_in(self.view_frontier());
+        }
+        if seen != self.sights.seen {
+            self.replace_seen(seen);
         }
     }
 
-    pub(super) fn note_record_seen(&mut self, id: UpdateId, record: &Record) {
-        self.note_seen(record.newest().map(|newest| newest.chain(record.origin.map(|_| id))));
+    pub(crate) fn note_record_seen(&mut self, id: UpdateId, record: &Record) {
+        self.note_seen(&Vector::default(), record.newest().map(|newest| newest.chain(record.origin.map(|_| id))));
+    }
+
+    pub(super) fn replace_seen(&mut self, seen: Seen) -> Seen {
+        let runs = &mut self.sights.runs;
+        let count = runs.pop_front_if(|(run, _)| *run == self.writer).map_or(0, |(_, count)| count);
+        runs.push_front((self.writer, count + 1));
+        runs.truncate(MAX_RUNS);
+        let before = std::mem::replace(&mut self.sights.seen, seen);
+        if self.has_pocket() {
+            self.disk.save(Table::State, KEY, &self.sights);
+        }
+        before
+    }
+
+    /// All that this device has shown or written.
+    pub(crate) fn whole_past(&self) -> Seen {
+        let mut past = self.sights.seen.clone();
+        past.updates.merge(&self.pocket.cut.heads.beyond(&self.outbox.pen.written));
+        self.outbox.pen.last.into_iter().for_each(|id| past.updates.add(id));
+        past
     }
 
     /// Whether the log has all that some device had shown.

@@ -7,7 +7,7 @@ use floodline_fleet::Role;
 use floodline_record::{DeviceId, UpdateId};
 use serde::{Deserialize, Serialize};
 
-use super::Seen;
+use super::{Moment, Seen};
 use crate::holdings::Holdings;
 use crate::link::message::Bond;
 use crate::rows::{decode, encode};
@@ -27,6 +27,7 @@ pub(super) struct Token {
     frontier: Vector,
     /// The same past, more exactly.
     seen: Seen,
+    moment: Option<Moment>,
     last_write: Option<UpdateId>,
     shown: u32,
 }
@@ -64,7 +65,8 @@ impl Replica {
         Token {
             device: self.me.device,
             frontier: self.view_frontier().clone(),
-            seen: self.clients.seen.clone(),
+            seen: self.sights.seen.clone(),
+            moment: self.sights.moment(),
             last_write: self.outbox.pen.last,
             shown: self.shown.count,
         }
@@ -78,19 +80,24 @@ impl Replica {
         }
     }
 
+    /// Another device's token says nothing.
+    fn has_lived_through(&self, token: &Token) -> bool {
+        token.device != self.me.device || token.moment.is_some_and(|moment| self.sights.includes(moment))
+    }
+
     /// What a client saw before the device lost its disk, the next write depends on too.
     pub(super) fn inherit(&mut self, token: &Token) {
-        if token.device == self.me.device {
-            self.clients.seen.base.merge(&token.seen.base);
+        if !self.has_lived_through(token) {
             let updates = token.seen.updates.iter().map(|(writer, seq)| UpdateId { writer, seq });
-            self.note_seen(Some(updates.chain(token.last_write)));
+            self.note_seen(&token.seen.base, Some(updates.chain(token.last_write)));
         }
     }
 
     /// What the client has seen, if the view is not known to include it.
     pub(super) fn unproven(&self, token: &Token) -> Option<Seen> {
-        let is_proven = token.device != self.me.device
-            || self.pocket.cut.forsaken.covers(&token.frontier.beyond(self.view_vector()))
+        let is_proven = self.has_lived_through(token)
+            || token.seen == Seen::default()
+            || self.view_vector().covers(&token.frontier)
             || (!self.has_pocket() && self.has_all(&token.seen));
         (!is_proven).then(|| token.seen.clone())
     }
@@ -99,7 +106,7 @@ impl Replica {
         self.outbox.pen.written.has(write) || self.view_heads().has(write)
     }
 
-    /// Whether this device's view is behind what it is known to have had. Another device's token says nothing.
+    /// Whether this device's view is behind what it is known to have had.
     pub(super) fn is_behind(&self, token: Option<&Token>) -> bool {
         let behind = |token: &Token| {
             let forgot_write = token.device == self.me.device && token.last_write.is_some_and(|id| !self.remembers(id));

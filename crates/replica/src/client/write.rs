@@ -5,7 +5,9 @@ use floodline_record::{About, BadWrite, Draft, Record, RecordId, Target, UpdateI
 use rand_chacha::rand_core::RngCore;
 
 use super::glimpses::Shown;
+use super::Seen;
 use crate::Replica;
+use crate::vector::Vector;
 use crate::link::message::ToHub;
 use crate::log::{Chain, Handed, Write};
 use crate::member::{Grip, Outbox, Retries, pocket_bytes};
@@ -64,7 +66,7 @@ impl Replica {
         };
         match target {
             Target::Edit(record) => self.note_record_seen(record, &current),
-            Target::Create { about, .. } => self.note_seen(Some(about.filter(|it| it.seen).map(|it| it.record))),
+            Target::Create { about, .. } => self.note_seen(&Vector::default(), Some(about.filter(|it| it.seen).map(|it| it.record))),
         }
         let (update, body) = draft.into_update(id, self.wall, target, &current).map_err(|error| match error {
             BadWrite::TooLarge(_) | BadWrite::TooManyFields(_) => Refusal::TooLarge(error.to_string()),
@@ -97,8 +99,8 @@ impl Replica {
         let witnesses = if self.has_pocket() { self.pocket.cut.witnesses.clone() } else { vec![self.me.device] };
         // It may have written things that only its view remembers.
         let earlier = self.view_heads().of(self.me.device);
-        self.note_seen(Some(earlier.iter().map(|(writer, seq)| UpdateId { writer, seq })));
-        let (needs, seen) = (self.view_frontier().clone(), std::mem::take(&mut self.clients.seen));
+        self.note_seen(&Vector::default(), Some(earlier.iter().map(|(writer, seq)| UpdateId { writer, seq })));
+        let (needs, seen) = (self.view_frontier().clone(), self.replace_seen(Seen::default()));
         let handed = Handed { write, needs, witnesses, seen, after: self.outbox.pen.last };
         if self.outbox.unplaced().next().is_none() {
             self.last_placed = self.now;

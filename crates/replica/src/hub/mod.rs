@@ -38,8 +38,8 @@ pub(crate) struct Hub {
     watchers: BTreeSet<(RecordId, LinkId)>,
     /// Guests with messages held back.
     holding_back: BTreeSet<LinkId>,
-    /// Guests whose subscription waits for this log to catch up with their pocket.
-    parked: BTreeSet<LinkId>,
+    /// Guests whose subscription waits for this log to catch up with their pocket, and since when.
+    parked: BTreeMap<LinkId, Millis>,
     /// The peers that have been given the waiting writes.
     holding_waiting: BTreeSet<LinkId>,
     ledger: Ledger,

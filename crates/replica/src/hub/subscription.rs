@@ -12,6 +12,7 @@ use floodline_record::{Record, RecordId, Target, Update, UpdateId};
 use crate::link::LOCAL;
 use crate::link::message::{Answer, Answered, Query, Refresh, Subscribe, ToMember};
 use crate::roll::Fault;
+use crate::timers::Timer;
 use crate::vector::{Heads, Vector};
 use crate::{LinkId, Millis, Replica};
 
@@ -23,6 +24,8 @@ const MAX_GATHERED_WEIGHT: usize = 128 << 10;
 const IDLE_REFRESH: Millis = Millis::hours(6);
 /// An answer brings about this much of what its records are about. The rest must be asked for.
 const MAX_SUBJECT_BYTES: usize = 64 << 10;
+/// A pocket that is ahead of the log waits this long for keepers to bring the rest.
+const AFRESH_AFTER: Millis = Millis::minutes(2);
 const MAX_WATCHED: usize = 1 << 20;
 /// A page or a search's results stop short of this many bytes, so that they fit in a message.
 const MAX_ANSWER_BYTES: usize = 4 << 20;
@@ -90,13 +93,20 @@ impl Replica {
         updates.unwrap_or_default()
     }
 
+    /// Whether the log has all that a pocket has, or at least, after a while, all that its device has shown.
+    fn could_serve(&self, id: LinkId, subscribe: &Subscribe) -> bool {
+        let has_waited = self.hub.parked.get(&id).is_some_and(|&since| self.now - since >= AFRESH_AFTER);
+        let is_ready = has_waited && self.is_sequencing() && !self.is_catching_up() && !self.log.vector().is_empty();
+        self.meets(&subscribe.vector) || (is_ready && subscribe.past.as_ref().is_some_and(|past| self.has_all(past)))
+    }
+
     fn try_subscription(&mut self, id: LinkId, mut subscribe: Subscribe) {
         let is_sure = self.is_sure_of(id, &subscribe.beyond);
         let updates = if is_sure { self.replay(&mut subscribe) } else { Vec::new() };
         let afresh = !self.log.vector().covers(&subscribe.vector);
         let has_updates = !afresh && subscribe.vector.covers(self.log.floor());
         let has_copies = || subscribe.records().all(|record| self.copy(record).is_some());
-        let subscription = if is_sure && self.meets(&subscribe.vector) && (has_updates || has_copies()) {
+        let subscription = if is_sure && self.could_serve(id, &subscribe) && (has_updates || has_copies()) {
             let Subscribe { vector, exact, inexact, lent, .. } = subscribe;
             let all: BTreeSet<_> = exact.into_iter().chain(inexact.iter().copied()).collect();
             let lent = lent.into_iter().filter(|record| !all.contains(record)).map(|record| (record, 0)).collect();
@@ -111,7 +121,10 @@ impl Replica {
             self.hub.parked.remove(&id);
             Subscription::Live(Feed { vector: if afresh { Vector::default() } else { vector }, afresh, ..feed })
         } else {
-            self.hub.parked.insert(id);
+            let due = *self.hub.parked.entry(id).or_insert(self.now) + AFRESH_AFTER;
+            if self.now < due {
+                self.timers.set(Timer::Parked, due);
+            }
             Subscription::Parked(subscribe)
         };
         if let Ok(slot) = self.subscription(id) {
@@ -122,12 +135,12 @@ impl Replica {
 
     /// The log has grown, or copies have come, so parked subscriptions may be able to start.
     pub(crate) fn retry_parked(&mut self, copies_too: bool) {
-        for id in self.hub.parked.clone() {
+        for id in self.hub.parked.clone().into_keys() {
             let Some(Subscription::Parked(parked)) = self.hub.guests.get(&id).map(|guest| &guest.subscription) else {
                 continue;
             };
-            let worth_trying = self.meets(&parked.vector)
-                && (copies_too || parked.records().next().is_none() || parked.vector.covers(self.log.floor()));
+            let worth_trying = copies_too
+ || (self.could_serve(id, parked) && (parked.records().next().is_none() || parked.vector.covers(self.log.floor())));
             if worth_trying
                 && let Ok(slot) = self.subscription(id)
                 && let Subscription::Parked(parked) = std::mem::replace(slot, Subscription::None)
@@ -156,7 +169,7 @@ impl Replica {
         for (&id, guest) in self.hub.guests.iter().filter(|_| !self.index.is_complete()) {
             match &guest.subscription {
                 Subscription::Live(feed) if !feed.lacking.is_empty() => lacking.extend(&feed.lacking),
-                Subscription::Parked(parked) if self.meets(&parked.vector) => {
+                Subscription::Parked(parked) if self.could_serve(id, parked) => {
                     lacking.extend(parked.records().filter(|&record| self.copy(record).is_none()));
                 }
                 _ => continue,
@@ -164,7 +177,7 @@ impl Replica {
             unserved.push(id);
         }
         lacking.into_iter().for_each(|record| self.wishes.inquire_after_record(record));
-        unserved.into_iter().for_each(|id| self.send(id, ToMember::Unserved { parked: self.hub.parked.contains(&id) }));
+        unserved.into_iter().for_each(|id| self.send(id, ToMember::Unserved { parked: self.hub.parked.contains_key(&id) }));
     }
 
     /// The log has gained updates that it cannot give to feeds: it skipped them, or they may be repeats.

@@ -228,6 +228,8 @@ pub(crate) struct Subscribe {
     pub vector: Vector,
     /// The devices that had all that on disk.
     pub witnesses: Vec<DeviceId>,
+    /// All that I have shown or written. A hub that has this much may start me afresh from its own vector.
+    pub past: Option<Seen>,
     pub exact: Vec<RecordId>,
     /// Records of which I need a copy as well.
     pub inexact: Vec<RecordId>,
@@ -349,7 +351,7 @@ pub(crate) struct Refresh {
     pub frontier: Vector,
     /// The devices that have all that on disk.
     pub witnesses: Vec<DeviceId>,
-    /// The pocket's vector has places that are lost for good, and `grown` takes its place.
+    /// The pocket's vector has places that the hub lacks, and `grown` takes its place.
     pub afresh: bool,
     /// Loans that this hub cannot bring up to date.
     pub lapsed: Vec<RecordId>,

@@ -5,6 +5,8 @@ mod outbox;
 mod pocket;
 mod rescue;
 
+use std::collections::BTreeSet;
+
 use floodline_fleet::Role;
 use floodline_record::{DeviceId, Record, RecordId, UpdateId};
 
@@ -78,6 +80,7 @@ impl Replica {
         if self.has_pocket() {
             self.pocket.loans.change_hub();
             let mut subscription = self.pocket.subscription();
+            (subscription.past, self.subscribed_at) = (Some(self.whole_past()), self.sights.moment());
             subscription.beyond = self.outbox.beyond().map(|update| update.id).collect();
             if !self.subscribed {
                 // There was no room for the updates, and copies take only as much as the records have grown.
@@ -154,6 +157,12 @@ impl Replica {
         if !self.has_pocket() || !refresh.updates.iter().all(|update| update.is_well_formed()) {
             return Err(Fault::Garbled);
         }
+        if refresh.afresh && self.subscribed_at != self.sights.moment() {
+            // It may have shown more of its pocket meanwhile than the hub has.
+            self.subscribed = false;
+            self.timers.set(Timer::Resubscribe, self.now);
+            return Ok(());
+        }
         // A loan may have been edited since the hub was told that it could lapse.
         let is_complete = !refresh.lapsed.iter().any(|&id| self.pocket.owns(id));
         // A pocket that cannot follow stays as it is, and the device shows nothing newer than it.
@@ -167,7 +176,11 @@ impl Replica {
             }
             self.return_loans(std::mem::take(&mut refresh.lapsed));
             let created: Vec<_> = refresh.updates.iter().filter(|it| it.is_create()).map(|it| it.id).collect();
+            let replacing = self.replacing_own_values(&refresh);
             self.pocket.refresh(&mut *self.disk, refresh);
+            for (id, record) in replacing.into_iter().filter_map(|id| Some((id, self.own_copy(id)?))).collect::<Vec<_>>() {
+                self.note_record_seen(id, &record);
+            }
             created.into_iter().for_each(|id| self.keep_subjects(id));
             self.return_overdue_loans();
             self.note_view_moved();
@@ -180,6 +193,15 @@ impl Replica {
             self.timers.set(Timer::Resubscribe, self.now + Millis::minutes(10));
         }
         Ok(())
+    }
+
+    /// The records in which another's edit may replace a body of this device's. That body is then let go,
+    /// so the pocket can never go back to before the edit, shown or not.
+    fn replacing_own_values(&self, refresh: &Refresh) -> BTreeSet<RecordId> {
+        let is_own = |id: &UpdateId| id.writer.device == self.me.device;
+        let edits = refresh.updates.iter().filter(|it| !is_own(&it.id) && it.replaces.iter().any(is_own));
+        let records = edits.map(|edit| edit.record()).chain(refresh.copies.iter().map(|&(id, _)| id));
+        records.filter(|&id| self.own_copy(id).is_some_and(|copy| copy.bodies().keys().any(is_own))).collect()
     }
 
     /// Takes out of a refresh what the pocket does not need, and says whether there is room for the rest.

@@ -40,8 +40,6 @@ pub(crate) struct Cut {
     pub frontier: Vector,
     /// The devices that had all of it on disk.
     pub witnesses: Vec<DeviceId>,
-    /// What the pocket once had, and has given up on. Clients' tokens may still name it.
-    pub forsaken: Vector,
     /// This device's own writes that the vector includes.
     pub heads: Heads,
     pub written: BTreeMap<Stream, Timestamp>,
@@ -103,7 +101,7 @@ impl Pocket {
 
     fn turn(&mut self, Page { refresh, replaced }: Page) {
         if refresh.afresh {
-            self.cut.forsaken.merge(&std::mem::take(&mut self.cut.vector));
+            self.cut.vector = Vector::default();
         }
         for (stream, n, written) in refresh.grown {
             self.cut.vector.raise(stream, n);
@@ -153,6 +151,7 @@ impl Pocket {
         Subscribe {
             vector: self.cut.vector.clone(),
             witnesses: self.cut.witnesses.clone(),
+            past: None,
             beyond: Vec::new(),
             exact: self.held_with(|grip| grip == Grip::Exact).collect(),
             inexact: self.held_with(|grip| matches!(grip, Grip::Unconfirmed | Grip::Blind)).collect(),
