@@ -35,7 +35,7 @@ impl Replica {
             vector: self.sound_vector().clone(),
             heads: self.sound_heads().clone(),
             marked,
-            held: self.hold.held().clone(),
+            held: self.whole(self.hold.held()),
         }
     }
 

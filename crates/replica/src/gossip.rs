@@ -46,7 +46,7 @@ impl Replica {
     }
 
     fn pledge(&self) -> Holdings {
-        if self.me.role == Role::Handheld { self.stopgaps() } else { self.hold.held().clone() }
+        if self.me.role == Role::Handheld { self.stopgaps() } else { self.whole(self.hold.held()) }
     }
 
     fn own(&self, topic: Topic) -> Option<Content> {

@@ -94,11 +94,15 @@ impl Replica {
         self.hollow.as_ref().map_or(self.log.heads(), |hollow| &hollow.heads)
     }
 
-    /// The part of `held` that a receipt may speak of.
-    pub(crate) fn pledgeable(&self, held: Holdings) -> Holdings {
-        let Some(Hollow { sound, .. }) = &self.hollow else { return held };
-        let cut =
-            |lot: Lot| Lot { span: Span { last: lot.span.last.min(sound.get(lot.span.stream)), ..lot.span }, ..lot };
-        held.lots().map(cut).filter(|lot| lot.span.first <= lot.span.last).collect()
+    /// The part of `held` that a receipt may speak of: the summaries are here too, and so is their past.
+    pub(crate) fn pledgeable(&self, held: &Holdings) -> Holdings {
+        let sound = self.sound_vector();
+        let cut = |span: Span| Span { last: span.last.min(sound.get(span.stream)), ..span };
+        self.whole(held).lots().map(|lot| Lot { span: cut(lot.span), ..lot }).filter(|lot| lot.span.first <= lot.span.last).collect()
+    }
+
+    /// A small device may keep a parcel after it has let go of the slice.
+    pub(crate) fn whole(&self, held: &Holdings) -> Holdings {
+        held.lots().flat_map(|lot| self.log.retained(lot.span).map(move |span| Lot { span, ..lot })).collect()
     }
 }

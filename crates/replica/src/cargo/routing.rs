@@ -137,6 +137,8 @@ impl Replica {
                 Holders::new(&self.roll, manifest.handed_to.iter().copied()).sites().union(sites).count() >= COPIES;
             return match manifest.provenance {
                 _ if homeless => Some(Urgency::Custody),
+                // Of two laptops in a camp, only the hub meets vehicles.
+                _ if self.upstream == Some(id) && !case.holders.is_spread() => Some(Urgency::Delivery),
                 _ if sites.len() >= COPIES || !(adds_a_site || case.holders.is_spread()) => None,
                 _ if has_delivered => Some(Urgency::Spare),
                 Provenance::Spare if matches!(self.policy, Policy::Score | Policy::Charge) => Some(Urgency::Race),
@@ -192,7 +194,7 @@ impl Replica {
                 !holders.sites().is_empty() && !holders.relieve(Role::Handheld)
             }
         };
-        self.pledgeable(self.hold.parcels.iter().filter(is_short).map(|(&lot, _)| lot).collect())
+        self.pledgeable(&self.hold.parcels.iter().filter(is_short).map(|(&lot, _)| lot).collect())
     }
 
     /// A peer has confirmed a copy.

@@ -40,6 +40,8 @@ pub(crate) struct Sights {
     pub seen: Seen,
     /// How far each of the last few runs got on this disk, the latest first.
     runs: VecDeque<Moment>,
+    /// The pocket cannot go back to before this, shown or not, since it has let go of a body that was replaced by then.
+    pinned: Vector,
 }
 
 impl Sights {
@@ -94,9 +96,15 @@ impl Replica {
         before
     }
 
-    /// All that this device has shown or written.
+    pub(crate) fn pin_pocket(&mut self) {
+        self.sights.pinned = self.view_frontier().clone();
+        self.replace_seen(self.sights.seen.clone());
+    }
+
+    /// All that this device has shown or written, or cannot go back on.
     pub(crate) fn whole_past(&self) -> Seen {
         let mut past = self.sights.seen.clone();
+        past.base.merge(&self.sights.pinned);
         past.updates.merge(&self.pocket.cut.heads.beyond(&self.outbox.pen.written));
         self.outbox.pen.last.into_iter().for_each(|id| past.updates.add(id));
         past

@@ -68,7 +68,7 @@ impl Replica {
     }
 
     fn own_receipt(&self, stream: Stream) -> Receipt {
-        Receipt::sign(&self.enrolment.secret, self.me.device, self.pledgeable(self.hold.held().within(stream)))
+        Receipt::sign(&self.enrolment.secret, self.me.device, self.pledgeable(&self.hold.held().within(stream)))
     }
 
     pub(super) fn take_receipt(&mut self, from: LinkId, receipt: Receipt) -> Result<(), Fault> {

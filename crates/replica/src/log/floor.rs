@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Item, Log, Position, Shelved, Slice, Writers};
 use crate::rows::{Rows, number_in};
-use crate::vector::{Place, Vector};
+use crate::vector::{Place, Span, Vector};
 
 pub(super) const KEY: &[u8] = b"floor";
 
@@ -114,6 +114,16 @@ impl Log {
         self.items.remove(&last);
         self.by_end.remove(&end);
         self.close_slice();
+    }
+
+    /// The parts of a span, which the vector includes, whose summaries are still on the disk.
+    pub fn retained(&self, span: Span) -> impl Iterator<Item = Span> + '_ {
+        let (stream, floor) = (span.stream, self.floor.vector.get(span.stream));
+        let items = self.by_end.range(Place { stream, n: span.first }..).map(|(_, position)| self.items[position].span);
+        let below = items.take_while(move |held| held.stream == stream && held.first <= span.last.min(floor));
+        let all = below.chain([Span { stream, first: floor.saturating_add(1), last: u32::MAX }]);
+        all.map(move |held| Span { stream, first: held.first.max(span.first), last: held.last.min(span.last) })
+            .filter(|part| part.first <= part.last)
     }
 
     pub fn next_position(&self) -> Position {

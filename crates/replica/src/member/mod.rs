@@ -5,7 +5,7 @@ mod outbox;
 mod pocket;
 mod rescue;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_fleet::Role;
 use floodline_record::{DeviceId, Record, RecordId, UpdateId};
@@ -176,10 +176,10 @@ impl Replica {
             }
             self.return_loans(std::mem::take(&mut refresh.lapsed));
             let created: Vec<_> = refresh.updates.iter().filter(|it| it.is_create()).map(|it| it.id).collect();
-            let replacing = self.replacing_own_values(&refresh);
+            let touched = self.touching_own_bodies(&refresh);
             self.pocket.refresh(&mut *self.disk, refresh);
-            for (id, record) in replacing.into_iter().filter_map(|id| Some((id, self.own_copy(id)?))).collect::<Vec<_>>() {
-                self.note_record_seen(id, &record);
+            if touched.iter().any(|(&id, before)| !self.own_bodies(id).is_superset(before)) {
+                self.pin_pocket();
             }
             created.into_iter().for_each(|id| self.keep_subjects(id));
             self.return_overdue_loans();
@@ -195,13 +195,18 @@ impl Replica {
         Ok(())
     }
 
-    /// The records in which another's edit may replace a body of this device's. That body is then let go,
-    /// so the pocket can never go back to before the edit, shown or not.
-    fn replacing_own_values(&self, refresh: &Refresh) -> BTreeSet<RecordId> {
+    /// This device's bodies that a record in the pocket still shows.
+    fn own_bodies(&self, id: RecordId) -> BTreeSet<UpdateId> {
+        let bodies = self.own_copy(id).into_iter().flat_map(|copy| copy.bodies().into_keys());
+        bodies.filter(|body| body.writer.device == self.me.device).collect()
+    }
+
+    /// Those, for each record in which another device's edit may be about to replace one.
+    fn touching_own_bodies(&self, refresh: &Refresh) -> BTreeMap<RecordId, BTreeSet<UpdateId>> {
         let is_own = |id: &UpdateId| id.writer.device == self.me.device;
         let edits = refresh.updates.iter().filter(|it| !is_own(&it.id) && it.replaces.iter().any(is_own));
         let records = edits.map(|edit| edit.record()).chain(refresh.copies.iter().map(|&(id, _)| id));
-        records.filter(|&id| self.own_copy(id).is_some_and(|copy| copy.bodies().keys().any(is_own))).collect()
+        records.map(|id| (id, self.own_bodies(id))).collect()
     }
 
     /// Takes out of a refresh what the pocket does not need, and says whether there is room for the rest.
