@@ -98,7 +98,11 @@ impl Replica {
     pub(crate) fn pledgeable(&self, held: &Holdings) -> Holdings {
         let sound = self.sound_vector();
         let cut = |span: Span| Span { last: span.last.min(sound.get(span.stream)), ..span };
-        self.whole(held).lots().map(|lot| Lot { span: cut(lot.span), ..lot }).filter(|lot| lot.span.first <= lot.span.last).collect()
+        self.whole(held)
+            .lots()
+            .map(|lot| Lot { span: cut(lot.span), ..lot })
+            .filter(|lot| lot.span.first <= lot.span.last)
+            .collect()
     }
 
     /// A small device may keep a parcel after it has let go of the slice.

@@ -32,6 +32,8 @@ struct Group {
     shelters: Vec<DeviceId>,
     /// Shelters that the group cannot reach, and has not been told are lost. Copies may be meant for them.
     absent_shelters: usize,
+    /// For each write, whether it depends on one that no member has.
+    cut_off: Vec<bool>,
 }
 
 impl<'h> Judge<'h> {
@@ -117,7 +119,8 @@ impl<'h> Judge<'h> {
             let (shelters, absent): (Vec<_>, Vec<_>) =
                 self.shelters.iter().partition(|shelter| members.contains(shelter));
             let absent_shelters = absent.into_iter().filter(|lost| !self.knows_is_lost(shelters[0], *lost)).count();
-            let group = Group { members, shelters, absent_shelters };
+            let is_beyond = |earlier| !self.summary_holders(earlier).any(|holder| members.contains(&holder));
+            let group = Group { cut_off: self.pasts.resting_on(is_beyond), members, shelters, absent_shelters };
             // Two losses could strand these, and no device has room to mend that. A mark would be a false one.
             let unmarkable = self.pasts.resting_on(|earlier| {
                 let has_it = |member: &DeviceId| self.summary_holders(earlier).any(|holder| holder == *member);
@@ -173,7 +176,7 @@ impl<'h> Judge<'h> {
 
     /// The group has the write, and all that it depends on.
     fn is_due(&self, group: &Group, number: WriteNo) -> bool {
-        !self.pasts.stranded[number] && self.whole_holders(group, number).next().is_some()
+        !self.pasts.stranded[number] && !group.cut_off[number] && self.whole_holders(group, number).next().is_some()
     }
 
     fn homes_due(&self, group: &Group) -> usize {

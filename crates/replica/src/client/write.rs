@@ -4,15 +4,15 @@ use floodline_api::{Create, Edit, Refusal, Written};
 use floodline_record::{About, BadWrite, Draft, Record, RecordId, Target, UpdateId, Writer};
 use rand_chacha::rand_core::RngCore;
 
-use super::glimpses::Shown;
 use super::Seen;
+use super::glimpses::Shown;
 use crate::Replica;
-use crate::vector::Vector;
 use crate::link::message::ToHub;
 use crate::log::{Chain, Handed, Write};
 use crate::member::{Grip, Outbox, Retries, pocket_bytes};
 use crate::room::Use;
 use crate::rows::encode;
+use crate::vector::Vector;
 
 /// A hub cannot use up a device's numbers by claiming that it has written more than this.
 const MAX_LEARNT_SEQ: u32 = 1 << 31;
@@ -66,7 +66,9 @@ impl Replica {
         };
         match target {
             Target::Edit(record) => self.note_record_seen(record, &current),
-            Target::Create { about, .. } => self.note_seen(&Vector::default(), Some(about.filter(|it| it.seen).map(|it| it.record))),
+            Target::Create { about, .. } => {
+                self.note_seen(&Vector::default(), Some(about.filter(|it| it.seen).map(|it| it.record)))
+            }
         }
         let (update, body) = draft.into_update(id, self.wall, target, &current).map_err(|error| match error {
             BadWrite::TooLarge(_) | BadWrite::TooManyFields(_) => Refusal::TooLarge(error.to_string()),

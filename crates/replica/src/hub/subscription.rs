@@ -140,7 +140,8 @@ impl Replica {
                 continue;
             };
             let worth_trying = copies_too
- || (self.could_serve(id, parked) && (parked.records().next().is_none() || parked.vector.covers(self.log.floor())));
+                || (self.could_serve(id, parked)
+                    && (parked.records().next().is_none() || parked.vector.covers(self.log.floor())));
             if worth_trying
                 && let Ok(slot) = self.subscription(id)
                 && let Subscription::Parked(parked) = std::mem::replace(slot, Subscription::None)
@@ -177,7 +178,9 @@ impl Replica {
             unserved.push(id);
         }
         lacking.into_iter().for_each(|record| self.wishes.inquire_after_record(record));
-        unserved.into_iter().for_each(|id| self.send(id, ToMember::Unserved { parked: self.hub.parked.contains_key(&id) }));
+        unserved
+            .into_iter()
+            .for_each(|id| self.send(id, ToMember::Unserved { parked: self.hub.parked.contains_key(&id) }));
     }
 
     /// The log has gained updates that it cannot give to feeds: it skipped them, or they may be repeats.
