@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use utoipa::ToSchema;
 
-use crate::{Kind, RecordId, Session, Status, UpdateId};
+use crate::{Edit, Kind, RecordId, Session, Status, UpdateId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Response {
@@ -79,14 +79,19 @@ pub enum Reading {
     /// Some fields, or the record's create, are still on their way.
     Partial(RecordView),
     /// Says nothing of whether the record exists.
-    UnavailableHere,
+    UnavailableHere {
+        /// What this device's own edits did, if it has no copy to show them on. They are saved, but are no version
+        /// of the record: it may have shown a fuller one before.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        own_edits: Option<Edit>,
+    },
 }
 
 impl Reading {
     pub fn view(&self) -> Option<&RecordView> {
         match self {
             Self::Whole(view) | Self::Partial(view) => Some(view),
-            Self::UnavailableHere => None,
+            Self::UnavailableHere { .. } => None,
         }
     }
 }

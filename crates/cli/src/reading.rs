@@ -163,7 +163,15 @@ fn brief(view: &RecordView, field: &str) -> String {
 fn show_reading(reading: &Reading, sent_for: bool) -> String {
     let advice = if sent_for { "It has been sent for." } else { "`floodline fetch` sends for it." };
     let Some(view) = reading.view() else {
-        return format!("Unavailable here. That does not mean that it does not exist. {advice}");
+        let mut text = format!("Unavailable here. That does not mean that it does not exist. {advice}\n");
+        if let Reading::UnavailableHere { own_edits: Some(edits) } = reading {
+            let set = edits.set.iter().map(|(field, value)| [field.clone(), plain(value)]);
+            let unset = edits.unset.iter().map(|field| [field.clone(), "(removed)".into()]);
+            let added = edits.add.iter().map(|(field, amount)| [field.clone(), format!("{amount:+}")]);
+            text += "This device's own edits to it are saved:\n";
+            text += &table(Vec::from_iter(set.chain(unset).chain(added)));
+        }
+        return text;
     };
     let mut text = format!("{} {}, version {}, written {}\n", kind(view), view.id, view.version.updates, age(view));
     let mut rows = Vec::from_iter(view.about.map(|about| ["about".into(), about.to_string()]));

@@ -202,7 +202,7 @@ impl Command {
             Reply::Done => return output.show(&json!({}), || "Released.".into()),
             _ => return unexpected(),
         };
-        if let Some((record, Reply::Reading(Reading::UnavailableHere))) = looked {
+        if let Some((record, Reply::Reading(Reading::UnavailableHere { .. }))) = looked {
             eprintln!(
                 "warning: {record} is unavailable here, so check that the id is right; the write was made anyway"
             );

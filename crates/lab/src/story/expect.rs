@@ -18,6 +18,8 @@ enum Claim {
     Whole(String),
     Partial(String),
     Unavailable(String),
+    /// Unavailable, but with what the device has written to it.
+    OwnEdits(String),
     CatchingUp(String),
     /// The stage of a record's create.
     Stage(String, Stage),
@@ -34,6 +36,7 @@ impl Expectation {
             ["whole", record] => Claim::Whole(record.into()),
             ["partial", record] => Claim::Partial(record.into()),
             ["unavailable", record] => Claim::Unavailable(record.into()),
+            ["own-edits", record] => Claim::OwnEdits(record.into()),
             ["catching-up", record] => Claim::CatchingUp(record.into()),
             ["refused-writes"] => Claim::RefusedWrites,
             ["refused-carries"] => Claim::RefusedCarries,
@@ -56,9 +59,11 @@ impl Expectation {
         let id = |label: &str| valley.record(label).unwrap_or_default();
         let request = match &self.claim {
             Claim::Finds(name) => Request::Search(Search { name: name.clone(), limit: 20, send_out: false }),
-            Claim::Whole(label) | Claim::Partial(label) | Claim::Unavailable(label) | Claim::CatchingUp(label) => {
-                Request::Read(id(label))
-            }
+            Claim::Whole(label)
+            | Claim::Partial(label)
+            | Claim::Unavailable(label)
+            | Claim::OwnEdits(label)
+            | Claim::CatchingUp(label) => Request::Read(id(label)),
             Claim::Stage(label, _) => Request::Stage(id(label)),
             Claim::RefusedWrites | Claim::RefusedCarries | Claim::Drained => Request::Status,
         };
@@ -69,7 +74,8 @@ impl Expectation {
             }
             (Claim::Whole(_), Some(Ok(Reply::Reading(Reading::Whole(_)))))
             | (Claim::Partial(_), Some(Ok(Reply::Reading(Reading::Partial(_)))))
-            | (Claim::Unavailable(_), Some(Ok(Reply::Reading(Reading::UnavailableHere))))
+            | (Claim::Unavailable(_), Some(Ok(Reply::Reading(Reading::UnavailableHere { .. }))))
+            | (Claim::OwnEdits(_), Some(Ok(Reply::Reading(Reading::UnavailableHere { own_edits: Some(_) }))))
             | (Claim::CatchingUp(_), Some(Err(Refusal::CatchingUp))) => true,
             (Claim::Stage(_, expected), Some(Ok(Reply::Stage(stage)))) => stage == expected,
             (Claim::RefusedWrites, Some(Ok(Reply::Status(status)))) => status.refused_writes > 0,

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{Found, Hit, List, Listing, MAX_RESULTS, Reading, Scope, Search};
+use floodline_api::{Edit, Found, Hit, List, Listing, MAX_RESULTS, Reading, Scope, Search};
 use floodline_names::{Mention, NameList};
 use floodline_record::{Body, Digest, Record, RecordId, UpdateId};
 
@@ -48,7 +48,9 @@ impl Replica {
             _ => (None, BTreeMap::new()),
         };
 
-        let Some((record, copy_of)) = self.choose(id, theirs) else { return Reading::UnavailableHere };
+        let Some((record, copy_of)) = self.choose(id, theirs) else {
+            return Reading::UnavailableHere { own_edits: self.own_edits(id) };
+        };
         let needed = record.bodies();
         bodies.retain(|id, body| needed.get(id) == Some(&body.digest(*id)));
         if self.keeps(id) && self.has_room_to_spare() {
@@ -61,6 +63,23 @@ impl Replica {
         }
         let view = self.view(id, &record, &bodies, copy_of);
         if view.kind.is_some() && view.pending.is_empty() { Reading::Whole(view) } else { Reading::Partial(view) }
+    }
+
+    /// What a blind copy has, for when it may not be shown as the record.
+    fn own_edits(&mut self, id: RecordId) -> Option<Edit> {
+        let is_blind = self.pocket.grip(id) == Some(Grip::Blind);
+        let record = self.own_copy(id).filter(|record| is_blind && record.version.updates > 0)?;
+        let bodies = record.bodies().into_iter().filter_map(|(by, digest)| Some((by, self.own_body(id, by, digest)?)));
+        let view = self.view(id, &record, &bodies.collect(), None);
+        let mut edits = Edit::default();
+        for (name, field) in &record.fields {
+            match view.fields.get(&**name).and_then(|values| values.iter().max_by_key(|value| (value.at, value.by))) {
+                Some(latest) if !latest.removed => _ = edits.set.insert(name.to_string(), latest.value.clone()),
+                _ if field.values.is_empty() => _ = edits.add.insert(name.to_string(), field.added),
+                _ => edits.unset.push(name.to_string()),
+            }
+        }
+        Some(edits)
     }
 
     fn own_body(&self, record: RecordId, by: UpdateId, digest: Digest) -> Option<Body> {
