@@ -124,6 +124,8 @@ pub struct Replica {
     subscribed: bool,
     /// How far its past had got when it subscribed.
     subscribed_at: Option<Moment>,
+    /// When the last refresh that it tried to take came, and the room that it needed.
+    last_refresh: (Millis, u64),
     rescue: Rescue,
 
     // Its neighbours.
@@ -194,6 +196,7 @@ impl Replica {
             upstream: None,
             subscribed: true,
             subscribed_at: None,
+            last_refresh: Default::default(),
             rescue: Rescue::default(),
             duty: Duty::Carrier,
             keeper: false,

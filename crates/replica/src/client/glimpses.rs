@@ -1,21 +1,16 @@
-//! What a device remembers of the neighbours' copies that it has shown.
+//! What a device remembers of the neighbours' copies that it has just shown.
 
 use std::collections::{BTreeSet, VecDeque};
 
 use floodline_api::Reply;
-use floodline_disk::{Disk, Table};
 use floodline_record::{Record, RecordId};
-use serde::{Deserialize, Serialize};
 
 use crate::Replica;
 use crate::link::message::Answer;
 use crate::member::Grip;
-use crate::rows::{Rows, fingerprint};
 
 /// The most fields in all glimpses together. The latest is kept whatever its size.
 const MAX_FIELDS: usize = 512;
-const SHOWN: &[u8] = b"shown ";
-const SHOWN_COUNT: &[u8] = b"shown";
 
 type Glimpse = (RecordId, Record);
 
@@ -37,55 +32,6 @@ impl Glimpses {
 
     pub fn take(&mut self, id: RecordId) -> Option<Record> {
         self.0.remove(self.0.iter().position(|(other, _)| *other == id)?).map(|(_, record)| record)
-    }
-}
-
-/// Every record that this device has ever shown without keeping it, as fingerprints in 256 rows.
-/// A row that is full counts as having all of its records, which errs towards "unavailable here".
-#[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Shown {
-    pub count: u32,
-    /// An earlier disk had rows that this one lacks, so any record may have been shown.
-    incomplete: bool,
-}
-
-impl Shown {
-    pub fn open(disk: &dyn Disk) -> Self {
-        disk.load(Table::State, SHOWN_COUNT).unwrap_or_default()
-    }
-
-    /// The row's key and contents, unless they stand for the record already.
-    fn row_without(disk: &dyn Disk, id: RecordId) -> Option<(Vec<u8>, Vec<[u8; 4]>)> {
-        let [row, a, b, c, d, ..] = fingerprint(&id);
-        let key = [SHOWN, &[row]].concat();
-        let mut marks: Vec<[u8; 4]> = disk.load(Table::State, &key).unwrap_or_default();
-        let most = (disk.capacity() >> 17).max(4) as usize;
-        (marks.len() < most && !marks.contains(&[a, b, c, d])).then(|| {
-            marks.push([a, b, c, d]);
-            (key, marks)
-        })
-    }
-
-    pub fn has(disk: &dyn Disk, id: RecordId) -> bool {
-        Self::row_without(disk, id).is_none()
-    }
-
-    pub fn may_have(&self, disk: &dyn Disk, id: RecordId) -> bool {
-        self.incomplete || Self::has(disk, id)
-    }
-
-    pub fn note_incomplete(&mut self, disk: &mut dyn Disk) {
-        if !std::mem::replace(&mut self.incomplete, true) {
-            disk.save(Table::State, SHOWN_COUNT, self);
-        }
-    }
-
-    pub fn add(&mut self, disk: &mut dyn Disk, id: RecordId) {
-        if let Some((key, marks)) = Self::row_without(disk, id) {
-            self.count += 1;
-            disk.save(Table::State, &key, &marks);
-            disk.save(Table::State, SHOWN_COUNT, self);
-        }
     }
 }
 

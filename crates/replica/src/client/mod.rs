@@ -4,6 +4,7 @@ mod glimpses;
 mod read;
 mod seen;
 mod session;
+mod shown;
 mod status;
 mod view;
 mod write;
@@ -15,10 +16,10 @@ use floodline_fleet::Role;
 use floodline_record::{RecordId, UpdateId};
 
 use self::glimpses::Glimpses;
-pub(crate) use self::glimpses::Shown;
 pub(crate) use self::seen::{Moment, Seen, Sights};
 pub(crate) use self::session::Past;
 use self::session::Token;
+pub(crate) use self::shown::{Known, Shown};
 pub(crate) use self::status::Tally;
 use crate::board::Topic;
 use crate::custody::Standing;
@@ -70,8 +71,8 @@ impl Replica {
             _ => Ok(token),
         });
         match admitted {
-            Ok(token) => {
-                token.iter().for_each(|token| self.learn_from(token));
+            Ok(mut token) => {
+                token.iter_mut().for_each(|token| self.learn_from(token));
                 self.clients
                     .pending
                     .insert(number, Pending { request, token, deadline: self.now + PATIENCE, was_kept: None });
@@ -158,6 +159,9 @@ impl Replica {
 
     pub(crate) fn take_reply(&mut self, number: u64, answer: Answer) {
         self.clients.vouched_for |= self.upstream != Some(LOCAL);
+        if let Answer::Known(known) = &answer {
+            return self.take_known(number, known);
+        }
         if let Answer::Vouched = answer {
             let token = self.clients.pending.get_mut(&number).and_then(|pending| pending.token.as_mut());
             return token.filter(|_| self.subscribed).into_iter().for_each(Token::vouch);
@@ -182,7 +186,7 @@ impl Replica {
         };
         let fetch = matches!(request, Request::Fetch(_));
         let glimpses = self.glimpses_in(&answer);
-        token.iter().filter(|_| !behind).for_each(|token| self.inherit(token));
+        token.iter().filter(|_| !behind).for_each(|token| self.inherit(token, number));
         let result = match request {
             Request::Status => Ok(Reply::Status(Box::new(self.status(behind)))),
             _ if behind => Err(Refusal::CatchingUp),

@@ -30,6 +30,10 @@ pub(super) struct Token {
     moment: Option<Moment>,
     last_write: Option<UpdateId>,
     shown: u32,
+    /// The device already knew that it had lost a disk.
+    after_loss: bool,
+    #[serde(skip)]
+    is_of_lost_disk: bool,
 }
 
 impl Token {
@@ -69,13 +73,17 @@ impl Replica {
             moment: self.sights.moment(),
             last_write: self.outbox.pen.last,
             shown: self.shown.count,
+            after_loss: self.shown.incomplete,
+            is_of_lost_disk: false,
         }
     }
 
     /// A token may prove that this disk has forgotten records that it wrote or showed.
-    pub(super) fn learn_from(&mut self, token: &Token) {
+    pub(super) fn learn_from(&mut self, token: &mut Token) {
         let forgot_write = token.last_write.is_some_and(|id| !self.outbox.pen.written.has(id));
-        if token.device == self.me.device && (forgot_write || token.shown > self.shown.count) {
+        let forgot = forgot_write || token.shown > self.shown.count || (self.shown.incomplete && !token.after_loss);
+        token.is_of_lost_disk = token.device == self.me.device && forgot;
+        if token.is_of_lost_disk {
             self.shown.note_incomplete(&mut *self.disk);
         }
     }
@@ -86,7 +94,10 @@ impl Replica {
     }
 
     /// What a client saw before the device lost its disk, the next write depends on too.
-    pub(super) fn inherit(&mut self, token: &Token) {
+    pub(super) fn inherit(&mut self, token: &Token, request: u64) {
+        if token.is_of_lost_disk {
+            self.ask_what_is_known(request);
+        }
         if !self.has_lived_through(token) {
             let updates = token.seen.updates.iter().map(|(writer, seq)| UpdateId { writer, seq });
             self.note_seen(&token.seen.base, Some(updates.chain(token.last_write)));

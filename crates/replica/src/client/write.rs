@@ -4,8 +4,7 @@ use floodline_api::{Create, Edit, Refusal, Written};
 use floodline_record::{About, BadWrite, Draft, Record, RecordId, Target, UpdateId, Writer};
 use rand_chacha::rand_core::RngCore;
 
-use super::Seen;
-use super::glimpses::Shown;
+use super::{Seen, Shown};
 use crate::Replica;
 use crate::link::message::ToHub;
 use crate::log::{Chain, Handed, Write};

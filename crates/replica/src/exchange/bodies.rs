@@ -313,7 +313,11 @@ impl Replica {
         let exchange = self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?;
         let offer = exchange.loading.expected.remove(&load).ok_or(Fault::OutOfTurn)?;
         exchange.loading.offered.insert(load);
-        if !self.lacks(load) || !self.has_room_for(Offer { bytes: bytes.len() as u32, ..offer }, 0) {
+        if !self.lacks(load) {
+            return Ok(false);
+        }
+        if !self.has_room_for(Offer { bytes: bytes.len() as u32, ..offer }, 0) {
+            self.refuse_load(id, offer);
             return Ok(false);
         }
         if let Load::Parcel(lot) = load {

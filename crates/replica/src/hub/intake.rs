@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use floodline_disk::{Disk, Table};
+use floodline_fleet::Role;
 use floodline_record::{DeviceId, Update, UpdateId};
 use serde::{Deserialize, Serialize};
 
@@ -143,6 +144,7 @@ impl Replica {
             return Ok(false);
         }
         if self.can_place(id, &Wait::of(&handed)) {
+            self.pass_to_stragglers(&handed);
             self.place(Some(from), handed);
             self.place_waiting();
             return Ok(true);
@@ -160,11 +162,34 @@ impl Replica {
         Ok(true)
     }
 
-    /// A waiting write is held by its camp's keepers, and by whomever a camp that has too few with room meets.
+    fn has_room_at(&self, link: LinkId) -> bool {
+        self.hub.guests.get(&link).is_none_or(|guest| !guest.is_full())
+    }
+
+    /// A shelter that lacks what this log has let go of can be sent no entries until a vehicle brings it the rest.
+    fn is_straggler(&self, link: LinkId) -> bool {
+        self.peer(link).is_some_and(|peer| peer.role == Role::Shelter)
+            && self.exchanges.get(&link).is_some_and(|exchange| !exchange.confirmed.covers(self.log.floor()))
+    }
+
+    fn is_short_of_keepers(&self) -> bool {
+        let able = self.hub.keepers.iter().filter(|&&link| self.has_room_at(link) && !self.is_straggler(link));
+        self.duty == Duty::Hub && able.count() < COPIES - 1
+    }
+
+    /// It can still hold a write as one that waits.
+    fn pass_to_stragglers(&mut self, handed: &Handed) {
+        if self.is_short_of_keepers() {
+            for to in self.exchanges.keys().copied().filter(|&to| self.is_straggler(to)).collect::<Vec<_>>() {
+                self.send(to, Trade::Waiting(Box::new(handed.clone())));
+            }
+        }
+    }
+
+    /// A waiting write is held by its camp's keepers, and by whomever a camp that has too few meets.
     fn would_hold(&self, link: LinkId) -> bool {
-        let has_room = |link: &LinkId| self.hub.guests.get(link).is_none_or(|guest| !guest.is_full());
-        let is_short = self.duty == Duty::Hub && self.hub.keepers.iter().filter(|id| has_room(id)).count() < COPIES - 1;
-        has_room(&link) && (self.hub.is_keeper(link) || self.upstream == Some(link) || is_short)
+        self.has_room_at(link)
+            && (self.hub.is_keeper(link) || self.upstream == Some(link) || self.is_short_of_keepers())
     }
 
     /// Gives the waiting writes to each peer that should now hold them, and did not before.

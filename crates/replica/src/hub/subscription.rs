@@ -9,6 +9,7 @@ use std::sync::Arc;
 use floodline_api::MAX_RESULTS;
 use floodline_record::{Record, RecordId, Target, Update, UpdateId};
 
+use crate::client::Known;
 use crate::link::LOCAL;
 use crate::link::message::{Answer, Answered, Query, Refresh, Subscribe, ToMember};
 use crate::roll::Fault;
@@ -79,39 +80,46 @@ impl Replica {
         is_sure
     }
 
-    /// The updates that a pocket lacks, if the log can tell. If not, the pocket counts as below the floor.
-    fn replay(&mut self, subscribe: &mut Subscribe) -> Vec<Update> {
+    /// The part of a pocket's vector that the log has, if the rest adds nothing. It may be only the guest's own
+    /// writes, at places that were lost or are far away, and those may have been placed again.
+    pub(crate) fn common_ground(&self, Subscribe { vector, frontier, own, .. }: &Subscribe) -> Option<Vector> {
+        let log = self.log.vector();
+        (log.covers(vector) || (log.covers(frontier) && self.log.heads().covers(own)))
+            .then(|| vector.iter().map(|(stream, n)| (stream, n.min(log.get(stream)))).collect())
+    }
+
+    /// The updates that a pocket lacks, if the log can tell.
+    pub(crate) fn replay(&mut self, subscribe: &Subscribe) -> Option<Vec<Update>> {
+        let cut = self.common_ground(subscribe).filter(|cut| cut.covers(self.log.floor()))?;
         let wanted: BTreeSet<_> = subscribe.records().chain(subscribe.lent.iter().copied()).collect();
-        let cut = &mut subscribe.vector;
-        if wanted.is_empty() || !self.log.vector().covers(cut) || !cut.covers(self.log.floor()) {
-            return Vec::new();
+        if wanted.is_empty() {
+            return Some(Vec::new());
         }
-        let updates = self.log.since(&*self.disk, cut, |update| wanted.contains(&update.record()));
-        if updates.is_none() {
-            *cut = Vector::default();
-        }
-        updates.unwrap_or_default()
+        self.log.since(&*self.disk, &cut, |update| wanted.contains(&update.record()) && !subscribe.own.has(update.id))
     }
 
     /// Whether the log has all that a pocket has, or at least, after a while, all that its device has shown.
     fn could_serve(&self, id: LinkId, subscribe: &Subscribe) -> bool {
         let has_waited = self.hub.parked.get(&id).is_some_and(|&since| self.now - since >= AFRESH_AFTER);
         let is_ready = has_waited && self.is_sequencing() && !self.is_catching_up() && !self.log.vector().is_empty();
-        self.meets(&subscribe.vector) || (is_ready && subscribe.past.as_ref().is_some_and(|past| self.has_all(past)))
+        self.meets(&subscribe.vector)
+            || self.common_ground(subscribe).is_some()
+            || (is_ready && subscribe.past.as_ref().is_some_and(|past| self.has_all(past)))
     }
 
     fn try_subscription(&mut self, id: LinkId, mut subscribe: Subscribe) {
         let is_sure = self.is_sure_of(id, &subscribe.beyond);
-        let updates = if is_sure { self.replay(&mut subscribe) } else { Vec::new() };
-        let afresh = !self.log.vector().covers(&subscribe.vector);
-        let has_updates = !afresh && subscribe.vector.covers(self.log.floor());
+        let updates = if is_sure && !subscribe.needs_copies { self.replay(&subscribe) } else { None };
+        let (afresh, has_updates) = (!self.log.vector().covers(&subscribe.vector), updates.is_some());
+        let is_ready = is_sure && self.could_serve(id, &subscribe);
+        subscribe.needs_copies = is_ready && !has_updates;
         let has_copies = || subscribe.records().all(|record| self.copy(record).is_some());
-        let subscription = if is_sure && self.could_serve(id, &subscribe) && (has_updates || has_copies()) {
+        let subscription = if is_ready && (has_updates || has_copies()) {
             let Subscribe { vector, exact, inexact, lent, .. } = subscribe;
             let all: BTreeSet<_> = exact.into_iter().chain(inexact.iter().copied()).collect();
             let lent = lent.into_iter().filter(|record| !all.contains(record)).map(|record| (record, 0)).collect();
             let mut feed = Feed { owed: inexact.into_iter().collect(), lent, ..Feed::default() };
-            feed.gathered = updates.into_iter().map(Arc::new).collect();
+            feed.gathered = updates.into_iter().flatten().map(Arc::new).collect();
             // Copies are the only way up from below the floor, and the shorter way from far behind.
             if !has_updates || (feed.gathered.len() > MAX_REPLAYED && self.index.is_complete()) {
                 feed.gathered.retain(|update| all.contains(&update.record()) && self.copy(update.record()).is_none());
@@ -140,8 +148,7 @@ impl Replica {
                 continue;
             };
             let worth_trying = copies_too
-                || (self.could_serve(id, parked)
-                    && (parked.records().next().is_none() || parked.vector.covers(self.log.floor())));
+                || (self.could_serve(id, parked) && (!parked.needs_copies || parked.records().next().is_none()));
             if worth_trying
                 && let Ok(slot) = self.subscription(id)
                 && let Subscription::Parked(parked) = std::mem::replace(slot, Subscription::None)
@@ -168,19 +175,18 @@ impl Replica {
         self.retry_parked(true);
         let (mut lacking, mut unserved) = (BTreeSet::new(), Vec::new());
         for (&id, guest) in self.hub.guests.iter().filter(|_| !self.index.is_complete()) {
+            let below_floor = matches!(&guest.subscription, Subscription::Parked(parked) if parked.needs_copies);
             match &guest.subscription {
                 Subscription::Live(feed) if !feed.lacking.is_empty() => lacking.extend(&feed.lacking),
-                Subscription::Parked(parked) if self.could_serve(id, parked) => {
-                    lacking.extend(parked.records().filter(|&record| self.copy(record).is_none()));
+                Subscription::Parked(parked) => {
+                    lacking.extend(parked.records().filter(|&record| below_floor && self.copy(record).is_none()));
                 }
                 _ => continue,
             }
-            unserved.push(id);
+            unserved.push((id, below_floor));
         }
         lacking.into_iter().for_each(|record| self.wishes.inquire_after_record(record));
-        unserved
-            .into_iter()
-            .for_each(|id| self.send(id, ToMember::Unserved { parked: self.hub.parked.contains_key(&id) }));
+        unserved.into_iter().for_each(|(id, below_floor)| self.send(id, ToMember::Unserved { below_floor }));
     }
 
     /// The log has gained updates that it cannot give to feeds: it skipped them, or they may be repeats.
@@ -363,6 +369,9 @@ impl Replica {
         match query {
             Query::Nothing | Query::Keep(_) => Answer::Nothing,
             Query::Vouch(_) => Answer::Vouched,
+            Query::Known => {
+                Answer::Known(Known { highest: self.log.writers().highest(), early: self.log.early().clone() })
+            }
             Query::Read { record: id, kept_with, fetch } => {
                 let record = self.index.showable(disk, *id);
                 let except = kept_with.as_deref().unwrap_or_default();

@@ -10,7 +10,7 @@ use floodline_record::{Body, DeviceId, Record, RecordId, Timestamp, Update, Upda
 use serde::{Deserialize, Serialize};
 
 use crate::board::{Notice, Versions};
-use crate::client::Seen;
+use crate::client::{Known, Seen};
 use crate::custody::{Receipt, Standing};
 use crate::holdings::{Lane, Lot};
 use crate::index::Match;
@@ -226,6 +226,9 @@ pub(crate) struct Awaited {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Subscribe {
     pub vector: Vector,
+    /// With my own writes that the vector includes, it implies the whole of it.
+    pub frontier: Vector,
+    pub own: Heads,
     /// The devices that had all that on disk.
     pub witnesses: Vec<DeviceId>,
     /// All that I have shown or written. A hub that has this much may start me afresh from its own vector.
@@ -237,6 +240,9 @@ pub(crate) struct Subscribe {
     pub beyond: Vec<UpdateId>,
     /// Records that I can do without, if that is too much trouble.
     pub lent: Vec<RecordId>,
+    /// The hub has found that updates will not do.
+    #[serde(skip)]
+    pub needs_copies: bool,
 }
 
 impl Subscribe {
@@ -259,6 +265,8 @@ pub(crate) enum Query {
         kept_with: Option<Vec<UpdateId>>,
         fetch: bool,
     },
+    /// Which records have you heard of?
+    Known,
     Search(Search),
     List(List),
 }
@@ -268,6 +276,7 @@ pub(crate) enum Answer {
     #[default]
     Nothing,
     Vouched,
+    Known(Known),
     Copy {
         record: Option<(RecordId, Record)>,
         bodies: BTreeMap<UpdateId, Body>,
@@ -292,7 +301,7 @@ impl Answer {
                 matches.iter().filter_map(|found| Some((found.record, found.copy.as_ref()?, !found.abridged))).collect()
             }
             Self::Page { records, .. } => records.iter().map(|(id, record)| (*id, record, true)).collect(),
-            Self::Nothing | Self::Vouched => Vec::new(),
+            Self::Nothing | Self::Vouched | Self::Known(_) => Vec::new(),
         }
     }
 }
@@ -329,9 +338,9 @@ pub(crate) enum ToMember {
     Refresh(Refresh),
     /// It follows the refresh that makes it safe to show.
     Answer(Answered),
-    /// A contact has begun. I cannot refresh your pocket at all, if `parked`, or else I lack a copy that you need.
+    /// A contact has begun, and I cannot refresh your pocket, or lack a copy that you need.
     Unserved {
-        parked: bool,
+        below_floor: bool,
     },
 }
 

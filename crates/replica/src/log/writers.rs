@@ -29,6 +29,13 @@ impl Writers {
         self.heads.has(id) || self.is_unsure_of(id)
     }
 
+    /// For each device, a number that none of its updates here is above.
+    pub fn highest(&self) -> Prefixes<DeviceId> {
+        let mut highest = self.horizons.clone();
+        self.heads.iter().for_each(|(writer, seq)| highest.raise(writer.device, seq));
+        highest
+    }
+
     pub fn merge(&mut self, other: &Self) {
         self.heads.merge(&other.heads);
         self.horizons.merge(&other.horizons);

@@ -28,6 +28,9 @@ use crate::{Action, LinkId, Millis, Replica};
 
 /// A member waits this long for its hub before it turns to vehicles itself, which costs a pass far more.
 const STUCK_AFTER: Millis = Millis::hours(12);
+/// A pocket that had no room for a refresh looks this often for room. In the end it asks anyway: copies may take less.
+const LOOK_FOR_ROOM: Millis = Millis::seconds(15);
+const TRY_COPIES_AFTER: Millis = Millis::minutes(10);
 
 impl Replica {
     /// A shelter's index has every record, so it needs no pocket.
@@ -135,7 +138,7 @@ impl Replica {
             }
             ToMember::Evidence(evidence) => self.weigh(evidence)?,
             ToMember::Refresh(refresh) => self.take_refresh(refresh)?,
-            ToMember::Unserved { parked } => self.note_unserved(parked),
+            ToMember::Unserved { below_floor } => self.note_unserved(below_floor),
             ToMember::Answer(answered) => {
                 self.borrow(answered.number, answered.loans());
                 self.take_reply(answered.number, answered.answer);
@@ -166,9 +169,10 @@ impl Replica {
         // A loan may have been edited since the hub was told that it could lapse.
         let is_complete = !refresh.lapsed.iter().any(|&id| self.pocket.owns(id));
         // A pocket that cannot follow stays as it is, and the device shows nothing newer than it.
-        self.subscribed = self.subscribed
-            && is_complete
-            && (self.can_take(&mut refresh) || (self.return_all_loans() && self.can_take(&mut refresh)));
+        if self.subscribed {
+            self.subscribed = is_complete
+                && (self.can_take(&mut refresh) || (self.return_all_loans() && self.can_take(&mut refresh)));
+        }
         if self.subscribed {
             if self.brings_only_own_writes(&refresh) {
                 // Its last write implies them, wherever they may have to be placed again.
@@ -183,6 +187,7 @@ impl Replica {
             }
             created.into_iter().for_each(|id| self.keep_subjects(id));
             self.return_overdue_loans();
+            self.note_served();
             self.note_view_moved();
             // The hub has brought all that it remembers now, which may be less than it did.
             self.past.heads = Heads::default();
@@ -190,7 +195,7 @@ impl Replica {
             let device = self.me.device;
             self.pocket.tidy(&mut *self.disk, |id| id.writer.device == device && !included.has(id));
         } else {
-            self.timers.set(Timer::Resubscribe, self.now + Millis::minutes(10));
+            self.timers.set(Timer::Resubscribe, self.now + LOOK_FOR_ROOM);
         }
         Ok(())
     }
@@ -213,7 +218,9 @@ impl Replica {
     fn can_take(&mut self, refresh: &mut Refresh) -> bool {
         refresh.updates.retain(|update| self.pocket.grip(update.record()).is_some());
         let copies = refresh.copies.iter().map(|(id, copy)| Pocket::growth(&*self.disk, *id, copy));
-        self.has_room(Use::Refresh, refresh.updates.iter().map(|update| pocket_bytes(update)).chain(copies).sum())
+        let bytes = refresh.updates.iter().map(|update| pocket_bytes(update)).chain(copies).sum();
+        self.last_refresh = (self.now, bytes);
+        self.has_room(Use::Refresh, bytes)
     }
 
     fn brings_only_own_writes(&self, refresh: &Refresh) -> bool {
@@ -224,11 +231,12 @@ impl Replica {
     }
 
     pub(crate) fn resubscribe(&mut self) {
-        let has_room = self.has_room(Use::Refresh, self.outbox.beyond_bytes());
-        match (self.subscribed, has_room) {
+        let (at, bytes) = self.last_refresh;
+        let bytes = if self.now - at < TRY_COPIES_AFTER { bytes } else { self.outbox.beyond_bytes() };
+        match (self.subscribed, self.fits(Use::Refresh, bytes)) {
             (true, _) => {}
             (false, true) => self.subscribe_afresh(),
-            (false, false) => self.timers.set(Timer::Resubscribe, self.now + Millis::minutes(10)),
+            (false, false) => self.timers.set(Timer::Resubscribe, self.now + LOOK_FOR_ROOM),
         }
     }
 
@@ -264,6 +272,9 @@ impl Replica {
             if let Some(body) = body.filter(|_| (self.has_pocket() || !is_held) && needed()) {
                 Pocket::put_body(&mut *self.disk, record, update.id, &body);
             }
+        }
+        if self.is_full() {
+            self.timers.set(Timer::MakeRoom, self.now + Millis::seconds(1));
         }
         self.clear_outbox_soon();
     }

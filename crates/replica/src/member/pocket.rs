@@ -150,6 +150,9 @@ impl Pocket {
     pub fn subscription(&self) -> Subscribe {
         Subscribe {
             vector: self.cut.vector.clone(),
+            frontier: self.cut.frontier.clone(),
+            own: self.cut.heads.clone(),
+            needs_copies: false,
             witnesses: self.cut.witnesses.clone(),
             past: None,
             beyond: Vec::new(),

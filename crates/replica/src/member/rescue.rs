@@ -7,16 +7,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use floodline_fleet::Role;
-use floodline_record::{Record, RecordId, Update};
+use floodline_record::{Record, RecordId};
 
 use crate::index::MAX_ABOUT_DEPTH;
 use crate::link::message::{Refresh, Subscribe, Trade};
 use crate::roll::Fault;
 use crate::rows::{encode, fingerprint};
+use crate::vector::Vector;
 use crate::{LinkId, Millis, Replica};
 
-/// An inquiry is given this long to bring a record that was edited blind.
-const INQUIRY_FIRST: Millis = Millis::hours(12);
+/// A hub is given this long to catch up with a pocket, or to send for a record that was edited blind.
+const HUB_FIRST: Millis = Millis::hours(12);
 /// The most of its log that a device reads through for one pocket, and the most that it sends.
 const MAX_READ_BYTES: u64 = 24 << 20;
 const MAX_SENT_BYTES: usize = 2 << 20;
@@ -24,20 +25,23 @@ const MAX_SENT_BYTES: usize = 2 << 20;
 #[derive(Default)]
 pub(crate) struct Rescue {
     pub is_wanted: bool,
-    /// Since when the hub has lacked a record that was edited blind.
-    lacking_since: Option<Millis>,
+    unserved_since: Option<Millis>,
     /// Who has been asked, and the fingerprint of what for.
     asked: Option<(LinkId, [u8; 8])>,
 }
 
 impl Replica {
-    /// A contact has begun, and the hub cannot refresh the pocket at all, or has no copy of some record.
-    pub(super) fn note_unserved(&mut self, parked: bool) {
-        let lacking_since = self.rescue.lacking_since.take().unwrap_or(self.now);
-        let is_blind = self.pocket.blind().next().is_some();
-        self.rescue.is_wanted = parked || (is_blind && self.now - lacking_since >= INQUIRY_FIRST);
-        self.rescue.lacking_since = (is_blind && !self.rescue.is_wanted).then_some(lacking_since);
+    pub(super) fn note_unserved(&mut self, below_floor: bool) {
+        let since = self.rescue.unserved_since.take().unwrap_or(self.now);
+        self.rescue.is_wanted |= below_floor || self.now - since >= HUB_FIRST;
+        self.rescue.unserved_since = (!self.rescue.is_wanted).then_some(since);
         self.reconsider();
+    }
+
+    pub(super) fn note_served(&mut self) {
+        if self.pocket.blind().next().is_none() {
+            (self.rescue.is_wanted, self.rescue.unserved_since) = (false, None);
+        }
     }
 
     pub(crate) fn ask_for_rescue(&mut self, id: LinkId) {
@@ -45,7 +49,7 @@ impl Replica {
             let exchange = self.exchanges.get(&id).filter(|exchange| exchange.is_drained());
             self.peer(id).is_some_and(|peer| peer.role > Role::Handheld)
                 && self.upstream != Some(id)
-                && exchange.is_some_and(|exchange| exchange.confirmed.covers(&self.pocket.cut.vector))
+                && exchange.is_some_and(|exchange| exchange.confirmed.covers(&self.pocket.cut.frontier))
         };
         if self.rescue.is_wanted && is_able() {
             let plea = self.plea();
@@ -79,8 +83,7 @@ impl Replica {
     /// The vehicle's part. It says nothing if it cannot help.
     pub(crate) fn rescue(&mut self, id: LinkId, plea: &Subscribe) {
         let recent = self.log.base_before(&*self.disk, self.log.prefix(MAX_READ_BYTES, |_| true, |_| true));
-        let is_in_reach = self.log.vector().covers(&plea.vector)
-            && plea.vector.covers(&recent.vector)
+        let is_in_reach = self.common_ground(plea).is_some_and(|cut| cut.covers(&recent.vector))
             && !plea.beyond.iter().any(|&write| self.log.writers().is_unsure_of(write));
         let Some(device) = self.peer(id).map(|peer| peer.device).filter(|_| is_in_reach) else { return };
 
@@ -95,12 +98,21 @@ impl Replica {
         let copies: BTreeMap<_, _> =
             plea.inexact.iter().filter_map(|&id| with_subjects(&found, id)).flatten().collect();
 
-        let watched: BTreeSet<_> = plea.records().chain(plea.lent.iter().copied()).collect();
-        let is_news = |update: &Update| watched.contains(&update.record()) && !copies.contains_key(&update.record());
-        let Some(updates) = self.log.since(&*self.disk, &plea.vector, is_news) else { return };
-        let updates = updates.into_iter().map(Arc::new).collect();
-        let copies = copies.into_iter().collect();
-        let refresh = Refresh { updates, copies, ..self.refresh_from(&plea.vector, self.log.heads().of(device)) };
+        let Some(updates) = self.replay(plea) else { return };
+        let afresh = !self.log.vector().covers(&plea.vector);
+        let refresh = Refresh {
+            afresh,
+            updates: updates
+                .into_iter()
+                .filter(|update| !copies.contains_key(&update.record()))
+                .map(Arc::new)
+                .collect(),
+            copies: copies.into_iter().collect(),
+            ..self.refresh_from(
+                &if afresh { Vector::default() } else { plea.vector.clone() },
+                self.log.heads().of(device),
+            )
+        };
         if encode(&refresh).len() <= MAX_SENT_BYTES {
             self.send(id, Trade::Refresh(Box::new(refresh)));
         }

@@ -1,0 +1,96 @@
+//! Which records a device may ever have shown. Its own edits to one of those cannot be shown alone.
+
+use std::collections::BTreeSet;
+
+use floodline_disk::{Disk, Table};
+use floodline_record::{DeviceId, RecordId};
+use serde::{Deserialize, Serialize};
+
+use crate::Replica;
+use crate::link::message::{Query, ToHub};
+use crate::room::Use;
+use crate::rows::{Rows, encode, fingerprint};
+use crate::vector::Prefixes;
+
+const SHOWN: &[u8] = b"shown ";
+const SHOWN_COUNT: &[u8] = b"shown";
+const KNOWN: &[u8] = b"known";
+
+/// Every record that a log has heard of, and some others. No later record can have been shown from it.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Known {
+    pub highest: Prefixes<DeviceId>,
+    /// Records to which an edit came before the create.
+    pub early: BTreeSet<RecordId>,
+}
+
+/// Every record that this device has ever shown without keeping it, as fingerprints in 256 rows.
+/// A row that is full counts as having all of its records, which errs towards "unavailable here".
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Shown {
+    pub count: u32,
+    /// An earlier disk had rows that this one lacks, so any record that was known then may have been shown.
+    pub incomplete: bool,
+    /// The query whose answer will say which those were.
+    #[serde(skip)]
+    asked: Option<u64>,
+}
+
+impl Shown {
+    pub fn open(disk: &dyn Disk) -> Self {
+        disk.load(Table::State, SHOWN_COUNT).unwrap_or_default()
+    }
+
+    /// The row's key and contents, unless they stand for the record already.
+    fn row_without(disk: &dyn Disk, id: RecordId) -> Option<(Vec<u8>, Vec<[u8; 4]>)> {
+        let [row, a, b, c, d, ..] = fingerprint(&id);
+        let key = [SHOWN, &[row]].concat();
+        let mut marks: Vec<[u8; 4]> = disk.load(Table::State, &key).unwrap_or_default();
+        let most = (disk.capacity() >> 17).max(4) as usize;
+        (marks.len() < most && !marks.contains(&[a, b, c, d])).then(|| {
+            marks.push([a, b, c, d]);
+            (key, marks)
+        })
+    }
+
+    pub fn has(disk: &dyn Disk, id: RecordId) -> bool {
+        Self::row_without(disk, id).is_none()
+    }
+
+    pub fn may_have(&self, disk: &dyn Disk, id: RecordId) -> bool {
+        let has_it = |known: Known| id.seq <= known.highest.get(id.writer.device) || known.early.contains(&id);
+        Self::has(disk, id) || (self.incomplete && disk.load(Table::State, KNOWN).is_none_or(has_it))
+    }
+
+    pub fn note_incomplete(&mut self, disk: &mut dyn Disk) {
+        self.asked = None;
+        disk.delete(Table::State, KNOWN);
+        if !std::mem::replace(&mut self.incomplete, true) {
+            disk.save(Table::State, SHOWN_COUNT, self);
+        }
+    }
+
+    pub fn add(&mut self, disk: &mut dyn Disk, id: RecordId) {
+        if let Some((key, marks)) = Self::row_without(disk, id) {
+            self.count += 1;
+            disk.save(Table::State, &key, &marks);
+            disk.save(Table::State, SHOWN_COUNT, self);
+        }
+    }
+}
+
+impl Replica {
+    /// The view has all that an earlier disk showed to some client, so the hub's log has too.
+    pub(super) fn ask_what_is_known(&mut self, number: u64) {
+        if let Some(hub) = self.upstream.filter(|_| self.has_pocket()) {
+            self.shown.asked = Some(number);
+            self.send(hub, ToHub::Query(number, Query::Known));
+        }
+    }
+
+    pub(super) fn take_known(&mut self, number: u64, known: &Known) {
+        if self.shown.asked == Some(number) && self.has_room(Use::Notice, encode(known).len() as u64) {
+            self.disk.save(Table::State, KNOWN, known);
+        }
+    }
+}
