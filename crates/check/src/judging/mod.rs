@@ -130,7 +130,10 @@ impl<'h> Judge<'h> {
                 self.sights.forget(device);
             }
             What::Reached(update, stage) => self.reached(*update, *stage),
-            What::Released(record) => _ = self.standing_mut(device).keeps.remove(record),
+            What::Released(record) => {
+                self.standing_mut(device).keeps.remove(record);
+                self.sights.withdraw(device, *record);
+            }
             &What::Ruled { on, revoked } => self.rulings.push(Ruling { at: self.now, by: device, on, revoked }),
             What::RefusedAsFull(bytes) => self.refused_as_full(device, *bytes, verdict),
             &What::RefusedAsCatchingUp { with_session } => self.refused_as_catching_up(device, with_session, verdict),

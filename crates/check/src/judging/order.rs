@@ -13,6 +13,10 @@ use crate::{Clause, Verdict};
 
 /// Following a link from one record to another takes no longer than this.
 const ONE_CLICK: Duration = Duration::from_secs(10);
+/// A handheld keeps a record that it has read for at least this long, and until it has shown this many more.
+const LOAN: (Duration, usize) = (Duration::from_secs(12 * 3600), 32);
+/// That is asked only of fleets in which no disk is smaller than this.
+const ROOMY_BYTES: u64 = 32 << 20;
 
 /// The last time that a device showed a record.
 #[derive(Clone)]
@@ -21,13 +25,16 @@ pub struct Sight<'h> {
     pub at: Duration,
     pub view: &'h View,
     pub bounds: Bounds,
-    /// It has said "unavailable here" since.
+    /// How many views the device had shown before it.
+    serial: usize,
+    /// It has said "unavailable here" since, or has released the record.
     pub withdrawn: bool,
 }
 
 #[derive(Clone, Default)]
 struct Screen<'h> {
     last: HashMap<RecordId, Sight<'h>>,
+    views: usize,
     creates: HashSet<RecordId>,
     /// Records that others it has shown are about: when, and which other.
     subjects: HashMap<RecordId, (Duration, &'h View)>,
@@ -52,6 +59,10 @@ impl<'h> Sights<'h> {
 
     pub fn created(&mut self, device: DeviceId, record: RecordId) {
         self.screens[index(device)].creates.insert(record);
+    }
+
+    pub fn withdraw(&mut self, device: DeviceId, record: RecordId) {
+        self.screens[index(device)].last.entry(record).and_modify(|sight| sight.withdrawn = true);
     }
 
     pub fn forget(&mut self, device: DeviceId) {
@@ -91,9 +102,11 @@ impl<'h> Judge<'h> {
             Some(&known) => verdict.broken(Clause::Availability, || self.tell_past(device, known, ending(self))),
             None => verdict.held(Clause::Availability),
         }
-        if let Some(sight) = self.sights.screens[index(device)].last.get_mut(&record) {
-            sight.withdrawn = true;
+        if let Some(sight) = self.sights.last(device, record).filter(|sight| self.is_on_loan(sight)) {
+            verdict
+                .broken(Clause::Availability, || vec![self.tell_view(sight.at, device, sight.view, ""), ending(self)]);
         }
+        self.sights.withdraw(device, record);
         if let Some(closing) = &mut self.closing {
             closing.answer(record, device, None);
         }
@@ -101,8 +114,21 @@ impl<'h> Judge<'h> {
 
     fn expected_subject(&self, device: DeviceId, record: RecordId) -> Option<(Duration, &'h View)> {
         let subject = self.sights.screens[index(device)].subjects.get(&record).copied();
-        // A neighbour's copy goes when the neighbour does.
-        subject.filter(|(at, _)| self.now - *at <= ONE_CLICK && self.last_upset < *at)
+        let is_on_loan = |view: &View| self.sights.last(device, view.record).is_some_and(|it| self.is_on_loan(it));
+        // Any other copy of a neighbour's goes when the neighbour does.
+        subject.filter(|(at, view)| self.now - *at <= ONE_CLICK && (self.last_upset < *at || is_on_loan(view)))
+    }
+
+    /// Whether its device must still have that record, whatever has become of its neighbours.
+    pub(super) fn is_on_loan(&self, sight: &Sight) -> bool {
+        let is_recent =
+            self.now - sight.at <= LOAN.0 && self.sights.screens[index(sight.device)].views - sight.serial <= LOAN.1;
+        is_recent
+            && !sight.withdrawn
+            && sight.view.extent != Extent::Summary
+            && self.standing(sight.device).disk_lost_at.is_none_or(|lost| lost < sight.at)
+            && self.has_room(sight.device)
+            && self.history.device_ids().all(|device| self.history.device(device).capacity_bytes >= ROOMY_BYTES)
     }
 
     pub(super) fn searched(&mut self, device: DeviceId, search: &'h Search, verdict: &mut Verdict) {
@@ -172,7 +198,10 @@ impl<'h> Judge<'h> {
         {
             screen.subjects.extend(view.about.map(|subject| (subject, (self.now, view))));
         }
-        screen.last.insert(view.record, Sight { device, at: self.now, view, bounds: bounds.clone(), withdrawn: false });
+        let sight =
+            Sight { device, at: self.now, view, bounds: bounds.clone(), serial: screen.views, withdrawn: false };
+        screen.last.insert(view.record, sight);
+        screen.views += 1;
         Some(bounds)
     }
 

@@ -22,7 +22,7 @@ pub struct Origin {
     pub blind: bool,
     /// It had been shown the record that this one is about.
     pub knew_subject: bool,
-    /// And it still had a copy of that: it had just shown it, or nothing has befallen anyone since it did.
+    /// And it still had a copy of that: it had shown it lately, or nothing has befallen anyone since it did.
     pub had_subject: bool,
 }
 
@@ -37,10 +37,9 @@ impl<'h> Judge<'h> {
         let origin = Origin {
             blind: write.kind.is_none() && !knew(write.record),
             knew_subject: write.about.is_some_and(knew),
-            had_subject: write
-                .about
-                .and_then(|subject| self.sights.last(device, subject))
-                .is_some_and(|sight| self.is_fresh(sight) || (!sight.withdrawn && self.last_upset < sight.at)),
+            had_subject: write.about.and_then(|subject| self.sights.last(device, subject)).is_some_and(|sight| {
+                self.is_fresh(sight) || self.is_on_loan(sight) || (!sight.withdrawn && self.last_upset < sight.at)
+            }),
         };
         self.origins[number] = origin;
 
@@ -58,12 +57,13 @@ impl<'h> Judge<'h> {
             self.holders.acknowledged(number);
         }
 
+        let is_on_loan = self.sights.last(device, write.record).is_some_and(|sight| self.is_on_loan(sight));
         let standing = self.standing_mut(device);
         standing.amnesiac = false;
         standing.bytes_written += u64::from(write.bytes);
         // A device that once showed a record, and has no copy now, can only answer "unavailable here": its edit
         // alone would be an older version. One that has lost a disk cannot know what it once showed.
-        if write.kind.is_some() || (origin.blind && standing.disk_lost_at.is_none()) || sight.is_some() {
+        if write.kind.is_some() || (origin.blind && standing.disk_lost_at.is_none()) || sight.is_some() || is_on_loan {
             standing.keeps.entry(write.record).or_insert(number);
         }
     }
