@@ -30,6 +30,8 @@ pub struct Ageing {
     pub days: i64,
     /// To each busy record, over all the days.
     pub edits: usize,
+    /// If not the usual. With less, a handheld lets go of its log sooner.
+    pub handheld_bytes: Option<u64>,
 }
 
 /// Each figure is bytes of rows, on the device of that sort that has the most.
@@ -92,13 +94,17 @@ impl Ageing {
     }
 
     fn scenario(&self, seed: u64) -> Scenario {
-        let (&Self { camps, handhelds_a_camp, days, edits }, mut rng) = (self, ChaCha8Rng::seed_from_u64(seed));
+        let (&Self { camps, handhelds_a_camp, days, edits, handheld_bytes }, mut rng) =
+            (self, ChaCha8Rng::seed_from_u64(seed));
         let (end, writes) = (Time(DAY.0 * days), 2 * camps * handhelds_a_camp * days as usize);
         let fleet =
             Recipe { seed, camps, handhelds_a_camp, trucks: camps, drones: camps.div_ceil(2), ..Recipe::default() };
         let mut scenario = Recipe { writes, probes: 0, writes_end: end, end, ..fleet }.scenario("ageing");
-        let phones = scenario.devices.iter().filter(|spec| spec.role == Role::Handheld);
-        let phones: Vec<String> = phones.map(|spec| spec.device.clone()).collect();
+        let mut phones = Vec::new();
+        for spec in scenario.devices.iter_mut().filter(|spec| spec.role == Role::Handheld) {
+            spec.capacity_bytes = handheld_bytes.unwrap_or(spec.capacity_bytes);
+            phones.push(spec.device.clone());
+        }
         for (device, day) in phones.iter().flat_map(|phone| (0..days).map(move |day| (phone.clone(), day))) {
             let t = Time(DAY.0 * day) + Time::seconds(rng.gen_range(600..85_000));
             scenario.faults.push(Fault { t, device, kind: FaultKind::Crash, span: Time::minutes(1) });

@@ -44,6 +44,7 @@ stories! {
     only_current_bodies_spread
     only_relay_destroyed
     power_cuts
+    receipts_forgotten
     relay_and_writer_destroyed
     shelter_rolled_back
     shelter_wiped

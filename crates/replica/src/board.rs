@@ -1,4 +1,4 @@
-//! The notice board: each device's latest signed word on a few topics. Notices flood, and a newer one replaces an older.
+//! The notice board: each device's latest signed word on a few topics. Notices flood, and the newer replaces the older.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,8 +12,10 @@ use crate::anchor::Anchor;
 use crate::holdings::{Holdings, Lot};
 use crate::roll::{Fault, Roll, Ruling};
 use crate::rows::{Rows, decode, encode};
+use crate::volumes::Volume;
 
 const NOTICE: &str = "notice";
+const FORGOTTEN: &[u8] = b"forgotten ";
 const MAX_NOTICE_BYTES: usize = 512 << 10;
 
 /// In the order in which they are passed on.
@@ -24,8 +26,8 @@ pub(crate) enum Topic {
     /// Each has a notice to itself, so that a shelter with an old disk cannot replace one that it has forgotten.
     Ruling(Ruling),
     Asks,
-    /// A shelter's or a vehicle's receipt for all that it holds, or a handheld's for what they are short of.
-    Holdings,
+    /// Part of a shelter's or a vehicle's receipt for all that it holds, or a handheld's for what they are short of.
+    Holdings(Volume),
     Anchor,
 }
 
@@ -89,7 +91,7 @@ impl Notice {
             Topic::Enrolled => Content::Enrolled(decode(&self.content)?),
             Topic::Ruling(ruling) => Content::Ruling(ruling),
             Topic::Asks => Content::Asks(decode(&self.content)?),
-            Topic::Holdings => Content::Holdings(decode(&self.content)?),
+            Topic::Holdings(_) => Content::Holdings(decode(&self.content)?),
             Topic::Anchor => Content::Anchor(decode(&self.content)?),
         })
     }
@@ -100,7 +102,7 @@ impl Notice {
         roll.checks.once(&[b"notice", &signed, &encode(&self.signature)], || {
             let entitled = match (topic, roll.get(author).ok_or(Fault::UnknownSigner)?.role) {
                 (Topic::Ruling(_), role) => role == Role::Shelter,
-                (Topic::Enrolled | Topic::Asks | Topic::Holdings | Topic::Anchor, _) => true,
+                (Topic::Enrolled | Topic::Asks | Topic::Holdings(_) | Topic::Anchor, _) => true,
             };
             if !entitled || self.content.len() > MAX_NOTICE_BYTES {
                 return Err(Fault::Forged);
@@ -114,7 +116,11 @@ impl Notice {
 #[derive(Default)]
 pub(crate) struct Board {
     notices: BTreeMap<Pin, Arc<Notice>>,
+    volumes: BTreeMap<DeviceId, BTreeMap<Volume, Holdings>>,
+    /// Each device's volumes together.
     holdings: BTreeMap<DeviceId, Holdings>,
+    /// Volumes that this device has no use for, so that peers do not send them again.
+    forgotten: Versions,
     asks: BTreeMap<DeviceId, Asks>,
     /// Grows whenever a lasting holder turns out to hold less than was thought.
     setbacks: u64,
@@ -123,6 +129,9 @@ pub(crate) struct Board {
 impl Board {
     pub fn open(disk: &dyn Disk, roll: &mut Roll) -> Self {
         let mut board = Self::default();
+        disk.each(Table::State, FORGOTTEN, |key, version: u64| {
+            board.forgotten.extend(decode(key).map(|pin| (pin, version)))
+        });
         disk.each(Table::Notices, &[], |_, notice: Notice| {
             if let Some(content) = notice.read() {
                 board.pin(roll, Arc::new(notice), content);
@@ -153,12 +162,62 @@ impl Board {
                 // With few shelters, vehicles and handhelds make up the number of lasting copies.
                 let counts =
                     roll.has_few_shelters() || roll.get(author).is_some_and(|author| author.role == Role::Shelter);
-                let shrank = |old: &Holdings| old.lots().any(|lot| !new.covers(lot));
-                self.setbacks += u64::from(counts && self.holdings.get(&author).is_some_and(shrank));
-                self.holdings.insert(author, new);
+                let Topic::Holdings(volume) = notice.pin.0 else { return };
+                let shrank = self.replace_volume(author, volume, Some(new));
+                self.setbacks += u64::from(counts && shrank);
             }
         }
+        self.forgotten.remove(&notice.pin);
         self.notices.insert(notice.pin, notice);
+    }
+
+    /// Replaces a volume. Returns whether its author now holds less.
+    fn replace_volume(&mut self, author: DeviceId, volume: Volume, new: Option<Holdings>) -> bool {
+        let (volumes, whole) = (self.volumes.entry(author).or_default(), self.holdings.entry(author).or_default());
+        let old = volumes.remove(&volume).unwrap_or_default();
+        let gone: Vec<_> = old.lots().filter(|&lot| !new.as_ref().is_some_and(|new| new.covers(lot))).collect();
+        new.iter().flat_map(Holdings::lots).for_each(|lot| whole.insert(lot));
+        volumes.extend(new.map(|new| (volume, new)));
+        for stream in gone.iter().map(|lot| lot.span.stream).collect::<BTreeSet<_>>() {
+            whole.unite(stream, volumes.values());
+        }
+        gone.into_iter().any(|lot| !whole.covers(lot))
+    }
+
+    pub fn volumes_of(&self, author: DeviceId) -> impl Iterator<Item = (Pin, &Holdings)> {
+        self.volumes
+            .get(&author)
+            .into_iter()
+            .flatten()
+            .map(move |(&volume, holdings)| ((Topic::Holdings(volume), author), holdings))
+    }
+
+    pub fn has_old_volumes(&self) -> bool {
+        !self.forgotten.is_empty() || self.volumes.values().any(|volumes| volumes.len() > 1)
+    }
+
+    /// Each device's latest volume stays, since it may yet grow.
+    pub fn forget_volumes(&mut self, disk: &mut dyn Disk, is_useless: impl Fn(&Holdings) -> bool) {
+        let old = self
+            .volumes
+            .iter()
+            .flat_map(|(&author, volumes)| volumes.iter().rev().skip(1).map(move |old| (author, old)));
+        let useless =
+            old.filter(|(_, (_, holdings))| is_useless(holdings)).map(|(author, (&volume, _))| (author, volume));
+        for (author, volume) in useless.collect::<Vec<_>>() {
+            let pin = (Topic::Holdings(volume), author);
+            self.forgotten.insert(pin, self.version(pin));
+            disk.save(Table::State, &[FORGOTTEN, &encode(&pin)].concat(), &self.version(pin));
+            disk.delete(Table::Notices, &encode(&pin));
+            self.notices.remove(&pin);
+            self.replace_volume(author, volume, None);
+        }
+    }
+
+    /// Stops claiming to have the forgotten volumes. Returns whether there were any.
+    pub fn recall_volumes(&mut self, disk: &mut dyn Disk) -> bool {
+        disk.clear(Table::State, FORGOTTEN);
+        !std::mem::take(&mut self.forgotten).is_empty()
     }
 
     pub fn get(&self, pin: Pin) -> Option<&Arc<Notice>> {
@@ -174,12 +233,12 @@ impl Board {
     }
 
     pub fn version(&self, pin: Pin) -> u64 {
-        self.get(pin).map_or(0, |notice| notice.version)
+        self.get(pin).map(|notice| notice.version).or_else(|| self.forgotten.get(&pin).copied()).unwrap_or(0)
     }
 
     pub fn versions(&self, about_the_roll: bool) -> Versions {
-        let chosen = self.notices.values().filter(|notice| notice.pin.0.is_about_the_roll() == about_the_roll);
-        chosen.map(|notice| (notice.pin, notice.version)).collect()
+        let all = self.notices.values().map(|notice| (notice.pin, notice.version)).chain(self.forgotten.clone());
+        all.filter(|((topic, _), _)| topic.is_about_the_roll() == about_the_roll).collect()
     }
 
     pub fn setbacks(&self) -> u64 {

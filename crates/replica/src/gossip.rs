@@ -1,8 +1,9 @@
 //! Publishing this device's notices, and passing on everyone's.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use floodline_fleet::{Certificate, Role};
+use floodline_fleet::Certificate;
 use rand_chacha::rand_core::RngCore;
 use serde::Serialize;
 
@@ -39,14 +40,11 @@ impl Replica {
     pub(crate) fn publish_holdings(&mut self) {
         self.timers.cancel(Timer::PublishHoldings);
         self.publish_anchor();
-        let pledge = self.pledge();
-        if pledge.streams().next().is_some() || self.board.version((Topic::Holdings, self.me.device)) > 0 {
-            self.publish(Topic::Holdings, &pledge);
-        }
-    }
-
-    fn pledge(&self) -> Holdings {
-        if self.me.role == Role::Handheld { self.stopgaps() } else { self.whole(self.hold.held()) }
+        let published = self.board.volumes_of(self.me.device).map(|((topic, _), _)| (topic, Holdings::default()));
+        let pledged = self.pledged_volumes().into_iter().filter(|(_, holdings)| holdings.streams().next().is_some());
+        let volumes: BTreeMap<_, _> =
+            published.chain(pledged.map(|(volume, it)| (Topic::Holdings(volume), it))).collect();
+        volumes.into_iter().for_each(|(topic, holdings)| self.publish(topic, &holdings));
     }
 
     fn own(&self, topic: Topic) -> Option<Content> {
@@ -88,8 +86,10 @@ impl Replica {
             verdict => verdict?,
         };
         if author == self.me.device {
-            self.outbid(version, content);
-        } else if topic.is_about_the_roll() || (!self.roll.is_revoked(author) && self.has_room_to_pin(&notice)) {
+            self.outbid(topic, version, content);
+        } else if topic.is_about_the_roll()
+            || (!self.roll.is_revoked(author) && self.has_use_for(pin, &content) && self.has_room_to_pin(&notice))
+        {
             self.pin(notice, content);
         }
         Ok(())
@@ -101,15 +101,16 @@ impl Replica {
     }
 
     /// Others remember a notice of this device's that its disk does not. What is true now must replace it.
-    fn outbid(&mut self, version: u64, remembered: Content) {
+    fn outbid(&mut self, topic: Topic, version: u64, remembered: Content) {
         match remembered {
-            Content::Enrolled(old) => self.publish_above(version, Topic::Enrolled, &self.certificates_with(old)),
-            Content::Ruling(ruling) => self.publish_above(version, Topic::Ruling(ruling), &()),
-            Content::Asks(_) => self.publish_above(version, Topic::Asks, &self.wishes.asks()),
-            Content::Anchor(_) => self.publish_above(version, Topic::Anchor, &self.anchor()),
+            Content::Enrolled(old) => self.publish_above(version, topic, &self.certificates_with(old)),
+            Content::Ruling(_) => self.publish_above(version, topic, &()),
+            Content::Asks(_) => self.publish_above(version, topic, &self.wishes.asks()),
+            Content::Anchor(_) => self.publish_above(version, topic, &self.anchor()),
             Content::Holdings(old) => {
                 self.learn_of_past(&old);
-                self.publish_above(version, Topic::Holdings, &self.pledge());
+                let pledged = self.pledged_volumes().into_iter().find(|&(volume, _)| Topic::Holdings(volume) == topic);
+                self.publish_above(version, topic, &pledged.unwrap_or_default().1);
             }
         }
     }
@@ -164,10 +165,11 @@ impl Replica {
 
     /// A peer that has forgotten its own receipt has an old disk, and should know that before anything else.
     pub(crate) fn remind_of_pledge(&mut self, id: LinkId) {
-        let Some(pin) = self.peer(id).map(|peer| (Topic::Holdings, peer.device)) else { return };
-        let theirs = self.exchanges.get(&id).and_then(|exchange| exchange.their_notices.as_ref()?.get(&pin).copied());
-        if let Some(notice) = self.board.get(pin).filter(|notice| Some(notice.version) > theirs).cloned() {
-            self.note_peer_has(id, pin, notice.version);
+        let Some(peer) = self.peer(id) else { return };
+        let theirs = |pin| self.exchanges.get(&id)?.their_notices.as_ref()?.get(&pin).copied();
+        let volumes = self.board.volumes_of(peer.device).filter_map(|(pin, _)| self.board.get(pin));
+        for notice in volumes.filter(|volume| Some(volume.version) > theirs(volume.pin)).cloned().collect::<Vec<_>>() {
+            self.note_peer_has(id, notice.pin, notice.version);
             self.send(id, Message::Notice(notice));
         }
     }

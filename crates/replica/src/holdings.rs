@@ -107,6 +107,16 @@ impl Holdings {
         self.ranges(lot).is_some_and(|ranges| ranges.covers(lot.span))
     }
 
+    pub fn touches(&self, lot: Lot) -> bool {
+        self.reaching(lot).is_some_and(|(first, _)| first <= lot.span.last)
+    }
+
+    /// Makes what it has of `stream` just what `parts` have between them.
+    pub fn unite<'a>(&mut self, stream: Stream, parts: impl Iterator<Item = &'a Self>) {
+        self.0.remove(&stream);
+        parts.for_each(|part| part.within(stream).lots().for_each(|lot| self.insert(lot)));
+    }
+
     /// The last place up to which it stays the same whether a place is held, from the start of `lot`.
     pub fn alike_until(&self, lot: Lot) -> u32 {
         self.reaching(lot).map_or(u32::MAX, |(first, last)| if first <= lot.span.first { last } else { first - 1 })

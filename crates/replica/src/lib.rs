@@ -32,6 +32,7 @@ mod score;
 pub mod staging;
 mod timers;
 mod vector;
+mod volumes;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -161,7 +162,7 @@ impl Replica {
         let mut roll = Roll::new(&enrolment, options.checks);
         let mut log = Log::open(&*disk);
         let strays = Strays::open(&*disk);
-        log.forgets_writers = me.role == floodline_fleet::Role::Handheld;
+        log.handheld = (me.role == floodline_fleet::Role::Handheld).then_some(me.device);
         let hollow: Option<Hollow> = disk.load(Table::State, hollow::KEY);
         log.keep_clear_of(strays.end().max(hollow.as_ref().map_or(0, Hollow::end)));
         let pocket = Pocket::open(&*disk, me.device);

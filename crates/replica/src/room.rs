@@ -199,6 +199,7 @@ impl Replica {
             }
         }
         self.drop_relieved_waiting();
+        self.review_old_volumes();
     }
 
     fn shrink(&mut self, table: Table, bytes: u64, low: bool) {
@@ -220,12 +221,13 @@ impl Replica {
         }
     }
 
-    /// A keeper holds on to its camp's bodies while it has room, so that the camp can read them. A vehicle
-    /// holds on to those that it spreads.
+    /// A keeper holds on to its camp's bodies while it has room and their summaries, so that the camp can read them.
+    /// A vehicle holds on to those that it spreads.
     fn evict_parcels(&mut self, low: bool) {
         let role = self.me.role;
         let unneeded = |lot: &Lot| {
-            let useful = if role.is_vehicle() { self.hold.parcels[lot].spreads(*lot) } else { self.keeper };
+            let is_read = self.keeper && !self.log.floor().has(lot.span);
+            let useful = if role.is_vehicle() { self.hold.parcels[lot].spreads(*lot) } else { is_read };
             (low || !useful) && {
                 let holders = Holders::new(&self.roll, self.board.holders(*lot));
                 holders.relieve(role) && (holders.is_spread() || (low && !role.is_vehicle()))

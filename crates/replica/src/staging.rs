@@ -24,6 +24,7 @@ use crate::member::{Cut, Grip, Outbox, Pocket};
 use crate::roll::Site;
 use crate::rows::{Rows, encode};
 use crate::vector::{Heads, Place, Span, Stream, Vector};
+use crate::volumes::Volume;
 
 /// Hands out ids and places, which must be done in order.
 #[derive(Default)]
@@ -187,7 +188,8 @@ impl Staging {
         for holder in members.iter().filter(|member| member.certificate.claims.role != Role::Handheld) {
             let claims = &holder.certificate.claims;
             let holdings: Holdings = staging.parcels_of(claims).map(|(_, &(lot, _))| lot).collect();
-            let notice = Notice::sign(&holder.secret, (Topic::Holdings, claims.device), 1, &holdings);
+            let notice =
+                Notice::sign(&holder.secret, (Topic::Holdings(Volume::default()), claims.device), 1, &holdings);
             staging.notices.extend((!staging.parts.is_empty()).then_some(notice));
         }
         staging

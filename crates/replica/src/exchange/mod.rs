@@ -161,6 +161,10 @@ impl Replica {
                 self.remind_of_pledge(id);
                 follow.map_or(Ok(()), |follow| self.start_feeding(id, follow))?;
             }
+            Trade::Recall(versions) => {
+                exchange.their_notices = Some(versions);
+                exchange.notices_due = self.board.versions(false).into_keys().collect();
+            }
             Trade::Follow(follow) => self.start_feeding(id, follow)?,
             Trade::Unfollow => exchange.feeding = None,
             Trade::Have(grown) => self.note_confirmed(id, &grown)?,
@@ -268,7 +272,7 @@ impl Replica {
         let exchange = self.exchanges.get_mut(&id)?;
         let theirs = exchange.their_notices.as_ref()?;
         while let Some(&pin) = exchange.notices_due.first() {
-            if theirs.get(&pin).is_none_or(|&version| version < self.board.version(pin)) {
+            if self.board.get(pin).is_some_and(|notice| Some(&notice.version) > theirs.get(&pin)) {
                 return Some(pin);
             }
             exchange.notices_due.remove(&pin);

@@ -39,6 +39,10 @@ impl Ledger {
         self.review_from(place);
     }
 
+    pub fn awaited(&self) -> impl Iterator<Item = Lot> {
+        self.awaited.keys().map(|&(lane, place, _)| Lot { lane, span: place.into() })
+    }
+
     fn review_from(&mut self, place: Place) {
         let from = self.unreviewed.entry(place.stream).or_insert(place.n);
         *from = place.n.min(*from);
@@ -236,9 +240,12 @@ impl Replica {
                     None => _ = by_notice.insert(witness),
                 }
             }
-            evidence
-                .notices
-                .extend(by_notice.into_iter().filter_map(|holder| self.board.get((Topic::Holdings, holder)).cloned()));
+            let lots = || {
+                evidence.writes.iter().flat_map(|&(_, place)| Lane::BOTH.map(|lane| Lot { lane, span: place.into() }))
+            };
+            let volumes = by_notice.into_iter().flat_map(|holder| self.board.volumes_of(holder));
+            let volumes = volumes.filter(|(_, volume)| lots().any(|lot| volume.covers(lot)));
+            evidence.notices.extend(volumes.filter_map(|(pin, _)| self.board.get(pin).cloned()));
             self.tell(writer, ToMember::Evidence(evidence));
         }
     }

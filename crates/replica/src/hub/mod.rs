@@ -17,6 +17,7 @@ pub(crate) use self::intake::{LEAN_SEAL, Waiting};
 use self::keepers::Muster;
 use self::subscription::Subscription;
 use crate::custody::COPIES;
+use crate::holdings::Lot;
 use crate::link::message::{ToHub, ToMember};
 use crate::link::{LOCAL, Shared};
 use crate::log::Chain;
@@ -90,6 +91,11 @@ impl Guest {
 impl Hub {
     fn neighbours(&self) -> impl Iterator<Item = (LinkId, &Guest)> {
         self.guests.iter().map(|(&id, guest)| (id, guest)).filter(|&(id, _)| id != LOCAL)
+    }
+
+    /// The writes whose writers have yet to be told that they are settled.
+    pub fn awaited(&self) -> impl Iterator<Item = Lot> {
+        self.ledger.awaited()
     }
 
     pub fn has_guests(&self) -> bool {

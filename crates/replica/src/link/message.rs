@@ -83,6 +83,8 @@ pub(crate) enum Trade {
         follow: Option<Follow>,
         versions: Option<Versions>,
     },
+    /// I have use again for notices that I had declined or forgotten. These are the ones that I have.
+    Recall(Versions),
     /// Send me what I lack of the log, from now on.
     Follow(Follow),
     Unfollow,

@@ -47,8 +47,8 @@ impl Log {
     }
 
     fn save_floor(&mut self, disk: &mut dyn Disk) {
-        if self.forgets_writers {
-            self.floor.writers.forget_old(&mut self.writers);
+        if let Some(own) = self.handheld {
+            self.floor.writers.forget_old(&mut self.writers, own);
         }
         disk.save(Table::State, KEY, &self.floor);
     }

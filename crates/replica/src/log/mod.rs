@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use floodline_disk::{Disk, Table};
-use floodline_record::{RecordId, Timestamp, Update, UpdateId};
+use floodline_record::{DeviceId, RecordId, Timestamp, Update, UpdateId};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::entry::{Chain, Entry, Handed, Proof, Write};
@@ -73,7 +73,8 @@ pub(crate) struct Log {
     /// The same, for all but the `own` items. Those may be on no other disk, and can be placed again.
     basis: Vector,
     writers: Writers,
-    pub forgets_writers: bool,
+    /// The device, if it is one that forgets old writers.
+    pub handheld: Option<DeviceId>,
     /// Records that have had an update which may or may not have been a repeat, since `take_doubted`.
     doubted: BTreeSet<RecordId>,
     /// Records to which an edit came before the create.

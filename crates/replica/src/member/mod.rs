@@ -149,6 +149,9 @@ impl Replica {
 
     fn take_appointment(&mut self, keeper: bool) {
         self.keeper = keeper;
+        if keeper {
+            self.ask_for_volumes();
+        }
         self.upstream.into_iter().for_each(|hub| self.review_following(hub));
         if !keeper && self.log.loose_spans().next().is_some() {
             // The hub may be about to think again, and sealing alone would make slices that overlap its own.
@@ -307,7 +310,7 @@ impl Replica {
             // A pledge of its own may be from before it lost its disk.
             let stands = |holder: &DeviceId| *holder != self.me.device || self.hold.held().covers(lot);
             let holders = pledges.iter().filter(|(_, holdings)| holdings.covers(lot)).map(|&(holder, _)| holder);
-            let holders: Vec<_> = holders.filter(stands).collect();
+            let holders = Vec::from_iter(holders.filter(stands).collect::<BTreeSet<_>>());
             let mut standing = Holders::new(&self.roll, holders.iter().copied()).standing();
             if standing == Standing::Saved && holders.len() == COPIES - 1 {
                 own_anchor.get_or_insert_with(|| {

@@ -37,7 +37,8 @@ pub fn age(Arguments { out, handhelds, days, edits, threads }: Arguments) -> Res
     for handhelds in handhelds {
         // Camps grow in number and in size alike: 4,000 handhelds make 44 of them.
         let camps = ((f64::from(handhelds).sqrt() * 0.7) as usize).max(3);
-        let ageing = Ageing { camps, handhelds_a_camp: (handhelds as usize).div_ceil(camps), days, edits };
+        let ageing =
+            Ageing { camps, handhelds_a_camp: (handhelds as usize).div_ceil(camps), days, edits, handheld_bytes: None };
         ageing.play(&settings, |it| {
             if it.day % 5 == 0 || it.day == 1 || it.day == days {
                 let metadata = [it.member_metadata, it.keeper_metadata, it.shelter_metadata];

@@ -1,0 +1,82 @@
+//! Receipts come in volumes, one for each week in which their holder took parcels in.
+//!
+//! A shelter's receipt grows for as long as the fleet runs. In volumes, only the latest changes and is sent again, and
+//! a handheld can forget those that speak of nothing that it still has.
+
+use std::collections::BTreeMap;
+
+use floodline_fleet::Role;
+use serde::{Deserialize, Serialize};
+
+use crate::board::{Content, Pin, Versions};
+use crate::custody::{Holders, Standing};
+use crate::duty::Duty;
+use crate::holdings::{Holdings, Lane, Lot};
+use crate::link::message::Trade;
+use crate::{Millis, Replica};
+
+const WEEK: Millis = Millis::hours(7 * 24);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Volume(u16);
+
+impl Volume {
+    fn at(time: Millis) -> Self {
+        Self((time.0 / WEEK.0) as u16)
+    }
+}
+
+impl Replica {
+    /// What this device pledges to the whole valley.
+    pub(crate) fn pledged_volumes(&self) -> BTreeMap<Volume, Holdings> {
+        if self.me.role == Role::Handheld {
+            return [(Volume::default(), self.stopgaps())].into();
+        }
+        let parcels = self.hold.parcels.iter().map(|(&lot, manifest)| (manifest.arrived, lot));
+        let loose = self.log.loose_spans().flat_map(|span| Lane::BOTH.map(|lane| (self.now, Lot { lane, span })));
+        let mut volumes = BTreeMap::<_, Holdings>::new();
+        parcels.chain(loose).for_each(|(arrived, lot)| volumes.entry(Volume::at(arrived)).or_default().insert(lot));
+        volumes.into_iter().map(|(volume, held)| (volume, self.whole(&held))).collect()
+    }
+
+    /// A handheld forgets the volumes that are wholly below its floor, unless something down there still needs them.
+    /// If such a thing turns up later, as with a writer that has long been away, it has them all sent again.
+    pub(crate) fn review_old_volumes(&mut self) {
+        let floor = self.log.floor();
+        if self.me.role != Role::Handheld || floor.is_empty() || !self.board.has_old_volumes() {
+            return;
+        }
+        let summaries =
+            self.log.items_from(0).flat_map(|(_, item)| Lane::BOTH.map(|lane| Lot { lane, span: item.span }));
+        let here = summaries.chain(self.hold.parcels.keys().copied()).chain(self.hub.awaited());
+        let here: Vec<_> =
+            here.filter(|lot| lot.lane != Lane::Remains && floor.get(lot.span.stream) >= lot.span.first).collect();
+        let is_settled = |&lot: &Lot| Holders::new(&self.roll, self.board.holders(lot)).standing() == Standing::Settled;
+        if self.hollow.is_some() || self.roll.has_few_shelters() || !here.iter().all(is_settled) {
+            if self.board.recall_volumes(&mut *self.disk) {
+                self.ask_for_volumes();
+            }
+        } else {
+            self.board.forget_volumes(&mut *self.disk, |volume| {
+                volume.lots().all(|lot| floor.has(lot.span)) && !here.iter().any(|&lot| volume.touches(lot))
+            });
+        }
+    }
+
+    /// The log of a member that was once a keeper stands still, and it begins no volume that is wholly beyond that.
+    pub(crate) fn has_use_for(&self, pin @ (_, author): Pin, content: &Content) -> bool {
+        let Content::Holdings(volume) = content else { return true };
+        let is_idle = matches!(self.duty, Duty::Member { .. }) && !self.keeper;
+        let is_further = self.board.version(pin) == 0 && self.board.volumes_of(author).next().is_some();
+        !(is_idle && is_further) || volume.lots().any(|lot| self.log.vector().get(lot.span.stream) >= lot.span.first)
+    }
+
+    /// Has peers send what they believe this device to have, and it does not.
+    pub(crate) fn ask_for_volumes(&mut self) {
+        let lacks = |theirs: &Versions| theirs.keys().any(|&pin| self.board.version(pin) == 0);
+        let ahead = self.exchanges.iter().filter(|(_, it)| it.their_notices.as_ref().is_some_and(lacks));
+        for id in ahead.map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.send(id, Trade::Recall(self.board.versions(false)));
+        }
+    }
+}
