@@ -255,7 +255,7 @@ impl Replica {
             Some(place) => sent.is_some_and(|sent| !sent.has(place.into())) && !self.log.is_loose(place),
             None => self.has_stuck_writes(),
         };
-        let stuck = self.outbox.saved().into_iter().filter(|&(_, place)| is_stuck(place)).map(|(number, _)| number);
+        let stuck = self.outbox.unsettled().into_iter().filter(|&(_, place)| is_stuck(place)).map(|(number, _)| number);
         let stuck = stuck.collect();
         self.exchanges.entry(id).and_modify(|exchange| exchange.stuck = Some(stuck));
     }

@@ -164,10 +164,10 @@ impl Outbox {
         self.unplaced.iter().copied()
     }
 
-    /// The writes that are not yet custodied, oldest first, each with its place unless it needs another.
-    pub fn saved(&self) -> BTreeMap<u64, Option<Place>> {
+    /// The writes that are not yet settled, oldest first, each with its place unless it needs another.
+    pub fn unsettled(&self) -> BTreeMap<u64, Option<Place>> {
         let placed =
-            self.writes().filter(|own| own.standing() == Standing::Saved).map(|own| (own.number, own.mark.place));
+            self.writes().filter(|own| own.standing() < Standing::Settled).map(|own| (own.number, own.mark.place));
         placed.chain(self.unplaced().map(|number| (number, None))).collect()
     }
 
