@@ -9,9 +9,10 @@ use floodline_record::{DeviceId, RecordId, UpdateId};
 use serde::{Deserialize, Serialize};
 
 use crate::anchor::Anchor;
-use crate::holdings::{Holdings, Lot};
+use crate::holdings::{Holdings, Lane, Lot};
 use crate::roll::{Fault, Roll, Ruling};
 use crate::rows::{Rows, decode, encode};
+use crate::vector::Place;
 use crate::volumes::Volume;
 
 const NOTICE: &str = "notice";
@@ -251,6 +252,13 @@ impl Board {
 
     pub fn holders(&self, lot: Lot) -> impl Iterator<Item = DeviceId> + '_ {
         self.holdings.iter().filter(move |(_, holdings)| holdings.covers(lot)).map(|(&holder, _)| holder)
+    }
+
+    /// Whether any device but that one has pledged the place, in either lane.
+    pub fn speaks_of(&self, place: Place, but: DeviceId) -> bool {
+        self.holdings.iter().any(|(&holder, holdings)| {
+            holder != but && Lane::BOTH.into_iter().any(|lane| holdings.covers(Lot { lane, span: place.into() }))
+        })
     }
 
     pub fn asks(&self) -> &BTreeMap<DeviceId, Asks> {

@@ -83,6 +83,11 @@ impl<'a> Holders<'a> {
         self.devices.iter().take_while(|device| device.role == Role::Shelter).map(|device| Site::of(device)).collect()
     }
 
+    /// Whether a shelter or a vehicle has it.
+    pub fn has_firm(&self) -> bool {
+        self.devices.first().is_some_and(|device| device.role > Role::Handheld)
+    }
+
     fn has_shelter(&self) -> bool {
         self.devices.first().is_some_and(|device| device.role == Role::Shelter)
     }

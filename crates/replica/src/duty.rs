@@ -178,7 +178,7 @@ impl Replica {
         }
     }
 
-    fn hang_up_all(&mut self) {
+    pub(crate) fn hang_up_all(&mut self) {
         self.links.keys().copied().collect::<Vec<_>>().into_iter().for_each(|link| self.hang_up(link));
     }
 

@@ -137,6 +137,9 @@ impl Replica {
         } else {
             self.exchanges.values_mut().for_each(|exchange| _ = exchange.notices_due.insert(pin));
         }
+        if let Topic::Ruling(_) = pin.0 {
+            self.await_again();
+        }
         self.cargo_changed();
         if pin.0 != Topic::Asks {
             self.timers.set(Timer::Evidence, self.now + EVIDENCE_DELAY);

@@ -14,6 +14,7 @@ mod client;
 mod custody;
 mod duty;
 mod exchange;
+mod foundering;
 mod freight;
 mod gossip;
 mod holdings;
@@ -49,6 +50,7 @@ pub use crate::checks::Checks;
 use crate::client::{Clients, Moment, Past, Shown, Sights, Tally};
 use crate::duty::{Duty, Hearing};
 use crate::exchange::{Exchange, Partials};
+use crate::foundering::Foundering;
 pub use crate::freight::{Bookmark, Freight, Loaded, Unloaded};
 use crate::hollow::Hollow;
 use crate::hub::{Forsaken, Hub, Waiting};
@@ -65,6 +67,7 @@ use crate::salvage::Strays;
 pub use crate::salvage::salvage;
 use crate::score::Scores;
 use crate::timers::{Timer, Timers};
+use crate::vector::Stream;
 
 /// The row with the scores, and the steady clock when they were saved.
 const SCORES: &[u8] = b"scores";
@@ -75,8 +78,10 @@ const MAX_RINGS: usize = 4096;
 pub struct Replica {
     enrolment: Enrolment,
     me: Claims,
-    /// This run's name, for its stream and for its first writes.
+    /// This run's name, for its first writes.
     writer: Writer,
+    /// Where it places its camp's writes.
+    stream: Stream,
     policy: Policy,
     rng: ChaCha20Rng,
     disk: Box<dyn Disk>,
@@ -102,6 +107,7 @@ pub struct Replica {
     placed_from_waiting: u64,
     strays: Strays,
     forsaken: Forsaken,
+    foundering: Foundering,
     answers: Answers,
     wishes: Wishes,
     room: Room,
@@ -167,8 +173,11 @@ impl Replica {
         log.keep_clear_of(strays.end().max(hollow.as_ref().map_or(0, Hollow::end)));
         let pocket = Pocket::open(&*disk, me.device);
         let included = if me.role == floodline_fleet::Role::Shelter { log.heads() } else { &pocket.cut.heads };
+        let writer = Writer { device: me.device, incarnation: rng.next_u32() };
         let mut replica = Self {
-            writer: Writer { device: me.device, incarnation: rng.next_u32() },
+            writer,
+            stream: Stream(writer),
+            foundering: Foundering::default(),
             policy: options.policy,
             wall: now.wall,
             now: started,
@@ -367,6 +376,7 @@ impl Replica {
     }
 
     fn tidy(&mut self) {
+        self.review_floor();
         self.review_forsaken();
         self.seal_leftovers();
         self.refresh_guests(false);

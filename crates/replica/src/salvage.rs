@@ -31,12 +31,7 @@ const SCRUB_BYTES: (usize, usize) = (5 << 20, 32 << 10);
 /// It may be run again on its own result. The caller commits.
 pub fn salvage(disk: &mut dyn Disk) {
     seal_loose(disk);
-    let mut rows = Vec::new();
-    disk.each(Table::Slices, &[], |key, Sealed { span, needs, .. }| {
-        rows.push(([STRAY_SLICE, key].concat(), encode(&(span, needs))));
-    });
-    rows.extend(disk.keys(Table::Parcels, &[]).iter().map(|key| ([STRAY_PARCEL, key].concat(), vec![0])));
-    rows.iter().for_each(|(key, value)| disk.put(Table::State, key, value));
+    Strays::set_aside(disk);
 
     // The next hub is asked for copies of these.
     let mut pocket = Pocket::open(disk, DeviceId::default());
@@ -93,6 +88,16 @@ pub(crate) struct Strays {
 }
 
 impl Strays {
+    /// Makes strays of all the slices and parcels on a disk.
+    pub fn set_aside(disk: &mut dyn Disk) {
+        let mut rows = Vec::new();
+        disk.each(Table::Slices, &[], |key, Sealed { span, needs, .. }| {
+            rows.push(([STRAY_SLICE, key].concat(), encode(&(span, needs))));
+        });
+        rows.extend(disk.keys(Table::Parcels, &[]).iter().map(|key| ([STRAY_PARCEL, key].concat(), vec![0])));
+        rows.iter().for_each(|(key, value)| disk.put(Table::State, key, value));
+    }
+
     pub fn open(disk: &dyn Disk) -> Self {
         let mut strays = Self::default();
         disk.each(Table::State, STRAY_SLICE, |key, slice| _ = strays.slices.insert(number_in(key), slice));

@@ -1,6 +1,7 @@
 //! Bodies: how they are packed and held, where they should go, and how one is sent for.
 
 mod answers;
+mod gaps;
 mod hold;
 mod parcel;
 mod remains;

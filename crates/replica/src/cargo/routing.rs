@@ -20,9 +20,7 @@ use crate::holdings::{Census, Holdings, Lane, Lot};
 use crate::link::Peer;
 use crate::link::message::{Bond, Load, Offer, Urgency};
 use crate::roll::Site;
-use crate::room::Room;
 use crate::score::Reach;
-use crate::vector::Span;
 use crate::{LinkId, Millis, Policy, Replica};
 
 /// A parcel that has not been heard of for this long is given to any carrier again.
@@ -220,31 +218,5 @@ impl Replica {
                 self.could_stop_a_gap() || ((!self.keeper || self.is_full()) && self.hold.parcels.keys().any(homeless))
             }
         }
-    }
-
-    /// Whether this keeper has room for a third copy of something that has none. Its hub may not.
-    pub(crate) fn could_stop_a_gap(&self) -> bool {
-        let is_short = |lot: Lot| {
-            let mut next = Some(lot.span.first);
-            while let Some(first) = next {
-                let place = Lot { span: Span { first, last: first, ..lot.span }, ..lot };
-                if !self.hold.held().covers(place) && self.board.holders(place).count() < COPIES {
-                    return true;
-                }
-                let all = self.board.holdings().values().chain([self.hold.held()]);
-                next =
-                    all.map(|holdings| holdings.alike_until(place)).min().filter(|&n| n < lot.span.last).map(|n| n + 1);
-            }
-            false
-        };
-        self.keeper
-            && self.room == Room::Ample
-            && self.roll.has_few_shelters()
-            && self
-                .board
-                .holdings()
-                .values()
-                .flat_map(Holdings::lots)
-                .any(|lot| lot.lane != Lane::Remains && is_short(lot))
     }
 }

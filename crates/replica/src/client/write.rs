@@ -95,7 +95,7 @@ impl Replica {
 
         let written = Written { record, update: id, replaced: write.update.replaces.clone(), retried: false };
         if let Some(key) = key {
-            Retries::note(&mut *self.disk, &self.outbox.pen, &key, &written);
+            Retries::note(&mut *self.disk, &key, &written);
         }
         let witnesses = if self.has_pocket() { self.pocket.cut.witnesses.clone() } else { vec![self.me.device] };
         // It may have written things that only its view remembers.

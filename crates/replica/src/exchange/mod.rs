@@ -17,7 +17,7 @@ use self::summaries::{Feeding, Following};
 use crate::board::{Pin, Topic, Versions};
 use crate::link::Shared;
 use crate::link::message::{Bond, Message, Trade};
-use crate::member::Outbox;
+use crate::member::{Outbox, STUCK_AFTER};
 use crate::roll::Fault;
 use crate::timers::Timer;
 use crate::vector::{Place, Vector};
@@ -141,6 +141,9 @@ impl Replica {
             if exchange.peer_drained && !exchange.paused {
                 self.forsaken.note_contact(&mut *self.disk);
             }
+            if exchange.peer_drained && self.peer(id).is_some_and(|peer| peer.role >= Role::Truck) {
+                self.sound_floor(&exchange.confirmed);
+            }
             let starved = !exchange.is_drained() && !exchange.overdue;
             self.starved_contacts = if starved { self.starved_contacts + 1 } else { 0 };
             self.timers.set(Timer::MakeRoom, self.now + Millis::seconds(1));
@@ -251,8 +254,12 @@ impl Replica {
             return;
         }
         let sent = exchange.feeding.as_ref().filter(|_| self.is_sequencing()).map(Feeding::sent);
-        let is_stuck = |place: Option<Place>| match place {
-            Some(place) => sent.is_some_and(|sent| !sent.has(place.into())) && !self.log.is_loose(place),
+        let is_stuck = |placed: Option<(Place, Millis)>| match placed {
+            // One that another carrier has only just placed will come round.
+            Some((place, _)) if sent.is_none_or(|sent| sent.has(place.into())) || self.log.is_loose(place) => false,
+            Some((place, when)) => {
+                self.now - when.max(self.started) >= STUCK_AFTER || !self.board.speaks_of(place, self.me.device)
+            }
             None => self.has_stuck_writes(),
         };
         let stuck = self.outbox.unsettled().into_iter().filter(|&(_, place)| is_stuck(place)).map(|(number, _)| number);

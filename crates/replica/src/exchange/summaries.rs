@@ -297,7 +297,14 @@ impl Replica {
 
     pub(super) fn take_base(&mut self, id: LinkId, base: Base, holes: &[Span]) -> Result<(), Fault> {
         let following = self.exchanges.get(&id).and_then(|exchange| exchange.following.as_ref());
-        if following.is_some_and(|following| following.may_skip) && !self.log.vector().covers(&base.vector) {
+        let may_skip = following.is_some_and(|following| following.may_skip);
+        // A guest's floor may have given way, and this hub's stream would then rest on it.
+        let is_guest = self.upstream != Some(id) && self.exchanges[&id].bond == Bond::Camp;
+        let lacked = base.vector.beyond(self.log.vector());
+        if may_skip
+            && !lacked.is_empty()
+            && !(is_guest && self.foundering.has_happened() && !self.unsupported(&lacked).is_empty())
+        {
             self.note_confirmed(id, &base.vector)?;
             for &hole in holes {
                 self.note_hole(hole);

@@ -115,7 +115,7 @@ impl Replica {
 
     /// The last place in this run's stream that a keeper has given a receipt for.
     pub(super) fn receipted_by(&self, keeper: DeviceId) -> u32 {
-        let receipt = self.hub.ledger.receipts.get(&Stream(self.writer)).and_then(|receipts| receipts.get(&keeper));
+        let receipt = self.hub.ledger.receipts.get(&self.stream).and_then(|receipts| receipts.get(&keeper));
         receipt.and_then(|receipt| receipt.holdings.lots().map(|lot| lot.span.last).max()).unwrap_or(0)
     }
 
@@ -171,7 +171,9 @@ impl Replica {
             let is_safe = if told == Standing::Saved { holders.is_custodied() } else { !holders.sites().is_empty() };
             let in_camp = self.hold.held().covers(lot)
                 || (self.log.vector().has(lot.span) && self.guests_holding(lot).next().is_some());
-            is_safe || in_camp || (self.is_full() && holders.count() > 0)
+            is_safe
+                || in_camp
+                || (self.is_full() && holders.count() > 0 && (self.log.vector().has(lot.span) || holders.has_firm()))
         };
         let awaited = &self.hub.ledger.awaited;
         let mut unheld: BTreeMap<_, _> = awaited.iter().map(|(&(.., writer), &(id, _))| (id, writer)).collect();
@@ -212,8 +214,8 @@ impl Replica {
                     for (&key @ (_, place, writer), (id, told)) in
                         self.hub.ledger.awaited.range_mut(first..=last(until))
                     {
-                        if standing > *told || (is_one_short && *told == Standing::Saved) {
-                            *told = standing;
+                        if standing > *told || (is_one_short && *told < Standing::Lasting) {
+                            *told = standing.max(*told);
                             let (evidence, needed) = proofs.entry(writer).or_default();
                             evidence.writes.push((*id, place));
                             if is_one_short && evidence.notices.is_empty() {

@@ -17,7 +17,7 @@ use crate::roll::Fault;
 use crate::room::Use;
 use crate::rows::Rows;
 use crate::timers::Timer;
-use crate::vector::{Place, Stream, Vector};
+use crate::vector::{Place, Vector};
 use crate::{Action, LinkId, Millis, Replica};
 
 /// Loose entries are sealed at this size even with no contact in sight, which bounds the memory that sealing takes.
@@ -232,7 +232,7 @@ impl Replica {
     }
 
     fn place(&mut self, from: Option<LinkId>, handed: Handed) {
-        let stream = Stream(self.writer);
+        let stream = self.stream;
         let place = Place { stream, n: self.log.vector().get(stream) + 1 };
         let mut needs = self.log.frontier().clone();
         needs.retain(|other, _| other != stream);
@@ -267,11 +267,11 @@ impl Replica {
 
     /// Adds a whole entry to the log.
     pub(crate) fn append(&mut self, entry: &Entry) -> Result<(), Fault> {
-        let own = entry.place.stream == Stream(self.writer) && self.outbox.pen.written.has(entry.write.update.id);
+        let own = entry.place.stream == self.stream && self.outbox.pen.written.has(entry.write.update.id);
         let new = self.log.add_entry(&mut *self.disk, entry, own)?;
         self.hold.note_loose(&mut *self.disk, entry);
         let (id, lane) = (entry.write.update.id, Lane::of(&entry.write.update));
-        if self.waiting.remove(&mut *self.disk, id) && entry.place.stream != Stream(self.writer) {
+        if self.waiting.remove(&mut *self.disk, id) && entry.place.stream != self.stream {
             // Another hub had placed it after all, and its writer may not know.
             self.report_placed(None, id, lane, entry.place);
         }

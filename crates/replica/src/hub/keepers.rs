@@ -11,7 +11,7 @@ use crate::link::Shared;
 use crate::link::message::ToMember;
 use crate::room::Room;
 use crate::timers::Timer;
-use crate::vector::{Place, Stream, Vector};
+use crate::vector::{Place, Vector};
 use crate::{LinkId, Millis, Replica};
 
 /// Keepers beyond the usual number, chosen because they go where the hub's other carriers do not.
@@ -55,8 +55,8 @@ impl Replica {
             let Some(confirmed) = self.exchanges.get(&id).map(|exchange| &exchange.confirmed) else { continue };
             // A keeper that gives no receipts is as little use as one that takes nothing.
             let receipted = self.receipted_by(self.hub.guests[&id].device);
-            let owes = |n| n > receipted && self.log.is_loose(Place { stream: Stream(self.writer), n });
-            let has = |frontier: &Vector| confirmed.covers(frontier) && !owes(frontier.get(Stream(self.writer)));
+            let owes = |n| n > receipted && self.log.is_loose(Place { stream: self.stream, n });
+            let has = |frontier: &Vector| confirmed.covers(frontier) && !owes(frontier.get(self.stream));
             let got = confirmed.total() + u64::from(receipted);
             stalled.extend((muster.progress.get(&id) == Some(&got) && !has(&muster.frontier)).then_some(id));
             behind |= !has(self.log.frontier()) && !stalled.contains(&id);

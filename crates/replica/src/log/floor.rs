@@ -126,6 +126,13 @@ impl Log {
             .filter(|part| part.first <= part.last)
     }
 
+    /// An empty log in place of `old`, whose slices keep their rows.
+    pub fn cleared(disk: &mut dyn Disk, old: &Log) -> Self {
+        disk.clear(Table::Shelf, &[]);
+        disk.delete(Table::State, KEY);
+        Self { next: old.next, version: old.version + 1, handheld: old.handheld, ..Self::default() }
+    }
+
     pub fn next_position(&self) -> Position {
         self.next
     }

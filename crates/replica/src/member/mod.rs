@@ -27,7 +27,7 @@ use crate::vector::{Heads, Place, Vector};
 use crate::{Action, LinkId, Millis, Replica};
 
 /// A member waits this long for its hub before it turns to vehicles itself, which costs a pass far more.
-const STUCK_AFTER: Millis = Millis::hours(12);
+pub(crate) const STUCK_AFTER: Millis = Millis::hours(12);
 /// A pocket that had no room for a refresh looks this often for room. In the end it asks anyway: copies may take less.
 const LOOK_FOR_ROOM: Millis = Millis::seconds(15);
 const TRY_COPIES_AFTER: Millis = Millis::minutes(10);
@@ -100,6 +100,15 @@ impl Replica {
         self.ask_again();
     }
 
+    /// A ruling may have voided a receipt on its way here, so the hub is told how far the writes have really got.
+    pub(crate) fn await_again(&mut self) {
+        if let (Some(hub), awaited) = (self.upstream, self.outbox.awaited())
+            && !awaited.is_empty()
+        {
+            self.send(hub, ToHub::Await(awaited));
+        }
+    }
+
     pub(crate) fn hand_in(&mut self) {
         let Some(hub) = self.upstream.filter(|&hub| hub != LOCAL || self.is_sequencing()) else { return };
         while let Some(handed) = self.outbox.next_to_hand(&*self.disk) {
@@ -114,7 +123,7 @@ impl Replica {
     }
 
     pub(crate) fn note_placed_afar(&mut self, id: UpdateId, place: Place) {
-        self.outbox.note_taken(&mut *self.disk, id, Some(place));
+        self.outbox.note_taken(&mut *self.disk, id, Some(place), self.now);
         if let (Some(own), Some(hub)) = (self.outbox.get(id), self.upstream) {
             self.send(hub, ToHub::Await(vec![Awaited { id, place, lane: own.lane, standing: own.standing() }]));
         }
@@ -128,7 +137,7 @@ impl Replica {
                 if place.is_some() {
                     self.last_placed = self.now;
                 }
-                self.outbox.note_taken(&mut *self.disk, id, place);
+                self.outbox.note_taken(&mut *self.disk, id, place, self.now);
                 place.into_iter().for_each(|place| self.waiting.note_placed(&mut *self.disk, id, place));
                 self.hand_in();
             }

@@ -8,6 +8,7 @@ use floodline_record::{Body, RecordId, Timestamp, Update, UpdateId, Writer};
 use serde::{Deserialize, Serialize};
 
 use super::pocket_bytes;
+use crate::Millis;
 use crate::custody::Standing;
 use crate::holdings::Lane;
 use crate::link::message::Awaited;
@@ -45,6 +46,8 @@ pub(crate) struct Own {
     pub lane: Lane,
     pub at: Timestamp,
     mark: Mark,
+    /// When it got its place, if that was in this run.
+    placed: Millis,
 }
 
 impl Own {
@@ -99,7 +102,8 @@ impl Outbox {
     }
 
     fn remember(&mut self, number: u64, update: &Update, mark: Mark) {
-        let own = Own { number, record: update.record(), lane: Lane::of(update), at: update.at, mark };
+        let own =
+            Own { number, record: update.record(), lane: Lane::of(update), at: update.at, mark, placed: Millis(0) };
         self.writes.insert(update.id, own);
         self.unplaced.extend((mark.place.is_none() && mark.standing == Standing::Saved).then_some(number));
     }
@@ -165,9 +169,11 @@ impl Outbox {
     }
 
     /// The writes that are not yet settled, oldest first, each with its place unless it needs another.
-    pub fn unsettled(&self) -> BTreeMap<u64, Option<Place>> {
-        let placed =
-            self.writes().filter(|own| own.standing() < Standing::Settled).map(|own| (own.number, own.mark.place));
+    pub fn unsettled(&self) -> BTreeMap<u64, Option<(Place, Millis)>> {
+        let placed = self
+            .writes()
+            .filter(|own| own.standing() < Standing::Settled)
+            .map(|own| (own.number, own.mark.place.map(|place| (place, own.placed))));
         placed.chain(self.unplaced().map(|number| (number, None))).collect()
     }
 
@@ -190,15 +196,19 @@ impl Outbox {
     /// Starts afresh with another hub. Returns the writes that some hub has placed before.
     pub fn change_hub(&mut self) -> Vec<Awaited> {
         self.unanswered.clear();
-        self.unsent.clear();
-        let mut placed = Vec::new();
-        for (&id, own) in self.writes.iter().filter(|(_, own)| own.standing() < Standing::Settled) {
-            match own.mark.place {
-                Some(place) => placed.push(Awaited { id, place, lane: own.lane, standing: own.standing() }),
-                None => _ = self.unsent.insert(own.number, id),
-            }
-        }
-        placed
+        let unplaced =
+            self.writes.iter().filter(|(_, own)| own.standing() < Standing::Settled && own.mark.place.is_none());
+        self.unsent = unplaced.map(|(&id, own)| (own.number, id)).collect();
+        self.awaited()
+    }
+
+    pub fn awaited(&self) -> Vec<Awaited> {
+        let unsettled = self.writes.iter().filter(|(_, own)| own.standing() < Standing::Settled);
+        unsettled
+            .filter_map(|(&id, own)| {
+                Some(Awaited { id, place: own.mark.place?, lane: own.lane, standing: own.standing() })
+            })
+            .collect()
     }
 
     pub fn next_to_hand(&mut self, disk: &dyn Disk) -> Option<Handed> {
@@ -218,13 +228,13 @@ impl Outbox {
         self.unplaced.extend(self.writes.get(&id).map(|own| own.number));
     }
 
-    pub fn note_taken(&mut self, disk: &mut dyn Disk, id: UpdateId, place: Option<Place>) {
+    pub fn note_taken(&mut self, disk: &mut dyn Disk, id: UpdateId, place: Option<Place>, now: Millis) {
         self.unanswered.remove(&id);
         if let Some(own) = self.writes.get(&id).filter(|_| place.is_some()) {
             self.unplaced.remove(&own.number);
         }
         if let Some(own) = self.writes.get_mut(&id).filter(|own| place.is_some() && own.mark.place != place) {
-            own.mark.place = place;
+            (own.mark.place, own.placed) = (place, now);
             disk.save(Table::State, &mark_key(own.number), &own.mark);
         }
     }
@@ -282,10 +292,12 @@ impl Retries {
         Some(Written { record, update, replaced, retried: true })
     }
 
-    /// The keys are in a ring, whose length suits the disk.
-    pub fn note(disk: &mut dyn Disk, pen: &Pen, key: &str, written: &Written) {
+    /// The keys are in a ring, whose length suits the disk. Its count is kept with it, since a repair restarts the pen's.
+    pub fn note(disk: &mut dyn Disk, key: &str, written: &Written) {
         let length = (disk.capacity() / 8192).clamp(64, 1 << 20);
-        let slot = [&b"n"[..], &((pen.count % length) as u32).to_be_bytes()].concat();
+        let count: u64 = disk.load(Table::Retries, b"count").unwrap_or_default();
+        disk.save(Table::Retries, b"count", &(count + 1));
+        let slot = [&b"n"[..], &((count % length) as u32).to_be_bytes()].concat();
         if let Some(oldest) = disk.get(Table::Retries, &slot) {
             disk.delete(Table::Retries, &oldest);
         }
