@@ -47,6 +47,29 @@ pub enum Refusal {
     Busy,
 }
 
+impl Refusal {
+    /// Its name, for programs.
+    pub fn code(&self) -> &'static str {
+        match self {
+            Self::Invalid(_) => "invalid",
+            Self::TooLarge(_) => "too_large",
+            Self::Full => "full",
+            Self::CatchingUp => "catching_up",
+            Self::NotWrittenHere => "not_written_here",
+            Self::NotCustodied => "not_custodied",
+            Self::NotAShelter => "not_a_shelter",
+            Self::Busy => "busy",
+        }
+    }
+
+    pub fn from_code(code: &str, message: &str) -> Option<Self> {
+        let worded = [Self::Invalid(message.into()), Self::TooLarge(message.into())];
+        let fixed =
+            [Self::Full, Self::CatchingUp, Self::NotWrittenHere, Self::NotCustodied, Self::NotAShelter, Self::Busy];
+        worded.into_iter().chain(fixed).find(|refusal| refusal.code() == code)
+    }
+}
+
 /// How safe a write is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]

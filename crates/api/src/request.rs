@@ -13,6 +13,9 @@ use crate::{DeviceId, Kind, RecordId, UpdateId};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Session(pub String);
 
+/// The HTTP header that carries it.
+pub const SESSION_HEADER: &str = "floodline-session";
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Request {

@@ -3,11 +3,13 @@
 mod connection;
 mod desk;
 mod drive;
+mod enrol;
 mod fleet;
 mod output;
 mod reading;
 mod rulings;
 mod serve;
+mod showing;
 mod status;
 mod verify;
 mod volunteers;

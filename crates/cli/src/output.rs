@@ -22,12 +22,11 @@ impl Output {
         if !self.json {
             return eprintln!("error: {}", harmless(&error.to_string()));
         }
-        let code = match (error.downcast_ref::<Refusal>().map(|refusal| json!(refusal)), error.downcast_ref()) {
-            (Some(Value::Object(tagged)), _) => json!(tagged.keys().next()),
-            (Some(name), _) => name,
-            (_, Some(ClientError::Failed { code, .. })) => json!(code),
-            (_, Some(ClientError::Unreachable { .. })) => json!("unreachable"),
-            _ => json!("failed"),
+        let code = match (error.downcast_ref::<Refusal>(), error.downcast_ref()) {
+            (Some(refusal), _) => refusal.code(),
+            (_, Some(ClientError::Failed { code, .. })) => code,
+            (_, Some(ClientError::Unreachable { .. })) => "unreachable",
+            _ => "failed",
         };
         eprintln!("{}", json!({"error": code, "message": error.to_string()}));
     }

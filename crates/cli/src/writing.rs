@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, bail};
 use clap::{Args, Subcommand};
-use floodline_api::{Create, Edit, Kind, Reading, RecordId, Reply, Request, UpdateId};
+use floodline_api::{Create, Edit, GUEST, Kind, Reading, RecordId, Reply, Request, UpdateId};
 use serde_json::{Value, json};
 
 use crate::connection::{Connection, unexpected};
@@ -230,7 +230,7 @@ impl Command {
             Self::Roster(Roster::Create { place, more }) => more.create(Kind::Roster, None, [json!({"place": place})]),
             Self::Roster(Roster::CheckIn { roster, name, age, bed, retry }) => {
                 // Two desks may check guests in at once, so the field's name cannot be a count.
-                let field = format!("guest/{:08x}", u32::from_le_bytes(floodline_node::random()));
+                let field = format!("{GUEST}{:08x}", u32::from_le_bytes(floodline_node::random()));
                 let set = [(field, json!(given(json!({"name": name, "age": age, "bed": bed}))))].into();
                 Request::Edit(roster, Edit { set, key: retry.key, ..Edit::default() })
             }
@@ -254,7 +254,7 @@ impl Command {
 }
 
 fn guest_field(device: &mut Connection, roster: RecordId, guest: String) -> Result<String> {
-    if guest.starts_with("guest/") {
+    if guest.starts_with(GUEST) {
         return Ok(guest);
     }
     let Reply::Reading(reading) = device.ask(Request::Read(roster))? else { return unexpected() };
@@ -263,7 +263,7 @@ fn guest_field(device: &mut Connection, roster: RecordId, guest: String) -> Resu
     };
     let is_named = |field: &&str| {
         let name = view.value(field).and_then(|value| value["name"].as_str());
-        field.starts_with("guest/") && name.is_some_and(|name| name.to_lowercase() == guest.to_lowercase())
+        field.starts_with(GUEST) && name.is_some_and(|name| name.to_lowercase() == guest.to_lowercase())
     };
     match view.fields.keys().map(String::as_str).filter(is_named).collect::<Vec<_>>()[..] {
         [field] => Ok(field.into()),

@@ -5,11 +5,10 @@
 use std::io::Read;
 use std::time::Duration;
 
-use floodline_api::{Refusal, Reply, Request, Response, Session, Stage};
+use floodline_api::{Refusal, Reply, Request, Response, SESSION_HEADER, Session, Stage};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-pub const SESSION_HEADER: &str = "floodline-session";
 const MAX_REPLY_BYTES: u64 = 256 << 20;
 
 #[derive(Debug, thiserror::Error)]
@@ -83,15 +82,9 @@ pub fn decode(request: &Request, body: &[u8]) -> Result<Response, ClientError> {
             Request::Status => Reply::Status(from_slice(body)?),
             Request::Release(_) | Request::DeclareLost(_) | Request::Revoke(_) => Reply::Done,
         }),
-        Some("invalid") => Err(Refusal::Invalid(message)),
-        Some("too_large") => Err(Refusal::TooLarge(message)),
-        Some("full") => Err(Refusal::Full),
-        Some("catching_up") => Err(Refusal::CatchingUp),
-        Some("not_written_here") => Err(Refusal::NotWrittenHere),
-        Some("not_custodied") => Err(Refusal::NotCustodied),
-        Some("not_a_shelter") => Err(Refusal::NotAShelter),
-        Some("busy") => Err(Refusal::Busy),
-        Some(code) => return Err(ClientError::Failed { code: code.into(), message }),
+        Some(code) => {
+            Err(Refusal::from_code(code, &message).ok_or(ClientError::Failed { code: code.into(), message })?)
+        }
     };
     Ok(Response { session, result })
 }

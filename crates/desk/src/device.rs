@@ -7,12 +7,11 @@ use floodline_api::{
     Create, Edit, Found, Kind, List, Listing, Reading, RecordId, RecordView, Refusal, Reply, Request, Search, Session,
     Stage, Status, UpdateId, Written,
 };
-use floodline_node::{DeskRows, Handle};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use floodline_node::Handle;
 use serde_json::Value;
 
 use crate::problem::Outcome;
+use crate::rows::Rows;
 
 /// Small enough that reading a page does not hold up the device's other work.
 const LIST_PAGE: u32 = 250;
@@ -146,65 +145,4 @@ impl Every<'_> {
         }
         Ok(self.page.next())
     }
-}
-
-/// The desk's rows, as JSON under keys such as `staff/NAME`.
-pub struct Rows<'a, 'b>(&'a mut DeskRows<'b>);
-
-impl Rows<'_, '_> {
-    pub fn get<T: DeserializeOwned>(&self, key: &str) -> Option<T> {
-        serde_json::from_slice(&self.0.get(key.as_bytes())?).ok()
-    }
-
-    /// Each row under a prefix, with the rest of its key.
-    pub fn all<T: DeserializeOwned>(&self, prefix: &str) -> Vec<(String, T)> {
-        let mut rows = Vec::new();
-        self.0.scan(prefix.as_bytes(), |key, value| {
-            let key = String::from_utf8_lossy(&key[prefix.len()..]).into_owned();
-            rows.extend(serde_json::from_slice(value).ok().map(|value| (key, value)));
-            true
-        });
-        rows
-    }
-
-    pub fn put(&mut self, key: &str, value: &impl Serialize) -> Outcome<()> {
-        Ok(self.0.put(key.as_bytes(), &serde_json::to_vec(value).expect("the desk's rows are plain data"))?)
-    }
-
-    pub fn delete(&mut self, key: &str) {
-        self.0.delete(key.as_bytes());
-    }
-}
-
-/// The updates that wrote what a view shows of these fields.
-pub fn seen(view: &RecordView, wanted: impl Fn(&str) -> bool) -> Vec<UpdateId> {
-    let values = view.fields.iter().filter(|field| wanted(field.0)).flat_map(|field| field.1);
-    let mut seen: Vec<_> = values.filter_map(|value| value.by).collect();
-    seen.sort();
-    seen.dedup();
-    seen
-}
-
-/// An edit that sets one field.
-pub fn setting(field: impl Into<String>, value: impl Into<Value>) -> Edit {
-    Edit { set: [(field.into(), value.into())].into(), ..Edit::default() }
-}
-
-/// Any value as text for a person to read.
-pub fn text(value: &Value) -> String {
-    match value {
-        Value::Null => String::new(),
-        Value::String(text) => text.clone(),
-        other => other.to_string(),
-    }
-}
-
-/// A field's first value as text, or nothing.
-pub fn field(view: &RecordView, name: &str) -> String {
-    view.value(name).map(text).unwrap_or_default()
-}
-
-/// Whether writers gave a field different values without seeing each other's.
-pub fn is_disputed(view: &RecordView, field: &str) -> bool {
-    view.fields.get(field).is_some_and(|values| values.iter().any(|value| value.value != values[0].value))
 }

@@ -9,14 +9,14 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 
-use floodline_api::{Hit, Kind, RecordId, RecordView, ValueView};
+use floodline_api::{GUEST, Hit, Kind, RecordId, RecordView, ValueView};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use crate::device::{Device, field, is_disputed, text};
+use crate::device::Device;
+use crate::fields::{field, is_disputed, text};
 use crate::problem::{Outcome, Problem};
 
-pub const GUEST: &str = "guest/";
 pub const WITHHELD: &str = "withheld";
 pub const SAME: &str = "same/";
 /// The time, in RFC 3339, after which a record is hidden.

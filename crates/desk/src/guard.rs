@@ -1,9 +1,7 @@
 //! What every request passes through: who is asking, and whether it was really they who asked.
 
-use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
-use std::sync::{Arc, Mutex, PoisonError};
-use std::time::{Duration, Instant};
+use std::sync::Arc;
 
 use axum::Extension;
 use axum::extract::{ConnectInfo, Request, State};
@@ -150,36 +148,5 @@ pub async fn staff_only(Extension(visit): Visitor, request: Request, next: Next)
             Redirect::to(&format!("/sign-in?next={}", escaped(&visit.uri.to_string()))).into_response()
         }
         None => Problem::new(StatusCode::UNAUTHORIZED, say!("problem.signed_out")).into_response(),
-    }
-}
-
-/// So many tries a minute for each address.
-pub struct Ration {
-    allowed: u32,
-    spent: Mutex<(Instant, BTreeMap<IpAddr, u32>)>,
-}
-
-impl Ration {
-    const MAX_ADDRESSES: usize = 4096;
-
-    pub fn per_minute(allowed: u32) -> Self {
-        Self { allowed, spent: Mutex::new((Instant::now(), BTreeMap::new())) }
-    }
-
-    pub fn take(&self, address: IpAddr) -> Outcome<()> {
-        let mut spent = self.spent.lock().unwrap_or_else(PoisonError::into_inner);
-        if spent.0.elapsed() > Duration::from_secs(60) {
-            *spent = (Instant::now(), BTreeMap::new());
-        }
-        if spent.1.len() >= Self::MAX_ADDRESSES || spent.1.get(&address) >= Some(&self.allowed) {
-            return Err(Problem::new(StatusCode::TOO_MANY_REQUESTS, say!("problem.too_many")));
-        }
-        *spent.1.entry(address).or_default() += 1;
-        Ok(())
-    }
-
-    pub fn give_back(&self, address: IpAddr) {
-        let mut spent = self.spent.lock().unwrap_or_else(PoisonError::into_inner);
-        spent.1.entry(address).and_modify(|count| *count = count.saturating_sub(1));
     }
 }

@@ -9,11 +9,14 @@ mod words;
 mod device;
 mod entry;
 mod exchange;
+mod fields;
 mod guard;
 mod pages;
 mod people;
 mod privacy;
 mod problem;
+mod ration;
+mod rows;
 mod sent;
 mod staff;
 mod watches;
@@ -26,6 +29,8 @@ use floodline_node::Handle;
 
 pub use exchange::{BadRow, Progress};
 pub use words::{BadWording, ENGLISH, translate};
+
+use crate::ration::Ration;
 
 /// Who counts as staff.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,8 +47,8 @@ struct Desk {
     admission: Admission,
     /// Has the standing searches run now.
     watches_changed: tokio::sync::Notify,
-    kiosk_searches: guard::Ration,
-    wrong_passwords: guard::Ration,
+    kiosk_searches: Ration,
+    wrong_passwords: Ration,
     /// Held while a password is hashed, which takes much of a handheld's memory.
     hashing: tokio::sync::Mutex<()>,
     /// The import that is under way, or else the last one.
@@ -56,8 +61,8 @@ pub fn router(handle: Handle, admission: Admission) -> Router {
         handle,
         admission,
         watches_changed: Default::default(),
-        kiosk_searches: guard::Ration::per_minute(60),
-        wrong_passwords: guard::Ration::per_minute(10),
+        kiosk_searches: Ration::per_minute(60),
+        wrong_passwords: Ration::per_minute(10),
         hashing: Default::default(),
         import: Default::default(),
     });

@@ -6,8 +6,9 @@ use std::collections::BTreeSet;
 use floodline_api::Written;
 use floodline_names::similarity;
 
-use crate::device::{Device, seen, setting};
+use crate::device::Device;
 use crate::entry::{Entry, EntryId, SAME, Source};
+use crate::fields::{seen, setting};
 use crate::problem::Outcome;
 
 /// Entries this alike, with ages this close, are shown together before anybody has confirmed it.

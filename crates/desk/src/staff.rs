@@ -11,7 +11,7 @@ use crate::{Desk, fingerprint, random_text};
 pub const MIN_PASSWORD: usize = 8;
 const MAX_NAME: usize = 60;
 /// One long shift.
-pub const SIGN_IN_SECONDS: i64 = 14 * 3600;
+const SIGN_IN_SECONDS: i64 = 14 * 3600;
 
 const STAFF: &str = "staff/";
 const SIGN_IN: &str = "sign-in/";

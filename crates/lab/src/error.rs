@@ -26,6 +26,11 @@ pub enum LabError {
 
 impl LabError {
     /// For `map_err`.
+    pub fn setup(problem: impl ToString) -> Self {
+        Self::Setup(problem.to_string())
+    }
+
+    /// For `map_err`.
     pub fn in_file<E: ToString>(path: &Path) -> impl Fn(E) -> Self + '_ {
         |problem| Self::File { path: path.into(), problem: problem.to_string() }
     }

@@ -5,14 +5,14 @@ use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
 use floodline_api::{Request, Response, Session, Stage, UpdateId};
-use floodline_disk::{Disk, DiskError, Table};
+use floodline_disk::DiskError;
 use floodline_fleet::{Claims, Enrolment, Fleet};
 use floodline_record::Timestamp;
 use floodline_replica::Replica;
 use tokio::sync::{broadcast, mpsc, oneshot};
 
-use crate::Bell;
 use crate::joining::{Invitation, InviteError, Reception};
+use crate::{Bell, DeskRows};
 
 /// Why a device could give no answer at all. A write that gets this may or may not have been made: retry it with
 /// the same key.
@@ -139,34 +139,5 @@ impl Handle {
         self.errands.send(errand).await.map_err(|_| Unavailable::Stopped)?;
         self.bell.ring();
         Ok(())
-    }
-}
-
-/// The rows of [`Table::Desk`], which never leave this device.
-pub struct DeskRows<'a>(&'a mut dyn Disk);
-
-impl DeskRows<'_> {
-    pub fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
-        self.0.get(Table::Desk, key)
-    }
-
-    /// Visits the rows whose keys start with `prefix`, in order, until `visit` returns false.
-    pub fn scan(&self, prefix: &[u8], mut visit: impl FnMut(&[u8], &[u8]) -> bool) {
-        self.0.scan(Table::Desk, prefix, &mut |key, value| key.starts_with(prefix) && visit(key, value));
-    }
-
-    /// The desk may have a sixteenth of the device, so that it never crowds out a write.
-    pub fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), DiskError> {
-        let growth = (key.len() + value.len()).saturating_sub(self.get(key).map_or(0, |old| key.len() + old.len()));
-        let allowed = (self.0.capacity() / 16).saturating_sub(self.0.bytes(Table::Desk)).min(self.0.room());
-        if growth as u64 > allowed {
-            return Err(DiskError::Full);
-        }
-        self.0.put(Table::Desk, key, value);
-        Ok(())
-    }
-
-    pub fn delete(&mut self, key: &[u8]) {
-        self.0.delete(Table::Desk, key);
     }
 }

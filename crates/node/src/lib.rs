@@ -6,6 +6,7 @@
 //! [`Handle`], as the HTTP API does, and other devices reach it through its [`Surroundings`].
 
 mod config;
+mod desk_rows;
 mod device;
 pub mod driven;
 mod field;
@@ -19,10 +20,11 @@ pub mod stamped;
 mod surroundings;
 
 pub use config::Config;
+pub use desk_rows::DeskRows;
 pub use floodline_replica::{Bookmark, Freight, Loaded, Unloaded};
 pub use floodline_store::Syncing;
 pub use folder::{Addresses, Folder, FolderError};
-pub use handle::{DeskRows, Event, Handle, Unavailable};
+pub use handle::{Event, Handle, Unavailable};
 pub use http::openapi;
 pub use joining::{Code, Invitation, InviteError, JoinError, join};
 pub use node::{Node, Setup, StartError};

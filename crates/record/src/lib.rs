@@ -4,6 +4,7 @@
 
 mod columns;
 mod compact;
+mod draft;
 mod id;
 mod merge;
 mod pack;
@@ -11,9 +12,8 @@ mod template;
 mod update;
 
 pub use columns::inflate;
+pub use draft::{BadWrite, Draft};
 pub use id::{BadId, DeviceId, RecordId, Timestamp, UpdateId, Writer};
 pub use merge::{Field, Origin, Record, Slot, Value, Version};
 pub use pack::{MAX_PACKED, MAX_PACKED_WEIGHT, Malformed, pack, unpack};
-pub use update::{
-    About, Action, BadWrite, Body, Change, Digest, Draft, Json, Kind, MAX_FIELDS, MAX_WRITE_BYTES, Target, Update,
-};
+pub use update::{About, Action, Body, Change, Digest, GUEST, Json, Kind, MAX_FIELDS, MAX_WRITE_BYTES, Target, Update};

@@ -8,8 +8,8 @@ use tokio::sync::mpsc::Receiver;
 
 use super::pfif::{Element, FOREIGN_ID, FOREIGN_KEY, FOREIGN_PERSON, FOREIGN_REST, OUR_DOMAIN, SEXES, STATUSES};
 use super::{Fate, Import};
-use crate::device::{field, seen};
 use crate::entry::{EXPIRES, SAME, SOURCE_DATE, instant, rfc_3339};
+use crate::fields::{field, seen};
 use crate::problem::{Outcome, Problem};
 use crate::{fingerprint, people};
 
@@ -143,7 +143,7 @@ impl People<'_> {
     ) -> Outcome<(Fate, Option<RecordId>)> {
         let Import { device, dry_run, now, .. } = self.import;
         let key = key(kind, id);
-        let text = |fields: &Fields, name: &str| fields.get(name).map(crate::device::text).unwrap_or_default();
+        let text = |fields: &Fields, name: &str| fields.get(name).map(crate::fields::text).unwrap_or_default();
         let (name, dated) = (text(&fields, "name"), text(&fields, SOURCE_DATE));
         let expired = instant(&text(&fields, EXPIRES)).is_some_and(|expiry| expiry <= *now);
         put(&mut fields, FOREIGN_KEY, &key);
@@ -160,16 +160,8 @@ impl People<'_> {
             None if name.is_empty() && !expired => return Err(lacks("full_name")),
             None if expired || *dry_run => {
                 let repeated = self.unwritten.insert(number(&key), expired).is_some();
-                return Ok((
-                    if expired {
-                        Fate::Expired
-                    } else if repeated {
-                        Fate::AlreadyHere
-                    } else {
-                        Fate::Added
-                    },
-                    None,
-                ));
+                let fate = if repeated { Fate::AlreadyHere } else { Fate::Added };
+                return Ok((if expired { Fate::Expired } else { fate }, None));
             }
             None => (Fate::Added, device.create(kind, about, fields, format!("pfif/{key}")).await?.record),
         };

@@ -4,8 +4,9 @@ use floodline_api::{Kind, RecordView};
 
 use super::Download;
 use super::pfif::{Element, FOOT, FOREIGN_ID, FOREIGN_PERSON, FOREIGN_REST, HEAD, OUR_DOMAIN, SEXES, STATUSES};
-use crate::device::{Device, field, text};
+use crate::device::Device;
 use crate::entry::{EXPIRES, Entry, SOURCE_DATE, Source, rfc_3339};
+use crate::fields::{field, text};
 use crate::privacy::Protected;
 use crate::problem::Outcome;
 
@@ -32,27 +33,20 @@ async fn elements(device: &Device, view: &RecordView, entry: &Entry, now: i64) -
         return Ok(Vec::new());
     }
     let is_foreign = view.fields.contains_key(FOREIGN_ID);
+    // A note never changes, so each new status is a new note.
+    let version = view.fields.get("status").and_then(|values| values.first()?.by).unwrap_or(view.id);
     if entry.source == Source::Report {
         let mut elements = vec![person(view, entry, now)];
         if !is_foreign || entry.status() != "missing" {
-            // A note never changes, so each new status is a new note.
-            let version = view.fields.get("status").and_then(|values| values.first()?.by).unwrap_or(view.id);
-            elements.push(note(
-                Element::default(),
-                view,
-                entry,
-                format!("{OUR_DOMAIN}{}.{version}", view.id),
-                id(view),
-                now,
-            ));
+            let note_id = format!("{OUR_DOMAIN}{}.{version}", view.id);
+            elements.push(note(Element::default(), view, entry, note_id, id(view), now));
         }
         return Ok(elements);
     }
     if is_foreign {
         return Ok(vec![note(rest(view), view, entry, id(view), field(view, FOREIGN_PERSON), now)]);
     }
-    let note_id =
-        format!("{}.{}", id(view), view.fields.get("status").and_then(|values| values.first()?.by).unwrap_or(view.id));
+    let note_id = format!("{}.{version}", id(view));
     for linked in entry.confirmed().filter(|linked| linked.guest.is_none()) {
         let report = device.read(linked.record).await?.filter(|report| report.kind == Some(Kind::Person));
         if let Some(report) = report.filter(|report| !report.pending.iter().any(|field| field == FOREIGN_ID))

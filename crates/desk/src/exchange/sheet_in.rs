@@ -2,14 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{Kind, RecordId, RecordView};
+use floodline_api::{GUEST, Kind, RecordId, RecordView};
 use serde_json::{Value, json};
 use tokio::sync::mpsc::Receiver;
 
 use super::sheet::Row;
 use super::{Fate, Import};
-use crate::device::{field, seen, setting, text};
-use crate::entry::{EntryId, GUEST};
+use crate::entry::EntryId;
+use crate::fields::{field, seen, setting, text};
 use crate::problem::{Outcome, Problem};
 use crate::{fingerprint, random_text};
 

@@ -1,11 +1,12 @@
 //! Rosters and supplies as spreadsheets.
 
-use floodline_api::Kind;
+use floodline_api::{GUEST, Kind};
 
 use super::Download;
 use super::sheet::{GUESTS, SUPPLIES, headings, line};
-use crate::device::{Device, field, text};
-use crate::entry::{Entry, GUEST, rfc_3339};
+use crate::device::Device;
+use crate::entry::{Entry, rfc_3339};
+use crate::fields::{field, text};
 use crate::privacy::Protected;
 use crate::problem::Outcome;
 

@@ -157,7 +157,7 @@ impl Sheet {
     ) -> Outcome<Self> {
         let filter = query.get("q").to_lowercase();
         let fits = |view: &RecordView| {
-            let text = ["name", "place", "item"].map(|name| crate::device::field(view, name)).join(" ").to_lowercase();
+            let text = ["name", "place", "item"].map(|name| crate::fields::field(view, name)).join(" ").to_lowercase();
             filter.split_whitespace().all(|word| text.contains(word))
         };
         let mut sheet = Self { records: Vec::new(), scope: Scope::AllArrived, next: query.get("after").parse().ok() };

@@ -13,8 +13,9 @@ use super::form::{self, AGE, Input, NAME, PLACE, SEX, Shape, Typed, hidden, seen
 use super::frame::Page;
 use super::parts::icon;
 use super::{address, rosters};
-use crate::device::{Device, seen, setting, text};
+use crate::device::Device;
 use crate::entry::{Entry, EntryId, SAME, Source, WITHHELD};
+use crate::fields::{seen, setting, text};
 use crate::fingerprint;
 use crate::guard::{Visit, Visitor};
 use crate::people::{self, follow_links};

@@ -3,7 +3,7 @@
 use axum::extract::Path;
 use axum::response::{Redirect, Response};
 use axum::{Extension, Form};
-use floodline_api::{Edit, Kind, RecordId, RecordView};
+use floodline_api::{Edit, GUEST, Kind, RecordId, RecordView};
 use maud::{Markup, html};
 use serde_json::{Map, Value};
 
@@ -11,8 +11,8 @@ use super::address;
 use super::form::{self, AGE, Input, NAME, PLACE, SEX, Shape, Typed, hidden, seen_text};
 use super::frame::Page;
 use super::parts::{self, Sheet, icon};
-use crate::device::{field, seen, setting, text};
-use crate::entry::{Entry, EntryId, GUEST};
+use crate::entry::{Entry, EntryId};
+use crate::fields::{field, seen, setting, text};
 use crate::guard::{Visit, Visitor};
 use crate::privacy::is_protected;
 use crate::problem::{Outcome, Problem};

@@ -10,7 +10,7 @@ use super::form::{self, Input, PLACE, Shape, Typed, hidden};
 use super::frame::Page;
 use super::parts::{self, Sheet};
 use super::{address, escaped};
-use crate::device::{field, is_disputed};
+use crate::fields::{field, is_disputed};
 use crate::guard::Visitor;
 use crate::problem::Outcome;
 use crate::words::ago;

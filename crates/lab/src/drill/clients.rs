@@ -11,7 +11,7 @@ use floodline_client::{Client, ClientError};
 use floodline_record::Timestamp;
 use parking_lot::Mutex;
 
-use super::{CLIENTS_FILE, Site, failed};
+use super::{CLIENTS_FILE, Site};
 use crate::scenario::{Event, Op};
 use crate::{LabError, Scenario, Time};
 
@@ -212,5 +212,5 @@ pub fn play(site: &Site, seconds: u32, quiet: u32, out: &Path) -> Result<(), Lab
         closing.iter().filter(|(device, _)| *device == own).for_each(|(_, request)| _ = person.ask(request));
     });
     drill.counts.lock().iter().for_each(|(what, count)| println!("{count:>8} {what}"));
-    drill.recorder.finish().save(&out.join(CLIENTS_FILE)).map_err(failed)
+    drill.recorder.finish().save(&out.join(CLIENTS_FILE)).map_err(LabError::setup)
 }

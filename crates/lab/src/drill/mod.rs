@@ -120,7 +120,3 @@ impl Drill {
 
 /// The history without the disks, in a result folder.
 const CLIENTS_FILE: &str = "clients.bin";
-
-fn failed(error: impl ToString) -> LabError {
-    LabError::Setup(error.to_string())
-}

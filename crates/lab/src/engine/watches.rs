@@ -94,7 +94,7 @@ fn candidates(geography: &Geography, cues: &[VecDeque<Cue>]) -> BTreeMap<Sort, V
         let sort = match () {
             () if !add.is_empty() => Sort::Count,
             () if set.contains_key("status") => Sort::Correction,
-            () if set.keys().any(|field| field.starts_with("guest/")) => Sort::CheckIn,
+            () if set.keys().any(|field| field.starts_with(floodline_api::GUEST)) => Sort::CheckIn,
             () => continue,
         };
         sorted.entry(sort).or_default().push(first);

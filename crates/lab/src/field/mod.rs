@@ -49,7 +49,7 @@ impl Field {
             );
             return Ok(NO_NAMESPACES);
         };
-        let own = std::env::current_exe().map_err(|error| LabError::Setup(error.to_string()))?;
+        let own = std::env::current_exe().map_err(LabError::setup)?;
         unshare.arg(own).args(["field", "--inside", "--crowd", &self.crowd.to_string(), "--floodline"]).arg(program);
         Err(LabError::Setup(format!("cannot run unshare: {}", unshare.exec())))
     }

@@ -13,7 +13,6 @@ use floodline_node::Folder;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::plain::failed;
 use crate::device::Device;
 use crate::observer::{Asker, Happening, Observer};
 use crate::run::{files, open_store};
@@ -86,7 +85,8 @@ impl Backlog {
         let numbered = || (1..).map(DeviceId).zip(&specs);
         let size = |camp: &Option<String>| specs.iter().filter(|spec| spec.camp == *camp).count();
         let laptops = numbered().filter(|(_, spec)| spec.role == Role::Shelter && spec.camp.is_some());
-        let (laptop, spec) = laptops.max_by_key(|(_, spec)| size(&spec.camp)).ok_or(failed("no camp has a laptop"))?;
+        let (laptop, spec) =
+            laptops.max_by_key(|(_, spec)| size(&spec.camp)).ok_or(LabError::setup("no camp has a laptop"))?;
         let phones = numbered().filter(|(_, other)| other.role == Role::Handheld && other.camp == spec.camp);
         let phones: Vec<DeviceId> = phones.map(|(phone, _)| phone).collect();
         scenario
@@ -105,10 +105,10 @@ impl Backlog {
                 best_informed = best_informed.max(Some((status.entries, vehicle)));
             }
         }
-        let (_, truck) = best_informed.ok_or(failed("the scenario has no vehicle"))?;
+        let (_, truck) = best_informed.ok_or(LabError::setup("the scenario has no vehicle"))?;
         for &device in [laptop, truck].iter().chain(&phones) {
             let (index, path) = (device.0 as usize - 1, folder.join(device.to_string()));
-            Folder::create(&path, &host.members.lock()[index], specs[index].capacity_bytes).map_err(failed)?;
+            Folder::create(&path, &host.members.lock()[index], specs[index].capacity_bytes).map_err(LabError::setup)?;
             let mut store = open_store(&path, specs[index].capacity_bytes)?;
             valley.inspect(device, &mut |disk| copy_rows(disk, &mut store))?;
             store.close().map_err(LabError::in_file(&path))?;
@@ -124,10 +124,10 @@ impl Backlog {
 
     /// A copy for one trial to use up.
     pub(super) fn copy(&self, device: DeviceId, to: &Path) -> Result<Folder, LabError> {
-        let kept = Folder::open(self.folder.join(device.to_string())).map_err(failed)?;
-        let enrolment = kept.enrolment().map_err(failed)?;
-        let capacity = kept.config().map_err(failed)?.capacity_for(enrolment.certificate.claims.role);
-        let copy = Folder::create(to.join(device.to_string()), &enrolment, capacity).map_err(failed)?;
+        let kept = Folder::open(self.folder.join(device.to_string())).map_err(LabError::setup)?;
+        let enrolment = kept.enrolment().map_err(LabError::setup)?;
+        let capacity = kept.config().map_err(LabError::setup)?.capacity_for(enrolment.certificate.claims.role);
+        let copy = Folder::create(to.join(device.to_string()), &enrolment, capacity).map_err(LabError::setup)?;
         files::copy_store(kept.path(), copy.path()).map_err(LabError::in_file(to))?;
         Ok(copy)
     }

@@ -8,7 +8,7 @@ use floodline_api::Request;
 use serde::Serialize;
 
 use super::backlog::Requests;
-use super::plain::{Plain, failed};
+use super::plain::Plain;
 use crate::LabError;
 
 /// Of each sort: far more than a desk's people could ask.
@@ -48,7 +48,7 @@ pub fn measure(device: &Plain, requests: &Requests, round: usize, span: Duration
                         sleep(early);
                         Instant::now()
                     });
-                    let response = client.ask(&without_key(request)).map_err(failed)?;
+                    let response = client.ask(&without_key(request)).map_err(LabError::setup)?;
                     waits.push(asked.elapsed());
                     refused += usize::from(response.result.is_err());
                 }

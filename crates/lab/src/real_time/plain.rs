@@ -31,10 +31,6 @@ impl Drop for Plain<'_> {
     }
 }
 
-pub fn failed(error: impl ToString) -> LabError {
-    LabError::Setup(error.to_string())
-}
-
 pub fn until<T>(
     what: &str,
     progress: &Progress,
@@ -45,7 +41,7 @@ pub fn until<T>(
         match met()? {
             Some(value) => return Ok(value),
             None if progress.is_interrupted() => return Err(LabError::Interrupted),
-            None if began.elapsed() > PATIENCE => return Err(failed(format!("gave up waiting until {what}"))),
+            None if began.elapsed() > PATIENCE => return Err(LabError::setup(format!("gave up waiting until {what}"))),
             None => sleep(POLL),
         }
     }
@@ -65,8 +61,8 @@ impl<'a> Plain<'a> {
         // SAFETY: between fork and exec it makes one system call, and allocates nothing.
         unsafe { command.pre_exec(|| Ok(nix::sys::prctl::set_pdeathsig(nix::sys::signal::SIGKILL)?)) };
         let address = || folder.addresses().and_then(|found| found.api);
-        let (stale, token) = (address(), folder.token().map_err(failed)?);
-        let child = network.within(|| command.spawn())?.map_err(failed)?;
+        let (stale, token) = (address(), folder.token().map_err(LabError::setup)?);
+        let child = network.within(|| command.spawn())?.map_err(LabError::setup)?;
         let mut plain = Self { child, network, url: String::new(), token, client: Client::new("", "") };
         let address = until("a device has started", progress, || Ok(address().filter(|&it| Some(it) != stale)))?;
         plain.url = format!("http://{address}");
@@ -80,13 +76,13 @@ impl<'a> Plain<'a> {
     }
 
     pub fn ask(&mut self, request: &Request) -> Result<Reply, LabError> {
-        self.network.within(|| self.client.ask(request))?.map_err(failed)?.result.map_err(failed)
+        self.network.within(|| self.client.ask(request))?.map_err(LabError::setup)?.result.map_err(LabError::setup)
     }
 
     pub fn status(&mut self) -> Result<Status, LabError> {
         match self.ask(&Request::Status)? {
             Reply::Status(status) => Ok(*status),
-            _ => Err(failed("a device answered a question that it was not asked")),
+            _ => Err(LabError::setup("a device answered a question that it was not asked")),
         }
     }
 

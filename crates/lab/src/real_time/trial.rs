@@ -12,7 +12,7 @@ use super::air::{Air, Radio};
 use super::backlog::Backlog;
 use super::latency::{self, Latencies, without_key};
 use super::network::Network;
-use super::plain::{Plain, failed, is_finished, until};
+use super::plain::{Plain, is_finished, until};
 use super::uses::Uses;
 use crate::{LabError, Processes, Progress};
 
@@ -69,7 +69,7 @@ struct Camp<'a> {
 
 impl Trial<'_> {
     pub fn run(&self, host: &Processes, progress: &Progress, say: impl Fn(&str)) -> Result<TrialReport, LabError> {
-        let scratch = tempfile::tempdir_in(host.scratch()).map_err(failed)?;
+        let scratch = tempfile::tempdir_in(host.scratch()).map_err(LabError::setup)?;
         let (ground, road) = (Network::new(1)?, Network::new(2)?);
         let air = Air::between(&ground, &road, self.radio, 1);
         let mut camp = self.pitch(host, scratch.path(), &ground, progress)?;

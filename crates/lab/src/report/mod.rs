@@ -37,7 +37,7 @@ impl Run {
         let json = fs::read(&summary).map_err(LabError::in_file(&summary))?;
         let summary: Summary = serde_json::from_slice(&json).map_err(LabError::in_file(&summary))?;
         let history = history.exists().then(|| History::load(&history)).transpose();
-        let verdict = history.map_err(|error| LabError::Setup(error.to_string()))?.as_ref().map(judge);
+        let verdict = history.map_err(LabError::setup)?.as_ref().map(judge);
         let own_name =
             Path::new(folder).file_name().map_or(summary.scenario.clone(), |name| name.display().to_string());
         Ok(Self {

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 
-use floodline_client::{SESSION_HEADER, decode};
+use floodline_api::SESSION_HEADER;
+use floodline_client::decode;
 use floodline_node::driven::CALL_HEADER;
 use floodline_replica::Ticket;
 

@@ -6,7 +6,7 @@ use axum::extract::{FromRequest, FromRequestParts};
 use axum::http::request::Parts;
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
-use floodline_api::{Refusal, Reply, Request, Session, Stage};
+use floodline_api::{Refusal, Reply, Request, SESSION_HEADER, Session, Stage};
 use floodline_disk::DiskError;
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -14,8 +14,6 @@ use utoipa::ToSchema;
 use crate::driven::CALL_HEADER;
 use crate::handle::Errand;
 use crate::{Handle, Unavailable};
-
-const SESSION_HEADER: &str = "floodline-session";
 
 /// A reply's own fields, and the session to send with the next request.
 #[derive(Serialize, ToSchema)]
@@ -53,17 +51,17 @@ impl Problem {
     }
 
     fn refused(refusal: &Refusal, session: Session) -> Self {
-        let (status, error) = match refusal {
-            Refusal::Invalid(_) => (StatusCode::BAD_REQUEST, "invalid"),
-            Refusal::TooLarge(_) => (StatusCode::PAYLOAD_TOO_LARGE, "too_large"),
-            Refusal::Full => (StatusCode::INSUFFICIENT_STORAGE, "full"),
-            Refusal::CatchingUp => (StatusCode::SERVICE_UNAVAILABLE, "catching_up"),
-            Refusal::NotWrittenHere => (StatusCode::NOT_FOUND, "not_written_here"),
-            Refusal::NotCustodied => (StatusCode::CONFLICT, "not_custodied"),
-            Refusal::NotAShelter => (StatusCode::FORBIDDEN, "not_a_shelter"),
-            Refusal::Busy => (StatusCode::TOO_MANY_REQUESTS, "busy"),
+        let status = match refusal {
+            Refusal::Invalid(_) => StatusCode::BAD_REQUEST,
+            Refusal::TooLarge(_) => StatusCode::PAYLOAD_TOO_LARGE,
+            Refusal::Full => StatusCode::INSUFFICIENT_STORAGE,
+            Refusal::CatchingUp => StatusCode::SERVICE_UNAVAILABLE,
+            Refusal::NotWrittenHere => StatusCode::NOT_FOUND,
+            Refusal::NotCustodied => StatusCode::CONFLICT,
+            Refusal::NotAShelter => StatusCode::FORBIDDEN,
+            Refusal::Busy => StatusCode::TOO_MANY_REQUESTS,
         };
-        Self { session: Some(session), ..Self::new(status, error, refusal) }
+        Self { session: Some(session), ..Self::new(status, refusal.code(), refusal) }
     }
 }
 

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use floodline_disk::Disk;
 use floodline_fleet::Role;
 use floodline_names::{Mention, NameIndex};
-use floodline_record::{DeviceId, Kind, Record, RecordId, Update};
+use floodline_record::{DeviceId, GUEST, Kind, Record, RecordId, Update};
 use serde::{Deserialize, Serialize};
 
 use self::records::Records;
@@ -200,6 +200,6 @@ impl Index {
 
 /// The record without the guests other than the one in `field`.
 pub(crate) fn headline(mut record: Record, field: &str) -> Record {
-    record.abridge(|name| name == field || !name.starts_with("guest/"));
+    record.abridge(|name| name == field || !name.starts_with(GUEST));
     record
 }

@@ -29,7 +29,7 @@ pub struct Hostile {
 
 /// Each of these says whether the promises held.
 pub fn check(result: &Path) -> Result<bool, LabError> {
-    let history = History::load(&result.join(History::FILE)).map_err(|error| LabError::Setup(error.to_string()))?;
+    let history = History::load(&result.join(History::FILE)).map_err(LabError::setup)?;
     let verdict = judge(&history);
     print!("{verdict}");
     Ok(verdict.passed())

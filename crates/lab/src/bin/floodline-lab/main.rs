@@ -288,7 +288,7 @@ fn play(arguments: Play, host: &dyn Host) -> Result<(), LabError> {
 
 fn write(outcome: &Outcome, history: &History, out: &Path) -> Result<(), LabError> {
     let summary = outcome.write(out)?;
-    history.save(&out.join(History::FILE)).map_err(|error| LabError::Setup(error.to_string()))?;
+    history.save(&out.join(History::FILE)).map_err(LabError::setup)?;
     println!("{summary}");
     Ok(())
 }
@@ -329,7 +329,7 @@ fn demonstrate(site: Site, options: demo::Options, open_browser: bool) -> Result
 
 /// Unwinding ends the devices and removes their folders. Even if the lab is killed outright, they end by themselves.
 fn stop_on_ctrl_c(progress: Arc<Progress>) -> Result<(), LabError> {
-    ctrlc::set_handler(move || progress.interrupt()).map_err(|error| LabError::Setup(error.to_string()))
+    ctrlc::set_handler(move || progress.interrupt()).map_err(LabError::setup)
 }
 
 /// A bar on a terminal, and a line now and then elsewhere.

@@ -136,7 +136,7 @@ impl Mesh {
         let (mut peers, mut readers) = (HashMap::new(), Vec::new());
         for (host, stream) in connect(share, &Hello { number: share.number, fingerprint }, &progress)? {
             let (clock, clocks) = channel();
-            readers.push((host, stream.try_clone().map_err(|error| LabError::Setup(error.to_string()))?, clock));
+            readers.push((host, stream.try_clone().map_err(LabError::setup)?, clock));
             peers.insert(
                 host,
                 Peer { address: share.hosts[host].clone(), stream: stream.into(), clocks: clocks.into() },

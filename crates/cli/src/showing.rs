@@ -1,0 +1,126 @@
+//! Records, search results and stages, in words for people.
+
+use floodline_api::{Coverage, Found, GUEST, Hit, Kind, Listing, Reading, RecordView, Scope, Stage, ValueView};
+
+use crate::output::{count, plain, span, table};
+
+pub fn stage(stage: Stage) -> &'static str {
+    match stage {
+        Stage::Saved => "saved: it is on this device, and no shelter has yet vouched for it",
+        Stage::Custodied => "custodied: it is on three devices, one of them a shelter",
+        Stage::Lasting => "lasting: it is at three shelters in different camps, or at all that there are",
+    }
+}
+
+fn kind(view: &RecordView) -> &'static str {
+    match view.kind {
+        Some(Kind::Person) => "missing-person report",
+        Some(Kind::Sighting) => "sighting",
+        Some(Kind::Roster) => "roster",
+        Some(Kind::Supply) => "supply",
+        None => "record",
+    }
+}
+
+fn age(view: &RecordView) -> String {
+    format!("{} ago{}", span(view.age.seconds), if view.age.clock_suspect { " (by a clock that is wrong)" } else { "" })
+}
+
+fn value(value: &ValueView) -> String {
+    let text = if value.removed { "(removed)".into() } else { plain(&value.value) };
+    if value.revoked { text + " (from a device since revoked)" } else { text }
+}
+
+/// Every value of a field on one line.
+fn brief(view: &RecordView, field: &str) -> String {
+    view.fields.get(field).into_iter().flatten().map(value).collect::<Vec<_>>().join(" or ")
+}
+
+pub fn reading(reading: &Reading, sent_for: bool) -> String {
+    let advice = if sent_for { "It has been sent for." } else { "`floodline fetch` sends for it." };
+    let Some(view) = reading.view() else {
+        let mut text = format!("Unavailable here. That does not mean that it does not exist. {advice}\n");
+        if let Reading::UnavailableHere { own_edits: Some(edits) } = reading {
+            let set = edits.set.iter().map(|(field, value)| [field.clone(), plain(value)]);
+            let unset = edits.unset.iter().map(|field| [field.clone(), "(removed)".into()]);
+            let added = edits.add.iter().map(|(field, amount)| [field.clone(), format!("{amount:+}")]);
+            text += "This device's own edits to it are saved:\n";
+            text += &table(Vec::from_iter(set.chain(unset).chain(added)));
+        }
+        return text;
+    };
+    let mut text = format!("{} {}, version {}, written {}\n", kind(view), view.id, view.version.updates, age(view));
+    let mut rows = Vec::from_iter(view.about.map(|about| ["about".into(), about.to_string()]));
+    for (field, values) in &view.fields {
+        rows.extend(values.iter().map(|one| match (values.len(), one.by) {
+            (2.., Some(by)) => {
+                [field.clone(), format!("{}  [{}, {by}]", value(one), one.device.as_deref().unwrap_or("?"))]
+            }
+            _ => [field.clone(), value(one)],
+        }));
+    }
+    rows.extend(view.pending.iter().map(|field| [field.clone(), "(on its way)".into()]));
+    text += &table(rows);
+    if view.fields.values().any(|values| values.len() > 1) {
+        text += "Writers disagreed, and every value is shown. `floodline edit` settles it.\n";
+    }
+    if matches!(reading, Reading::Partial(_)) {
+        text += &format!("Part of this record has not arrived. {advice}\n");
+    }
+    text.extend(view.copy_of.iter().map(|neighbour| format!("This is {neighbour}'s copy.\n")));
+    text.extend(view.news_age_s.map(|age| format!("The latest news from its writer's camp is {} old.", span(age))));
+    text
+}
+
+pub fn found(found: &Found) -> String {
+    let row = |hit: &Hit| {
+        let (name, record) = (hit.name.clone(), hit.record.to_string());
+        let Some(view) = &hit.summary else {
+            return [name, "a lead: fetch it".into(), String::new(), String::new(), String::new(), record];
+        };
+        let (status, years) = match view.value(&hit.field).filter(|_| view.kind == Some(Kind::Roster)) {
+            Some(guest) => ("on a roster".into(), guest.get("age").map(plain).unwrap_or_default()),
+            None => (brief(view, "status"), brief(view, "age")),
+        };
+        [name, status, format!("{years} {}", brief(view, "sex")).trim().into(), brief(view, "place"), age(view), record]
+    };
+    let hits = match found.hits.is_empty() {
+        true => "No match here yet. That does not mean that they have not been found.\n".into(),
+        false => table(found.hits.iter().map(row)),
+    };
+    hits + &coverage(&found.coverage)
+}
+
+pub fn listing(listing: &Listing) -> String {
+    let row = |view: &RecordView| {
+        let guests = view.fields.keys().filter(|field| field.starts_with(GUEST)).count();
+        let (what, state) = match view.kind {
+            Some(Kind::Roster) => (String::new(), count(guests as u64, "guest")),
+            Some(Kind::Supply) => (brief(view, "item"), brief(view, "quantity")),
+            _ => (brief(view, "name"), brief(view, "status")),
+        };
+        [what, state, brief(view, "place"), age(view), view.id.to_string()]
+    };
+    let mut text =
+        if listing.records.is_empty() { "None here yet.\n".into() } else { table(listing.records.iter().map(row)) };
+    text.extend(listing.next.map(|next| format!("For more, add --after {next}\n")));
+    text + &coverage(&listing.coverage)
+}
+
+fn coverage(coverage: &Coverage) -> String {
+    let scope = match coverage.scope {
+        Scope::AllArrived => "every record that has reached this camp",
+        Scope::Recent => "only recent records, and this camp's own",
+        Scope::OwnRecords => "only the records that this device wrote",
+    };
+    let by = coverage.copy_of.as_ref().map(|neighbour| format!(", as {neighbour} has them")).unwrap_or_default();
+    let mut text = format!("This covers {scope}{by}.");
+    if let Some((age, camp)) = coverage.news.iter().filter_map(|news| Some((news.age_s?, &news.camp))).max() {
+        text += &format!(" The oldest news, from {camp}, is {} old.", span(age));
+    }
+    match coverage.news.iter().filter(|news| news.age_s.is_none()).map(|news| &*news.camp).collect::<Vec<_>>()[..] {
+        [] => text,
+        ref camps @ ([_] | [_, _] | [_, _, _]) => format!("{text} Nothing has come from {}.", camps.join(", ")),
+        ref camps => format!("{text} Nothing has come from {} camps.", camps.len()),
+    }
+}

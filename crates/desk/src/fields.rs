@@ -1,0 +1,37 @@
+//! Reading a record's fields as text, and editing them without overwriting anything unseen.
+
+use floodline_api::{Edit, RecordView, UpdateId};
+use serde_json::Value;
+
+/// The updates that wrote what a view shows of these fields.
+pub fn seen(view: &RecordView, wanted: impl Fn(&str) -> bool) -> Vec<UpdateId> {
+    let values = view.fields.iter().filter(|field| wanted(field.0)).flat_map(|field| field.1);
+    let mut seen: Vec<_> = values.filter_map(|value| value.by).collect();
+    seen.sort();
+    seen.dedup();
+    seen
+}
+
+/// An edit that sets one field.
+pub fn setting(field: impl Into<String>, value: impl Into<Value>) -> Edit {
+    Edit { set: [(field.into(), value.into())].into(), ..Edit::default() }
+}
+
+/// Any value as text for a person to read.
+pub fn text(value: &Value) -> String {
+    match value {
+        Value::Null => String::new(),
+        Value::String(text) => text.clone(),
+        other => other.to_string(),
+    }
+}
+
+/// A field's first value as text, or nothing.
+pub fn field(view: &RecordView, name: &str) -> String {
+    view.value(name).map(text).unwrap_or_default()
+}
+
+/// Whether writers gave a field different values without seeing each other's.
+pub fn is_disputed(view: &RecordView, field: &str) -> bool {
+    view.fields.get(field).is_some_and(|values| values.iter().any(|value| value.value != values[0].value))
+}

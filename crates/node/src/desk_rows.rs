@@ -1,0 +1,32 @@
+//! The part of the store that is lent to the desk.
+
+use floodline_disk::{Disk, DiskError, Table};
+
+/// The rows of [`Table::Desk`], which never leave this device.
+pub struct DeskRows<'a>(pub(crate) &'a mut dyn Disk);
+
+impl DeskRows<'_> {
+    pub fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
+        self.0.get(Table::Desk, key)
+    }
+
+    /// Visits the rows whose keys start with `prefix`, in order, until `visit` returns false.
+    pub fn scan(&self, prefix: &[u8], mut visit: impl FnMut(&[u8], &[u8]) -> bool) {
+        self.0.scan(Table::Desk, prefix, &mut |key, value| key.starts_with(prefix) && visit(key, value));
+    }
+
+    /// The desk may have a sixteenth of the device, so that it never crowds out a write.
+    pub fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), DiskError> {
+        let growth = (key.len() + value.len()).saturating_sub(self.get(key).map_or(0, |old| key.len() + old.len()));
+        let allowed = (self.0.capacity() / 16).saturating_sub(self.0.bytes(Table::Desk)).min(self.0.room());
+        if growth as u64 > allowed {
+            return Err(DiskError::Full);
+        }
+        self.0.put(Table::Desk, key, value);
+        Ok(())
+    }
+
+    pub fn delete(&mut self, key: &[u8]) {
+        self.0.delete(Table::Desk, key);
+    }
+}
