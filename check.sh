@@ -27,3 +27,13 @@ cargo fmt --all --check
 cargo clippy --locked --workspace --all-targets -- -D warnings
 cargo build --locked --workspace --bins
 cargo test --locked --workspace --no-fail-fast
+
+# The adapters for other systems are outside the workspace. Its lock file pins what they share with it.
+peers=(--manifest-path tools/peers/Cargo.toml)
+cargo fmt "${peers[@]}" --check
+cp Cargo.lock tools/peers/
+if cargo fetch --quiet "${peers[@]}"; then
+    cargo clippy "${peers[@]}" --target-dir target -- -D warnings
+else
+    echo "SKIPPED: tools/peers was not linted, since its own dependencies could not be fetched" >&2
+fi

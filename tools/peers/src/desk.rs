@@ -27,7 +27,8 @@ impl Desk {
     }
 
     pub fn read(&self, id: RecordId) -> Reading {
-        self.creates.get(&id).map_or(Reading::UnavailableHere, |create| Reading::Whole(view(id, create)))
+        let nothing = Reading::UnavailableHere { own_edits: Default::default() };
+        self.creates.get(&id).map_or(nothing, |create| Reading::Whole(view(id, create)))
     }
 
     pub fn search(&self, search: &Search) -> Found {

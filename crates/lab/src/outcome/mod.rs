@@ -1,6 +1,7 @@
 //! What a run measured, and the result files.
 
 mod parts;
+mod printing;
 mod short_passes;
 mod spread;
 mod summary;
