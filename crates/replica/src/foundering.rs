@@ -10,6 +10,7 @@ use floodline_record::Writer;
 use rand_chacha::rand_core::RngCore;
 
 use crate::cargo::Hold;
+use crate::link::LOCAL;
 use crate::log::Log;
 use crate::rows::Rows;
 use crate::salvage::Strays;
@@ -49,7 +50,7 @@ impl Replica {
     pub(crate) fn sound_floor(&mut self, theirs: &Vector) {
         let mut lacked = self.log.floor().beyond(theirs);
         lacked.retain(|stream, n| !self.log.retains(Span { stream, first: theirs.get(stream) + 1, last: n }));
-        if (lacked.is_empty() || self.unsupported(&lacked).is_empty()) && !self.has_buried_a_gap() {
+        if lacked.is_empty() || self.unsupported(&lacked).is_empty() {
             (self.foundering.since, self.foundering.contacts) = (self.now, 0);
         } else {
             self.foundering.contacts += 1;
@@ -57,7 +58,7 @@ impl Replica {
     }
 
     pub(crate) fn review_floor(&mut self) {
-        if self.foundering.contacts < LEAST_CONTACTS || self.now - self.foundering.since < PATIENCE {
+        if !self.is_sequencing() || self.foundering.contacts < LEAST_CONTACTS || self.now - self.foundering.since < PATIENCE {
             return;
         }
         tracing::warn!("started the log again, since what it had let go of is no longer safe elsewhere");
@@ -75,6 +76,8 @@ impl Replica {
         self.index.start_over(disk, &self.log);
         self.stream = Stream(Writer { incarnation: self.rng.next_u32(), ..self.writer });
         self.hub = Default::default();
-        self.start();
+        self.attach(Some(LOCAL));
+        self.took_office();
+        self.review_strays();
     }
 }

@@ -3,17 +3,17 @@
 //! A receipt says that an update could be shown from this disk if two others were lost. That is not so of
 //! anything that comes after a hole, until what fell through it is safe elsewhere, or is fetched again.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use floodline_disk::Table;
 use serde::{Deserialize, Serialize};
 
 use crate::Replica;
 use crate::holdings::{Holdings, Lot};
-use crate::log::{Position, Slice};
+use crate::log::Slice;
 use crate::room::{Room, Use};
 use crate::rows::Rows;
-use crate::vector::{Heads, Span, Vector};
+use crate::vector::{Heads, Place, Span, Vector};
 
 pub(crate) const KEY: &[u8] = b"hollow";
 
@@ -22,14 +22,7 @@ pub(crate) struct Hollow {
     /// What the log had before the first hole.
     sound: Vector,
     heads: Heads,
-    holes: BTreeMap<Position, Span>,
-}
-
-impl Hollow {
-    /// The log must keep clear of the positions before this.
-    pub fn end(&self) -> Position {
-        self.holes.last_key_value().map_or(0, |(position, _)| position + 1)
-    }
+    holes: BTreeSet<Span>,
 }
 
 impl Replica {
@@ -40,21 +33,21 @@ impl Replica {
             let hollow = self.hollow.get_or_insert_with(|| Hollow {
                 sound: sound.clone(),
                 heads: heads.clone(),
-                holes: BTreeMap::new(),
+                holes: BTreeSet::new(),
             });
-            hollow.holes.insert(self.log.next_position(), span);
+            hollow.holes.insert(span);
             self.disk.save(Table::State, KEY, hollow);
         }
     }
 
     pub(crate) fn holes(&self) -> impl Iterator<Item = Span> + '_ {
-        self.hollow.iter().flat_map(|hollow| hollow.holes.values().copied())
+        self.hollow.iter().flat_map(|hollow| hollow.holes.iter().copied())
     }
 
     pub(crate) fn review_holes(&mut self) {
         let Some(mut hollow) = self.hollow.take() else { return };
         let holes = hollow.holes.len();
-        hollow.holes.retain(|_, &mut span| !self.log.retains(span) && !self.is_safe_elsewhere(span, self.me.role));
+        hollow.holes.retain(|&span| !self.log.retains(span) && !self.is_safe_elsewhere(span, self.me.role));
         if hollow.holes.is_empty() {
             self.disk.delete(Table::State, KEY);
             self.give_receipts(self.hold.held().streams().collect());
@@ -66,23 +59,32 @@ impl Replica {
         self.hollow = Some(hollow);
     }
 
-    /// What to tell a peer that the log has. With room again, and few shelters to leave them to, it asks for its holes.
-    pub(crate) fn vector_to_follow_from(&self) -> Vector {
-        let mut vector = self.log.vector().clone();
-        if self.room == Room::Ample && self.roll.has_few_shelters() {
-            self.holes().for_each(|hole| vector.lower(hole.stream, hole.first.saturating_sub(1)));
-        }
-        vector
+    /// The first place in each stream whose slice it wants again.
+    pub(crate) fn wanted_again(&self) -> Vec<Place> {
+        let wanted: BTreeSet<_> = self.holes().chain(self.gaps()).filter(|&span| self.wants_again(span)).collect();
+        let mut firsts: Vec<_> = wanted.into_iter().map(|span| Place { stream: span.stream, n: span.first }).collect();
+        firsts.dedup_by_key(|place| place.stream);
+        firsts
     }
 
-    /// Keeps a slice that the log has had before, if it fell through a hole then. Returns whether it did.
-    pub(crate) fn fill_hole(&mut self, slice: &Slice, bytes: &[u8]) -> bool {
-        let mut holes = self.hollow.iter().flat_map(|hollow| &hollow.holes);
-        let hole = holes.find(|(_, hole)| **hole == slice.span).map(|(&position, _)| position);
-        let Some(position) = hole.filter(|_| self.has_room(Use::Summaries, bytes.len() as u64)) else { return false };
-        self.log.put_back(&mut *self.disk, position, slice, bytes);
-        self.review_holes();
-        true
+    /// With room again, and few shelters to leave them to, it fills its holes, and fetches the summaries of bodies
+    /// that need another holder.
+    pub(crate) fn wants_again(&self, span: Span) -> bool {
+        self.room == Room::Ample
+            && self.roll.has_few_shelters()
+            && self.log.vector().has(span)
+            && !self.log.retains(span)
+            && !self.is_safe_elsewhere(span, self.me.role)
+    }
+
+    /// Returns whether there was room.
+    pub(crate) fn keep_again(&mut self, slice: &Slice, bytes: &[u8]) -> bool {
+        let fits = self.has_room(Use::Summaries, bytes.len() as u64);
+        if fits {
+            self.log.put_back(&mut *self.disk, slice, bytes);
+            self.review_holes();
+        }
+        fits
     }
 
     /// As much of the log as is on this disk, or safe elsewhere.

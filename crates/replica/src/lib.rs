@@ -118,8 +118,8 @@ pub struct Replica {
 
     // Its own writes and reads.
     outbox: Outbox,
-    /// When a hub last placed a write of its, or had none to place.
-    last_placed: Millis,
+    /// Since when some write of its has been without a place.
+    unplaced_since: Millis,
     pocket: Pocket,
     shown: Shown,
     sights: Sights,
@@ -169,8 +169,7 @@ impl Replica {
         let mut log = Log::open(&*disk);
         let strays = Strays::open(&*disk);
         log.handheld = (me.role == floodline_fleet::Role::Handheld).then_some(me.device);
-        let hollow: Option<Hollow> = disk.load(Table::State, hollow::KEY);
-        log.keep_clear_of(strays.end().max(hollow.as_ref().map_or(0, Hollow::end)));
+        log.keep_clear_of(strays.end());
         let pocket = Pocket::open(&*disk, me.device);
         let included = if me.role == floodline_fleet::Role::Shelter { log.heads() } else { &pocket.cut.heads };
         let writer = Writer { device: me.device, incarnation: rng.next_u32() };
@@ -194,12 +193,12 @@ impl Replica {
             forsaken: Forsaken::open(&*disk),
             answers: Answers::open(&*disk),
             wishes: Wishes::open(&*disk),
-            hollow,
+            hollow: disk.load(Table::State, hollow::KEY),
             room: Room::default(),
             room_made: None,
             last_seal: started,
             last_slice: started,
-            last_placed: started,
+            unplaced_since: started,
             shown: Shown::open(&*disk),
             clients: Clients::default(),
             past: Past::default(),

@@ -1,14 +1,14 @@
 //! Third copies that fall to handhelds, in a fleet with too few shelters and vehicles to make them.
 
 use crate::Replica;
-use crate::custody::COPIES;
+use crate::custody::{COPIES, Holders};
 use crate::holdings::{Holdings, Lane, Lot};
 use crate::room::Room;
 use crate::vector::Span;
 
 impl Replica {
     /// The first place of each run that has too few holders, if this keeper has room to be one more.
-    fn gaps(&self) -> impl Iterator<Item = Span> + '_ {
+    pub(crate) fn gaps(&self) -> impl Iterator<Item = Span> + '_ {
         let is_able = self.keeper && self.room == Room::Ample && self.roll.has_few_shelters();
         let pledges = self.board.holdings().values().filter(move |_| is_able);
         let lots = pledges.flat_map(Holdings::lots).filter(|lot| lot.lane != Lane::Remains);
@@ -19,16 +19,11 @@ impl Replica {
                 all.map(|holdings| holdings.alike_until(place)).min().filter(|&n| n < lot.span.last).map(|n| at(n + 1))
             })
         });
-        starts.filter(|&it| !self.hold.held().covers(it) && self.board.holders(it).count() < COPIES).map(|it| it.span)
+        starts.filter(|&it| !self.hold.held().covers(it) && Holders::new(&self.roll, self.board.holders(it)).count() < COPIES).map(|it| it.span)
     }
 
     /// Then it deals with vehicles itself, since its hub may have no room.
     pub(crate) fn could_stop_a_gap(&self) -> bool {
         self.gaps().next().is_some()
-    }
-
-    /// It cannot hold a body whose summary it has let go of.
-    pub(crate) fn has_buried_a_gap(&self) -> bool {
-        self.gaps().any(|place| self.log.vector().has(place) && !self.log.retains(place))
     }
 }

@@ -103,9 +103,7 @@ impl Replica {
         self.note_seen(&Vector::default(), Some(earlier.iter().map(|(writer, seq)| UpdateId { writer, seq })));
         let (needs, seen) = (self.view_frontier().clone(), self.replace_seen(Seen::default()));
         let handed = Handed { write, needs, witnesses, seen, after: self.outbox.pen.last };
-        if self.outbox.unplaced().next().is_none() {
-            self.last_placed = self.now;
-        }
+        self.start_waiting();
         self.outbox.add(&mut *self.disk, handed);
         self.hand_in();
         Ok(written)

@@ -49,7 +49,7 @@ pub(super) struct Following {
 
 impl Replica {
     pub(super) fn follow(&mut self, id: LinkId) -> Follow {
-        let (full, vector) = (self.is_full(), self.vector_to_follow_from());
+        let (full, again, vector) = (self.is_full(), self.wanted_again(), self.log.vector().clone());
         let exchange = self.exchanges.get_mut(&id).expect("only an exchange is followed");
         let at_most = match self.me.role {
             Role::Shelter | Role::Truck => None,
@@ -62,14 +62,14 @@ impl Replica {
             link.expect_long_messages();
         }
         exchange.following = Some(Following {
-            told: self.log.vector().clone(),
+            told: vector.clone(),
             version: self.log.version(),
             may_skip: at_most.is_some(),
             lean: full,
         });
         exchange.paused = false;
         let vector = (exchange.shared.vector.as_ref() != Some(&vector)).then_some(vector);
-        Follow { vector, partial: self.partials.slices(), at_most, lean: full, hollow: self.hollow.is_some() }
+        Follow { vector, partial: self.partials.slices(), at_most, lean: full, again, hollow: self.hollow.is_some() }
     }
 
     /// Starts or stops following, as this device's duty and room now call for.
@@ -124,6 +124,7 @@ impl Replica {
                 self.send(id, Trade::Base(base, holes));
             }
         }
+        follow.again.iter().for_each(|place| sent.lower(place.stream, place.n.saturating_sub(1)));
         if let Some(exchange) = self.exchanges.get_mut(&id) {
             exchange.feeding =
                 Some(Feeding { sent, from: 0, idle_at: None, lean: follow.lean, partial: follow.partial });
@@ -251,12 +252,12 @@ impl Replica {
 
     /// Returns whether it brought anything.
     pub(super) fn take_slice(&mut self, id: LinkId, span: Span, bytes: &[u8]) -> Result<bool, Fault> {
-        if self.sound_vector().has(span) {
+        if self.log.vector().has(span) && !self.wants_again(span) {
             return Ok(false);
         }
         let slice = Slice::verify(bytes, &self.roll)?;
         if self.log.vector().has(slice.span) {
-            return Ok(self.fill_hole(&slice, bytes));
+            return Ok(self.wants_again(slice.span) && self.keep_again(&slice, bytes));
         }
         let on_disk = slice.bytes_on_disk(bytes, self.index.is_complete());
         // What follows a hole cannot be pledged, so it is not worth the last of the room.
@@ -298,18 +299,12 @@ impl Replica {
     pub(super) fn take_base(&mut self, id: LinkId, base: Base, holes: &[Span]) -> Result<(), Fault> {
         let following = self.exchanges.get(&id).and_then(|exchange| exchange.following.as_ref());
         let may_skip = following.is_some_and(|following| following.may_skip);
-        // A guest's floor may have given way, and this hub's stream would then rest on it.
-        let is_guest = self.upstream != Some(id) && self.exchanges[&id].bond == Bond::Camp;
         let lacked = base.vector.beyond(self.log.vector());
-        if may_skip
-            && !lacked.is_empty()
-            && !(is_guest && self.foundering.has_happened() && !self.unsupported(&lacked).is_empty())
-        {
+        // The rest of its camp may still stand on the floor that gave way.
+        let is_rotten = self.foundering.has_happened() && !self.unsupported(&lacked).is_empty();
+        if may_skip && !lacked.is_empty() && !is_rotten {
             self.note_confirmed(id, &base.vector)?;
-            for &hole in holes {
-                self.note_hole(hole);
-                self.log.keep_clear_of(self.log.next_position() + 1);
-            }
+            holes.iter().for_each(|&hole| self.note_hole(hole));
             self.log.skip_to(&mut *self.disk, base);
             self.index.start_over(&mut *self.disk, &self.log);
             self.restart_subscriptions();

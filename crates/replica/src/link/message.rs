@@ -129,6 +129,8 @@ pub(crate) struct Follow {
     pub at_most: Option<u64>,
     /// I have no room for bodies, so send slices only.
     pub lean: bool,
+    /// I have had these places, and want the slices from each of them on again.
+    pub again: Vec<Place>,
     /// My vector counts slices that I did not keep.
     pub hollow: bool,
 }

@@ -133,13 +133,9 @@ impl Log {
         Self { next: old.next, version: old.version + 1, handheld: old.handheld, ..Self::default() }
     }
 
-    pub fn next_position(&self) -> Position {
-        self.next
-    }
-
-    /// Keeps a slice that was passed over, at the position that it had. The floor stands for all that it brought.
-    pub fn put_back(&mut self, disk: &mut dyn Disk, position: Position, slice: &Slice, bytes: &[u8]) {
-        let Slice { span, needs, .. } = slice;
+    /// Keeps a slice from below the floor, which stands for all that it brought. It comes after what needs it.
+    pub fn put_back(&mut self, disk: &mut dyn Disk, slice: &Slice, bytes: &[u8]) {
+        let (position, Slice { span, needs, .. }) = (self.next, slice);
         let item = Item {
             span: *span,
             needs: needs.clone(),

@@ -119,7 +119,14 @@ impl Replica {
     /// Whether its hub has long had no room for its writes, or has lacked what they need.
     pub(crate) fn has_stuck_writes(&self) -> bool {
         let patience = if self.is_sequencing() { Millis(0) } else { STUCK_AFTER };
-        self.now - self.last_placed >= patience && self.outbox.unplaced().next().is_some()
+        self.now - self.unplaced_since >= patience && self.outbox.unplaced().next().is_some()
+    }
+
+    /// A write is about to need a place.
+    pub(crate) fn start_waiting(&mut self) {
+        if self.outbox.unplaced().next().is_none() {
+            self.unplaced_since = self.now;
+        }
     }
 
     pub(crate) fn note_placed_afar(&mut self, id: UpdateId, place: Place) {
@@ -134,14 +141,12 @@ impl Replica {
             ToMember::Appoint(keeper) => self.take_appointment(keeper),
             ToMember::Remember(heads) => self.past.heads.merge(&heads.of(self.me.device)),
             ToMember::Taken(id, place) => {
-                if place.is_some() {
-                    self.last_placed = self.now;
-                }
                 self.outbox.note_taken(&mut *self.disk, id, place, self.now);
                 place.into_iter().for_each(|place| self.waiting.note_placed(&mut *self.disk, id, place));
                 self.hand_in();
             }
             ToMember::Resend(writes) => {
+                self.start_waiting();
                 writes.into_iter().for_each(|id| self.outbox.resend(id));
                 self.hand_in();
             }
