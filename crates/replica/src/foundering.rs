@@ -21,9 +21,10 @@ use crate::{Millis, Replica};
 const PATIENCE: Millis = Millis::hours(12);
 const LEAST_CONTACTS: u32 = 4;
 
-/// Since when the floor has been in doubt, and the contacts that have confirmed the doubt.
 #[derive(Default)]
 pub(crate) struct Foundering {
+    /// Places in the floor that every carrier has lacked since then, and how many carriers that was.
+    doubted: Vector,
     since: Millis,
     contacts: u32,
     has_foundered: bool,
@@ -36,11 +37,11 @@ impl Foundering {
 }
 
 impl Replica {
-    /// The ends of `floor` that no shelter or vehicle is known to have.
+    /// The ends of `floor` that no shelter is known to have.
     pub(crate) fn unsupported(&self, floor: &Vector) -> Vector {
-        let is_firm = |device| self.roll.get(device).is_some_and(|it| it.role > Role::Handheld);
+        let is_shelter = |device| self.roll.get(device).is_some_and(|it| it.role == Role::Shelter);
         let mut pledged = Vector::default();
-        for (_, holdings) in self.board.holdings().iter().filter(|&(&it, _)| is_firm(it) && !self.roll.is_lost(it)) {
+        for (_, holdings) in self.board.holdings().iter().filter(|&(&it, _)| is_shelter(it) && !self.roll.is_lost(it)) {
             holdings.lots().for_each(|lot| pledged.raise(lot.span.stream, lot.span.last));
         }
         floor.beyond(&pledged)
@@ -48,21 +49,27 @@ impl Replica {
 
     /// A carrier has given all that it had, and has `theirs`.
     pub(crate) fn sound_floor(&mut self, theirs: &Vector) {
-        let mut lacked = self.log.floor().beyond(theirs);
-        lacked.retain(|stream, n| !self.log.retains(Span { stream, first: theirs.get(stream) + 1, last: n }));
-        if lacked.is_empty() || self.unsupported(&lacked).is_empty() {
-            (self.foundering.since, self.foundering.contacts) = (self.now, 0);
-        } else {
-            self.foundering.contacts += 1;
-        }
+        let doubt = |floor: &Vector| {
+            let mut lacked = floor.beyond(theirs);
+            lacked.retain(|stream, n| !self.log.retains(Span { stream, first: theirs.get(stream) + 1, last: n }));
+            if lacked.is_empty() { lacked } else { self.unsupported(&lacked) }
+        };
+        let still = doubt(&self.foundering.doubted);
+        self.foundering = match still.is_empty() {
+            true => Foundering { doubted: doubt(self.log.floor()), since: self.now, contacts: 1, ..self.foundering },
+            false => Foundering { doubted: still, contacts: self.foundering.contacts + 1, ..self.foundering },
+        };
     }
 
     pub(crate) fn review_floor(&mut self) {
-        if !self.is_sequencing() || self.foundering.contacts < LEAST_CONTACTS || self.now - self.foundering.since < PATIENCE {
+        if !self.is_sequencing()
+            || self.foundering.contacts < LEAST_CONTACTS
+            || self.now - self.foundering.since < PATIENCE
+        {
             return;
         }
         tracing::warn!("started the log again, since what it had let go of is no longer safe elsewhere");
-        self.foundering = Foundering { since: self.now, contacts: 0, has_foundered: true };
+        self.foundering = Foundering { has_foundered: true, ..Foundering::default() };
         self.seal_all();
         self.hang_up_all();
         self.index.fold_all(&mut *self.disk, &self.log, self.now);

@@ -19,7 +19,11 @@ impl Replica {
                 all.map(|holdings| holdings.alike_until(place)).min().filter(|&n| n < lot.span.last).map(|n| at(n + 1))
             })
         });
-        starts.filter(|&it| !self.hold.held().covers(it) && Holders::new(&self.roll, self.board.holders(it)).count() < COPIES).map(|it| it.span)
+        starts
+            .filter(|&it| {
+                !self.hold.held().covers(it) && Holders::new(&self.roll, self.board.holders(it)).count() < COPIES
+            })
+            .map(|it| it.span)
     }
 
     /// Then it deals with vehicles itself, since its hub may have no room.
