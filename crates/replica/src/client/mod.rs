@@ -71,8 +71,7 @@ impl Replica {
             _ => Ok(token),
         });
         match admitted {
-            Ok(mut token) => {
-                token.iter_mut().for_each(|token| self.learn_from(token));
+            Ok(token) => {
                 self.clients
                     .pending
                     .insert(number, Pending { request, token, deadline: self.now + PATIENCE, was_kept: None });

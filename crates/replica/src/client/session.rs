@@ -30,10 +30,6 @@ pub(super) struct Token {
     moment: Option<Moment>,
     last_write: Option<UpdateId>,
     shown: u32,
-    /// The device already knew that it had lost a disk.
-    after_loss: bool,
-    #[serde(skip)]
-    is_of_lost_disk: bool,
 }
 
 impl Token {
@@ -73,18 +69,6 @@ impl Replica {
             moment: self.sights.moment(),
             last_write: self.outbox.pen.last,
             shown: self.shown.count,
-            after_loss: self.shown.incomplete,
-            is_of_lost_disk: false,
-        }
-    }
-
-    /// A token may prove that this disk has forgotten records that it wrote or showed.
-    pub(super) fn learn_from(&mut self, token: &mut Token) {
-        let forgot_write = token.last_write.is_some_and(|id| !self.outbox.pen.written.has(id));
-        let forgot = forgot_write || token.shown > self.shown.count || (self.shown.incomplete && !token.after_loss);
-        token.is_of_lost_disk = token.device == self.me.device && forgot;
-        if token.is_of_lost_disk {
-            self.shown.note_incomplete(&mut *self.disk);
         }
     }
 
@@ -93,10 +77,12 @@ impl Replica {
         token.device != self.me.device || token.moment.is_some_and(|moment| self.sights.includes(moment))
     }
 
-    /// What a client saw before the device lost its disk, the next write depends on too.
+    /// What a client saw before the device lost its disk, the device has shown too, and its next write depends on.
     pub(super) fn inherit(&mut self, token: &Token, request: u64) {
-        if token.is_of_lost_disk {
-            self.ask_what_is_known(request);
+        let forgot_write = token.last_write.is_some_and(|id| !self.outbox.pen.written.has(id));
+        let forgot_moment = token.moment.is_some_and(|moment| !self.sights.includes(moment));
+        if token.device == self.me.device && (forgot_write || forgot_moment || token.shown > self.shown.count) {
+            self.note_forgotten_records(request);
         }
         if !self.has_lived_through(token) {
             let updates = token.seen.updates.iter().map(|(writer, seq)| UpdateId { writer, seq });

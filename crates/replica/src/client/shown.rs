@@ -30,7 +30,7 @@ pub(crate) struct Known {
 pub(crate) struct Shown {
     pub count: u32,
     /// An earlier disk had rows that this one lacks, so any record that was known then may have been shown.
-    pub incomplete: bool,
+    incomplete: bool,
     /// The query whose answer will say which those were.
     #[serde(skip)]
     asked: Option<u64>,
@@ -62,14 +62,6 @@ impl Shown {
         Self::has(disk, id) || (self.incomplete && disk.load(Table::State, KNOWN).is_none_or(has_it))
     }
 
-    pub fn note_incomplete(&mut self, disk: &mut dyn Disk) {
-        self.asked = None;
-        disk.delete(Table::State, KNOWN);
-        if !std::mem::replace(&mut self.incomplete, true) {
-            disk.save(Table::State, SHOWN_COUNT, self);
-        }
-    }
-
     pub fn add(&mut self, disk: &mut dyn Disk, id: RecordId) {
         if let Some((key, marks)) = Self::row_without(disk, id) {
             self.count += 1;
@@ -80,11 +72,13 @@ impl Shown {
 }
 
 impl Replica {
-    /// The view has all that an earlier disk showed to some client, so the hub's log has too.
-    pub(super) fn ask_what_is_known(&mut self, number: u64) {
-        if let Some(hub) = self.upstream.filter(|_| self.has_pocket()) {
-            self.shown.asked = Some(number);
-            self.send(hub, ToHub::Query(number, Query::Known));
+    /// A client goes on from an earlier disk. The view has all that it was shown there, so the hub's log has too.
+    pub(super) fn note_forgotten_records(&mut self, request: u64) {
+        if self.has_pocket() {
+            (self.shown.incomplete, self.shown.asked) = (true, Some(request));
+            self.disk.save(Table::State, SHOWN_COUNT, &self.shown);
+            self.disk.delete(Table::State, KNOWN);
+            self.upstream.into_iter().for_each(|hub| self.send(hub, ToHub::Query(request, Query::Known)));
         }
     }
 
