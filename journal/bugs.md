@@ -19,6 +19,10 @@ at all. [How they were found](checking-the-promises.md) is told elsewhere. This 
 | A count was pending though its device had set it | Too wide a rule for records with no create | Only a count with no value is pending | hostile worlds |
 | A full handheld stopped with a full disk | The index was folded with no look at the room | A row that does not fit is forgotten | `index-overruns-the-disk` |
 | A nearly full handheld's store refused every commit, for good | Hundreds of writes settled at once, and their bodies moved to the pocket in one commit, which needs room for both copies | A commit moves 256 KB at most. The simulator's disk cannot show this | a real process, by hand |
+| A handheld said "unavailable here" for a record that it had just edited | A glimpse was in memory only, and any change to its record ended it | [Loans](loans.md), which replace exact glimpses | `edited-long-after-a-read`, `edited-after-a-restart-alone` (by hand) |
+| A sighting was listed, and its subject timed out | Only a read brought subjects | Every answer does, as loans | `subject-of-a-listed-sighting` |
+| A handheld's own value was pending, in a record that it had edited blind | Another's edit took the value out, and could not be shown itself | A blind copy takes no notice of others' edits | `own-value-in-a-blind-copy` |
+| A wiped handheld could never again show a blind edit | It might have shown any record | Not one that is newer than its catching up. Its hub says which those are | `blind-edit-after-a-wipe` (by hand) |
 
 ## Too few copies
 
@@ -35,6 +39,11 @@ at all. [How they were found](checking-the-promises.md) is told elsewhere. This 
 | A write stayed on 2 disks after its laptop lost power | The new hub took the laptop's receipt for enough | A write that is not yet custodied is handed in again | `laptop-goes-before-the-parcel` |
 | A keeper that had made room was not offered what it had refused | Offers were repeated only at a tidying | It asks for them | hostile worlds |
 | A damaged parcel was pledged for days | Nobody read it | Some of the disk is read through at each tidying | `damage-that-nobody-reads` |
+| A write stayed on one disk in a camp whose hub was revoked | Its writer knew, and shunned the hub. The others could hear of it only from a vehicle | They fetch the ruling from any hub whose beacon shuns theirs | `hub-revoked-by-its-neighbour`, `visitor-knows-the-hub-is-revoked` |
+| A waiting write stayed on 2 disks | It was passed on only when a link opened | Whenever a peer comes to be one that should hold it | `waiting-write-and-a-new-keeper` |
+| A parcel stayed on 1 or 2 disks, in a camp with room | A keeper or a hub that was not yet full had no room for it, and told nobody | Refusing the camp's own parcel is being full | `keeper-refuses-a-parcel`, `parcel-dropped-on-arrival` |
+| A keeper with room took nothing for half an hour | Its outbox had emptied, and only a tidying looked | It looks then | `full-until-the-next-tidying` |
+| A shelter was the only third disk, and could be sent no entries | It lacked what its handheld hub had let go of | It is given the writes as waiting ones | `shelter-below-its-hubs-floor` |
 
 ## Stalls
 
@@ -68,7 +77,9 @@ All were found by hostile worlds, or by `check` on `valley-1000 --faults`.
 | Found by reading, after that fix: such a handheld's copy could count towards custody, though the write's past was on two disks | Its log's vector claimed what it had not kept | It pledges nothing beyond its first hole until the hole is safe elsewhere (`hollow.rs`) |
 | A stale pocket, with a blind edit left partial | It had no room for the shelter's report either | A report on its own inquiry may use the room kept for its own writes |
 | A full member never took another refresh | The updates did not fit, though the record that they add up to did | It asks for copies, and counts only their growth |
-| A keeper's pocket fell below its hub's floor | Only a hub refreshed it | After 8 hours it refreshes from its own log |
+| A pocket stayed below its hub's floor, or a blind edit stayed partial | Copies had to pass through an index with no room for them | [A vehicle refreshes it](loans.md#a-pocket-that-its-hub-cannot-serve): `pocket-below-the-floor`, `blind-edit-and-no-room-to-inquire` |
+| A pocket waited for places that went with its hub's disk | They held only its own writes, which had been placed again | A hub goes on from the part that it has: `pocket-ahead-by-its-own-writes` |
+| In the audit, a 3 MB handheld had 56 stale copies though it had room again | After a refresh that did not fit, it waited 10 minutes | It asks as soon as that refresh would fit |
 | Losing one handheld froze another's pocket for a week | With every keeper full, the hub showed members what it alone had | A handheld hub waits for one other disk, if only a vehicle's |
 
 The false mark was missed at first because `check` judged survival only by the losses that really happened, while demanding a mark whenever three devices held a write. It now also fails
@@ -100,7 +111,7 @@ an update that it depended on.
 - With fewer than three shelters and vehicles, a handheld may never drop a summary. Once the log outgrows it, its writes may stay
   *saved*: what they depend on is then on two disks only.
 - If a laptop is lost while no handheld in its camp has room even for summaries, what they write next waits the 7 days.
-- A handheld that edits a record with no hub in range says "unavailable here" for it, if the copy that it was shown is no longer exact.
+- A handheld that edits a record with no hub in range says "unavailable here" for it, and lists its edits, if it may have shown the record and has no loan of it.
 - A write depends, in the log, on all that its hub had, which is more than its writer was shown. So where no third device has room, a mark can be withheld that would have been safe.
 - A salvaged slice behind a gap that nobody can refill stays a stray. Its updates are shown only if their writers still have them.
 - A shelter that edits another camp's record does not send for the rest of it.

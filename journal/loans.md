@@ -1,0 +1,55 @@
+# Reading back an edit, with no hub
+
+## The problem
+
+A handheld shows a record from its hub, loses the hub, and edits the record. It must be able to read that record. But it may
+not show its edit alone, which is an older version than it has shown. Nor may it show the old copy with the edit on it: whatever it
+has shown since may depend on a later update to that record.
+
+[The second audit](promises-again.md) met this in 28 of 18,866 such reads. It was also behind most of the 12 worlds in 100,000 that broke
+`OwnWrites`, and a subject that had to be asked for separately was behind the 7 that broke `About`.
+
+## Options
+
+**Glimpses, as they were.** The last copies stayed in memory, and each refresh said which of 32 had not changed. A restart, two hours,
+or any edit by somebody else ended one. Busy records are the ones that get edited, so that was the usual case.
+
+**Keep the old copy on disk, and show it if nothing has been shown since.** Sound, but people read several records and then edit one.
+
+**Tell every member which records have changed.** At 2 bytes an update that is 600 KB a day for each of 200 members, and it
+only says that a copy is useless. Rejected by that arithmetic.
+
+**Refuse the edit.** The edit is the one thing here that cannot be had again.
+
+**Loans (chosen).** The pocket already keeps records exact. So the copies in every answer go into it, with their subjects, and the
+hub feeds them like the rest. An edit only changes a loan's grip. This took the place of the glimpses' own protocol, and a responder out of range can now read again what she last looked at.
+
+## Decisions inside that
+
+**The member ends a loan, not the hub.** If the hub did, its word could cross an edit, and the member would own a record that nobody was
+feeding. The member's word can cross a new copy in the same way, so it names the answer that the loan came with, and the hub ignores it if it has sent a later one.
+
+**Loans never hold a pocket back.** A hub that would have to send copies lets them lapse, and they all go before a refresh is refused.
+
+**They do not go for a write.** We tried that first. A small disk that had once refused a write then could not read back its next edit (seed 42393).
+
+**What was just shown stays for 30 seconds whatever its size.** With only the last two kept, a burst of reads of large records
+pushed out a subject before it was opened (seed 47431).
+
+## Where no copy can be shown
+
+If the loan has ended, or the device has lost its disk and cannot know what it showed, the answer is still "unavailable here". It now
+carries the device's own edits, with no version. After a lost disk the hub says which records it had heard of by the time that the device
+caught up, since no later one can have been shown.
+
+Saying "catching up" after a lost disk would satisfy the audit, and is arguably what the promise says. We did not: it tells the responder less, stops her next
+edit, and invites her to drop the session that protects her. A filter of shown records in the token would be exact, but no longer small.
+
+## A pocket that its hub cannot serve
+
+Of the 61 worlds in 100,000 that broke `Identical`, the commonest had a pocket below the floor of a handheld hub, often its own.
+The way up was a copy of every record, from a shelter, through the hub's index. A small hub has no room for that, and its floor can pass the shelter's report while that travels.
+
+A vehicle has the log. So the hub now tells such a member when a contact begins, and the member asks the vehicle for one refresh. For a record that was
+edited blind, the vehicle makes a copy by replaying its last 24 MB of slices. That costs a pass far more than an inquiry does, so only
+a pocket below the floor asks at once, and any other after 12 hours. It replaced a keeper's refreshing itself from its own log, which helped only keepers.
