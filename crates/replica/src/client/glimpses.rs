@@ -50,10 +50,13 @@ impl Replica {
             _ => return,
         };
         glimpses.retain(|(id, _)| shown.contains(id));
-        let lent = shown.into_iter().filter(|&id| self.pocket.grip(id) == Some(Grip::Lent));
-        for id in lent.chain(glimpses.iter().map(|&(id, _)| id)) {
-            self.shown.add(&mut *self.disk, id);
+        for id in shown.into_iter().filter(|&id| self.pocket.grip(id) == Some(Grip::Lent)) {
+            let is_new = glimpses.iter().all(|&(other, _)| other != id);
+            glimpses.extend(is_new.then(|| self.pocket.get(&*self.disk, id)).flatten().map(|record| (id, record)));
         }
-        glimpses.into_iter().for_each(|glimpse| self.clients.glimpses.add(glimpse));
+        for (id, record) in glimpses {
+            self.shown.add(&mut *self.disk, id);
+            self.clients.glimpses.add((id, record));
+        }
     }
 }

@@ -24,11 +24,6 @@ impl Replica {
         matches!(self.pocket.grip(id), Some(Grip::Exact | Grip::Unconfirmed))
     }
 
-    /// A loan may be shown only while its subjects can be.
-    pub(super) fn has_loan_of(&self, id: RecordId) -> bool {
-        self.pocket.grip(id) == Some(Grip::Lent) && self.pocket.with_subjects(&*self.disk, id).1
-    }
-
     /// The record to show, given the hub's copy, and whose it is.
     fn choose(&self, id: RecordId, theirs: Option<Record>) -> Option<(Record, Option<String>)> {
         match theirs {

@@ -46,38 +46,38 @@ impl Replica {
         (UpdateId { writer, seq: highest + 1 }, chain)
     }
 
+    /// A copy that is too old to show again is still what the writer means to change.
+    fn copy_to_edit(&mut self, id: RecordId) -> Record {
+        let has_no_copy = self.pocket.grip(id).is_none_or(|grip| grip == Grip::Blind);
+        let copy = match self.clients.glimpses.take(id).filter(|_| has_no_copy) {
+            Some(glimpse) => self.with_own_writes(id, Some(glimpse)),
+            None => self.own_copy(id),
+        };
+        let copy = copy.unwrap_or_default();
+        self.note_record_seen(id, &copy);
+        copy
+    }
+
     fn write(&mut self, target: Target, draft: Draft, key: Option<String>) -> Result<Written, Refusal> {
         if let Some(earlier) = key.as_ref().and_then(|key| Retries::earlier(&*self.disk, key)) {
             return Ok(earlier);
         }
         let (id, chain) = self.next_write();
-        let has_no_copy = |record| self.pocket.grip(record).is_none_or(|grip| grip == Grip::Blind);
-        let current = match target {
+        let (current, rests_on) = match target {
             Target::Edit(record) if record.writer == id.writer && record.seq >= id.seq => {
                 return Err(Refusal::Invalid(format!("this device never made a record {record}: check the id")));
             }
-            // A copy that is too old to show again is still what the writer means to change.
-            Target::Edit(record) => match self.clients.glimpses.take(record).filter(|_| has_no_copy(record)) {
-                Some(glimpse) => self.with_own_writes(record, Some(glimpse)).unwrap_or_default(),
-                None => self.own_copy(record).unwrap_or_default(),
-            },
-            Target::Create { .. } => Record::default(),
-        };
-        match target {
-            Target::Edit(record) => self.note_record_seen(record, &current),
+            Target::Edit(record) => (self.copy_to_edit(record), Some(record)),
             Target::Create { about, .. } => {
-                self.note_seen(&Vector::default(), Some(about.filter(|it| it.seen).map(|it| it.record)))
+                self.note_seen(&Vector::default(), Some(about.filter(|it| it.seen).map(|it| it.record)));
+                (Record::default(), about.map(|about| about.record))
             }
-        }
+        };
         let (update, body) = draft.into_update(id, self.wall, target, &current).map_err(|error| match error {
             BadWrite::TooLarge(_) | BadWrite::TooManyFields(_) => Refusal::TooLarge(error.to_string()),
             _ => Refusal::Invalid(error.to_string()),
         })?;
         let write = Write::sign(&self.enrolment.secret, chain, update, body);
-        let rests_on = match target {
-            Target::Create { about, .. } => about.map(|about| about.record),
-            Target::Edit(record) => Some(record),
-        };
         rests_on.into_iter().for_each(|record| self.renew_loan(record));
         self.return_overdue_loans();
         if !self.has_room(Use::OwnWrite, encode(&write).len() as u64 + pocket_bytes(&write.update) + 512) {

@@ -262,18 +262,16 @@ impl Replica {
         let Ok(Subscription::Live(feed)) = self.subscription(id) else { return };
         let (mut copies, mut lacking) = (BTreeMap::new(), Vec::new());
         let mut owed = std::mem::take(&mut feed.owed);
-        // A record that was kept before its create came needs its subject now.
-        let subjects: Vec<_> = feed
-            .gathered
-            .iter()
-            .filter_map(|update| match update.target {
-                Target::Create { about, .. } => about.filter(|about| about.seen),
-                Target::Edit(_) => None,
-            })
-            .collect();
-        owed.extend(
-            subjects.iter().map(|about| about.record).filter(|&record| !self.hub.watchers.contains(&(record, id))),
-        );
+        // A record that was kept before its create came needs its subject now. A writer has its own record's already.
+        let subjects = feed.gathered.iter().filter_map(|update| match update.target {
+            Target::Create { about, .. } => Some((update.id.writer.device, about.filter(|about| about.seen)?.record)),
+            Target::Edit(_) => None,
+        });
+        for (writer, subject) in subjects.collect::<Vec<_>>() {
+            if writer != self.hub.guests[&id].device || !self.hub.watchers.contains(&(subject, id)) {
+                owed.insert(subject);
+            }
+        }
         for record in owed {
             match self.copy(record) {
                 Some(group) => copies.extend(group),
@@ -341,10 +339,7 @@ impl Replica {
             return Ok(());
         };
         let (loans, mut subjects, mut bytes) = (answered.loans(), BTreeMap::new(), 0);
-        let is_sent = |record| {
-            (self.hub.watchers.contains(&(record, id)) && !feed.lacking.contains(&record))
-                || loans.iter().any(|&(lent, _)| lent == record)
-        };
+        let is_sent = |record| loans.iter().any(|&(lent, _)| lent == record);
         for (_, record) in &loans {
             for (subject, copy) in self.index.subjects(&*self.disk, record).into_iter().flatten() {
                 if bytes < MAX_SUBJECT_BYTES && !is_sent(subject) && !subjects.contains_key(&subject) {

@@ -315,7 +315,7 @@ pub(crate) struct Answered {
     /// The query's.
     pub number: u64,
     pub answer: Answer,
-    /// What its records are about, and so on, where the member has no copy. The reader may well open those next.
+    /// What its records are about, and so on. The reader may well open those next.
     pub subjects: Vec<(RecordId, Record)>,
 }
 

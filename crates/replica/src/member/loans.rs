@@ -107,6 +107,12 @@ impl Replica {
         }
     }
 
+    /// A loan may be shown only for its term, and while its subjects can be.
+    pub(crate) fn has_loan_of(&self, id: RecordId) -> bool {
+        self.pocket.loans.loans.get(&id).is_some_and(|loan| self.now - loan.shown < TERM)
+            && self.pocket.with_subjects(&*self.disk, id).1
+    }
+
     /// Its subjects last longer than it does, since it may not be shown without them.
     pub(crate) fn renew_loan(&mut self, id: RecordId) {
         for id in self.pocket.with_subjects(&*self.disk, id).0 {
