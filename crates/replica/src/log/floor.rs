@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_disk::{Disk, Table};
-use floodline_record::{Record, RecordId};
+use floodline_record::{Record, RecordId, Update};
 use serde::{Deserialize, Serialize};
 
 use super::{Item, Log, Position, Shelved, Slice, Writers};
@@ -19,6 +19,8 @@ pub(crate) struct Base {
     pub writers: Writers,
     /// Records to which an edit came before the create.
     pub early: BTreeSet<RecordId>,
+    /// Records that it has an edit to, though the create is above it. To whoever carries on from it, they are early.
+    undercut: BTreeSet<RecordId>,
 }
 
 impl Base {
@@ -43,6 +45,7 @@ impl Log {
         self.floor.vector.merge(&base.vector);
         self.floor.writers.merge(&base.writers);
         self.floor.early.extend(base.early);
+        self.floor.undercut.extend(base.undercut);
         self.version += 1;
     }
 
@@ -50,11 +53,13 @@ impl Log {
         if let Some(own) = self.handheld {
             self.floor.writers.forget_old(&mut self.writers, own);
         }
+        self.floor.undercut.retain(|&record| !self.floor.writers.may_have(record));
         disk.save(Table::State, KEY, &self.floor);
     }
 
     /// Carries on from a peer's base, without the summaries below it.
-    pub fn skip_to(&mut self, disk: &mut dyn Disk, base: Base) {
+    pub fn skip_to(&mut self, disk: &mut dyn Disk, mut base: Base) {
+        base.early.extend(std::mem::take(&mut base.undercut).into_iter().filter(|&id| !base.writers.heads.has(id)));
         self.stand_on(base);
         self.save_floor(disk);
     }
@@ -100,13 +105,17 @@ impl Log {
         let Some((&last, item)) = self.items.last_key_value() else { return };
         let end = Place { stream: item.span.stream, n: item.span.last };
         let mut needed: Vector = [(end.stream, end.n)].into_iter().collect();
-        for (position, item) in self.items.iter().rev() {
+        let mut sinking = Vec::new();
+        for (&position, item) in self.items.iter().rev() {
             if needed.get(item.span.stream) >= item.span.first {
                 needed.merge(&item.needs);
-                disk.load(Table::Shelf, &position.to_be_bytes())
-                    .into_iter()
-                    .for_each(|shelved| self.floor.add(shelved));
+                sinking.extend((!self.floor.vector.has(item.span)).then_some(position));
             }
+        }
+        for position in sinking {
+            disk.load(Table::Shelf, &position.to_be_bytes()).into_iter().for_each(|shelved| self.floor.add(shelved));
+            let updates = self.contents(disk, position);
+            self.floor.undercut.extend(updates.iter().flat_map(|slice| &slice.updates).map(Update::record));
         }
         self.save_floor(disk);
         disk.delete(Table::Shelf, &last.to_be_bytes());
