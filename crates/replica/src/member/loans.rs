@@ -68,13 +68,16 @@ impl Loans {
     fn overdue(&self, now: Millis, most_bytes: u64, most_beyond: usize) -> Vec<RecordId> {
         let mut latest_first: Vec<_> = self.loans.iter().collect();
         latest_first.sort_by_key(|(_, loan)| std::cmp::Reverse(loan.shown));
-        let mut bytes = 0;
-        let overdue = latest_first.into_iter().enumerate().skip_while(|&(newer, (_, loan))| {
-            bytes += u64::from(loan.bytes);
-            let age = now - loan.shown;
-            age < TERM && newer < MAX_LOANS && (bytes <= most_bytes || (age < JUST_SHOWN && newer < most_beyond))
+        let (mut count, mut bytes) = (0, 0);
+        // A large one that does not fit leaves the room to older ones.
+        latest_first.retain(|(_, loan)| {
+            let (age, fits) = (now - loan.shown, bytes + u64::from(loan.bytes) <= most_bytes);
+            let stays = age < TERM && count < MAX_LOANS && (fits || (age < JUST_SHOWN && count < most_beyond));
+            count += usize::from(stays);
+            bytes += if stays && fits { u64::from(loan.bytes) } else { 0 };
+            !stays
         });
-        overdue.map(|(_, (&id, _))| id).collect()
+        latest_first.into_iter().map(|(&id, _)| id).collect()
     }
 }
 
