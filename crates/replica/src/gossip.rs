@@ -129,8 +129,8 @@ impl Replica {
         }
         if pin.0.is_about_the_roll() {
             for link in self.links.keys().copied().collect::<Vec<_>>() {
-                match self.peer(link).map(|peer| peer.device) {
-                    Some(device) if self.roll.is_revoked(device) => self.drop_link(link, Fault::Revoked),
+                match self.links.get(&link).and_then(|link| link.certified) {
+                    Some((device, _)) if self.roll.is_revoked(device) => self.drop_link(link, Fault::Revoked),
                     _ => self.tell_of_roll(link, pin),
                 }
             }

@@ -36,7 +36,7 @@ pub(crate) struct Link {
     /// Where it was dialled, if this device dialled it.
     pub address: Option<Address>,
     bond: Option<Bond>,
-    certified: Option<(DeviceId, Role)>,
+    pub certified: Option<(DeviceId, Role)>,
     /// What this device's introduction gave the fingerprints of, and later, what the peer's matched.
     shared: Shared,
     /// The peer has said hello.
