@@ -23,6 +23,10 @@ at all. [How they were found](checking-the-promises.md) is told elsewhere. This 
 | A sighting was listed, and its subject timed out | Only a read brought subjects | Every answer does, as loans | `subject-of-a-listed-sighting` |
 | A handheld's own value was pending, in a record that it had edited blind | Another's edit took the value out, and could not be shown itself | A blind copy takes no notice of others' edits | `own-value-in-a-blind-copy` |
 | A wiped handheld could never again show a blind edit | It might have shown any record | Not one that is newer than its catching up. Its hub says which those are | `blind-edit-after-a-wipe` (by hand) |
+| A pocket lacked an edit for good | A hub that passed over a slice had the edit below its floor and the create above. A keeper that went on from that floor took the create for the whole record | The floor names such records, and they count as early | `edit-below-a-floor-without-its-create` |
+| A subject was unavailable after a release | The hub took it that the member still had it | It always sends a late create's subject | `released-before-the-create-came` |
+| An edit did not replace what had just been read | A page of large records pushed out every older loan | A loan that does not fit leaves the room to older ones | `large-list-between-read-and-edit` |
+| A handheld stayed with a hub that it knew was revoked | The ruling came between the handshake and the hello, and only greeted links were ended | Any link is, once its peer is known | `revoked-during-the-greeting` |
 
 ## Too few copies
 

@@ -84,16 +84,18 @@ impl Loans {
 impl Replica {
     /// Takes in the copies that came with an answer, the most wanted first. They are exact as of the pocket's cut.
     pub(crate) fn borrow(&mut self, answer: u64, copies: Vec<(RecordId, &Record)>) {
-        let (mut declined, mut changed) = (Vec::new(), false);
+        let (mut declined, mut changed, mut share) = (Vec::new(), false, self.disk.capacity() / SHARE);
         for &(id, record) in &copies {
             let grip = self.pocket.grip(id);
             if matches!(grip, Some(Grip::Exact | Grip::Lent)) {
                 continue;
             }
             let growth = Pocket::growth(&*self.disk, id, record);
-            if self.subscribed && self.has_room(Use::Refresh, growth) {
+            // A page of large records is not worth letting anything else go.
+            let is_modest = growth <= share || copies.len() <= 2;
+            if self.subscribed && self.has_room(if is_modest { Use::Refresh } else { Use::Spare }, growth) {
                 self.pocket.replace(&mut *self.disk, id, if grip.is_some() { Grip::Exact } else { Grip::Lent }, record);
-                changed = true;
+                (changed, share) = (true, share.checked_sub(growth).unwrap_or(share));
             } else if grip.is_none() {
                 declined.push((id, answer));
             }
