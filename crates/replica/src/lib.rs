@@ -235,6 +235,9 @@ impl Replica {
     }
 
     fn start(&mut self) {
+        if !self.has_pocket() {
+            self.save_sights();
+        }
         self.clear_outbox_soon();
         self.review_strays();
         self.announce_self();
@@ -354,6 +357,7 @@ impl Replica {
                 self.fold_soon();
             }
             Timer::Thin => self.thin_next(),
+            Timer::SaveSights => self.save_sights(),
             Timer::Seal => self.seal_all(),
             Timer::PublishHoldings => self.publish_holdings(),
             Timer::PublishAsks => self.publish_asks(),

@@ -151,7 +151,8 @@ impl Replica {
         }
         let bytes = self.disk.get(Table::Slices, &key)?;
         if is_next {
-            let slice = Slice::reopen(&bytes).filter(|_| self.has_room(Use::Summaries, bytes.len() as u64))?;
+            // It is on the disk already, and takes more room only while it moves.
+            let slice = Slice::reopen(&bytes).filter(|_| self.has_room(Use::Refresh, bytes.len() as u64))?;
             let new = self.log.add_slice(&mut *self.disk, &slice, &bytes).ok()?;
             self.log_grew(&new);
         }

@@ -35,6 +35,7 @@ pub(crate) enum Timer {
     ClearOutbox,
     /// Make the remains of one more parcel.
     Thin,
+    SaveSights,
     Seal,
     PublishHoldings,
     PublishAsks,
@@ -64,6 +65,10 @@ impl Timers {
             self.due.insert(timer, at);
             self.order.insert((at, timer));
         }
+    }
+
+    pub fn is_set(&self, timer: Timer) -> bool {
+        self.due.contains_key(&timer)
     }
 
     pub fn cancel(&mut self, timer: Timer) {

@@ -9,14 +9,16 @@ use floodline_disk::{Disk, Table};
 use floodline_record::{Record, UpdateId, Writer};
 use serde::{Deserialize, Serialize};
 
-use crate::Replica;
 use crate::rows::Rows;
+use crate::timers::Timer;
 use crate::vector::{Heads, Vector};
+use crate::{Millis, Replica};
 
 const KEY: &[u8] = b"seen";
 /// Beyond this many writers it is not worth the bytes, in each write that is handed in and each session token.
 const MAX_WRITERS: usize = 16;
 const MAX_RUNS: usize = 8;
+const SAVE_AFTER: Millis = Millis::seconds(5);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Seen {
@@ -45,12 +47,10 @@ pub(crate) struct Sights {
 }
 
 impl Sights {
-    /// A shelter does not slow each read with a sync, so it must take it that all of its log has been shown.
-    pub fn open(disk: &dyn Disk, unsaved: Option<&Vector>) -> Self {
-        match unsaved {
-            Some(frontier) => Self { seen: Seen::everything_in(frontier), ..Self::default() },
-            None => disk.load(Table::State, KEY).unwrap_or_default(),
-        }
+    /// With no row, a shelter may have shown all of its log, which is `frontier`.
+    pub fn open(disk: &dyn Disk, frontier: Option<&Vector>) -> Self {
+        let unsaved = || Self { seen: frontier.map(Seen::everything_in).unwrap_or_default(), ..Self::default() };
+        disk.load(Table::State, KEY).unwrap_or_else(unsaved)
     }
 
     pub fn moment(&self) -> Option<Moment> {
@@ -91,9 +91,17 @@ impl Replica {
         runs.truncate(MAX_RUNS);
         let before = std::mem::replace(&mut self.sights.seen, seen);
         if self.has_pocket() {
-            self.disk.save(Table::State, KEY, &self.sights);
+            self.save_sights();
+        } else if !self.timers.is_set(Timer::SaveSights) {
+            // A shelter does not slow each read with a sync. It only takes out the row that is no longer true.
+            self.disk.delete(Table::State, KEY);
+            self.timers.set(Timer::SaveSights, self.now + SAVE_AFTER);
         }
         before
+    }
+
+    pub(crate) fn save_sights(&mut self) {
+        self.disk.save(Table::State, KEY, &self.sights);
     }
 
     pub(crate) fn pin_pocket(&mut self) {

@@ -168,7 +168,11 @@ impl Replica {
         // A full hub cannot make the camp's three copies, so for it any holder will do.
         let is_held = |lane, place: Place, told| {
             let (lot, (holders, _)) = (Lot { lane, span: place.into() }, self.holders_at(lane, place));
-            let is_safe = if told == Standing::Saved { holders.is_custodied() } else { !holders.sites().is_empty() };
+            let is_safe = if told == Standing::Saved {
+                holders.is_custodied()
+            } else {
+                !holders.sites().is_empty() && holders.count() >= COPIES - 1
+            };
             let in_camp = self.hold.held().covers(lot)
                 || (self.log.vector().has(lot.span) && self.guests_holding(lot).next().is_some());
             is_safe
