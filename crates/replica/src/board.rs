@@ -194,25 +194,24 @@ impl Board {
     }
 
     pub fn has_old_volumes(&self) -> bool {
-        !self.forgotten.is_empty() || self.volumes.values().any(|volumes| volumes.len() > 1)
+        !self.forgotten.is_empty() || self.old_volumes().next().is_some()
     }
 
-    /// Each device's latest volume stays, since it may yet grow.
-    pub fn forget_volumes(&mut self, disk: &mut dyn Disk, is_useless: impl Fn(&Holdings) -> bool) {
-        let old = self
-            .volumes
-            .iter()
-            .flat_map(|(&author, volumes)| volumes.iter().rev().skip(1).map(move |old| (author, old)));
-        let useless =
-            old.filter(|(_, (_, holdings))| is_useless(holdings)).map(|(author, (&volume, _))| (author, volume));
-        for (author, volume) in useless.collect::<Vec<_>>() {
-            let pin = (Topic::Holdings(volume), author);
-            self.forgotten.insert(pin, self.version(pin));
-            disk.save(Table::State, &[FORGOTTEN, &encode(&pin)].concat(), &self.version(pin));
-            disk.delete(Table::Notices, &encode(&pin));
-            self.notices.remove(&pin);
-            self.replace_volume(author, volume, None);
-        }
+    /// All but each device's latest, which may yet grow. Each comes with how many are later than it.
+    pub fn old_volumes(&self) -> impl Iterator<Item = (DeviceId, Volume, &Holdings, usize)> {
+        self.volumes.iter().flat_map(|(&author, volumes)| {
+            let old = volumes.iter().rev().enumerate().skip(1);
+            old.map(move |(later, (&volume, holdings))| (author, volume, holdings, later))
+        })
+    }
+
+    pub fn forget_volume(&mut self, disk: &mut dyn Disk, author: DeviceId, volume: Volume) {
+        let pin = (Topic::Holdings(volume), author);
+        self.forgotten.insert(pin, self.version(pin));
+        disk.save(Table::State, &[FORGOTTEN, &encode(&pin)].concat(), &self.version(pin));
+        disk.delete(Table::Notices, &encode(&pin));
+        self.notices.remove(&pin);
+        self.replace_volume(author, volume, None);
     }
 
     /// Stops claiming to have the forgotten volumes. Returns whether there were any.

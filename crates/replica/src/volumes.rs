@@ -9,7 +9,7 @@ use floodline_fleet::Role;
 use serde::{Deserialize, Serialize};
 
 use crate::board::{Content, Pin, Versions};
-use crate::custody::{Holders, Standing};
+use crate::custody::{COPIES, Holders, Standing};
 use crate::duty::Duty;
 use crate::holdings::{Holdings, Lane, Lot};
 use crate::link::message::Trade;
@@ -39,11 +39,11 @@ impl Replica {
         volumes.into_iter().map(|(volume, held)| (volume, self.whole(&held))).collect()
     }
 
-    /// A handheld forgets the volumes that are wholly below its floor, unless something down there still needs them.
-    /// If such a thing turns up later, as with a writer that has long been away, it has them all sent again.
+    /// A handheld forgets the volumes that are wholly below its floor, and vehicles' that shelters have taken over. If
+    /// something down there needs them after all, as with a writer that has long been away, it has them sent again.
     pub(crate) fn review_old_volumes(&mut self) {
         let floor = self.log.floor();
-        if self.me.role != Role::Handheld || floor.is_empty() || !self.board.has_old_volumes() {
+        if self.me.role != Role::Handheld || !self.board.has_old_volumes() {
             return;
         }
         let summaries =
@@ -56,10 +56,19 @@ impl Replica {
             if self.board.recall_volumes(&mut *self.disk) {
                 self.ask_for_volumes();
             }
-        } else {
-            self.board.forget_volumes(&mut *self.disk, |volume| {
-                volume.lots().all(|lot| floor.has(lot.span)) && !here.iter().any(|&lot| volume.touches(lot))
-            });
+            return;
+        }
+        let is_vehicle = |device| self.roll.get(device).is_some_and(|claims| claims.role.is_vehicle());
+        let is_at_shelters = |lot: Lot| Holders::new(&self.roll, self.board.holders(lot)).sites().len() >= COPIES;
+        let useless = self.board.old_volumes().filter(|&(author, _, volume, later)| {
+            let is_behind =
+                volume.lots().all(|lot| floor.has(lot.span)) && !here.iter().any(|&lot| volume.touches(lot));
+            // Looking is slow, so it waits until the answer is nearly sure to be yes.
+            let is_superseded = || volume.lots().all(|lot| lot.lane == Lane::Remains || is_at_shelters(lot));
+            is_behind || (is_vehicle(author) && later > 1 && is_superseded())
+        });
+        for (author, volume) in useless.map(|(author, volume, ..)| (author, volume)).collect::<Vec<_>>() {
+            self.board.forget_volume(&mut *self.disk, author, volume);
         }
     }
 
