@@ -118,6 +118,7 @@ impl Replica {
     fn pin(&mut self, notice: Arc<Notice>, content: Content) {
         let pin = notice.pin;
         let setbacks = self.board.setbacks();
+        self.sheltered.take_if(|_| pin.0 != Topic::Asks);
         let is_own = pin.1 == self.me.device && pin.0 != Topic::Anchor;
         if is_own || pin.0.is_about_the_roll() || self.fits(Use::Notice, notice.bytes() as u64) {
             Board::save(&mut *self.disk, &notice);

@@ -28,7 +28,7 @@ pub(crate) struct Hollow {
 impl Replica {
     /// `span` is about to be read and not kept.
     pub(crate) fn note_hole(&mut self, span: Span) {
-        if !self.is_safe_elsewhere(span, self.me.role) {
+        if !self.may_forget(span) {
             let (sound, heads) = (self.log.vector(), self.log.heads());
             let hollow = self.hollow.get_or_insert_with(|| Hollow {
                 sound: sound.clone(),
@@ -40,6 +40,10 @@ impl Replica {
         }
     }
 
+    fn may_forget(&self, span: Span) -> bool {
+        self.is_sheltered(span) || self.is_safe_elsewhere(span, self.me.role)
+    }
+
     pub(crate) fn holes(&self) -> impl Iterator<Item = Span> + '_ {
         self.hollow.iter().flat_map(|hollow| hollow.holes.iter().copied())
     }
@@ -47,7 +51,8 @@ impl Replica {
     pub(crate) fn review_holes(&mut self) {
         let Some(mut hollow) = self.hollow.take() else { return };
         let holes = hollow.holes.len();
-        hollow.holes.retain(|&span| !self.log.retains(span) && !self.is_safe_elsewhere(span, self.me.role));
+        self.find_sheltered();
+        hollow.holes.retain(|&span| !self.log.retains(span) && !self.may_forget(span));
         if hollow.holes.is_empty() {
             self.disk.delete(Table::State, KEY);
             self.give_receipts(self.hold.held().streams().collect());

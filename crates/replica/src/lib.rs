@@ -30,6 +30,7 @@ mod room;
 mod rows;
 mod salvage;
 mod score;
+mod sheltered;
 pub mod staging;
 mod timers;
 mod vector;
@@ -100,6 +101,7 @@ pub struct Replica {
     scores: Scores,
     log: Log,
     hollow: Option<Hollow>,
+    sheltered: Option<vector::Vector>,
     index: Index,
     hold: Hold,
     waiting: Waiting,
@@ -195,6 +197,7 @@ impl Replica {
             wishes: Wishes::open(&*disk),
             hollow: disk.load(Table::State, hollow::KEY),
             room: Room::default(),
+            sheltered: None,
             room_made: None,
             last_seal: started,
             last_slice: started,

@@ -69,7 +69,8 @@ const FULL: (u64, u64) = (27, 30);
 /// What a small device could get again, in the order in which it is given up: the most of the disk that each
 /// may take, and the least that it is squeezed to. Slices go last, because a vehicle that lacks one which this
 /// device has dropped can be given nothing that came after it, not even the camp's own news.
-const SHARES: [(Table, u64, u64); 3] = [(Table::Records, 14, 3), (Table::Names, 16, 4), (Table::Slices, 38, 0)];
+/// Names keep room for all that one full pass can bring, or some would be forgotten before anyone could search.
+const SHARES: [(Table, u64, u64); 3] = [(Table::Records, 14, 3), (Table::Names, 16, 10), (Table::Slices, 38, 0)];
 
 fn share(disk: &dyn Disk, percent: u64) -> u64 {
     disk.capacity() / 100 * percent
@@ -214,9 +215,9 @@ impl Replica {
             _ => {
                 // Members whose pockets are behind would have to be sent copies of everything once the floor passed them.
                 self.refresh_guests(true);
-                let end = self.log.prefix(bytes, |item| item.sealed, |item| self.is_safe_elsewhere(item.span, role));
+                let spare = self.spare_slices(bytes);
                 self.index.fold_all(&mut *self.disk, &self.log, self.now);
-                self.log.drop_before(&mut *self.disk, end);
+                self.log.drop_slices(&mut *self.disk, &spare);
             }
         }
     }

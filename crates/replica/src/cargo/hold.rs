@@ -78,6 +78,10 @@ impl Hold {
         &self.held
     }
 
+    pub fn has_any_of(&self, span: Span) -> bool {
+        Lane::BOTH.into_iter().any(|lane| self.held.touches(Lot { lane, span }))
+    }
+
     pub fn take_grown(&mut self) -> BTreeSet<Stream> {
         std::mem::take(&mut self.grown)
     }

@@ -27,6 +27,8 @@ use crate::{LinkId, Millis, Policy, Replica};
 const PATIENCE: Millis = Millis::hours(36);
 /// After this long, to any carrier that could bring it to another site.
 const RESTLESS: Millis = Millis::hours(8);
+/// A keeper leaves a parcel to its hub for this long, and as long again for each carrier that has it.
+const LEFT_AFTER: Millis = Millis::hours(24);
 /// A carrier that is worth this many times the best so far is charged as well.
 const OUTDOES: f32 = 3.0;
 /// The copies that `Policy::Spray` hands out.
@@ -53,7 +55,9 @@ impl Replica {
         let only_keeps = self.hub.is_keeper(id) && !self.hub.is_carrier(id) && peer.role == Role::Handheld;
         let only_native = only_keeps && !self.roll.has_few_shelters();
         let is_open = |lot, manifest: &Manifest| {
-            (!only_native || manifest.provenance == Provenance::Native) && !self.has_offered(id, Load::Parcel(lot))
+            let is_its_business =
+                || manifest.provenance == Provenance::Native && 1 + self.guests_holding(lot).count() < COPIES;
+            (!only_native || is_its_business()) && !self.has_offered(id, Load::Parcel(lot))
         };
         let mut census = None::<Census>;
         for (&lot, manifest) in self.hold.parcels.iter().filter(|&(&lot, manifest)| is_open(lot, manifest)) {
@@ -215,7 +219,13 @@ impl Replica {
                     || self.upstream.and_then(|hub| self.peer(hub)).is_some_and(|hub| hub.role == Role::Handheld)
             }
             _ => {
-                self.could_stop_a_gap() || ((!self.keeper || self.is_full()) && self.hold.parcels.keys().any(homeless))
+                // Its hub may have skipped the slice, and then cannot take the parcel.
+                let is_left = |lot: &Lot, manifest: &Manifest| {
+                    let carriers = self.board.holders(*lot).count() as u64;
+                    !self.keeper || self.is_full() || self.now - manifest.moved >= Millis(LEFT_AFTER.0 * (1 + carriers))
+                };
+                self.could_stop_a_gap()
+                    || self.hold.parcels.iter().any(|(lot, manifest)| homeless(lot) && is_left(lot, manifest))
             }
         }
     }

@@ -25,10 +25,11 @@ const OFFER_BYTES: u64 = 2 << 20;
 /// What may go ahead of summaries: in any contact, and once bodies have waited several contacts for them.
 const EARLY_BYTES: u64 = 96 << 10;
 const OVERDUE_BYTES: u64 = 512 << 10;
+/// A parcel that is at no shelter after this many hours goes ahead of summaries too.
+const CUSTODY_OVERDUE_HOURS: u8 = 12;
+const CUSTODY_OVERDUE_BYTES: u64 = 1536 << 10;
 const OFFER_EVERY: Millis = Millis::seconds(2);
 const OFFER_AGAIN: Millis = Millis(250);
-/// A peer that has been silent for this long is not counted on to bring what it offered.
-const STALLED: Millis = Millis::seconds(5);
 
 #[derive(Default)]
 pub(super) struct Loading {
@@ -166,11 +167,19 @@ impl Replica {
 
     /// The little that may go ahead of summaries: what somebody is waiting for, and what is overdue.
     fn early_offers(&mut self, id: LinkId) -> Vec<Offer> {
-        let overdue = self.exchanges[&id].overdue;
-        let mut offers = if overdue { self.offers_for(id) } else { self.answers_for(id) };
-        let Some(Exchange { loading, confirmed, .. }) = self.exchanges.get_mut(&id) else { return Vec::new() };
-        let (allowed, mut bytes) = (if overdue { OVERDUE_BYTES } else { EARLY_BYTES }, loading.early_bytes);
+        let mut offers = self.offers_for(id);
+        let Some(Exchange { loading, confirmed, overdue, .. }) = self.exchanges.get_mut(&id) else {
+            return Vec::new();
+        };
+        offers.sort_by_key(|offer| offer.urgency != Urgency::Asked);
+        let mut bytes = loading.early_bytes;
         offers.retain(|offer| {
+            let allowed = match offer.urgency {
+                Urgency::Custody if offer.age >= CUSTODY_OVERDUE_HOURS => CUSTODY_OVERDUE_BYTES,
+                _ if *overdue => OVERDUE_BYTES,
+                Urgency::Asked => EARLY_BYTES,
+                _ => return false,
+            };
             let possible = !matches!(offer.load, Load::Parcel(lot) if !confirmed.has(lot.span));
             let fits = possible && !loading.offered.contains(&offer.load) && bytes + u64::from(offer.bytes) <= allowed;
             bytes += if fits { u64::from(offer.bytes) } else { 0 };
@@ -199,24 +208,15 @@ impl Replica {
     }
 
     pub(super) fn answer_offer(&mut self, id: LinkId) {
-        // A hub's summaries come before what others in its camp have to hand over.
-        let heard_lately =
-            |link: &LinkId| self.links.get(link).is_some_and(|link| self.now - link.last_heard < STALLED);
-        let busy = |(link, exchange): (_, &Exchange)| {
-            exchange.bond == Bond::Far && !exchange.is_drained() && heard_lately(link)
-        };
         let exchange = &self.exchanges[&id];
         if exchange.loading.their_offer.is_none() {
             return;
-        }
-        if exchange.bond == Bond::Aside && self.exchanges.iter().any(busy) {
-            return self.timers.set(Timer::Offer, self.now + OFFER_EVERY);
         }
         if exchange.bond == Bond::Camp && self.now < self.hub.informed && self.me.role == Role::Handheld {
             return self.timers.set(Timer::Offer, self.hub.informed);
         }
         let in_camp = exchange.bond == Bond::Camp;
-        let live = self.exchanges.iter().filter(|&(link, _)| heard_lately(link));
+        let live = self.exchanges.iter().filter(|&(&link, _)| self.is_heard_lately(link));
         let coming: BTreeSet<_> = live.flat_map(|(_, exchange)| exchange.loading.expected.keys().copied()).collect();
         let mut promised: u64 = self.exchanges.values().map(|exchange| exchange.loading.expected_bytes()).sum();
 

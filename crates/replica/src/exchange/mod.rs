@@ -5,6 +5,7 @@
 mod bodies;
 mod pieces;
 mod summaries;
+mod turns;
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -27,12 +28,17 @@ use crate::{LinkId, Millis, Replica};
 /// a few bodies go first. Otherwise an overloaded camp would never hear that it can let anything go.
 const MAX_STARVED_CONTACTS: u32 = 3;
 
+/// A contact that has lasted this long can spare a moment for the notices, however many summaries are left.
+const NOTICES_AFTER: Millis = Millis::seconds(5);
+
 /// A vehicle gives the hub this long before it takes summaries from a member, which has mostly the same ones.
 const HUB_FIRST: Millis = Millis::seconds(10);
 
 pub(crate) struct Exchange {
     pub bond: Bond,
     shared: Shared,
+    /// This device has opened its side. Until then the peer sends no bulk.
+    joined: bool,
     /// What the peer has on its disk, as far as it has said.
     pub confirmed: Vector,
     /// Some of that, the peer read and did not keep.
@@ -88,11 +94,10 @@ impl Replica {
         let Some(bond) = self.peer(id).map(|peer| peer.bond).filter(|_| !self.exchanges.contains_key(&id)) else {
             return;
         };
-        let versions = self.board.versions(false);
-        let same_board = shared.board.is_some();
         let exchange = Exchange {
             bond,
             shared,
+            joined: false,
             confirmed: Vector::default(),
             is_hollow: false,
             sealed: Vector::default(),
@@ -100,7 +105,7 @@ impl Replica {
             following: None,
             paused: false,
             their_notices: None,
-            notices_due: versions.keys().copied().collect(),
+            notices_due: BTreeSet::new(),
             drained: false,
             peer_drained: false,
             overdue: bond == Bond::Far && self.starved_contacts >= MAX_STARVED_CONTACTS,
@@ -111,14 +116,23 @@ impl Replica {
             uncharged: 0,
         };
         self.exchanges.insert(id, exchange);
+        if bond != Bond::Aside || !self.me.role.is_vehicle() {
+            self.join_exchange(id);
+        }
+        self.pass_on_waiting();
+        self.timers.set(Timer::Tidy, self.now + crate::TIDY_EVERY);
+    }
+
+    fn join_exchange(&mut self, id: LinkId) {
+        let (versions, Some(exchange)) = (self.board.versions(false), self.exchanges.get_mut(&id)) else { return };
+        let (bond, same_board) = (exchange.bond, exchange.shared.board.as_ref() == Some(&versions));
+        (exchange.joined, exchange.notices_due) = (true, versions.keys().copied().collect());
         let follow = self.should_follow(id).then(|| self.follow(id));
         self.send(id, Trade::Join { follow, versions: (!same_board).then_some(versions) });
         if bond == Bond::Aside {
-            self.timers.set(Timer::Follow(id), self.now + HUB_FIRST);
+            let opened = self.links.get(&id).map_or(self.now, |link| link.opened);
+            self.timers.set(Timer::Follow(id), self.now.max(opened + HUB_FIRST));
         }
-        self.pass_on_waiting();
-
-        self.timers.set(Timer::Tidy, self.now + crate::TIDY_EVERY);
     }
 
     fn should_follow(&self, id: LinkId) -> bool {
@@ -196,10 +210,13 @@ impl Replica {
 
     /// Moves every exchange on, after whatever has happened.
     pub(crate) fn advance_exchanges(&mut self) {
+        self.take_turns();
         for id in self.exchanges.keys().copied().collect::<Vec<_>>() {
             self.confirm(id);
             let more = self.next_item(id).is_some() || self.due_notice(id).is_some();
-            let Some(exchange) = self.exchanges.get_mut(&id).filter(|exchange| exchange.their_notices.is_some()) else {
+            let Some(exchange) =
+                self.exchanges.get_mut(&id).filter(|exchange| exchange.joined && exchange.their_notices.is_some())
+            else {
                 continue;
             };
             if !exchange.drained && !more && exchange.outgoing.is_none() {
@@ -223,12 +240,13 @@ impl Replica {
 
     /// The next bulk for a link that has room.
     pub(crate) fn next_bulk(&mut self, id: LinkId) -> Option<Message> {
-        let exchange = self.exchanges.get(&id)?;
+        let exchange = self.exchanges.get(&id).filter(|exchange| exchange.joined)?;
         if exchange.outgoing.is_some() {
             return self.next_piece(id);
         }
         // Once the backlog is through, what is new is small, and a receipt should not wait behind it.
-        if (exchange.overdue || exchange.drained || self.has_asks_due(id))
+        let is_long = self.links.get(&id).is_some_and(|link| self.now - link.opened >= NOTICES_AFTER);
+        if (is_long || exchange.overdue || exchange.drained || self.has_asks_due(id))
             && let Some(notice) = self.next_notice(id)
         {
             return Some(notice);

@@ -107,10 +107,17 @@ impl Replica {
             self.timers.set(Timer::Seal, self.now + LEAN_SEAL);
         }
         if let Some(bytes) = follow.at_most {
+            self.find_sheltered();
             let end = self.log.prefix(
                 bytes,
                 |item| !sent.has(item.span),
-                |item| self.is_safe_elsewhere(item.span, Role::Handheld),
+                |item| {
+                    // Where there is no laptop, a keeper may become the hub, and have to pass those bodies on.
+                    let is_needed = self.me.role == Role::Handheld && self.hold.has_any_of(item.span);
+                    self.log.floor().has(item.span)
+                        || (self.is_sheltered(item.span) && !is_needed)
+                        || self.is_safe_elsewhere(item.span, Role::Handheld)
+                },
             );
             // Skipping costs the peer its index, so it is not done for nothing.
             let lacks_some =

@@ -99,6 +99,16 @@ impl Log {
         records
     }
 
+    /// These places and all that they depend on, as far as the slices here show.
+    pub fn with_past(&self, mut places: Vector) -> Vector {
+        for item in self.items.values().rev() {
+            if places.get(item.span.stream) >= item.span.first {
+                places.merge(&item.needs);
+            }
+        }
+        places
+    }
+
     /// Takes the slice that was added last out again, before it has reached the disk. The floor rises over
     /// it, and over all that it depends on, though whatever of that is here stays here.
     pub fn pass_over_last(&mut self, disk: &mut dyn Disk) {
@@ -161,15 +171,12 @@ impl Log {
         self.remember(position, shelved);
     }
 
-    /// Lets go of the slices before `end`.
-    pub fn drop_before(&mut self, disk: &mut dyn Disk, end: Position) {
-        if self.items.range(..end).next().is_none() {
-            return;
-        }
-        self.floor = self.base_before(disk, end);
+    /// Lets go of these slices, which are in order. The floor rises over them, and over any that stay between them.
+    pub fn drop_slices(&mut self, disk: &mut dyn Disk, positions: &[Position]) {
+        let Some(last) = positions.last() else { return };
+        self.floor = self.base_before(disk, last + 1);
         self.save_floor(disk);
-        let kept = self.items.split_off(&end);
-        for (position, item) in std::mem::replace(&mut self.items, kept) {
+        for (position, item) in positions.iter().filter_map(|position| self.items.remove_entry(position)) {
             disk.delete(Table::Shelf, &position.to_be_bytes());
             disk.delete(Table::Slices, &position.to_be_bytes());
             self.by_end.remove(&Place { stream: item.span.stream, n: item.span.last });

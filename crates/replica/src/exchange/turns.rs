@@ -1,0 +1,50 @@
+//! Taking turns at a passing vehicle.
+//!
+//! Members that link to it aside from their hub share the one radio, and each has to be brought the same notices.
+//! Were they all served at once, an overloaded camp's passes would go on nothing else. So the vehicle joins the
+//! hub's exchange first, and then theirs, a few at a time.
+
+use super::Exchange;
+use crate::link::message::Bond;
+use crate::timers::Timer;
+use crate::{LinkId, Millis, Replica};
+
+const MAX_SERVED: usize = 3;
+/// After this long one member is served even while the hub is, since it may hold a camp's only copies.
+const LONGEST_WAIT: Millis = Millis::seconds(20);
+const LOOK_AGAIN: Millis = Millis::seconds(1);
+/// A peer that has been silent for this long is not waited for.
+const STALLED: Millis = Millis::seconds(5);
+
+impl Exchange {
+    fn is_busy(&self) -> bool {
+        !self.is_drained() || self.loading.backlog_bytes() > 0 || self.has_stuck_due()
+    }
+}
+
+impl Replica {
+    pub(super) fn is_heard_lately(&self, id: LinkId) -> bool {
+        self.links.get(&id).is_some_and(|link| self.now - link.last_heard < STALLED)
+    }
+
+    /// Joins the exchanges whose turn has come.
+    pub(super) fn take_turns(&mut self) {
+        while let Some((&id, _)) = self.exchanges.iter().find(|(_, exchange)| !exchange.joined) {
+            let mut dialled =
+                self.links.iter().filter(|&(&id, link)| link.address.is_some() && self.is_heard_lately(id));
+            let is_hub_busy = dialled.any(|(id, _)| self.exchanges.get(id).is_none_or(|hub| !hub.is_drained()));
+            let is_served = |&(&id, exchange): &(&LinkId, &Exchange)| {
+                exchange.bond == Bond::Aside && exchange.joined && exchange.is_busy() && self.is_heard_lately(id)
+            };
+            let has_waited = self.links.get(&id).is_some_and(|link| self.now - link.opened >= LONGEST_WAIT);
+            if self.exchanges.iter().filter(is_served).count()
+                >= if is_hub_busy { has_waited.into() } else { MAX_SERVED }
+            {
+                return self.timers.set(Timer::Offer, self.now + LOOK_AGAIN);
+            }
+            // It has had no reason to speak while it waited.
+            self.links.entry(id).and_modify(|link| link.last_heard = self.now);
+            self.join_exchange(id);
+        }
+    }
+}
