@@ -94,13 +94,39 @@ not independent evidence any more: the count from 100,000 is.
 One fault test on real processes then failed once, with "the data folder is in use". A folder's lock was released only by closing it, and a child process that another thread was starting
 still shared the file. The store now unlocks it outright.
 
+## The second hundred thousand
+
+From the 264 worlds in 100,000 that failed at `aff8ddc`, and from the sweeps after. The commonest cause has [a page of its own](naming-the-past.md).
+
+| symptom | cause | fix | story |
+| --- | --- | --- | --- |
+| **A shelter let go of its outbox's copy while its parcel was damaged** | It counted its own receipt, and had not read the row. We had guessed at a mark that outlived the repair, and then at a stale notice | It reads that copy in the commit that lets the other go | `damaged-parcel-and-the-outbox` |
+| **A write was marked with its past on two disks** | A keeper skipped to its hub's floor, which hid slices that the hub had read and not kept. Such devices also counted as witnesses | A floor is passed on with its holes, and only to keepers | hostile world 75733 |
+| **A drone pledged bodies whose summaries it had dropped** | The two are let go apart | A receipt leaves those out | hostile world 77508 |
+| **A revocation was forgotten** | A shelter's rulings were one notice, and after a rollback its next ruling replaced it | A notice for each | `forgotten-revocation` |
+| **A retry was applied twice** | A repair kept the keys and restarted the count that says which to drop | The count is kept with them | `retry-after-a-repair` |
+| A body never left a keeper | Its entry reached the wiped hub as a slice, so the hub never said to seal it | The hub tells keepers all that it has sealed | `keeper-never-told-to-seal` |
+| The same, for a body from another camp | A keeper offered its hub only the camp's own | And any that no shelter has | `only-a-keeper-has-the-body` |
+| A lost copy was not made again | It was on the camp's second laptop, which meets no vehicle | It goes to the hub | `second-laptop-has-the-copy` |
+| With few shelters, a handheld with room got no third copy | Its hub had none, or it had skipped the summary | It deals with vehicles itself, and fetches slices again | `keeper-has-room-and-hub-has-none`, `third-copy-below-the-floor` |
+| Nobody could take a camp's stream, ever again | Its hub had read past a drone's slice, and the drone was lost | After 12 hours and 4 trucks that all lack it, the hub starts its log again (`foundering.rs`) | `floor-gives-way`, `keepers-hold-a-blocked-stream` |
+| A full handheld's writes were placed on a truck, and went with it | Only writes with no place were handed over | So is any that a peer cannot be brought up to | `placed-on-a-truck-that-is-wiped` |
+| That fix passed one write from truck to truck | Each lacked the other's place | Not within 12 hours, if someone pledges it | `handed-from-carrier-to-carrier` |
+| A full handheld never heard that it could let go | It had no room for the receipts | They are kept in memory | hostile world 27535 |
+| A write stayed *saved* on three disks | A holder was revoked while its receipt was on the way, and the hub took the writer for told | At a ruling, writers say how far they have got | `receipt-revoked-on-its-way` |
+| Own writes were refused at a twentieth of the disk | They are stored twice at first, and summaries had taken the room | Summaries leave it until it is used | `summaries-take-the-own-room` |
+| A repaired handheld stayed "catching up" | Parcels took the room that its pocket needed. Keeping that room then kept its own strays out | It is kept, and strays need none | `salvaged-writes-need-room`, `strays-on-a-full-disk` |
+
+One mistake of our own is worth keeping. To fetch a slice again, a device first just claimed a lower vector. Its hub then took it to lack those places for good, and held back every
+message that rested on them. What a device has and what it wants are now two fields.
+
 ## Places that are lost for good
 
 A write names what it depends on by places in streams. If a hub and both keepers drown before a vehicle comes, the survivors' writes and
 pockets name places that no log has, and every later write waits behind them.
 
 - **Name updates, not places.** Exact, if every writer survives. But it costs up to 200 entries in each refresh and each write, and the drowned
-  devices' own writes still leave holes. Rejected.
+  devices' own writes still leave holes. Rejected, and [later built after all](naming-the-past.md), as a first resort.
 - **Give up after a time.** A long partition looks the same, so it would break the promise of order with no loss at all. Rejected.
 - **Witnesses (chosen).** A refresh says which devices had its log on disk. A hub gives up on a place once every witness is declared lost or is back without
   it, no receipt speaks of it, and 24 hours and 4 drained contacts have passed; 7 days, if there were fewer than three witnesses. The story is
@@ -116,6 +142,6 @@ an update that it depended on.
   *saved*: what they depend on is then on two disks only.
 - If a laptop is lost while no handheld in its camp has room even for summaries, what they write next waits the 7 days.
 - A handheld that edits a record with no hub in range says "unavailable here" for it, and lists its edits, if it may have shown the record and has no loan of it.
-- A write depends, in the log, on all that its hub had, which is more than its writer was shown. So where no third device has room, a mark can be withheld that would have been safe.
+- A device that has shown the updates of more than 16 writers since its last write can name its past only by places. So where no third device has room, a mark can be withheld that would have been safe.
 - A salvaged slice behind a gap that nobody can refill stays a stray. Its updates are shown only if their writers still have them.
 - A shelter that edits another camp's record does not send for the rest of it.
