@@ -3,10 +3,11 @@
 use std::path::PathBuf;
 
 use clap::{Args, value_parser};
+use floodline_lab::LabError;
 use floodline_lab::ageing::{self, Ageing};
-use floodline_lab::{LabError, Settings};
 
-use crate::stop_on_ctrl_c;
+use crate::Threads;
+use crate::progress::stop_on_ctrl_c;
 
 #[derive(Args)]
 pub struct Arguments {
@@ -21,15 +22,13 @@ pub struct Arguments {
     /// To each of three busy records.
     #[arg(long, default_value_t = 100_000)]
     edits: usize,
-    /// All cores, unless given.
-    #[arg(long)]
-    threads: Option<usize>,
+    #[command(flatten)]
+    threads: Threads,
 }
 
 pub fn age(Arguments { out, handhelds, days, edits, threads }: Arguments) -> Result<(), LabError> {
     std::fs::create_dir_all(&out).map_err(LabError::in_file(&out))?;
-    let mut settings = Settings::default();
-    settings.threads = threads.unwrap_or(settings.threads).max(1);
+    let settings = threads.settings();
     stop_on_ctrl_c(settings.progress.clone())?;
     println!("kilobytes          vectors, scores, receipts    a handheld,  a busy     a shelter's");
     println!("handhelds  day     member   keeper  shelter       in all    record  summaries   bodies");

@@ -4,26 +4,22 @@ mod ageing;
 mod checking;
 #[cfg(target_os = "linux")]
 mod passing;
+mod playing;
+mod progress;
 
 use std::io::{IsTerminal, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::sync::Arc;
-use std::sync::mpsc::{RecvTimeoutError, channel};
-use std::time::{Duration, Instant};
 
 use clap::{Args, Parser, Subcommand, ValueEnum};
-use floodline_check::History;
 use floodline_lab::demo::{self, Demo};
-use floodline_lab::outcome::{Outcome, Part, Spread};
+use floodline_lab::outcome::Part;
 use floodline_lab::scenario::{FaultKind, Recipe};
-use floodline_lab::{
-    Host, LabError, Processes, Progress, Recall, Report, Scenario, Settings, Share, Simulator, Time, Valley, Witness,
-    find_program,
-};
-use floodline_replica::Policy;
-use indicatif::{ProgressBar, ProgressStyle};
+use floodline_lab::{LabError, Processes, Report, Scenario, Settings, Simulator, Time, find_program};
 use serde::de::DeserializeOwned;
+
+use crate::playing::{Play, play, recall, write};
+use crate::progress::stop_on_ctrl_c;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -116,9 +112,8 @@ enum Command {
         /// How many names to ask each camp for, from each day.
         #[arg(long, default_value_t = 30)]
         samples: usize,
-        /// All cores, unless given.
-        #[arg(long)]
-        threads: Option<usize>,
+        #[command(flatten)]
+        threads: Threads,
     },
     /// Copy a scenario, and add a failure of the busiest camp's laptop in its busiest hour.
     Strike {
@@ -151,35 +146,6 @@ enum Preset {
 }
 
 #[derive(Args)]
-struct Play {
-    /// A scenario's folder.
-    scenario: PathBuf,
-    /// The folder for the result files.
-    #[arg(long)]
-    out: PathBuf,
-    #[arg(long, default_value_t = 1)]
-    seed: u64,
-    /// How bodies choose their carriers: score, flood, random, spray or charge.
-    #[arg(long, default_value = "score", value_parser = parse_word::<Policy>)]
-    policy: Policy,
-    /// The round trip on every link.
-    #[arg(long, default_value_t = 0)]
-    round_trip_ms: u32,
-    /// How many reports, check-ins, corrections and counts to time, of each.
-    #[arg(long, default_value_t = 200)]
-    samples: usize,
-    /// All cores, unless given.
-    #[arg(long)]
-    threads: Option<usize>,
-    /// Split the scenario over these hosts. Start the same command on each, and `merge` what they write.
-    #[arg(long, value_delimiter = ',', value_name = "NAME:PORT,...", requires = "share")]
-    hosts: Vec<String>,
-    /// Which of the hosts this is, counting from 0.
-    #[arg(long, requires = "hosts")]
-    share: Option<usize>,
-}
-
-#[derive(Args)]
 struct Site {
     /// The program to run, if not the one that was built beside this.
     #[arg(long)]
@@ -196,6 +162,20 @@ impl Site {
     fn processes(self) -> Result<Processes, LabError> {
         let program = self.floodline.map_or_else(find_program, Ok)?;
         Processes::new(&program, &self.scratch.unwrap_or_else(std::env::temp_dir), self.keep)
+    }
+}
+
+#[derive(Args)]
+struct Threads {
+    /// For the simulation. All cores, unless given.
+    #[arg(long)]
+    threads: Option<usize>,
+}
+
+impl Threads {
+    fn settings(&self) -> Settings {
+        let usual = Settings::default();
+        Settings { threads: self.threads.unwrap_or(usual.threads).max(1), ..usual }
     }
 }
 
@@ -249,62 +229,6 @@ fn judged(passed: Result<bool, LabError>) -> ExitCode {
     })
 }
 
-fn play(arguments: Play, host: &dyn Host) -> Result<(), LabError> {
-    let scenario = Scenario::read(&arguments.scenario)?;
-    std::fs::create_dir_all(&arguments.out).map_err(LabError::in_file(&arguments.out))?;
-    let witness = Witness::new(&scenario, host);
-    let share = arguments.share.map(|number| Share { number, hosts: arguments.hosts });
-    share.as_ref().inspect(|_| witness.expect_only_a_part());
-    let spread = (host.reports_commits() && share.is_none()).then(Arc::<Spread>::default);
-    let mut settings = Settings {
-        observer: Some(match spread.clone() {
-            Some(spread) => Arc::new((witness.clone(), spread)),
-            None => witness.clone(),
-        }),
-        seed: arguments.seed,
-        policy: arguments.policy,
-        latency: Time(i64::from(arguments.round_trip_ms) * 500),
-        samples: arguments.samples,
-        meters_short_passes: true,
-        share: share.clone(),
-        ..Settings::default()
-    };
-    settings.threads = arguments.threads.unwrap_or(settings.threads).max(1);
-
-    let (began, progress) = (Instant::now(), settings.progress.clone());
-    stop_on_ctrl_c(progress.clone())?;
-    let valley = Valley::new(&scenario, host, settings)?;
-    let setup = began.elapsed().as_secs_f64();
-    eprintln!("{} devices ready in {setup:.1} s", scenario.devices.len());
-    let mut outcome = showing_progress(&progress, scenario.heading.end, || witness.finish(valley))?;
-    outcome.spread = spread.map(|spread| spread.waits(&outcome));
-    match share {
-        Some(share) => Part::new(&share, outcome, witness.history()).save(&arguments.out)?,
-        None => write(&outcome, &witness.history(), &arguments.out)?,
-    }
-    println!("took {:.1} s, {setup:.1} s of it to set up", began.elapsed().as_secs_f64());
-    Ok(())
-}
-
-fn write(outcome: &Outcome, history: &History, out: &Path) -> Result<(), LabError> {
-    let summary = outcome.write(out)?;
-    history.save(&out.join(History::FILE)).map_err(LabError::setup)?;
-    println!("{summary}");
-    Ok(())
-}
-
-fn recall(scenario: &Path, samples: usize, threads: Option<usize>) -> Result<(), LabError> {
-    let (scenario, mut settings) = (Scenario::read(scenario)?, Settings::default());
-    settings.threads = threads.unwrap_or(settings.threads).max(1);
-    let progress = settings.progress.clone();
-    stop_on_ctrl_c(progress.clone())?;
-    println!(
-        "{}",
-        showing_progress(&progress, scenario.heading.end, || Recall::measure(&scenario, samples, settings))?
-    );
-    Ok(())
-}
-
 fn strike(scenario: &Path, out: &Path, kind: FaultKind, span: Time) -> Result<(), LabError> {
     let mut scenario = Scenario::read(scenario)?;
     let (fault, writes) = scenario.strike_busiest_laptop(kind, span)?;
@@ -325,33 +249,4 @@ fn demonstrate(site: Site, options: demo::Options, open_browser: bool) -> Result
     }
     drop(out);
     demo.wait()
-}
-
-/// Unwinding ends the devices and removes their folders. Even if the lab is killed outright, they end by themselves.
-fn stop_on_ctrl_c(progress: Arc<Progress>) -> Result<(), LabError> {
-    ctrlc::set_handler(move || progress.interrupt()).map_err(LabError::setup)
-}
-
-/// A bar on a terminal, and a line now and then elsewhere.
-fn showing_progress<T>(progress: &Progress, end: Time, work: impl FnOnce() -> T) -> T {
-    let style =
-        ProgressStyle::with_template("{elapsed_precise} {wide_bar} hour {pos} of {len}, {msg}").expect("a fixed text");
-    let bar = ProgressBar::new(end.as_hours() as u64).with_style(style);
-    let (working, ended) = channel::<()>();
-    std::thread::scope(|scope| {
-        scope.spawn(move || {
-            let pause = Duration::from_millis(if bar.is_hidden() { 30_000 } else { 200 });
-            while ended.recv_timeout(pause) == Err(RecvTimeoutError::Timeout) {
-                bar.set_position(progress.reached().as_hours() as u64);
-                bar.set_message(format!("{:.0}% of events", 100.0 * progress.played()));
-                if bar.is_hidden() {
-                    let (hour, seconds) = (bar.position(), bar.elapsed().as_secs());
-                    eprintln!("hour {hour} of {:.0}, {}, after {seconds} s", end.as_hours(), bar.message());
-                }
-            }
-            bar.finish_and_clear();
-        });
-        let _working = working;
-        work()
-    })
 }

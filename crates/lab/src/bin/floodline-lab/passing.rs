@@ -7,7 +7,8 @@ use clap::{Args, value_parser};
 use floodline_lab::real_time::{Backlog, Pass, Radio, Trial};
 use floodline_lab::{LabError, Scenario, Settings, Time};
 
-use crate::{Site, showing_progress, stop_on_ctrl_c};
+use crate::progress::{showing_progress, stop_on_ctrl_c};
+use crate::{Site, Threads};
 
 #[derive(Args)]
 pub struct Arguments {
@@ -55,9 +56,8 @@ pub struct Device {
     /// Keep the simulated data folders here, or use the ones that were kept here before.
     #[arg(long)]
     backlog: Option<PathBuf>,
-    /// For the simulation. All cores, unless given.
-    #[arg(long)]
-    threads: Option<usize>,
+    #[command(flatten)]
+    threads: Threads,
     /// Of the pass, and of each other stretch that is measured.
     #[arg(long, default_value_t = 30, value_parser = value_parser!(u64).range(1..=600))]
     seconds: u64,
@@ -66,8 +66,7 @@ pub struct Device {
 }
 
 pub fn try_device(arguments: Device) -> Result<(), LabError> {
-    let (host, mut settings) = (arguments.site.processes()?, Settings::default());
-    settings.threads = arguments.threads.unwrap_or(settings.threads).max(1);
+    let (host, settings) = (arguments.site.processes()?, arguments.threads.settings());
     stop_on_ctrl_c(settings.progress.clone())?;
     let folder = arguments.backlog.unwrap_or_else(|| host.scratch().join("backlog"));
     let backlog = match Backlog::open(&folder) {
