@@ -32,7 +32,7 @@ struct Group {
     shelters: Vec<DeviceId>,
     /// Shelters that the group cannot reach, and has not been told are lost. Copies may be meant for them.
     absent_shelters: usize,
-    /// For each write, whether it depends on one that no member has.
+    /// For each write, whether it is excused for depending on one that no member has.
     cut_off: Vec<bool>,
 }
 
@@ -93,7 +93,9 @@ impl<'h> Judge<'h> {
             self.pasts.stranded[number]
                 || !self.summary_holders(number).any(|holder| self.are_connected(device, holder))
         };
-        let hopeless = with_session && self.closing.is_some() && self.standing(device).forgotten.iter().any(is_gone);
+        // Once it has answered, the token is one of this disk's own.
+        let has_old_token = with_session && self.standing(device).amnesiac;
+        let hopeless = has_old_token && self.closing.is_some() && self.standing(device).forgotten.iter().any(is_gone);
         let overdue =
             !hopeless && self.shelters.iter().any(|shelter| *shelter != device && self.are_connected(device, *shelter));
         let lost_at = self.standing(device).disk_lost_at;
@@ -119,8 +121,7 @@ impl<'h> Judge<'h> {
             let (shelters, absent): (Vec<_>, Vec<_>) =
                 self.shelters.iter().partition(|shelter| members.contains(shelter));
             let absent_shelters = absent.into_iter().filter(|lost| !self.knows_is_lost(shelters[0], *lost)).count();
-            let is_beyond = |earlier| !self.summary_holders(earlier).any(|holder| members.contains(&holder));
-            let group = Group { cut_off: self.pasts.resting_on(is_beyond), members, shelters, absent_shelters };
+            let group = Group { cut_off: self.cut_off_from(&members), members, shelters, absent_shelters };
             // Two losses could strand these, and no device has room to mend that. A mark would be a false one.
             let unmarkable = self.pasts.resting_on(|earlier| {
                 let has_it = |member: &DeviceId| self.summary_holders(earlier).any(|holder| holder == *member);
@@ -134,6 +135,15 @@ impl<'h> Judge<'h> {
                 self.check_record(&group, *record, answers, verdict);
             }
         }
+    }
+
+    /// A mark promises that a write can be shown without any two devices, whether they are lost or only out of reach.
+    fn cut_off_from(&self, members: &BTreeSet<DeviceId>) -> Vec<bool> {
+        let away = self.history.device_ids().filter(|id| !members.contains(id) && !self.losses.contains(id));
+        let is_covered = self.losses.len() + away.count() <= LOSSES_COVERED;
+        let is_beyond = |earlier| !self.summary_holders(earlier).any(|holder| members.contains(&holder));
+        let resting = self.pasts.resting_on(is_beyond).into_iter().zip(&self.holders.stages);
+        resting.map(|(rests, stage)| rests && !(is_covered && *stage >= Stage::Custodied)).collect()
     }
 
     fn check_none_stranded(&self, verdict: &mut Verdict) {

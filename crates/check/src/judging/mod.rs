@@ -132,7 +132,7 @@ impl<'h> Judge<'h> {
             What::Reached(update, stage) => self.reached(*update, *stage),
             What::Released(record) => {
                 self.standing_mut(device).keeps.remove(record);
-                self.sights.withdraw(device, *record);
+                self.sights.release(device, *record);
             }
             &What::Ruled { on, revoked } => self.rulings.push(Ruling { at: self.now, by: device, on, revoked }),
             What::RefusedAsFull(bytes) => self.refused_as_full(device, *bytes, verdict),

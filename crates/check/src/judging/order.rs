@@ -27,8 +27,10 @@ pub struct Sight<'h> {
     pub bounds: Bounds,
     /// How many views the device had shown before it.
     serial: usize,
-    /// It has said "unavailable here" since, or has released the record.
+    /// It has said "unavailable here" since.
     pub withdrawn: bool,
+    /// It has released the record since, which ends a loan and excuses nothing else.
+    released: bool,
 }
 
 #[derive(Clone, Default)]
@@ -61,8 +63,12 @@ impl<'h> Sights<'h> {
         self.screens[index(device)].creates.insert(record);
     }
 
-    pub fn withdraw(&mut self, device: DeviceId, record: RecordId) {
+    fn withdraw(&mut self, device: DeviceId, record: RecordId) {
         self.screens[index(device)].last.entry(record).and_modify(|sight| sight.withdrawn = true);
+    }
+
+    pub fn release(&mut self, device: DeviceId, record: RecordId) {
+        self.screens[index(device)].last.entry(record).and_modify(|sight| sight.released = true);
     }
 
     pub fn forget(&mut self, device: DeviceId) {
@@ -125,6 +131,7 @@ impl<'h> Judge<'h> {
             self.now - sight.at <= LOAN.0 && self.sights.screens[index(sight.device)].views - sight.serial <= LOAN.1;
         is_recent
             && !sight.withdrawn
+            && !sight.released
             && sight.view.extent != Extent::Summary
             && self.standing(sight.device).disk_lost_at.is_none_or(|lost| lost < sight.at)
             && self.has_room(sight.device)
@@ -198,8 +205,15 @@ impl<'h> Judge<'h> {
         {
             screen.subjects.extend(view.about.map(|subject| (subject, (self.now, view))));
         }
-        let sight =
-            Sight { device, at: self.now, view, bounds: bounds.clone(), serial: screen.views, withdrawn: false };
+        let sight = Sight {
+            device,
+            at: self.now,
+            view,
+            bounds: bounds.clone(),
+            serial: screen.views,
+            withdrawn: false,
+            released: false,
+        };
         screen.last.insert(view.record, sight);
         screen.views += 1;
         Some(bounds)
