@@ -42,3 +42,29 @@ own writes" and "never move backward" cannot both be kept with no copy. [The pro
 | `OwnRoom`: the refused write's own size counts | Yes. It asked for room beyond the allowance | Yes |
 | A repaired handheld may say "catching up" first (`bad_input.rs`) | Yes. The promise demands that of a damaged disk | Stricter: any other refusal fails, and the first answer must have the exact text |
 | Harder hostile worlds; full pages of hits are held to their coverage | They were too lax | Stricter. Each seed now draws another world, so regressions rest on the stories in `stories/mended` |
+
+## A second review: the changes since `d33dfd5`
+
+No limit, timing, workload or seed of an older story was changed, and nothing in how hostile worlds are drawn.
+
+### Undone or tightened
+
+| change | was the old test wrong? | what was done |
+| --- | --- | --- |
+| `Running`: "catching up" is excused in the end if a write in the device's own past is gone, in place of news lost in its camp | Yes. It missed writes that went in two steps, and excused devices whose whole past survived | **Too long:** the excuse outlived the token. A device that had answered since, and then got stuck on a token of its own making, passed. Now it ends with the device's first answer |
+| `Arrives`, `Remade`, `WholeAtThree`: a write is not due in a group that lacks something that it depends on | Yes. Showing it would break the order | **Too wide:** it also excused a write marked too early, whose past was then revoked or out of reach. A marked write is now due as long as at most 2 devices are lost or away |
+| A release counted as "unavailable here", so that it would end a loan | No | It also stopped `Concurrent`, `Counts`, `OwnWrites` and `About` from holding the next write to what had just been read. Now it ends only the loan |
+| "Unavailable here" may list the device's own edits. The stories' `unavailable`, and the rehearsal's outsiders, took either form | No | They must get nothing at all, as before. The checker does not judge the edits that are listed |
+| The story `mended/parcel-without-its-slice` was deleted, with no reason given | No. It passes | Put back |
+| Two planted bugs named code that had been rewritten, so the script stopped before it tried any | | Pointed at the new code. Of 60 worlds, 13 and 39 catch them |
+
+The narrower excuses raised no new complaint in 2,000 hostile worlds, nor in the 264 that had failed the last sweep.
+
+### Kept
+
+| change | was the old test wrong? | as strict? |
+| --- | --- | --- |
+| A handheld is held to the last 32 records that it read, for 12 hours | It was too lax | Stricter, though only in fleets with no small disk. Its planted bug is caught in 1 world of 60 |
+| A parcel's remains do not count as holding its updates | They are new | Stricter for every count of holders. `Intact` does not look into them, but a read checks each body's digest |
+| The hostile peers speak the second wire version, and the impostor also poses as a founder | Yes. It could no longer shake hands | Yes for the impostor: with the check of the key taken out, it gets 67,358 bytes, and the bound is 0. The forger's fingerprints match nothing, so it misses the shortcuts of an opening |
+| Two more planted bugs follow code that has moved | | The same bugs |
