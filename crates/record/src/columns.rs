@@ -132,6 +132,18 @@ impl ColumnReader {
     }
 }
 
+/// Compresses prose, with tables that a handheld can afford.
+pub fn deflate(bytes: &[u8]) -> Vec<u8> {
+    let compress = || {
+        let mut compressor = zstd::bulk::Compressor::new(9)?;
+        compressor.set_parameter(CParameter::HashLog(17))?;
+        compressor.compress(bytes)
+    };
+    let mut packed = compress().expect("compressing in memory cannot fail");
+    packed.shrink_to_fit();
+    packed
+}
+
 /// Decompresses bytes that nobody vouches for, in bounded memory.
 pub fn inflate(packed: &[u8], max_bytes: usize) -> Result<Vec<u8>, Malformed> {
     let mut bytes = Vec::new();

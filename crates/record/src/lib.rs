@@ -11,7 +11,7 @@ mod pack;
 mod template;
 mod update;
 
-pub use columns::inflate;
+pub use columns::{deflate, inflate};
 pub use draft::{BadWrite, Draft};
 pub use id::{BadId, DeviceId, RecordId, Timestamp, UpdateId, Writer};
 pub use merge::{Field, Origin, Record, Slot, Value, Version};

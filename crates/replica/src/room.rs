@@ -195,20 +195,23 @@ impl Replica {
             let short = self.share(FULL.1 + 1).saturating_sub(self.disk.room());
             let limit = if squeezed { self.share(least).max(used.saturating_sub(short)) } else { u64::MAX }
                 .min(self.share(most));
-            if used > limit {
-                self.shrink(table, limit / 10 * 9, low);
+            if used > limit && !self.shrink(table, limit / 10 * 9, low) {
+                // What comes later in the list is worth more than what is left of this.
+                self.timers.set(Timer::MakeRoom, self.now + Millis(1));
+                break;
             }
         }
         self.drop_relieved_waiting();
         self.review_old_volumes();
     }
 
-    fn shrink(&mut self, table: Table, bytes: u64, low: bool) {
+    /// Returns whether it has finished.
+    fn shrink(&mut self, table: Table, bytes: u64, low: bool) -> bool {
         let role = self.me.role;
         match table {
             Table::Records => {
                 let local = |id: floodline_record::RecordId| self.roll.camp_of(id.writer.device) == self.me.camp;
-                self.index.trim(&mut *self.disk, &self.log, bytes, local, self.now);
+                return self.index.trim(&mut *self.disk, &self.log, bytes, local, self.now);
             }
             Table::Names => self.index.trim_names(&mut *self.disk, bytes),
             _ if role == Role::Truck && !low => {}
@@ -220,6 +223,7 @@ impl Replica {
                 self.log.drop_slices(&mut *self.disk, &spare);
             }
         }
+        true
     }
 
     /// A keeper holds on to its camp's bodies while it has room and their summaries, so that the camp can read them.

@@ -29,7 +29,7 @@ use self::ports::Ports;
 use crate::{Bell, Config, Handle, StartError, Surroundings};
 
 /// Bounds the bytes that have been read and not yet given to the replica, at this many chunks.
-const MAX_REPORTS: usize = 64;
+const MAX_REPORTS: usize = 32;
 /// Clients wait while the replica digests what it has received, and summaries are dense.
 const MAX_BYTES_A_TURN: usize = 32 << 10;
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use floodline_disk::{Disk, Table};
 use floodline_fleet::{Role, Signature};
-use floodline_record::{Body, DeviceId, MAX_WRITE_BYTES, Record, RecordId, UpdateId, inflate};
+use floodline_record::{Body, DeviceId, MAX_WRITE_BYTES, Record, RecordId, UpdateId, deflate, inflate};
 use serde::{Deserialize, Serialize};
 
 use super::wishes::{MAX_INQUIRY_NAMES, MAX_INQUIRY_RECORDS};
@@ -42,7 +42,7 @@ struct SignedReport {
 pub(crate) struct Answers(BTreeMap<Load, u32>);
 
 fn compress(value: &impl Serialize) -> Vec<u8> {
-    zstd::bulk::compress(&encode(value), 9).expect("compressing in memory cannot fail")
+    deflate(&encode(value))
 }
 
 fn open_body(bytes: &[u8]) -> Option<Body> {

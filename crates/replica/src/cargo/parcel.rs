@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use floodline_fleet::{Role, SecretKey, Signature};
-use floodline_record::{Body, DeviceId, Digest, MAX_WRITE_BYTES, UpdateId, inflate};
+use floodline_record::{Body, DeviceId, Digest, MAX_WRITE_BYTES, UpdateId, deflate, inflate};
 use serde::{Deserialize, Serialize};
 
 use crate::holdings::{Lane, Lot};
@@ -15,7 +15,6 @@ use crate::vector::Span;
 /// A parcel is closed at this size before compression. More compresses better, but is slower to read one body from.
 const FULL_BYTES: usize = 128 << 10;
 const MAX_BYTES: usize = 2 * FULL_BYTES + 4 * MAX_WRITE_BYTES;
-const LEVEL: i32 = 9;
 const REMAINS: &str = "remains";
 
 #[derive(Serialize, Deserialize)]
@@ -58,7 +57,7 @@ impl Parcel {
     pub fn new(lot: Lot, bodies: &[(UpdateId, &Body)]) -> Self {
         let packed = match bodies {
             [] => Vec::new(),
-            _ => zstd::bulk::compress(&encode(bodies), LEVEL).expect("compressing in memory cannot fail"),
+            _ => deflate(&encode(bodies)),
         };
         Self { lot, packed, thinned_by: None }
     }

@@ -21,7 +21,7 @@ use crate::vector::{Place, Vector};
 use crate::{Action, LinkId, Millis, Replica};
 
 /// Loose entries are sealed at this size even with no contact in sight, which bounds the memory that sealing takes.
-const MAX_LOOSE_BYTES: u64 = 4 << 20;
+const MAX_LOOSE_BYTES: u64 = 2 << 20;
 /// While a contact lasts, what is written meanwhile is sealed this often: at first, and once it proves to be a stay.
 const RESEAL: (Millis, Millis) = (Millis::seconds(12), Millis::seconds(60));
 /// And this soon, while the camp has to rely on a keeper that takes slices only.

@@ -5,17 +5,19 @@ mod forsaking;
 mod intake;
 mod keepers;
 mod subscription;
+mod watchers;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use floodline_fleet::Role;
-use floodline_record::{DeviceId, RecordId, UpdateId};
+use floodline_record::{DeviceId, UpdateId};
 
 use self::evidence::Ledger;
 pub(crate) use self::forsaking::Forsaken;
 pub(crate) use self::intake::{LEAN_SEAL, Waiting};
 use self::keepers::Muster;
 use self::subscription::Subscription;
+use self::watchers::Watchers;
 use crate::custody::COPIES;
 use crate::holdings::Lot;
 use crate::link::message::{ToHub, ToMember};
@@ -36,7 +38,7 @@ const MAX_HELD_BACK: usize = 4096;
 pub(crate) struct Hub {
     guests: BTreeMap<LinkId, Guest>,
     keepers: BTreeSet<LinkId>,
-    watchers: BTreeSet<(RecordId, LinkId)>,
+    watchers: Watchers,
     /// Guests with messages held back.
     holding_back: BTreeSet<LinkId>,
     /// Guests whose subscription waits for this log to catch up with their pocket, and since when.
@@ -158,7 +160,7 @@ impl Replica {
 
     pub(crate) fn dismiss_guest(&mut self, id: LinkId) {
         let Some(guest) = self.hub.guests.remove(&id) else { return };
-        self.hub.watchers.retain(|&(_, watcher)| watcher != id);
+        self.hub.watchers.forget(id);
         self.hub.holding_back.remove(&id);
         self.hub.parked.remove(&id);
         self.hub.ledger.forget(id, guest.device);

@@ -225,12 +225,13 @@ impl Replica {
         let mut overflowing = BTreeSet::new();
         for update in updates {
             let (record, mut shared) = (update.record(), None);
-            for (_, id) in self.hub.watchers.range((record, LinkId(0))..=(record, LinkId(u64::MAX))) {
-                if let Some(Subscription::Live(feed)) = self.hub.guests.get_mut(id).map(|guest| &mut guest.subscription)
+            for id in self.hub.watchers.of(record) {
+                if let Some(Subscription::Live(feed)) =
+                    self.hub.guests.get_mut(&id).map(|guest| &mut guest.subscription)
                 {
                     feed.gathered.push(shared.get_or_insert_with(|| Arc::new(Update::clone(update))).clone());
                     feed.weight += update.weight();
-                    overflowing.extend((feed.weight >= MAX_GATHERED_WEIGHT).then_some(*id));
+                    overflowing.extend((feed.weight >= MAX_GATHERED_WEIGHT).then_some(id));
                 }
             }
         }

@@ -148,9 +148,17 @@ impl Index {
         self.names.flush(disk);
     }
 
-    pub fn trim(&mut self, disk: &mut dyn Disk, log: &Log, bytes: u64, local: impl Fn(RecordId) -> bool, now: Millis) {
+    /// Returns whether it has finished. If not, call it again after a commit.
+    pub fn trim(
+        &mut self,
+        disk: &mut dyn Disk,
+        log: &Log,
+        bytes: u64,
+        local: impl Fn(RecordId) -> bool,
+        now: Millis,
+    ) -> bool {
         self.fold_all(disk, log, now);
-        self.records.trim(disk, bytes, local);
+        self.records.trim(disk, bytes, local)
     }
 
     pub fn trim_names(&mut self, disk: &mut dyn Disk, bytes: u64) {

@@ -21,6 +21,8 @@ const UNKNOWABLE: &[u8] = b"unknowable";
 /// Updates gather until there are this many, so that a busy record is not rewritten at every edit.
 const GATHER: usize = 512;
 const ROWS_A_STEP: usize = 96;
+/// Each row that goes takes memory until the next commit. This many make room for the largest slice.
+const ROWS_A_TRIM: usize = 12_000;
 /// A page of a list ends after this many rows, found or not, so that it never takes long.
 const MAX_LIST_SCAN: usize = 20_000;
 
@@ -182,8 +184,8 @@ impl Records {
     }
 
     /// Forgets the records that have been quiet for longest, until the rest take `bytes`.
-    /// Those that are `local` have half of that to themselves.
-    pub fn trim(&mut self, disk: &mut dyn Disk, bytes: u64, local: impl Fn(RecordId) -> bool) {
+    /// Those that are `local` have half of that to themselves. Returns whether it has finished.
+    pub fn trim(&mut self, disk: &mut dyn Disk, bytes: u64, local: impl Fn(RecordId) -> bool) -> bool {
         let mut rows = Vec::new();
         disk.scan(Table::Records, &[], &mut |key, value| {
             // An early record that was forgotten would be started afresh by its next update.
@@ -203,7 +205,8 @@ impl Records {
         };
         rows.retain(|&(_, id, size)| !(local(id) && fits(size, bytes / 2)));
         rows.retain(|&(_, _, size)| !fits(size, bytes));
-        rows.iter().for_each(|(_, id, _)| disk.delete(Table::Records, &id.to_key()));
+        rows.iter().rev().take(ROWS_A_TRIM).for_each(|(_, id, _)| disk.delete(Table::Records, &id.to_key()));
+        rows.len() <= ROWS_A_TRIM
     }
 
     /// Up to `limit` records of one kind, in order, and the id to go on from if there may be more.
