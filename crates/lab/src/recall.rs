@@ -14,7 +14,7 @@ const DAY: Time = Time::hours(24);
 /// Room for a common name's namesakes.
 const RESULTS: u32 = 200;
 /// A search is sent out only for a name this old, since a newer one may still be on its way.
-const OLD: Time = Time::hours(96);
+const OLD: Time = Time::hours(72);
 /// From each camp, spread over all the ages that it has forgotten.
 const SENT_OUT: usize = 20;
 /// A family looks again this long after each vehicle has left.
@@ -61,9 +61,9 @@ impl Family<'_> {
 }
 
 impl Recall {
-    /// Each camp with no laptop is asked for `samples` names of each age, at the moment when the writes end.
-    pub fn measure(scenario: &Scenario, samples: usize, settings: Settings) -> Result<Self, LabError> {
-        let (asked, names) = (scenario.heading.writes_end, choose_names(scenario, samples)?);
+    /// Each camp with no laptop is asked for `samples` names of each age, at the time `asked`.
+    pub fn measure(scenario: &Scenario, asked: Time, samples: usize, settings: Settings) -> Result<Self, LabError> {
+        let names = choose_names(scenario, asked, samples)?;
         // As probes, they are followed at the physical limit.
         let probes = names.iter().filter(|name| name.t >= Time::ZERO).cloned().collect();
         let mut valley = Valley::new(&Scenario { probes, ..scenario.clone() }, &Simulator::default(), settings)?;
@@ -77,7 +77,7 @@ impl Recall {
             family.awaited = forgotten.iter().copied().step_by(forgotten.len().div_ceil(SENT_OUT).max(1)).collect();
             family.awaited.iter().try_for_each(|name| family.search(&mut valley, name, true).map(drop))?;
         }
-        let sent_out = await_answers(scenario, &mut valley, &mut families)?;
+        let sent_out = await_answers(scenario, asked, &mut valley, &mut families)?;
 
         let (outcome, mut recall) = (valley.finish()?, Self { camps: families.len(), sent_out, ..Self::default() });
         for family in &families {
@@ -101,10 +101,10 @@ fn age(written: Time, asked: Time) -> i64 {
 }
 
 /// Evenly from each day's new people and sightings.
-fn choose_names(scenario: &Scenario, samples: usize) -> Result<Vec<Probe>, LabError> {
+fn choose_names(scenario: &Scenario, asked: Time, samples: usize) -> Result<Vec<Probe>, LabError> {
     let shelter = scenario.devices.iter().find(|spec| spec.role == Role::Shelter);
     let open_at = &shelter.ok_or_else(|| LabError::Scenario("there is no shelter to search".into()))?.device;
-    let (asked, mut by_age) = (scenario.heading.writes_end, BTreeMap::<_, Vec<_>>::new());
+    let mut by_age = BTreeMap::<_, Vec<_>>::new();
     scenario.events.for_each(|event| {
         if let Op::Create { record, fields, .. } = event.op
             && let Some(serde_json::Value::String(name)) = fields.to_map().remove("name")
@@ -133,8 +133,13 @@ fn families(scenario: &Scenario) -> Vec<Family<'_>> {
     camps.map(|(camp, device)| Family { camp, device, hits: Vec::new(), awaited: Vec::new() }).collect()
 }
 
-fn await_answers(scenario: &Scenario, valley: &mut Valley, families: &mut [Family]) -> Result<Waits, LabError> {
-    let (asked, mut waits) = (scenario.heading.writes_end, Vec::new());
+fn await_answers(
+    scenario: &Scenario,
+    asked: Time,
+    valley: &mut Valley,
+    families: &mut [Family],
+) -> Result<Waits, LabError> {
+    let mut waits = Vec::new();
     let mut contacts: Vec<_> = scenario.contacts.iter().filter(|contact| contact.end > asked).collect();
     contacts.sort_by_key(|contact| contact.end);
     for contact in contacts.into_iter().take_while(|contact| contact.end < scenario.heading.end) {

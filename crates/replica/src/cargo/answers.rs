@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::wishes::{MAX_INQUIRY_NAMES, MAX_INQUIRY_RECORDS};
 use crate::board::Inquiry;
+use crate::exchange::Exchange;
 use crate::link::message::{Bond, Load, Offer, Urgency};
 use crate::roll::Fault;
 use crate::room::Use;
@@ -82,6 +83,8 @@ impl Replica {
         let relays = peer.bond == Bond::Far || self.upstream == Some(id) || self.hub.is_carrier(id);
         let askers =
             self.board.asks().iter().filter(|&(&asker, _)| asker != self.me.device && (relays || asker == peer.device));
+        // A report that is older than its asker's log cannot be brought up to date, and the ask came ahead of that log.
+        let reports = self.index.is_complete() && self.exchanges.get(&id).is_some_and(Exchange::has_had_its_chance);
         let (mut sizes, mut unreported) = (BTreeMap::new(), Vec::new());
         for (&asker, asks) in askers.filter(|&(&asker, _)| !self.roll.is_lost(asker)) {
             for &id in &asks.bodies {
@@ -93,7 +96,7 @@ impl Replica {
             for (&number, inquiry) in &asks.inquiries {
                 match self.answers.0.get_key_value(&Load::Report(asker, number)) {
                     Some((&load, &size)) => _ = sizes.insert(load, size),
-                    None if self.index.is_complete() => unreported.push((Load::Report(asker, number), inquiry.clone())),
+                    None if reports => unreported.push((Load::Report(asker, number), inquiry.clone())),
                     None => {}
                 }
             }
@@ -189,24 +192,28 @@ impl Replica {
             if report.as_ref().is_some_and(|report| !self.log.vector().covers(&report.vector)) {
                 continue;
             }
-            // One from below the floor cannot be brought up to date. Whatever is still lacking is asked for again.
-            if let Some(report) = report.filter(|report| report.vector.covers(self.log.floor()))
-                && self.has_room(Use::Refresh, 2 * encode(&report).len() as u64)
-            {
-                let mut records: BTreeMap<_, _> = report.records.into_iter().collect();
-                records.retain(|&id, _| self.index.get(&*self.disk, id).is_none());
-                match self.log.since(&*self.disk, &report.vector, |update| records.contains_key(&update.record())) {
-                    Some(updates) => updates
-                        .iter()
-                        .for_each(|it| _ = records.entry(it.record()).and_modify(|record| record.apply(it))),
-                    None => records.clear(),
-                }
-                self.index.adopt(&mut *self.disk, &self.log, records.into_iter().collect(), self.now);
-                self.copies_arrived();
-            }
+            let adopted = report.is_some_and(|report| self.adopt_report(report));
             self.answers.remove(&mut *self.disk, load);
-            self.wishes.inquiries.remove(&number);
+            // Whatever record is still lacking is asked for again in any case.
+            if let Some((inquiry, _)) = self.wishes.inquiries.remove(&number).filter(|_| !adopted) {
+                inquiry.names.iter().for_each(|name| self.inquire_after_name(name));
+            }
         }
+    }
+
+    /// Returns whether it could be brought up to date, which one from below the floor cannot.
+    fn adopt_report(&mut self, report: Report) -> bool {
+        if !report.vector.covers(self.log.floor()) || !self.has_room(Use::Refresh, 2 * encode(&report).len() as u64) {
+            return false;
+        }
+        let mut records: BTreeMap<_, _> = report.records.into_iter().collect();
+        records.retain(|&id, _| self.index.get(&*self.disk, id).is_none());
+        let updates = self.log.since(&*self.disk, &report.vector, |update| records.contains_key(&update.record()));
+        let Some(updates) = updates else { return false };
+        updates.iter().for_each(|it| _ = records.entry(it.record()).and_modify(|record| record.apply(it)));
+        self.index.adopt(&mut *self.disk, &self.log, records.into_iter().collect(), self.now);
+        self.copies_arrived();
+        true
     }
 
     /// Drops the answers that nobody is waiting for. Bodies may be read again, so they go only if `bodies_too`.

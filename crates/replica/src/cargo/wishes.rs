@@ -47,13 +47,6 @@ impl Wishes {
             self.draft.records.insert(id);
         }
     }
-
-    pub fn inquire_after_name(&mut self, name: &str) {
-        let asked = self.inquiries.values().any(|(inquiry, _)| inquiry.names.contains(name));
-        if !asked && self.draft.names.len() < MAX_INQUIRY_NAMES {
-            self.draft.names.insert(name.into());
-        }
-    }
 }
 
 impl Replica {
@@ -63,6 +56,20 @@ impl Replica {
             self.wishes.whole.retain(|&id, _| Some(id) != oldest);
         }
         self.wishes.whole.entry(id).or_insert(self.now);
+        self.timers.set(Timer::PublishAsks, self.now);
+    }
+
+    pub(crate) fn inquire_after_name(&mut self, name: &str) {
+        if self.wishes.inquiries.values().any(|(inquiry, _)| inquiry.names.contains(name)) {
+            return;
+        }
+        if self.wishes.draft.names.len() >= MAX_INQUIRY_NAMES {
+            self.close_draft();
+        }
+        if self.wishes.draft.names.len() < MAX_INQUIRY_NAMES {
+            self.wishes.draft.names.insert(name.into());
+        }
+        // The family has gone away, so the search must outlast a restart.
         self.timers.set(Timer::PublishAsks, self.now);
     }
 
@@ -76,11 +83,18 @@ impl Replica {
     /// A contact has begun, and takes the draft with it.
     pub(crate) fn close_inquiry(&mut self) {
         self.inquire_for_guests();
-        if self.wishes.draft != Inquiry::default() && self.wishes.inquiries.len() < MAX_INQUIRIES {
-            // A random number, so that a device with an old disk does not take an old report for a new one.
-            self.wishes.inquiries.insert(self.rng.next_u32(), (std::mem::take(&mut self.wishes.draft), self.now));
+        if self.close_draft() {
             self.publish_asks();
         }
+    }
+
+    fn close_draft(&mut self) -> bool {
+        let closes = self.wishes.draft != Inquiry::default() && self.wishes.inquiries.len() < MAX_INQUIRIES;
+        if closes {
+            // A random number, so that a device with an old disk does not take an old report for a new one.
+            self.wishes.inquiries.insert(self.rng.next_u32(), (std::mem::take(&mut self.wishes.draft), self.now));
+        }
+        closes
     }
 
     pub(crate) fn publish_asks(&mut self) {

@@ -15,7 +15,7 @@ use crate::holdings::{Lane, Lot};
 use crate::link::message::{Bond, Load, Message, Offer, Trade, Urgency};
 use crate::roll::Fault;
 use crate::room::Use;
-use crate::rows::encode;
+use crate::rows::{encode, fingerprint};
 use crate::timers::Timer;
 use crate::{LinkId, Millis, Replica};
 
@@ -34,6 +34,8 @@ const OFFER_AGAIN: Millis = Millis(250);
 #[derive(Default)]
 pub(super) struct Loading {
     offered: BTreeSet<Load>,
+    /// The answers that this device had when the exchange opened, until the peer has said whether it has the same.
+    answers: Vec<Load>,
     /// The offer that the peer has yet to answer.
     unanswered: Option<Vec<Offer>>,
     last_offer: Option<Millis>,
@@ -56,6 +58,13 @@ pub(super) struct Loading {
 }
 
 impl Loading {
+    pub fn compare_answers(&mut self, theirs: [u8; 8]) {
+        let ours = std::mem::take(&mut self.answers);
+        if fingerprint(&ours) == theirs {
+            self.offered.extend(ours);
+        }
+    }
+
     pub fn take_offer(&mut self, offers: Vec<Offer>, early: bool) -> Result<(), Fault> {
         let flooding = offers.len() > MAX_OFFERS || self.expected.len() > 16 * MAX_OFFERS;
         if flooding || self.their_offer.replace((offers, early)).is_some() { Err(Fault::Overloaded) } else { Ok(()) }
@@ -77,6 +86,10 @@ impl Loading {
             self.offered.clear();
             self.more = true;
         }
+        self.stale = true;
+    }
+
+    pub fn look_again(&mut self) {
         self.stale = true;
     }
 
@@ -119,6 +132,15 @@ impl Replica {
 
     pub(crate) fn has_offered(&self, id: LinkId, load: Load) -> bool {
         self.exchanges.get(&id).is_some_and(|exchange| exchange.loading.offered.contains(&load))
+    }
+
+    /// Notes the answers that this device has for a peer, and returns their fingerprint.
+    pub(super) fn list_answers(&mut self, id: LinkId) -> [u8; 8] {
+        let offers = self.answers_for(id).into_iter().map(|offer| offer.load);
+        let answers: Vec<_> = offers.filter(|&load| !self.lacks(load)).collect();
+        let print = fingerprint(&answers);
+        self.exchanges.entry(id).and_modify(|exchange| exchange.loading.answers = answers);
+        print
     }
 
     /// What a peer declined long ago, it may want now.

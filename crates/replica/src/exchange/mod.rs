@@ -71,6 +71,11 @@ impl Exchange {
         self.drained && self.peer_drained
     }
 
+    /// Whether the peer has brought all its summaries, or contacts have lately been too short to wait for that.
+    pub fn has_had_its_chance(&self) -> bool {
+        self.peer_drained || self.overdue
+    }
+
     fn has_stuck_due(&self) -> bool {
         self.stuck.as_ref().is_some_and(|stuck| !stuck.is_empty()) && self.loading.has_nothing_to_send()
     }
@@ -128,7 +133,8 @@ impl Replica {
         let (bond, same_board) = (exchange.bond, exchange.shared.board.as_ref() == Some(&versions));
         (exchange.joined, exchange.notices_due) = (true, versions.keys().copied().collect());
         let follow = self.should_follow(id).then(|| self.follow(id));
-        self.send(id, Trade::Join { follow, versions: (!same_board).then_some(versions) });
+        let answers = self.list_answers(id);
+        self.send(id, Trade::Join { follow, versions: (!same_board).then_some(versions), answers });
         if bond == Bond::Aside {
             let opened = self.links.get(&id).map_or(self.now, |link| link.opened);
             self.timers.set(Timer::Follow(id), self.now.max(opened + HUB_FIRST));
@@ -172,7 +178,8 @@ impl Replica {
         }
         let exchange = self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?;
         match message {
-            Trade::Join { follow, versions } => {
+            Trade::Join { follow, versions, answers } => {
+                exchange.loading.compare_answers(answers);
                 exchange.their_notices =
                     Some(versions.or_else(|| exchange.shared.board.take()).ok_or(Fault::OutOfTurn)?);
                 self.remind_of_pledge(id);
@@ -187,6 +194,7 @@ impl Replica {
             Trade::Have(grown) => self.note_confirmed(id, &grown)?,
             Trade::Drained => {
                 exchange.peer_drained = true;
+                exchange.loading.look_again();
                 self.settle_past(id);
                 self.reconsider();
             }

@@ -382,7 +382,7 @@ impl Replica {
             Query::Search(search) => {
                 let matches = self.index.search(disk, &search.name, limit(search.limit));
                 if search.send_out && !complete {
-                    self.wishes.inquire_after_name(&search.name);
+                    self.inquire_after_name(&search.name);
                 }
                 Answer::Matches { matches, complete }
             }

@@ -82,6 +82,8 @@ pub(crate) enum Trade {
     Join {
         follow: Option<Follow>,
         versions: Option<Versions>,
+        /// A fingerprint of the answers that the sender could offer. If the peer's is the same, neither offers them.
+        answers: [u8; 8],
     },
     /// I have use again for notices that I had declined or forgotten. These are the ones that I have.
     Recall(Versions),

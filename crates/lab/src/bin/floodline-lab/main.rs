@@ -107,8 +107,10 @@ enum Command {
     Age(ageing::Arguments),
     /// Ask camps that have no laptop for names of every age, and send out a search for those that they lack.
     Recall {
-        /// A scenario's folder. The camps are asked when its writes end.
         scenario: PathBuf,
+        /// When the camps are asked. When the writes end, unless given.
+        #[arg(long)]
+        hour: Option<u16>,
         /// How many names to ask each camp for, from each day.
         #[arg(long, default_value_t = 30)]
         samples: usize,
@@ -210,7 +212,7 @@ fn main() -> ExitCode {
             return judged(site.processes().and_then(|host| checking::story(&file, &host)));
         }
         Command::Story { file, .. } => return judged(checking::story(&file, &Simulator::default())),
-        Command::Recall { scenario, samples, threads } => recall(&scenario, samples, threads),
+        Command::Recall { scenario, hour, samples, threads } => recall(&scenario, hour, samples, threads),
         Command::Strike { scenario, out, fault, hours } => strike(&scenario, &out, fault, Time::hours(hours.into())),
         Command::Make { preset: Preset::Brook, out, seed } => {
             Recipe { seed, ..Recipe::default() }.scenario("brook").write(&out)

@@ -84,13 +84,14 @@ pub fn write(outcome: &Outcome, history: &History, out: &Path) -> Result<(), Lab
     Ok(())
 }
 
-pub fn recall(scenario: &Path, samples: usize, threads: Threads) -> Result<(), LabError> {
+pub fn recall(scenario: &Path, hour: Option<u16>, samples: usize, threads: Threads) -> Result<(), LabError> {
     let (scenario, settings) = (Scenario::read(scenario)?, threads.settings());
+    let asked = hour.map_or(scenario.heading.writes_end, |hour| Time::hours(hour.into()));
     let progress = settings.progress.clone();
     stop_on_ctrl_c(progress.clone())?;
     println!(
         "{}",
-        showing_progress(&progress, scenario.heading.end, || Recall::measure(&scenario, samples, settings))?
+        showing_progress(&progress, scenario.heading.end, || Recall::measure(&scenario, asked, samples, settings))?
     );
     Ok(())
 }
