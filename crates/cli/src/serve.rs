@@ -44,6 +44,7 @@ impl Serve {
         // A hub has a socket for each device of its camp, and the usual allowance would leave little for anything else.
         let _ = rlimit::increase_nofile_limit(MAX_OPEN_FILES);
         let mut setup = Setup::new(Folder::open(data)?)?;
+        give_memory_back();
         setup.config.api = self.api.unwrap_or(setup.config.api);
         setup.config.links = self.links.unwrap_or(setup.config.links);
         crate::desk::load_wording(data)?;
@@ -66,6 +67,16 @@ impl Serve {
             LogFormat::Text => logs.with_target(false).with_ansi(std::io::stderr().is_terminal()).init(),
             LogFormat::Json => logs.json().flatten_event(true).init(),
         }
+    }
+}
+
+/// Once glibc has freed one large block, it keeps all later ones of that size, which costs a handheld several
+/// megabytes. Setting its threshold, even to the usual figure, stops that.
+fn give_memory_back() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    // SAFETY: it takes two numbers, and no other thread has started.
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 128 << 10);
     }
 }
 

@@ -15,12 +15,17 @@ use crate::{Mention, Row};
 /// Estimates ignore word order and accents, so this many more mentions are read than were asked for.
 const SPARE_CANDIDATES: usize = 40;
 
+/// On a small device and on a large one. Large blocks are quicker to search, and take megabytes of memory to make.
+const BLOCK_MENTIONS: (usize, usize) = (1 << 14, 1 << 16);
+const SMALL_DISK: u64 = 256 << 20;
+
 /// Keeps all its rows in `Table::Names`: about 35 bytes a mention, of which 9 are in memory too.
 pub struct NameIndex {
     pages: Pages,
     vocabulary: Vocabulary,
     blocks: Vec<Block>,
     tail: Tail,
+    block_mentions: usize,
     /// How many of the blocks, and how much of the vocabulary's text, are on disk.
     saved_blocks: usize,
     saved_text: usize,
@@ -35,7 +40,8 @@ impl NameIndex {
         let start = blocks.last().map_or(0, Block::end).max(pages.first());
         let (saved_blocks, saved_text) = (blocks.len(), vocabulary.text().len());
         let tail = Tail::starting_at(start);
-        let mut index = Self { pages: Pages::default(), vocabulary, blocks, tail, saved_blocks, saved_text };
+        let block_mentions = if disk.capacity() <= SMALL_DISK { BLOCK_MENTIONS.0 } else { BLOCK_MENTIONS.1 };
+        let mut index = Self { pages: Pages::default(), vocabulary, blocks, tail, block_mentions, saved_blocks, saved_text };
         pages.names_from(disk, start, |name| index.post(name));
         Self { pages, ..index }
     }
@@ -52,7 +58,7 @@ impl NameIndex {
         words.dedup();
         words.iter().for_each(|word| self.vocabulary.learn(word));
         self.tail.push(&words.iter().map(|word| term(word)).collect::<Vec<_>>());
-        if self.tail.is_full() {
+        if self.tail.len() >= self.block_mentions {
             self.blocks.push(self.tail.to_block(self.pages.first(), |_| true));
             self.tail = Tail::starting_at(self.tail.end());
         }

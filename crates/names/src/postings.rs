@@ -7,8 +7,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::vocabulary::Term;
 
-const BLOCK_MENTIONS: usize = 1 << 16;
-
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Block {
     /// The number of its first mention.
@@ -73,8 +71,8 @@ impl Tail {
         self.start + self.lengths.len() as u32
     }
 
-    pub fn is_full(&self) -> bool {
-        self.lengths.len() == BLOCK_MENTIONS
+    pub fn len(&self) -> usize {
+        self.lengths.len()
     }
 
     pub fn push(&mut self, terms: &[Term]) {

@@ -17,8 +17,8 @@ use self::records::Records;
 use crate::Millis;
 use crate::log::Log;
 
-/// With more updates than this in memory, on a shelter and on anything else, a device stops to fold them.
-const MAX_BACKLOG: (usize, usize) = (100_000, 6_000);
+/// With more updates than this in memory, on a shelter and on anything else, a device folds as many as it takes in.
+const MAX_BACKLOG: (usize, usize) = (100_000, 3_000);
 pub(crate) const MAX_ABOUT_DEPTH: usize = 8;
 const MAX_UNABRIDGED_FIELDS: usize = 24;
 
@@ -73,8 +73,8 @@ impl Index {
     /// `updates` are all that the log has gained since the last call.
     pub fn merge(&mut self, disk: &mut dyn Disk, log: &Log, updates: &[&Update], now: Millis) {
         updates.iter().for_each(|update| self.gather(disk, log, update));
-        if self.records.backlog() > if self.is_complete() { MAX_BACKLOG.0 } else { MAX_BACKLOG.1 } {
-            self.fold_all(disk, log, now);
+        while self.records.backlog() > if self.is_complete() { MAX_BACKLOG.0 } else { MAX_BACKLOG.1 } {
+            self.fold_some(disk, log, now);
         }
     }
 

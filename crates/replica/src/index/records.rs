@@ -79,7 +79,8 @@ impl Records {
     pub fn gather(&mut self, log: &Log, update: &Update) {
         let id = update.record();
         self.early.extend(log.is_early(id).then_some(id));
-        self.gathered.entry(id).or_default().push(update.clone());
+        // Most records have just the one, and a list would start with room for four.
+        self.gathered.entry(id).or_insert_with(|| Vec::with_capacity(1)).push(update.clone());
         self.gathered_count += 1;
     }
 
