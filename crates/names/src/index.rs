@@ -41,7 +41,8 @@ impl NameIndex {
         let (saved_blocks, saved_text) = (blocks.len(), vocabulary.text().len());
         let tail = Tail::starting_at(start);
         let block_mentions = if disk.capacity() <= SMALL_DISK { BLOCK_MENTIONS.0 } else { BLOCK_MENTIONS.1 };
-        let mut index = Self { pages: Pages::default(), vocabulary, blocks, tail, block_mentions, saved_blocks, saved_text };
+        let mut index =
+            Self { pages: Pages::default(), vocabulary, blocks, tail, block_mentions, saved_blocks, saved_text };
         pages.names_from(disk, start, |name| index.post(name));
         Self { pages, ..index }
     }

@@ -22,7 +22,7 @@ const UNKNOWABLE: &[u8] = b"unknowable";
 const GATHER: usize = 512;
 const ROWS_A_STEP: usize = 96;
 /// Each row that goes takes memory until the next commit. This many make room for the largest slice.
-const ROWS_A_TRIM: usize = 12_000;
+const ROWS_A_TRIM: usize = 8192;
 /// A page of a list ends after this many rows, found or not, so that it never takes long.
 const MAX_LIST_SCAN: usize = 20_000;
 

@@ -56,6 +56,9 @@ pub struct Device {
     /// Keep the simulated data folders here, or use the ones that were kept here before.
     #[arg(long)]
     backlog: Option<PathBuf>,
+    /// Leave out the trial in which the laptop is the hub.
+    #[arg(long)]
+    no_laptop: bool,
     #[command(flatten)]
     threads: Threads,
     /// Of the pass, and of each other stretch that is measured.
@@ -77,7 +80,7 @@ pub fn try_device(arguments: Device) -> Result<(), LabError> {
         }
     };
     let radio = Radio { bits_per_s: 2e6, round_trip: Duration::from_millis(100), loss: 0.0 };
-    for with_laptop in [true, false] {
+    for with_laptop in [true, false].into_iter().skip(arguments.no_laptop.into()) {
         let trial = Trial { backlog: &backlog, with_laptop, radio, span: Duration::from_secs(arguments.seconds) };
         println!("{}", trial.run(&host, &settings.progress, |line| eprintln!("{line}"))?);
     }
