@@ -10,14 +10,13 @@ use crate::postings::{Block, Tail};
 use crate::query::{Best, Reading, SAME_WORDS};
 use crate::spelling::words;
 use crate::vocabulary::{Vocabulary, term};
-use crate::{Mention, Row};
+use crate::{Mention, Row, is_small};
 
 /// Estimates ignore word order and accents, so this many more mentions are read than were asked for.
 const SPARE_CANDIDATES: usize = 40;
 
 /// On a small device and on a large one. Large blocks are quicker to search, and take megabytes of memory to make.
 const BLOCK_MENTIONS: (usize, usize) = (1 << 14, 1 << 16);
-const SMALL_DISK: u64 = 256 << 20;
 
 /// Keeps all its rows in `Table::Names`: about 35 bytes a mention, of which 9 are in memory too.
 pub struct NameIndex {
@@ -40,7 +39,7 @@ impl NameIndex {
         let start = blocks.last().map_or(0, Block::end).max(pages.first());
         let (saved_blocks, saved_text) = (blocks.len(), vocabulary.text().len());
         let tail = Tail::starting_at(start);
-        let block_mentions = if disk.capacity() <= SMALL_DISK { BLOCK_MENTIONS.0 } else { BLOCK_MENTIONS.1 };
+        let block_mentions = if is_small(disk) { BLOCK_MENTIONS.0 } else { BLOCK_MENTIONS.1 };
         let mut index =
             Self { pages: Pages::default(), vocabulary, blocks, tail, block_mentions, saved_blocks, saved_text };
         pages.names_from(disk, start, |name| index.post(name));

@@ -55,3 +55,8 @@ impl Row {
         });
     }
 }
+
+/// A device with so little disk has little memory too.
+fn is_small(disk: &dyn floodline_disk::Disk) -> bool {
+    disk.capacity() <= 256 << 20
+}

@@ -1,12 +1,16 @@
 //! The mentions themselves, by number, a few to a row.
 
 use floodline_disk::{Disk, Table};
-use floodline_record::RecordId;
+use floodline_record::{RecordId, deflate, inflate};
 
-use crate::{Mention, Row};
+use crate::{Mention, Row, is_small};
 
 /// About 900 bytes: enough to spread a row's overhead, and little to read for the sake of one mention.
 const PAGE_MENTIONS: u32 = 32;
+
+/// How compressed bytes begin.
+const DEFLATED: [u8; 4] = [0x28, 0xb5, 0x2f, 0xfd];
+const MAX_PAGE_BYTES: usize = 1 << 20;
 
 /// The commonest field is saved as an empty one.
 const USUAL_FIELD: &str = "name";
@@ -45,7 +49,7 @@ impl Pages {
         if let Some(at) = number.checked_sub(self.flushed) {
             return self.fresh.get(at as usize).cloned();
         }
-        let page = disk.get(Table::Names, &Row::Page.key(number / PAGE_MENTIONS))?;
+        let page = load(disk, number / PAGE_MENTIONS);
         let (record, field, name) = decode(&page).nth((number % PAGE_MENTIONS) as usize)?;
         let field = if field.is_empty() { USUAL_FIELD.into() } else { String::from_utf8_lossy(field).into() };
         Some(Mention { record, field, name: String::from_utf8_lossy(name).into() })
@@ -54,7 +58,7 @@ impl Pages {
     /// Visits the name of every flushed mention from number `from` on. One that is lost has an empty name.
     pub fn names_from(&self, disk: &dyn Disk, from: u32, mut visit: impl FnMut(&str)) {
         for page in from / PAGE_MENTIONS..self.flushed.div_ceil(PAGE_MENTIONS) {
-            let row = disk.get(Table::Names, &Row::Page.key(page)).unwrap_or_default();
+            let row = load(disk, page);
             let mut saved = decode(&row);
             for number in (page * PAGE_MENTIONS..self.flushed).take(PAGE_MENTIONS as usize) {
                 let name = saved.next().map_or(&[][..], |saved| saved.2);
@@ -79,7 +83,9 @@ impl Pages {
                     postcard::to_extend(&(mention.record, field, &mention.name), page).expect("a Vec takes anything");
                 self.flushed += 1;
             }
-            disk.put(Table::Names, &key, &page);
+            // It costs each search a little, and lets a handheld remember a fifth more.
+            let is_done = self.flushed.is_multiple_of(PAGE_MENTIONS);
+            disk.put(Table::Names, &key, &if is_done && is_small(disk) { deflate(&page) } else { page });
         }
         self.save_extent(disk);
     }
@@ -100,6 +106,11 @@ impl Pages {
         let row = postcard::to_stdvec(&(self.first, self.flushed)).expect("a Vec takes anything");
         disk.put(Table::Names, &Row::Extent.key(0), &row);
     }
+}
+
+fn load(disk: &dyn Disk, page: u32) -> Vec<u8> {
+    let row = disk.get(Table::Names, &Row::Page.key(page)).unwrap_or_default();
+    row.starts_with(&DEFLATED).then(|| inflate(&row, MAX_PAGE_BYTES).ok()).flatten().unwrap_or(row)
 }
 
 fn decode(mut page: &[u8]) -> impl Iterator<Item = Saved<'_>> {

@@ -108,8 +108,11 @@ fn what_was_committed_is_found_after_a_power_cut() {
 
 #[test]
 fn trimming_keeps_the_newest_within_any_size() {
-    for (bytes, kept) in [(3_000_000, 70_000), (20_000, 500), (100, 0)] {
-        let (mut index, mut disk) = crowd(0);
+    let sizes =
+        [(u64::MAX, 3_000_000, 70_000), (64 << 20, 3_000_000, 70_000), (u64::MAX, 20_000, 500), (1 << 20, 100, 0)];
+    for (capacity, bytes, kept) in sizes {
+        let mut disk = MemoryDisk::new(capacity);
+        let mut index = NameIndex::open(&disk);
         for number in 0..210_000 {
             index.add(mention(number, &stranger(number)));
             if number % 777 == 0 || number == 209_999 {
