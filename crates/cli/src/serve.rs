@@ -8,6 +8,7 @@ use std::path::Path;
 use anyhow::{Result, bail};
 use clap::{Args, ValueEnum};
 use floodline_desk::Admission;
+use floodline_fleet::Role;
 use floodline_node::{Folder, Node, Setup};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::Level;
@@ -43,8 +44,11 @@ impl Serve {
         self.start_logging();
         // A hub has a socket for each device of its camp, and the usual allowance would leave little for anything else.
         let _ = rlimit::increase_nofile_limit(MAX_OPEN_FILES);
-        let mut setup = Setup::new(Folder::open(data)?)?;
-        give_memory_back();
+        let folder = Folder::open(data)?;
+        if folder.enrolment()?.certificate.claims.role == Role::Handheld {
+            give_memory_back();
+        }
+        let mut setup = Setup::new(folder)?;
         setup.config.api = self.api.unwrap_or(setup.config.api);
         setup.config.links = self.links.unwrap_or(setup.config.links);
         crate::desk::load_wording(data)?;
@@ -70,12 +74,13 @@ impl Serve {
     }
 }
 
-/// Once glibc has freed one large block, it keeps all later ones of that size, which costs a handheld several
-/// megabytes. Setting its threshold, even to the usual figure, stops that.
+/// glibc keeps a heap for each thread, and once it has freed one large block, it keeps all later ones of that size.
+/// That costs a handheld several megabytes. Setting the threshold, even to the usual figure, stops the second.
 fn give_memory_back() {
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    // SAFETY: it takes two numbers, and no other thread has started.
+    // SAFETY: each takes two numbers, and no other thread has started.
     unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, 1);
         libc::mallopt(libc::M_MMAP_THRESHOLD, 128 << 10);
     }
 }

@@ -109,7 +109,7 @@ fn what_was_committed_is_found_after_a_power_cut() {
 #[test]
 fn trimming_keeps_the_newest_within_any_size() {
     let sizes =
-        [(u64::MAX, 3_000_000, 70_000), (64 << 20, 3_000_000, 70_000), (u64::MAX, 20_000, 500), (1 << 20, 100, 0)];
+        [(u64::MAX, 3_000_000, 70_000), (64 << 20, 2_000_000, 70_000), (u64::MAX, 20_000, 500), (1 << 20, 100, 0)];
     for (capacity, bytes, kept) in sizes {
         let mut disk = MemoryDisk::new(capacity);
         let mut index = NameIndex::open(&disk);

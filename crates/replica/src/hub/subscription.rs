@@ -21,6 +21,8 @@ use crate::{LinkId, Millis, Replica};
 const MAX_REPLAYED: usize = 8192;
 /// An idle member is refreshed when this much has gathered for it, or at the hub's next tidying.
 const MAX_GATHERED_WEIGHT: usize = 128 << 10;
+/// A handheld hub has no memory for more than this, for all its members together.
+const MAX_GATHERED_FOR_ALL: usize = 1 << 20;
 /// One for which none have gathered is refreshed this seldom, only so that it stays above the floor.
 const IDLE_REFRESH: Millis = Millis::hours(6);
 /// An answer brings about this much of what its records are about. The rest must be asked for.
@@ -216,12 +218,14 @@ impl Replica {
         if let Subscription::Live(feed) = self.subscription(id)? {
             loans
                 .retain(|(record, answer)| feed.lent.get(record) == Some(answer) && feed.lent.remove(record).is_some());
-            loans.into_iter().for_each(|(record, _)| _ = self.hub.watchers.remove(&(record, id)));
+            loans.into_iter().for_each(|(record, _)| self.hub.watchers.remove(&(record, id)));
         }
         Ok(())
     }
 
     pub(super) fn feed_watchers(&mut self, updates: &[&Update]) {
+        let share = MAX_GATHERED_FOR_ALL / self.hub.guests.len().max(1);
+        let limit = if self.index.is_complete() { MAX_GATHERED_WEIGHT } else { MAX_GATHERED_WEIGHT.min(share) };
         let mut overflowing = BTreeSet::new();
         for update in updates {
             let (record, mut shared) = (update.record(), None);
@@ -231,7 +235,7 @@ impl Replica {
                 {
                     feed.gathered.push(shared.get_or_insert_with(|| Arc::new(Update::clone(update))).clone());
                     feed.weight += update.weight();
-                    overflowing.extend((feed.weight >= MAX_GATHERED_WEIGHT).then_some(id));
+                    overflowing.extend((feed.weight >= limit).then_some(id));
                 }
             }
         }
