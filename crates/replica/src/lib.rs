@@ -359,6 +359,7 @@ impl Replica {
                 self.index.fold_some(&mut *self.disk, &self.log, self.now);
                 self.fold_soon();
             }
+            Timer::Remains => self.review_remains(),
             Timer::Thin => self.thin_next(),
             Timer::SaveSights => self.save_sights(),
             Timer::Seal => self.seal_all(),

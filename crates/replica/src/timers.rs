@@ -33,6 +33,8 @@ pub(crate) enum Timer {
     Reclaim,
     /// Take a few more settled writes out of the outbox.
     ClearOutbox,
+    /// See which parcels have rested.
+    Remains,
     /// Make the remains of one more parcel.
     Thin,
     SaveSights,

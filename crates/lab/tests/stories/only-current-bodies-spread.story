@@ -20,7 +20,6 @@ end
 pass t0 c5
 pass t0 c4
 pass t0 c3
-wait 2h
 pass t0 c5
 expect s5 partial r0
 meet t0 c0 30s 25KB

@@ -20,8 +20,11 @@ use crate::{Millis, Replica};
 /// A parcel is light if it is no more than this, and about as much again as its summaries, which go everywhere anyway.
 const LIGHT_BYTES: u64 = 1024;
 const LIGHT_BYTES_A_PLACE: u64 = 24;
-/// The more there is to spread, the longer it pays to wait for some of it to be replaced.
-const REST_AN_HOUR_FOR_BYTES: u64 = 256 << 10;
+/// The more it would take to bring every site the heavy parcels of the last few days, the longer it pays to wait
+/// for some of that to be replaced. A few passes' worth is not worth waiting for.
+const FREE_BYTES: u64 = 32 << 20;
+const REST_AN_HOUR_FOR_BYTES: u64 = 8 << 20;
+const REVIEW_DELAY: Millis = Millis::seconds(2);
 const LONGEST_REST: Millis = Millis::hours(72);
 
 impl Manifest {
@@ -38,19 +41,24 @@ impl Manifest {
 }
 
 impl Replica {
+    /// Parcels of edits have come.
+    pub(crate) fn review_remains_soon(&mut self) {
+        if self.me.role == Role::Shelter {
+            self.timers.set(Timer::Remains, self.now + REVIEW_DELAY);
+        }
+    }
+
     /// Lists the heavy parcels that have rested, and whose remains no other shelter has sent.
     pub(crate) fn review_remains(&mut self) {
         if self.me.role != Role::Shelter || self.is_catching_up() {
             return;
         }
-        let is_left = |&(&lot, manifest): &(&Lot, &Manifest)| {
-            lot.lane == Lane::Edits && !manifest.spreads(lot) && !self.hold.held().covers(lot.remains())
-        };
-        let heavy: Vec<_> = self.hold.parcels.iter().filter(is_left).collect();
-        let bytes: u64 = heavy.iter().map(|(_, manifest)| u64::from(manifest.bytes)).sum();
-        let rest = LONGEST_REST.min(Millis::hours(bytes / REST_AN_HOUR_FOR_BYTES));
-        let rested = heavy.into_iter().filter(|(_, manifest)| self.now - manifest.arrived >= rest);
-        self.hold.rested = rested.map(|(&lot, _)| lot).collect();
+        let heavy = self.hold.parcels.iter().filter(|&(&lot, it)| lot.lane == Lane::Edits && !it.spreads(lot));
+        let recent = heavy.clone().filter(|(_, it)| self.now - it.arrived < LONGEST_REST);
+        let bytes = recent.map(|(_, it)| u64::from(it.bytes)).sum::<u64>() * self.roll.shelter_sites().len() as u64;
+        let rest = LONGEST_REST.min(Millis::hours(bytes.saturating_sub(FREE_BYTES) / REST_AN_HOUR_FOR_BYTES));
+        let rested = heavy.filter(|(_, it)| self.now - it.arrived >= rest).map(|(&lot, _)| lot);
+        self.hold.rested = rested.filter(|lot| !self.hold.held().covers(lot.remains())).collect();
         self.thin_soon();
     }
 

@@ -73,7 +73,9 @@ impl Replica {
             });
             let (urgency, age) = match case {
                 Some(case) if case.holders.standing() < crate::custody::Standing::Settled => {
-                    (self.urgency(&case, id, peer, &own_reach, luck), manifest.age(self.now))
+                    // A camp's other laptop may have the record's create, and an absent shelter can put lasting off for good.
+                    let next_door = (spreads && peer.bond == Bond::Camp).then_some(Urgency::Spread);
+                    (self.urgency(&case, id, peer, &own_reach, luck).or(next_door), manifest.age(self.now))
                 }
                 _ => {
                     lasting.push(lot);

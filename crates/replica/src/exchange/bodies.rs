@@ -357,6 +357,9 @@ impl Replica {
             let delay = if offer.urgency == Urgency::Custody { Millis(0) } else { Millis::seconds(4) };
             self.timers.set(Timer::PublishHoldings, self.now + delay);
             self.send(id, Trade::Got(load));
+            if lot.lane == Lane::Edits {
+                self.review_remains_soon();
+            }
         } else {
             self.take_answer(load, bytes)?;
         }

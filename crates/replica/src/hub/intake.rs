@@ -344,6 +344,7 @@ impl Replica {
         }
         slices.iter().for_each(|entries| self.hold.wrap(&mut *self.disk, entries, self.now));
         self.rewind_feeds();
+        self.review_remains_soon();
         self.cargo_changed();
         if self.has_contact() {
             self.timers.set(Timer::PublishHoldings, self.now);
