@@ -27,6 +27,9 @@ at all. [How they were found](checking-the-promises.md) is told elsewhere. This 
 | A subject was unavailable after a release | The hub took it that the member still had it | It always sends a late create's subject | `released-before-the-create-came` |
 | An edit did not replace what had just been read | A page of large records pushed out every older loan | A loan that does not fit leaves the room to older ones | `large-list-between-read-and-edit` |
 | A handheld stayed with a hub that it knew was revoked | The ruling came between the handshake and the hello, and only greeted links were ended | Any link is, once its peer is known | `revoked-during-the-greeting` |
+| A handheld released a record, edited it with no hub, and could not read it | The copy went at once | It becomes a loan | `edited-after-a-release` |
+| A record that had just been read was unavailable | Its loan lapsed whenever a pocket had to start from copies | Only if the hub has no copy of it | `loan-through-a-fresh-start` |
+| A member whose subscription was altered showed a record with an update missing | It took refreshes that were meant for another pocket | The hub echoes the subscription's fingerprint | `hostile_peers` |
 
 ## Too few copies
 

@@ -129,6 +129,8 @@ pub struct Replica {
     past: Past,
     /// The link to its hub.
     upstream: Option<LinkId>,
+    /// The fingerprint of what it asked that hub for.
+    subscription: [u8; 8],
     /// The pocket has taken every refresh from that hub.
     subscribed: bool,
     /// How far its past had got when it subscribed.
@@ -206,6 +208,7 @@ impl Replica {
             clients: Clients::default(),
             past: Past::default(),
             upstream: None,
+            subscription: [0; 8],
             subscribed: true,
             subscribed_at: None,
             last_refresh: Default::default(),

@@ -237,9 +237,7 @@ impl Replica {
             Pocket::drop_bodies(&mut *self.disk, record);
         } else if self.pocket.owns(record) {
             self.shown.add(&mut *self.disk, record);
-            self.pocket.release(&mut *self.disk, vec![record]);
-        } else {
-            self.return_loans(vec![record]);
+            self.give_up(record);
         }
         Ok(Reply::Done)
     }

@@ -28,9 +28,10 @@ impl Replica {
     fn choose(&self, id: RecordId, theirs: Option<Record>) -> Option<(Record, Option<String>)> {
         match theirs {
             Some(theirs) if !self.keeps(id) => Some((self.with_own_writes(id, Some(theirs))?, self.source())),
-            None if self.pocket.grip(id) == Some(Grip::Lent) => {
-                self.own_copy(id).filter(|_| self.has_loan_of(id)).map(|record| (record, None))
-            }
+            None if self.pocket.grip(id) == Some(Grip::Lent) => self
+                .own_copy(id)
+                .filter(|record| record.version.updates > 0 && self.has_loan_of(id))
+                .map(|record| (record, None)),
             // Its own edits alone would be an older version than one that it has shown.
             None if self.has_pocket() && !self.keeps(id) && self.shown.may_have(&*self.disk, id) => None,
             _ => self.own_copy(id).filter(|record| record.version.updates > 0).map(|record| (record, None)),
@@ -104,7 +105,9 @@ impl Replica {
         }
         let theirs: BTreeSet<_> = matches.iter().map(|found| (found.record, &found.field, &found.name)).collect();
         own.retain(|(own, _)| {
-            !theirs.contains(&(own.record, &own.field, &own.name)) && self.own_copy(own.record).is_some()
+            !theirs.contains(&(own.record, &own.field, &own.name))
+                && (self.pocket.owns(own.record) || !self.has_pocket())
+                && self.own_copy(own.record).is_some()
         });
         let own = own.into_iter().map(|(Mention { record, field, name }, score)| Match {
             record,

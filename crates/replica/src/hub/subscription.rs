@@ -68,6 +68,7 @@ impl Replica {
             return Err(Fault::Overloaded);
         }
         let Subscription::None = self.subscription(id)? else { return Err(Fault::OutOfTurn) };
+        self.send(id, ToMember::Subscribed(crate::rows::fingerprint(&subscribe)));
         self.try_subscription(id, subscribe);
         Ok(())
     }
@@ -125,7 +126,9 @@ impl Replica {
             // Copies are the only way up from below the floor, and the shorter way from far behind.
             if !has_updates || (feed.gathered.len() > MAX_REPLAYED && self.index.is_complete()) {
                 feed.gathered.retain(|update| all.contains(&update.record()) && self.copy(update.record()).is_none());
-                (feed.owed, feed.lapsed) = (all.clone(), std::mem::take(&mut feed.lent).into_keys().collect());
+                feed.lapsed =
+                    feed.lent.extract_if(.., |&record, _| self.copy(record).is_none()).map(|it| it.0).collect();
+                feed.owed = all.iter().chain(feed.lent.keys()).copied().collect();
             }
             self.hub.watchers.extend(all.iter().chain(feed.lent.keys()).map(|&record| (record, id)));
             self.hub.parked.remove(&id);

@@ -341,6 +341,8 @@ pub(crate) enum ToMember {
     /// Hand these in again: I had no room, or I know of nobody who holds them.
     Resend(Vec<UpdateId>),
     Evidence(Evidence),
+    /// The fingerprint of your subscription, as I have it. Refreshes for any other would corrupt your pocket.
+    Subscribed([u8; 8]),
     Refresh(Refresh),
     /// It follows the refresh that makes it safe to show.
     Answer(Answered),

@@ -138,7 +138,7 @@ impl Replica {
         any
     }
 
-    pub(crate) fn return_loans(&mut self, records: Vec<RecordId>) {
+    pub(super) fn return_loans(&mut self, records: Vec<RecordId>) {
         let ended: Vec<_> = records.into_iter().filter_map(|id| Some((id, self.pocket.loans.end(id)?))).collect();
         if !ended.is_empty() {
             self.pocket.release(&mut *self.disk, ended.iter().map(|&(id, _)| id).collect());
@@ -157,10 +157,22 @@ impl Replica {
     pub(crate) fn keep_loan(&mut self, id: RecordId) {
         let (records, complete) = self.pocket.with_subjects(&*self.disk, id);
         for id in records.into_iter().filter(|&id| self.pocket.grip(id) == Some(Grip::Lent)).collect::<Vec<_>>() {
-            self.pocket.adopt(&mut *self.disk, id, if complete { Grip::Exact } else { Grip::Unconfirmed });
+            self.pocket.regrip(&mut *self.disk, id, if complete { Grip::Exact } else { Grip::Unconfirmed });
             // A hub sends a record with its subjects.
             self.upstream.into_iter().filter(|_| !complete).for_each(|hub| self.send(hub, ToHub::Watch(id)));
         }
+    }
+
+    /// A record that is released is like any other that was shown lately.
+    pub(crate) fn give_up(&mut self, id: RecordId) {
+        if self.pocket.grip(id) != Some(Grip::Exact) {
+            return self.pocket.release(&mut *self.disk, vec![id]);
+        }
+        Pocket::drop_bodies(&mut *self.disk, id);
+        self.pocket.regrip(&mut *self.disk, id, Grip::Lent);
+        self.renew_loan(id);
+        self.pocket.loans.save(&mut *self.disk);
+        self.return_overdue_loans();
     }
 
     /// What a record of its own is about must stay visible for as long as that record is.

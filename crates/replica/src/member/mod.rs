@@ -22,6 +22,7 @@ use crate::link::message::{Awaited, Evidence, Refresh, ToHub, ToMember};
 use crate::log::Write;
 use crate::roll::Fault;
 use crate::room::Use;
+use crate::rows::fingerprint;
 use crate::timers::Timer;
 use crate::vector::{Heads, Place, Vector};
 use crate::{Action, LinkId, Millis, Replica};
@@ -89,6 +90,7 @@ impl Replica {
                 // There was no room for the updates, and copies take only as much as the records have grown.
                 subscription.inexact.append(&mut subscription.exact);
             }
+            self.subscription = fingerprint(&subscription);
             self.send(hub, ToHub::Subscribe(subscription));
         }
         self.subscribed = true;
@@ -151,6 +153,8 @@ impl Replica {
                 self.hand_in();
             }
             ToMember::Evidence(evidence) => self.weigh(evidence)?,
+            ToMember::Subscribed(echo) if echo != self.subscription => return Err(Fault::Garbled),
+            ToMember::Subscribed(_) => {}
             ToMember::Refresh(refresh) => self.take_refresh(refresh)?,
             ToMember::Unserved { below_floor } => self.note_unserved(below_floor),
             ToMember::Answer(answered) => {
@@ -196,13 +200,14 @@ impl Replica {
                 refresh.frontier = self.pocket.cut.frontier.clone();
             }
             self.return_loans(std::mem::take(&mut refresh.lapsed));
-            let created: Vec<_> = refresh.updates.iter().filter(|it| it.is_create()).map(|it| it.id).collect();
+            let created = refresh.updates.iter().filter(|it| it.is_create()).map(|it| it.id);
+            let begun: Vec<_> = created.chain(refresh.copies.iter().map(|&(id, _)| id)).collect();
             let touched = self.touching_own_bodies(&refresh);
             self.pocket.refresh(&mut *self.disk, refresh);
             if touched.iter().any(|(&id, before)| !self.own_bodies(id).is_superset(before)) {
                 self.pin_pocket();
             }
-            created.into_iter().for_each(|id| self.keep_subjects(id));
+            begun.into_iter().for_each(|id| self.keep_subjects(id));
             self.return_overdue_loans();
             self.note_served();
             self.note_view_moved();

@@ -193,8 +193,7 @@ impl Pocket {
         self.keep(disk, id, grip, record);
     }
 
-    /// Keeps a loan for good.
-    pub fn adopt(&mut self, disk: &mut dyn Disk, id: RecordId, grip: Grip) {
+    pub fn regrip(&mut self, disk: &mut dyn Disk, id: RecordId, grip: Grip) {
         if let Some(record) = self.get(disk, id) {
             self.replace(disk, id, grip, &record);
         }
@@ -234,7 +233,7 @@ impl Pocket {
     pub fn refresh(&mut self, disk: &mut dyn Disk, mut refresh: Refresh) {
         let mut replaced = Vec::new();
         for (id, record) in std::mem::take(&mut refresh.copies) {
-            self.keep(disk, id, Grip::Exact, &record);
+            self.keep(disk, id, if self.grip(id) == Some(Grip::Lent) { Grip::Lent } else { Grip::Exact }, &record);
             replaced.push(id);
         }
         self.write_page(disk, Page { refresh, replaced });
