@@ -51,6 +51,7 @@ at all. [How they were found](checking-the-promises.md) is told elsewhere. This 
 | A parcel stayed on 1 or 2 disks, in a camp with room | A keeper or a hub that was not yet full had no room for it, and told nobody | Refusing the camp's own parcel is being full | `keeper-refuses-a-parcel`, `parcel-dropped-on-arrival` |
 | A keeper with room took nothing for half an hour | Its outbox had emptied, and only a tidying looked | It looks then | `full-until-the-next-tidying` |
 | A shelter was the only third disk, and could be sent no entries | It lacked what its handheld hub had let go of | It is given the writes as waiting ones | `shelter-below-its-hubs-floor` |
+| A keeper that had room again was not given a parcel | It had declined it while it was not following | Following again starts the offers afresh | `declined-while-not-following` |
 
 ## Stalls
 

@@ -101,6 +101,10 @@ impl Replica {
         let exchange = self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?;
         let mut sent = follow.vector.or_else(|| exchange.shared.vector.clone()).ok_or(Fault::OutOfTurn)?;
         exchange.is_hollow = follow.hollow;
+        if exchange.bond == Bond::Camp && exchange.feeding.is_none() {
+            // While it was not following, it declined bodies for want of their summaries.
+            exchange.loading.start_afresh();
+        }
         self.note_confirmed(id, &sent)?;
         self.suspect_past(id, &sent);
         if follow.lean && self.exchanges[&id].bond == Bond::Camp {
