@@ -59,6 +59,7 @@ at all. [How they were found](checking-the-promises.md) is told elsewhere. This 
 | --- | --- | --- | --- |
 | A revoked hub's camp never synced again | Vehicles refused the only device that could have told it | A vehicle's beacon names the hub that it shuns, and members fetch the ruling | `revoked-hub` |
 | A writer that moved was never told of custody | Its waiting write was dropped in silence when the old hub's entry turned up | It is told that place | `placed-as-the-writer-left` |
+| A write on 3 disks stayed *saved* | It had been placed three times, and its third holder had it at a place that its writer was never told | The hub also looks at the places that its log has as repeats | hostile world 661 |
 | An entry was never sealed | Loose entries were listed by update, and one update can have two places | By place | `loose-twice` |
 | A full handheld's own write never left | Only its own full log could place it | It is handed to whoever passes | `full-and-alone` |
 | The same, once the hub that had placed it was lost | Only writes that never had a place were handed over | So is one that must be placed again | hostile worlds |

@@ -151,8 +151,23 @@ impl Replica {
         (Holders::new(&self.roll, devices), until)
     }
 
+    /// A writer remembers one place for a write, and its third holder may have it only at another.
+    fn await_other_places(&mut self) {
+        let ledger = &mut self.hub.ledger;
+        let unmarked = ledger.awaited.iter().filter(|(_, (_, told))| *told == Standing::Saved);
+        let unmarked: BTreeMap<_, _> = unmarked.map(|(&(lane, _, writer), &(id, _))| (id, (lane, writer))).collect();
+        for (place, id) in self.log.repeats() {
+            if let Some(&(lane, writer)) = unmarked.get(&id)
+                && !ledger.awaited.contains_key(&(lane, place, writer))
+            {
+                ledger.expect(writer, Awaited { id, place, lane, standing: Standing::Saved });
+            }
+        }
+    }
+
     /// Asks writers to hand in again whatever nobody is known to hold, as when a hub was lost just after taking it.
     pub(crate) fn round_up(&mut self) {
+        self.await_other_places();
         let settling = self.exchanges.values().any(|exchange| exchange.bond == Bond::Camp && !exchange.is_drained());
         if !self.is_sequencing() || (settling && self.now - self.started < Millis::minutes(2)) {
             return if settling {

@@ -172,6 +172,12 @@ impl Log {
         self.items.range(position..).map(|(&position, item)| (position, item))
     }
 
+    /// The places that updates were given again.
+    pub fn repeats(&self) -> impl Iterator<Item = (Place, UpdateId)> {
+        let items = self.items.values();
+        items.flat_map(|item| item.repeats.iter().map(|&(n, id)| (Place { stream: item.span.stream, n }, id)))
+    }
+
     pub fn loose_place(&self, id: UpdateId) -> Option<Place> {
         self.loose.get(&id).copied()
     }
