@@ -54,3 +54,9 @@ The way up was a copy of every record, from a shelter, through the hub's index. 
 A vehicle has the log. So the hub now tells such a member when a contact begins, and the member asks the vehicle for one refresh. For a record that was
 edited blind, the vehicle makes a copy by replaying its last 24 MB of slices. That costs a pass far more than an inquiry does, so only
 a pocket below the floor asks at once, and any other after 12 hours. It replaced a keeper's refreshing itself from its own log, which helped only keepers.
+
+## What the audit says now
+
+With loans, over seeds 1 to 5, a device read back its own edit in all of 29,437 cases, and showed a sighting's subject just after a fault in all of 6,213.
+The audit can still complain. Four runs on the way here had 11 complaints. In the 10 that it printed, the handheld had lost its disk. Eight of those are mended:
+the record was newer than the loss, or the old sessions had been given up. In two, a record from before the loss was edited with no copy and no answer from a hub, and that is as described above.
