@@ -91,7 +91,7 @@ impl Replica {
         let fit = role.is_vehicle() || !(self.is_full() || self.is_lagging());
         let is_centre =
             |link: &Link| link.address.is_none() && link.peer.as_ref().is_some_and(|peer| peer.role.is_vehicle());
-        let attended = if role.is_vehicle() { self.links.values().any(is_centre) } else { self.hub.has_guests() };
+        let attended = if role.is_vehicle() { self.links.values().any(is_centre) } else { self.hub.has_members() };
         let heard = self.hearing.neighbours.values().map(|heard| heard.beacon);
         let shuns = heard.filter(|hub| hub.attended && self.roll.is_revoked(hub.device)).map(|hub| hub.device).next();
         Beacon { device, role, camp, fit, attended, shuns }

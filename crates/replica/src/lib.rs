@@ -17,6 +17,7 @@ mod exchange;
 mod foundering;
 mod freight;
 mod gossip;
+mod growth;
 mod holdings;
 mod hollow;
 mod hub;
@@ -389,7 +390,7 @@ impl Replica {
         self.review_floor();
         self.review_forsaken();
         self.seal_leftovers();
-        self.refresh_guests(false);
+        self.refresh_members(false);
         self.review_holes();
         self.publish_holdings();
         self.review_wishes();

@@ -217,7 +217,7 @@ impl Replica {
             _ if role == Role::Truck && !low => {}
             _ => {
                 // Members whose pockets are behind would have to be sent copies of everything once the floor passed them.
-                self.refresh_guests(true);
+                self.refresh_members(true);
                 let spare = self.spare_slices(bytes);
                 self.index.fold_all(&mut *self.disk, &self.log, self.now);
                 self.log.drop_slices(&mut *self.disk, &spare);

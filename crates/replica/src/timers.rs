@@ -45,7 +45,7 @@ pub(crate) enum Timer {
     Evidence,
     /// See whether anybody still holds the writes that members are awaiting.
     Roundup,
-    /// A guest has left with its parcels, so the hub may want those that it declined.
+    /// A member has left with its parcels, so the hub may want those that it declined.
     Recount,
     Offer,
     MakeRoom,

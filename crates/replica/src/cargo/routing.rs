@@ -56,7 +56,7 @@ impl Replica {
         let only_native = only_keeps && !self.roll.has_few_shelters();
         let is_open = |lot, manifest: &Manifest| {
             let is_its_business =
-                || manifest.provenance == Provenance::Native && 1 + self.guests_holding(lot).count() < COPIES;
+                || manifest.provenance == Provenance::Native && 1 + self.members_holding(lot).count() < COPIES;
             (!only_native || is_its_business()) && !self.has_offered(id, Load::Parcel(lot))
         };
         let mut census = None::<Census>;
@@ -111,7 +111,7 @@ impl Replica {
         let Case { manifest, sites, .. } = case;
         let (native, homeless) = (manifest.provenance == Provenance::Native, sites.is_empty());
         // A member counts only itself: its hub declines what the camp has enough of.
-        let in_camp = 1 + self.guests_holding(case.lot).count();
+        let in_camp = 1 + self.members_holding(case.lot).count();
         if peer.bond == Bond::Camp {
             // The camp keeps three copies of what it wrote, until firmer holders have taken over.
             let keeps = self.upstream == Some(id) || self.hub.is_keeper(id);

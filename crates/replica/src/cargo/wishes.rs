@@ -82,7 +82,7 @@ impl Replica {
 
     /// A contact has begun, and takes the draft with it.
     pub(crate) fn close_inquiry(&mut self) {
-        self.inquire_for_guests();
+        self.inquire_for_members();
         if self.close_draft() {
             self.publish_asks();
         }

@@ -149,9 +149,9 @@ impl Replica {
     }
 
     pub(crate) fn recount_copies(&mut self) {
-        let guests =
+        let members =
             self.exchanges.iter().filter(|&(&id, exchange)| exchange.bond == Bond::Camp && self.upstream != Some(id));
-        guests.map(|(&id, _)| id).collect::<Vec<_>>().into_iter().for_each(|id| self.send(id, Trade::OfferAfresh));
+        members.map(|(&id, _)| id).collect::<Vec<_>>().into_iter().for_each(|id| self.send(id, Trade::OfferAfresh));
         self.offer_afresh();
         self.timers.set(Timer::Roundup, self.now);
     }
@@ -246,7 +246,7 @@ impl Replica {
         let Some((offers, early)) = their_offer else { return };
         let (mut wanted, mut expected) = (Vec::new(), Vec::new());
         for (index, offer) in offers.into_iter().enumerate() {
-            let is_spread = in_camp && matches!(offer.load, Load::Parcel(lot) if self.leaves_to_guests(lot));
+            let is_spread = in_camp && matches!(offer.load, Load::Parcel(lot) if self.leaves_to_members(lot));
             if is_spread || coming.contains(&offer.load) || !self.lacks(offer.load) {
                 continue;
             }

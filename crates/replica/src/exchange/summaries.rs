@@ -6,7 +6,7 @@
 use floodline_disk::Table;
 use floodline_fleet::Role;
 
-use crate::hub::LEAN_SEAL;
+use crate::growth::LEAN_SEAL;
 use crate::link::message::{Bond, Follow, Load, Message, Trade};
 use crate::log::{Base, Entry, Position, Slice};
 use crate::roll::Fault;
@@ -293,7 +293,7 @@ impl Replica {
             self.retry_parked(false);
             self.index.fold_all(&mut *self.disk, &self.log, self.now);
             self.log.pass_over_last(&mut *self.disk);
-            self.refresh_guests(true);
+            self.refresh_members(true);
             self.refuse_carry();
         }
         self.review_wishes();

@@ -25,9 +25,9 @@ type Key = (Lane, Place, LinkId);
 
 #[derive(Default)]
 pub(super) struct Ledger {
-    /// Guests' writes, each with what its writer has been told.
+    /// Members' writes, each with what its writer has been told.
     awaited: BTreeMap<Key, (UpdateId, Standing)>,
-    /// The latest receipt of each guest, for each stream.
+    /// The latest receipt of each member, for each stream.
     receipts: BTreeMap<Stream, BTreeMap<DeviceId, Receipt>>,
     /// From these places on, more may be held than when they were last looked at.
     unreviewed: BTreeMap<Stream, u32>,
@@ -76,7 +76,7 @@ impl Replica {
     }
 
     pub(super) fn take_receipt(&mut self, from: LinkId, receipt: Receipt) -> Result<(), Fault> {
-        if self.hub.guests.get(&from).is_none_or(|guest| guest.device != receipt.holder) {
+        if self.hub.members.get(&from).is_none_or(|member| member.device != receipt.holder) {
             return Err(Fault::Forged);
         }
         let ledger = &mut self.hub.ledger;
@@ -100,17 +100,17 @@ impl Replica {
         Ok(())
     }
 
-    pub(crate) fn guests_holding(&self, lot: Lot) -> impl Iterator<Item = DeviceId> {
+    pub(crate) fn members_holding(&self, lot: Lot) -> impl Iterator<Item = DeviceId> {
         let receipts = self.hub.ledger.receipts.get(&lot.span.stream).into_iter().flatten();
         receipts.filter(move |(_, receipt)| receipt.holdings.covers(lot)).map(|(&holder, _)| holder)
     }
 
-    /// Whether a handheld hub can do without a parcel: three guests have it, and one will take it to a vehicle itself.
+    /// Whether a handheld hub can do without a parcel: three members have it, and one will take it to a vehicle itself.
     /// This is how a camp that fills up spreads what it holds.
-    pub(crate) fn leaves_to_guests(&self, lot: Lot) -> bool {
+    pub(crate) fn leaves_to_members(&self, lot: Lot) -> bool {
         self.me.role == Role::Handheld
-            && self.guests_holding(lot).count() >= COPIES
-            && !self.guests_holding(lot).all(|holder| self.hub.is_steady_keeper(holder))
+            && self.members_holding(lot).count() >= COPIES
+            && !self.members_holding(lot).all(|holder| self.hub.is_steady_keeper(holder))
     }
 
     /// The last place in this run's stream that a keeper has given a receipt for.
@@ -133,7 +133,7 @@ impl Replica {
         let receipts = self.hub.ledger.receipts.get(&stream).into_iter().flatten();
         // A device that is here speaks for itself: a notice may be from before it lost its disk.
         let is_here = move |device| {
-            device == self.me.device || self.hub.keepers.iter().any(|id| self.hub.guests[id].device == device)
+            device == self.me.device || self.hub.keepers.iter().any(|id| self.hub.members[id].device == device)
         };
         let notices = self.board.holdings().iter().filter(move |&(&device, _)| !is_here(device));
         let here =
@@ -189,7 +189,7 @@ impl Replica {
                 !holders.sites().is_empty() && holders.count() >= COPIES - 1
             };
             let in_camp = self.hold.held().covers(lot)
-                || (self.log.vector().has(lot.span) && self.guests_holding(lot).next().is_some());
+                || (self.log.vector().has(lot.span) && self.members_holding(lot).next().is_some());
             is_safe
                 || in_camp
                 || (self.is_full() && holders.count() > 0 && (self.log.vector().has(lot.span) || holders.has_firm()))

@@ -63,7 +63,7 @@ impl Replica {
 
     /// A witness that is here would have brought it by now.
     fn may_yet_bring(&self, witness: DeviceId) -> bool {
-        !self.roll.is_lost(witness) && self.hub.guests.values().all(|guest| guest.device != witness)
+        !self.roll.is_lost(witness) && self.hub.members.values().all(|member| member.device != witness)
     }
 
     /// Whether some receipt speaks of more of a stream than the log has.
@@ -73,7 +73,7 @@ impl Replica {
     }
 
     pub(crate) fn review_forsaken(&mut self) {
-        let parked = self.hub.guests.values().filter_map(|guest| match &guest.subscription {
+        let parked = self.hub.members.values().filter_map(|member| match &member.subscription {
             Subscription::Parked(parked) => Some((&parked.vector, &parked.witnesses[..])),
             _ => None,
         });

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use floodline_fleet::Role;
 use floodline_record::DeviceId;
 
-use super::Guest;
+use super::Member;
 use crate::custody::COPIES;
 use crate::link::Shared;
 use crate::link::message::ToMember;
@@ -54,7 +54,7 @@ impl Replica {
         for &id in &self.hub.keepers {
             let Some(confirmed) = self.exchanges.get(&id).map(|exchange| &exchange.confirmed) else { continue };
             // A keeper that gives no receipts is as little use as one that takes nothing.
-            let receipted = self.receipted_by(self.hub.guests[&id].device);
+            let receipted = self.receipted_by(self.hub.members[&id].device);
             let owes = |n| n > receipted && self.log.is_loose(Place { stream: self.stream, n });
             let has = |frontier: &Vector| confirmed.covers(frontier) && !owes(frontier.get(self.stream));
             let got = confirmed.total() + u64::from(receipted);
@@ -63,7 +63,7 @@ impl Replica {
             progress.insert(id, got);
         }
         for id in &stalled {
-            self.hub.muster.doubt(self.hub.guests[id].device, self.now);
+            self.hub.muster.doubt(self.hub.members[id].device, self.now);
         }
         let muster = &mut self.hub.muster;
         (muster.frontier, muster.progress) = (self.log.frontier().clone(), progress);
@@ -80,35 +80,35 @@ impl Replica {
     pub(crate) fn appoint(&mut self, anyone: bool) {
         let hub = &self.hub;
         let mut candidates: Vec<_> = hub.neighbours().collect();
-        candidates.retain(|(_, guest)| guest.laden || guest.walker || guest.role == Role::Shelter || anyone);
-        candidates.sort_by_key(|&(id, guest)| {
-            let doubted = hub.muster.doubts(guest.device, self.now);
-            (guest.is_full(), doubted, !hub.is_keeper(id), !guest.laden, guest.walker, guest.device)
+        candidates.retain(|(_, member)| member.laden || member.walker || member.role == Role::Shelter || anyone);
+        candidates.sort_by_key(|&(id, member)| {
+            let doubted = hub.muster.doubts(member.device, self.now);
+            (member.is_full(), doubted, !hub.is_keeper(id), !member.laden, member.walker, member.device)
         });
         let (mut chosen, mut steady, mut walkers) = (BTreeSet::new(), 1, 0);
-        for (id, guest) in candidates {
+        for (id, member) in candidates {
             // A shelter that is catching up may be days from being of any use.
-            let counts = guest.role != Role::Shelter
+            let counts = member.role != Role::Shelter
                 || self.exchanges.get(&id).is_some_and(|e| e.confirmed.covers(self.log.floor()));
-            let walks = guest.walker && !guest.is_full() && walkers < MAX_WALKERS;
-            if guest.role == Role::Shelter || steady < COPIES || walks {
+            let walks = member.walker && !member.is_full() && walkers < MAX_WALKERS;
+            if member.role == Role::Shelter || steady < COPIES || walks {
                 chosen.insert(id);
                 steady += usize::from(counts && !hub.muster.stalled.contains(&id));
                 walkers += usize::from(walks);
             }
         }
         // With few shelters, third copies fall to handhelds, so some keeper should have room for more.
-        let is_ample = |guest: &Guest| guest.room == Room::Ample && guest.role != Role::Shelter;
-        if self.roll.has_few_shelters() && anyone && !chosen.iter().any(|id| is_ample(&hub.guests[id])) {
-            let ample = hub.neighbours().filter(|(_, guest)| is_ample(guest));
-            chosen.extend(ample.max_by_key(|&(id, guest)| (hub.is_keeper(id), guest.laden)).map(|(id, _)| id));
+        let is_ample = |member: &Member| member.room == Room::Ample && member.role != Role::Shelter;
+        if self.roll.has_few_shelters() && anyone && !chosen.iter().any(|id| is_ample(&hub.members[id])) {
+            let ample = hub.neighbours().filter(|(_, member)| is_ample(member));
+            chosen.extend(ample.max_by_key(|&(id, member)| (hub.is_keeper(id), member.laden)).map(|(id, _)| id));
         }
         let before = std::mem::replace(&mut self.hub.keepers, chosen.clone());
         for &id in before.symmetric_difference(&chosen) {
             self.send(id, ToMember::Appoint(chosen.contains(&id)));
             self.start_exchange(id, Shared::default());
-            if let Some(guest) = self.hub.guests.get_mut(&id) {
-                guest.laden = true;
+            if let Some(member) = self.hub.members.get_mut(&id) {
+                member.laden = true;
             }
             self.cargo_changed();
             self.muster_soon();

@@ -2,9 +2,12 @@
 
 mod evidence;
 mod forsaking;
+mod holding_back;
 mod intake;
 mod keepers;
+mod questions;
 mod subscription;
+mod waiting;
 mod watchers;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -14,11 +17,10 @@ use floodline_record::{DeviceId, UpdateId};
 
 use self::evidence::Ledger;
 pub(crate) use self::forsaking::Forsaken;
-pub(crate) use self::intake::{LEAN_SEAL, Waiting};
 use self::keepers::Muster;
 use self::subscription::Subscription;
+pub(crate) use self::waiting::Waiting;
 use self::watchers::Watchers;
-use crate::custody::COPIES;
 use crate::holdings::Lot;
 use crate::link::message::{ToHub, ToMember};
 use crate::link::{LOCAL, Shared};
@@ -36,12 +38,12 @@ const MAX_HELD_BACK: usize = 4096;
 
 #[derive(Default)]
 pub(crate) struct Hub {
-    guests: BTreeMap<LinkId, Guest>,
-    keepers: BTreeSet<LinkId>,
+    members: BTreeMap<LinkId, Member>,
+    pub keepers: BTreeSet<LinkId>,
     watchers: Watchers,
-    /// Guests with messages held back.
+    /// Members with messages held back.
     holding_back: BTreeSet<LinkId>,
-    /// Guests whose subscription waits for this log to catch up with their pocket, and since when.
+    /// Members whose subscription waits for this log to catch up with their pocket, and since when.
     parked: BTreeMap<LinkId, Millis>,
     /// The peers that have been given the waiting writes.
     holding_waiting: BTreeSet<LinkId>,
@@ -51,12 +53,12 @@ pub(crate) struct Hub {
     muster: Muster,
     /// The head of this run's stream.
     chain: Chain,
-    /// By then a new hub has heard from its guests what they hold.
+    /// By then a new hub has heard from its members what they hold.
     pub informed: Millis,
 }
 
-/// A member of the camp, as its hub knows it. A device is also a guest of its own while it has no other hub.
-struct Guest {
+/// A member of the camp, as its hub knows it. A device with no other hub is a member of its own.
+struct Member {
     device: DeviceId,
     role: Role,
     laden: bool,
@@ -70,7 +72,7 @@ struct Guest {
     refused: Vec<UpdateId>,
 }
 
-impl Guest {
+impl Member {
     fn is_full(&self) -> bool {
         self.room == Room::Full
     }
@@ -91,8 +93,8 @@ impl Guest {
 }
 
 impl Hub {
-    fn neighbours(&self) -> impl Iterator<Item = (LinkId, &Guest)> {
-        self.guests.iter().map(|(&id, guest)| (id, guest)).filter(|&(id, _)| id != LOCAL)
+    fn neighbours(&self) -> impl Iterator<Item = (LinkId, &Member)> {
+        self.members.iter().map(|(&id, member)| (id, member)).filter(|&(id, _)| id != LOCAL)
     }
 
     /// The writes whose writers have yet to be told that they are settled.
@@ -100,7 +102,7 @@ impl Hub {
         self.ledger.awaited()
     }
 
-    pub fn has_guests(&self) -> bool {
+    pub fn has_members(&self) -> bool {
         self.neighbours().next().is_some()
     }
 
@@ -109,11 +111,11 @@ impl Hub {
     }
 
     fn is_steady_keeper(&self, device: DeviceId) -> bool {
-        self.keepers.iter().map(|id| &self.guests[id]).any(|keeper| keeper.device == device && !keeper.is_full())
+        self.keepers.iter().map(|id| &self.members[id]).any(|keeper| keeper.device == device && !keeper.is_full())
     }
 
     pub fn is_carrier(&self, id: LinkId) -> bool {
-        self.is_keeper(id) && self.guests.get(&id).is_some_and(|guest| guest.walker)
+        self.is_keeper(id) && self.members.get(&id).is_some_and(|member| member.walker)
     }
 }
 
@@ -128,17 +130,17 @@ impl Replica {
     }
 
     pub(crate) fn admit_self(&mut self) {
-        self.hub.guests.insert(LOCAL, Guest::new(self.me.device, self.me.role));
+        self.hub.members.insert(LOCAL, Member::new(self.me.device, self.me.role));
     }
 
-    pub(crate) fn admit_guest(&mut self, id: LinkId, laden: bool, room: Room) {
+    pub(crate) fn admit_member(&mut self, id: LinkId, laden: bool, room: Room) {
         let Some(peer) = self.peer(id) else { return };
         let (device, role, own, reach) = (peer.device, peer.role, self.scores.reach(self.now), peer.reach.clone());
         let walker = reach.iter().any(|(camp, score)| Some(camp) != self.me.camp && score > own.to(camp));
         // A device that has started again may be heard from before its old link is known to be dead.
-        let stale = self.hub.neighbours().find(|(_, guest)| guest.device == device).map(|(id, _)| id);
+        let stale = self.hub.neighbours().find(|(_, member)| member.device == device).map(|(id, _)| id);
         stale.into_iter().for_each(|id| self.hang_up(id));
-        self.hub.guests.insert(id, Guest { laden, room, walker, ..Guest::new(device, role) });
+        self.hub.members.insert(id, Member { laden, room, walker, ..Member::new(device, role) });
         self.send(id, ToMember::Remember(self.log.heads().of(device)));
         if walker {
             self.scores.learn(&reach, self.now);
@@ -158,25 +160,25 @@ impl Replica {
         self.reconsider();
     }
 
-    pub(crate) fn dismiss_guest(&mut self, id: LinkId) {
-        let Some(guest) = self.hub.guests.remove(&id) else { return };
+    pub(crate) fn dismiss_member(&mut self, id: LinkId) {
+        let Some(member) = self.hub.members.remove(&id) else { return };
         self.hub.watchers.forget(id);
         self.hub.holding_back.remove(&id);
         self.hub.parked.remove(&id);
-        self.hub.ledger.forget(id, guest.device);
-        if guest.laden {
+        self.hub.ledger.forget(id, member.device);
+        if member.laden {
             // The camp may be a copy short now.
             self.timers.set(Timer::Recount, self.now + evidence::ROUNDUP_DELAY);
         }
         if self.hub.keepers.remove(&id) {
-            self.hub.muster.doubt(guest.device, self.now);
+            self.hub.muster.doubt(member.device, self.now);
             self.timers.set(Timer::Appoint, self.now + APPOINT_DELAY);
         }
     }
 
     pub(crate) fn serve(&mut self, id: LinkId, message: ToHub) -> Result<(), Fault> {
-        let guest = self.hub.guests.get_mut(&id).ok_or(Fault::OutOfTurn)?;
-        if guest.held_back.len() > MAX_HELD_BACK {
+        let member = self.hub.members.get_mut(&id).ok_or(Fault::OutOfTurn)?;
+        if member.held_back.len() > MAX_HELD_BACK {
             return Err(Fault::Overloaded);
         }
         match message {
@@ -189,73 +191,10 @@ impl Replica {
             ToHub::Query(number, query) => self.query(id, number, &query)?,
             ToHub::Receipt(receipt) => self.take_receipt(id, receipt)?,
             ToHub::Room(room) => {
-                guest.room = room;
+                member.room = room;
                 self.timers.set(Timer::Appoint, self.now);
             }
         }
         Ok(())
-    }
-
-    /// Sends a guest something that rests on the log as it is now.
-    ///
-    /// A member keeps no log, and its next write will depend on whatever it is shown. Were that lost with
-    /// two devices, the write could never be shown. So it is shown only what is on three disks.
-    fn tell(&mut self, id: LinkId, message: ToMember) {
-        if id == LOCAL {
-            self.send(id, message);
-        } else if let Some(guest) = self.hub.guests.get_mut(&id) {
-            guest.held_back.push_back((self.log.frontier().clone(), message));
-            self.hub.holding_back.insert(id);
-        }
-    }
-
-    pub(crate) fn release_held_back(&mut self) {
-        if self.hub.holding_back.is_empty() {
-            return;
-        }
-        let able = self.hub.neighbours().filter(|&(id, guest)| {
-            let has_room = !guest.is_full() || self.follows_lean(id).is_some();
-            has_room && guest.role != Role::Shelter && !self.hub.muster.stalled.contains(&id)
-        });
-        let needed = able.take(COPIES - 1).count();
-        let confirmed: Vec<_> = self
-            .hub
-            .keepers
-            .iter()
-            .filter_map(|id| Some((self.hub.guests.get(id)?.device, self.exchanges.get(id)?)))
-            .collect();
-        let witnesses = |frontier: &Vector| -> Vec<_> {
-            confirmed.iter().filter(|(_, keeper)| keeper.confirmed.covers(frontier)).collect()
-        };
-        let is_safe = |frontier: &Vector| witnesses(frontier).len() >= needed;
-        // Even where no keeper has room, losing one handheld must not leave a pocket ahead of every log.
-        let outlives_hub = |frontier: &Vector| {
-            self.me.role != Role::Handheld
-                || needed > 0
-                || self.hub.exported.covers(frontier)
-                || !witnesses(frontier).is_empty()
-        };
-        let mut released = Vec::new();
-        self.hub.holding_back.retain(|id| {
-            let Some(guest) = self.hub.guests.get_mut(id) else { return false };
-            let safe = guest.held_back.iter().take_while(|(frontier, _)| is_safe(frontier)).count();
-            let mut kept = VecDeque::new();
-            for (frontier, mut message) in guest.held_back.drain(..safe) {
-                let shows = matches!(message, ToMember::Refresh(_) | ToMember::Answer(..));
-                if shows && (!kept.is_empty() || !outlives_hub(&frontier)) {
-                    kept.push_back((frontier, message));
-                    continue;
-                }
-                if let ToMember::Refresh(refresh) = &mut message {
-                    let sound = witnesses(&frontier).into_iter().filter(|(_, keeper)| !keeper.is_hollow);
-                    refresh.witnesses.extend(sound.map(|&(device, _)| device));
-                }
-                released.push((*id, message));
-            }
-            kept.append(&mut guest.held_back);
-            guest.held_back = kept;
-            !guest.held_back.is_empty()
-        });
-        released.into_iter().for_each(|(id, message)| self.send(id, message));
     }
 }

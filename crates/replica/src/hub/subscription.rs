@@ -1,17 +1,12 @@
-//! Keeping members' pockets up to date, and answering their questions.
-//!
-//! Every answer follows a refresh. So whatever a member shows of the hub's, the records in its own
-//! pocket are at least as new as that depends on, and it can go on showing them when it is alone.
+//! Keeping members' pockets up to date.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use floodline_api::MAX_RESULTS;
 use floodline_record::{Record, RecordId, Target, Update, UpdateId};
 
-use crate::client::Known;
 use crate::link::LOCAL;
-use crate::link::message::{Answer, Answered, Query, Refresh, Subscribe, ToMember};
+use crate::link::message::{Refresh, Subscribe, ToMember};
 use crate::roll::Fault;
 use crate::timers::Timer;
 use crate::vector::{Heads, Vector};
@@ -25,13 +20,9 @@ const MAX_GATHERED_WEIGHT: usize = 128 << 10;
 const MAX_GATHERED_FOR_ALL: usize = 1 << 20;
 /// One for which none have gathered is refreshed this seldom, only so that it stays above the floor.
 const IDLE_REFRESH: Millis = Millis::hours(6);
-/// An answer brings about this much of what its records are about. The rest must be asked for.
-const MAX_SUBJECT_BYTES: usize = 64 << 10;
 /// A pocket that is ahead of the log waits this long for keepers to bring the rest.
 const AFRESH_AFTER: Millis = Millis::minutes(2);
-const MAX_WATCHED: usize = 1 << 20;
-/// A page or a search's results stop short of this many bytes, so that they fit in a message.
-const MAX_ANSWER_BYTES: usize = 4 << 20;
+pub(super) const MAX_WATCHED: usize = 1 << 20;
 
 pub(super) enum Subscription {
     None,
@@ -50,7 +41,7 @@ pub(super) struct Feed {
     gathered: Vec<Arc<Update>>,
     weight: usize,
     /// Watched records that the member may return, each with the last answer that had a copy.
-    lent: BTreeMap<RecordId, u64>,
+    pub lent: BTreeMap<RecordId, u64>,
     lapsed: Vec<RecordId>,
     /// Records of which the member needs a copy.
     owed: BTreeSet<RecordId>,
@@ -59,8 +50,8 @@ pub(super) struct Feed {
 }
 
 impl Replica {
-    fn subscription(&mut self, id: LinkId) -> Result<&mut Subscription, Fault> {
-        self.hub.guests.get_mut(&id).map(|guest| &mut guest.subscription).ok_or(Fault::OutOfTurn)
+    pub(super) fn subscription(&mut self, id: LinkId) -> Result<&mut Subscription, Fault> {
+        self.hub.members.get_mut(&id).map(|member| &mut member.subscription).ok_or(Fault::OutOfTurn)
     }
 
     pub(super) fn subscribe(&mut self, id: LinkId, subscribe: Subscribe) -> Result<(), Fault> {
@@ -73,7 +64,7 @@ impl Replica {
         Ok(())
     }
 
-    /// Whether the log can tell which of a guest's writes it has. Placing the others again will settle that.
+    /// Whether the log can tell which of a member's writes it has. Placing the others again will settle that.
     fn is_sure_of(&mut self, id: LinkId, writes: &[UpdateId]) -> bool {
         let unsure: Vec<_> = writes.iter().copied().filter(|&write| self.log.writers().is_unsure_of(write)).collect();
         let is_sure = unsure.is_empty();
@@ -83,7 +74,7 @@ impl Replica {
         is_sure
     }
 
-    /// The part of a pocket's vector that the log has, if the rest adds nothing. It may be only the guest's own
+    /// The part of a pocket's vector that the log has, if the rest adds nothing. It may be only the member's own
     /// writes, at places that were lost or are far away, and those may have been placed again.
     pub(crate) fn common_ground(&self, Subscribe { vector, frontier, own, .. }: &Subscribe) -> Option<Vector> {
         let log = self.log.vector();
@@ -149,7 +140,8 @@ impl Replica {
     /// The log has grown, or copies have come, so parked subscriptions may be able to start.
     pub(crate) fn retry_parked(&mut self, copies_too: bool) {
         for id in self.hub.parked.clone().into_keys() {
-            let Some(Subscription::Parked(parked)) = self.hub.guests.get(&id).map(|guest| &guest.subscription) else {
+            let Some(Subscription::Parked(parked)) = self.hub.members.get(&id).map(|member| &member.subscription)
+            else {
                 continue;
             };
             let worth_trying = copies_too
@@ -164,24 +156,25 @@ impl Replica {
     }
 
     pub(crate) fn copies_arrived(&mut self) {
-        for guest in self.hub.guests.values_mut() {
-            if let Subscription::Live(feed) = &mut guest.subscription {
+        for member in self.hub.members.values_mut() {
+            if let Subscription::Live(feed) = &mut member.subscription {
                 feed.owed.append(&mut feed.lacking);
             }
         }
         self.retry_parked(true);
         // A short disk may not keep them for long.
-        self.refresh_guests(false);
+        self.refresh_members(false);
         self.actions.push(crate::Action::News);
     }
 
-    /// A contact has begun. Asks shelters for the records that guests need and this device lacks, and tells those guests.
-    pub(crate) fn inquire_for_guests(&mut self) {
+    /// A contact has begun. Asks shelters for the records that members need and this device lacks, and tells those
+    /// members.
+    pub(crate) fn inquire_for_members(&mut self) {
         self.retry_parked(true);
         let (mut lacking, mut unserved) = (BTreeSet::new(), Vec::new());
-        for (&id, guest) in self.hub.guests.iter().filter(|_| !self.index.is_complete()) {
-            let below_floor = matches!(&guest.subscription, Subscription::Parked(parked) if parked.needs_copies);
-            match &guest.subscription {
+        for (&id, member) in self.hub.members.iter().filter(|_| !self.index.is_complete()) {
+            let below_floor = matches!(&member.subscription, Subscription::Parked(parked) if parked.needs_copies);
+            match &member.subscription {
                 Subscription::Live(feed) if !feed.lacking.is_empty() => lacking.extend(&feed.lacking),
                 Subscription::Parked(parked) => {
                     lacking.extend(parked.records().filter(|&record| below_floor && self.copy(record).is_none()));
@@ -196,7 +189,7 @@ impl Replica {
 
     /// The log has gained updates that it cannot give to feeds: it skipped them, or they may be repeats.
     pub(crate) fn restart_subscriptions(&mut self) {
-        let live = self.hub.neighbours().filter(|(_, guest)| matches!(guest.subscription, Subscription::Live(_)));
+        let live = self.hub.neighbours().filter(|(_, member)| matches!(member.subscription, Subscription::Live(_)));
         live.map(|(id, _)| id).collect::<Vec<_>>().into_iter().for_each(|id| self.hang_up(id));
         if self.upstream == Some(LOCAL) {
             self.attach(Some(LOCAL));
@@ -226,15 +219,15 @@ impl Replica {
         Ok(())
     }
 
-    pub(super) fn feed_watchers(&mut self, updates: &[&Update]) {
-        let share = MAX_GATHERED_FOR_ALL / self.hub.guests.len().max(1);
+    pub(crate) fn feed_watchers(&mut self, updates: &[&Update]) {
+        let share = MAX_GATHERED_FOR_ALL / self.hub.members.len().max(1);
         let limit = if self.index.is_complete() { MAX_GATHERED_WEIGHT } else { MAX_GATHERED_WEIGHT.min(share) };
         let mut overflowing = BTreeSet::new();
         for update in updates {
             let (record, mut shared) = (update.record(), None);
             for id in self.hub.watchers.of(record) {
                 if let Some(Subscription::Live(feed)) =
-                    self.hub.guests.get_mut(&id).map(|guest| &mut guest.subscription)
+                    self.hub.members.get_mut(&id).map(|member| &mut member.subscription)
                 {
                     feed.gathered.push(shared.get_or_insert_with(|| Arc::new(Update::clone(update))).clone());
                     feed.weight += update.weight();
@@ -245,10 +238,10 @@ impl Replica {
         overflowing.into_iter().for_each(|id| self.refresh(id));
     }
 
-    /// Refreshes the guests for which something has gathered, and the rest too if `all` or if it has been long.
-    pub(crate) fn refresh_guests(&mut self, all: bool) {
-        let due = self.hub.guests.iter().filter(|(_, guest)| match &guest.subscription {
-            Subscription::Live(feed) if guest.held_back.is_empty() => {
+    /// Refreshes the members for which something has gathered, and the rest too if `all` or if it has been long.
+    pub(crate) fn refresh_members(&mut self, all: bool) {
+        let due = self.hub.members.iter().filter(|(_, member)| match &member.subscription {
+            Subscription::Live(feed) if member.held_back.is_empty() => {
                 all || !feed.gathered.is_empty() || !feed.owed.is_empty() || self.now - feed.refreshed >= IDLE_REFRESH
             }
             _ => false,
@@ -266,7 +259,7 @@ impl Replica {
         Some(copies)
     }
 
-    fn refresh(&mut self, id: LinkId) {
+    pub(super) fn refresh(&mut self, id: LinkId) {
         let Ok(Subscription::Live(feed)) = self.subscription(id) else { return };
         let (mut copies, mut lacking) = (BTreeMap::new(), Vec::new());
         let mut owed = std::mem::take(&mut feed.owed);
@@ -276,7 +269,7 @@ impl Replica {
             Target::Edit(_) => None,
         });
         for (writer, subject) in subjects.collect::<Vec<_>>() {
-            if writer != self.hub.guests[&id].device || !self.hub.watchers.contains(&(subject, id)) {
+            if writer != self.hub.members[&id].device || !self.hub.watchers.contains(&(subject, id)) {
                 owed.insert(subject);
             }
         }
@@ -287,14 +280,14 @@ impl Replica {
             }
         }
         self.hub.watchers.extend(copies.keys().map(|&record| (record, id)));
-        let Some(guest) = self.hub.guests.get_mut(&id) else { return };
-        let Subscription::Live(feed) = &mut guest.subscription else { return };
+        let Some(member) = self.hub.members.get_mut(&id) else { return };
+        let Subscription::Live(feed) = &mut member.subscription else { return };
         feed.lacking.extend(lacking);
         feed.lacking.retain(|record| !copies.contains_key(record));
         feed.lent.retain(|record, _| !copies.contains_key(record));
         feed.gathered.retain(|update| !copies.contains_key(&update.record()));
         (feed.refreshed, feed.weight) = (self.now, 0);
-        let heads = self.log.heads().of(guest.device).beyond(&feed.heads);
+        let heads = self.log.heads().of(member.device).beyond(&feed.heads);
         let is_news = !feed.vector.covers(self.log.vector()) || !heads.is_empty();
         if !is_news && copies.is_empty() && feed.lapsed.is_empty() && !feed.afresh {
             return;
@@ -323,92 +316,6 @@ impl Replica {
             witnesses: self.hollow.is_none().then_some(self.me.device).into_iter().collect(),
             heads,
             ..Refresh::default()
-        }
-    }
-
-    pub(super) fn query(&mut self, id: LinkId, number: u64, query: &Query) -> Result<(), Fault> {
-        let live = matches!(self.subscription(id)?, Subscription::Live(_));
-        if !live || self.is_catching_up() {
-            self.send(id, ToMember::Answer(Answered { number, ..Answered::default() }));
-            return Ok(());
-        }
-        match query {
-            Query::Keep(record) => self.watch(id, *record)?,
-            Query::Vouch(seen) if !self.has_all(seen) => return Ok(()),
-            _ => {}
-        }
-        self.refresh(id);
-        let answer = self.answer(query);
-        self.lend(id, Answered { number, answer, subjects: Vec::new() })
-    }
-
-    fn lend(&mut self, id: LinkId, mut answered: Answered) -> Result<(), Fault> {
-        let Some(Subscription::Live(feed)) = self.hub.guests.get_mut(&id).map(|guest| &mut guest.subscription) else {
-            return Ok(());
-        };
-        let (loans, mut subjects, mut bytes) = (answered.loans(), BTreeMap::new(), 0);
-        let is_sent = |record| loans.iter().any(|&(lent, _)| lent == record);
-        for (_, record) in &loans {
-            for (subject, copy) in self.index.subjects(&*self.disk, record).into_iter().flatten() {
-                if bytes < MAX_SUBJECT_BYTES && !is_sent(subject) && !subjects.contains_key(&subject) {
-                    bytes += crate::rows::encode(&copy).len();
-                    subjects.insert(subject, copy);
-                }
-            }
-        }
-        answered.subjects = subjects.into_iter().collect();
-        for (record, _) in answered.loans() {
-            feed.lent.insert(record, answered.number);
-            self.hub.watchers.insert((record, id));
-        }
-        self.tell(id, ToMember::Answer(answered));
-        if self.hub.watchers.len() > MAX_WATCHED { Err(Fault::Overloaded) } else { Ok(()) }
-    }
-
-    /// Answers from this device's own index.
-    pub(crate) fn answer(&mut self, query: &Query) -> Answer {
-        let (disk, complete) = (&*self.disk, self.index.is_complete());
-        let limit = |asked: u32| asked.clamp(1, MAX_RESULTS) as usize;
-        match query {
-            Query::Nothing | Query::Keep(_) => Answer::Nothing,
-            Query::Vouch(_) => Answer::Vouched,
-            Query::Known => {
-                Answer::Known(Known { highest: self.log.writers().highest(), early: self.log.early().clone() })
-            }
-            Query::Read { record: id, kept_with, fetch } => {
-                let record = self.index.showable(disk, *id);
-                let except = kept_with.as_deref().unwrap_or_default();
-                let bodies = record.as_ref().map(|record| self.bodies_of(record, except)).unwrap_or_default();
-                let lacks =
-                    |record: &Record| record.bodies().keys().any(|id| !bodies.contains_key(id) && !except.contains(id));
-                if *fetch && record.as_ref().is_none_or(|record| record.origin.is_none() || lacks(record)) {
-                    self.wish_for(*id);
-                }
-                Answer::Copy { record: record.filter(|_| kept_with.is_none()).map(|record| (*id, record)), bodies }
-            }
-            Query::Search(search) => {
-                let matches = self.index.search(disk, &search.name, limit(search.limit));
-                if search.send_out && !complete {
-                    self.inquire_after_name(&search.name);
-                }
-                Answer::Matches { matches, complete }
-            }
-            Query::List(list) => {
-                let (mut records, mut next) = self.index.list(disk, list.kind, list.after, limit(list.limit));
-                let mut bytes = 0;
-                let fits = |(_, record): &&(RecordId, Record)| {
-                    let fits = bytes < MAX_ANSWER_BYTES;
-                    bytes += crate::rows::encode(record).len();
-                    fits
-                };
-                if let fit = records.iter().take_while(fits).count()
-                    && fit < records.len()
-                {
-                    records.truncate(fit);
-                    next = records.last().map(|&(id, _)| id);
-                }
-                Answer::Page { records, next, complete }
-            }
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Which guests keep which records. A large camp's pockets hold a hundred thousand, and its hub may be a phone.
+//! Which members keep which records. A large camp's pockets hold a hundred thousand, and its hub may be a phone.
 
 use std::collections::BTreeMap;
 
@@ -81,7 +81,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_guest_that_leaves_takes_only_its_own_watches() {
+    fn a_member_that_leaves_takes_only_its_own_watches() {
         let record = |device, seq| RecordId { writer: Writer { device: DeviceId(device), incarnation: 7 }, seq };
         let (ana, bo) = (LinkId(1), LinkId(1 << 40));
         let mut watchers = Watchers::default();

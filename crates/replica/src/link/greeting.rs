@@ -135,7 +135,7 @@ impl Replica {
         self.note_encounter(id);
         match (bond, dialled) {
             (Bond::Camp, true) => self.attach(Some(id)),
-            (Bond::Camp, false) => self.admit_guest(id, laden, room),
+            (Bond::Camp, false) => self.admit_member(id, laden, room),
             (_, true) => {}
             (_, false) => self.open_exchange(id, shared),
         }

@@ -222,7 +222,7 @@ impl Replica {
             self.note_encounter(id);
         }
         let finished = self.end_exchange(id);
-        self.dismiss_guest(id);
+        self.dismiss_member(id);
         self.sendable.remove(&id);
         self.timers.cancel(Timer::Greeting(id));
         let Some(link) = self.links.remove(&id) else { return };

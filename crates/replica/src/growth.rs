@@ -1,0 +1,107 @@
+//! What follows whenever the log grows, on a hub, a keeper or a vehicle alike, and when its loose entries are sealed.
+
+use floodline_disk::Table;
+use floodline_record::Update;
+
+use crate::holdings::Lane;
+use crate::link::message::{Bond, Trade};
+use crate::log::Entry;
+use crate::roll::Fault;
+use crate::timers::Timer;
+use crate::vector::{Place, Vector};
+use crate::{Action, Millis, Replica};
+
+/// Loose entries are sealed at this size even with no contact in sight, which bounds the memory that sealing takes.
+const MAX_LOOSE_BYTES: u64 = 2 << 20;
+/// While a contact lasts, what is written meanwhile is sealed this often: at first, and once it proves to be a stay.
+const RESEAL: (Millis, Millis) = (Millis::seconds(12), Millis::seconds(60));
+/// And this soon, while the camp has to rely on a keeper that takes slices only.
+pub(crate) const LEAN_SEAL: Millis = Millis(500);
+
+impl Replica {
+    /// Adds a whole entry to the log.
+    pub(crate) fn append(&mut self, entry: &Entry) -> Result<(), Fault> {
+        let own = entry.place.stream == self.stream && self.outbox.pen.written.has(entry.write.update.id);
+        let new = self.log.add_entry(&mut *self.disk, entry, own)?;
+        self.hold.note_loose(&mut *self.disk, entry);
+        let (id, lane) = (entry.write.update.id, Lane::of(&entry.write.update));
+        if self.waiting.remove(&mut *self.disk, id) && entry.place.stream != self.stream {
+            // Another hub had placed it after all, and its writer may not know.
+            self.report_placed(None, id, lane, entry.place);
+        }
+        self.log_grew(new.then_some(&entry.write.update).as_slice());
+
+        let limit = MAX_LOOSE_BYTES.min(self.disk.capacity() / 16);
+        // A keeper seals when its hub does, unless the hub has far more room than it.
+        if self.disk.bytes(Table::Loose) > if self.is_sequencing() { limit } else { limit + limit / 2 } {
+            self.timers.set(Timer::Seal, self.now);
+        }
+        if self.hub.keepers.iter().any(|&keeper| self.follows_lean(keeper) == Some(true)) {
+            self.timers.set(Timer::Seal, self.now + LEAN_SEAL);
+        }
+        let far = self.exchanges.iter().filter(|(_, exchange)| exchange.bond == Bond::Far);
+        if let Some(opened) = far.filter_map(|(id, _)| self.links.get(id)).map(|link| link.opened).max() {
+            self.timers
+                .set(Timer::Seal, self.last_seal + if self.now - opened < RESEAL.1 { RESEAL.0 } else { RESEAL.1 });
+        }
+        Ok(())
+    }
+
+    /// Everything that follows from the log having gained these updates.
+    pub(crate) fn log_grew(&mut self, new: &[&Update]) {
+        self.index.merge(&mut *self.disk, &self.log, new, self.now);
+        let doubted = self.log.take_doubted();
+        if !doubted.is_empty() {
+            self.index.forget(&mut *self.disk, &self.log, &doubted, self.now);
+            self.restart_subscriptions();
+        }
+        self.fold_soon();
+        self.feed_watchers(new);
+        self.muster_soon();
+        self.timers.set(Timer::Review, self.now);
+        if !self.has_room_to_spare() || new.len() > 1 {
+            self.timers.set(Timer::MakeRoom, self.now + Millis::seconds(10));
+        }
+        if self.actions.last() != Some(&Action::News) {
+            self.actions.push(Action::News);
+        }
+    }
+
+    pub(crate) fn seal_all(&mut self) {
+        self.timers.cancel(Timer::Seal);
+        self.last_seal = self.now;
+        let through = self.log.vector().clone();
+        self.seal(&through);
+        // A keeper may have loose entries that reached this hub only as a slice, with no bodies.
+        for keeper in self.hub.keepers.clone() {
+            let Some(exchange) = self.exchanges.get_mut(&keeper) else { continue };
+            let news = through.beyond(&std::mem::replace(&mut exchange.sealed, through.clone()));
+            if !news.is_empty() {
+                self.send(keeper, Trade::Sealed(news));
+            }
+        }
+    }
+
+    /// A member seals what its hub is not going to, such as entries from another camp that the hub had no room for.
+    pub(crate) fn seal_leftovers(&mut self) {
+        let Some(hub) = self.upstream.and_then(|hub| self.peer(hub)).map(|hub| hub.device) else { return };
+        let mut through = self.log.vector().clone();
+        through.retain(|stream, _| stream.0.device != hub);
+        self.seal(&through);
+    }
+
+    pub(crate) fn seal(&mut self, through: &Vector) {
+        let streams = self.log.loose_streams().into_iter().map(|stream| Place { stream, n: through.get(stream) });
+        let slices: Vec<_> = streams.flat_map(|through| self.log.seal(&mut *self.disk, through)).collect();
+        if slices.is_empty() {
+            return;
+        }
+        slices.iter().for_each(|entries| self.hold.wrap(&mut *self.disk, entries, self.now));
+        self.rewind_feeds();
+        self.review_remains_soon();
+        self.cargo_changed();
+        if self.has_contact() {
+            self.timers.set(Timer::PublishHoldings, self.now);
+        }
+    }
+}

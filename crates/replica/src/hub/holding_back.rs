@@ -1,0 +1,76 @@
+//! Showing members nothing that their camp's keepers do not have too.
+
+use std::collections::VecDeque;
+
+use floodline_fleet::Role;
+
+use crate::custody::COPIES;
+use crate::link::LOCAL;
+use crate::link::message::ToMember;
+use crate::vector::Vector;
+use crate::{LinkId, Replica};
+
+impl Replica {
+    /// Sends a member something that rests on the log as it is now.
+    ///
+    /// A member keeps no log, and its next write will depend on whatever it is shown. Were that lost with
+    /// two devices, the write could never be shown. So it is shown only what is on three disks.
+    pub(super) fn tell(&mut self, id: LinkId, message: ToMember) {
+        if id == LOCAL {
+            self.send(id, message);
+        } else if let Some(member) = self.hub.members.get_mut(&id) {
+            member.held_back.push_back((self.log.frontier().clone(), message));
+            self.hub.holding_back.insert(id);
+        }
+    }
+
+    pub(crate) fn release_held_back(&mut self) {
+        if self.hub.holding_back.is_empty() {
+            return;
+        }
+        let able = self.hub.neighbours().filter(|&(id, member)| {
+            let has_room = !member.is_full() || self.follows_lean(id).is_some();
+            has_room && member.role != Role::Shelter && !self.hub.muster.stalled.contains(&id)
+        });
+        let needed = able.take(COPIES - 1).count();
+        let confirmed: Vec<_> = self
+            .hub
+            .keepers
+            .iter()
+            .filter_map(|id| Some((self.hub.members.get(id)?.device, self.exchanges.get(id)?)))
+            .collect();
+        let witnesses = |frontier: &Vector| -> Vec<_> {
+            confirmed.iter().filter(|(_, keeper)| keeper.confirmed.covers(frontier)).collect()
+        };
+        let is_safe = |frontier: &Vector| witnesses(frontier).len() >= needed;
+        // Even where no keeper has room, losing one handheld must not leave a pocket ahead of every log.
+        let outlives_hub = |frontier: &Vector| {
+            self.me.role != Role::Handheld
+                || needed > 0
+                || self.hub.exported.covers(frontier)
+                || !witnesses(frontier).is_empty()
+        };
+        let mut released = Vec::new();
+        self.hub.holding_back.retain(|id| {
+            let Some(member) = self.hub.members.get_mut(id) else { return false };
+            let safe = member.held_back.iter().take_while(|(frontier, _)| is_safe(frontier)).count();
+            let mut kept = VecDeque::new();
+            for (frontier, mut message) in member.held_back.drain(..safe) {
+                let shows = matches!(message, ToMember::Refresh(_) | ToMember::Answer(..));
+                if shows && (!kept.is_empty() || !outlives_hub(&frontier)) {
+                    kept.push_back((frontier, message));
+                    continue;
+                }
+                if let ToMember::Refresh(refresh) = &mut message {
+                    let sound = witnesses(&frontier).into_iter().filter(|(_, keeper)| !keeper.is_hollow);
+                    refresh.witnesses.extend(sound.map(|&(device, _)| device));
+                }
+                released.push((*id, message));
+            }
+            kept.append(&mut member.held_back);
+            member.held_back = kept;
+            !member.held_back.is_empty()
+        });
+        released.into_iter().for_each(|(id, message)| self.send(id, message));
+    }
+}

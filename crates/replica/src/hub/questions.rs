@@ -1,0 +1,109 @@
+//! Answering members' questions.
+//!
+//! Every answer follows a refresh. So whatever a member shows of the hub's, the records in its own
+//! pocket are at least as new as that depends on, and it can go on showing them when it is alone.
+
+use std::collections::BTreeMap;
+
+use floodline_api::MAX_RESULTS;
+use floodline_record::{Record, RecordId};
+
+use super::subscription::{MAX_WATCHED, Subscription};
+use crate::client::Known;
+use crate::link::message::{Answer, Answered, Query, ToMember};
+use crate::roll::Fault;
+use crate::{LinkId, Replica};
+
+/// An answer brings about this much of what its records are about. The rest must be asked for.
+const MAX_SUBJECT_BYTES: usize = 64 << 10;
+/// A page or a search's results stop short of this many bytes, so that they fit in a message.
+const MAX_ANSWER_BYTES: usize = 4 << 20;
+
+impl Replica {
+    pub(super) fn query(&mut self, id: LinkId, number: u64, query: &Query) -> Result<(), Fault> {
+        let live = matches!(self.subscription(id)?, Subscription::Live(_));
+        if !live || self.is_catching_up() {
+            self.send(id, ToMember::Answer(Answered { number, ..Answered::default() }));
+            return Ok(());
+        }
+        match query {
+            Query::Keep(record) => self.watch(id, *record)?,
+            Query::Vouch(seen) if !self.has_all(seen) => return Ok(()),
+            _ => {}
+        }
+        self.refresh(id);
+        let answer = self.answer(query);
+        self.lend(id, Answered { number, answer, subjects: Vec::new() })
+    }
+
+    fn lend(&mut self, id: LinkId, mut answered: Answered) -> Result<(), Fault> {
+        let Some(Subscription::Live(feed)) = self.hub.members.get_mut(&id).map(|member| &mut member.subscription)
+        else {
+            return Ok(());
+        };
+        let (loans, mut subjects, mut bytes) = (answered.loans(), BTreeMap::new(), 0);
+        let is_sent = |record| loans.iter().any(|&(lent, _)| lent == record);
+        for (_, record) in &loans {
+            for (subject, copy) in self.index.subjects(&*self.disk, record).into_iter().flatten() {
+                if bytes < MAX_SUBJECT_BYTES && !is_sent(subject) && !subjects.contains_key(&subject) {
+                    bytes += crate::rows::encode(&copy).len();
+                    subjects.insert(subject, copy);
+                }
+            }
+        }
+        answered.subjects = subjects.into_iter().collect();
+        for (record, _) in answered.loans() {
+            feed.lent.insert(record, answered.number);
+            self.hub.watchers.insert((record, id));
+        }
+        self.tell(id, ToMember::Answer(answered));
+        if self.hub.watchers.len() > MAX_WATCHED { Err(Fault::Overloaded) } else { Ok(()) }
+    }
+
+    /// Answers from this device's own index.
+    pub(crate) fn answer(&mut self, query: &Query) -> Answer {
+        let (disk, complete) = (&*self.disk, self.index.is_complete());
+        let limit = |asked: u32| asked.clamp(1, MAX_RESULTS) as usize;
+        match query {
+            Query::Nothing | Query::Keep(_) => Answer::Nothing,
+            Query::Vouch(_) => Answer::Vouched,
+            Query::Known => {
+                Answer::Known(Known { highest: self.log.writers().highest(), early: self.log.early().clone() })
+            }
+            Query::Read { record: id, kept_with, fetch } => {
+                let record = self.index.showable(disk, *id);
+                let except = kept_with.as_deref().unwrap_or_default();
+                let bodies = record.as_ref().map(|record| self.bodies_of(record, except)).unwrap_or_default();
+                let lacks =
+                    |record: &Record| record.bodies().keys().any(|id| !bodies.contains_key(id) && !except.contains(id));
+                if *fetch && record.as_ref().is_none_or(|record| record.origin.is_none() || lacks(record)) {
+                    self.wish_for(*id);
+                }
+                Answer::Copy { record: record.filter(|_| kept_with.is_none()).map(|record| (*id, record)), bodies }
+            }
+            Query::Search(search) => {
+                let matches = self.index.search(disk, &search.name, limit(search.limit));
+                if search.send_out && !complete {
+                    self.inquire_after_name(&search.name);
+                }
+                Answer::Matches { matches, complete }
+            }
+            Query::List(list) => {
+                let (mut records, mut next) = self.index.list(disk, list.kind, list.after, limit(list.limit));
+                let mut bytes = 0;
+                let fits = |(_, record): &&(RecordId, Record)| {
+                    let fits = bytes < MAX_ANSWER_BYTES;
+                    bytes += crate::rows::encode(record).len();
+                    fits
+                };
+                if let fit = records.iter().take_while(fits).count()
+                    && fit < records.len()
+                {
+                    records.truncate(fit);
+                    next = records.last().map(|&(id, _)| id);
+                }
+                Answer::Page { records, next, complete }
+            }
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! Writes that cannot be placed yet, and who else holds them meanwhile.
+
+use std::collections::BTreeMap;
+
+use floodline_disk::{Disk, Table};
+use floodline_fleet::Role;
+use floodline_record::{DeviceId, UpdateId};
+use serde::{Deserialize, Serialize};
+
+use crate::client::Seen;
+use crate::custody::COPIES;
+use crate::duty::Duty;
+use crate::link::message::Trade;
+use crate::log::Handed;
+use crate::rows::Rows;
+use crate::vector::{Place, Vector};
+use crate::{LinkId, Replica};
+
+/// The most waiting writes that are passed on when a link opens.
+const MAX_PASSED_BYTES: u64 = 2 << 20;
+
+/// Whole writes that cannot be placed yet, because their writer has seen things that this log has not.
+#[derive(Default)]
+pub(crate) struct Waiting(BTreeMap<UpdateId, Wait>);
+
+pub(super) struct Wait {
+    pub needs: Vector,
+    pub witnesses: Vec<DeviceId>,
+    pub seen: Seen,
+    pub after: Option<UpdateId>,
+    pub is_first: bool,
+    /// Once another hub has placed it, it is only kept until it is safe.
+    pub place: Option<Place>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Row {
+    pub handed: Handed,
+    place: Option<Place>,
+}
+
+impl Wait {
+    pub(super) fn of(Handed { write, needs, witnesses, seen, after }: &Handed) -> Self {
+        let (needs, witnesses, seen) = (needs.clone(), witnesses.clone(), seen.clone());
+        Self { needs, witnesses, seen, after: *after, is_first: write.is_first(), place: None }
+    }
+}
+
+impl Waiting {
+    pub fn open(disk: &dyn Disk) -> Self {
+        let mut waiting = Self::default();
+        disk.each(Table::Waiting, &[], |_, row: Row| waiting.remember(row));
+        waiting
+    }
+
+    pub(super) fn has_unplaced(&self, id: UpdateId) -> bool {
+        self.0.get(&id).is_some_and(|wait| wait.place.is_none())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    fn remember(&mut self, Row { handed, place }: Row) {
+        self.0.insert(handed.write.update.id, Wait { place, ..Wait::of(&handed) });
+    }
+
+    pub fn put(&mut self, disk: &mut dyn Disk, handed: Handed, place: Option<Place>) {
+        let row = Row { handed, place };
+        disk.save(Table::Waiting, &row.handed.write.update.id.to_key(), &row);
+        self.remember(row);
+    }
+
+    pub fn decode(row: &[u8]) -> Option<Handed> {
+        crate::rows::decode::<Row>(row).map(|row| row.handed)
+    }
+
+    pub(super) fn load(&self, disk: &dyn Disk, id: UpdateId) -> Option<Handed> {
+        self.0.get(&id).and_then(|_| Self::decode(&disk.get(Table::Waiting, &id.to_key())?))
+    }
+
+    /// Returns whether it was here.
+    pub fn remove(&mut self, disk: &mut dyn Disk, id: UpdateId) -> bool {
+        self.0.remove(&id).inspect(|_| disk.delete(Table::Waiting, &id.to_key())).is_some()
+    }
+
+    pub(super) fn unplaced(&self) -> impl Iterator<Item = (UpdateId, &Wait)> {
+        self.0.iter().filter(|(_, wait)| wait.place.is_none()).map(|(&id, wait)| (id, wait))
+    }
+
+    /// What each unplaced write needs, and who had that.
+    pub(super) fn needs(&self) -> impl Iterator<Item = (&Vector, &[DeviceId])> {
+        self.unplaced().map(|(_, wait)| (&wait.needs, &wait.witnesses[..]))
+    }
+
+    /// The hub has placed a write that this device was holding for it.
+    pub fn note_placed(&mut self, disk: &mut dyn Disk, id: UpdateId, place: Place) {
+        if let Some(handed) = self.load(disk, id) {
+            self.put(disk, handed, Some(place));
+        }
+    }
+}
+
+impl Replica {
+    fn has_room_at(&self, link: LinkId) -> bool {
+        self.hub.members.get(&link).is_none_or(|member| !member.is_full())
+    }
+
+    /// A shelter that lacks what this log has let go of can be sent no entries until a vehicle brings it the rest.
+    fn is_straggler(&self, link: LinkId) -> bool {
+        self.peer(link).is_some_and(|peer| peer.role == Role::Shelter)
+            && self.exchanges.get(&link).is_some_and(|exchange| !exchange.confirmed.covers(self.log.floor()))
+    }
+
+    fn is_short_of_keepers(&self) -> bool {
+        let able = self.hub.keepers.iter().filter(|&&link| self.has_room_at(link) && !self.is_straggler(link));
+        self.duty == Duty::Hub && able.count() < COPIES - 1
+    }
+
+    /// It can still hold a write as one that waits.
+    pub(super) fn pass_to_stragglers(&mut self, handed: &Handed) {
+        if self.is_short_of_keepers() {
+            for to in self.exchanges.keys().copied().filter(|&to| self.is_straggler(to)).collect::<Vec<_>>() {
+                self.send(to, Trade::Waiting(Box::new(handed.clone())));
+            }
+        }
+    }
+
+    /// A waiting write is held by its camp's keepers, and by whomever a camp that has too few meets.
+    pub(super) fn would_hold(&self, link: LinkId) -> bool {
+        self.has_room_at(link)
+            && (self.hub.is_keeper(link) || self.upstream == Some(link) || self.is_short_of_keepers())
+    }
+
+    /// Gives the waiting writes to each peer that should now hold them, and did not before.
+    pub(crate) fn pass_on_waiting(&mut self) {
+        let holders = self.exchanges.keys().copied().filter(|&link| self.would_hold(link)).collect();
+        let before = std::mem::replace(&mut self.hub.holding_waiting, holders);
+        for to in self.hub.holding_waiting.difference(&before).copied().collect::<Vec<_>>() {
+            self.pass_waiting_to(to);
+        }
+    }
+
+    fn pass_waiting_to(&mut self, to: LinkId) {
+        let mut bytes = 0;
+        for id in self.waiting.unplaced().map(|(id, _)| id).collect::<Vec<_>>() {
+            if let Some(handed) = self.waiting.load(&*self.disk, id).filter(|_| bytes < MAX_PASSED_BYTES) {
+                bytes += handed.write.bytes();
+                self.send(to, Trade::Waiting(Box::new(handed)));
+            }
+        }
+    }
+
+    pub(crate) fn drop_relieved_waiting(&mut self) {
+        let relieved = |place: Place| self.is_safe_elsewhere(place.into(), self.me.role);
+        let safe = self.waiting.0.iter().filter(|(_, wait)| wait.place.is_some_and(relieved));
+        for id in safe.map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.waiting.remove(&mut *self.disk, id);
+        }
+    }
+}

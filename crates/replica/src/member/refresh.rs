@@ -1,0 +1,114 @@
+//! Taking a hub's refreshes into the pocket, and subscribing again after one that it could not take.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use floodline_record::{RecordId, UpdateId};
+
+use super::{Pocket, pocket_bytes};
+use crate::link::LOCAL;
+use crate::link::message::Refresh;
+use crate::roll::Fault;
+use crate::room::Use;
+use crate::timers::Timer;
+use crate::vector::Heads;
+use crate::{Millis, Replica};
+
+/// A pocket that had no room for a refresh looks this often for room. In the end it asks anyway: copies may take less.
+const LOOK_FOR_ROOM: Millis = Millis::seconds(15);
+const TRY_COPIES_AFTER: Millis = Millis::minutes(10);
+
+impl Replica {
+    pub(super) fn take_refresh(&mut self, mut refresh: Refresh) -> Result<(), Fault> {
+        if !self.has_pocket() || !refresh.updates.iter().all(|update| update.is_well_formed()) {
+            return Err(Fault::Garbled);
+        }
+        if refresh.afresh && self.subscribed_at != self.sights.moment() {
+            // It may have shown more of its pocket meanwhile than the hub has.
+            self.subscribed = false;
+            self.timers.set(Timer::Resubscribe, self.now);
+            return Ok(());
+        }
+        // A loan may have been edited since the hub was told that it could lapse.
+        let is_complete = !refresh.lapsed.iter().any(|&id| self.pocket.owns(id));
+        // A pocket that cannot follow stays as it is, and the device shows nothing newer than it.
+        if self.subscribed {
+            self.subscribed = is_complete
+                && (self.can_take(&mut refresh) || (self.return_all_loans() && self.can_take(&mut refresh)));
+        }
+        if self.subscribed {
+            if self.brings_only_own_writes(&refresh) {
+                // Its last write implies them, wherever they may have to be placed again.
+                refresh.frontier = self.pocket.cut.frontier.clone();
+            }
+            self.return_loans(std::mem::take(&mut refresh.lapsed));
+            let created = refresh.updates.iter().filter(|it| it.is_create()).map(|it| it.id);
+            let begun: Vec<_> = created.chain(refresh.copies.iter().map(|&(id, _)| id)).collect();
+            let touched = self.touching_own_bodies(&refresh);
+            self.pocket.refresh(&mut *self.disk, refresh);
+            if touched.iter().any(|(&id, before)| !self.own_bodies(id).is_superset(before)) {
+                self.pin_pocket();
+            }
+            begun.into_iter().for_each(|id| self.keep_subjects(id));
+            self.return_overdue_loans();
+            self.note_served();
+            self.note_view_moved();
+            // The hub has brought all that it remembers now, which may be less than it did.
+            self.past.heads = Heads::default();
+            let included = self.pocket.cut.heads.clone();
+            let device = self.me.device;
+            self.pocket.tidy(&mut *self.disk, |id| id.writer.device == device && !included.has(id));
+        } else {
+            self.timers.set(Timer::Resubscribe, self.now + LOOK_FOR_ROOM);
+        }
+        Ok(())
+    }
+
+    /// This device's bodies that a record in the pocket still shows.
+    fn own_bodies(&self, id: RecordId) -> BTreeSet<UpdateId> {
+        let bodies = self.own_copy(id).into_iter().flat_map(|copy| copy.bodies().into_keys());
+        bodies.filter(|body| body.writer.device == self.me.device).collect()
+    }
+
+    /// Those, for each record in which another device's edit may be about to replace one.
+    fn touching_own_bodies(&self, refresh: &Refresh) -> BTreeMap<RecordId, BTreeSet<UpdateId>> {
+        let is_own = |id: &UpdateId| id.writer.device == self.me.device;
+        let edits = refresh.updates.iter().filter(|it| !is_own(&it.id) && it.replaces.iter().any(is_own));
+        let records = edits.map(|edit| edit.record()).chain(refresh.copies.iter().map(|&(id, _)| id));
+        records.map(|id| (id, self.own_bodies(id))).collect()
+    }
+
+    /// Takes out of a refresh what the pocket does not need, and says whether there is room for the rest.
+    fn can_take(&mut self, refresh: &mut Refresh) -> bool {
+        refresh.updates.retain(|update| self.pocket.grip(update.record()).is_some());
+        let copies = refresh.copies.iter().map(|(id, copy)| Pocket::growth(&*self.disk, *id, copy));
+        let bytes = refresh.updates.iter().map(|update| pocket_bytes(update)).chain(copies).sum();
+        self.last_refresh = (self.now, bytes);
+        self.has_room(Use::Refresh, bytes)
+    }
+
+    fn brings_only_own_writes(&self, refresh: &Refresh) -> bool {
+        let cut = &self.pocket.cut;
+        let places = refresh.grown.iter().map(|&(stream, n, _)| u64::from(n.saturating_sub(cut.vector.get(stream))));
+        let own = self.outbox.beyond().take_while(|update| refresh.heads.has(update.id));
+        !refresh.afresh && places.sum::<u64>() == own.count() as u64
+    }
+
+    pub(crate) fn resubscribe(&mut self) {
+        let (at, bytes) = self.last_refresh;
+        let bytes = if self.now - at < TRY_COPIES_AFTER { bytes } else { self.outbox.beyond_bytes() };
+        match (self.subscribed, self.fits(Use::Refresh, bytes)) {
+            (true, _) => {}
+            (false, true) => self.subscribe_afresh(),
+            (false, false) => self.timers.set(Timer::Resubscribe, self.now + LOOK_FOR_ROOM),
+        }
+    }
+
+    /// A hub takes one subscription on a link.
+    pub(super) fn subscribe_afresh(&mut self) {
+        match self.upstream {
+            Some(LOCAL) => self.attach(Some(LOCAL)),
+            Some(hub) => self.hang_up(hub),
+            None => {}
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! How far this device's writes have got, and letting them leave the outbox once they are settled.
+
+use std::collections::BTreeSet;
+
+use floodline_fleet::Role;
+use floodline_record::DeviceId;
+
+use super::Pocket;
+use crate::board::Content;
+use crate::custody::{COPIES, Holders, Standing};
+use crate::holdings::Lot;
+use crate::link::message::Evidence;
+use crate::log::Write;
+use crate::roll::Fault;
+use crate::timers::Timer;
+use crate::{Action, Millis, Replica};
+
+impl Replica {
+    /// A write's stage rests on signatures that this device checks itself.
+    pub(super) fn weigh(&mut self, mut evidence: Evidence) -> Result<(), Fault> {
+        let (mut pledges, mut anchors) = (Vec::new(), Vec::new());
+        for receipt in evidence.receipts {
+            receipt.verify(&self.roll)?;
+            pledges.push((receipt.holder, receipt.holdings));
+        }
+        for notice in evidence.notices {
+            match notice.verify(&self.roll)? {
+                Content::Holdings(holdings) => pledges.push((notice.pin.1, holdings)),
+                Content::Anchor(anchor) if notice.pin.1 != self.me.device => anchors.push((notice.pin.1, anchor)),
+                _ => {}
+            }
+        }
+        // One write's mark may rest on the one before.
+        evidence.writes.sort_by_key(|&(id, _)| self.outbox.get(id).map(|own| own.number));
+        let mut own_anchor = None;
+        for (id, place) in evidence.writes {
+            let Some(lot) = self.outbox.get(id).map(|own| Lot { lane: own.lane, span: place.into() }) else { continue };
+            // A pledge of its own may be from before it lost its disk.
+            let stands = |holder: &DeviceId| *holder != self.me.device || self.hold.held().covers(lot);
+            let holders = pledges.iter().filter(|(_, holdings)| holdings.covers(lot)).map(|&(holder, _)| holder);
+            let holders = Vec::from_iter(holders.filter(stands).collect::<BTreeSet<_>>());
+            let mut standing = Holders::new(&self.roll, holders.iter().copied()).standing();
+            if standing == Standing::Saved && holders.len() == COPIES - 1 {
+                own_anchor.get_or_insert_with(|| {
+                    anchors.push((self.me.device, self.anchor()));
+                    anchors.len() - 1
+                });
+                if self.outbox.handed(&*self.disk, id).is_some_and(|it| self.past_outlives(&it, &holders, &anchors)) {
+                    // These copies never count towards letting its own go.
+                    let others = anchors.iter().filter(|(_, anchor)| anchor.held.covers(lot)).map(|&(other, _)| other);
+                    let all = holders.into_iter().chain(others).chain([self.me.device]);
+                    standing = Holders::new(&self.roll, all).standing().min(Standing::Lasting);
+                }
+            }
+            let included = if self.has_pocket() { &self.pocket.cut.heads } else { self.log.heads() };
+            if self.outbox.advance(&mut *self.disk, id, standing, included) {
+                own_anchor.into_iter().for_each(|at| anchors[at].1.marked.add(id));
+                self.actions.push(Action::Staged { update: id, stage: standing.stage() });
+            }
+        }
+        self.publish_anchor();
+        self.clear_outbox_soon();
+        Ok(())
+    }
+
+    pub(crate) fn note_view_moved(&mut self) {
+        let included = if self.has_pocket() { &self.pocket.cut.heads } else { self.log.heads() };
+        self.outbox.note_included(included);
+        self.clear_outbox_soon();
+    }
+
+    /// A settled write leaves the outbox. Its body stays, for as long as its record is kept and shows it.
+    pub(crate) fn clear_outbox(&mut self) {
+        let mut moved = 0;
+        while moved < self.movable_bytes()
+            && let Some((write, place)) = self.outbox.take_settled(&mut *self.disk)
+        {
+            moved += write.bytes();
+            let Write { update, body, .. } = write;
+            let record = update.record();
+            // Its own receipt may be among those that settled it, so it reads that copy: damage stops the commit.
+            let is_firm = self.me.role != Role::Handheld;
+            place.filter(|_| is_firm).into_iter().for_each(|it| _ = self.log.visit(&*self.disk, it.into(), |_, _| {}));
+            let is_held = is_firm && self.hold.body(&*self.disk, &self.log, update.id).is_some();
+            let needed = || self.own_copy(record).is_some_and(|copy| copy.bodies().contains_key(&update.id));
+            if let Some(body) = body.filter(|_| (self.has_pocket() || !is_held) && needed()) {
+                Pocket::put_body(&mut *self.disk, record, update.id, &body);
+            }
+        }
+        if self.is_full() {
+            self.timers.set(Timer::MakeRoom, self.now + Millis::seconds(1));
+        }
+        self.clear_outbox_soon();
+    }
+
+    pub(crate) fn clear_outbox_soon(&mut self) {
+        if self.outbox.has_leaving() {
+            self.timers.set(Timer::ClearOutbox, self.now + Millis(1));
+        }
+    }
+}
