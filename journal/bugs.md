@@ -119,7 +119,7 @@ From the 264 worlds in 100,000 that failed at `aff8ddc`, and from the sweeps aft
 | That fix passed one write from truck to truck | Each lacked the other's place | Not within 12 hours, if someone pledges it | `handed-from-carrier-to-carrier` |
 | A full handheld never heard that it could let go | It had no room for the receipts | They are kept in memory | hostile world 27535 |
 | A write stayed *saved* on three disks | A holder was revoked while its receipt was on the way, and the hub took the writer for told | At a ruling, writers say how far they have got | `receipt-revoked-on-its-way` |
-| Own writes were refused at a twentieth of the disk | They are stored twice at first, and summaries had taken the room | Summaries leave it until it is used | `summaries-take-the-own-room` |
+| Own writes were refused short of their share of the disk | They are stored twice at first, and summaries had taken the room | Summaries leave it until it is used | `summaries-take-the-own-room` |
 | A repaired handheld stayed "catching up" | Parcels took the room that its pocket needed. Keeping that room then kept its own strays out | It is kept, and strays need none | `salvaged-writes-need-room`, `strays-on-a-full-disk` |
 
 One mistake of our own is worth keeping. To fetch a slice again, a device first just claimed a lower vector. Its hub then took it to lack those places for good, and held back every

@@ -6,7 +6,7 @@ A write, a pocket and a session token each name their past by a **frontier**: a 
 to flood. But a frontier says both too much and the wrong thing. It takes in all that the hub had, though the device showed a few records. And it names
 *places*, which can be lost with two disks while every update in them lives on at another place.
 
-We knew from sorting the 264 worlds in 100,000 that failed at `aff8ddc`. Of the 176 that left a write unmarked, unsent or short of copies, or a device catching up, we
+We knew from sorting the 264 worlds in 100,000 that failed at `aff8ddc`. Of the 163 that left a write unmarked, unsent or short of copies, or a device catching up, we
 cut down about 50. Most were one of three stories:
 
 - A write waited a day or a week for places that had gone, though all that its writer had been shown was at the hub.
@@ -20,7 +20,7 @@ cut down about 50. Most were one of three stories:
 | --- | --- | --- |
 | Give up on lost places sooner | Nothing | Rejected. A long partition looks the same, so it trades a stall for a broken order |
 | A roll call: give up once every device has said that it lacks them | A notice from each of 4,100 devices | Rejected unbuilt. One dead phone and it never ends |
-| Exact dependencies in every slice | About 10 bytes an update, against 19 in all | Rejected unbuilt. It would halve what a pass can carry |
+| Exact dependencies in every slice | At a guess 10 bytes an update, on top of 19 | Rejected unbuilt. A pass would carry a third less |
 | Never show what is not on the device's own disk | Nothing on the wire | Rejected. A full handheld would then stay stale for good, which breaks convergence |
 | **Both names (chosen)** | Up to 16 ids in each write handed in and each token. Nothing in a contact | Below |
 
@@ -41,7 +41,7 @@ none, such as amounts. When that overflows, the device falls back on its frontie
 
 ## Numbers
 
-The same 176 seeds, as each part went in. Other fixes went in alongside, so these are not clean attributions.
+The same 163 seeds, as each part went in. Other fixes went in alongside, so these are not clean attributions.
 
 | | still failing |
 | --- | --- |
@@ -57,7 +57,7 @@ Those seeds were in view. On 100,800 that were not, 46 failed at that point.
 
 - That a pocket could go back freely over what it had not shown. If another's edit has replaced one of the device's own bodies, that body is gone, and the older version could not be
   read. Counting such an edit as shown mended that and withheld ten marks. It now only pins the pocket.
-- That a shelter could take its whole log as shown after each restart, to save a sync on reads. Four worlds in 100,000 then stalled. It now deletes the row at the first read that
+- That a shelter could take its whole log as shown after each restart, to save a sync on reads. Three worlds in 100,000 then stalled. It now deletes the row at the first read that
   changes it and writes it 5 seconds later, which is two syncs in 5 seconds at most.
 - That a search's headline could be treated as unnameable. Rosters are searched all the time, so nearly every write after a search fell back on the frontier.
 
