@@ -342,6 +342,10 @@ impl Replica {
             self.refuse_load(id, offer);
             return Ok(false);
         }
+        // Making room may have let go of its summaries.
+        if !self.lacks(load) {
+            return Ok(false);
+        }
         if let Load::Parcel(lot) = load {
             let bodies = Hold::verify(&*self.disk, &mut self.log, &self.roll, lot, bytes)?;
             // Someone who has just walked in may still be a hub, and brings what was written on the way.
