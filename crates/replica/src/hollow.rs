@@ -56,6 +56,7 @@ impl Replica {
         if hollow.holes.is_empty() {
             self.disk.delete(Table::State, KEY);
             self.give_receipts(self.hold.held().streams().collect());
+            self.review_all_awaited();
             return self.publish_holdings();
         }
         if hollow.holes.len() < holes {

@@ -302,10 +302,14 @@ impl Replica {
     }
 
     fn due_notice(&mut self, id: LinkId) -> Option<Pin> {
+        // A handheld and a vehicle have everyone else's through the hub, which is in the same contact.
+        let peer = self.peer(id)?;
+        let only_own = peer.bond == Bond::Aside && peer.role != Role::Shelter && self.me.role != Role::Shelter;
         let exchange = self.exchanges.get_mut(&id)?;
         let theirs = exchange.their_notices.as_ref()?;
         while let Some(&pin) = exchange.notices_due.first() {
-            if self.board.get(pin).is_some_and(|notice| Some(&notice.version) > theirs.get(&pin)) {
+            let is_news = self.board.get(pin).is_some_and(|notice| Some(&notice.version) > theirs.get(&pin));
+            if is_news && (!only_own || pin.1 == self.me.device) {
                 return Some(pin);
             }
             exchange.notices_due.remove(&pin);

@@ -148,6 +148,12 @@ impl Replica {
             until = until.min(holdings.alike_until(lot));
             devices.extend(holdings.covers(lot).then_some(device));
         }
+        // Its own receipt leaves out what comes after a hole.
+        match self.sound_vector().get(place.stream) {
+            sound if place.n > sound => devices.retain(|&device| device != self.me.device),
+            sound if self.hollow.is_some() => until = until.min(sound),
+            _ => {}
+        }
         (Holders::new(&self.roll, devices), until)
     }
 
