@@ -126,13 +126,15 @@ impl Replica {
             // What is under the floor and still here sank with something else, and may be safe nowhere.
             let skipped = self.log.items_from(0).filter(|&(at, item)| at < end || self.log.floor().has(item.span));
             let skipped = skipped.map(|(_, item)| item.span).filter(|&span| !sent.has(span));
-            let (safe, mut holes): (Vec<_>, Vec<_>) = skipped.partition(|&span| self.is_sheltered(span) || self.is_safe_elsewhere(span, Role::Handheld));
+            let (safe, mut holes): (Vec<_>, Vec<_>) =
+                skipped.partition(|&span| self.is_sheltered(span) || self.is_safe_elsewhere(span, Role::Handheld));
             holes.extend(self.holes().filter(|&hole| !sent.has(hole)));
             let is_gone = |(stream, last)| !self.log.retains(Span { stream, first: sent.get(stream) + 1, last });
             let must_skip = self.log.floor().beyond(&sent).iter().any(is_gone);
             // Skipping costs the peer its index, so it is not done for nothing. Only its keepers have reason
             // to take on a device's holes, so that they can hold its camp's writes.
-            let is_due = if holes.is_empty() { must_skip || !safe.is_empty() } else { must_skip && self.hub.is_keeper(id) };
+            let is_due =
+                if holes.is_empty() { must_skip || !safe.is_empty() } else { must_skip && self.hub.is_keeper(id) };
             if is_due {
                 let base = self.log.base_before(&*self.disk, end);
                 sent.merge(&base.vector);
