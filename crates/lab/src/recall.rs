@@ -72,7 +72,10 @@ impl Recall {
         let mut families = families(scenario);
         for family in &mut families {
             family.hits = names.iter().map(|name| family.search(&mut valley, name, false)).collect::<Result<_, _>>()?;
-            let missed = names.iter().zip(&family.hits).filter(|(name, hit)| hit.is_none() && asked - name.t > OLD);
+            let missed = names
+                .iter()
+                .zip(&family.hits)
+                .filter(|(name, hit)| hit.is_none() && (name.t < Time::ZERO || asked - name.t > OLD));
             let forgotten: Vec<_> = missed.map(|(name, _)| name).collect();
             family.awaited = forgotten.iter().copied().step_by(forgotten.len().div_ceil(SENT_OUT).max(1)).collect();
             family.awaited.iter().try_for_each(|name| family.search(&mut valley, name, true).map(drop))?;

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use floodline_fleet::Role;
 use floodline_lab::outcome::{Sort, Summary};
-use floodline_lab::scenario::Recipe;
-use floodline_lab::{Scenario, find_program};
+use floodline_lab::scenario::{FaultKind, Recipe};
+use floodline_lab::{Recall, Scenario, Settings, Time, find_program};
 use tempfile::TempDir;
 
 fn brook() -> Recipe {
@@ -138,4 +138,40 @@ fn killing_the_lab_outright_leaves_no_process() {
     lab.kill().unwrap();
     lab.wait().unwrap();
     until("every device has ended", || devices_in(folder.path()) == 0);
+}
+
+#[test]
+fn short_passes_are_metered_and_a_pass_with_nothing_new_is_cheap() {
+    let mut scenario = brook().scenario("brook");
+    scenario.contacts.iter_mut().step_by(2).for_each(|contact| contact.end = contact.start + Time::millis(300));
+    let (summary, result) = play("sim", &scenario, &[]);
+    let short = summary.short_passes.as_ref().unwrap();
+    assert_eq!(short.count, scenario.contacts.len().div_ceil(2));
+    let handshakes = short.other_bytes["handshakes"] as f64 / summary.contact_bytes_by_use["handshakes"] as f64;
+    assert!((0.4..0.6).contains(&handshakes) && (0.5..1.0).contains(&short.least_useful_share()), "{summary}");
+
+    let links = fs::read_to_string(result.path().join("links.csv")).unwrap();
+    let last: u64 = links.lines().last().unwrap().split_once(',').unwrap().1.parse().unwrap();
+    assert!((300..700).contains(&last), "the last pass took {last} bytes");
+}
+
+#[test]
+fn a_camp_whose_laptop_is_lost_in_its_busiest_hour_is_still_heard_from() {
+    let mut scenario = brook().scenario("brook");
+    let (fault, writes) = scenario.strike_busiest_laptop(FaultKind::Lose, Time::ZERO).unwrap();
+    assert!(writes > 0 && fault.t < scenario.heading.writes_end);
+    let (summary, _) = play("sim", &scenario, &[]);
+    assert_eq!(summary.find[&Sort::Probe].measured.never, 0, "{summary}");
+}
+
+#[test]
+fn a_camp_with_no_laptop_lists_new_names_at_once_and_sends_out_for_old_ones() {
+    let mut scenario = Recipe { existing: 6000, ..brook() }.scenario("brook");
+    let handhelds = scenario.devices.iter_mut().filter(|spec| spec.role == Role::Handheld);
+    // Too small for all the names.
+    handhelds.for_each(|spec| spec.capacity_bytes = 4_000_000);
+    let recall = Recall::measure(&scenario, scenario.heading.writes_end, 60, Settings::default()).unwrap();
+    let today = &recall.by_age[&0];
+    assert!(0 < today.possible && today.possible < today.made && today.listed == today.possible, "{recall}");
+    assert!(recall.sent_out.count > 0 && recall.sent_out.never == 0, "{recall}");
 }

@@ -109,7 +109,9 @@ impl Folder {
     }
 
     pub fn enrolment(&self) -> Result<Enrolment, FolderError> {
-        let fleet: Fleet = stamped::read(&self.0.join(FLEET), "fleet")?;
+        let mut fleet: Fleet = stamped::read(&self.0.join(FLEET), "fleet")?;
+        // A map that was filled in order has its nodes half empty.
+        fleet.members = fleet.members.into_iter().collect();
         let (certificate, secret): (Certificate, SecretKey) = stamped::read(&self.0.join(KEY), "device key")?;
         if !certificate.is_issued_by(&fleet.root) {
             return Err(FolderError::Mismatched(self.0.clone()));

@@ -59,7 +59,7 @@ impl Plan {
     }
 
     pub fn cache_bytes(self) -> u64 {
-        if self.small { MIB } else { 48 * MIB }
+        if self.small { 512 * KIB } else { 48 * MIB }
     }
 
     /// Whether every page can be checked at each start without delaying it.

@@ -120,6 +120,7 @@ async fn read(stream: &TcpStream, serial: Serial, reporter: &Reporter) -> io::Re
         match stream.try_read_buf(&mut bytes) {
             Ok(0) => return Ok(()),
             Ok(length) => {
+                bytes.shrink_to_fit();
                 reporter.report(super::Report::Link(serial, Report::Received(bytes))).await;
                 reading.count(length);
                 if length < CHUNK {

@@ -17,7 +17,7 @@ const MAX_REPLAYED: usize = 8192;
 /// An idle member is refreshed when this much has gathered for it, or at the hub's next tidying.
 const MAX_GATHERED_WEIGHT: usize = 128 << 10;
 /// A handheld hub has no memory for more than this, for all its members together.
-const MAX_GATHERED_FOR_ALL: usize = 1 << 20;
+const MAX_GATHERED_FOR_ALL: usize = 640 << 10;
 /// One for which none have gathered is refreshed this seldom, only so that it stays above the floor.
 const IDLE_REFRESH: Millis = Millis::hours(6);
 /// A pocket that is ahead of the log waits this long for keepers to bring the rest.

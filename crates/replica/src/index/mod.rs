@@ -18,7 +18,7 @@ use crate::Millis;
 use crate::log::Log;
 
 /// With more updates than this in memory, on a shelter and on anything else, a device folds as many as it takes in.
-const MAX_BACKLOG: (usize, usize) = (100_000, 2_000);
+const MAX_BACKLOG: (usize, usize) = (100_000, 1_000);
 pub(crate) const MAX_ABOUT_DEPTH: usize = 8;
 const MAX_UNABRIDGED_FIELDS: usize = 24;
 
