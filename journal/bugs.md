@@ -70,6 +70,9 @@ at all. [How they were found](checking-the-promises.md) is told elsewhere. This 
 | A lone device's writes waited for ever after a repair | Each needed the place of the one before, which only the damaged log had | A write needs the log's *basis*, which leaves out its own device's entries | `lone-shelter-damaged` |
 | One false vector left a shelter catching up for good, and a mere restart could refuse clients | Hearsay was taken for proof | Only its own signed receipt proves an old disk. Hearsay delays an answer by 3 seconds at most | `hostile_peers` |
 | A shelter stayed behind a handheld hub that had dropped what it lacked | The fix above took away its reason to meet vehicles | Under such a hub it always does | hostile worlds |
+| An overloaded camp's passes were full, and brought its hub nothing | Every member with business of its own linked to the vehicle, and each was sent all the notices | The hub goes first, and then three members at a time | `members-crowd-out-their-hub` |
+| A camp with no laptop filled with other camps' slices, and could pledge nothing | A slice was kept until its bodies were safe | It may go once three shelters are known to have it | `summaries-outrun-bodies` |
+| A record stayed partial at the one laptop of a camp that had its create | Edits' bodies spread only once they were lasting, and a shelter was gone | They go to a camp's other laptop at once | `edit-stops-at-the-first-laptop` |
 | An offer of bodies overtook their summaries, and was declined | Offers are control messages, and slices are bulk | Offers wait for the summaries | `valley-1000 --faults` |
 
 Found by reading, with no test of their own: a fetch was forgotten when the hub changed; a writer with the only copy left was asked for it

@@ -26,3 +26,14 @@ In an earlier form of the model, giving either direction of a pass priority over
 
 The guess was wrong. At the loads in the brief the order makes no difference, and far beyond them even knowing the future gains a tenth. Going from 45 bytes
 to 27 gains twice that. So the log's order stays, with its one vector and its safe cut at any byte, and the effort went into bytes.
+
+## Short passes
+
+With `--short-passes` the ratio is 3.7, and no order mends that. The same model, at 14 bytes an update, on the probes' hours:
+
+| the log's order | oldest first | newest first | rarest first | what the next camps lack | the log's order, with no limit on the long passes |
+| --- | --- | --- | --- | --- | --- |
+| 3.80 | 3.66 | 3.73 | 3.66 | 3.53 | 3.76 |
+
+The physical limit counts a one-second pass as if it could carry everything. It can carry 18,000 summaries, and the valley writes 75,000 between two passes. So the news in effect moves only on the
+one pass in four that is long. Sending sightings ahead of all else might help, but they could not be shown without what they depend on.

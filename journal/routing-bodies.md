@@ -14,11 +14,22 @@ end up whole at three, and any shelter must be able to get one within the time t
 several updates, which would rest at different shelters. So bodies go in two lanes. Creates' bodies stay at about three. Edits' bodies
 go on spreading to every shelter with whatever room is left, so whoever has the create has the record whole.
 
-In ordinary traffic edits' bodies are a few percent, and that is nearly free. **With `--whole` it is the wrong choice.** Every update is lasting within 219 hours, but the
-spreading has moved 37 GB and is still not done after 720: `check` found 52 of 3,691 sampled records not yet whole at three shelters. Fetching such a record still works.
-The better design for that traffic is for the holders of a create to send for just the bodies that are still current. It is not built.
+In ordinary traffic edits' bodies are a few percent, and that is nearly free. With `--whole` it was not: every shelter had to take in a gigabyte, and after 1,440 hours
+6 of 3,691 sampled records were still not whole at three. But nine in ten of those bodies are soon replaced. The options, of which only the last was built:
 
-## The score against other policies
+- **The holders of a create send for what is current.** By our estimate that is 40,000 asks or more, in notices that flood, with a round trip of two days for each batch.
+- **Give each camp fixed homes.** Edits from other camps still have to be gathered, and lasting is slower for everything.
+- **Spread all but one of a record's current bodies.** It would move less still. But two shelters that are cut off from each other could each leave out a different one, and something would have to notice.
+- **Spread a parcel's remains (chosen).** A light parcel of edits spreads as before. A heavy one stays at its three shelters and rests: not at all where there is little to spread, and up to 72 hours where there is much. Then one of them signs its *remains*, the bodies that
+  are still current, and those spread. They are a third lane, so receipts, offers and pieces serve them as they are. They are spare copies, and custody never rests on them.
+
+| `valley-1000 --whole`, seed 1, `sim` | bodies moved | records not whole at three, of 3,691 |
+| --- | --- | --- |
+| Every edit's body, 720 hours | 33.6 GB, unfinished | 52 |
+| Remains, 400 hours | 17.3 GB, unfinished | 9 |
+| Remains, 720 hours | 19.5 GB | 0, and `check` passes |
+
+## The score against other policies, at first
 
 `floodline-lab sim SCENARIO --policy NAME`, `valley-1000`, seed 1, commit `5ef6dcb`, one run each. The simulator is deterministic. Summaries flood under all four, so the time to find is the same:
 1.000 at p95, and 1.013 with `--whole`.
@@ -40,10 +51,54 @@ The better design for that traffic is for the holders of a create to send for ju
 | Bytes of bodies | 33.6 GB | 34.2 GB | 33.1 GB | 33.8 GB |
 | Refused carries | 383 | not noted | 122,837 | 3 |
 
-**The score earns its place only narrowly here.** Against flooding and random carriers it saves 28% of the bytes, at the price of 2 to 4 hours, and under strain it protects custody and
+**The score earned its place only narrowly.** Against flooding and random carriers it saves 28% of the bytes, at the price of 2 to 4 hours, and under strain it protects custody and
 handhelds' disks. Against spraying it is a tie: 2% better by when the writer hears, 1.5% worse by when the body arrives. In this valley every vehicle reaches several shelters, so there is
-little to choose between them, and what limits `--whole` is the passes out of big camps, whoever carries. Where carriers differ it does more: in
+little to choose between them. Where carriers differ it does more: in
 `walkers`, it is what picks the two responders who walk out of a camp that no vehicle serves.
+
+## What limits the time to lasting
+
+We guessed that it was the passes out of big camps. To try more ideas than ten-minute runs allow, we wrote a throwaway model of parcels, late receipts and the benchmark's contacts. It put the old policies
+within 0.6 hours of the simulator in ordinary traffic, and about 20 hours too early on `--whole`, so it is good for comparisons only. These are its p95 hours until a body is at three shelters, on `--whole`:
+
+| | seed 1 | seed 2 | seed 3 |
+| --- | --- | --- | --- |
+| The old score | 121 | 162 | |
+| The old spray | 116 | 161 | 142 |
+| Only the pass out of the writer's camp is limited | 36 | 73 | 60 |
+| **One carrier is charged, and age makes up for urgency** | 100 | 140 | 118 |
+| The same, with first copies always ahead of deliveries | 111 | 158 | 125 |
+| The same, with spare copies chosen by spraying; at random; by the score | 101; 102; 102 | 141; 143; 141 | 118; 119; 119 |
+| A score that knows each carrier's backlog and the room in its passes, its weights searched for | | 139 | 117 |
+| That, knowing the carrier's next two days | | 135 | 113 |
+| The youngest parcels for the worst carriers | 101 | 139 | 121 |
+| A carrier hands its charge to any shelter that would do better | 103 | 153 | 124 |
+
+The guess was wrong. Summaries take half of all the air while people write, and nearly all of it at camps that are passed twice a day. What is short is room to *deliver*, and it was being spent
+on fourth and fifth copies, by carriers that would not hear of the third for a day. So:
+
+- **The first carrier is charged** with the parcel, and other copies *race* it with what room is left. The score charges a later carrier too if it is worth three times as much.
+- **Offers are ranked by age times urgency**, across both directions of a pass. Holders add the age up, so no clocks need agree. Every policy has this.
+- **An edit names what it replaces by how far back that is** in the same slice. Every policy has this too.
+
+It has a price: a backlogged camp's first copies now take turns with old deliveries. In the model, the p95 time out of the camp rises from 27 hours to between 33 and 44.
+
+In the simulator, on the same passes as the table above, one run each:
+
+| `--whole --hours 720` | the old score | **score** | spray |
+| --- | --- | --- | --- |
+| A body at 3 shelters, p50 and p95 | p95 139.0 h | 56.1 h, 121.9 h | 61.0 h, 128.8 h |
+| The writer told "lasting", p50 and p95 | p95 163.7 h | 74.0 h, 142.9 h | 75.8 h, 148.4 h |
+| A body out of its camp, p95 | not noted | 59.3 h | 59.6 h |
+| Custody away from a shelter, p95 ratio | 1.06 | 1.08 | 1.08 |
+| Find and open, p95 ratios | 1.013, 0.92 | 1.018, 0.89 | 1.021, 0.90 |
+| Refused carries | 383 | 411 | 626 |
+
+The spray's run was cut at 280 hours, when 1,800 of 1.2 million writers had yet to be told. So the score is 13% sooner than it was, and 4 to 5% ahead of spraying. Ordinary traffic is much as before:
+27.4 hours to three shelters, 53.8 until the writer is told, open at 0.81, and 2,331 MB of bodies.
+
+**By the model, what wins is the charge, and not the numbers in the score.** A camp meets one vehicle at a time and can hardly afford to refuse it, so there is little to choose. In the model no use of scores gained more than 1% on a spray that charges its first
+carrier, and knowing the future gained 4%. `--policy charge` is that spray, so that the simulator can show the same. `spray`, `random` and `flood` treat all their copies alike, as they do in the literature.
 
 ## Two things that mattered more than the policy
 
