@@ -75,4 +75,4 @@ frames between two network namespaces, and the devices are the plain ones of the
 | 1% loss | 0.72 s | 88.1% |
 
 In the second run, the air was full from the third second, but for two dips. IP and TCP headers, acknowledgements and bookkeeping took 5.5
-to 6.3% of what was aired, and 8% with loss. The rest is the start: hearing a beacon, ARP, TCP's handshake and then ours.
+to 6.3% of what was aired, and 8% with loss. The rest is the start: hearing a beacon, ARP, TCP's handshake and then ours. [What was done about it](short-contacts.md) came later.
