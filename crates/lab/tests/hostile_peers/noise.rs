@@ -13,6 +13,8 @@ const FRAME_BYTES: usize = 8192;
 /// More than either side's half of a handshake.
 pub const HANDSHAKE_BYTES: u64 = 320;
 
+type Fingerprints = [u8; 24];
+
 #[derive(Serialize, Deserialize)]
 enum Credential {
     Founder(DeviceId),
@@ -23,8 +25,11 @@ pub struct End {
     fleet: Arc<Fleet>,
     shaking: Option<HandshakeState>,
     open: Option<TransportState>,
-    /// Its fingerprints match nothing.
-    introduction: Vec<u8>,
+    credential: Credential,
+    /// What it claims to have. At first that matches nothing.
+    pub fingerprints: Fingerprints,
+    /// It claims to have just what the peer has, if the peer says so first.
+    pub mimics: bool,
     pub peer: Option<Certificate>,
     arrived: Vec<u8>,
     /// How much of `arrived` has been read. The version byte is skipped.
@@ -46,7 +51,9 @@ impl End {
             shaking: Some(if dialled { builder.build_initiator() } else { builder.build_responder() }.unwrap()),
             open: None,
             fleet: fleet.clone(),
-            introduction: postcard::to_stdvec(&(credential, [0_u8; 24])).unwrap(),
+            credential,
+            fingerprints: Fingerprints::default(),
+            mimics: false,
             peer: None,
             arrived: Vec::new(),
             read: 1,
@@ -91,7 +98,11 @@ impl End {
                 continue;
             };
             let length = handshake.read_message(frame, &mut plain).unwrap();
-            self.peer = postcard::from_bytes(&plain[..length]).ok().and_then(|credential| match credential {
+            let introduction = postcard::from_bytes::<(Credential, Fingerprints)>(&plain[..length]).ok();
+            if let Some((_, theirs)) = introduction.as_ref().filter(|_| self.mimics) {
+                self.fingerprints = *theirs;
+            }
+            self.peer = introduction.and_then(|(credential, _)| match credential {
                 // Only if it is that founder's key, since another impostor may be at the far end.
                 Credential::Founder(device) => {
                     let founder = self.fleet.members.get(&device).cloned();
@@ -100,7 +111,7 @@ impl End {
                 Credential::Certificate(certificate) => Some(*certificate),
             });
             if !handshake.is_handshake_finished() {
-                self.frame(&self.introduction.clone());
+                self.frame(&postcard::to_stdvec(&(&self.credential, self.fingerprints)).unwrap());
             }
             if let Some(finished) = self.shaking.take_if(|handshake| handshake.is_handshake_finished()) {
                 self.open = Some(finished.into_transport_mode().unwrap());

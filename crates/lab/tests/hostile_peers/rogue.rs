@@ -119,7 +119,8 @@ struct Link {
 impl Rogue {
     fn open(&mut self, link: LinkId, dialled: bool) {
         let end = || End::new(&self.enrolment, dialled, link.0.is_multiple_of(2));
-        let outer = matches!(self.trick, Trick::Forge | Trick::Impostor).then(end);
+        let mut outer = matches!(self.trick, Trick::Forge | Trick::Impostor).then(end);
+        outer.iter_mut().for_each(|outer| outer.mimics = dialled && link.0 % 4 < 2);
         let most = 64 << self.rng.gen_range(0..8);
         self.links.insert(link, Link { dialled, outer, stalls_after: self.rng.gen_range(0..most), ..Link::default() });
         self.haul.tries.fetch_add(u64::from(self.trick == Trick::Impostor), Relaxed);
@@ -221,7 +222,8 @@ impl Rogue {
         let mut link = self.links.remove(&id)?;
         if let Some(outer) = &mut link.outer {
             if let Some(peer) = outer.peer.as_ref().filter(|_| outer.is_open() && link.inner.is_none()) {
-                link.inner = Some(End::new(&self.members[peer.claims.device.0 as usize - 1], !link.dialled, true));
+                let inner = End::new(&self.members[peer.claims.device.0 as usize - 1], !link.dialled, true);
+                link.inner.insert(inner).fingerprints = outer.fingerprints;
             }
             if let Some(inner) = &mut link.inner {
                 link.plain.extend(inner.receive(&take(&mut link.early)));
