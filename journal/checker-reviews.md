@@ -56,6 +56,7 @@ No limit, timing, workload or seed of an older story was changed, and nothing in
 | A release counted as "unavailable here", so that it would end a loan | No | It also stopped `Concurrent`, `Counts`, `OwnWrites` and `About` from holding the next write to what had just been read. Now it ends only the loan |
 | "Unavailable here" may list the device's own edits. The stories' `unavailable`, and the rehearsal's outsiders, took either form | No | They must get nothing at all, as before. The checker does not judge the edits that are listed |
 | The story `mended/parcel-without-its-slice` was deleted, with no reason given | No. It passes | Put back |
+| The forger's fingerprints matched nothing, so it no longer reached the shortcuts of an opening | No | On half the links that it dials, it now claims to have just what its peer has |
 | Two planted bugs named code that had been rewritten, so the script stopped before it tried any | | Pointed at the new code. Of 60 worlds, 13 and 39 catch them |
 
 The narrower excuses raised no new complaint in 2,000 hostile worlds, nor in the 264 that had failed the last sweep.
@@ -66,5 +67,14 @@ The narrower excuses raised no new complaint in 2,000 hostile worlds, nor in the
 | --- | --- | --- |
 | A handheld is held to the last 32 records that it read, for 12 hours | It was too lax | Stricter, though only in fleets with no small disk. Its planted bug is caught in 1 world of 60 |
 | A parcel's remains do not count as holding its updates | They are new | Stricter for every count of holders. `Intact` does not look into them, but a read checks each body's digest |
-| The hostile peers speak the second wire version, and the impostor also poses as a founder | Yes. It could no longer shake hands | Yes for the impostor: with the check of the key taken out, it gets 67,358 bytes, and the bound is 0. The forger's fingerprints match nothing, so it misses the shortcuts of an opening |
-| Two more planted bugs follow code that has moved | | The same bugs |
+| The hostile peers speak the second wire version, and the impostor also poses as a founder | Yes. It could no longer shake hands | Yes. With the check of the key taken out, it gets 67,358 bytes, and the bound is 0 |
+| Three more planted bugs follow code that has moved | | The same bugs |
+| `only-current-bodies-spread` no longer waits 2 hours | It was too lax | Stricter. The story also passes with the wait |
+
+### Found on the way
+
+The forger's test was failing at seed 20: it altered its own subscription, and then showed a loan that its hub had not
+kept exact. The system was mended, and the test's seeds and story were left alone.
+
+That test plays 256 seeds. In 3,000, no read was wrong, but three were too slow (766, 2380, 2607): with a forger in the
+camp, a write was not on 3 disks, or not marked, within 2 minutes, though honest handhelds were there. That is not mended.
