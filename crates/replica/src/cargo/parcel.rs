@@ -20,10 +20,10 @@ const REMAINS: &str = "remains";
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Parcel {
     pub lot: Lot,
-    #[serde(with = "serde_bytes")]
-    packed: Vec<u8>,
     /// On remains: the word of the shelter that made them, since no carrier can tell what may be left out.
     thinned_by: Option<(DeviceId, Signature)>,
+    #[serde(with = "serde_bytes")]
+    packed: Vec<u8>,
 }
 
 impl Parcel {
