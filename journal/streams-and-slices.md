@@ -23,7 +23,7 @@ Dependencies cost almost nothing: an entry lists the hub's frontier only when ne
 is once a pass.
 
 **The price** is that one update can get two places, when a writer is unsure whether a lost hub took it. Logs therefore
-keep a second vector, of writers, only to notice repeats. It never crosses a contact. We expected repeats to be a
+keep a second vector, of writers, only to notice repeats. A handheld [forgets the old ones](forgetting.md). We expected repeats to be a
 nuisance, and they turned out to be the repair mechanism: a writer whose body has gone from every holder just hands it in again.
 
 **A trap that we nearly built.** If a slice could contain a change of dependencies, two hubs that had exchanged loose
