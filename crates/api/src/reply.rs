@@ -22,6 +22,7 @@ pub enum Reply {
     Found(Found),
     Listing(Listing),
     Stage(Stage),
+    Stranded(Stranded),
     Status(Box<Status>),
     Done,
 }
@@ -239,4 +240,33 @@ pub struct Listing {
     #[schema(value_type = Option<String>)]
     pub next: Option<RecordId>,
     pub coverage: Coverage,
+}
+
+/// Writes that outlived damage to this device's disk, and cannot be placed because one before them did not.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Stranded {
+    /// Oldest first.
+    pub writes: Vec<StrandedWrite>,
+    /// Where the next page starts, unless this is the last.
+    pub next: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct StrandedWrite {
+    #[schema(value_type = String)]
+    pub update: UpdateId,
+    #[schema(value_type = String)]
+    pub record: RecordId,
+    /// Missing for an edit.
+    #[schema(value_type = Option<String>)]
+    pub kind: Option<Kind>,
+    #[schema(value_type = Option<String>)]
+    pub about: Option<RecordId>,
+    /// Seconds since 1970, by this device's clock.
+    pub at: i64,
+    /// All that it did, long values included. `seen` is what it replaced, and `key` is for writing it again.
+    pub changes: Edit,
+    /// The write that has been made with that key, for as long as the device remembers the key.
+    #[schema(value_type = Option<String>)]
+    pub written_again: Option<UpdateId>,
 }

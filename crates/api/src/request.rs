@@ -39,6 +39,8 @@ pub enum Request {
     DeclareLost(DeviceId),
     /// At a shelter: as `DeclareLost`, and its links and receipts are refused. Answered by `Done`.
     Revoke(DeviceId),
+    /// A page of this device's stranded writes. `from` is 0, or the `next` of the page before. Answered by `Stranded`.
+    Stranded { from: u64 },
     /// Answered by `Status`.
     Status,
 }

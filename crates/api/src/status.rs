@@ -29,6 +29,8 @@ pub struct Status {
     pub oldest_uncustodied_s: Option<u64>,
     /// This device's writes that are not yet lasting.
     pub not_lasting: u64,
+    /// Those of them that follow a write lost to disk damage, whether or not they have been written again.
+    pub stranded: u64,
     /// Since this start: own writes, and others' updates, refused for lack of room.
     pub refused_writes: u64,
     pub refused_carries: u64,

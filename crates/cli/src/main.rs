@@ -11,6 +11,7 @@ mod rulings;
 mod serve;
 mod showing;
 mod status;
+mod stranded;
 mod verify;
 mod volunteers;
 mod writing;
@@ -98,6 +99,8 @@ enum Command {
     /// Carry records on a USB drive, or back a shelter up to one
     #[command(subcommand)]
     Drive(drive::Command),
+    /// List this device's writes that follow one lost to disk damage, or write them again
+    Stranded(stranded::Stranded),
     /// Check every file in the data folder of a device that is not running
     Verify(verify::Verify),
     /// Print the API's OpenAPI description
@@ -118,6 +121,7 @@ fn run(command: Command, global: &Global) -> Result<()> {
         Command::Volunteers(command) => command.run(global),
         Command::Rulings(command) => command.run(global),
         Command::Drive(command) => command.run(global),
+        Command::Stranded(stranded) => stranded.run(&mut device()?, output),
         Command::Verify(verify) => verify.run(&global.data(), output),
         Command::Openapi => output::print(&floodline_node::openapi().to_pretty_json()?),
         Command::Completions { shell } => {

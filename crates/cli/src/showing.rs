@@ -1,6 +1,6 @@
 //! Records, search results and stages, in words for people.
 
-use floodline_api::{Coverage, Found, GUEST, Hit, Kind, Listing, Reading, RecordView, Scope, Stage, ValueView};
+use floodline_api::{Coverage, Edit, Found, GUEST, Hit, Kind, Listing, Reading, RecordView, Scope, Stage, ValueView};
 
 use crate::output::{count, plain, span, table};
 
@@ -12,8 +12,8 @@ pub fn stage(stage: Stage) -> &'static str {
     }
 }
 
-fn kind(view: &RecordView) -> &'static str {
-    match view.kind {
+pub fn kind(kind: Option<Kind>) -> &'static str {
+    match kind {
         Some(Kind::Person) => "missing-person report",
         Some(Kind::Sighting) => "sighting",
         Some(Kind::Roster) => "roster",
@@ -36,20 +36,25 @@ fn brief(view: &RecordView, field: &str) -> String {
     view.fields.get(field).into_iter().flatten().map(value).collect::<Vec<_>>().join(" or ")
 }
 
+pub fn changes(edit: &Edit) -> String {
+    let set = edit.set.iter().map(|(field, value)| [field.clone(), plain(value)]);
+    let unset = edit.unset.iter().map(|field| [field.clone(), "(removed)".into()]);
+    let added = edit.add.iter().map(|(field, amount)| [field.clone(), format!("{amount:+}")]);
+    table(set.chain(unset).chain(added))
+}
+
 pub fn reading(reading: &Reading, sent_for: bool) -> String {
     let advice = if sent_for { "It has been sent for." } else { "`floodline fetch` sends for it." };
     let Some(view) = reading.view() else {
         let mut text = format!("Unavailable here. That does not mean that it does not exist. {advice}\n");
         if let Reading::UnavailableHere { own_edits: Some(edits) } = reading {
-            let set = edits.set.iter().map(|(field, value)| [field.clone(), plain(value)]);
-            let unset = edits.unset.iter().map(|field| [field.clone(), "(removed)".into()]);
-            let added = edits.add.iter().map(|(field, amount)| [field.clone(), format!("{amount:+}")]);
             text += "This device's own edits to it are saved:\n";
-            text += &table(Vec::from_iter(set.chain(unset).chain(added)));
+            text += &changes(edits);
         }
         return text;
     };
-    let mut text = format!("{} {}, version {}, written {}\n", kind(view), view.id, view.version.updates, age(view));
+    let mut text =
+        format!("{} {}, version {}, written {}\n", kind(view.kind), view.id, view.version.updates, age(view));
     let mut rows = Vec::from_iter(view.about.map(|about| ["about".into(), about.to_string()]));
     for (field, values) in &view.fields {
         rows.extend(values.iter().map(|one| match (values.len(), one.by) {

@@ -41,12 +41,15 @@ fn identity(status: &Status) -> String {
 fn writes(status: &Status) -> String {
     let oldest = status.oldest_uncustodied_s.map(|age| format!(", the oldest for {}", span(age))).unwrap_or_default();
     let refused = format!("{} of its own, {} of others'", status.refused_writes, status.refused_carries);
-    "Writes\n".to_owned()
-        + &table([
-            ["not yet custodied".into(), format!("{}{oldest}", status.uncustodied)],
-            ["not yet lasting".into(), status.not_lasting.to_string()],
-            ["refused for lack of room".into(), refused],
-        ])
+    let mut rows = vec![
+        ["not yet custodied".into(), format!("{}{oldest}", status.uncustodied)],
+        ["not yet lasting".into(), status.not_lasting.to_string()],
+        ["refused for lack of room".into(), refused],
+    ];
+    if status.stranded > 0 {
+        rows.push(["STRANDED by disk damage".into(), format!("{}: see `floodline stranded`", status.stranded)]);
+    }
+    titled("Writes", table(rows))
 }
 
 fn neighbours(status: &Status) -> String {

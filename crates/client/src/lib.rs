@@ -50,6 +50,7 @@ impl Call {
             Request::Stage(id) => ("GET", format!("updates/{id}/stage"), Vec::new()),
             Request::DeclareLost(device) => ("POST", format!("devices/{device}/lost"), Vec::new()),
             Request::Revoke(device) => ("POST", format!("devices/{device}/revoke"), Vec::new()),
+            Request::Stranded { from } => ("GET", format!("stranded?from={from}"), Vec::new()),
             Request::Status => ("GET", "status".into(), Vec::new()),
         };
         Self { method, path: format!("/v1/{path}"), body }
@@ -79,6 +80,7 @@ pub fn decode(request: &Request, body: &[u8]) -> Result<Response, ClientError> {
             Request::Stage(_) => {
                 Reply::Stage(stage.ok_or(<serde_json::Error as serde::de::Error>::missing_field("stage"))?)
             }
+            Request::Stranded { .. } => Reply::Stranded(from_slice(body)?),
             Request::Status => Reply::Status(from_slice(body)?),
             Request::Release(_) | Request::DeclareLost(_) | Request::Revoke(_) => Reply::Done,
         }),

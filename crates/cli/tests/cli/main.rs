@@ -5,3 +5,4 @@ mod drives;
 mod enrolment;
 mod records;
 mod site;
+mod stranded;

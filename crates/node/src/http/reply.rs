@@ -175,6 +175,7 @@ impl Client {
             Reply::Found(found) => answer(found, session),
             Reply::Listing(listing) => answer(listing, session),
             Reply::Stage(stage) => answer(StageNow { stage }, session),
+            Reply::Stranded(stranded) => answer(stranded, session),
             Reply::Status(status) => answer(status, session),
             Reply::Done => answer(Done {}, session),
         })

@@ -7,7 +7,8 @@ use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use floodline_api::{
-    Create, DeviceId, Edit, Found, Kind, List, Listing, Reading, RecordId, Request, Search, Status, UpdateId, Written,
+    Create, DeviceId, Edit, Found, Kind, List, Listing, Reading, RecordId, Request, Search, Status, Stranded, UpdateId,
+    Written,
 };
 use serde::Deserialize;
 use utoipa::openapi::path::{ParameterBuilder, ParameterIn};
@@ -27,6 +28,7 @@ pub fn v1() -> Router<Handle> {
         .route("/records/{id}/release", post(release))
         .route("/search", post(search))
         .route("/updates/{id}/stage", get(stage))
+        .route("/stranded", get(stranded))
         .route("/devices/{number}/lost", post(lost))
         .route("/devices/{number}/revoke", post(revoke))
         .route("/invitations", post(invite))
@@ -39,7 +41,7 @@ pub fn v1() -> Router<Handle> {
 #[derive(OpenApi)]
 #[openapi(
     info(title = "Floodline", description = "One device's view of the valley's records."),
-    paths(create, list, read, edit, fetch, release, search, stage, lost, revoke, invite, status),
+    paths(create, list, read, edit, fetch, release, search, stage, stranded, lost, revoke, invite, status),
     components(schemas(Problem)),
     security(("token" = []))
 )]
@@ -139,6 +141,21 @@ async fn search(client: Client, Body(search): Body<Search>) -> Outcome {
 #[utoipa::path(get, path = "/v1/updates/{id}/stage", params(("id" = String, Path)), responses((status = OK, body = Answer<StageNow>)))]
 async fn stage(client: Client, Path(id): Path<UpdateId>) -> Outcome {
     client.ask(Request::Stage(id)).await
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Start {
+    /// The `next` of the page before.
+    from: Option<u64>,
+}
+
+/// List this device's writes that follow one lost to disk damage
+///
+/// No device shows them unless the lost write turns up. Each comes with all that is needed to write it again.
+#[utoipa::path(get, path = "/v1/stranded", params(Start), responses((status = OK, body = Answer<Stranded>)))]
+async fn stranded(client: Client, Query(Start { from }): Query<Start>) -> Outcome {
+    client.ask(Request::Stranded { from: from.unwrap_or_default() }).await
 }
 
 /// At a shelter: declare a device gone for good, so that its copies are made again

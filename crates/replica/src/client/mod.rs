@@ -6,6 +6,7 @@ mod seen;
 mod session;
 mod shown;
 mod status;
+mod stranded;
 mod view;
 mod write;
 
@@ -188,6 +189,8 @@ impl Replica {
         token.iter().filter(|_| !behind).for_each(|token| self.inherit(token, number));
         let result = match request {
             Request::Status => Ok(Reply::Status(Box::new(self.status(behind)))),
+            // A client that made those writes finds the device behind for good.
+            Request::Stranded { from } => Ok(Reply::Stranded(self.stranded(from))),
             _ if behind => Err(Refusal::CatchingUp),
             Request::Create(create) => self.create(create).map(Reply::Written),
             Request::Edit(record, edit) => self.edit(record, edit).map(Reply::Written),

@@ -66,15 +66,8 @@ impl Replica {
         let is_blind = self.pocket.grip(id) == Some(Grip::Blind);
         let record = self.own_copy(id).filter(|record| is_blind && record.version.updates > 0)?;
         let bodies = record.bodies().into_iter().filter_map(|(by, digest)| Some((by, self.own_body(id, by, digest)?)));
-        let view = self.view(id, &record, &bodies.collect(), None);
-        let mut edits = Edit::default();
-        for (name, field) in &record.fields {
-            match view.fields.get(&**name).and_then(|values| values.iter().max_by_key(|value| (value.at, value.by))) {
-                Some(latest) if !latest.removed => _ = edits.set.insert(name.to_string(), latest.value.clone()),
-                _ if field.values.is_empty() => _ = edits.add.insert(name.to_string(), field.added),
-                _ => edits.unset.push(name.to_string()),
-            }
-        }
+        let edits = self.as_edit(&record, &bodies.collect());
+        self.note_record_seen(id, &record);
         Some(edits)
     }
 

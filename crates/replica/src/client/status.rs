@@ -77,6 +77,7 @@ impl Replica {
             uncustodied: short_of(Standing::Custodied).count() as u64,
             oldest_uncustodied_s: short_of(Standing::Custodied).map(|own| self.age_of(own.at)).max(),
             not_lasting: short_of(Standing::Lasting).count() as u64,
+            stranded: self.outbox.stranded(self.view_heads()).len() as u64,
             refused_writes: self.tally.refused_writes,
             refused_carries: self.tally.refused_carries,
             contact_traffic: self.tally.contact,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use floodline_api::{Age, CampNews, Coverage, RecordView, Scope, ValueView, VersionView};
+use floodline_api::{Age, CampNews, Coverage, Edit, RecordView, Scope, ValueView, VersionView};
 use floodline_fleet::CampId;
 use floodline_record::{Body, DeviceId, Field, Record, RecordId, Slot, Timestamp, UpdateId, Value};
 
@@ -44,6 +44,20 @@ impl Replica {
             fields,
             pending,
         }
+    }
+
+    /// What the updates in a record did, as one edit.
+    pub(super) fn as_edit(&self, record: &Record, bodies: &BTreeMap<UpdateId, Body>) -> Edit {
+        let mut edit = Edit::default();
+        for (name, field) in &record.fields {
+            let values = self.values(record, field, bodies).into_iter().flatten();
+            match values.max_by_key(|value| (value.at, value.by)) {
+                Some(latest) if !latest.removed => _ = edit.set.insert(name.to_string(), latest.value),
+                _ if field.values.is_empty() => _ = edit.add.insert(name.to_string(), field.added),
+                _ => edit.unset.push(name.to_string()),
+            }
+        }
+        edit
     }
 
     /// Nothing if one of the field's values is still on its way.

@@ -56,6 +56,13 @@ impl Own {
     }
 }
 
+struct Salvaged {
+    /// The room that it will take in the pocket.
+    bytes: u64,
+    /// The write that it must follow.
+    after: Option<UpdateId>,
+}
+
 #[derive(Default)]
 pub(crate) struct Outbox {
     pub pen: Pen,
@@ -66,8 +73,8 @@ pub(crate) struct Outbox {
     beyond: VecDeque<Update>,
     /// The room that those will take in the pocket.
     beyond_bytes: u64,
-    /// The same for salvaged writes, which are not shown meanwhile.
-    salvaged_bytes: BTreeMap<UpdateId, u64>,
+    /// Salvaged writes that the view does not include yet. They are not shown meanwhile.
+    salvaged: BTreeMap<UpdateId, Salvaged>,
     /// For the present hub, by number.
     unsent: BTreeMap<u64, UpdateId>,
     unanswered: BTreeSet<UpdateId>,
@@ -86,12 +93,12 @@ impl Outbox {
         let mut outbox = Self { pen: disk.load(Table::State, PEN).unwrap_or_default(), ..Self::default() };
         let mut marks = BTreeMap::new();
         disk.each(Table::State, MARK, |key, mark: Mark| _ = marks.insert(number_in(key), mark));
-        disk.each(Table::Outbox, &[], |key, Handed { write, .. }| {
+        disk.each(Table::Outbox, &[], |key, Handed { write, after, .. }| {
             let number = number_in(key);
             outbox.remember(number, &write.update, marks.remove(&number).unwrap_or_default());
             let is_beyond = number >= outbox.pen.salvaged && !included.has(write.update.id);
             if !is_beyond && !included.has(write.update.id) {
-                outbox.salvaged_bytes.insert(write.update.id, pocket_bytes(&write.update));
+                outbox.salvaged.insert(write.update.id, Salvaged { bytes: pocket_bytes(&write.update), after });
             }
             let is_settled = outbox.get(write.update.id).is_some_and(|own| own.standing() == Standing::Settled);
             outbox.leaving.extend((is_settled && !is_beyond).then_some(write.update.id));
@@ -177,6 +184,22 @@ impl Outbox {
         placed.chain(self.unplaced().map(|number| (number, None))).collect()
     }
 
+    /// The numbers of the salvaged writes that have no place, and come after one that is neither here nor in the view.
+    /// Any others that have no place only wait their turn.
+    pub fn stranded(&self, included: &Heads) -> BTreeSet<u64> {
+        let unplaced = self.salvaged.iter().filter(|(id, _)| !included.has(**id)).filter_map(|(&id, write)| {
+            Some((self.get(id).map(|own| own.number).filter(|number| self.unplaced.contains(number))?, write.after?))
+        });
+        let mut stranded = BTreeSet::new();
+        for (number, after) in unplaced.collect::<BTreeMap<_, _>>() {
+            let is_lost = !included.has(after) && !self.salvaged.contains_key(&after);
+            if is_lost || self.get(after).is_some_and(|own| stranded.contains(&own.number)) {
+                stranded.insert(number);
+            }
+        }
+        stranded
+    }
+
     pub fn row(disk: &dyn Disk, number: u64) -> Option<Handed> {
         disk.load(Table::Outbox, &number.to_be_bytes())
     }
@@ -186,7 +209,7 @@ impl Outbox {
     }
 
     pub fn beyond_bytes(&self) -> u64 {
-        self.beyond_bytes + self.salvaged_bytes.values().sum::<u64>()
+        self.beyond_bytes + self.salvaged.values().map(|write| write.bytes).sum::<u64>()
     }
 
     pub fn beyond(&self) -> impl Iterator<Item = &Update> {
@@ -253,7 +276,7 @@ impl Outbox {
 
     /// The device's view has moved on to include these writes.
     pub fn note_included(&mut self, included: &Heads) {
-        self.salvaged_bytes.retain(|&id, _| !included.has(id));
+        self.salvaged.retain(|&id, _| !included.has(id));
         while let Some(update) = self.beyond.pop_front_if(|update| included.has(update.id)) {
             self.beyond_bytes -= pocket_bytes(&update);
             self.leaving
