@@ -78,3 +78,15 @@ kept exact. The system was mended, and the test's seeds and story were left alon
 
 That test plays 256 seeds. In 3,000, no read was wrong, but three were too slow (766, 2380, 2607): with a forger in the
 camp, a write was not on 3 disks, or not marked, within 2 minutes, though honest handhelds were there. That is not mended.
+
+## A third review: the second's own tightenings, and the changes since `3cd25d2`
+
+This one was made by reading. No world was played for it.
+
+| change | could a bug that the old form caught now get through? |
+| --- | --- |
+| `43dd13d`: the excuse for catching up ends at the first answer, a marked write stays due, a release ends only the loan, and "unavailable" means nothing at all | No. Each only narrows an excuse, or accepts fewer answers |
+| `pockets-miss-edits` names another file | No. It is the same bug, at the only such call |
+| `only-current-bodies-spread` no longer waits 2 hours | No. The same result is due sooner |
+| `5b86c7d`: the forger claims to have what its peer has | **It could.** These links took the place of half of those that it dials, in the same 256 seeds. Where the claim is false, the peer leaves out its vector or its notices' versions, and the forger's own replica hangs up at the opening of the exchange. So fewer links carry altered slices and receipts. And the altered subscription was caught by 1 seed of the 256, has no test of its own, and is not known to be caught by the new runs. Playing the new forger beside the old would be as strict. The impostor's test is as strict as it was |
+| `scripts/planted-bugs` stops at the first batch of 30 worlds that catches a bug | **Slightly,** as a test of the checker. It allows 420 worlds, not 400. It also compares by batch, not in total, so a failure that a planted bug merely moves to another batch counts as a catch, and failures with no bug are no longer printed. That needs a failure among seeds 0 to 419, which the suite forbids. Why one world with reused ids ran for over ten minutes was not found out |
