@@ -90,3 +90,5 @@ This one was made by reading. No world was played for it.
 | `only-current-bodies-spread` no longer waits 2 hours | No. The same result is due sooner |
 | `5b86c7d`: the forger claims to have what its peer has | **It could.** These links took the place of half of those that it dials, in the same 256 seeds. Where the claim is false, the peer leaves out its vector or its notices' versions, and the forger's own replica hangs up at the opening of the exchange. So fewer links carry altered slices and receipts. And the altered subscription was caught by 1 seed of the 256, has no test of its own, and is not known to be caught by the new runs. Playing the new forger beside the old would be as strict. The impostor's test is as strict as it was |
 | `scripts/planted-bugs` stops at the first batch of 30 worlds that catches a bug | **Slightly,** as a test of the checker. It allows 420 worlds, not 400. It also compares by batch, not in total, so a failure that a planted bug merely moves to another batch counts as a catch, and failures with no bug are no longer printed. That needs a failure among seeds 0 to 419, which the suite forbids. Why one world with reused ids ran for over ten minutes was not found out |
+
+Both were put back as that review asked. The forger plays its 256 seeds as it did, and the one that mimics plays 256 more. The script tries 400 worlds, and stops if any breaks with no bug planted.

@@ -69,6 +69,11 @@ fn a_member_that_alters_what_it_passes_on() {
 }
 
 #[test]
+fn a_member_that_claims_to_have_what_its_peer_has() {
+    play(Trick::Mimic, 256);
+}
+
+#[test]
 fn a_member_that_stalls() {
     play(Trick::Stall, 32);
 }

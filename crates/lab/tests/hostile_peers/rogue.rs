@@ -24,6 +24,8 @@ pub enum Trick {
     Garble,
     /// Changes, drops and repeats its messages before they are encrypted.
     Forge,
+    /// The same, and on half of the links that it dials, claims to have just what its peer has.
+    Mimic,
     /// Goes silent part of the way through each link, and keeps it open.
     Stall,
     /// Opens 300 links to every beacon, and sends the beginning of a frame on each.
@@ -119,8 +121,8 @@ struct Link {
 impl Rogue {
     fn open(&mut self, link: LinkId, dialled: bool) {
         let end = || End::new(&self.enrolment, dialled, link.0.is_multiple_of(2));
-        let mut outer = matches!(self.trick, Trick::Forge | Trick::Impostor).then(end);
-        outer.iter_mut().for_each(|outer| outer.mimics = dialled && link.0 % 4 < 2);
+        let mut outer = matches!(self.trick, Trick::Forge | Trick::Mimic | Trick::Impostor).then(end);
+        outer.iter_mut().for_each(|outer| outer.mimics = self.trick == Trick::Mimic && dialled && link.0 % 4 < 2);
         let most = 64 << self.rng.gen_range(0..8);
         self.links.insert(link, Link { dialled, outer, stalls_after: self.rng.gen_range(0..most), ..Link::default() });
         self.haul.tries.fetch_add(u64::from(self.trick == Trick::Impostor), Relaxed);
@@ -183,7 +185,7 @@ impl Rogue {
                 let before = link.sent.len();
                 link.sent.extend(&bytes);
                 match self.trick {
-                    Trick::Forge | Trick::Impostor => link.early.append(&mut bytes),
+                    Trick::Forge | Trick::Mimic | Trick::Impostor => link.early.append(&mut bytes),
                     Trick::Garble if self.rng.gen_bool(0.3) => self.mutate(&mut bytes),
                     Trick::Stall if link.sent.len() > link.stalls_after => {
                         bytes.truncate(link.stalls_after.saturating_sub(before));
