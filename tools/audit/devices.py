@@ -1,5 +1,6 @@
 """Plain `floodline serve` processes, each in its own network namespace. A camp is a bridge."""
 
+import glob
 import http.client
 import json
 import os
@@ -34,6 +35,7 @@ class Device:
         self.port = len(flood.devices) + 1
         self.address = f"10.1.{self.port}.2"
         self.process, self.gone, self.disks_lost, self.heaviest = None, False, 0, 0
+        self.clock_error_s = flood.clock_errors_s.get(name, 0)
         self.busy = threading.Lock()
         hold_open = ["unshare", "--net", "sh", "-c", "echo; exec sleep inf"]
         self.namespace = subprocess.Popen(hold_open, stdout=subprocess.PIPE)
@@ -62,7 +64,7 @@ class Device:
     def configure(self, capacity):
         settings = f'capacity = {capacity}\napi = "0.0.0.0:7350"\ninterfaces = ["wlan0"]\n'
         (self.folder / "floodline.toml").write_text(settings)
-        self.note("enrolled", role=self.role, capacity=capacity)
+        self.note("enrolled", role=self.role, capacity=capacity, clock_error_s=self.clock_error_s)
 
     def move(self, camp):
         self.camp = camp
@@ -70,7 +72,11 @@ class Device:
         self.note("moved", camp=camp)
 
     def start(self):
-        self.process = subprocess.Popen([*self.floodline, "serve"], stdout=self.log, stderr=self.log)
+        environment = dict(os.environ)
+        if self.clock_error_s:
+            [library] = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
+            environment |= {"LD_PRELOAD": library, "FAKETIME": f"{self.clock_error_s:+}", "DONT_FAKE_MONOTONIC": "1"}
+        self.process = subprocess.Popen([*self.floodline, "serve"], stdout=self.log, stderr=self.log, env=environment)
         self.note("up")
 
     def stop(self, how=signal.SIGKILL):
@@ -99,10 +105,11 @@ class Device:
         self.note("lost its disk")
         self.start()
 
-    def damage_disk(self):
+    def damage_disk(self, text=None):
+        """In the middle, or where the text is."""
         self.stop(signal.SIGINT)
         with open(self.folder / "store.db", "r+b") as store:
-            store.seek(store.seek(0, os.SEEK_END) // 2)
+            store.seek(store.read().index(text.encode()) if text else store.seek(0, os.SEEK_END) // 2)
             store.write(b"mud" * 10)
         self.disks_lost += 1
         self.note("lost its disk")
@@ -139,7 +146,9 @@ class Client:
                 self.process = self.device.process
                 self.connection = http.client.HTTPConnection(self.device.address, 7350, timeout=8)
             self.connection.request(method, "/v1" + path, body and json.dumps(body), headers)
-            reply = json.load(self.connection.getresponse())
+            response = self.connection.getresponse()
+            reply = json.load(response)
+            details |= {"code": response.status, "header": response.getheader("Floodline-Session")}
             self.session = reply.get("session") or self.session
         except (OSError, http.client.HTTPException):
             self.connection, reply = None, {"error": "no answer"}

@@ -22,6 +22,10 @@ LOAD_S, DRAIN_S, PASS_S = 150, 100, 3.5
 
 
 class Flood:
+    clock_errors_s = {}
+    # Devices at which nobody works but the script.
+    scripted = []
+
     def __init__(self, program, folder, seed):
         folder.mkdir(parents=True)
         self.program, self.folder, self.seed, self.random = program, folder, seed, random.Random(seed)
@@ -40,6 +44,9 @@ class Flood:
             threading.Thread(target=task, daemon=True).start()
         self.lose_devices()
         self.wait_until(LOAD_S)
+        self.finish()
+
+    def finish(self):
         self.quiet.set()
         while self.threads:
             self.threads.pop().join()
@@ -58,11 +65,14 @@ class Flood:
     def coordinate(self, *words):
         subprocess.run([self.program, *words], cwd=self.folder, check=True, stdout=subprocess.DEVNULL)
 
-    def set_up(self):
+    def fleet(self):
         fleet = [(f"{camp}-desk", "shelter", camp) for camp in SHELTERED]
         fleet += [(f"{camp}-{n}", "handheld", camp) for camp in CAMPS for n in range(1, 4 if camp in SHELTERED else 5)]
         fleet += [(name, "handheld", "island") for name in ISLANDERS]
-        fleet += [("small", "handheld", "marsh"), ("truck-1", "truck", ""), ("truck-2", "truck", "")]
+        return fleet + [("small", "handheld", "marsh"), ("truck-1", "truck", ""), ("truck-2", "truck", "")]
+
+    def set_up(self):
+        fleet = self.fleet()
         (self.folder / "devices.csv").write_text("\n".join(map(",".join, [("name", "role", "camp"), *fleet])))
         self.coordinate("fleet", "create", "Audit")
         self.coordinate("enrol", "--csv", "devices.csv")
@@ -82,7 +92,7 @@ class Flood:
         device.copy_disk()
         device.start()
         self.devices[name] = device
-        if role != "truck":
+        if role != "truck" and name not in self.scripted:
             for letter in "ab":
                 self.responders.append(Responder(self, device, f"{name}{letter}"))
                 self.spawn(self.responders[-1].work)

@@ -10,6 +10,9 @@ import json
 # After a fault in a camp, it may take this long for the camp to have a hub again.
 UPSET_S = 25
 AGE_SLACK_S = 5
+# A handheld keeps the last 256 records that it showed. The rest of those allow for requests that overlap or go unanswered.
+KEPT_RECORDS = 224
+HOUR_S, YEAR_S = 3600, 365 * 86400
 
 
 @dataclasses.dataclass
@@ -26,6 +29,7 @@ class Write:
     replaced: list | None = None
     stage: str = "saved"
     shown: int = 0
+    refused: bool = True
 
     @property
     def values(self):
@@ -63,7 +67,8 @@ class Judge:
         self.lost_at, self.revoked, self.orders = collections.defaultdict(list), {}, set()
         self.last_views, self.lasting = collections.defaultdict(dict), collections.defaultdict(dict)
         self.closing, self.released, self.fetched = False, {}, set()
-        releases = [event for event in self.events if event["what"] == "release"]
+        self.lately = collections.defaultdict(dict)
+        releases = [event for event in self.events if event["what"] == "release" and not is_refused(event)]
         self.releasing = {(event["device"], event["record"]): event["began"] for event in reversed(releases)}
         for event in (it for it in self.events if it["what"] == "lost its disk"):
             self.lost_at[event["device"]].append(event["at"])
@@ -76,6 +81,7 @@ class Judge:
             sent, reply = event["sent"], event["reply"]
             fresh = Write(1 << len(self.writes), event["device"], event["disk"], event["began"], sent, event["record"])
             write = self.writes.setdefault(sent["key"], fresh)
+            write.refused &= is_refused(event)
             if "update" in reply and write.id:
                 same = reply["update"] == write.id and reply["retried"]
                 self.expect("3 a write sent again with its key does not apply twice", same, event, write.id, reply)
@@ -125,6 +131,9 @@ class Judge:
 
     def ended(self, event):
         device, reply = event.get("device"), event.get("reply", {})
+        if "header" in event and "error" not in reply:
+            alike = event["code"] < 300 and event["header"] == reply["session"]
+            self.expect("3 each reply has its session, in its body and its header", alike, event)
         match event["what"]:
             case _ if "error" in reply:
                 self.check_refusal(event, reply["error"])
@@ -140,6 +149,8 @@ class Judge:
                 self.revoked[device] = event["at"]
             case "new session":
                 self.shown[event["client"]] = self.past[event["client"]] = 0
+            case "expected":
+                self.expect(event["promise"], event["held"], event, event["details"])
             case "closing":
                 self.closing = True
             case "stopped by itself":
@@ -177,7 +188,11 @@ class Judge:
 
     def check_refusal(self, event, error):
         device = event["device"]
-        if error == "catching_up":
+        if error != "no answer":
+            self.expect("6 a failure has a message", event["code"] >= 400 and event["reply"].get("message"), event)
+        if error == event.get("refusal"):
+            pass
+        elif error == "catching_up":
             self.expect("3 only a device that lost a disk says 'catching up'", self.lost_at[device], event)
         elif error == "full":
             own = [it for it in self.writes.values() if it.device == device and it.answered]
@@ -209,7 +224,14 @@ class Judge:
         elif own:
             others = sum(write.bit for write in self.by_record[record] if write not in own)
             which = "had shown, or may have" if event["disk"] or event["shown"] & others else "had never shown"
+            if event.get("long_ago") and event["shown"] & others:
+                which = "showed over 256 records ago"
             self.expect(f"3 a device can read its own edit, of a record that it {which}", there, event, record)
+        if own and not there:
+            listed = (view.get("own_edits") or {}).get("set", {})
+            missing = [write.id for write in own if write.sent["key"] not in listed]
+            self.expect("3 an unavailable record comes with the device's own edits", not missing, event, record, missing)
+        self.check_kept(event, record, there)
         if self.is_shelter(device) and any(it.bit & event["past"] for it in self.by_record[record] if self.lives(it)):
             self.expect("3 a shelter shows every record in its past", there, event, record)
         if "subject_of" in event:
@@ -231,6 +253,25 @@ class Judge:
                 self.expect("5 what a shelter has fetched arrives", view["availability"] == "whole", event, record)
         if self.closing:
             self.last_views[record][device] = event
+
+    def check_kept(self, event, record, there):
+        device, lately = event["device"], self.lately[event["device"], event["disk"]]
+        if self.is_shelter(device) or self.fleet[device]["capacity"] < 32_000_000 or (device, record) in self.releasing:
+            return
+        if event["disk"] == self.disks[device] and record in lately and lately[record]["at"] < event["began"]:
+            if how := {"read": "read", "search": "found", "list": "listed"}.get(lately[record]["how"]):
+                self.expect(f"3 a handheld keeps a record that it lately {how}", there, event, record)
+
+    def keep(self, event, view):
+        """Subjects take up places among the records that are kept, whether or not they are read."""
+        lately = self.lately[event["device"], event["disk"]]
+        for record, how in (view["about"], "subject"), (view["id"], event["what"]):
+            if record:
+                before = lately.pop(record, None)
+                firmer = before and (how == "subject" or before["how"] == "read")
+                lately[record] = before if firmer else {"at": event["at"], "how": how}
+        while len(lately) > KEPT_RECORDS:
+            del lately[next(iter(lately))]
 
     def check_search(self, event, reply):
         create, listed = self.by_id[event["record"]], any(hit["record"] == event["record"] for hit in reply["hits"])
@@ -262,6 +303,7 @@ class Judge:
             for mark, write in zip(marks, included)
         )
         self.expect("5 a version is a set of real updates, each once", real, event, record)
+        self.expect("1 a write that was refused is never shown", not any(it.refused for it in included), event, record)
         bits = sum(write.bit for write in included)
         # Edits by writers who were never shown the record do not depend on it.
         blind = not view["kind"] and not any(write.shown & self.by_id[record].bit for write in included)
@@ -285,6 +327,7 @@ class Judge:
             self.expect("4 every amount counts, once", counts == [total], event, record, counts, total)
         self.check_age(event, view, included)
         self.remember(event, included)
+        self.keep(event, view)
 
     def check_field(self, event, view, field, setters):
         values, details = view["fields"].get(field, []), (event, view["id"], field)
@@ -319,6 +362,12 @@ class Judge:
         earliest = max(write.began for write in included)
         latest = max(write.answered or event["at"] for write in included)
         age = view["age"]
+        errors = [self.fleet[write.device]["clock_error_s"] for write in included]
+        if self.fleet[event["device"]]["clock_error_s"] or any(errors):
+            evident = not self.fleet[event["device"]]["clock_error_s"] and (max(errors) > HOUR_S or max(errors) < -YEAR_S)
+            honest = age["seconds"] >= 0 and (age["clock_suspect"] or not evident)
+            self.expect("5 with a wrong clock, an age is flagged and never negative", honest, event, view["id"], age)
+            return
         right = event["began"] - latest - AGE_SLACK_S <= age["seconds"] <= event["at"] - earliest + AGE_SLACK_S
         self.expect("5 an age is right, and not flagged", right and not age["clock_suspect"], event, view["id"], age)
 
@@ -377,6 +426,11 @@ class Judge:
             text = log.read_text()
             clean = not any(word in text for word in ["Secret", "panicked", *words])
             self.expect("6 logs hold nothing from any record, and no panic", clean, {}, log.name)
+
+
+def is_refused(event):
+    """Surely so. After some failures, a request may or may not have been carried out."""
+    return event["reply"].get("error") not in (None, "no answer", "unavailable", "disk_full")
 
 
 def views_in(event):
