@@ -48,7 +48,7 @@ class Verdict:
     def report(self):
         for promise, cases in sorted(self.cases.items()):
             breaches = self.breaches.get(promise, [])
-            print(f"{promise:78} {cases:7} {f'BROKEN {len(breaches)}' if breaches else 'held'}")
+            print(f"{promise:82} {cases:7} {f'BROKEN {len(breaches)}' if breaches else 'held'}")
             for breach in breaches[:4]:
                 print("     ", breach[:240])
         return int(bool(self.breaches))
@@ -131,9 +131,9 @@ class Judge:
 
     def ended(self, event):
         device, reply = event.get("device"), event.get("reply", {})
-        if "header" in event and "error" not in reply:
-            alike = event["code"] < 300 and event["header"] == reply["session"]
-            self.expect("3 each reply has its session, in its body and its header", alike, event)
+        if "header" in event and "error" not in reply and event["what"] != "invite":
+            alike = event["code"] < 300 and event["header"] and event["header"] == reply.get("session")
+            self.expect("3 each reply has its session, in its body and its header", alike, event, event["what"])
         match event["what"]:
             case _ if "error" in reply:
                 self.check_refusal(event, reply["error"])
@@ -223,8 +223,10 @@ class Judge:
             self.expect("3 a record that a device made stays readable there", there, event, record)
         elif own:
             others = sum(write.bit for write in self.by_record[record] if write not in own)
-            which = "had shown, or may have" if event["disk"] or event["shown"] & others else "had never shown"
-            if event.get("long_ago") and event["shown"] & others:
+            which = "had shown" if event["shown"] & others else "had never shown"
+            if event["disk"]:
+                which = "may have shown from a lost disk"
+            elif event.get("long_ago") and event["shown"] & others:
                 which = "showed over 256 records ago"
             self.expect(f"3 a device can read its own edit, of a record that it {which}", there, event, record)
         if own and not there:

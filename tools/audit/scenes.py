@@ -219,21 +219,21 @@ class Repair(Scene):
         ana.device.move(None)
         self.write_and_retry(ana, 1500)
         sent = self.write_and_retry(ana, 200)
-        ana.device.damage_disk(self.random.choice(sent)[0]["fields"]["name"])
+        sent.remove(hit := self.random.choice(sent))
+        ana.device.damage_disk(hit[0]["fields"]["name"])
         self.wait_to_answer(ana)
         self.wait_for("6 a damaged store is noticed", ana, lambda: "damaged" in open(ana.device.log.name).read())
         ana.new_session()
-        # The ones that went with the damaged page are gone, and their keys may be.
         kept = self.write_and_retry(ana, 50)
         self.restart(ana)
         self.retry(ana, kept)
         ana.device.move("north")
         desk = self.person("north-desk")
         self.wait_to_show(desk, kept[-1][1])
-        self.wait_to_show(desk, sent[0][1])
-        arrived = [write for write in sent if "id" in desk.read(write[1])]
-        self.expect("6 a damaged store keeps what it alone has", len(arrived) >= len(sent) * 0.8, ana, len(arrived))
-        self.retry(ana, arrived)
+        self.wait_for("6 a damaged store hands in its writes", ana, lambda: "id" in desk.read(sent[-1][1]))
+        for _, record in sent:
+            self.expect("6 a damaged store loses only the damaged write", "id" in desk.read(record), ana, record)
+        self.retry(ana, sent)
 
         for person in bo, desk:
             self.back_up(person.device)
