@@ -85,6 +85,7 @@ class Judge:
             if "update" in reply and write.id:
                 same = reply["update"] == write.id and reply["retried"]
                 self.expect("3 a write sent again with its key does not apply twice", same, event, write.id, reply)
+                self.by_id.setdefault(reply["update"], write)
             elif "update" in reply:
                 self.expect("3 no update's id is used twice", reply["update"] not in self.by_id, event, reply)
                 write.id, write.record = reply["update"], reply["record"]
@@ -305,6 +306,8 @@ class Judge:
             for mark, write in zip(marks, included)
         )
         self.expect("5 a version is a set of real updates, each once", real, event, record)
+        if not included:
+            return
         self.expect("1 a write that was refused is never shown", not any(it.refused for it in included), event, record)
         bits = sum(write.bit for write in included)
         # Edits by writers who were never shown the record do not depend on it.
