@@ -80,6 +80,8 @@ pub enum What {
     Census,
     /// Writes stopped long ago. The requests from here on ask how things ended.
     Closing,
+    /// It showed this many records that are not in the sample.
+    ShowedOthers(usize),
 }
 
 /// What the world does to a device.

@@ -122,6 +122,7 @@ impl<'h> Judge<'h> {
             What::Wrote(write) => self.wrote(device, write, verdict),
             What::Read { record, view: None } => self.unavailable(device, *record, verdict),
             What::Read { record, view: Some(view) } => self.read(device, *record, view, verdict),
+            What::ShowedOthers(views) => self.sights.pass_over(device, *views),
             What::Searched(search) => self.searched(device, search, verdict),
             What::Listed(views) => views.iter().for_each(|view| _ = self.shown(device, view, verdict)),
             // Alone, and with no token, a device cannot tell an old disk from a restart.

@@ -71,6 +71,11 @@ impl<'h> Sights<'h> {
         self.screens[index(device)].last.entry(record).and_modify(|sight| sight.released = true);
     }
 
+    /// The device has shown records that the history does not follow.
+    pub fn pass_over(&mut self, device: DeviceId, views: usize) {
+        self.screens[index(device)].views += views;
+    }
+
     pub fn forget(&mut self, device: DeviceId) {
         self.screens[index(device)] = Screen::default();
     }

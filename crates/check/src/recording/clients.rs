@@ -29,7 +29,7 @@ impl Recorder {
     /// No two requests to one device have the same ticket.
     pub fn asked(&self, at: Duration, device: DeviceId, ticket: u64, request: &Request, with_session: bool) {
         let ignored = match request {
-            Request::Edit(record, _) | Request::Read(record) | Request::Fetch(record) => !self.follows(*record),
+            Request::Edit(record, _) => !self.follows(*record),
             _ => false,
         };
         if !ignored || !with_session {
@@ -57,6 +57,22 @@ impl Recorder {
         if let Some(what) = what {
             self.note(at, device, what);
         }
+        if let Ok(reply) = &response.result
+            && let others @ 1.. = self.others_in(reply)
+        {
+            self.note(at, device, What::ShowedOthers(others));
+        }
+    }
+
+    /// They take a handheld's room for loans just as the followed ones do.
+    fn others_in(&self, reply: &Reply) -> usize {
+        let views: Vec<_> = match reply {
+            Reply::Reading(reading) => reading.view().into_iter().collect(),
+            Reply::Found(found) => found.hits.iter().filter_map(|hit| hit.summary.as_ref()).collect(),
+            Reply::Listing(listing) => listing.records.iter().collect(),
+            _ => Vec::new(),
+        };
+        views.into_iter().filter(|view| !self.follows(view.id)).count()
     }
 
     /// The device has announced that one of its writes has reached this stage.
