@@ -92,3 +92,22 @@ This one was made by reading. No world was played for it.
 | `scripts/planted-bugs` stops at the first batch of 30 worlds that catches a bug | **Slightly,** as a test of the checker. It allows 420 worlds, not 400. It also compares by batch, not in total, so a failure that a planted bug merely moves to another batch counts as a catch, and failures with no bug are no longer printed. That needs a failure among seeds 0 to 419, which the suite forbids. Why one world with reused ids ran for over ten minutes was not found out |
 
 Both were put back as that review asked. The forger plays its 256 seeds as it did, and the one that mimics plays 256 more. The script tries 400 worlds, and stops if any breaks with no bug planted.
+
+## A fourth review: sampled runs, the two forgers, and two of the audit's checks
+
+This one too was made by reading. Nothing was built or run.
+
+| change | was the old test wrong? | as strict? |
+| --- | --- | --- |
+| `64f111f`: views of records outside the sample count towards the 32 that end a loan | Yes. At 1 record in 19 or 70, 32 sampled views stand for about 600 or 2,200, and a handheld promises 256 | Unsampled runs are unchanged. Sampled ones match them, but for one case: a view that the judge cannot resolve, as after an unanswered write, counts if it is outside the sample and not if it is inside. It was still shown, so the promise is not loosened. Refusals of reads outside the sample are now judged too, which is stricter |
+| `32656b5`: both forgers play, and bugs are planted only on clean worlds | Yes, as the third review said | Yes. The plain forger does just what it did before `5b86c7d`, on the same seeds. A bug counts as caught only in a batch that breaks nothing without it |
+| `7634e0d`: the audit does not ask an invitation for a session | **No.** `api.md` said "each reply", and the document was changed to fit the system | **Looser by that one route.** No promise about records is touched: an invitation shows and writes none. Every other reply's session must now also be non-empty |
+| `7634e0d`: `repair` wants all but the damaged write, not 80% | It was too lax, and hid a real failure | Stricter in what must arrive and be retried. Its wait of up to 2 minutes is now for the last write, not the first, so those between may come later than before. No promise has them arrive together |
+
+`64f111f` was made after two large runs failed the loan rule. That the rule was wrong does not show that those loans were
+kept. The only evidence is that, in one case, the device made 26 searches and 45 reads in between. That should pass the checker's 32,
+but is not shown to pass the promised 256, and nothing was counted for the other run. Their histories lack the new counts, so only new
+runs can be judged by the new rule. The change has no test of its own, and the history's format kept its version.
+
+Summaries in searches and lists count towards the 32, as they always did in unsampled runs. So one long page of results
+ends the checker's hold on a loan, which is less than "the last 32 that it read" in `docs/promises.md`.
