@@ -100,6 +100,28 @@ The spray's run was cut at 280 hours, when 1,800 of 1.2 million writers had yet 
 **By the model, what wins is the charge, and not the numbers in the score.** A camp meets one vehicle at a time and can hardly afford to refuse it, so there is little to choose. In the model no use of scores gained more than 1% on a spray that charges its first
 carrier, and knowing the future gained 4%. `--policy charge` is that spray, so that the simulator can show the same. `spray`, `random` and `flood` treat all their copies alike, as they do in the literature.
 
+### On the final protocol
+
+All at `43e5b8c`, on one schedule of passes, one run each. Each `--whole` run passes `check`.
+
+| `--whole --hours 720` | **score** | charge | spray | random |
+| --- | --- | --- | --- | --- |
+| A body at 3 shelters, p50 and p95 | 60.4 h, 129.7 h | 59.3 h, 132.1 h | 66.6 h, 131.9 h | 67.6 h, 134.9 h |
+| The writer told "lasting", p50 and p95 | 79.7 h, 151.1 h | 76.4 h, 152.0 h | 83.2 h, 154.9 h | 84.4 h, 155.6 h |
+| Find, open and far custody, p95 ratios | 1.025, 0.92, 1.22 | 1.024, 0.93, 1.26 | 1.024, 0.92, 1.26 | 1.026, 0.91, 1.26 |
+| Bytes of bodies | 20.2 GB | 20.0 GB | 20.1 GB | 20.5 GB |
+| Refused carries | 1,024 | 681 | 1,393 | 842 |
+
+| ordinary traffic | **score** | charge | spray | random | flood |
+| --- | --- | --- | --- | --- | --- |
+| A body at 3 shelters, p95 | 27.4 h | 25.5 h | 25.7 h | 25.2 h | 24.6 h |
+| The writer told "lasting", p95 | 53.3 h | 51.2 h | 51.9 h | 48.4 h | 47.8 h |
+| Open, p95 ratio | 0.81 | 0.79 | 0.79 | 0.76 | 0.76 |
+| Bytes of bodies | 2,362 MB | 2,413 MB | 2,417 MB | 3,313 MB | 3,336 MB |
+
+On `--whole` the score is ahead of spraying by 2% and of random carriers by 3 to 4%, and it ties with `charge`, as the model said. In ordinary traffic it is the slowest by 2 to 5 hours, for 2% fewer bytes than spraying.
+These are also worse than the run above, by 8 hours to three shelters, and far custody is 1.22 where it was 1.08. Several changes came between the two, and we did not find which one it was.
+
 ## Two things that mattered more than the policy
 
 **Asks go ahead of summaries.** At first an ask and its answer waited for a pass's summaries, and so missed any pass that was full. With that changed, and resting parcels passed on
