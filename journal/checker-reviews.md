@@ -111,3 +111,5 @@ runs can be judged by the new rule. The change has no test of its own, and the h
 
 Summaries in searches and lists count towards the 32, as they always did in unsampled runs. So one long page of results
 ends the checker's hold on a loan, which is less than "the last 32 that it read" in `docs/promises.md`.
+
+An invitation now has a session too, and the second checker's exemption for it is gone.

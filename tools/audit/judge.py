@@ -132,7 +132,7 @@ class Judge:
 
     def ended(self, event):
         device, reply = event.get("device"), event.get("reply", {})
-        if "header" in event and "error" not in reply and event["what"] != "invite":
+        if "header" in event and "error" not in reply:
             alike = event["code"] < 300 and event["header"] and event["header"] == reply.get("session")
             self.expect("3 each reply has its session, in its body and its header", alike, event, event["what"])
         match event["what"]:

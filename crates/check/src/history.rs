@@ -8,7 +8,7 @@ use floodline_api::{Age, DeviceId, Kind, RecordId, Scope, Stage, UpdateId, Versi
 use floodline_fleet::Role;
 use serde::{Deserialize, Serialize};
 
-const FORMAT: &[u8] = b"floodline history 1\n";
+const FORMAT: &[u8] = b"floodline history 2\n";
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct History {

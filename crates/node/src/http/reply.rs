@@ -71,6 +71,11 @@ fn with_session(status: StatusCode, session: Option<&Session>, body: impl Serial
     (status, header.map(|header| [(SESSION_HEADER, header)]), Json(body)).into_response()
 }
 
+pub fn answer(reply: impl Serialize, session: Session) -> Response {
+    let answer = Answer { reply, session };
+    with_session(StatusCode::OK, Some(&answer.session), &answer)
+}
+
 impl IntoResponse for Problem {
     fn into_response(self) -> Response {
         with_session(self.status, self.session.as_ref(), &self)
@@ -164,10 +169,6 @@ impl Client {
     }
 
     pub async fn ask(self, request: Request) -> Outcome {
-        fn answer(reply: impl Serialize, session: Session) -> Response {
-            let answer = Answer { reply, session };
-            with_session(StatusCode::OK, Some(&answer.session), &answer)
-        }
         let (reply, session) = self.reply(request).await?;
         Ok(match reply {
             Reply::Written(written) => answer(written, session),

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
+use axum::Router;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::routing::{get, post};
-use axum::{Json, Router};
 use floodline_api::{
     Create, DeviceId, Edit, Found, Kind, List, Listing, Reading, RecordId, Request, Search, Status, Stranded, UpdateId,
     Written,
@@ -16,7 +16,7 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 use utoipa::{IntoParams, OpenApi, PartialSchema, ToSchema};
 
-use super::reply::{Answer, Body, Client, Done, Outcome, Path, Problem, Query, StageNow};
+use super::reply::{Answer, Body, Client, Done, Outcome, Path, Problem, Query, StageNow, answer};
 use crate::{Handle, Invitation, InviteError};
 
 pub fn v1() -> Router<Handle> {
@@ -177,11 +177,14 @@ struct Invite {
 }
 
 /// At a shelter that has been delegated: get a code with which one volunteer's handheld can join the fleet
-#[utoipa::path(post, path = "/v1/invitations", request_body = Invite, responses((status = OK, body = Invitation)))]
-async fn invite(State(handle): State<Handle>, Body(invite): Body<Invite>) -> Result<Json<Invitation>, Problem> {
-    handle.invite(Duration::from_secs(invite.seconds)).map(Json).map_err(|error| match error {
-        InviteError::Lifetime => Problem::new(StatusCode::BAD_REQUEST, "invalid", error),
-        _ => Problem::new(StatusCode::FORBIDDEN, "not_delegated", error),
+#[utoipa::path(post, path = "/v1/invitations", request_body = Invite, responses((status = OK, body = Answer<Invitation>)))]
+async fn invite(State(handle): State<Handle>, client: Client, Body(invite): Body<Invite>) -> Outcome {
+    let (_, session) = client.reply(Request::Status).await?;
+    handle.invite(Duration::from_secs(invite.seconds)).map(|invitation| answer(invitation, session)).map_err(|error| {
+        match error {
+            InviteError::Lifetime => Problem::new(StatusCode::BAD_REQUEST, "invalid", error),
+            _ => Problem::new(StatusCode::FORBIDDEN, "not_delegated", error),
+        }
     })
 }
 
