@@ -11,6 +11,7 @@ use crate::update::name_in;
 use crate::{About, Action, Digest, Json, Kind, RecordId, Target, Timestamp, Update, UpdateId};
 
 const MAX_VALUELESS: usize = 12;
+const MAX_EDITORS: usize = 32;
 
 /// Which updates a record includes, in constant space.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,8 +73,20 @@ pub struct Record {
     /// Of the updates that left no value with their id on it, such as amounts, each writer's last.
     /// Nothing once there have been too many writers.
     pub valueless: Option<Vec<UpdateId>>,
+    /// Each writer's last edit, which says exactly which edits are in it. Nothing once there have been too many writers.
+    pub editors: Option<Vec<UpdateId>>,
     #[serde(with = "crate::compact")]
     pub fields: BTreeMap<Box<str>, Field>,
+}
+
+/// Keeps each writer's last update, in order of writer, and gives up beyond `most` writers.
+fn note_last(list: &mut Option<Vec<UpdateId>>, id: UpdateId, most: usize) {
+    let Some(lasts) = list else { return };
+    match lasts.binary_search_by_key(&id.writer, |last| last.writer) {
+        Ok(at) => lasts[at] = lasts[at].max(id),
+        Err(_) if lasts.len() == most => *list = None,
+        Err(at) => lasts.insert(at, id),
+    }
 }
 
 impl Record {
@@ -89,10 +102,13 @@ impl Record {
         self.version.digest = self.version.digest.wrapping_add(u32::from_le_bytes([a, b, c, d]));
 
         if first {
-            self.valueless = Some(Vec::new());
+            (self.valueless, self.editors) = (Some(Vec::new()), Some(Vec::new()));
         }
-        if !update.is_create() && update.changes.iter().all(|change| matches!(change.action, Action::Add(_))) {
-            self.note_valueless(update.id);
+        if !update.is_create() {
+            note_last(&mut self.editors, update.id, MAX_EDITORS);
+            if update.changes.iter().all(|change| matches!(change.action, Action::Add(_))) {
+                note_last(&mut self.valueless, update.id, MAX_VALUELESS);
+            }
         }
 
         self.drop_replaced(update);
@@ -127,16 +143,14 @@ impl Record {
     /// Leaves out some fields. It still names the updates that set them.
     pub fn abridge(&mut self, keep: impl Fn(&str) -> bool) {
         let left_out: Vec<_> = self.fields.extract_if(.., |name, _| !keep(name)).collect();
-        left_out.iter().flat_map(|(_, field)| &field.values).for_each(|value| self.note_valueless(value.by));
+        for value in left_out.iter().flat_map(|(_, field)| &field.values) {
+            note_last(&mut self.valueless, value.by, MAX_VALUELESS);
+        }
     }
 
-    fn note_valueless(&mut self, id: UpdateId) {
-        let Some(lasts) = &mut self.valueless else { return };
-        match lasts.binary_search_by_key(&id.writer, |last| last.writer) {
-            Ok(at) => lasts[at] = lasts[at].max(id),
-            Err(_) if lasts.len() == MAX_VALUELESS => self.valueless = None,
-            Err(at) => lasts.insert(at, id),
-        }
+    /// Each writer's last edit. Nothing if it cannot name them all.
+    pub fn last_edits(&self) -> Option<&[UpdateId]> {
+        if self.version.updates == 0 { Some(&[]) } else { self.editors.as_deref() }
     }
 
     /// The updates that, with the create, imply all the others in it. Nothing if it cannot name them all.

@@ -132,6 +132,12 @@ impl Update {
         matches!(self.target, Target::Create { .. })
     }
 
+    /// The record that a create is about, if its writer had been shown that.
+    pub fn subject(&self) -> Option<RecordId> {
+        let Target::Create { about, .. } = self.target else { return None };
+        about.filter(|about| about.seen).map(|about| about.record)
+    }
+
     /// Whether `body` is the one that this summary announces.
     pub fn matches(&self, body: Option<&Body>) -> bool {
         self.body == body.map(|body| body.digest(self.id))

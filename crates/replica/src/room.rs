@@ -192,7 +192,7 @@ impl Replica {
         self.evict_parcels(low);
         for (table, most, least) in SHARES {
             let (used, squeezed) = (self.disk.bytes(table), !self.is_free(FULL.1));
-            let short = self.share(FULL.1 + 1).saturating_sub(self.disk.room());
+            let short = (self.share(FULL.1 + 1) + self.promised()).saturating_sub(self.disk.room());
             let limit = if squeezed { self.share(least).max(used.saturating_sub(short)) } else { u64::MAX }
                 .min(self.share(most));
             if used > limit && !self.shrink(table, limit / 10 * 9, low) {

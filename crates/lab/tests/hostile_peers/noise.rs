@@ -7,7 +7,7 @@ use floodline_fleet::{Certificate, Enrolment, Fleet};
 use serde::{Deserialize, Serialize};
 use snow::{HandshakeState, TransportState};
 
-pub const VERSION: u8 = 2;
+pub const VERSION: u8 = 3;
 const PATTERN: &str = "Noise_XXpsk0_25519_ChaChaPoly_BLAKE2s";
 const FRAME_BYTES: usize = 8192;
 /// More than either side's half of a handshake.

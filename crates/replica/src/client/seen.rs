@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use floodline_disk::{Disk, Table};
-use floodline_record::{Record, UpdateId, Writer};
+use floodline_record::{Record, RecordId, UpdateId, Writer};
 use serde::{Deserialize, Serialize};
 
 use crate::rows::Rows;
@@ -43,7 +43,7 @@ pub(crate) struct Sights {
     /// How far each of the last few runs got on this disk, the latest first.
     runs: VecDeque<Moment>,
     /// The pocket cannot go back to before this, shown or not, since it has let go of a body that was replaced by then.
-    pinned: Vector,
+    pinned: Seen,
 }
 
 impl Sights {
@@ -68,16 +68,18 @@ impl Replica {
     pub(crate) fn note_seen(&mut self, base: &Vector, updates: Option<impl IntoIterator<Item = UpdateId>>) {
         let mut seen = self.sights.seen.clone();
         seen.base.merge(base);
+        let seen = self.extended(seen, updates);
+        if seen != self.sights.seen {
+            self.replace_seen(seen);
+        }
+    }
+
+    fn extended(&self, mut seen: Seen, updates: Option<impl IntoIterator<Item = UpdateId>>) -> Seen {
         // Its last write implies its earlier ones.
         let is_named = updates.is_some();
         let news = updates.into_iter().flatten().filter(|&id| !self.outbox.pen.written.has(id));
         news.for_each(|id| seen.updates.add(id));
-        if !is_named || seen.updates.len() > MAX_WRITERS {
-            seen = Seen::everything_in(self.view_frontier());
-        }
-        if seen != self.sights.seen {
-            self.replace_seen(seen);
-        }
+        if is_named && seen.updates.len() <= MAX_WRITERS { seen } else { Seen::everything_in(self.view_frontier()) }
     }
 
     pub(crate) fn note_record_seen(&mut self, id: UpdateId, record: &Record) {
@@ -104,15 +106,18 @@ impl Replica {
         self.disk.save(Table::State, KEY, &self.sights);
     }
 
-    pub(crate) fn pin_pocket(&mut self) {
-        self.sights.pinned = self.view_frontier().clone();
+    /// The pocket's copy of this record may never go back from where it is now.
+    pub(crate) fn pin_record(&mut self, id: RecordId) {
+        let record = self.pocket.get(&*self.disk, id).unwrap_or_default();
+        self.sights.pinned = self.extended(self.sights.pinned.clone(), record.newest());
         self.replace_seen(self.sights.seen.clone());
     }
 
     /// All that this device has shown or written, or cannot go back on.
     pub(crate) fn whole_past(&self) -> Seen {
         let mut past = self.sights.seen.clone();
-        past.base.merge(&self.sights.pinned);
+        past.base.merge(&self.sights.pinned.base);
+        past.updates.merge(&self.sights.pinned.updates);
         past.updates.merge(&self.pocket.cut.heads.beyond(&self.outbox.pen.written));
         self.outbox.pen.last.into_iter().for_each(|id| past.updates.add(id));
         past

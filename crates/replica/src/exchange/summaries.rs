@@ -280,7 +280,7 @@ impl Replica {
         let on_disk = slice.bytes_on_disk(bytes, self.index.is_complete());
         // What follows a hole cannot be pledged, so it is not worth the last of the room.
         let is_useless = self.hollow.is_some() && self.is_full();
-        let passing = self.may_pass_over(id, slice.span) && (is_useless || !self.has_room(Use::Summaries, on_disk));
+        let passing = self.may_pass_over(id) && (is_useless || !self.has_room(Use::Summaries, on_disk));
         // While the pocket is ahead of the log, it would miss what is passed over. That can come at a later contact.
         let cut = &self.pocket.cut.vector;
         if passing && !self.log.vector().covers(cut) && cut.get(slice.span.stream) < slice.span.first {
@@ -309,9 +309,9 @@ impl Replica {
 
     /// A handheld hub with no room for a slice would leave its camp's pockets stale for good. It may read the slice
     /// without keeping it, if a firmer device has it.
-    fn may_pass_over(&self, id: LinkId, span: Span) -> bool {
+    fn may_pass_over(&self, id: LinkId) -> bool {
         let firmer = self.peer(id).is_some_and(|peer| peer.bond == Bond::Far && peer.role > Role::Handheld);
-        self.me.role == Role::Handheld && firmer && span.stream.0.device != self.me.device
+        self.me.role == Role::Handheld && firmer
     }
 
     pub(super) fn take_base(&mut self, id: LinkId, base: Base, holes: &[Span]) -> Result<(), Fault> {

@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use floodline_record::{Record, RecordId, Target, Update, UpdateId};
+use floodline_record::{Record, RecordId, Update, UpdateId};
 
 use crate::link::LOCAL;
-use crate::link::message::{Refresh, Subscribe, ToMember};
+use crate::link::message::{Lack, Refresh, Subscribe, ToMember};
 use crate::roll::Fault;
 use crate::timers::Timer;
 use crate::vector::{Heads, Vector};
@@ -74,22 +74,24 @@ impl Replica {
         is_sure
     }
 
-    /// The part of a pocket's vector that the log has, if the rest adds nothing. It may be only the member's own
-    /// writes, at places that were lost or are far away, and those may have been placed again.
-    pub(crate) fn common_ground(&self, Subscribe { vector, frontier, own, .. }: &Subscribe) -> Option<Vector> {
+    /// Whether the log has all that a pocket has. It may have the member's own writes at other places than the
+    /// pocket's, which were lost or are far away.
+    pub(crate) fn includes(&self, Subscribe { vector, frontier, own, .. }: &Subscribe) -> bool {
         let log = self.log.vector();
-        (log.covers(vector) || (log.covers(frontier) && self.log.heads().covers(own)))
-            .then(|| vector.iter().map(|(stream, n)| (stream, n.min(log.get(stream)))).collect())
+        log.covers(vector) || (log.covers(frontier) && self.log.heads().covers(own))
     }
 
-    /// The updates that a pocket lacks, if the log can tell.
-    pub(crate) fn replay(&mut self, subscribe: &Subscribe) -> Option<Vec<Update>> {
-        let cut = self.common_ground(subscribe).filter(|cut| cut.covers(self.log.floor()))?;
+    /// The updates to a pocket's records at places that it lacks, but for those that it `has` from other places.
+    /// Nothing if some of those places are below `floor`, or the log cannot tell.
+    pub(crate) fn missed(&mut self, subscribe: &Subscribe, has: &Heads, floor: &Vector) -> Option<Vec<Update>> {
         let wanted: BTreeSet<_> = subscribe.records().chain(subscribe.lent.iter().copied()).collect();
-        if wanted.is_empty() {
-            return Some(Vec::new());
+        match subscribe.vector.covers(floor) {
+            false => None,
+            true if wanted.is_empty() => Some(Vec::new()),
+            true => {
+                self.log.since(&*self.disk, &subscribe.vector, |it| wanted.contains(&it.record()) && !has.has(it.id))
+            }
         }
-        self.log.since(&*self.disk, &cut, |update| wanted.contains(&update.record()) && !subscribe.own.has(update.id))
     }
 
     /// Whether the log has all that a pocket has, or at least, after a while, all that its device has shown.
@@ -97,13 +99,14 @@ impl Replica {
         let has_waited = self.hub.parked.get(&id).is_some_and(|&since| self.now - since >= AFRESH_AFTER);
         let is_ready = has_waited && self.is_sequencing() && !self.is_catching_up() && !self.log.vector().is_empty();
         self.meets(&subscribe.vector)
-            || self.common_ground(subscribe).is_some()
+            || self.includes(subscribe)
             || (is_ready && subscribe.past.as_ref().is_some_and(|past| self.has_all(past)))
     }
 
     fn try_subscription(&mut self, id: LinkId, mut subscribe: Subscribe) {
         let is_sure = self.is_sure_of(id, &subscribe.beyond);
-        let updates = if is_sure && !subscribe.needs_copies { self.replay(&subscribe) } else { None };
+        let may_replay = is_sure && !subscribe.needs_copies && self.includes(&subscribe);
+        let updates = may_replay.then(|| self.missed(&subscribe, &subscribe.own, &self.log.floor().clone())).flatten();
         let (afresh, has_updates) = (!self.log.vector().covers(&subscribe.vector), updates.is_some());
         let is_ready = is_sure && self.could_serve(id, &subscribe);
         subscribe.needs_copies = is_ready && !has_updates;
@@ -172,19 +175,22 @@ impl Replica {
     pub(crate) fn inquire_for_members(&mut self) {
         self.retry_parked(true);
         let (mut lacking, mut unserved) = (BTreeSet::new(), Vec::new());
-        for (&id, member) in self.hub.members.iter().filter(|_| !self.index.is_complete()) {
-            let below_floor = matches!(&member.subscription, Subscription::Parked(parked) if parked.needs_copies);
+        for (&id, member) in &self.hub.members {
             match &member.subscription {
-                Subscription::Live(feed) if !feed.lacking.is_empty() => lacking.extend(&feed.lacking),
-                Subscription::Parked(parked) => {
-                    lacking.extend(parked.records().filter(|&record| below_floor && self.copy(record).is_none()));
+                Subscription::Live(feed) if !feed.lacking.is_empty() && !self.index.is_complete() => {
+                    lacking.extend(&feed.lacking);
+                    unserved.push((id, Lack::Copy));
                 }
-                _ => continue,
+                Subscription::Parked(parked) if parked.needs_copies => {
+                    lacking.extend(parked.records().filter(|&record| self.copy(record).is_none()));
+                    unserved.push((id, Lack::Updates));
+                }
+                Subscription::Parked(_) => unserved.push((id, Lack::Past)),
+                _ => {}
             }
-            unserved.push((id, below_floor));
         }
         lacking.into_iter().for_each(|record| self.wishes.inquire_after_record(record));
-        unserved.into_iter().for_each(|(id, below_floor)| self.send(id, ToMember::Unserved { below_floor }));
+        unserved.into_iter().for_each(|(id, lack)| self.send(id, ToMember::Unserved(lack)));
     }
 
     /// The log has gained updates that it cannot give to feeds: it skipped them, or they may be repeats.
@@ -251,8 +257,7 @@ impl Replica {
 
     /// The record as of the log's vector, with the records that it is about, if this device has them all.
     fn copy(&self, id: RecordId) -> Option<Vec<(RecordId, Record)>> {
-        let record = self.index.get(&*self.disk, id);
-        let record = record.or_else(|| self.index.has_had_nothing_of(&self.log, id).then(Record::default))?;
+        let record = self.index.exact(&*self.disk, &self.log, id)?;
         let mut copies =
             self.index.subjects(&*self.disk, &record).or_else(|| self.index.is_complete().then(Vec::new))?;
         copies.push((id, record));
@@ -264,10 +269,7 @@ impl Replica {
         let (mut copies, mut lacking) = (BTreeMap::new(), Vec::new());
         let mut owed = std::mem::take(&mut feed.owed);
         // A record that was kept before its create came needs its subject now. A writer has its own record's already.
-        let subjects = feed.gathered.iter().filter_map(|update| match update.target {
-            Target::Create { about, .. } => Some((update.id.writer.device, about.filter(|about| about.seen)?.record)),
-            Target::Edit(_) => None,
-        });
+        let subjects = feed.gathered.iter().filter_map(|update| Some((update.id.writer.device, update.subject()?)));
         for (writer, subject) in subjects.collect::<Vec<_>>() {
             if writer != self.hub.members[&id].device || !self.hub.watchers.contains(&(subject, id)) {
                 owed.insert(subject);

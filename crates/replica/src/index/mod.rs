@@ -119,9 +119,10 @@ impl Index {
         Some(subjects)
     }
 
-    /// Whether the log has had no update to this record, as far as can be told.
-    pub fn has_had_nothing_of(&self, log: &Log, id: RecordId) -> bool {
-        !log.is_early(id) && (self.is_complete() || !log.writers().may_have(id))
+    /// As `get`, but an empty record if the log has certainly had no update to it.
+    pub fn exact(&self, disk: &dyn Disk, log: &Log, id: RecordId) -> Option<Record> {
+        let is_unheard_of = || !log.is_early(id) && (self.is_complete() || !log.writers().may_have(id));
+        self.get(disk, id).or_else(|| is_unheard_of().then(Record::default))
     }
 
     /// Takes in records that are exact as of the log's vector.

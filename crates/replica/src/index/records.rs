@@ -105,10 +105,12 @@ impl Records {
         let Some(updates) = updates else { return row };
         let starts = if self.role == Role::Shelter {
             true
+        } else if self.role.is_vehicle() && id.writer.device != self.device {
+            false
         } else if self.early.contains(&id) {
             !self.unknowable.contains(&id)
         } else {
-            updates[0].is_create() && (!self.role.is_vehicle() || id.writer.device == self.device)
+            updates[0].is_create()
         };
         let mut record = row.or_else(|| starts.then(Record::default))?;
         updates.iter().for_each(|update| record.apply(update));

@@ -117,7 +117,7 @@ pub(crate) enum Trade {
     /// It was offered, but I no longer have it.
     Withdrawn(Load),
     /// My hub cannot bring my pocket up to date. Do it once, if you can.
-    Stale(Subscribe),
+    Stale(Box<Plea>),
     Refresh(Box<Refresh>),
 }
 
@@ -257,6 +257,24 @@ impl Subscribe {
     }
 }
 
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Plea {
+    pub pocket: Subscribe,
+    /// Each writer's last update in the pocket's records, if they can all tell, and you lack some of my places.
+    pub contents: Option<Heads>,
+}
+
+/// What keeps a hub from serving a pocket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Lack {
+    /// A copy of some record. It refreshes the rest.
+    Copy,
+    /// Some of what the pocket has.
+    Past,
+    /// The updates that the pocket lacks, which are below its floor.
+    Updates,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Query {
     /// Only bring my pocket up to date.
@@ -347,9 +365,7 @@ pub(crate) enum ToMember {
     /// It follows the refresh that makes it safe to show.
     Answer(Answered),
     /// A contact has begun, and I cannot refresh your pocket, or lack a copy that you need.
-    Unserved {
-        below_floor: bool,
-    },
+    Unserved(Lack),
 }
 
 /// Signed proof of who holds these writes.

@@ -359,7 +359,7 @@ impl Log {
     }
 
     /// The updates that the log has and `cut` does not, once each and in causal order.
-    /// `cut` must lie between the floor and the vector. Nothing, if one of them may also be below the floor.
+    /// `cut` must include the floor. Nothing, if one of them may also be below the floor.
     pub fn since(&mut self, disk: &dyn Disk, cut: &Vector, wanted: impl Fn(&Update) -> bool) -> Option<Vec<Update>> {
         let outside = |stream, n| n > cut.get(stream);
         let unread = self.items.iter().filter(|(_, item)| outside(item.span.stream, item.span.last));

@@ -147,8 +147,11 @@ impl Replica {
             ToMember::Evidence(evidence) => self.weigh(evidence)?,
             ToMember::Subscribed(echo) if echo != self.subscription => return Err(Fault::Garbled),
             ToMember::Subscribed(_) => {}
-            ToMember::Refresh(refresh) => self.take_refresh(refresh)?,
-            ToMember::Unserved { below_floor } => self.note_unserved(below_floor),
+            ToMember::Refresh(refresh) => {
+                self.take_refresh(refresh)?;
+                self.note_served();
+            }
+            ToMember::Unserved(lack) => self.note_unserved(lack),
             ToMember::Answer(answered) => {
                 self.borrow(answered.number, answered.loans());
                 self.take_reply(answered.number, answered.answer);

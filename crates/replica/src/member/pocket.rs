@@ -162,6 +162,16 @@ impl Pocket {
         }
     }
 
+    /// Each writer's last update in the records that are exact. Nothing if one of them cannot tell.
+    pub fn contents(&self, disk: &dyn Disk) -> Option<Heads> {
+        let mut heads = Heads::default();
+        for id in self.held_with(|grip| grip != Grip::Blind) {
+            let record = self.get(disk, id)?;
+            record.last_edits()?.iter().copied().chain(record.origin.map(|_| id)).for_each(|last| heads.add(last));
+        }
+        Some(heads)
+    }
+
     fn list_names<'a>(&mut self, id: RecordId, names: impl Iterator<Item = (&'a str, String)>) {
         if let (true, Some((known, _))) = (self.owns(id), &mut self.names) {
             list(known, id, names);

@@ -45,12 +45,13 @@ impl Replica {
             let begun: Vec<_> = created.chain(refresh.copies.iter().map(|&(id, _)| id)).collect();
             let touched = self.touching_own_bodies(&refresh);
             self.pocket.refresh(&mut *self.disk, refresh);
-            if touched.iter().any(|(&id, before)| !self.own_bodies(id).is_superset(before)) {
-                self.pin_pocket();
+            for (id, before) in touched {
+                if !self.own_bodies(id).is_superset(&before) {
+                    self.pin_record(id);
+                }
             }
             begun.into_iter().for_each(|id| self.keep_subjects(id));
             self.return_overdue_loans();
-            self.note_served();
             self.note_view_moved();
             // The hub has brought all that it remembers now, which may be less than it did.
             self.past.heads = Heads::default();

@@ -1,16 +1,17 @@
 //! Rescuing a pocket that its hub cannot bring up to date.
 //!
 //! A handheld hub has only the recent log and some of the records, and may have no room for a shelter's copies.
-//! A vehicle has the log, so it can do in one pass what an inquiry might never do.
+//! And any hub may lack places that the pocket has, for good. A vehicle has the log, and does what it can in one pass.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use floodline_fleet::Role;
-use floodline_record::{Record, RecordId};
+use floodline_record::{DeviceId, Record, RecordId, Update};
 
 use crate::index::MAX_ABOUT_DEPTH;
-use crate::link::message::{Refresh, Subscribe, Trade};
+use crate::link::message::{Lack, Plea, Refresh, Subscribe, Trade};
+use crate::log::Base;
 use crate::roll::Fault;
 use crate::rows::{encode, fingerprint};
 use crate::vector::Vector;
@@ -31,49 +32,55 @@ pub(crate) struct Rescue {
 }
 
 impl Replica {
-    pub(super) fn note_unserved(&mut self, below_floor: bool) {
-        let since = self.rescue.unserved_since.take().unwrap_or(self.now);
-        self.rescue.is_wanted |= below_floor || self.now - since >= HUB_FIRST;
-        self.rescue.unserved_since = (!self.rescue.is_wanted).then_some(since);
+    /// A pocket that gets nothing from its hub goes on asking at every pass. One that only lacks a copy waits again.
+    pub(super) fn note_unserved(&mut self, lack: Lack) {
+        let since = self.rescue.unserved_since.unwrap_or(self.now);
+        self.rescue.is_wanted |= lack == Lack::Updates || self.now - since >= HUB_FIRST;
+        self.rescue.unserved_since = (lack != Lack::Copy || !self.rescue.is_wanted).then_some(since);
         self.reconsider();
     }
 
     pub(super) fn note_served(&mut self) {
-        if self.pocket.blind().next().is_none() {
+        if self.subscribed && self.pocket.blind().next().is_none() {
             (self.rescue.is_wanted, self.rescue.unserved_since) = (false, None);
         }
     }
 
     pub(crate) fn ask_for_rescue(&mut self, id: LinkId) {
-        let is_able = || {
-            let exchange = self.exchanges.get(&id).filter(|exchange| exchange.is_drained());
-            self.peer(id).is_some_and(|peer| peer.role > Role::Handheld)
-                && self.upstream != Some(id)
-                && exchange.is_some_and(|exchange| exchange.confirmed.covers(&self.pocket.cut.frontier))
+        let is_able = self.rescue.is_wanted
+            && self.peer(id).is_some_and(|peer| peer.role > Role::Handheld)
+            && self.upstream != Some(id);
+        let Some(exchange) = self.exchanges.get(&id).filter(|exchange| is_able && exchange.is_drained()) else {
+            return;
         };
-        if self.rescue.is_wanted && is_able() {
-            let plea = self.plea();
-            (self.rescue.is_wanted, self.rescue.asked) = (false, Some((id, fingerprint(&plea))));
+        let is_ahead = !exchange.confirmed.covers(&self.pocket.cut.frontier);
+        // A vehicle says what it has once the hub has had its turn.
+        if !is_ahead || !exchange.confirmed.is_empty() {
+            let contents = is_ahead.then(|| self.pocket.contents(&*self.disk)).flatten();
+            let pocket = self.pocket_to_rescue();
+            (self.rescue.is_wanted, self.rescue.asked) = (false, Some((id, fingerprint(&pocket))));
             self.links.entry(id).and_modify(|link| link.expect_long_messages());
-            self.send(id, Trade::Stale(plea));
+            self.send(id, Trade::Stale(Box::new(Plea { pocket, contents })));
         }
     }
 
     /// Copies are dear, so it asks for them only where updates will not do.
-    fn plea(&self) -> Subscribe {
+    fn pocket_to_rescue(&self) -> Subscribe {
         let blind: Vec<_> = self.pocket.blind().collect();
         let exact = self.pocket.records().filter(|id| blind.binary_search(id).is_err()).collect();
         Subscribe {
             exact,
             inexact: blind,
+            past: Some(self.whole_past()),
             beyond: self.outbox.beyond().map(|update| update.id).collect(),
             ..self.pocket.subscription()
         }
     }
 
     pub(crate) fn take_rescue(&mut self, from: LinkId, refresh: Refresh) -> Result<(), Fault> {
-        // If the pocket has changed meanwhile, the next contact will do.
-        if self.rescue.asked.take() == Some((from, fingerprint(&self.plea()))) && self.subscribed {
+        // If the pocket has changed meanwhile, or more has been shown, the next contact will do.
+        if self.rescue.asked.take() == Some((from, fingerprint(&self.pocket_to_rescue()))) && self.subscribed {
+            self.subscribed_at = self.sights.moment();
             self.take_refresh(refresh)?;
             self.subscribe_afresh();
         }
@@ -81,42 +88,84 @@ impl Replica {
     }
 
     /// The vehicle's part. It says nothing if it cannot help.
-    pub(crate) fn rescue(&mut self, id: LinkId, plea: &Subscribe) {
+    pub(crate) fn rescue(&mut self, id: LinkId, plea: &Plea) {
+        let is_sure = !plea.pocket.beyond.iter().any(|&write| self.log.writers().is_unsure_of(write));
+        let Some(device) = self.peer(id).map(|peer| peer.device).filter(|_| is_sure) else { return };
         let recent = self.log.base_before(&*self.disk, self.log.prefix(MAX_READ_BYTES, |_| true, |_| true));
-        let is_in_reach = self.common_ground(plea).is_some_and(|cut| cut.covers(&recent.vector))
-            && !plea.beyond.iter().any(|&write| self.log.writers().is_unsure_of(write));
-        let Some(device) = self.peer(id).map(|peer| peer.device).filter(|_| is_in_reach) else { return };
-
-        let mut found = BTreeMap::new();
-        let mut wanted: BTreeSet<_> = plea.inexact.iter().copied().collect();
-        for _ in 0..=MAX_ABOUT_DEPTH {
-            found.extend(wanted.iter().filter_map(|&record| Some((record, self.index.get(&*self.disk, record)?))));
-            wanted.retain(|record| !found.contains_key(record));
-            found.append(&mut self.log.replay(&*self.disk, &recent, wanted));
-            wanted = found.values().filter_map(Record::subject).filter(|id| !found.contains_key(id)).collect();
-        }
-        let copies: BTreeMap<_, _> =
-            plea.inexact.iter().filter_map(|&id| with_subjects(&found, id)).flatten().collect();
-
-        let Some(updates) = self.replay(plea) else { return };
-        let afresh = !self.log.vector().covers(&plea.vector);
-        let refresh = Refresh {
-            afresh,
-            updates: updates
-                .into_iter()
-                .filter(|update| !copies.contains_key(&update.record()))
-                .map(Arc::new)
-                .collect(),
-            copies: copies.into_iter().collect(),
-            ..self.refresh_from(
-                &if afresh { Vector::default() } else { plea.vector.clone() },
-                self.log.heads().of(device),
-            )
-        };
-        if encode(&refresh).len() <= MAX_SENT_BYTES {
+        let refresh = (self.catch_up(device, &plea.pocket, &recent))
+            .or_else(|| self.start_afresh(device, &plea.pocket, &recent))
+            .or_else(|| self.go_on_alongside(device, plea, &recent));
+        if let Some(refresh) = refresh.filter(|refresh| encode(refresh).len() <= MAX_SENT_BYTES) {
             self.send(id, Trade::Refresh(Box::new(refresh)));
         }
     }
+
+    /// The log has all that the pocket has, and sends the updates since.
+    fn catch_up(&mut self, device: DeviceId, pocket: &Subscribe, recent: &Base) -> Option<Refresh> {
+        let mut updates = self.includes(pocket).then(|| self.missed(pocket, &pocket.own, &recent.vector))??;
+        let wanted: Vec<_> = pocket.inexact.iter().copied().chain(new_subjects(device, pocket, &updates)).collect();
+        let found = self.remake(wanted.iter().copied().collect(), recent);
+        let copies: BTreeMap<_, _> = wanted.into_iter().filter_map(|id| with_subjects(&found, id)).flatten().collect();
+        updates.retain(|update| !copies.contains_key(&update.record()));
+        let (updates, copies) = (updates.into_iter().map(Arc::new).collect(), copies.into_iter().collect());
+        Some(Refresh { updates, copies, ..self.refresh_to_log(device, pocket) })
+    }
+
+    /// The log has at least all that the device has shown, and sends a copy of every record.
+    fn start_afresh(&mut self, device: DeviceId, pocket: &Subscribe, recent: &Base) -> Option<Refresh> {
+        if !self.includes(pocket) && !self.has_all(pocket.past.as_ref()?) {
+            return None;
+        }
+        let mut found = self.remake(pocket.records().chain(pocket.lent.iter().copied()).collect(), recent);
+        let groups: Option<Vec<_>> = pocket.records().map(|id| with_subjects(&found, id)).collect();
+        let mut copies: BTreeMap<_, _> = groups?.into_iter().flatten().collect();
+        copies.extend(pocket.lent.iter().filter_map(|id| found.remove_entry(id)));
+        let lapsed = pocket.lent.iter().copied().filter(|id| !copies.contains_key(id)).collect();
+        Some(Refresh { lapsed, copies: copies.into_iter().collect(), ..self.refresh_to_log(device, pocket) })
+    }
+
+    /// The device has shown what the log lacks, and may never have. The pocket keeps that, and gets all that the log
+    /// has besides. No copy from here could be exact for it.
+    fn go_on_alongside(&mut self, device: DeviceId, plea: &Plea, recent: &Base) -> Option<Refresh> {
+        let (pocket, mut has) = (&plea.pocket, plea.contents.clone()?);
+        has.merge(&pocket.own);
+        let updates =
+            (!pocket.vector.covers(self.log.vector())).then(|| self.missed(pocket, &has, &recent.vector))??;
+        if new_subjects(device, pocket, &updates).next().is_some() {
+            return None;
+        }
+        let mut refresh = self.refresh_from(&pocket.vector, self.log.heads().of(device));
+        refresh.frontier.merge(&pocket.frontier);
+        // Only they can bring what the log lacks.
+        refresh.witnesses.clone_from(&pocket.witnesses);
+        Some(Refresh { updates: updates.into_iter().map(Arc::new).collect(), ..refresh })
+    }
+
+    /// What leaves a pocket's vector the same as the log's.
+    fn refresh_to_log(&self, device: DeviceId, pocket: &Subscribe) -> Refresh {
+        let afresh = !self.log.vector().covers(&pocket.vector);
+        let from = if afresh { &Vector::default() } else { &pocket.vector };
+        Refresh { afresh, ..self.refresh_from(from, self.log.heads().of(device)) }
+    }
+
+    /// Those of these records, and of their subjects, that the index has or that can be made again from the log.
+    fn remake(&mut self, mut wanted: BTreeSet<RecordId>, recent: &Base) -> BTreeMap<RecordId, Record> {
+        let mut found = BTreeMap::new();
+        for _ in 0..=MAX_ABOUT_DEPTH {
+            found.extend(wanted.iter().filter_map(|&id| Some((id, self.index.exact(&*self.disk, &self.log, id)?))));
+            wanted.retain(|id| !found.contains_key(id));
+            found.append(&mut self.log.replay(&*self.disk, recent, wanted));
+            wanted = found.values().filter_map(Record::subject).filter(|id| !found.contains_key(id)).collect();
+        }
+        found
+    }
+}
+
+/// What the pocket lacks of the subjects of records that it kept before their creates came.
+fn new_subjects(device: DeviceId, pocket: &Subscribe, updates: &[Update]) -> impl Iterator<Item = RecordId> {
+    let is_exact = |id: &RecordId| pocket.exact.binary_search(id).is_ok();
+    let late = updates.iter().filter(move |update| update.id.writer.device != device && is_exact(&update.id));
+    late.filter_map(Update::subject).filter(move |subject| !is_exact(subject))
 }
 
 /// A record may be shown only with what it is about.
