@@ -129,6 +129,20 @@ From the 264 worlds in 100,000 that failed at `aff8ddc`, and from the sweeps aft
 One mistake of our own is worth keeping. To fetch a slice again, a device first just claimed a lower vector. Its hub then took it to lack those places for good, and held back every
 message that rested on them. What a device has and what it wants are now two fields.
 
+## The last few in a hundred thousand
+
+Nearly all of these worlds have small disks and few shelters, so we also swept worlds that were all given small disks. Those fail about five times as often.
+
+| symptom | cause | fix | story |
+| --- | --- | --- | --- |
+| **A shelter's write was marked with its past on two disks** | A frontier leaves out the writer's own latest writes. That is safe if the writer's disk is the third, but not if it is one of the other two. Found by reading, and no world had met it | Then the write before must be anchored too | `own-earlier-writes-on-two-disks` (by hand) |
+| A revoked device's write, which two keepers had accepted, reached no shelter | A waiting write was dropped on the way if its writer was revoked | It is passed on like any other | `waiting-write-of-a-revoked-writer` (by hand) |
+| A shelter stayed "catching up", or its writes waited, for a place whose update lived on elsewhere | After a power cut it took its whole log as shown, and named that by places | It names the newest part by ids | `token-names-a-lost-place`, `shelter-with-no-sights-row` |
+| A write on three disks stayed *saved* | Its third holder had a hole. Only firmer holders could mend one, and only all holes at once | Any three disks do, and what depends on no hole is sound | `hole-on-three-other-disks` |
+| The same | It had no body, and its third holder no room for an empty parcel | An anchor pledges such a write by its summary | `no-room-for-an-empty-parcel` |
+| A drone with room took no third copy | It had skipped the slice, and only keepers fetched those again | Vehicles do too | `wiped-drone-skips-a-third-copy` |
+| Nor did a half empty handheld | It let go of spare slices only when it was full | It lets go of as many as the load needs | `spare-slices-keep-a-parcel-out` |
+
 ## Places that are lost for good
 
 A write names what it depends on by places in streams. If a hub and both keepers drown before a vehicle comes, the survivors' writes and

@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use crate::Replica;
 use crate::board::Topic;
 use crate::custody::Standing;
-use crate::holdings::Holdings;
-use crate::log::Handed;
+use crate::holdings::{Holdings, Lot};
+use crate::log::{Handed, Write};
 use crate::room::Room;
 use crate::vector::{Heads, Vector};
 
@@ -24,6 +24,13 @@ pub(crate) struct Anchor {
     pub marked: Heads,
     /// What it holds whole. Its receipts leave out what comes after a hole.
     pub held: Holdings,
+}
+
+impl Anchor {
+    /// A write with no body is whole in its summary, though the device may have had no room even for an empty parcel.
+    pub fn holds(&self, write: &Write, lot: Lot) -> bool {
+        self.held.covers(lot) || (write.body.is_none() && self.vector.has(lot.span))
+    }
 }
 
 impl Replica {
@@ -59,8 +66,9 @@ impl Replica {
         };
         let is_witnessed = write.witnesses.iter().any(|witness| *witness != self.me.device && is_third(witness));
         let seen = write.seen.updates.iter().map(|(writer, seq)| UpdateId { writer, seq });
-        is_witnessed
-            || has_places(&write.needs)
+        // A frontier leaves out the device's own latest writes, which count only if this disk is the third.
+        let has_own = is_third(&self.me.device) || write.after.is_none_or(has_update);
+        (has_own && (is_witnessed || has_places(&write.needs)))
             || (has_places(&write.seen.base) && seen.chain(write.after).all(has_update))
     }
 }

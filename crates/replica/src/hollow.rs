@@ -1,14 +1,16 @@
 //! The holes in a log: slices that a device read, and had no room to keep.
 //!
 //! A receipt says that an update could be shown from this disk if two others were lost. That is not so of
-//! anything that comes after a hole, until what fell through it is safe elsewhere, or is fetched again.
+//! anything that comes after a hole, until what fell through it is on three other disks, or is fetched again.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_disk::Table;
 use serde::{Deserialize, Serialize};
 
 use crate::Replica;
+use crate::board::{Content, Topic};
+use crate::custody::COPIES;
 use crate::holdings::{Holdings, Lot};
 use crate::log::Slice;
 use crate::room::{Room, Use};
@@ -19,7 +21,7 @@ pub(crate) const KEY: &[u8] = b"hollow";
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Hollow {
-    /// What the log had before the first hole.
+    /// As much of the log as is known to depend on no hole.
     sound: Vector,
     heads: Heads,
     holes: BTreeSet<Span>,
@@ -50,19 +52,42 @@ impl Replica {
 
     pub(crate) fn review_holes(&mut self) {
         let Some(mut hollow) = self.hollow.take() else { return };
-        let holes = hollow.holes.len();
+        let (holes, sound) = (hollow.holes.len(), hollow.sound.total());
         self.find_sheltered();
-        hollow.holes.retain(|&span| !self.log.retains(span) && !self.may_forget(span));
+        let elsewhere = self.on_three_other_disks();
+        hollow.holes.retain(|&span| !self.log.retains(span) && !elsewhere.has(span) && !self.may_forget(span));
+        let now_sound = self.log.without(hollow.holes.iter().copied());
         if hollow.holes.is_empty() {
             self.disk.delete(Table::State, KEY);
-            self.give_receipts(self.hold.held().streams().collect());
-            self.review_all_awaited();
-            return self.publish_holdings();
+        } else {
+            hollow.heads.merge(&self.log.heads_within(&*self.disk, &now_sound, &hollow.sound));
+            hollow.sound.merge(&now_sound.beyond(&hollow.sound));
+            let is_same = hollow.holes.len() == holes && hollow.sound.total() == sound;
+            let hollow = self.hollow.insert(hollow);
+            if is_same {
+                return;
+            }
+            self.disk.save(Table::State, KEY, hollow);
         }
-        if hollow.holes.len() < holes {
-            self.disk.save(Table::State, KEY, &hollow);
+        self.give_receipts(self.hold.held().streams().collect());
+        self.review_all_awaited();
+        self.publish_holdings();
+    }
+
+    /// The summaries that three others have, with all their past. A receipt for a place says that much of the stream
+    /// up to it, and so does an anchor. None of the three lets go until firmer holders have taken over.
+    fn on_three_other_disks(&self) -> Vector {
+        let mut logs = BTreeMap::<_, Vector>::new();
+        for (&holder, holdings) in self.board.holdings() {
+            holdings.lots().for_each(|lot| logs.entry(holder).or_default().raise(lot.span.stream, lot.span.last));
         }
-        self.hollow = Some(hollow);
+        for notice in self.board.on(Topic::Anchor) {
+            if let Some(Content::Anchor(anchor)) = notice.read() {
+                logs.entry(notice.pin.1).or_default().merge(&anchor.vector);
+            }
+        }
+        logs.retain(|&holder, _| holder != self.me.device && !self.roll.is_lost(holder));
+        self.log.vector().reached_by(COPIES, &logs.into_values().collect::<Vec<_>>())
     }
 
     /// The first place in each stream whose slice it wants again.

@@ -114,8 +114,8 @@ pub struct Replica {
     answers: Answers,
     wishes: Wishes,
     room: Room,
-    /// When it last let go of all that it could.
-    room_made: Option<Millis>,
+    /// When it last let go of all that it could, and the room that it wanted then.
+    room_made: Option<(Millis, u64)>,
     last_seal: Millis,
     last_slice: Millis,
 
@@ -190,7 +190,7 @@ impl Replica {
             timers: Timers::default(),
             outbox: Outbox::open(&*disk, included),
             board: Board::open(&*disk, &mut roll),
-            sights: Sights::open(&*disk, (me.role == floodline_fleet::Role::Shelter).then(|| log.basis())),
+            sights: Sights::open(&*disk, (me.role == floodline_fleet::Role::Shelter).then_some(&log)),
             index: Index::open(&*disk, &mut log, me.role, me.device),
             hold: Hold::open(&*disk, &log),
             waiting: Waiting::open(&*disk),

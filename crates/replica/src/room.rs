@@ -109,11 +109,18 @@ impl Replica {
         self.disk.room() >= kept.saturating_add(bytes)
     }
 
+    /// The room that it tries to have, so as not to be full and to take a load.
+    fn wanted_for(&self, bytes: u64) -> u64 {
+        self.share(FULL.1).max(self.share(Use::Carry.leaves()).saturating_add(bytes))
+    }
+
     /// As `fits`, but lets go of what it may before saying no.
     pub(crate) fn has_room(&mut self, what: Use, bytes: u64) -> bool {
         // Looking for something to let go is slow, and finds nothing new until receipts have come.
-        if what != Use::Spare && !self.fits(what, bytes) && self.room_made != Some(self.now) {
-            self.evict(true);
+        let has_looked =
+            self.room_made.is_some_and(|(when, wanted)| when == self.now && wanted >= self.wanted_for(bytes));
+        if what != Use::Spare && !self.fits(what, bytes) && !has_looked {
+            self.evict(true, self.wanted_for(bytes));
         }
         self.fits(what, bytes)
     }
@@ -169,7 +176,7 @@ impl Replica {
     }
 
     pub(crate) fn make_room(&mut self) {
-        self.evict(!self.is_free(LOW));
+        self.evict(!self.is_free(LOW), self.wanted_for(0));
         self.set_room(match self.is_free(if self.is_full() { FULL.1 } else { FULL.0 }) {
             true if self.fits(Use::Spare, 0) => Room::Ample,
             true => Room::Tight,
@@ -183,16 +190,17 @@ impl Replica {
         }
     }
 
-    fn evict(&mut self, low: bool) {
-        self.room_made = low.then_some(self.now);
+    fn evict(&mut self, low: bool, wanted: u64) {
+        self.room_made = low.then_some((self.now, wanted));
         self.drop_answers(low || self.me.role.is_vehicle());
         if self.me.role == Role::Shelter {
             return;
         }
         self.evict_parcels(low);
         for (table, most, least) in SHARES {
-            let (used, squeezed) = (self.disk.bytes(table), !self.is_free(FULL.1));
-            let short = (self.share(FULL.1 + 1) + self.promised()).saturating_sub(self.disk.room());
+            let (used, wanted) = (self.disk.bytes(table), wanted.saturating_add(self.promised()));
+            let squeezed = self.disk.room() < wanted;
+            let short = wanted.saturating_add(self.share(1)).saturating_sub(self.disk.room());
             let limit = if squeezed { self.share(least).max(used.saturating_sub(short)) } else { u64::MAX }
                 .min(self.share(most));
             if used > limit && !self.shrink(table, limit / 10 * 9, low) {

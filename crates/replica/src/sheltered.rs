@@ -49,12 +49,7 @@ impl Replica {
             }
         }
         let logs: Vec<_> = pledged.into_values().map(|places| self.log.with_past(places)).collect();
-        let third_furthest = |(stream, _)| {
-            let mut ends: Vec<_> = logs.iter().map(|log| log.get(stream)).collect();
-            ends.sort_unstable();
-            Some((stream, *ends.iter().nth_back(COPIES - 1)?))
-        };
-        self.sheltered = Some(self.log.vector().iter().filter_map(third_furthest).collect());
+        self.sheltered = Some(self.log.vector().reached_by(COPIES, &logs));
     }
 
     /// As far as `find_sheltered` found, if no notice has come since.

@@ -109,6 +109,16 @@ impl Vector {
     pub fn has(&self, span: Span) -> bool {
         self.get(span.stream) >= span.last
     }
+
+    /// For each of its streams, how far at least `count` of `logs` have got.
+    pub fn reached_by(&self, count: usize, logs: &[Vector]) -> Vector {
+        let reached = |(stream, _)| {
+            let mut ends: Vec<_> = logs.iter().map(|log| log.get(stream)).collect();
+            ends.sort_unstable();
+            Some((stream, *ends.iter().nth_back(count - 1)?))
+        };
+        self.iter().filter_map(reached).collect()
+    }
 }
 
 impl Heads {

@@ -1,4 +1,4 @@
-//! Third copies that fall to handhelds, in a fleet with too few shelters and vehicles to make them.
+//! Third copies that fall to small devices, in a fleet with too few shelters and trucks to make them.
 
 use crate::Replica;
 use crate::custody::{COPIES, Holders};
@@ -7,9 +7,10 @@ use crate::room::Room;
 use crate::vector::Span;
 
 impl Replica {
-    /// The first place of each run that has too few holders, if this keeper has room to be one more.
+    /// The first place of each run that has too few holders, if this keeper or vehicle has room to be one more.
     pub(crate) fn gaps(&self) -> impl Iterator<Item = Span> + '_ {
-        let is_able = self.keeper && self.room == Room::Ample && self.roll.has_few_shelters();
+        let holds = self.keeper || self.me.role.is_vehicle();
+        let is_able = holds && self.room == Room::Ample && self.roll.has_few_shelters();
         let pledges = self.board.holdings().values().filter(move |_| is_able);
         let lots = pledges.flat_map(Holdings::lots).filter(|lot| lot.lane != Lane::Remains);
         let starts = lots.flat_map(move |lot| {

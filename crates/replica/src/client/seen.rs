@@ -9,6 +9,7 @@ use floodline_disk::{Disk, Table};
 use floodline_record::{Record, RecordId, UpdateId, Writer};
 use serde::{Deserialize, Serialize};
 
+use crate::log::Log;
 use crate::rows::Rows;
 use crate::timers::Timer;
 use crate::vector::{Heads, Vector};
@@ -47,10 +48,13 @@ pub(crate) struct Sights {
 }
 
 impl Sights {
-    /// With no row, a shelter may have shown all of its log, which is `frontier`.
-    pub fn open(disk: &dyn Disk, frontier: Option<&Vector>) -> Self {
-        let unsaved = || Self { seen: frontier.map(Seen::everything_in).unwrap_or_default(), ..Self::default() };
-        disk.load(Table::State, KEY).unwrap_or_else(unsaved)
+    /// With no row, a shelter may have shown all of its log. It names the newest part by ids, since those are the
+    /// places that are likeliest to be lost.
+    pub fn open(disk: &dyn Disk, shelters_log: Option<&Log>) -> Self {
+        disk.load(Table::State, KEY).unwrap_or_else(|| {
+            let (base, updates) = shelters_log.map(|log| log.split_basis(disk, MAX_WRITERS / 2)).unwrap_or_default();
+            Self { seen: Seen { base, updates }, ..Self::default() }
+        })
     }
 
     pub fn moment(&self) -> Option<Moment> {

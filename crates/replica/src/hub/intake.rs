@@ -26,10 +26,8 @@ impl Replica {
         Ok(())
     }
 
+    /// Its writer may have been revoked since, but what another device had accepted from it is kept.
     pub(crate) fn take_waiting(&mut self, from: LinkId, handed: Handed) -> Result<(), Fault> {
-        if self.roll.is_revoked(handed.write.update.id.writer.device) {
-            return Ok(());
-        }
         self.take_handed(from, handed).map(drop)
     }
 

@@ -99,16 +99,6 @@ impl Log {
         records
     }
 
-    /// These places and all that they depend on, as far as the slices here show.
-    pub fn with_past(&self, mut places: Vector) -> Vector {
-        for item in self.items.values().rev() {
-            if places.get(item.span.stream) >= item.span.first {
-                places.merge(&item.needs);
-            }
-        }
-        places
-    }
-
     /// Takes the slice that was added last out again, before it has reached the disk. The floor rises over
     /// it, and over all that it depends on, though whatever of that is here stays here.
     pub fn pass_over_last(&mut self, disk: &mut dyn Disk) {

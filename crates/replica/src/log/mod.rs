@@ -4,6 +4,7 @@
 
 mod entry;
 mod floor;
+mod past;
 mod slice;
 mod writers;
 

@@ -45,9 +45,10 @@ impl Replica {
                     anchors.push((self.me.device, self.anchor()));
                     anchors.len() - 1
                 });
-                if self.outbox.handed(&*self.disk, id).is_some_and(|it| self.past_outlives(&it, &holders, &anchors)) {
+                let handed = self.outbox.handed(&*self.disk, id);
+                if let Some(handed) = handed.filter(|it| self.past_outlives(it, &holders, &anchors)) {
                     // These copies never count towards letting its own go.
-                    let others = anchors.iter().filter(|(_, anchor)| anchor.held.covers(lot)).map(|&(other, _)| other);
+                    let others = anchors.iter().filter(|(_, it)| it.holds(&handed.write, lot)).map(|&(other, _)| other);
                     let all = holders.into_iter().chain(others).chain([self.me.device]);
                     standing = Holders::new(&self.roll, all).standing().min(Standing::Lasting);
                 }
