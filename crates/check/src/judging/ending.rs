@@ -125,7 +125,8 @@ impl<'h> Judge<'h> {
             // Two losses could strand these, and no device has room to mend that. A mark would be a false one.
             let unmarkable = self.pasts.resting_on(|earlier| {
                 let has_it = |member: &DeviceId| self.summary_holders(earlier).any(|holder| holder == *member);
-                self.summary_holders(earlier).count() <= LOSSES_COVERED
+                // No mark may rest on a revoked device.
+                self.summary_holders(earlier).filter(|holder| !self.is_ruled_out(*holder)).count() <= LOSSES_COVERED
                     && group.members.iter().all(|member| has_it(member) || !self.has_room(*member))
             });
             for number in (0..self.ledger.entries.len()).filter(|number| self.is_due(&group, *number)) {
