@@ -30,7 +30,7 @@ at all. [How they were found](checking-the-promises.md) is told elsewhere. This 
 | A handheld released a record, edited it with no hub, and could not read it | The copy went at once | It becomes a loan | `edited-after-a-release` |
 | A record that had just been read was unavailable | Its loan lapsed whenever a pocket had to start from copies | Only if the hub has no copy of it | `loan-through-a-fresh-start` |
 | A member whose subscription was altered showed a record with an update missing | It took refreshes that were meant for another pocket | The hub echoes the subscription's fingerprint | `hostile_peers` |
-| Damage took the only copy of one write, and the intact writes after it were never shown anywhere | Each must follow the one before, and the device cannot know that the lost one is not on some carrier | Not mended in the protocol: `status` counts them, and `floodline stranded` lists them and writes them again under new ids. Skipping the lost write, or filling its id with an empty update, was rejected: replicas would differ for good if it turned up | Found by `tools/audit`; `crates/cli/tests/cli/stranded.rs` |
+| Damage took the only copy of one write, and the intact writes after it were never shown anywhere | Each must follow the one before, and the device cannot know that the lost one is not on some carrier | [Parity](only-copies.md) rebuilds the lost write. For damage beyond that, `floodline stranded` lists the later ones and writes them again | Found by `tools/audit`; `only-copy-damaged` (by hand) |
 
 ## Too few copies
 
@@ -167,5 +167,5 @@ an update that it depended on.
 - A handheld that edits a record with no hub in range says "unavailable here" for it, and lists its edits, if it may have shown the record and has no loan of it.
 - A device that has shown the updates of more than 16 writers since its last write can name its past only by places. So where no third device has room, a mark can be withheld that would have been safe.
 - A salvaged slice behind a gap that nobody can refill stays a stray. Its updates are shown only if their writers still have them.
-- Writes stranded behind a lost one wait for a person. Once written again, the old ones still take room on their device and at its hub.
+- Writes stranded behind one that even its parity cannot rebuild wait for a person. Once written again, the old ones still take room on their device and at its hub.
 - A shelter that edits another camp's record does not send for the rest of it.

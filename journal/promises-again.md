@@ -117,6 +117,7 @@ read them, not even the writer, and 18 days of a faked clock beside its laptop c
 something that they depend on is gone, and the guide said that there was nothing to do. The window is short: with a minute's wait before
 the writes, or before the damage, nothing was lost (one run each). The protocol is unchanged. The guide now says so, and `floodline stranded --write-again`
 gets them out by hand: at 7ee252b it brought all 49 to the laptop with the right values, and a second run added none.
+Since then [parity](only-copies.md) rebuilds the damaged write, and `repair` passes.
 
 **A handheld with no hub cannot always read back its own edit** (3.5). Since [loans](loans.md) it takes a record that it showed long ago,
 or a lost disk. It says "unavailable here", and lists the edit apart. The edit is safe, and arrives. `docs/promises.md` allows this, and the original requirement does not.

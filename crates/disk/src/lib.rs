@@ -48,10 +48,12 @@ pub enum Table {
     Answers = 16,
     /// What the desk keeps on this device alone: staff, standing searches, imported ids.
     Desk = 17,
+    /// What rebuilds a damaged row of the outbox. A disk keeps it in other pages than those rows, if it can.
+    Parity = 18,
 }
 
 impl Table {
-    pub const ALL: [Table; 18] = [
+    pub const ALL: [Table; 19] = [
         Self::State,
         Self::Outbox,
         Self::Retries,
@@ -70,6 +72,7 @@ impl Table {
         Self::Notices,
         Self::Answers,
         Self::Desk,
+        Self::Parity,
     ];
 }
 

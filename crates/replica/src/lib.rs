@@ -245,6 +245,8 @@ impl Replica {
         if !self.has_pocket() {
             self.save_sights();
         }
+        self.outbox.cover_unplaced(&mut *self.disk);
+        self.trim_parity();
         self.clear_outbox_soon();
         self.review_strays();
         self.announce_self();

@@ -100,6 +100,8 @@ impl Replica {
         let leaving = |what: Use| self.share(if is_least { Use::OwnWrite } else { what }.leaves()) + self.promised();
         let kept = match what {
             Use::Refresh => self.share(what.leaves()),
+            // Parity costs them nothing. It lives in what they leave, and is trimmed to that.
+            Use::OwnWrite => return self.disk.room() + self.disk.bytes(Table::Parity) >= leaving(what) + bytes,
             // Most of what summaries leave is for own writes, and some of those may be here already.
             Use::Summaries => {
                 leaving(Use::Notice).max(self.share(what.leaves()).saturating_sub(self.disk.bytes(Table::Outbox)))
@@ -112,6 +114,10 @@ impl Replica {
     /// The room that it tries to have, so as not to be full and to take a load.
     fn wanted_for(&self, bytes: u64) -> u64 {
         self.share(FULL.1).max(self.share(Use::Carry.leaves()).saturating_add(bytes))
+    }
+
+    pub(crate) fn trim_parity(&mut self) {
+        while !self.is_free(Use::Refresh.leaves()) && self.outbox.parity.give_up_a_stripe(&mut *self.disk) {}
     }
 
     /// As `fits`, but lets go of what it may before saying no.

@@ -1,4 +1,4 @@
-//! Disk damage takes the only copy of one write, and a person rescues those that came after it.
+//! Disk damage takes the only copy of one write along with its parity, and a person rescues those that came after it.
 
 use std::fs;
 

@@ -22,7 +22,7 @@ pub(crate) struct Tally {
 
 fn purpose(table: Table) -> &'static str {
     match table {
-        Table::Outbox | Table::Retries => "own writes",
+        Table::Outbox | Table::Parity | Table::Retries => "own writes",
         Table::Pocket | Table::PocketJournal | Table::PocketBodies => "own records",
         Table::Slices | Table::Shelf => "summaries",
         Table::Loose | Table::Waiting | Table::Parcels | Table::Manifest | Table::BodyIndex => "bodies",

@@ -105,6 +105,7 @@ impl Replica {
         let handed = Handed { write, needs, witnesses, seen, after: self.outbox.pen.last };
         self.start_waiting();
         self.outbox.add(&mut *self.disk, handed);
+        self.trim_parity();
         self.hand_in();
         Ok(written)
     }

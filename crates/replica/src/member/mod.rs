@@ -2,6 +2,7 @@
 
 mod loans;
 mod outbox;
+mod parity;
 mod pocket;
 mod refresh;
 mod rescue;

@@ -7,6 +7,7 @@ use floodline_disk::{Disk, Table};
 use floodline_record::{Body, RecordId, Timestamp, Update, UpdateId, Writer};
 use serde::{Deserialize, Serialize};
 
+use super::parity::Parity;
 use super::pocket_bytes;
 use crate::Millis;
 use crate::custody::Standing;
@@ -68,6 +69,7 @@ pub(crate) struct Outbox {
     pub pen: Pen,
     /// The head of this run's chain of writes.
     pub chain: Chain,
+    pub parity: Parity,
     writes: BTreeMap<UpdateId, Own>,
     /// Writes that this device's view of the valley does not include yet, in order. Reads lay them on top.
     beyond: VecDeque<Update>,
@@ -90,7 +92,8 @@ fn mark_key(number: u64) -> Vec<u8> {
 
 impl Outbox {
     pub fn open(disk: &dyn Disk, included: &Heads) -> Self {
-        let mut outbox = Self { pen: disk.load(Table::State, PEN).unwrap_or_default(), ..Self::default() };
+        let pen = disk.load(Table::State, PEN).unwrap_or_default();
+        let mut outbox = Self { pen, parity: Parity::open(disk), ..Self::default() };
         let mut marks = BTreeMap::new();
         disk.each(Table::State, MARK, |key, mark: Mark| _ = marks.insert(number_in(key), mark));
         disk.each(Table::Outbox, &[], |key, Handed { write, after, .. }| {
@@ -121,6 +124,7 @@ impl Outbox {
         self.pen.written.add(handed.write.update.id);
         (self.pen.last, self.pen.count) = (Some(handed.write.update.id), number + 1);
         disk.save(Table::Outbox, &number.to_be_bytes(), &handed);
+        self.parity.cover(disk, number);
         disk.save(Table::State, PEN, &self.pen);
         self.chain = handed.write.head();
         self.unsent.insert(number, handed.write.update.id);
@@ -134,8 +138,9 @@ impl Outbox {
         disk.save(Table::State, PEN, &Pen { written, last: Some(last), ..Pen::default() });
     }
 
-    /// Starts a new pen after the rows that are left. Returns the records that they write to.
+    /// Rebuilds what rows it can, and starts a new pen after them all. Returns the records that they write to.
     pub fn salvage(disk: &mut dyn Disk) -> BTreeSet<RecordId> {
+        Parity::rebuild(disk);
         let (mut count, mut records) = (0, BTreeSet::new());
         disk.each(Table::Outbox, &[], |key, Handed { write, .. }| {
             count = number_in(key) + 1;
@@ -173,6 +178,11 @@ impl Outbox {
     /// Their numbers, oldest first.
     pub fn unplaced(&self) -> impl Iterator<Item = u64> {
         self.unplaced.iter().copied()
+    }
+
+    /// A repair may have left writes with no parity, and no place that the device knows of.
+    pub fn cover_unplaced(&mut self, disk: &mut dyn Disk) {
+        self.unplaced.iter().for_each(|&number| self.parity.cover(disk, number));
     }
 
     /// The writes that are not yet settled, oldest first, each with its place unless it needs another.
@@ -255,6 +265,7 @@ impl Outbox {
         self.unanswered.remove(&id);
         if let Some(own) = self.writes.get(&id).filter(|_| place.is_some()) {
             self.unplaced.remove(&own.number);
+            self.parity.uncover(disk, own.number);
         }
         if let Some(own) = self.writes.get_mut(&id).filter(|own| place.is_some() && own.mark.place != place) {
             (own.mark.place, own.placed) = (place, now);
@@ -266,6 +277,7 @@ impl Outbox {
     pub fn advance(&mut self, disk: &mut dyn Disk, id: UpdateId, standing: Standing, included: &Heads) -> bool {
         let Some(own) = self.writes.get_mut(&id).filter(|own| own.standing() < standing) else { return false };
         self.unplaced.remove(&own.number);
+        self.parity.uncover(disk, own.number);
         let further = std::mem::replace(&mut own.mark.standing, standing).stage() < standing.stage();
         disk.save(Table::State, &mark_key(own.number), &own.mark);
         if standing == Standing::Settled && (included.has(id) || own.number < self.pen.salvaged) {

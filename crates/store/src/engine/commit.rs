@@ -5,7 +5,7 @@
 //! one transaction appends it to the table `pending`, and is the commit. That goes through a rollback journal, which
 //! does not copy new pages. Many small transactions then move the rows into place, after a power cut if need be.
 
-use floodline_disk::DiskError;
+use floodline_disk::{DiskError, Table};
 use rusqlite::params;
 
 use super::{Batch, Engine, row_sum};
@@ -89,7 +89,8 @@ impl Engine {
         for (key, change) in batch {
             let Some(old) = change.old else { continue };
             if let Some(id) = old.long {
-                self.execute("DELETE FROM long WHERE id = ?", [id])?;
+                let sql = if id < 0 { "DELETE FROM apart WHERE id = -?" } else { "DELETE FROM long WHERE id = ?" };
+                self.execute(sql, [id])?;
             }
             if change.new.is_none() {
                 self.execute(statements.remove, [key])?;
@@ -102,6 +103,9 @@ impl Engine {
             let sum = row_sum(key, value);
             if key.len() + value.len() <= short {
                 self.execute(statements.put, params![key, sum, value])?;
+            } else if key.first() == Some(&(Table::Parity as u8)) {
+                self.execute("INSERT INTO apart (value) VALUES (?)", [value])?;
+                self.execute(statements.put, params![key, sum, -self.connection.last_insert_rowid()])?;
             } else {
                 self.execute("INSERT INTO long (value) VALUES (?)", [value])?;
                 self.execute(statements.put, params![key, sum, self.connection.last_insert_rowid()])?;

@@ -24,10 +24,12 @@ pub const FORMAT: u32 = 3;
 
 /// A short value sits beside its key, so that finding it walks one tree. A long one would make that tree deep
 /// and every comparison slow, so it goes in `long`, and `value` holds its id.
+/// Values that were written together share pages there, so parity goes in `apart`, under ids below zero.
 /// `pending` has the changes to `rows` that a very large commit has yet to make. No value means a removal.
 const SCHEMA: &str = "
     CREATE TABLE rows (key BLOB PRIMARY KEY, sum INTEGER, value) WITHOUT ROWID;
     CREATE TABLE long (id INTEGER PRIMARY KEY, value BLOB);
+    CREATE TABLE apart (id INTEGER PRIMARY KEY, value BLOB);
     CREATE TABLE pending (key BLOB, sum INTEGER, value);";
 
 /// What a key has in the database now.
@@ -147,7 +149,9 @@ impl Engine {
 
     pub fn stored(&self, key: &[u8]) -> Result<Option<Stored>, DiskError> {
         let sql = "SELECT iif(typeof(value) = 'integer', value, NULL),
-                          iif(typeof(value) = 'integer', (SELECT length(value) FROM long WHERE id = rows.value), length(value))
+                          CASE WHEN typeof(value) != 'integer' THEN length(value)
+                               WHEN value < 0 THEN (SELECT length(value) FROM apart WHERE id = -rows.value)
+                               ELSE (SELECT length(value) FROM long WHERE id = rows.value) END
                    FROM rows WHERE key = ?";
         let mut select = self.connection.prepare_cached(sql).map_err(disk_error)?;
         let stored =
@@ -196,7 +200,8 @@ impl Engine {
 
     /// None if it is damaged.
     fn long(&self, id: i64) -> Result<Option<Vec<u8>>, DiskError> {
-        let mut select = self.connection.prepare_cached("SELECT value FROM long WHERE id = ?").map_err(disk_error)?;
+        let sql = if id < 0 { "SELECT value FROM apart WHERE id = -?" } else { "SELECT value FROM long WHERE id = ?" };
+        let mut select = self.connection.prepare_cached(sql).map_err(disk_error)?;
         match select.query_row([id], |row| row.get(0)).map_err(disk_error) {
             Err(DiskError::Damaged(_)) => Ok(None),
             result => result.map(Some),
