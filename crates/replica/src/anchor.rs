@@ -1,7 +1,8 @@
 //! Counting a writer's own copy as the third, in a fleet that has no room for another.
 //!
 //! That copy is only as good as the write's past: were the other two holders lost, all that it depends on would
-//! have to be on some disk still. So a device that is too full to take bodies says which summaries it has.
+//! have to be on some disk still. So a device that is too full to take bodies says which summaries it has, and
+//! shelters then say which of their own writes are custodied.
 
 use floodline_fleet::Role;
 use floodline_record::{DeviceId, UpdateId};
@@ -38,6 +39,10 @@ impl Replica {
         let mut marked = self.outbox.pen.written.clone();
         marked.retain(|writer, _| self.outbox.writes_by(writer).next().is_none());
         self.outbox.ids_from(Standing::Custodied).for_each(|id| marked.add(id));
+        if self.me.role == Role::Shelter {
+            // Its receipts say the rest.
+            return Anchor { marked, ..Anchor::default() };
+        }
         Anchor {
             vector: self.sound_vector().clone(),
             heads: self.sound_heads().clone(),
@@ -47,10 +52,11 @@ impl Replica {
     }
 
     pub(crate) fn publish_anchor(&mut self) {
-        if self.me.role != Role::Shelter
-            && self.roll.has_few_shelters()
-            && (self.room != Room::Ample || self.hollow.is_some())
-        {
+        let is_needed = match self.me.role {
+            Role::Shelter => self.board.on(Topic::Anchor).next().is_some(),
+            _ => self.room != Room::Ample || self.hollow.is_some(),
+        };
+        if is_needed && self.roll.has_few_shelters() {
             self.publish(Topic::Anchor, &self.anchor());
         }
     }

@@ -398,6 +398,7 @@ impl Replica {
         self.review_wishes();
         self.review_remains();
         self.review_strays();
+        self.hand_in_strays();
         self.offer_afresh();
         self.make_room();
         self.log.close_slice();

@@ -2,6 +2,7 @@
 //!
 //! Nothing intact is thrown away. Slices and parcels become *strays*, and each is taken back as soon as
 //! the log has all that it needs: at once up to the first gap, and the rest when others have refilled it.
+//! Nobody may have what was loose, so those writes are handed in again if the gap stays.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,8 +11,10 @@ use floodline_fleet::Role;
 use floodline_record::{DeviceId, Record};
 
 use crate::cargo::{Hold, Parcel, Provenance};
+use crate::client::Seen;
 use crate::holdings::Lot;
-use crate::log::{Entry, Position, Sealed, Slice};
+use crate::link::LOCAL;
+use crate::log::{Entry, Handed, Position, Proof, Sealed, Slice, Write};
 use crate::member::{Grip, Outbox, Pocket};
 use crate::room::Use;
 use crate::rows::{Rows, decode, encode, number_in};
@@ -21,6 +24,8 @@ use crate::{Millis, Replica};
 
 const STRAY_SLICE: &[u8] = b"stray slice ";
 const STRAY_PARCEL: &[u8] = b"stray parcel ";
+/// For a stray slice that was loose: each write's own signature and past, which a slice leaves out.
+const STRAY_PASTS: &[u8] = b"stray pasts ";
 /// About this much is taken back in one poll, so that clients are served meanwhile.
 const BATCH_BYTES: usize = 256 << 10;
 const SCRUBBED: &[u8] = b"scrubbed ";
@@ -53,6 +58,8 @@ fn seal_loose(disk: &mut dyn Disk) {
             let (count, slice) = Slice::seal_next(&entries[from..]);
             let run = &entries[from..][..count];
             disk.put(Table::Slices, &keys[from], &slice);
+            let pasts: Vec<_> = run.iter().map(|entry| (entry.write.proof, &entry.past)).collect();
+            disk.save(Table::State, &[STRAY_PASTS, &keys[from]].concat(), &pasts);
             Parcel::wrap_entries(run).iter().for_each(|parcel| disk.save(Table::Parcels, &encode(&parcel.lot), parcel));
             from += run.len();
         }
@@ -134,6 +141,39 @@ impl Replica {
         }
     }
 
+    /// A write behind a gap may depend on nothing in it, or only on updates that have been given other places.
+    pub(crate) fn hand_in_strays(&mut self) {
+        for position in self.strays.slices.keys().copied().collect::<Vec<_>>() {
+            let Some(writes) = self.stray_writes(position) else { continue };
+            if !writes.into_iter().all(|handed| self.take_handed(LOCAL, handed).is_ok_and(|had_room| had_room)) {
+                return;
+            }
+            self.disk.delete(Table::State, &[STRAY_PASTS, &position.to_be_bytes()].concat());
+        }
+    }
+
+    /// The writes of a stray slice that the log lacks, as if their writers had just handed them in.
+    fn stray_writes(&self, position: Position) -> Option<Vec<Handed>> {
+        let key = position.to_be_bytes();
+        let pasts: Vec<(Proof, Seen)> = self.disk.load(Table::State, &[STRAY_PASTS, &key].concat())?;
+        let Slice { span, mut needs, updates, .. } = Slice::reopen(&self.disk.get(Table::Slices, &key)?)?;
+        let is_within =
+            |lot: &&Lot| lot.span.stream == span.stream && (span.first..=span.last).contains(&lot.span.last);
+        let parcels = self.strays.parcels.iter().filter(is_within);
+        let parcels = parcels.filter_map(|lot| self.disk.load::<Parcel>(Table::Parcels, &encode(lot))?.open());
+        let mut bodies: BTreeMap<_, _> = parcels.flatten().collect();
+        let mut writes = Vec::new();
+        for ((before, update), (proof, seen)) in (span.first - 1..).zip(updates).zip(pasts) {
+            needs.raise(span.stream, before);
+            let body = bodies.remove(&update.id);
+            if !self.log.heads().has(update.id) && update.matches(body.as_ref()) {
+                let (write, witnesses) = (Write { update, body, proof }, vec![span.stream.0.device]);
+                writes.push(Handed { write, needs: needs.clone(), witnesses, seen, after: None });
+            }
+        }
+        Some(writes)
+    }
+
     /// Whether the log has skipped a span, and this device need not hold it.
     fn has_passed(&self, span: Span) -> bool {
         self.me.role != Role::Shelter
@@ -158,6 +198,7 @@ impl Replica {
         }
         self.disk.delete(Table::Slices, &key);
         self.disk.delete(Table::State, &[STRAY_SLICE, &key].concat());
+        self.disk.delete(Table::State, &[STRAY_PASTS, &key].concat());
         self.strays.slices.remove(&position);
         Some(bytes.len())
     }

@@ -32,7 +32,7 @@ impl Replica {
     }
 
     /// Returns whether there was room.
-    fn take_handed(&mut self, from: LinkId, handed: Handed) -> Result<bool, Fault> {
+    pub(crate) fn take_handed(&mut self, from: LinkId, handed: Handed) -> Result<bool, Fault> {
         if from != crate::link::LOCAL {
             handed.write.verify(&self.roll)?;
         }
@@ -90,7 +90,7 @@ impl Replica {
         let place = Place { stream, n: self.log.vector().get(stream) + 1 };
         let mut needs = self.log.frontier().clone();
         needs.retain(|other, _| other != stream);
-        let entry = Entry::sign(&self.enrolment.secret, self.hub.chain, place, needs, handed.write);
+        let entry = Entry::sign(&self.enrolment.secret, self.hub.chain, place, needs, handed);
         self.hub.chain = entry.head();
         self.append(&entry).expect("a write that can be placed is next in its writer's order");
         self.report_placed(from, entry.write.update.id, Lane::of(&entry.write.update), place);

@@ -125,12 +125,16 @@ pub(crate) struct Entry {
     /// With the entries before it, implies everything that the hub had. Empty unless news came since the last entry.
     pub needs: Vector,
     pub proof: Proof,
+    /// Just what the write depends on, in case the places before it are lost. A slice leaves this out.
+    pub past: Seen,
 }
 
 impl Entry {
-    pub fn sign(secret: &SecretKey, before: Chain, place: Place, needs: Vector, write: Write) -> Self {
+    pub fn sign(secret: &SecretKey, before: Chain, place: Place, needs: Vector, handed: Handed) -> Self {
+        let Handed { write, seen: mut past, after, .. } = handed;
+        after.into_iter().for_each(|id| past.updates.add(id));
         let proof = Proof::of_places(secret, before, place, before.placed(&needs, write.head()));
-        Self { write, place, needs, proof }
+        Self { write, place, needs, proof, past }
     }
 
     pub fn head(&self) -> Chain {
