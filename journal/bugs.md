@@ -141,6 +141,7 @@ Nearly all of these worlds have small disks and few shelters, so we also swept w
 | A write on three disks stayed *saved* | Its third holder had a hole. Only firmer holders could mend one, and only all holes at once | Any three disks do, and what depends on no hole is sound | `hole-on-three-other-disks` |
 | The same | It had no body, and its third holder no room for an empty parcel | An anchor pledges such a write by its summary | `no-room-for-an-empty-parcel` |
 | The same | It depended on a shelter's write, which its third holder had after a hole | Shelters say which of their own writes are custodied | `depends-on-a-shelters-marked-write` |
+| The same | It came after a write whose body was on two disks, and whose summary the third holder had after a hole | An anchor lists those summaries, and the writer counts such a write as a safe past | `after-a-write-on-two-disks` |
 | A repaired shelter had the only copy of a write, and never showed it | The slice was behind a lost place, and a slice does not say what each write depends on | A loose entry does, and is handed in again if the gap stays | `loose-write-behind-a-lost-place` |
 | A drone with room took no third copy | It had skipped the slice, and only keepers fetched those again | Vehicles do too | `wiped-drone-skips-a-third-copy` |
 | Nor did a half empty handheld | It let go of spare slices only when it was full | It lets go of as many as the load needs | `spare-slices-keep-a-parcel-out` |

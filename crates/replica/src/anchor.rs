@@ -2,7 +2,9 @@
 //!
 //! That copy is only as good as the write's past: were the other two holders lost, all that it depends on would
 //! have to be on some disk still. So a device that is too full to take bodies says which summaries it has, and
-//! shelters then say which of their own writes are custodied.
+//! shelters then say which of their own writes are as safe as that.
+
+use std::collections::BTreeMap;
 
 use floodline_fleet::Role;
 use floodline_record::{DeviceId, UpdateId};
@@ -10,8 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::Replica;
 use crate::board::Topic;
-use crate::custody::Standing;
-use crate::holdings::{Holdings, Lot};
+use crate::custody::{COPIES, Holders, Standing};
+use crate::holdings::{Holdings, Lane, Lot};
 use crate::log::{Handed, Write};
 use crate::room::Room;
 use crate::vector::{Heads, Vector};
@@ -21,16 +23,24 @@ pub(crate) struct Anchor {
     /// The part of its log that has no hole in it, by place and by update.
     pub vector: Vector,
     pub heads: Heads,
-    /// Its own writes that are custodied, and so are on three disks with all their past.
+    /// The summaries that it has beyond that.
+    pub further: Holdings,
+    /// Its own writes whose summaries are on three disks with all their past, as the custodied ones are.
     pub marked: Heads,
     /// What it holds whole. Its receipts leave out what comes after a hole.
     pub held: Holdings,
 }
 
+pub(crate) type Anchors = BTreeMap<DeviceId, Anchor>;
+
 impl Anchor {
+    fn has_summary(&self, lot: Lot) -> bool {
+        self.vector.has(lot.span) || self.further.covers(lot)
+    }
+
     /// A write with no body is whole in its summary, though the device may have had no room even for an empty parcel.
-    pub fn holds(&self, write: &Write, lot: Lot) -> bool {
-        self.held.covers(lot) || (write.body.is_none() && self.vector.has(lot.span))
+    fn holds(&self, write: &Write, lot: Lot) -> bool {
+        self.held.covers(lot) || (write.body.is_none() && self.has_summary(lot))
     }
 }
 
@@ -39,11 +49,14 @@ impl Replica {
         let mut marked = self.outbox.pen.written.clone();
         marked.retain(|writer, _| self.outbox.writes_by(writer).next().is_none());
         self.outbox.ids_from(Standing::Custodied).for_each(|id| marked.add(id));
+        marked.merge(&self.outbox.anchored);
         if self.me.role == Role::Shelter {
             // Its receipts say the rest.
             return Anchor { marked, ..Anchor::default() };
         }
+        let further = self.log.items_from(0).map(|(_, item)| item.span).filter(|&span| !self.sound_vector().has(span));
         Anchor {
+            further: further.flat_map(|span| Lane::BOTH.map(|lane| Lot { lane, span })).collect(),
             vector: self.sound_vector().clone(),
             heads: self.sound_heads().clone(),
             marked,
@@ -61,14 +74,40 @@ impl Replica {
         }
     }
 
+    /// How far an own write has got that has just two receipts, counting this disk and the anchored copies.
+    pub(crate) fn anchored_standing(
+        &mut self,
+        id: UpdateId,
+        lot: Lot,
+        holders: &[DeviceId],
+        anchors: &mut Anchors,
+    ) -> Standing {
+        anchors.entry(self.me.device).or_insert_with(|| self.anchor());
+        let Some(handed) = self.outbox.handed(&*self.disk, id).filter(|it| self.past_outlives(it, holders, anchors))
+        else {
+            return Standing::Saved;
+        };
+        let with = |has: &dyn Fn(&Anchor) -> bool| {
+            let others = anchors.iter().filter(|(_, anchor)| has(anchor)).map(|(&other, _)| other);
+            Holders::new(&self.roll, holders.iter().copied().chain(others).chain([self.me.device]))
+        };
+        // These copies never count towards letting its own go.
+        let standing = with(&|anchor| anchor.holds(&handed.write, lot)).standing().min(Standing::Lasting);
+        if with(&|anchor| anchor.has_summary(lot)).count() >= COPIES {
+            self.outbox.anchored.add(id);
+            anchors.entry(self.me.device).and_modify(|own| own.marked.add(id));
+        }
+        standing
+    }
+
     /// Whether a write's past would outlive its other `holders`, going by this device's anchor and some others.
-    pub(crate) fn past_outlives(&self, write: &Handed, holders: &[DeviceId], anchors: &[(DeviceId, Anchor)]) -> bool {
+    fn past_outlives(&self, write: &Handed, holders: &[DeviceId], anchors: &Anchors) -> bool {
         let is_third = |device: &DeviceId| !self.roll.is_lost(*device) && !holders.contains(device);
         let thirds = || anchors.iter().filter(|(device, _)| is_third(device)).map(|(_, anchor)| anchor);
         let has_places =
             |places: &Vector| places.iter().all(|(stream, n)| thirds().any(|anchor| anchor.vector.get(stream) >= n));
         let has_update = |id: UpdateId| {
-            thirds().any(|anchor| anchor.heads.has(id)) || anchors.iter().any(|(_, anchor)| anchor.marked.has(id))
+            thirds().any(|anchor| anchor.heads.has(id)) || anchors.values().any(|anchor| anchor.marked.has(id))
         };
         let is_witnessed = write.witnesses.iter().any(|witness| *witness != self.me.device && is_third(witness));
         let seen = write.seen.updates.iter().map(|(writer, seq)| UpdateId { writer, seq });

@@ -71,6 +71,8 @@ pub(crate) struct Outbox {
     pub chain: Chain,
     pub parity: Parity,
     writes: BTreeMap<UpdateId, Own>,
+    /// Writes whose bodies may be on two disks only, but whose summaries are known to be on three with all their past.
+    pub anchored: Heads,
     /// Writes that this device's view of the valley does not include yet, in order. Reads lay them on top.
     beyond: VecDeque<Update>,
     /// The room that those will take in the pocket.

@@ -6,6 +6,7 @@ use floodline_fleet::Role;
 use floodline_record::DeviceId;
 
 use super::Pocket;
+use crate::anchor::Anchors;
 use crate::board::Content;
 use crate::custody::{COPIES, Holders, Standing};
 use crate::holdings::Lot;
@@ -18,7 +19,7 @@ use crate::{Action, Millis, Replica};
 impl Replica {
     /// A write's stage rests on signatures that this device checks itself.
     pub(super) fn weigh(&mut self, mut evidence: Evidence) -> Result<(), Fault> {
-        let (mut pledges, mut anchors) = (Vec::new(), Vec::new());
+        let (mut pledges, mut anchors) = (Vec::new(), Anchors::new());
         for receipt in evidence.receipts {
             receipt.verify(&self.roll)?;
             pledges.push((receipt.holder, receipt.holdings));
@@ -26,13 +27,12 @@ impl Replica {
         for notice in evidence.notices {
             match notice.verify(&self.roll)? {
                 Content::Holdings(holdings) => pledges.push((notice.pin.1, holdings)),
-                Content::Anchor(anchor) if notice.pin.1 != self.me.device => anchors.push((notice.pin.1, anchor)),
+                Content::Anchor(anchor) if notice.pin.1 != self.me.device => _ = anchors.insert(notice.pin.1, anchor),
                 _ => {}
             }
         }
         // One write's mark may rest on the one before.
         evidence.writes.sort_by_key(|&(id, _)| self.outbox.get(id).map(|own| own.number));
-        let mut own_anchor = None;
         for (id, place) in evidence.writes {
             let Some(lot) = self.outbox.get(id).map(|own| Lot { lane: own.lane, span: place.into() }) else { continue };
             // A pledge of its own may be from before it lost its disk.
@@ -41,21 +41,11 @@ impl Replica {
             let holders = Vec::from_iter(holders.filter(stands).collect::<BTreeSet<_>>());
             let mut standing = Holders::new(&self.roll, holders.iter().copied()).standing();
             if standing == Standing::Saved && holders.len() == COPIES - 1 {
-                own_anchor.get_or_insert_with(|| {
-                    anchors.push((self.me.device, self.anchor()));
-                    anchors.len() - 1
-                });
-                let handed = self.outbox.handed(&*self.disk, id);
-                if let Some(handed) = handed.filter(|it| self.past_outlives(it, &holders, &anchors)) {
-                    // These copies never count towards letting its own go.
-                    let others = anchors.iter().filter(|(_, it)| it.holds(&handed.write, lot)).map(|&(other, _)| other);
-                    let all = holders.into_iter().chain(others).chain([self.me.device]);
-                    standing = Holders::new(&self.roll, all).standing().min(Standing::Lasting);
-                }
+                standing = self.anchored_standing(id, lot, &holders, &mut anchors);
             }
             let included = if self.has_pocket() { &self.pocket.cut.heads } else { self.log.heads() };
             if self.outbox.advance(&mut *self.disk, id, standing, included) {
-                own_anchor.into_iter().for_each(|at| anchors[at].1.marked.add(id));
+                anchors.entry(self.me.device).and_modify(|own| own.marked.add(id));
                 self.actions.push(Action::Staged { update: id, stage: standing.stage() });
             }
         }
