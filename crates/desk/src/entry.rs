@@ -183,6 +183,13 @@ impl Entry {
         Ok(device.read(id.record).await?.and_then(|view| Self::new(id.clone(), &view, now)))
     }
 
+    /// With the record that it is in, for a page that can do nothing without it.
+    pub async fn open(device: &Device, id: &EntryId) -> Outcome<(RecordView, Self)> {
+        let view = device.read(id.record).await?.ok_or_else(Problem::not_here)?;
+        let entry = Self::new(id.clone(), &view, device.now()).ok_or_else(Problem::not_here)?;
+        Ok((view, entry))
+    }
+
     pub fn status(&self) -> &str {
         self.statuses.first().map_or("unknown", String::as_str)
     }

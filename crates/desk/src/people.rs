@@ -14,6 +14,8 @@ use crate::problem::Outcome;
 /// Entries this alike, with ages this close, are shown together before anybody has confirmed it.
 const ALIKE: f32 = 0.84;
 const YEARS_OUT: u32 = 2;
+/// A match is offered to a volunteer with ages this far apart, since a responder can only guess at one.
+pub const YEARS_OUT_FOR_A_STRANGER: u32 = 12;
 /// The most entries that are read by following links, for one page.
 const MAX_FOLLOWED: usize = 50;
 

@@ -13,11 +13,9 @@ use tokio::time::{Instant, sleep};
 use crate::Desk;
 use crate::device::Device;
 use crate::entry::{Entry, EntryId, Source};
-use crate::people::follow_links;
+use crate::people::{YEARS_OUT_FOR_A_STRANGER, follow_links};
 use crate::problem::Outcome;
 
-/// A responder can only guess at a stranger's age.
-const YEARS_OUT: u32 = 12;
 const MAX_HITS: u32 = 500;
 const MAX_MATCHES: usize = 2 * MAX_HITS as usize;
 /// A common name has many matches at once, and passes are too short to send for them all.
@@ -153,7 +151,7 @@ async fn run(device: &Device, id: String, watch: Watch) -> Outcome<()> {
         let id = EntryId::of_field(hit.record, &hit.field);
         let fits = Entry::of_hit(hit, now).is_some_and(|entry| {
             let verdict = report.as_ref().and_then(|report| report.verdict_on(&entry));
-            is_news(&entry) && verdict.unwrap_or_else(|| entry.could_be(sought.1, sought.2, YEARS_OUT))
+            is_news(&entry) && verdict.unwrap_or_else(|| entry.could_be(sought.1, sought.2, YEARS_OUT_FOR_A_STRANGER))
         });
         // Of a lead only the name is known, and the name fits.
         if (fits || hit.summary.is_none()) && is_new(&id) && !arrivals.contains(&id) {

@@ -8,7 +8,7 @@ use axum::{Extension, Json};
 use maud::{Markup, html};
 
 use super::frame::Page;
-use super::parts::icon;
+use super::icons::icon;
 use crate::exchange::{self, Progress, Subject};
 use crate::guard::Visitor;
 use crate::problem::Outcome;

@@ -8,8 +8,9 @@ use maud::{Markup, html};
 
 use super::form::{self, Typed, hidden};
 use super::frame::Page;
-use super::parts::{self, entry_line, icon, traits};
-use super::{address, escaped, kiosk};
+use super::icons::icon;
+use super::parts::{self, entry_line, traits};
+use super::{address, coverage, escaped, kiosk};
 use crate::entry::{Entry, EntryId};
 use crate::guard::Visitor;
 use crate::people::{Person, follow_links, group};
@@ -80,7 +81,7 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
                     }
                 }
             }
-            aside #coverage data-live { (parts::coverage(&found.coverage)) }
+            aside #coverage data-live { (coverage::show(&found.coverage)) }
         }
     };
     let page = Page::new("find", say!("find.title"), body);

@@ -140,6 +140,9 @@ pub const NAME: Input = Input::new("name", Shape::Line).required();
 pub const AGE: Input = Input::new("age", Shape::Number(130));
 pub const SEX: Input = Input::new("sex", Shape::Choice(&["f", "m", "x", ""]));
 pub const PLACE: Input = Input::new("place", Shape::Line);
+pub const CONTACT: Input = Input::new("contact", Shape::Line);
+pub const DESCRIPTION: Input = Input::new("description", Shape::Prose);
+pub const NOTES: Input = Input::new("text", Shape::Prose);
 
 pub fn inputs(inputs: &[Input], typed: &Typed) -> Markup {
     html! { div.fields { @for input in inputs { (input.show(typed)) } } }

@@ -6,7 +6,8 @@ use axum::response::{IntoResponse, Response};
 use maud::{DOCTYPE, Markup, html};
 
 use super::form::Typed;
-use super::parts::{icon, ticks};
+use super::icons::icon;
+use super::parts::ticks;
 use crate::guard::{Visit, Visitor};
 use crate::problem::Problem;
 use crate::words::term;
@@ -17,9 +18,6 @@ const SECTIONS: [&str; 11] =
     ["find", "waiting", "report", "sighting", "rosters", "supplies", "missing", "sent", "exchange", "status", "staff"];
 /// How many of them fit along the bottom of a phone.
 const AT_HAND: usize = 4;
-
-/// Stands in for a sign-in's token in a browser that has been left to the public.
-pub const KIOSK: &str = "kiosk";
 
 pub struct Page {
     section: &'static str,

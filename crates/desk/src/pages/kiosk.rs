@@ -2,9 +2,11 @@
 
 use maud::{Markup, html};
 
+use super::coverage;
 use super::find::search_field;
 use super::frame::Page;
-use super::parts::{self, icon, status};
+use super::icons::icon;
+use super::parts::status;
 use crate::guard::Visit;
 use crate::privacy::{PublicNews, PublicPerson, kiosk_search};
 use crate::problem::Outcome;
@@ -22,7 +24,7 @@ pub async fn page(visit: &Visit) -> Outcome<Markup> {
         h1 { (say!("kiosk.title")) }
         p.lead { (say!("kiosk.lead")) }
         form role="search" action="/" autocomplete="off" { (search_field(name)) }
-        @if let Some((people, coverage)) = found {
+        @if let Some((people, covered)) = found {
             div #results data-clears {
                 @if people.is_empty() {
                     section.card.not-yet { h2 { (say!("find.not_yet")) } p { (say!("kiosk.not_yet_why")) } }
@@ -31,7 +33,7 @@ pub async fn page(visit: &Visit) -> Outcome<Markup> {
                     @for person in &people { (card(person, now)) }
                 }
                 p.notice { (icon("staff")) (say!("kiosk.desk_helps")) }
-                aside { (parts::coverage(&coverage)) }
+                aside { (coverage::show(&covered)) }
             }
         }
         p.staff-door { a href="/sign-in" { (say!("staff.sign_in")) } }

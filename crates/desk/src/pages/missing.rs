@@ -6,7 +6,9 @@ use maud::{Markup, html};
 
 use super::address;
 use super::frame::Page;
-use super::parts::{self, Sheet, icon};
+use super::icons::icon;
+use super::list::{self, List};
+use super::parts;
 use crate::entry::Entry;
 use crate::guard::{Visit, Visitor};
 use crate::people::follow_links;
@@ -16,13 +18,13 @@ use crate::words::{since, term};
 
 const ROWS: usize = 200;
 
-async fn read(visit: &Visit, now: i64) -> Outcome<(Sheet, Vec<Entry>)> {
+async fn read(visit: &Visit, now: i64) -> Outcome<(List, Vec<Entry>)> {
     let missing = |view: &_| {
         Entry::all_in(view, now).pop().filter(|entry| entry.statuses.iter().any(|status| status == "missing"))
     };
-    let sheet = Sheet::read(&visit.device, Kind::Person, &visit.query(), ROWS, |view| missing(view).is_some()).await?;
+    let list = List::read(&visit.device, Kind::Person, &visit.query(), ROWS, |view| missing(view).is_some()).await?;
     let mut entries = Vec::new();
-    for report in sheet.records.iter().filter_map(missing) {
+    for report in list.records.iter().filter_map(missing) {
         let linked = follow_links(&visit.device, vec![report.clone()], now).await?;
         let is_found = |other: &Entry| other.at >= report.at && !["missing", "unknown"].contains(&other.status());
         if !linked[1..].iter().any(is_found) {
@@ -30,27 +32,27 @@ async fn read(visit: &Visit, now: i64) -> Outcome<(Sheet, Vec<Entry>)> {
         }
     }
     entries.sort_by_cached_key(|entry| entry.name.to_lowercase());
-    Ok((sheet, entries))
+    Ok((list, entries))
 }
 
 pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
     let (now, query) = (visit.device.now(), visit.query());
-    let (sheet, entries) = read(&visit, now).await?;
+    let (list, entries) = read(&visit, now).await?;
     let body = html! {
         div.heading {
             h1 { (say!("missing.title")) }
             a.button href={ "/missing/print?" (visit.uri.query().unwrap_or_default()) } { (icon("print")) (say!("list.print")) }
         }
-        (parts::filter(&query, say!("missing.filter")))
+        (list::filter(&query, say!("missing.filter")))
         (table(&entries, now))
-        (sheet.foot(&query))
+        (list.foot(&query))
     };
     Ok(visit.show(Page::new("missing", say!("missing.title"), body)).await)
 }
 
 pub async fn print(Extension(visit): Visitor) -> Outcome<Markup> {
     let now = visit.device.now();
-    let (sheet, entries) = read(&visit, now).await?;
+    let (list, entries) = read(&visit, now).await?;
     let mut shown = Vec::new();
     for entry in entries {
         if !is_protected(&visit.device, &entry, now).await? {
@@ -58,7 +60,7 @@ pub async fn print(Extension(visit): Visitor) -> Outcome<Markup> {
         }
     }
     let body =
-        html! { (parts::print_heading(&say!("missing.title"), now)) (table(&shown, now)) (sheet.foot(&visit.query())) };
+        html! { (list::print_heading(&say!("missing.title"), now)) (table(&shown, now)) (list.foot(&visit.query())) };
     Ok(visit.show(Page::new("missing", say!("missing.title"), body)).await)
 }
 

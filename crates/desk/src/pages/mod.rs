@@ -1,16 +1,24 @@
 //! The pages, and who may reach each.
 
+mod coverage;
+mod dispute;
+mod editing;
 mod exchange;
 mod find;
 mod form;
 mod frame;
+mod icons;
 mod kiosk;
+mod list;
+mod marks;
 mod missing;
 mod parts;
 mod person;
 mod record;
 mod rosters;
+mod sent;
 mod sign_in;
+mod staff;
 mod status;
 mod supplies;
 mod waiting;
@@ -34,19 +42,19 @@ pub fn routes() -> Router {
         .route("/report", get(person::report_form).post(person::report))
         .route("/sighting", get(person::sighting_form).post(person::sighting))
         .route("/records/{entry}", get(record::page))
-        .route("/records/{entry}/edit", get(person::edit_form).post(person::edit))
+        .route("/records/{entry}/edit", get(editing::form).post(editing::save))
         .route("/records/{entry}/fetch", post(record::fetch))
-        .route("/records/{entry}/resolve", post(record::resolve))
-        .route("/records/{entry}/link", post(person::link))
-        .route("/records/{entry}/withhold", post(person::withhold))
-        .route("/records/{entry}/reunite", post(person::reunite))
+        .route("/records/{entry}/resolve", post(dispute::resolve))
+        .route("/records/{entry}/link", post(marks::link))
+        .route("/records/{entry}/withhold", post(marks::withhold))
+        .route("/records/{entry}/reunite", post(marks::reunite))
         .route("/records/{entry}/check-out", post(rosters::check_out))
         .route("/waiting", get(waiting::page).post(waiting::start))
         .route("/waiting/{watch}/decide", post(waiting::decide))
         .route("/waiting/{watch}/stop", post(waiting::stop))
         .route("/missing", get(missing::page))
         .route("/missing/print", get(missing::print))
-        .route("/rosters", get(rosters::list).post(rosters::create))
+        .route("/rosters", get(rosters::all).post(rosters::create))
         .route("/rosters/{roster}", get(rosters::page).post(rosters::check_in))
         .route("/rosters/{roster}/print", get(rosters::print))
         .route("/supplies", get(supplies::page).post(supplies::create))
@@ -54,10 +62,10 @@ pub fn routes() -> Router {
         .route("/exchange", get(exchange::page))
         .route("/exchange/progress", get(exchange::progress))
         .route("/exchange/{subject}", get(exchange::export).post(exchange::import))
-        .route("/sent", get(status::sent))
+        .route("/sent", get(sent::page))
         .route("/status", get(status::page))
-        .route("/staff", get(sign_in::staff).post(sign_in::add))
-        .route("/staff/remove", post(sign_in::remove))
+        .route("/staff", get(staff::page).post(staff::add))
+        .route("/staff/remove", post(staff::remove))
         .route_layer(from_fn(staff_only));
     Router::new()
         .route("/", get(find::page))

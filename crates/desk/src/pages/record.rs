@@ -1,27 +1,28 @@
 //! One record, with everything that is known of it and everything that can be done about it.
 
+use axum::Extension;
 use axum::extract::Path;
 use axum::response::Redirect;
-use axum::{Extension, Form};
-use floodline_api::{Edit, GUEST, Kind, RecordView, ValueView};
+use floodline_api::{GUEST, Kind, RecordView, UpdateId};
 use floodline_names::LIKELY;
 use maud::{Markup, html};
 use serde_json::Value;
 
-use super::form::{self, Typed, hidden, seen_text};
+use super::form::{self, hidden, seen_text};
 use super::frame::Page;
-use super::parts::{self, entry_line, icon, traits};
-use super::{address, escaped, person};
+use super::icons::icon;
+use super::marks::{reunite_button, verdict_buttons};
+use super::parts::{self, entry_line, field_label, field_value, traits};
+use super::{address, dispute, escaped};
 use crate::entry::{Entry, EntryId, SAME, SOURCE_DATE, Source, WITHHELD, has_expired};
-use crate::fields::{field, is_disputed, seen, setting, text};
+use crate::fields::{field, is_disputed, seen, text};
 use crate::guard::{Visit, Visitor};
-use crate::people::follow_links;
-use crate::problem::{Outcome, Problem};
-use crate::words::{ago, since, term};
+use crate::people::{YEARS_OUT_FOR_A_STRANGER, follow_links};
+use crate::problem::Outcome;
+use crate::words::ago;
 
 /// How many possible duplicates are offered.
 const SUGGESTIONS: usize = 5;
-const YEARS_OUT: u32 = 12;
 
 pub async fn page(Extension(visit): Visitor, Path(id): Path<EntryId>) -> Outcome<Markup> {
     let now = visit.device.now();
@@ -55,7 +56,9 @@ async fn about_a_person(visit: &Visit, view: &RecordView, entry: &Entry, now: i6
     alike.retain(|(other, _)| linked.iter().all(|known| known.id != other.id));
     linked.extend(alike.iter().map(|alike| &alike.0).filter(|other| entry.verdict_on(other) == Some(true)).cloned());
     alike.retain(|(other, score)| {
-        *score >= LIKELY && entry.verdict_on(other).is_none() && other.could_be(entry.age, &entry.sex, YEARS_OUT)
+        *score >= LIKELY
+            && entry.verdict_on(other).is_none()
+            && other.could_be(entry.age, &entry.sex, YEARS_OUT_FOR_A_STRANGER)
     });
     linked.sort_by_key(|entry| std::cmp::Reverse(entry.at));
     let mut marks = Vec::new();
@@ -101,20 +104,13 @@ async fn about_a_person(visit: &Visit, view: &RecordView, entry: &Entry, now: i6
     })
 }
 
-pub fn verdict_buttons() -> Markup {
-    html! {
-        button.primary name="same" value="yes" { (icon("tick")) (say!("record.same")) }
-        button name="same" value="no" { (icon("cross")) (say!("record.not_same")) }
-    }
-}
-
-fn deeds(view: &RecordView, entry: &Entry, marks: &[floodline_api::UpdateId]) -> Markup {
+fn deeds(view: &RecordView, entry: &Entry, marks: &[UpdateId]) -> Markup {
     let here = address(&entry.id);
     let age = entry.age.map(|age| age.to_string()).unwrap_or_default();
     let known = [("about", &entry.id.to_string()), ("name", &entry.name), ("age", &age), ("sex", &entry.sex)];
     let known = known.map(|(name, value)| format!("{name}={}", escaped(value))).join("&");
     html! {
-        @if entry.source == Source::Report && entry.statuses != ["reunited"] { (person::reunite_button(view)) }
+        @if entry.source == Source::Report && entry.statuses != ["reunited"] { (reunite_button(view)) }
         a.button href={ "/sighting?" (known) } { (icon("sighting")) (say!("record.log_sighting")) }
         a.button href={ (here) "/edit" } { (icon("edit")) (say!("record.edit")) }
         @if entry.source == Source::Guest { a.button href={ "/rosters/" (view.id) } { (icon("rosters")) (say!("rosters.open")) } }
@@ -148,21 +144,21 @@ fn contents(visit: &Visit, id: &EntryId, view: &RecordView, now: i64) -> Markup 
     };
     let writer = fields.iter().flat_map(|field| &view.fields[*field]).max_by_key(|value| value.at);
     html! {
-        @for field in fields.iter().filter(|field| is_disputed(view, field)) { (dispute(id, view, field, now)) }
+        @for field in fields.iter().filter(|field| is_disputed(view, field)) { (dispute::show(id, view, field, now)) }
         @if !view.pending.is_empty() || view.kind.is_none() { (ask_for(visit, id, say!("record.partial"))) }
         div.card {
             dl.facts {
                 @for field in fields.iter().filter(|field| !is_disputed(view, field) && !is_in_heading(field)) {
                     @match view.value(field) {
                         Some(Value::Object(guest)) if id.guest.is_some() => @for (name, value) in guest.iter().filter(|part| !is_in_heading(part.0)) {
-                            dt { (label(name)) } dd dir="auto" { (text(value)) }
+                            dt { (field_label(name)) } dd dir="auto" { (text(value)) }
                         },
-                        Some(value) => { dt { (label(field)) } dd { (shown(field, value)) } },
+                        Some(value) => { dt { (field_label(field)) } dd { (field_value(field, value)) } },
                         None => {}
                     }
                 }
                 @for field in view.pending.iter().filter(|field| is_shown(id, field)) {
-                    dt { (label(field)) } dd.pending { (say!("record.on_its_way")) }
+                    dt { (field_label(field)) } dd.pending { (say!("record.on_its_way")) }
                 }
             }
             p.aside {
@@ -173,21 +169,6 @@ fn contents(visit: &Visit, id: &EntryId, view: &RecordView, now: i64) -> Markup 
             }
             @if view.age.clock_suspect { p.notice.warning { (icon("warning")) (say!("record.clock_suspect")) } }
             @if view.fields.values().flatten().any(|value| value.revoked) { p.notice.warning { (icon("warning")) (say!("record.revoked")) } }
-        }
-    }
-}
-
-fn label(field: &str) -> String {
-    term("field", if field.starts_with(GUEST) { "guest" } else { field })
-}
-
-fn shown(field: &str, value: &Value) -> Markup {
-    html! {
-        @match value {
-            Value::String(status) if field == "status" => (parts::status(status)),
-            Value::String(sex) if field == "sex" => (term("sex", sex)),
-            Value::Object(parts) => @for (name, part) in parts { div { (label(name)) ": " bdi { (text(part)) } } },
-            other => div.prose dir="auto" { (text(other)) },
         }
     }
 }
@@ -205,51 +186,7 @@ fn ask_for(visit: &Visit, id: &EntryId, why: String) -> Markup {
     }
 }
 
-/// Concurrent values, side by side.
-pub fn dispute(id: &EntryId, view: &RecordView, field: &str, now: i64) -> Markup {
-    let by = |value: &ValueView| value.by.map(|by| by.to_string()).unwrap_or_default();
-    html! {
-        section.card.dispute {
-            h2 { (icon("warning")) (say!("record.dispute_title", field = label(field))) }
-            p { (say!("record.dispute_why")) }
-            div.sides {
-                @for value in &view.fields[field] {
-                    (form::action(&(address(id) + "/resolve"), html! {
-                        (hidden("field", field))
-                        (hidden("keep", &by(value)))
-                        (hidden("seen", &seen_text(&seen(view, |name| name == field))))
-                        div.value {
-                            @if !value.removed { (shown(field, &value.value)) }
-                            @else if field.starts_with(GUEST) { (say!("record.checked_out")) }
-                            @else { (say!("record.removed")) }
-                        }
-                        p.aside { (say!("record.by", device = value.device.as_deref().unwrap_or("?"), when = since(value.at, now))) }
-                        button { (say!("record.keep")) }
-                    }))
-                }
-            }
-        }
-    }
-}
-
 pub async fn fetch(Extension(visit): Visitor, Path(id): Path<EntryId>) -> Outcome<Redirect> {
     visit.device.fetch(id.record).await?;
     Ok(Redirect::to(&(address(&id) + "?asked=1")))
-}
-
-/// The value is read again, so that a count keeps any amounts that have arrived since it was shown.
-pub async fn resolve(
-    Extension(visit): Visitor,
-    Path(id): Path<EntryId>,
-    Form(typed): Form<Typed>,
-) -> Outcome<Redirect> {
-    let view = visit.device.read(id.record).await?.ok_or_else(Problem::not_here)?;
-    let (field, keep) = (typed.get("field"), typed.get("keep").parse().ok());
-    let kept = view.fields.get(field).into_iter().flatten().find(|value| value.by == keep);
-    let edit = match kept.ok_or_else(|| Problem::invalid(say!("record.already_resolved")))? {
-        kept if kept.removed => Edit { unset: vec![field.into()], ..Edit::default() },
-        kept => setting(field, kept.value.clone()),
-    };
-    let written = visit.device.edit(id.record, edit, typed.seen(), typed.key()).await?;
-    Ok(visit.wrote(&written, id.clone(), say!("sent.resolved", field = label(field)), &address(&id)).await)
 }

@@ -10,7 +10,9 @@ use serde_json::{Map, Value};
 use super::address;
 use super::form::{self, AGE, Input, NAME, PLACE, SEX, Shape, Typed, hidden, seen_text};
 use super::frame::Page;
-use super::parts::{self, Sheet, icon};
+use super::icons::icon;
+use super::list::{self, List};
+use super::parts;
 use crate::entry::{Entry, EntryId};
 use crate::fields::{field, seen, setting, text};
 use crate::guard::{Visit, Visitor};
@@ -25,7 +27,7 @@ const ROWS: usize = 60;
 const AT_HAND: &str = "rosters";
 const MAX_AT_HAND: usize = 6;
 
-pub async fn list(Extension(visit): Visitor) -> Outcome<Markup> {
+pub async fn all(Extension(visit): Visitor) -> Outcome<Markup> {
     let (query, device) = (visit.query(), &visit.device);
     let mut at_hand = Vec::new();
     if query.get("q").is_empty() && query.get("after").is_empty() {
@@ -33,12 +35,12 @@ pub async fn list(Extension(visit): Visitor) -> Outcome<Markup> {
             at_hand.extend(device.read(roster).await?);
         }
     }
-    let mut sheet = Sheet::read(device, Kind::Roster, &query, ROWS, |_| true).await?;
-    sheet.records.sort_by_cached_key(|roster| field(roster, "place").to_lowercase());
-    let others = sheet.records.iter().filter(|roster| at_hand.iter().all(|shown| shown.id != roster.id));
+    let mut list = List::read(device, Kind::Roster, &query, ROWS, |_| true).await?;
+    list.records.sort_by_cached_key(|roster| field(roster, "place").to_lowercase());
+    let others = list.records.iter().filter(|roster| at_hand.iter().all(|shown| shown.id != roster.id));
     let body = html! {
         h1 { (say!("section.rosters")) }
-        (parts::filter(&query, say!("rosters.filter")))
+        (list::filter(&query, say!("rosters.filter")))
         div.tiles.rosters {
             @for roster in at_hand.iter().chain(others) {
                 a href={ "/rosters/" (roster.id) } {
@@ -48,7 +50,7 @@ pub async fn list(Extension(visit): Visitor) -> Outcome<Markup> {
                 }
             }
         }
-        (sheet.foot(&query))
+        (list.foot(&query))
         (new_roster(&Typed::default()))
     };
     Ok(visit.show(Page::new("rosters", say!("section.rosters"), body)).await)
@@ -138,7 +140,7 @@ pub async fn print(Extension(visit): Visitor, Path(id): Path<RecordId>) -> Outco
         }
     }
     let place = field(&roster, "place");
-    let body = html! { (parts::print_heading(&place, now)) (table(&roster, &shown, now, false)) };
+    let body = html! { (list::print_heading(&place, now)) (table(&roster, &shown, now, false)) };
     Ok(visit.show(Page::new("rosters", place, body)).await)
 }
 

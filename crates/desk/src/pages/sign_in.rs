@@ -1,18 +1,20 @@
-//! Signing in and out, and the list of who may.
+//! Signing in and out.
 
 use axum::response::{IntoResponse, Redirect, Response};
 use axum::{Extension, Form};
 use maud::{Markup, html};
 
 use super::form::{self, Input, Shape, Typed, hidden};
-use super::frame::{KIOSK, Page};
+use super::frame::Page;
 use crate::guard::{Visit, Visitor};
 use crate::problem::Outcome;
 use crate::staff::{self, MIN_PASSWORD};
 
+/// Stands in for a sign-in's token in a browser that has been left to the public.
+const KIOSK: &str = "kiosk";
 const NAME: Input = Input::new("name", Shape::Line).labelled("staff_name").required();
 
-fn credentials(typed: &Typed, is_new: bool) -> Markup {
+pub fn credentials(typed: &Typed, is_new: bool) -> Markup {
     html! {
         div.fields {
             (NAME.show(typed))
@@ -26,7 +28,7 @@ fn credentials(typed: &Typed, is_new: bool) -> Markup {
 }
 
 /// Not trimmed, as other text is.
-fn password(typed: &Typed) -> &str {
+pub fn password(typed: &Typed) -> &str {
     typed.0.get("password").map_or("", String::as_str)
 }
 
@@ -92,38 +94,4 @@ pub async fn sign_out(Extension(visit): Visitor) -> Response {
     let mut response = outcome.map(|()| Redirect::to("/")).into_response();
     visit.set_cookie(&mut response, "staff", KIOSK);
     response
-}
-
-pub async fn staff(Extension(visit): Visitor) -> Outcome<Markup> {
-    let typed = &Typed::default();
-    let names = staff::names(&visit.device).await?;
-    let body = html! {
-        h1 { (say!("section.staff")) }
-        p.lead { (say!("staff.lead")) }
-        div.columns.even {
-            section.card.sheet {
-                h2 { (say!("staff.add_title")) }
-                (form::post("/staff", typed, html! { (credentials(typed, true)) button.primary { (say!("form.save")) } }))
-            }
-            @if !names.is_empty() {
-                table.card { tbody { @for name in &names { tr {
-                    th scope="row" { bdi { (name) } }
-                    td.end { (form::action("/staff/remove", html! {
-                        button name="name" value=(name) data-confirm=(say!("staff.remove_sure", name = name)) { (say!("staff.remove")) }
-                    })) }
-                } } } }
-            }
-        }
-    };
-    Ok(visit.show(Page::new("staff", say!("section.staff"), body)).await)
-}
-
-pub async fn add(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Outcome<Redirect> {
-    staff::add(&visit.desk, &visit.device, typed.get("name"), password(&typed)).await?;
-    Ok(Redirect::to("/staff"))
-}
-
-pub async fn remove(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Outcome<Redirect> {
-    staff::remove(&visit.device, typed.get("name")).await?;
-    Ok(Redirect::to("/staff"))
 }

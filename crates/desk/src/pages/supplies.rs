@@ -8,7 +8,8 @@ use maud::{Markup, html};
 
 use super::form::{self, Input, PLACE, Shape, Typed, hidden};
 use super::frame::Page;
-use super::parts::{self, Sheet};
+use super::list::{self, List};
+use super::parts;
 use super::{address, escaped};
 use crate::fields::{field, is_disputed};
 use crate::guard::Visitor;
@@ -27,13 +28,13 @@ const ROWS: usize = 150;
 
 pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
     let query = visit.query();
-    let mut sheet = Sheet::read(&visit.device, Kind::Supply, &query, ROWS, |_| true).await?;
+    let mut list = List::read(&visit.device, Kind::Supply, &query, ROWS, |_| true).await?;
     let place = |supply: &RecordView| field(supply, "place").to_lowercase();
-    sheet.records.sort_by_cached_key(|supply| (place(supply), field(supply, "item").to_lowercase()));
+    list.records.sort_by_cached_key(|supply| (place(supply), field(supply, "item").to_lowercase()));
     let body = html! {
         div.heading { h1 { (say!("section.supplies")) } a.button href="#new" { (say!("supplies.new")) } }
-        (parts::filter(&query, say!("supplies.filter")))
-        @for shelter in sheet.records.chunk_by(|a, b| place(a) == place(b)) {
+        (list::filter(&query, say!("supplies.filter")))
+        @for shelter in list.records.chunk_by(|a, b| place(a) == place(b)) {
             table.card.supplies {
                 caption { h2 { bdi { (field(&shelter[0], "place")) } } }
                 thead { tr {
@@ -42,7 +43,7 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
                 tbody { @for supply in shelter { (row(supply, &query)) } }
             }
         }
-        (sheet.foot(&query))
+        (list.foot(&query))
         (new_supply(&Typed::default()))
     };
     Ok(visit.show(Page::new("supplies", say!("section.supplies"), body)).await)

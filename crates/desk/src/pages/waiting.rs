@@ -8,11 +8,12 @@ use axum::{Extension, Form};
 use floodline_api::RecordView;
 use maud::{Markup, html};
 
-use super::form::{self, AGE, Input, NAME, SEX, Shape, Typed, hidden};
+use super::form::{self, AGE, CONTACT, Input, NAME, SEX, Typed, hidden};
 use super::frame::Page;
-use super::parts::{self, entry_line, icon, traits};
-use super::record::verdict_buttons;
-use super::{address, escaped, person};
+use super::icons::icon;
+use super::marks::{reunite_button, verdict_buttons};
+use super::parts::{self, entry_line, traits};
+use super::{address, escaped};
 use crate::entry::{Entry, EntryId};
 use crate::fields::field;
 use crate::guard::{Visit, Visitor};
@@ -21,7 +22,7 @@ use crate::problem::Outcome;
 use crate::watches::{self, Match, Watch};
 use crate::words::since;
 
-const INPUTS: &[Input] = &[NAME, AGE, SEX, Input::new("contact", Shape::Line).labelled("family")];
+const INPUTS: &[Input] = &[NAME, AGE, SEX, CONTACT.labelled("family")];
 const WATCHES_SHOWN: usize = 40;
 const MATCHES_SHOWN: usize = 4;
 
@@ -87,7 +88,7 @@ async fn card(visit: &Visit, id: &str, watch: &Watch, now: i64) -> Outcome<Marku
             @if watch.undecided() > MATCHES_SHOWN { p { (say!("waiting.further", n = watch.undecided() - MATCHES_SHOWN)) } }
             div.actions {
                 @if let Some(report) = &report {
-                    @if is_confirmed { (person::reunite_button(report)) }
+                    @if is_confirmed { (reunite_button(report)) }
                     a.button.quiet href=(address(&report.id.into())) { (say!("waiting.open_report")) }
                 }
                 (form::action(&format!("/waiting/{}/stop", escaped(id)), html! {
@@ -139,10 +140,22 @@ fn form_page(typed: &Typed) -> Page {
     Page::new("waiting", say!("waiting.add"), body)
 }
 
+/// A search for whoever a form describes.
+pub fn watch(visit: &Visit, typed: &Typed) -> Watch {
+    Watch {
+        name: typed.get("name").into(),
+        age: typed.get("age").parse().ok(),
+        sex: typed.get("sex").into(),
+        family: typed.get("contact").into(),
+        since: visit.device.now(),
+        ..Watch::default()
+    }
+}
+
 pub async fn start(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Response {
     let start = async {
         typed.fields(INPUTS)?;
-        watches::start(&visit.desk, &visit.device, typed.key(), person::watch(&visit, &typed)).await?;
+        watches::start(&visit.desk, &visit.device, typed.key(), watch(&visit, &typed)).await?;
         Ok(Redirect::to("/waiting"))
     };
     visit.or_again(start.await, form_page(&typed)).await

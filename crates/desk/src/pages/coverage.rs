@@ -1,0 +1,43 @@
+//! How much a search or a list covered, and how fresh the news from each camp is.
+
+use floodline_api::{CampNews, Coverage, Scope};
+use maud::{Markup, html};
+
+use crate::words::ago;
+
+/// News older than this is marked as old.
+const OLD_NEWS_S: u64 = 24 * 3600;
+
+pub fn show(coverage: &Coverage) -> Markup {
+    html! {
+        h2 { (say!("coverage.title")) }
+        p {
+            (scope(coverage.scope))
+            @if let Some(neighbour) = &coverage.copy_of { " " (say!("coverage.copy_of", device = neighbour)) }
+        }
+        (camps(&coverage.news))
+    }
+}
+
+pub fn scope(scope: Scope) -> String {
+    match scope {
+        Scope::AllArrived => say!("coverage.all_arrived"),
+        Scope::Recent => say!("coverage.recent"),
+        Scope::OwnRecords => say!("coverage.own_records"),
+    }
+}
+
+/// The longest silent first.
+pub fn camps(news: &[CampNews]) -> Markup {
+    let mut news: Vec<_> = news.iter().collect();
+    news.sort_by_key(|camp| std::cmp::Reverse(camp.age_s.unwrap_or(u64::MAX)));
+    html! {
+        ul.camps {
+            @for camp in news {
+                li.old[camp.age_s.is_none_or(|age| age > OLD_NEWS_S)] {
+                    bdi { (camp.camp) } " " span { (camp.age_s.map_or_else(|| say!("coverage.never"), ago)) }
+                }
+            }
+        }
+    }
+}

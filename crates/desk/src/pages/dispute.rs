@@ -1,0 +1,60 @@
+//! Values that disagree: showing them side by side, and keeping one.
+
+use axum::extract::Path;
+use axum::response::Redirect;
+use axum::{Extension, Form};
+use floodline_api::{Edit, GUEST, RecordView, ValueView};
+use maud::{Markup, html};
+
+use super::address;
+use super::form::{self, Typed, hidden, seen_text};
+use super::icons::icon;
+use super::parts::{field_label, field_value};
+use crate::entry::EntryId;
+use crate::fields::{seen, setting};
+use crate::guard::Visitor;
+use crate::problem::{Outcome, Problem};
+use crate::words::since;
+
+pub fn show(id: &EntryId, view: &RecordView, field: &str, now: i64) -> Markup {
+    let by = |value: &ValueView| value.by.map(|by| by.to_string()).unwrap_or_default();
+    html! {
+        section.card.dispute {
+            h2 { (icon("warning")) (say!("record.dispute_title", field = field_label(field))) }
+            p { (say!("record.dispute_why")) }
+            div.sides {
+                @for value in &view.fields[field] {
+                    (form::action(&(address(id) + "/resolve"), html! {
+                        (hidden("field", field))
+                        (hidden("keep", &by(value)))
+                        (hidden("seen", &seen_text(&seen(view, |name| name == field))))
+                        div.value {
+                            @if !value.removed { (field_value(field, &value.value)) }
+                            @else if field.starts_with(GUEST) { (say!("record.checked_out")) }
+                            @else { (say!("record.removed")) }
+                        }
+                        p.aside { (say!("record.by", device = value.device.as_deref().unwrap_or("?"), when = since(value.at, now))) }
+                        button { (say!("record.keep")) }
+                    }))
+                }
+            }
+        }
+    }
+}
+
+/// The value is read again, so that a count keeps any amounts that have arrived since it was shown.
+pub async fn resolve(
+    Extension(visit): Visitor,
+    Path(id): Path<EntryId>,
+    Form(typed): Form<Typed>,
+) -> Outcome<Redirect> {
+    let view = visit.device.read(id.record).await?.ok_or_else(Problem::not_here)?;
+    let (field, keep) = (typed.get("field"), typed.get("keep").parse().ok());
+    let kept = view.fields.get(field).into_iter().flatten().find(|value| value.by == keep);
+    let edit = match kept.ok_or_else(|| Problem::invalid(say!("record.already_resolved")))? {
+        kept if kept.removed => Edit { unset: vec![field.into()], ..Edit::default() },
+        kept => setting(field, kept.value.clone()),
+    };
+    let written = visit.device.edit(id.record, edit, typed.seen(), typed.key()).await?;
+    Ok(visit.wrote(&written, id.clone(), say!("sent.resolved", field = field_label(field)), &address(&id)).await)
+}

@@ -1,0 +1,90 @@
+//! Long lists of records: filtered, a page at a time, and on paper.
+
+use floodline_api::{Kind, RecordId, RecordView, Scope};
+use maud::{Markup, html};
+
+use super::form::Typed;
+use super::icons::icon;
+use super::{coverage, escaped};
+use crate::device::Device;
+use crate::fields::field;
+use crate::problem::Outcome;
+
+/// How many records one page of a list may look through.
+const MAX_LOOKED_THROUGH: usize = 20_000;
+/// What each request counts for at the least, since the device's own pages may be empty.
+const LEAST_A_REQUEST: usize = 100;
+
+/// One page of the records of a kind that contain what was typed in the filter.
+pub struct List {
+    pub records: Vec<RecordView>,
+    pub scope: Scope,
+    next: Option<RecordId>,
+}
+
+impl List {
+    pub async fn read(
+        device: &Device,
+        kind: Kind,
+        query: &Typed,
+        rows: usize,
+        wanted: impl Fn(&RecordView) -> bool,
+    ) -> Outcome<Self> {
+        let filter = query.get("q").to_lowercase();
+        let fits = |view: &RecordView| {
+            let text = ["name", "place", "item"].map(|name| field(view, name)).join(" ").to_lowercase();
+            filter.split_whitespace().all(|word| text.contains(word))
+        };
+        let mut list = Self { records: Vec::new(), scope: Scope::AllArrived, next: query.get("after").parse().ok() };
+        let mut looked_through = 0;
+        loop {
+            let listing = device.list(kind, list.next).await?;
+            looked_through += listing.records.len().max(LEAST_A_REQUEST);
+            for summary in listing.records {
+                let view = device.filled_in(summary, |name| name == "item").await?;
+                list.records.extend(Some(view).filter(|view| fits(view) && wanted(view)));
+            }
+            (list.scope, list.next) = (listing.coverage.scope, listing.next);
+            if list.records.len() > rows {
+                list.records.truncate(rows);
+                list.next = list.records.last().map(|last| last.id);
+            }
+            if list.next.is_none() || list.records.len() == rows || looked_through >= MAX_LOOKED_THROUGH {
+                return Ok(list);
+            }
+        }
+    }
+
+    pub fn foot(&self, query: &Typed) -> Markup {
+        html! {
+            @if self.records.is_empty() { p.empty { (say!("list.none")) } }
+            @if let Some(next) = self.next {
+                p.paper-only { (say!("list.continues")) }
+                a.button href={ "?q=" (escaped(query.get("q"))) "&after=" (next) } { (say!("list.next")) }
+            }
+            p.aside { (coverage::scope(self.scope)) }
+        }
+    }
+}
+
+pub fn filter(query: &Typed, label: String) -> Markup {
+    html! {
+        form.filter role="search" {
+            input type="search" name="q" value=(query.get("q")) aria-label=(label) placeholder=(label) dir="auto";
+            button { (icon("find")) (say!("list.filter")) }
+        }
+    }
+}
+
+/// The heading of a list that is meant for paper.
+pub fn print_heading(title: &str, now: i64) -> Markup {
+    let date = jiff::Timestamp::from_second(now).unwrap_or_default().strftime("%Y-%m-%d %H:%M");
+    html! {
+        div.heading {
+            h1 { bdi { (title) } }
+            button.primary type="button" data-print { (icon("print")) (say!("list.print")) }
+        }
+        p.lead { (say!("list.printed", date = date)) }
+        p.notice.screen-only { (icon("lock")) (say!("list.leaves_out")) }
+    }
+}

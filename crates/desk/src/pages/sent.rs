@@ -1,0 +1,42 @@
+//! The writes lately made at this desk, and how safe each is.
+
+use axum::Extension;
+use floodline_api::Stage;
+use maud::{Markup, html};
+
+use super::address;
+use super::frame::Page;
+use super::parts::ticks;
+use crate::guard::Visitor;
+use crate::problem::Outcome;
+use crate::words::since;
+
+pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
+    let now = visit.device.now();
+    let mut writes = Vec::new();
+    for sent in crate::sent::recent(&visit.device).await? {
+        writes.push((visit.device.stage(sent.update).await.ok(), sent));
+    }
+    let body = html! {
+        h1 { (say!("sent.title")) }
+        div.columns {
+            div #writes data-live {
+                @if writes.is_empty() { p.empty { (say!("sent.none")) } } @else {
+                    ul.card.pairs.writes { @for (stage, sent) in &writes { li {
+                        div { a href=(address(&sent.entry)) { (sent.what) } small { bdi { (sent.by) } " · " (since(sent.at, now)) } }
+                        @if let Some(stage) = stage { (ticks(*stage)) }
+                    } } }
+                }
+            }
+            aside {
+                h2 { (say!("sent.key")) }
+                dl.key {
+                    dt { (ticks(Stage::Saved)) } dd { (say!("sent.saved_means")) }
+                    dt { (ticks(Stage::Custodied)) } dd { (say!("sent.custodied_means")) }
+                    dt { (ticks(Stage::Lasting)) } dd { (say!("sent.lasting_means")) }
+                }
+            }
+        }
+    };
+    Ok(visit.show(Page::new("sent", say!("sent.title"), body).live()).await)
+}
