@@ -54,3 +54,10 @@ pixels; nobody has tried a real screen reader.
   from search results for the same reason.
 - The test of the main story could not show that a match is sent for, because three shelters in four get every
   body anyway. Another test now picks the fourth.
+- An export starts from the marks, which it found in a list. A list leaves out a guest with long notes, and the export skipped
+  an entry with no name, so a mark on either did not cover that person's other entries.
+- The command line could give up its session, and a browser could not. After a loss that nothing could make good, the desk
+  said "catching up" until the browser was closed, and the standing searches, which had a session too, stopped without a word.
+- The edit form named the updates behind its values, and one of those could also have set a value that the form did not
+  show. It now shows every value that it may replace.
+- A mistaken *Not them* could not be taken back, because the record's page no longer offered that match.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use utoipa::ToSchema;
 
-use crate::{Edit, Kind, RecordId, Session, Status, UpdateId};
+use crate::{Edit, GUEST, Kind, RecordId, Session, Status, UpdateId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Response {
@@ -145,6 +145,11 @@ impl RecordView {
     /// The first value of a field.
     pub fn value(&self, field: &str) -> Option<&Value> {
         self.fields.get(field)?.first().map(|first| &first.value)
+    }
+
+    /// How many a roster has, counting those whose details are `pending`.
+    pub fn guests(&self) -> usize {
+        self.fields.keys().chain(&self.pending).filter(|field| field.starts_with(GUEST)).count()
     }
 }
 

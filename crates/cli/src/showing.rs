@@ -1,6 +1,6 @@
 //! Records, search results and stages, in words for people.
 
-use floodline_api::{Coverage, Edit, Found, GUEST, Hit, Kind, Listing, Reading, RecordView, Scope, Stage, ValueView};
+use floodline_api::{Coverage, Edit, Found, Hit, Kind, Listing, Reading, RecordView, Scope, Stage, ValueView};
 
 use crate::output::{count, plain, span, table};
 
@@ -98,9 +98,8 @@ pub fn found(found: &Found) -> String {
 
 pub fn listing(listing: &Listing) -> String {
     let row = |view: &RecordView| {
-        let guests = view.fields.keys().filter(|field| field.starts_with(GUEST)).count();
         let (what, state) = match view.kind {
-            Some(Kind::Roster) => (String::new(), count(guests as u64, "guest")),
+            Some(Kind::Roster) => (String::new(), count(view.guests() as u64, "guest")),
             Some(Kind::Supply) => (brief(view, "item"), brief(view, "quantity")),
             _ => (brief(view, "name"), brief(view, "status")),
         };

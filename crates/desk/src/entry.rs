@@ -175,8 +175,9 @@ impl Entry {
 
     /// Everyone in a record.
     pub fn all_in(view: &RecordView, now: i64) -> Vec<Self> {
-        let named = view.fields.keys().filter(|field| *field == "name" || field.starts_with(GUEST));
-        named.filter_map(|field| Self::new(EntryId::of_field(view.id, field), view, now)).collect()
+        let guests = view.fields.keys().filter(|field| field.starts_with(GUEST));
+        let ids = guests.map(|field| EntryId::of_field(view.id, field)).chain([view.id.into()]);
+        ids.filter_map(|id| Self::new(id, view, now)).collect()
     }
 
     pub async fn read(device: &Device, id: &EntryId, now: i64) -> Outcome<Option<Self>> {
@@ -188,6 +189,11 @@ impl Entry {
         let view = device.read(id.record).await?.ok_or_else(Problem::not_here)?;
         let entry = Self::new(id.clone(), &view, device.now()).ok_or_else(Problem::not_here)?;
         Ok((view, entry))
+    }
+
+    /// A sighting may have no name, and neither has a record whose create is still on its way.
+    pub fn title(&self) -> String {
+        if self.name.is_empty() { say!("person.name_unknown") } else { self.name.clone() }
     }
 
     pub fn status(&self) -> &str {

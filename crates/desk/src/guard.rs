@@ -126,8 +126,8 @@ pub async fn admit(
         response = visit.problem_page(problem).await;
     }
     let latest = visit.device.session().clone();
-    if let Some(Session(latest)) = latest.filter(|latest| Some(latest) != known.as_ref()) {
-        visit.set_cookie(&mut response, "seen", &latest);
+    if latest != known {
+        visit.set_cookie(&mut response, "seen", &latest.unwrap_or_default().0);
     }
     for (name, value) in [
         (header::CONTENT_SECURITY_POLICY, POLICY),

@@ -33,7 +33,8 @@ impl Person {
 
     /// The report if there is one, because a family spells the name best.
     pub fn principal(&self) -> &Entry {
-        self.entries.iter().find(|entry| entry.source == Source::Report).unwrap_or(self.newest())
+        let rank = |entry: &&Entry| (entry.name.is_empty(), entry.source != Source::Report);
+        self.entries.iter().min_by_key(rank).expect("a person has an entry")
     }
 
     pub fn age(&self) -> Option<u32> {

@@ -5,10 +5,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{Coverage, Kind, MAX_RESULTS};
+use floodline_api::{Coverage, GUEST, Kind, MAX_RESULTS};
 
 use crate::device::Device;
-use crate::entry::{Entry, EntryId};
+use crate::entry::{Entry, EntryId, WITHHELD};
 use crate::people::{Person, follow_links, group};
 use crate::problem::Outcome;
 
@@ -55,7 +55,7 @@ pub async fn kiosk_search(device: &Device, name: &str, now: i64) -> Outcome<(Vec
             // Until somebody has confirmed it, a stranger's good news must not be shown under the family's spelling.
             let named = if person.unconfirmed { person.newest() } else { person.principal() };
             let news = public_news(&person, named.age.or(person.age()), &around);
-            shown.push(PublicPerson { name: named.name.clone(), news });
+            shown.push(PublicPerson { name: named.title(), news });
         }
     }
     Ok((shown, found.coverage))
@@ -97,9 +97,16 @@ async fn around(device: &Device, entries: Vec<Entry>, known: &mut Lookalikes, no
     follow_links(device, all, now).await
 }
 
-pub async fn is_protected(device: &Device, entry: &Entry, now: i64) -> Outcome<bool> {
-    Ok(entry.withheld
-        || around(device, vec![entry.clone()], &mut Lookalikes::new(), now).await?.iter().any(|entry| entry.withheld))
+/// Those of the entries that may go on paper.
+pub async fn printable(device: &Device, entries: Vec<Entry>, now: i64) -> Outcome<Vec<Entry>> {
+    let mut shown = Vec::new();
+    for entry in entries {
+        let around = around(device, vec![entry.clone()], &mut Lookalikes::new(), now).await?;
+        if !around.iter().any(|entry| entry.withheld) {
+            shown.push(entry);
+        }
+    }
+    Ok(shown)
 }
 
 /// Everyone whom an export must leave out. Starting from the few marks is quicker than asking of each entry.
@@ -110,14 +117,13 @@ impl Protected {
         let mut protected = BTreeSet::new();
         for kind in [Kind::Person, Kind::Sighting, Kind::Roster] {
             let mut records = device.every(kind);
-            while let Some(view) = records.next().await? {
+            while let Some(summary) = records.next().await? {
+                // A list leaves out a guest with long notes, but not their mark.
+                let has_marks = summary.fields.keys().any(|field| field.ends_with(WITHHELD));
+                let view = device.filled_in(summary, |field| has_marks && field.starts_with(GUEST)).await?;
                 for entry in Entry::all_in(&view, now).into_iter().filter(|entry| entry.withheld) {
-                    protected.extend(
-                        around(device, vec![entry], &mut Lookalikes::new(), now)
-                            .await?
-                            .into_iter()
-                            .map(|entry| entry.id),
-                    );
+                    let around = around(device, vec![entry], &mut Lookalikes::new(), now).await?;
+                    protected.extend(around.into_iter().map(|entry| entry.id));
                 }
             }
         }

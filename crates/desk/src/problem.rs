@@ -1,5 +1,6 @@
 //! What went wrong, in words that say what to do next.
 
+use axum::extract::rejection::PathRejection;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use floodline_api::Refusal;
@@ -25,6 +26,10 @@ impl Problem {
         Self::new(StatusCode::UNPROCESSABLE_ENTITY, advice)
     }
 
+    pub fn no_such_page() -> Self {
+        Self::new(StatusCode::NOT_FOUND, say!("problem.bad_link"))
+    }
+
     pub fn not_here() -> Self {
         Self::new(StatusCode::NOT_FOUND, say!("problem.not_here"))
     }
@@ -39,6 +44,12 @@ impl From<Refusal> for Problem {
             Refusal::TooLarge(_) => Self::invalid(say!("problem.too_large")),
             other => Self::invalid(say!("problem.refused", reason = other)),
         }
+    }
+}
+
+impl From<PathRejection> for Problem {
+    fn from(_: PathRejection) -> Self {
+        Self::no_such_page()
     }
 }
 

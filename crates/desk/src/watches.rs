@@ -74,10 +74,10 @@ pub async fn stop(device: &Device, id: String) -> Outcome<()> {
     change(device, id, |watch| *watch = None).await
 }
 
-pub async fn decide(device: &Device, id: String, entry: EntryId, same: bool) -> Outcome<()> {
+pub async fn decide(device: &Device, id: String, entry: EntryId, verdict: Option<bool>) -> Outcome<()> {
     let decide = move |watch: &mut Option<Watch>| {
         let matches = watch.iter_mut().flat_map(|watch| &mut watch.matches);
-        matches.filter(|found| found.entry == entry).for_each(|found| found.verdict = Some(same));
+        matches.filter(|found| found.entry == entry).for_each(|found| found.verdict = verdict);
     };
     change(device, id, decide).await
 }
@@ -102,8 +102,9 @@ async fn change(device: &Device, id: String, change: impl FnOnce(&mut Option<Wat
 
 /// Runs until the device stops. With no standing searches it sleeps until there is one.
 pub async fn stand(desk: Arc<Desk>) {
-    let device = Device::new(desk.handle.clone(), None);
     loop {
+        // A session would outlive a repair of the disk, and nobody is here to give up one that is left ahead of it.
+        let device = Device::new(desk.handle.clone(), None);
         let mut events = desk.handle.subscribe();
         let began = Instant::now();
         let watches = all(&device).await;
@@ -128,6 +129,20 @@ pub async fn stand(desk: Arc<Desk>) {
     }
 }
 
+/// A match may be judged on its record's own page, or at another shelter. One that is confirmed there still calls
+/// for attention here, where the family is.
+async fn follow_verdicts(device: &Device, id: &str, watch: &Watch, report: &Entry) -> Outcome<()> {
+    for found in &watch.matches {
+        let verdict = match (report.links.get(&found.entry), found.verdict) {
+            (Some(false), None | Some(true)) => Some(false),
+            (Some(true), Some(false)) => None,
+            _ => continue,
+        };
+        decide(device, id.into(), found.entry.clone(), verdict).await?;
+    }
+    Ok(())
+}
+
 async fn run(device: &Device, id: String, watch: Watch) -> Outcome<()> {
     let now = device.now();
     let report = match watch.report {
@@ -137,10 +152,13 @@ async fn run(device: &Device, id: String, watch: Watch) -> Outcome<()> {
     if report.as_ref().is_some_and(|report| report.statuses == ["reunited"]) {
         return stop(device, id).await;
     }
+    if let Some(report) = &report {
+        follow_verdicts(device, &id, &watch, report).await?;
+    }
     // The report may have been corrected since it was filed.
-    let sought =
+    let (name, age, sex) =
         report.as_ref().map_or((&watch.name, watch.age, &watch.sex), |report| (&report.name, report.age, &report.sex));
-    let found = device.search_down_to(sought.0, LIKELY, MAX_HITS).await?;
+    let found = device.search_down_to(name, LIKELY, MAX_HITS).await?;
     let is_new = |id: &EntryId| watch.matches.iter().all(|known| known.entry != *id);
     let is_news =
         |entry: &Entry| entry.source != Source::Report || entry.statuses.iter().any(|status| status != "missing");
@@ -151,7 +169,7 @@ async fn run(device: &Device, id: String, watch: Watch) -> Outcome<()> {
         let id = EntryId::of_field(hit.record, &hit.field);
         let fits = Entry::of_hit(hit, now).is_some_and(|entry| {
             let verdict = report.as_ref().and_then(|report| report.verdict_on(&entry));
-            is_news(&entry) && verdict.unwrap_or_else(|| entry.could_be(sought.1, sought.2, YEARS_OUT_FOR_A_STRANGER))
+            is_news(&entry) && verdict.unwrap_or_else(|| entry.could_be(age, sex, YEARS_OUT_FOR_A_STRANGER))
         });
         // Of a lead only the name is known, and the name fits.
         if (fits || hit.summary.is_none()) && is_new(&id) && !arrivals.contains(&id) {

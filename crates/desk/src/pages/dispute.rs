@@ -1,15 +1,14 @@
 //! Values that disagree: showing them side by side, and keeping one.
 
-use axum::extract::Path;
 use axum::response::Redirect;
 use axum::{Extension, Form};
 use floodline_api::{Edit, GUEST, RecordView, ValueView};
 use maud::{Markup, html};
 
-use super::address;
 use super::form::{self, Typed, hidden, seen_text};
 use super::icons::icon;
 use super::parts::{field_label, field_value};
+use super::{Path, address};
 use crate::entry::EntryId;
 use crate::fields::{seen, setting};
 use crate::guard::Visitor;

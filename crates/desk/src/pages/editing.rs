@@ -1,6 +1,5 @@
 //! Correcting an entry.
 
-use axum::extract::Path;
 use axum::response::{Redirect, Response};
 use axum::{Extension, Form};
 use floodline_api::{Edit, RecordView};
@@ -10,32 +9,54 @@ use serde_json::Value;
 use super::form::{self, AGE, CONTACT, DESCRIPTION, Input, NAME, NOTES, PLACE, SEX, Shape, Typed, hidden, seen_text};
 use super::frame::Page;
 use super::icons::icon;
-use super::{address, rosters};
+use super::{Path, address, dispute, rosters};
 use crate::entry::{Entry, EntryId, Source};
-use crate::fields::{setting, text};
+use crate::fields::{is_disputed, seen, setting, text};
 use crate::guard::Visitor;
 use crate::problem::Outcome;
 
 const STATUS: Input = Input::new("status", Shape::Choice(&["missing", "alive", "injured", "dead", "reunited"]));
 
-/// A value that is still on its way cannot be corrected.
-fn editable(entry: &Entry, view: &RecordView) -> Vec<Input> {
-    let inputs: &[Input] = match entry.source {
-        Source::Report => &[NAME, STATUS, PLACE, AGE, SEX, DESCRIPTION, CONTACT.labelled("family")],
+/// Begins the name of a hidden input that holds what another had in it when the form was opened.
+const WAS: &str = "was-";
+
+fn inputs(source: Source) -> &'static [Input] {
+    const REPORT: &[Input] = &[NAME, STATUS, PLACE, AGE, SEX, DESCRIPTION, CONTACT.labelled("family")];
+    match source {
+        Source::Report => REPORT,
         Source::Sighting => &[NAME, STATUS, PLACE, AGE, SEX, NOTES, CONTACT],
         Source::Guest => rosters::GUEST_INPUTS,
-    };
-    inputs.iter().copied().filter(|input| !view.pending.iter().any(|field| field == input.field)).collect()
+    }
 }
 
-fn edit_page(entry: &Entry, inputs: &[Input], typed: &Typed) -> Page {
-    let title = say!("record.edit_title", name = entry.name);
+/// The inputs that this form was opened with, whatever has become of the record since.
+fn offered(entry: &Entry, typed: &Typed) -> Vec<Input> {
+    inputs(entry.source).iter().copied().filter(|input| typed.0.contains_key(&was(input))).collect()
+}
+
+fn was(input: &Input) -> String {
+    format!("{WAS}{}", input.field)
+}
+
+/// The record's field that an input is, or for a guest is a part of.
+fn field_of(entry: &Entry, input: &Input) -> String {
+    entry.id.guest_field().unwrap_or(input.field.into())
+}
+
+/// An input has room for one value. Any others are shown above the form, since saving may replace them too.
+fn page(view: &RecordView, entry: &Entry, typed: &Typed, now: i64) -> Page {
+    let (title, inputs) = (say!("record.edit_title", name = entry.title()), offered(entry, typed));
+    let mut disputed: Vec<_> = inputs.iter().map(|input| field_of(entry, input)).collect();
+    disputed.retain(|field| is_disputed(view, field));
+    disputed.dedup();
     let body = html! {
         h1 { (title) }
+        div.sheet { @for field in &disputed { (dispute::show(&entry.id, view, field, now)) } }
         div.card.sheet {
             (form::post(&(address(&entry.id) + "/edit"), typed, html! {
-                @for (name, text) in typed.0.iter().filter(|field| field.0 == "seen" || field.0.starts_with("was-")) { (hidden(name, text)) }
-                (form::inputs(inputs, typed))
+                (hidden("seen", typed.get("seen")))
+                @for name in inputs.iter().map(was) { (hidden(&name, typed.get(&name))) }
+                (form::inputs(&inputs, typed))
                 div.actions {
                     button.primary { (icon("tick")) (say!("form.save")) }
                     a.button href=(address(&entry.id)) { (say!("form.cancel")) }
@@ -48,39 +69,39 @@ fn edit_page(entry: &Entry, inputs: &[Input], typed: &Typed) -> Page {
 
 pub async fn form(Extension(visit): Visitor, Path(id): Path<EntryId>) -> Outcome<Markup> {
     let (view, entry) = Entry::open(&visit.device, &id).await?;
-    let inputs = editable(&entry, &view);
     let (mut typed, mut shown) = (Typed::default(), Vec::new());
-    for input in &inputs {
-        // Only the first of several values is in the form, so only it may be replaced.
-        let first = view.fields.get(&id.guest_field().unwrap_or(input.field.into())).and_then(|values| values.first());
-        shown.extend(first.and_then(|first| first.by));
-        let value = first.map(|first| text(if id.guest.is_some() { &first.value[input.field] } else { &first.value }));
-        for name in [input.field.into(), format!("was-{}", input.field)] {
-            typed.0.insert(name, value.clone().unwrap_or_default());
+    for input in inputs(entry.source) {
+        let field = field_of(&entry, input);
+        // A value that is still on its way cannot be corrected.
+        if !view.pending.contains(&field) {
+            let value = view.value(&field).map(|value| if id.guest.is_some() { &value[input.field] } else { value });
+            typed.0.extend([input.field.into(), was(input)].map(|name| (name, value.map(text).unwrap_or_default())));
+            shown.push(field);
         }
     }
-    shown.sort();
-    shown.dedup();
-    typed.0.insert("seen".into(), seen_text(&shown));
-    Ok(visit.show(edit_page(&entry, &inputs, &typed)).await)
+    typed.0.insert("seen".into(), seen_text(&seen(&view, |field| shown.iter().any(|shown| shown == field))));
+    Ok(visit.show(page(&view, &entry, &typed, visit.device.now())).await)
 }
 
-/// Writes only the fields that were changed, so that others' edits to the rest merge with it.
-pub async fn save(Extension(visit): Visitor, Path(id): Path<EntryId>, Form(typed): Form<Typed>) -> Outcome<Response> {
-    let (view, entry) = Entry::open(&visit.device, &id).await?;
-    let mut inputs = editable(&entry, &view);
-    inputs.retain(|input| typed.0.contains_key(&format!("was-{}", input.field)));
-    let save = async {
-        let mut edit = Edit::default();
+/// Only the fields that were changed, so that others' edits to the rest merge with it.
+fn changes(entry: &Entry, typed: &Typed) -> Outcome<Edit> {
+    let mut edit = Edit::default();
+    for input in offered(entry, typed) {
         // A browser leaves out a choice that it could not show, such as a status that the form lacks.
-        for input in inputs.iter().filter(|input| typed.0.contains_key(input.field)) {
-            if typed.get(input.field) != typed.get(&format!("was-{}", input.field)) {
-                match input.read(typed.get(input.field))? {
-                    Some(value) => drop(edit.set.insert(input.field.into(), value)),
-                    None => edit.unset.push(input.field.into()),
-                }
+        if typed.0.contains_key(input.field) && typed.get(input.field) != typed.get(&was(&input)) {
+            match input.read(typed.get(input.field))? {
+                Some(value) => drop(edit.set.insert(input.field.into(), value)),
+                None => edit.unset.push(input.field.into()),
             }
         }
+    }
+    Ok(edit)
+}
+
+pub async fn save(Extension(visit): Visitor, Path(id): Path<EntryId>, Form(typed): Form<Typed>) -> Outcome<Response> {
+    let (view, entry) = Entry::open(&visit.device, &id).await?;
+    let save = async {
+        let mut edit = changes(&entry, &typed)?;
         if edit == Edit::default() {
             return Ok(Redirect::to(&address(&id)));
         }
@@ -92,7 +113,7 @@ pub async fn save(Extension(visit): Visitor, Path(id): Path<EntryId>, Form(typed
             edit = setting(field, guest);
         }
         let written = visit.device.edit(id.record, edit, typed.seen(), typed.key()).await?;
-        Ok(visit.wrote(&written, id.clone(), say!("sent.edit", name = entry.name), &address(&id)).await)
+        Ok(visit.wrote(&written, id.clone(), say!("sent.edit", name = entry.title()), &address(&id)).await)
     };
-    Ok(visit.or_again(save.await, edit_page(&entry, &inputs, &typed)).await)
+    Ok(visit.or_again(save.await, page(&view, &entry, &typed, visit.device.now())).await)
 }

@@ -1,12 +1,12 @@
 //! Importing and exporting. The command line uses the same addresses.
 
 use axum::body::Body;
-use axum::extract::Path;
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use maud::{Markup, html};
 
+use super::Path;
 use super::frame::Page;
 use super::icons::icon;
 use crate::exchange::{self, Progress, Subject};

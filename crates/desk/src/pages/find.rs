@@ -1,5 +1,7 @@
 //! One search box over reports, sightings and rosters.
 
+use std::collections::BTreeSet;
+
 use axum::response::Redirect;
 use axum::{Extension, Form};
 use floodline_api::{Found, Scope};
@@ -35,7 +37,7 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
     let is_filtered = ["age", "sex", "place"].iter().any(|filter| !query.get(filter).is_empty());
     let wants_all = !query.get("all").is_empty();
     let limit = if is_filtered || wants_all { MANY_HITS } else { HITS };
-    let found = visit.device.search(if name.is_empty() { "?" } else { name }, limit, false).await?;
+    let found = visit.device.search(name, limit, false).await?;
     let now = visit.device.now();
 
     let (age, place) = (query.get("age").parse().ok(), query.get("place").to_lowercase());
@@ -43,12 +45,11 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
         person.entries.iter().any(|entry| entry.could_be(age, query.get("sex"), YEARS_OUT))
             && person.entries.iter().any(|entry| entry.place.to_lowercase().contains(&place))
     };
-    let is_close = |person: &Person| {
-        let close = found.hits.iter().take_while(|hit| hit.score >= LIKELY || name.split_whitespace().count() == 1);
-        close
-            .map(|hit| EntryId::of_field(hit.record, &hit.field))
-            .any(|id| person.entries.iter().any(|entry| entry.id == id))
-    };
+    // One word is only part of a name, so its hits all score low.
+    let is_one_word = name.split_whitespace().count() == 1;
+    let likely = found.hits.iter().take_while(|hit| hit.score >= LIKELY || is_one_word);
+    let likely: BTreeSet<_> = likely.map(|hit| EntryId::of_field(hit.record, &hit.field)).collect();
+    let is_close = |person: &Person| person.entries.iter().any(|entry| likely.contains(&entry.id));
     let entries = found.hits.iter().filter_map(|hit| Entry::of_hit(hit, now)).collect();
     let people = group(follow_links(&visit.device, entries, now).await?);
     let (mut close, mut others): (Vec<_>, Vec<_>) = people.into_iter().filter(fits).partition(is_close);
@@ -165,7 +166,7 @@ fn leads(found: &Found) -> Markup {
                 h3 { bdi { (hit.name) } }
                 p { (say!("find.lead")) }
                 (form::action(&(address(&EntryId::of_field(hit.record, &hit.field)) + "/fetch"), html! {
-                    button { (icon("download")) (say!("record.fetch")) }
+                    button { (icon("download")) (say!("record.send_for")) }
                 }))
             }
         }
@@ -173,7 +174,7 @@ fn leads(found: &Found) -> Markup {
 }
 
 fn card(person: &Person, now: i64) -> Markup {
-    let name = &person.principal().name;
+    let name = &person.principal().title();
     html! {
         article.card.person {
             div.who {

@@ -55,9 +55,16 @@ impl List {
         }
     }
 
-    pub fn foot(&self, query: &Typed) -> Markup {
+    /// `is_empty` is whether the page shows no row, since it may have left some of the records out.
+    pub fn foot(&self, query: &Typed, is_empty: bool) -> Markup {
         html! {
-            @if self.records.is_empty() { p.empty { (say!("list.none")) } }
+            @if is_empty {
+                p.empty {
+                    @if self.next.is_some() { (say!("list.none_so_far")) }
+                    @else if query.get("q").is_empty() { (say!("list.none")) }
+                    @else { (say!("list.none_fit")) }
+                }
+            }
             @if let Some(next) = self.next {
                 p.paper-only { (say!("list.continues")) }
                 a.button href={ "?q=" (escaped(query.get("q"))) "&after=" (next) } { (say!("list.next")) }

@@ -1,20 +1,20 @@
 //! What staff decide about a person: who else they are, "do not disclose", and "reunited".
 
-use axum::extract::Path;
 use axum::response::Redirect;
 use axum::{Extension, Form};
 use floodline_api::{Kind, RecordView};
 use maud::{Markup, html};
 use serde_json::json;
 
-use super::address;
 use super::form::{self, Typed, hidden, seen_text};
 use super::icons::icon;
+use super::others::Others;
+use super::{Path, address};
 use crate::device::Device;
 use crate::entry::{Entry, EntryId, SAME, Source, WITHHELD};
 use crate::fields::{seen, setting, text};
 use crate::guard::Visitor;
-use crate::people::{self, follow_links};
+use crate::people;
 use crate::problem::Outcome;
 use crate::{fingerprint, watches};
 
@@ -30,7 +30,8 @@ pub async fn link(Extension(visit): Visitor, Path(id): Path<EntryId>, Form(typed
         (Entry::open(&visit.device, &id).await?.1, Entry::open(&visit.device, &typed.get("other").parse()?).await?.1);
     let same = typed.get("same") == "yes";
     let written = people::judge(&visit.device, &id, &other.id, same, &typed.key()).await?;
-    let what = if same { say!("sent.linked", name = entry.name) } else { say!("sent.unlinked", name = entry.name) };
+    let what =
+        if same { say!("sent.linked", name = entry.title()) } else { say!("sent.unlinked", name = entry.title()) };
     Ok(visit.wrote(&written, id.clone(), what, &address(&id)).await)
 }
 
@@ -42,9 +43,12 @@ pub async fn withhold(
 ) -> Outcome<Redirect> {
     let (device, entry) = (&visit.device, Entry::open(&visit.device, &id).await?.1);
     let withheld = typed.get(WITHHELD) == "yes";
-    let what =
-        if withheld { say!("sent.withheld", name = entry.name) } else { say!("sent.released", name = entry.name) };
-    let linked = follow_links(device, vec![entry], device.now()).await?;
+    let what = if withheld {
+        say!("sent.withheld", name = entry.title())
+    } else {
+        say!("sent.released", name = entry.title())
+    };
+    let linked = Others::find(device, &entry, device.now()).await?.same;
     let mut written = None;
     for entry in &linked {
         if withheld {
@@ -56,7 +60,7 @@ pub async fn withhold(
         }
     }
     if withheld && linked.iter().all(|entry| entry.source == Source::Guest) {
-        outlast_check_out(device, &linked[0], &typed.key()).await?;
+        outlast_check_out(device, &entry, &typed.key()).await?;
     }
     Ok(match written {
         Some(written) => visit.wrote(&written, id.clone(), what, &address(&id)).await,
@@ -84,7 +88,7 @@ pub async fn reunite(
     let entry = Entry::open(&visit.device, &id).await?.1;
     let written = visit.device.edit(id.record, setting("status", "reunited"), typed.seen(), typed.key()).await?;
     watches::stop(&visit.device, id.to_string()).await?;
-    Ok(visit.wrote(&written, id.clone(), say!("sent.reunited", name = entry.name), &address(&id)).await)
+    Ok(visit.wrote(&written, id.clone(), say!("sent.reunited", name = entry.title()), &address(&id)).await)
 }
 
 pub fn reunite_button(report: &RecordView) -> Markup {

@@ -12,7 +12,7 @@ use super::parts;
 use crate::entry::Entry;
 use crate::guard::{Visit, Visitor};
 use crate::people::follow_links;
-use crate::privacy::is_protected;
+use crate::privacy::printable;
 use crate::problem::Outcome;
 use crate::words::{since, term};
 
@@ -45,7 +45,7 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
         }
         (list::filter(&query, say!("missing.filter")))
         (table(&entries, now))
-        (list.foot(&query))
+        (list.foot(&query, entries.is_empty()))
     };
     Ok(visit.show(Page::new("missing", say!("missing.title"), body)).await)
 }
@@ -53,14 +53,8 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
 pub async fn print(Extension(visit): Visitor) -> Outcome<Markup> {
     let now = visit.device.now();
     let (list, entries) = read(&visit, now).await?;
-    let mut shown = Vec::new();
-    for entry in entries {
-        if !is_protected(&visit.device, &entry, now).await? {
-            shown.push(entry);
-        }
-    }
-    let body =
-        html! { (list::print_heading(&say!("missing.title"), now)) (table(&shown, now)) (list.foot(&visit.query())) };
+    let shown = printable(&visit.device, entries, now).await?;
+    let body = html! { (list::print_heading(&say!("missing.title"), now)) (table(&shown, now)) (list.foot(&visit.query(), shown.is_empty())) };
     Ok(visit.show(Page::new("missing", say!("missing.title"), body)).await)
 }
 
@@ -74,7 +68,7 @@ fn table(entries: &[Entry], now: i64) -> Markup {
                 } }
                 tbody { @for entry in entries {
                     tr.screen-only[entry.withheld] {
-                        th scope="row" { a href=(address(&entry.id)) { bdi { (entry.name) } } @if entry.withheld { " " (parts::withheld()) } }
+                        th scope="row" { a href=(address(&entry.id)) { bdi { (entry.title()) } } @if entry.withheld { " " (parts::withheld()) } }
                         td { @if let Some(age) = entry.age { (age) } }
                         td.wide { (term("sex", &entry.sex)) }
                         td { bdi { (entry.place) } }

@@ -12,6 +12,7 @@ mod kiosk;
 mod list;
 mod marks;
 mod missing;
+mod others;
 mod parts;
 mod person;
 mod record;
@@ -24,6 +25,7 @@ mod supplies;
 mod waiting;
 
 use axum::Router;
+use axum::extract::FromRequestParts;
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::from_fn;
 use axum::response::IntoResponse;
@@ -33,6 +35,11 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use crate::entry::EntryId;
 use crate::guard::staff_only;
 use crate::problem::Problem;
+
+/// Axum's extractor, but a mistyped address gets a page.
+#[derive(FromRequestParts)]
+#[from_request(via(axum::extract::Path), rejection(Problem))]
+pub struct Path<T>(T);
 
 pub fn routes() -> Router {
     let for_staff = Router::new()
@@ -64,6 +71,7 @@ pub fn routes() -> Router {
         .route("/exchange/{subject}", get(exchange::export).post(exchange::import))
         .route("/sent", get(sent::page))
         .route("/status", get(status::page))
+        .route("/status/new-session", post(status::new_session))
         .route("/staff", get(staff::page).post(staff::add))
         .route("/staff/remove", post(staff::remove))
         .route_layer(from_fn(staff_only));
@@ -72,7 +80,7 @@ pub fn routes() -> Router {
         .route("/sign-in", get(sign_in::form).post(sign_in::submit))
         .route("/sign-out", post(sign_in::sign_out))
         .merge(for_staff)
-        .fallback(async || Problem::new(StatusCode::NOT_FOUND, say!("problem.bad_link")))
+        .fallback(async || Problem::no_such_page())
 }
 
 pub fn assets() -> Router {

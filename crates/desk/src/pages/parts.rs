@@ -68,7 +68,7 @@ pub fn entry_line(entry: &Entry, under_name: &str, now: i64) -> Markup {
             span.standing { (standing(entry)) }
             span.where {
                 @if entry.place.is_empty() { (say!("person.place_unknown")) } @else { bdi { (entry.place) } }
-                @if entry.name != under_name { small { (say!("person.as", name = entry.name)) } }
+                @if !entry.name.is_empty() && entry.name != under_name { small { (say!("person.as", name = entry.name)) } }
             }
             span.when { (what_and_when(entry, now)) }
         }

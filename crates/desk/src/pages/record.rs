@@ -1,39 +1,37 @@
 //! One record, with everything that is known of it and everything that can be done about it.
 
 use axum::Extension;
-use axum::extract::Path;
 use axum::response::Redirect;
 use floodline_api::{GUEST, Kind, RecordView, UpdateId};
-use floodline_names::LIKELY;
 use maud::{Markup, html};
 use serde_json::Value;
 
 use super::form::{self, hidden, seen_text};
 use super::frame::Page;
 use super::icons::icon;
-use super::marks::{reunite_button, verdict_buttons};
-use super::parts::{self, entry_line, field_label, field_value, traits};
-use super::{address, dispute, escaped};
+use super::marks::reunite_button;
+use super::others::Others;
+use super::parts::{self, field_label, field_value, traits};
+use super::{Path, address, dispute, escaped};
 use crate::entry::{Entry, EntryId, SAME, SOURCE_DATE, Source, WITHHELD, has_expired};
 use crate::fields::{field, is_disputed, seen, text};
 use crate::guard::{Visit, Visitor};
-use crate::people::{YEARS_OUT_FOR_A_STRANGER, follow_links};
 use crate::problem::Outcome;
 use crate::words::ago;
-
-/// How many possible duplicates are offered.
-const SUGGESTIONS: usize = 5;
 
 pub async fn page(Extension(visit): Visitor, Path(id): Path<EntryId>) -> Outcome<Markup> {
     let now = visit.device.now();
     let view = visit.device.read(id.record).await?;
     let entry = view.as_ref().and_then(|view| Entry::new(id.clone(), view, now));
     let (title, contents) = match (&view, &entry) {
-        (None, _) => (say!("record.unavailable"), html! { (ask_for(&visit, &id, say!("record.unavailable_why"))) }),
+        (None, _) => (
+            say!("record.unavailable"),
+            html! { (ask_for(&visit, &id, say!("record.unavailable_why"), say!("record.send_for"))) },
+        ),
         (Some(view), _) if has_expired(view, now) => {
             (say!("record.expired"), html! { p.lead { (say!("record.expired_why")) } })
         }
-        (Some(view), Some(entry)) => (entry.name.clone(), about_a_person(&visit, view, entry, now).await?),
+        (Some(view), Some(entry)) => (entry.title(), about_a_person(&visit, view, entry, now).await?),
         (Some(view), None) => {
             let title = [field(view, "item"), field(view, "place")].into_iter().find(|title| !title.is_empty());
             let contents = html! {
@@ -49,56 +47,23 @@ pub async fn page(Extension(visit): Visitor, Path(id): Path<EntryId>) -> Outcome
 }
 
 async fn about_a_person(visit: &Visit, view: &RecordView, entry: &Entry, now: i64) -> Outcome<Markup> {
-    let device = &visit.device;
-    let mut linked = follow_links(device, vec![entry.clone()], now).await?;
-    let hits = device.search(&entry.name, 40, false).await?.hits;
-    let mut alike: Vec<_> = hits.iter().filter_map(|hit| Some((Entry::of_hit(hit, now)?, hit.score))).collect();
-    alike.retain(|(other, _)| linked.iter().all(|known| known.id != other.id));
-    linked.extend(alike.iter().map(|alike| &alike.0).filter(|other| entry.verdict_on(other) == Some(true)).cloned());
-    alike.retain(|(other, score)| {
-        *score >= LIKELY
-            && entry.verdict_on(other).is_none()
-            && other.could_be(entry.age, &entry.sex, YEARS_OUT_FOR_A_STRANGER)
-    });
-    linked.sort_by_key(|entry| std::cmp::Reverse(entry.at));
+    let others = Others::find(&visit.device, entry, now).await?;
     let mut marks = Vec::new();
-    for marked in linked.iter().filter(|entry| entry.withheld) {
-        let view = device.read(marked.id.record).await?;
+    for marked in others.same.iter().filter(|entry| entry.withheld) {
+        let view = visit.device.read(marked.id.record).await?;
         marks.extend(view.iter().flat_map(|view| seen(view, |field| field == marked.id.mark(WITHHELD))));
     }
-    let here = address(&entry.id);
-    let verdict = |other: &Entry, buttons: Markup| {
-        form::action(
-            &format!("{here}/link"),
-            html! { (hidden("other", &other.id.to_string())) div.actions { (buttons) } },
-        )
-    };
     Ok(html! {
-        p.summary { (parts::standing(entry)) span { (traits(entry.age, &entry.sex)) } span { (parts::what_and_when(entry, now)) } }
-        @if !marks.is_empty() { p.notice.withheld { (icon("lock")) span { strong { (say!("record.withheld")) } " " (say!("record.withheld_advice")) } } }
-        div.columns {
-            div {
-                (contents(visit, &entry.id, view, now))
-                @if linked.len() > 1 {
-                    h2 { (say!("record.same_person")) }
-                    @for other in linked.iter().filter(|other| other.id != entry.id) {
-                        div.card.person {
-                            (entry_line(other, &entry.name, now))
-                            @if entry.verdict_on(other).is_some() { (verdict(other, html! { button.quiet name="same" value="no" { (say!("record.unlink")) } })) }
-                        }
-                    }
-                }
-                @if !alike.is_empty() {
-                    h2 { (say!("record.maybe_same")) }
-                    @for (other, _) in alike.iter().take(SUGGESTIONS) {
-                        article.card.person {
-                            div.who { h3 { bdi { (other.name) } } p { (traits(other.age, &other.sex)) } }
-                            (entry_line(other, &other.name, now))
-                            (verdict(other, verdict_buttons()))
-                        }
-                    }
-                }
+        p.summary {
+            (parts::standing(entry)) span { (traits(entry.age, &entry.sex)) } span { (parts::what_and_when(entry, now)) }
+        }
+        @if !marks.is_empty() {
+            p.notice.withheld {
+                (icon("lock")) span { strong { (say!("record.withheld")) } " " (say!("record.withheld_advice")) }
             }
+        }
+        div.columns {
+            div { (contents(visit, &entry.id, view, now)) (others.show(entry, now)) }
             aside.deeds { (deeds(view, entry, &marks)) }
         }
     })
@@ -145,7 +110,7 @@ fn contents(visit: &Visit, id: &EntryId, view: &RecordView, now: i64) -> Markup 
     let writer = fields.iter().flat_map(|field| &view.fields[*field]).max_by_key(|value| value.at);
     html! {
         @for field in fields.iter().filter(|field| is_disputed(view, field)) { (dispute::show(id, view, field, now)) }
-        @if !view.pending.is_empty() || view.kind.is_none() { (ask_for(visit, id, say!("record.partial"))) }
+        @if !view.pending.is_empty() || view.kind.is_none() { (ask_for(visit, id, say!("record.partial"), say!("record.fetch"))) }
         div.card {
             dl.facts {
                 @for field in fields.iter().filter(|field| !is_disputed(view, field) && !is_in_heading(field)) {
@@ -173,12 +138,12 @@ fn contents(visit: &Visit, id: &EntryId, view: &RecordView, now: i64) -> Markup 
     }
 }
 
-fn ask_for(visit: &Visit, id: &EntryId, why: String) -> Markup {
+fn ask_for(visit: &Visit, id: &EntryId, why: String, button: String) -> Markup {
     html! {
         div.notice.partial {
             @if visit.query().get("asked").is_empty() {
                 span { (why) }
-                (form::action(&(address(id) + "/fetch"), html! { button.primary { (icon("download")) (say!("record.fetch")) } }))
+                (form::action(&(address(id) + "/fetch"), html! { button.primary { (icon("download")) (button) } }))
             } @else {
                 (say!("record.asked"))
             }

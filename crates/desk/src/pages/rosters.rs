@@ -1,22 +1,21 @@
 //! Who is staying where.
 
-use axum::extract::Path;
 use axum::response::{Redirect, Response};
 use axum::{Extension, Form};
 use floodline_api::{Edit, GUEST, Kind, RecordId, RecordView};
 use maud::{Markup, html};
 use serde_json::{Map, Value};
 
-use super::address;
 use super::form::{self, AGE, Input, NAME, PLACE, SEX, Shape, Typed, hidden, seen_text};
 use super::frame::Page;
 use super::icons::icon;
 use super::list::{self, List};
 use super::parts;
+use super::{Path, address};
 use crate::entry::{Entry, EntryId};
 use crate::fields::{field, seen, setting, text};
 use crate::guard::{Visit, Visitor};
-use crate::privacy::is_protected;
+use crate::privacy::printable;
 use crate::problem::{Outcome, Problem};
 use crate::words::{ago, since, term};
 
@@ -45,12 +44,12 @@ pub async fn all(Extension(visit): Visitor) -> Outcome<Markup> {
             @for roster in at_hand.iter().chain(others) {
                 a href={ "/rosters/" (roster.id) } {
                     strong { bdi { (field(roster, "place")) } }
-                    span { (say!("rosters.guests", n = roster.fields.keys().filter(|field| field.starts_with(GUEST)).count())) }
+                    span { (say!("rosters.guests", n = roster.guests())) }
                     small { (say!("rosters.updated", when = ago(roster.age.seconds))) }
                 }
             }
         }
-        (list.foot(&query))
+        (list.foot(&query, list.records.is_empty()))
         (new_roster(&Typed::default()))
     };
     Ok(visit.show(Page::new("rosters", say!("section.rosters"), body)).await)
@@ -108,7 +107,7 @@ pub async fn page(Extension(visit): Visitor, Path(id): Path<RecordId>) -> Outcom
         div.columns.form-first {
             (check_in_form(id, &Typed::default()))
             div #guests data-live {
-                p.lead { (say!("rosters.guests", n = guests.len())) " · " (say!("rosters.updated", when = ago(roster.age.seconds))) }
+                p.lead { (say!("rosters.guests", n = roster.guests())) " · " (say!("rosters.updated", when = ago(roster.age.seconds))) }
                 @if roster.pending.iter().any(|field| field.starts_with(GUEST)) {
                     a.notice.warning href=(address(&id.into())) { (say!("record.partial")) }
                 }
@@ -133,12 +132,7 @@ fn check_in_form(roster: RecordId, typed: &Typed) -> Markup {
 pub async fn print(Extension(visit): Visitor, Path(id): Path<RecordId>) -> Outcome<Markup> {
     let now = visit.device.now();
     let (roster, guests) = open(&visit, id, now).await?;
-    let mut shown = Vec::new();
-    for guest in guests {
-        if !is_protected(&visit.device, &guest, now).await? {
-            shown.push(guest);
-        }
-    }
+    let shown = printable(&visit.device, guests, now).await?;
     let place = field(&roster, "place");
     let body = html! { (list::print_heading(&place, now)) (table(&roster, &shown, now, false)) };
     Ok(visit.show(Page::new("rosters", place, body)).await)

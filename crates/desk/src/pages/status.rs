@@ -1,10 +1,12 @@
 //! How this device is doing.
 
 use axum::Extension;
+use axum::response::Redirect;
 use floodline_api::{Neighbour, Status};
 use maud::{Markup, html};
 
 use super::coverage::camps;
+use super::form;
 use super::frame::Page;
 use super::icons::icon;
 use crate::guard::Visitor;
@@ -25,7 +27,8 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
         h1 { (say!("section.status")) }
         div #status data-live {
             p.lead { bdi { (status.name) } " · " (term("role", &status.role)) " · " (term("duty", &status.duty)) }
-            @if status.catching_up { p.notice.warning { (icon("warning")) (say!("problem.catching_up")) } }
+            @if status.catching_up { (catching_up()) }
+            @if status.stranded > 0 { p.notice.danger { (icon("warning")) (say!("device.stranded", n = status.stranded)) } }
             @if is_vehicle { (driver_advice(&status)) }
             dl.figures.card {
                 div { dt { (say!("device.in_range")) } dd { (status.neighbours.len()) } }
@@ -57,6 +60,23 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
         }
     };
     Ok(visit.show(Page::new("status", say!("section.status"), body).live()).await)
+}
+
+fn catching_up() -> Markup {
+    html! {
+        div.notice.warning.partial {
+            span { (say!("device.catching_up")) }
+            (form::action("/status/new-session", html! {
+                button data-confirm=(say!("device.carry_on_sure")) { (say!("device.carry_on")) }
+            }))
+        }
+    }
+}
+
+/// Forgets what this browser has been shown. Only a person can know that the device will never have it again.
+pub async fn new_session(Extension(visit): Visitor) -> Redirect {
+    *visit.device.session() = None;
+    Redirect::to("/")
 }
 
 fn driver_advice(status: &Status) -> Markup {

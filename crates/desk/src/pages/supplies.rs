@@ -1,6 +1,5 @@
 //! What each shelter has, and receiving it and handing it out.
 
-use axum::extract::Path;
 use axum::response::{Redirect, Response};
 use axum::{Extension, Form};
 use floodline_api::{Edit, Kind, RecordId, RecordView};
@@ -10,7 +9,7 @@ use super::form::{self, Input, PLACE, Shape, Typed, hidden};
 use super::frame::Page;
 use super::list::{self, List};
 use super::parts;
-use super::{address, escaped};
+use super::{Path, address, escaped};
 use crate::fields::{field, is_disputed};
 use crate::guard::Visitor;
 use crate::problem::Outcome;
@@ -43,7 +42,7 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
                 tbody { @for supply in shelter { (row(supply, &query)) } }
             }
         }
-        (list.foot(&query))
+        (list.foot(&query, list.records.is_empty()))
         (new_supply(&Typed::default()))
     };
     Ok(visit.show(Page::new("supplies", say!("section.supplies"), body)).await)

@@ -2,7 +2,6 @@
 
 use std::cmp::Reverse;
 
-use axum::extract::Path;
 use axum::response::{Redirect, Response};
 use axum::{Extension, Form};
 use floodline_api::RecordView;
@@ -13,7 +12,7 @@ use super::frame::Page;
 use super::icons::icon;
 use super::marks::{reunite_button, verdict_buttons};
 use super::parts::{self, entry_line, traits};
-use super::{address, escaped};
+use super::{Path, address, escaped};
 use crate::entry::{Entry, EntryId};
 use crate::fields::field;
 use crate::guard::{Visit, Visitor};
@@ -107,7 +106,7 @@ fn candidate(id: &str, watch: &Watch, found: &Match, view: Option<RecordView>, n
             @match (&entry, &view) {
                 (Some(entry), Some(view)) => {
                     div.who {
-                        h3 { bdi { (entry.name) } }
+                        h3 { bdi { (entry.title()) } }
                         p { (traits(entry.age, &entry.sex)) }
                         @if entry.withheld { (parts::withheld()) }
                     }
@@ -171,7 +170,7 @@ pub async fn decide(Extension(visit): Visitor, Path(id): Path<String>, Form(type
         let what = if same { say!("sent.linked", name = name) } else { say!("sent.unlinked", name = name) };
         next = visit.wrote(&written, report, what, "/waiting").await;
     }
-    watches::decide(&visit.device, id, entry, same).await?;
+    watches::decide(&visit.device, id, entry, Some(same)).await?;
     Ok(next)
 }
 

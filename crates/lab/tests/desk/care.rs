@@ -128,6 +128,32 @@ fn a_guest_who_must_not_be_disclosed_stays_off_paper_and_files_even_at_their_nex
 }
 
 #[test]
+fn a_mark_that_a_list_shows_with_no_name_still_keeps_its_person_out_of_an_export() {
+    let laptop = Laptop::start();
+    let with_long_notes = json!({ "name": "Selma Okoye", "needs": "insulin, ".repeat(30) });
+    laptop.create(Kind::Roster, json!({ "place": "Gym", "guest/1": with_long_notes, "of/1/withheld": true }));
+    laptop.create(Kind::Sighting, json!({ "name": "Selma Okoye", "status": "alive", "place": "Refuge" }));
+    let report = laptop.create(Kind::Person, json!({ "name": "Yara Nasser", "status": "missing" }));
+    laptop.create(Kind::Sighting, json!({ "status": "alive", "withheld": true, format!("same/{report}"): true }));
+    laptop.create(Kind::Person, json!({ "name": "Ana Ruiz", "status": "missing" }));
+    let exported = laptop.says(&["export", "people"]);
+    assert_eq!(["Ana", "Selma", "Yara"].map(|name| exported.contains(name)), [true, false, false]);
+}
+
+#[test]
+fn a_mark_that_a_page_shows_can_be_lifted_there() {
+    let laptop = Laptop::start();
+    let report = laptop.create(Kind::Person, json!({ "name": "Selma Okoye", "status": "missing" }));
+    laptop.says(&["sighting", "Selma Okoye", "--about", &report.to_string(), "--set", "withheld:=true"]);
+    let desk = laptop.sign_in(Browser::laptop());
+    desk.go(&format!("{}/records/{report}", laptop.url));
+    desk.press("Lift");
+    desk.agree();
+    desk.sees("Lifted");
+    desk.lacks("Tell nobody");
+}
+
+#[test]
 fn every_page_shows_hostile_text_as_text_fits_a_phone_and_names_its_controls() {
     let laptop = Laptop::start();
     let hostile = "\"'><img src=x id=hacked><script>window.hacked=1</script>";

@@ -54,6 +54,20 @@ impl Laptop {
         }
     }
 
+    /// Copies the store of the stopped laptop, or with `back` puts that copy in its place.
+    pub fn copy_store(&mut self, back: bool) {
+        self.kill();
+        let (live, copy) = (self.folder(), self.scratch.path().join("copy"));
+        std::fs::create_dir_all(&copy).unwrap();
+        let (from, to) = if back { (copy, live) } else { (live, copy) };
+        let store = |folder: &PathBuf| {
+            let names = std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().file_name());
+            names.filter(|name| name.as_encoded_bytes().starts_with(b"store")).collect::<Vec<_>>()
+        };
+        store(&to).iter().for_each(|name| std::fs::remove_file(to.join(name)).unwrap());
+        store(&from).iter().for_each(|name| _ = std::fs::copy(from.join(name), to.join(name)).unwrap());
+    }
+
     /// At the same address, so that an open page finds it again.
     pub fn start_again(&mut self) {
         self.kill();
@@ -90,6 +104,10 @@ impl Laptop {
             Ok(Reply::Written(written)) => written.record,
             other => panic!("{other:?}"),
         }
+    }
+
+    pub fn edit(&self, record: RecordId, edit: Value) {
+        self.client().ask(&Request::Edit(record, serde_json::from_value(edit).unwrap())).unwrap().result.unwrap();
     }
 
     /// Saves a file for importing, and gives its path.

@@ -1,6 +1,6 @@
 //! A day's work at one desk.
 
-use floodline_api::{Edit, Kind, Request};
+use floodline_api::Kind;
 use serde_json::json;
 
 use crate::browser::Browser;
@@ -65,7 +65,7 @@ fn guests_and_supplies_are_kept_even_by_a_browser_with_no_scripts() {
     desk.fill(&[("Shelter or place", "North school"), ("Item", "Water"), ("Quantity", "100"), ("Unit", "litres")]);
     desk.press("Add it");
     for (amount, way, total) in [("30", "Hand out", 70), ("30", "Hand out", 40), ("5", "Receive", 45)] {
-        desk.fill(&[("How many", amount)]);
+        desk.fill(&[("Amount", amount)]);
         desk.press(way);
         desk.sees(&format!("Water {total} litres just now"));
     }
@@ -78,11 +78,86 @@ fn an_edit_never_overwrites_what_arrived_while_its_form_was_open() {
         laptop.create(Kind::Person, json!({ "name": "Ana Ruiz", "status": "missing", "place": "Mill", "age": 40 }));
     let desk = laptop.sign_in(Browser::laptop());
     desk.go(&format!("{}/records/{record}/edit", laptop.url));
-    let set = [("place".into(), "Clinic".into()), ("age".into(), 41.into())].into();
-    laptop.client().ask(&Request::Edit(record, Edit { set, ..Edit::default() })).unwrap().result.unwrap();
+    laptop.edit(record, json!({ "set": { "place": "Clinic", "age": 41 } }));
     desk.fill(&[("Place", "School")]);
     desk.press("Save");
     ["Accounts differ: Place", "Clinic", "School", "41 years old"].into_iter().for_each(|words| desk.sees(words));
+}
+
+#[test]
+fn an_edit_shows_every_value_that_it_may_replace() {
+    let laptop = Laptop::start();
+    let record = laptop.create(Kind::Person, json!({ "name": "Ana Ruiz", "status": "missing", "place": "Mill" }));
+    laptop.edit(record, json!({ "set": { "place": "Clinic", "age": 41 }, "seen": [] }));
+    let desk = laptop.sign_in(Browser::laptop());
+    desk.go(&format!("{}/records/{record}/edit", laptop.url));
+    ["Accounts differ: Place", "Mill", "Clinic"].into_iter().for_each(|words| desk.sees(words));
+    desk.fill(&[("Place", "School")]);
+    desk.press("Save");
+    desk.sees("Place School");
+    desk.lacks("Accounts differ");
+}
+
+#[test]
+fn a_standing_search_follows_verdicts_that_are_given_and_taken_back_on_a_records_page() {
+    let laptop = Laptop::start();
+    let desk = laptop.sign_in(Browser::laptop());
+    desk.go(&format!("{}/report?name=Ana+Ruiz", laptop.url));
+    desk.press("File the report");
+    desk.sees("Reported Ana Ruiz missing");
+    laptop.create(Kind::Sighting, json!({ "name": "Ana Ruis", "status": "alive", "place": "The ford" }));
+    desk.press("Possible match for");
+    desk.press("The ford");
+    desk.sees("Could this be the same person?");
+    desk.press("Not them");
+    desk.sees("Rejected a match");
+    desk.go(&format!("{}/waiting", laptop.url));
+    desk.sees("Still looking");
+    desk.press("Open the report");
+    desk.press("It is them after all");
+    desk.sees("Possible match for Ana Ruiz");
+}
+
+#[test]
+fn staff_can_carry_on_at_a_laptop_that_has_lost_for_good_what_it_showed_them() {
+    let mut laptop = Laptop::start();
+    let desk = laptop.sign_in(Browser::laptop());
+    laptop.copy_store(false);
+    laptop.start_again();
+    desk.go(&format!("{}/report?name=Ana+Ruiz", laptop.url));
+    desk.press("File the report");
+    desk.sees("Reported Ana Ruiz missing");
+    desk.go("about:blank");
+    laptop.copy_store(true);
+    laptop.start_again();
+
+    desk.go(&format!("{}/?q=Ana+Ruiz", laptop.url));
+    desk.sees("catching up");
+    desk.press_within("//nav", "This device");
+    desk.press("Carry on without it");
+    desk.agree();
+    desk.sees("Find someone");
+    desk.search(&laptop.url, "Ana Ruiz");
+    desk.sees("No match here yet");
+}
+
+#[test]
+fn odd_records_and_addresses_still_get_a_proper_page() {
+    let laptop = Laptop::start();
+    let unnamed = laptop.create(Kind::Sighting, json!({ "status": "injured", "place": "The ford" }));
+    let with_long_notes = json!({ "name": "Pia Lund", "needs": "insulin, ".repeat(30) });
+    laptop.create(Kind::Roster, json!({ "place": "Gym", "guest/1": with_long_notes, "guest/2": { "name": "Bo" } }));
+    let desk = laptop.sign_in(Browser::laptop());
+    for (page, words) in [
+        (&*format!("records/{unnamed}"), "Name not known Injured"),
+        ("rosters", "Gym 2 guests"),
+        ("rosters?q=Mill", "Nothing here fits"),
+        ("records/mistyped", "There is no such page"),
+    ] {
+        desk.go(&format!("{}/{page}", laptop.url));
+        assert!(desk.text().contains(words), "{page}: {}", desk.text());
+    }
+    assert!(laptop.says(&["list", "roster"]).contains("2 guests"));
 }
 
 #[test]
