@@ -18,7 +18,6 @@ use crate::report::chart::{self, Axis, Line, Stroke};
 use crate::scenario::{Event, Events, Fault, FaultKind, Op, Recipe, write_csv};
 use crate::{LabError, Scenario, Settings, Simulator, Time, Valley};
 
-const DAY: Time = Time::hours(24);
 const METADATA: &str = "vectors, scores and receipts";
 /// A count, a status, and a note that is long enough to be a body.
 const BUSY: [&str; 3] = ["busy-count", "busy-status", "busy-note"];
@@ -59,7 +58,7 @@ impl Observer for Statuses {
     fn observe(&self, at: Time, _: DeviceId, happening: Happening<'_>) {
         if let Happening::Response { response, .. } = happening
             && let Ok(Reply::Status(status)) = &response.result
-            && at.0 % DAY.0 == 0
+            && at.0 % Time::DAY.0 == 0
         {
             self.0.lock().push((**status).clone());
         }
@@ -71,10 +70,10 @@ impl Ageing {
     pub fn play(&self, settings: &Settings, mut each_day: impl FnMut(Day)) -> Result<(), LabError> {
         let (scenario, statuses) = (self.scenario(settings.seed), Arc::new(Statuses::default()));
         let settings = Settings { observer: Some(statuses.clone()), ..settings.clone() };
-        let mut valley = Valley::new(&scenario, &Simulator::default(), settings)?;
+        let mut valley = Valley::new(&scenario, &Simulator, settings)?;
         let shelter = valley.device(&scenario.devices[0].device)?;
         for day in 1..=self.days {
-            let t = Time(DAY.0 * day);
+            let t = Time(Time::DAY.0 * day);
             for spec in &scenario.devices {
                 valley.add_event(Event { t, device: spec.device.clone(), op: Op::Ask(Box::new(Request::Status)) })?;
             }
@@ -96,7 +95,7 @@ impl Ageing {
     fn scenario(&self, seed: u64) -> Scenario {
         let (&Self { camps, handhelds_a_camp, days, edits, handheld_bytes }, mut rng) =
             (self, ChaCha8Rng::seed_from_u64(seed));
-        let (end, writes) = (Time(DAY.0 * days), 2 * camps * handhelds_a_camp * days as usize);
+        let (end, writes) = (Time(Time::DAY.0 * days), 2 * camps * handhelds_a_camp * days as usize);
         let fleet =
             Recipe { seed, camps, handhelds_a_camp, trucks: camps, drones: camps.div_ceil(2), ..Recipe::default() };
         let mut scenario = Recipe { writes, probes: 0, writes_end: end, end, ..fleet }.scenario("ageing");
@@ -106,7 +105,7 @@ impl Ageing {
             phones.push(spec.device.clone());
         }
         for (device, day) in phones.iter().flat_map(|phone| (0..days).map(move |day| (phone.clone(), day))) {
-            let t = Time(DAY.0 * day) + Time::seconds(rng.gen_range(600..85_000));
+            let t = Time(Time::DAY.0 * day) + Time::seconds(rng.gen_range(600..85_000));
             scenario.faults.push(Fault { t, device, kind: FaultKind::Crash, span: Time::minutes(1) });
         }
         let Events::Listed(events) = &mut scenario.events else { unreachable!("a recipe lists its events") };

@@ -10,7 +10,6 @@ use crate::outcome::{Outcome, Waits};
 use crate::scenario::{Op, Probe};
 use crate::{LabError, Scenario, Settings, Simulator, Time, Valley};
 
-const DAY: Time = Time::hours(24);
 /// Room for a common name's namesakes.
 const RESULTS: u32 = 200;
 /// A search is sent out only for a name this old, since a newer one may still be on its way.
@@ -66,7 +65,7 @@ impl Recall {
         let names = choose_names(scenario, asked, samples)?;
         // As probes, they are followed at the physical limit.
         let probes = names.iter().filter(|name| name.t >= Time::ZERO).cloned().collect();
-        let mut valley = Valley::new(&Scenario { probes, ..scenario.clone() }, &Simulator::default(), settings)?;
+        let mut valley = Valley::new(&Scenario { probes, ..scenario.clone() }, &Simulator, settings)?;
         valley.run_until(asked)?;
 
         let mut families = families(scenario);
@@ -100,7 +99,7 @@ impl Recall {
 }
 
 fn age(written: Time, asked: Time) -> i64 {
-    if written < Time::ZERO { AT_THE_START } else { (asked - written).0 / DAY.0 }
+    if written < Time::ZERO { AT_THE_START } else { (asked - written).0 / Time::DAY.0 }
 }
 
 /// Evenly from each day's new people and sightings.

@@ -14,6 +14,8 @@ const MAX_SECONDS: f64 = 3.2e10;
 
 impl Time {
     pub const ZERO: Self = Self(0);
+    pub const HOUR: Self = Self::hours(1);
+    pub const DAY: Self = Self::hours(24);
 
     pub const fn millis(millis: i64) -> Self {
         Self(millis * 1000)

@@ -44,13 +44,8 @@ impl Witness {
             Events::Listed(events) => events.len() as u64,
             Events::File(path) => path.metadata().map_or(0, |file| file.len() / FILE_BYTES_A_WRITE),
         };
-        let devices = scenario.devices.iter().map(|spec| Device {
-            name: spec.device.clone(),
-            role: spec.role,
-            capacity_bytes: spec.capacity_bytes,
-            camp: spec.camp.clone(),
-        });
-        let recorder = Recorder::new(devices.collect(), Timestamp(scenario.heading.start.as_second()), writes);
+        let devices = scenario.devices.iter().map(Device::from).collect();
+        let recorder = Recorder::new(devices, Timestamp(scenario.heading.start.as_second()), writes);
         for contact in &scenario.contacts {
             recorder.met(since_start(contact.start), &contact.a, &contact.b);
         }

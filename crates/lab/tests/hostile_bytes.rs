@@ -44,7 +44,7 @@ impl Observer for Rows {
 fn real_rows() -> Vec<(Table, Vec<u8>)> {
     let rows = Arc::new(Rows::default());
     let settings = Settings { observer: Some(rows.clone()), threads: 1, ..Settings::default() };
-    let mut valley = Valley::new(&Recipe::default().scenario("brook"), &Simulator::default(), settings).unwrap();
+    let mut valley = Valley::new(&Recipe::default().scenario("brook"), &Simulator, settings).unwrap();
     valley.run_until(Time::hours(12)).unwrap();
     std::mem::take(&mut rows.0.lock().unwrap())
 }

@@ -23,7 +23,7 @@ macro_rules! stories {
 
             #[test]
             fn simulated() {
-                assert_ends_well(&story(stringify!($name)), &Simulator::default());
+                assert_ends_well(&story(stringify!($name)), &Simulator);
             }
 
             #[test]
@@ -62,12 +62,12 @@ fn mended_bugs_stay_mended() {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stories/mended");
     let files: Vec<_> = std::fs::read_dir(folder).unwrap().map(|file| file.unwrap().path()).collect();
     assert!(!files.is_empty());
-    files.par_iter().for_each(|file| assert_ends_well(&std::fs::read_to_string(file).unwrap(), &Simulator::default()));
+    files.par_iter().for_each(|file| assert_ends_well(&std::fs::read_to_string(file).unwrap(), &Simulator));
 }
 
 #[test]
 fn cut_off_camp_fills_64mb() {
-    assert_ends_well(&story("cut_off_camp_fills_64mb"), &Simulator::default());
+    assert_ends_well(&story("cut_off_camp_fills_64mb"), &Simulator);
 }
 
 #[test]
@@ -106,7 +106,7 @@ fn a_custodied_write_survives_any_two_losses_at_any_moment() {
              expect s3 whole r0",
             steps[..moment].join("\n")
         );
-        assert_ends_well(&story, &Simulator::default());
+        assert_ends_well(&story, &Simulator);
     });
 }
 

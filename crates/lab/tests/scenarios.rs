@@ -35,7 +35,7 @@ fn complaint(file: &str, text: &str) -> String {
     small().write(folder.path()).unwrap();
     let bytes = if file.ends_with(".zst") { zstd::encode_all(text.as_bytes(), 1).unwrap() } else { text.into() };
     fs::write(folder.path().join(file), bytes).unwrap();
-    let start = |scenario| Valley::new(&scenario, &Simulator::default(), Settings::default());
+    let start = |scenario| Valley::new(&scenario, &Simulator, Settings::default());
     Scenario::read(folder.path()).and_then(start).err().expect("the scenario was accepted").to_string()
 }
 

@@ -10,7 +10,7 @@ use floodline_record::Timestamp;
 
 use super::CLIENTS_FILE;
 use crate::LabError;
-use crate::run::bytes_in;
+use crate::run::files::bytes_in;
 
 fn inspect(recorder: &Recorder, at: Duration, path: &Path) -> Result<DeviceId, LabError> {
     let (folder, bytes) = (Folder::open(path).map_err(LabError::setup)?, bytes_in(path));

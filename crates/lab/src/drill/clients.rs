@@ -174,9 +174,7 @@ pub fn play(site: &Site, seconds: u32, quiet: u32, out: &Path) -> Result<(), Lab
     let scenario = Scenario::read(&site.scenario)?;
     let mut timetable = timetable(&scenario, seconds)?;
     std::fs::create_dir_all(out).map_err(LabError::in_file(out))?;
-    let devices = scenario.devices.iter().cloned();
-    let devices =
-        devices.map(|it| Device { name: it.device, role: it.role, capacity_bytes: it.capacity_bytes, camp: it.camp });
+    let devices = scenario.devices.iter().map(Device::from);
     let drill = Drill {
         // Every record is followed, so that the disks can be read later without knowing which were.
         recorder: Recorder::new(devices.collect(), Timestamp(jiff::Timestamp::now().as_second()), 0),

@@ -30,7 +30,7 @@ pub struct Client {
     /// Measurements that wait their turn.
     backlog: VecDeque<(Errand, Request)>,
     /// How many are going on now.
-    short_passes: u32,
+    pub short_passes: u32,
 }
 
 /// The lab holds back its measurements beyond this many requests, so that it never makes a device busy.
@@ -66,7 +66,7 @@ impl Island<'_> {
         self.observe(slot, Happening::Response { ticket, response: &response });
         let station = &mut self.stations[slot];
         let Some(errand) = station.client.pending.remove(&ticket) else { return };
-        // A device that is behind would hand back an older token, and so be believed next time.
+        // If a device that is behind handed back an older token, it would be believed next time.
         let behind = match &response.result {
             Ok(Reply::Status(status)) => status.catching_up,
             result => *result == Err(Refusal::CatchingUp),
@@ -102,15 +102,6 @@ impl Island<'_> {
 
     pub fn ask_status(&mut self, slot: Slot) {
         self.ask(slot, Errand::Status, Request::Status);
-    }
-
-    pub fn read_meter(&mut self, slot: Slot, pass_begins: bool) {
-        let passes = &mut self.stations[slot].client.short_passes;
-        let in_pass = *passes > 0;
-        *passes = if pass_begins { *passes + 1 } else { *passes - 1 };
-        if self.stations[slot].is_up() {
-            self.ask(slot, Errand::Meter { in_pass }, Request::Status);
-        }
     }
 
     /// A probe's stage counts only once the device has said it to a client.

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
-use super::Stage;
 use super::island::Island;
 use super::labels::Label;
 use super::plan::Spell;
+use super::shared::Shared;
 use super::station::Station;
 use crate::LabError;
 
@@ -29,13 +29,13 @@ struct Board<'a> {
 }
 
 struct Crew<'a> {
-    stage: &'a Stage,
+    shared: &'a Shared,
     spells: &'a [Spell],
     board: Mutex<Board<'a>>,
     changed: Condvar,
 }
 
-pub fn play(stage: &Stage, spells: &[Spell], stations: Vec<Station>) -> Result<Vec<Station>, LabError> {
+pub fn play(shared: &Shared, spells: &[Spell], stations: Vec<Station>) -> Result<Vec<Station>, LabError> {
     let board = Board {
         stations: stations.into_iter().map(Some).collect(),
         waits_for: spells.iter().map(|spell| spell.waits_for).collect(),
@@ -45,8 +45,8 @@ pub fn play(stage: &Stage, spells: &[Spell], stations: Vec<Station>) -> Result<V
         unfinished: (0..spells.len()).collect(),
         error: None,
     };
-    let threads = stage.settings.threads.min(board.ready.len());
-    let crew = Crew { stage, spells, board: Mutex::new(board), changed: Condvar::new() };
+    let threads = shared.settings.threads.min(board.ready.len());
+    let crew = Crew { shared, spells, board: Mutex::new(board), changed: Condvar::new() };
     std::thread::scope(|scope| {
         for _ in 1..threads {
             scope.spawn(|| crew.work());
@@ -95,7 +95,7 @@ impl<'a> Crew<'a> {
         let spell = &self.spells[index];
         let stations = spell.devices.iter().map(|&(device, _)| board.stations[device].take());
         let stations = stations.collect::<Option<_>>().expect("a device is in one spell at a time");
-        Some((index, Island::new(self.stage, spell, stations)))
+        Some((index, Island::new(self.shared, spell, stations)))
     }
 
     fn finish(&self, board: &mut Board<'a>, index: usize, island: Island<'a>) {
@@ -111,6 +111,6 @@ impl<'a> Crew<'a> {
         }
         board.unfinished.remove(&index);
         let slowest = board.unfinished.first().map_or(self.spells[index].to, |&spell| self.spells[spell].from);
-        self.stage.settings.progress.reach(slowest);
+        self.shared.settings.progress.reach(slowest);
     }
 }

@@ -75,7 +75,7 @@ impl Geography {
         }
     }
 
-    pub fn add_move(&mut self, step: &Move) -> Result<(), LabError> {
+    fn add_move(&mut self, step: &Move) -> Result<(), LabError> {
         let step = (step.t, self.device(&step.device)?, self.camp(step.camp.as_deref())?);
         self.moves.push(step);
         Ok(())

@@ -6,10 +6,10 @@ use std::collections::{BTreeMap, VecDeque};
 use floodline_record::Timestamp;
 use floodline_replica::{Millis, Now};
 
-use super::Stage;
 use super::labels::Label;
 use super::plan::Spell;
 use super::radio::Medium;
+use super::shared::Shared;
 use super::split::Signal;
 use super::station::{Due, Station};
 use crate::device::{Input, Output, Trouble};
@@ -28,7 +28,7 @@ pub enum Item {
 }
 
 pub struct Island<'a> {
-    pub stage: &'a Stage,
+    pub shared: &'a Shared,
     pub spell: &'a Spell,
     pub stations: Vec<Station>,
     pub now: Time,
@@ -46,10 +46,10 @@ pub struct Island<'a> {
 }
 
 impl<'a> Island<'a> {
-    pub fn new(stage: &'a Stage, spell: &'a Spell, stations: Vec<Station>) -> Self {
+    pub fn new(shared: &'a Shared, spell: &'a Spell, stations: Vec<Station>) -> Self {
         let (media, listening, signals, agenda, scheduled, to_step, begun, busy) = Default::default();
         Self {
-            stage,
+            shared,
             spell,
             stations,
             now: spell.from,
@@ -77,7 +77,7 @@ impl<'a> Island<'a> {
         if !std::mem::replace(&mut self.begun, true) {
             self.begin();
         }
-        while !self.stage.settings.progress.is_interrupted() {
+        while !self.shared.settings.progress.is_interrupted() {
             let next = self.agenda.first_key_value().filter(|((at, _), _)| *at < limit);
             // A device takes all of an instant's inputs in one step.
             if next.is_none_or(|((at, _), _)| *at > self.now)
@@ -109,7 +109,7 @@ impl<'a> Island<'a> {
                 self.schedule(at, slot, due);
             }
             if std::mem::replace(&mut self.stations[slot].camp, camp) != camp {
-                self.observe(slot, Happening::Moved(camp.map(|camp| &*self.stage.geography.camps[camp])));
+                self.observe(slot, Happening::Moved(camp.map(|camp| &*self.shared.geography.camps[camp])));
                 arrived.push(slot);
             }
         }
@@ -213,7 +213,7 @@ impl<'a> Island<'a> {
     }
 
     pub fn clock(&self, slot: Slot) -> Now {
-        let wall = self.stage.start.0 + (self.now + self.stations[slot].skew).0.div_euclid(1_000_000);
+        let wall = self.shared.start.0 + (self.now + self.stations[slot].skew).0.div_euclid(1_000_000);
         Now { wall: Timestamp(wall), steady: Millis(self.now.0 as u64 / 1000) }
     }
 
@@ -243,17 +243,17 @@ impl<'a> Island<'a> {
     }
 
     pub fn observe(&self, slot: Slot, happening: Happening<'_>) {
-        if let Some(observer) = self.stage.settings.observer.as_ref().filter(|_| self.stations[slot].away.is_none()) {
+        if let Some(observer) = self.shared.settings.observer.as_ref().filter(|_| self.stations[slot].away.is_none()) {
             observer.observe(self.now, self.stations[slot].id(), happening);
         }
     }
 
     pub fn show_disk(&mut self, slot: Slot, occasion: Occasion) -> Result<(), LabError> {
-        self.stage.show_disk(&mut self.stations[slot], self.now, occasion)
+        self.shared.show_disk(&mut self.stations[slot], self.now, occasion)
     }
 
     pub fn breakdown(&self, slot: Slot, trouble: Trouble) -> LabError {
-        self.stage.breakdown(&self.stations[slot], self.now, trouble)
+        self.shared.breakdown(&self.stations[slot], self.now, trouble)
     }
 
     pub fn panicked(&self, panic: &(dyn Any + Send)) -> LabError {

@@ -4,17 +4,18 @@
 //! also spreads as a rumour, at infinite speed, and a device is asked about it only once the rumour is
 //! there. That moment is the physical limit, and a write that is there before any link has opened is a leak.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::{Found, MAX_RESULTS, Reading, RecordId, RecordView, Reply, Request, Search};
+use floodline_fleet::Role;
 
 use super::client::Errand;
 use super::island::{Island, Slot};
 use super::split::Signal;
-use super::station::Due;
+use super::station::{Due, Station};
 use super::watches::ProbeWatch;
-use crate::Time;
 use crate::outcome::Arrival;
+use crate::{Scenario, Time};
 
 const FIRST_PAGE: u32 = 20;
 /// Enough for most names' namesakes. If it is not, the search is made again for as many as there can be.
@@ -53,13 +54,28 @@ pub struct Lookout {
 }
 
 impl Lookout {
-    pub fn new(at_shelter: bool) -> Self {
+    fn new(at_shelter: bool) -> Self {
         Self { at_shelter, awaited: BTreeMap::new(), stirred: Time::ZERO, has_news: false, next_sweep: None }
     }
 
     /// A read is cheaper than a search, but a handheld may know a name without its record.
     fn first_step(&self) -> Step {
         if self.at_shelter { Step::Read } else { Step::Search { limit: FIRST_LIMIT } }
+    }
+}
+
+pub fn post(scenario: &Scenario, stations: &mut [Station]) {
+    let shelters = scenario.devices.iter().filter(|spec| spec.role == Role::Shelter);
+    let mut watched: BTreeSet<_> = shelters.map(|spec| &spec.camp).chain([&None]).collect();
+    let faulty = scenario.faults.iter().map(|fault| &fault.device);
+    let unsteady: BTreeSet<_> = faulty.chain(scenario.moves.iter().map(|step| &step.device)).collect();
+    // The last of a camp's handhelds, since the first may be likelier to become its hub.
+    for (spec, station) in scenario.devices.iter().zip(stations).rev() {
+        if spec.role == Role::Shelter {
+            station.lookout = Some(Lookout::new(true));
+        } else if spec.role == Role::Handheld && !unsteady.contains(&spec.device) && watched.insert(&spec.camp) {
+            station.lookout = Some(Lookout::new(false));
+        }
     }
 }
 
@@ -97,7 +113,7 @@ impl Island<'_> {
 
     fn await_watch(&mut self, slot: Slot, watch: usize, too_soon: bool) {
         let station = &mut self.stations[slot];
-        let is_probe = self.stage.watches[watch].probe.is_some();
+        let is_probe = self.shared.watches[watch].probe.is_some();
         if let Some(lookout) = station.lookout.as_mut().filter(|lookout| lookout.at_shelter || is_probe) {
             let too_soon = too_soon && lookout.at_shelter;
             lookout.awaited.insert(watch, Awaited { next: lookout.first_step(), asking: false, too_soon });
@@ -158,10 +174,10 @@ impl Island<'_> {
     }
 
     fn record_of(&self, watch: usize) -> RecordId {
-        let label = self.stage.labels.known(&self.stage.watches[watch].label);
-        if let Some(split) = &self.stage.split {
+        let label = self.shared.labels.known(&self.shared.watches[watch].label);
+        if let Some(split) = &self.shared.split {
             // A rumour that came by way of a third host can outrun the record's id.
-            let _ = split.mesh.learn_until(&self.stage.labels, || label.is_decided());
+            let _ = split.mesh.learn_until(&self.shared.labels, || label.is_decided());
         }
         label.id().expect("a rumour starts once its write is made")
     }
@@ -171,7 +187,7 @@ impl Island<'_> {
             Step::Read | Step::Open => Request::Read(self.record_of(look.watch)),
             Step::Fetch => Request::Fetch(self.record_of(look.watch)),
             Step::Search { limit } | Step::SearchAtEnd { limit } => {
-                let probe = self.stage.watches[look.watch].probe.as_ref().expect("only probes are searched for");
+                let probe = self.shared.watches[look.watch].probe.as_ref().expect("only probes are searched for");
                 Request::Search(Search { name: probe.typed.clone(), limit, send_out: false })
             }
         };
@@ -182,7 +198,7 @@ impl Island<'_> {
     }
 
     pub fn look_answered(&mut self, slot: Slot, look: Look, reply: Option<Reply>) {
-        let (now, watch, record) = (self.now, &self.stage.watches[look.watch], self.record_of(look.watch));
+        let (now, watch, record) = (self.now, &self.shared.watches[look.watch], self.record_of(look.watch));
         let station = &mut self.stations[slot];
         let (Some(lookout), Some(arrival)) = (&mut station.lookout, station.tally.arrivals.get_mut(&look.watch)) else {
             return;

@@ -11,34 +11,34 @@ mod geography;
 mod island;
 mod labels;
 mod lookout;
+mod meters;
 mod people;
 mod plan;
 mod radio;
+mod shared;
 mod split;
 mod station;
 mod watches;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use floodline_api::{DeviceId, RecordId, Request, Response};
 use floodline_disk::Disk;
-use floodline_fleet::Role;
 use floodline_record::Timestamp;
 
 use self::geography::Geography;
 use self::labels::Labels;
-use self::lookout::Lookout;
 use self::people::Cue;
+use self::shared::Shared;
 pub use self::split::Share;
 use self::split::Split;
 use self::station::{Due, Station};
 use self::watches::Watch;
-use crate::device::Trouble;
 use crate::founding::Founder;
-use crate::observer::{Happening, Occasion};
-use crate::outcome::{SHORT_PASS, Watched};
-use crate::scenario::{Contact, DeviceSpec, Event, Fault, FaultKind, Heading, Move, Op};
+use crate::observer::Occasion;
+use crate::outcome::Watched;
+use crate::scenario::{Contact, DeviceSpec, Event, Fault, FaultKind, Heading, Op};
 use crate::{Host, LabError, Outcome, Scenario, Settings, Time};
 
 /// Time enough for any request to be answered.
@@ -48,23 +48,11 @@ const ANSWER_WITHIN: Time = Time::seconds(10);
 pub struct Valley {
     heading: Heading,
     specs: Vec<DeviceSpec>,
-    stage: Stage,
+    shared: Shared,
     stations: Vec<Station>,
     short_contacts: Vec<usize>,
     now: Time,
     images: u32,
-}
-
-/// What all islands share.
-struct Stage {
-    settings: Settings,
-    start: Timestamp,
-    geography: Geography,
-    labels: Labels,
-    watches: Vec<Watch>,
-    contact_bytes: Vec<AtomicU64>,
-    camp_bytes: AtomicU64,
-    split: Option<Split>,
 }
 
 impl Valley {
@@ -110,10 +98,10 @@ impl Valley {
             station.people.cues = cues;
             stations.push(station);
         }
-        post_lookouts(scenario, &mut stations);
+        lookout::post(scenario, &mut stations);
         let short_contacts =
-            if settings.meters_short_passes { post_meters(&geography, &settings, &mut stations) } else { Vec::new() };
-        let stage = Stage {
+            if settings.meters_short_passes { meters::post(&geography, &settings, &mut stations) } else { Vec::new() };
+        let shared = Shared {
             settings,
             start: Timestamp(scenario.heading.start.as_second()),
             contact_bytes: geography.meetings.iter().map(|_| AtomicU64::new(0)).collect(),
@@ -124,7 +112,7 @@ impl Valley {
             split,
         };
         let (heading, specs) = (scenario.heading.clone(), scenario.devices.clone());
-        let mut valley = Self { heading, specs, stage, stations, short_contacts, now: Time::ZERO, images: 0 };
+        let mut valley = Self { heading, specs, shared, stations, short_contacts, now: Time::ZERO, images: 0 };
         scenario.faults.iter().try_for_each(|fault| valley.add_fault(fault.clone()))?;
         valley.show_disks(Occasion::Start)?;
         Ok(valley)
@@ -136,15 +124,15 @@ impl Valley {
 
     /// Plays everything before `t`. In a split valley every host must call it, and the latest time counts.
     pub fn run_until(&mut self, t: Time) -> Result<(), LabError> {
-        if let Some(split) = &self.stage.split {
+        if let Some(split) = &self.shared.split {
             let t = split.mesh.agree(t)?.max(self.now);
-            let spells = plan::spells(&self.stage.geography, self.now, t);
-            self.stations = split::play(&self.stage, split, &spells, std::mem::take(&mut self.stations))?;
+            let spells = plan::spells(&self.shared.geography, self.now, t);
+            self.stations = split::play(&self.shared, split, &spells, std::mem::take(&mut self.stations))?;
             self.now = split.mesh.agree(t)?;
-            split.mesh.learn(&self.stage.labels);
+            split.mesh.learn(&self.shared.labels);
         } else if t > self.now {
-            let spells = plan::spells(&self.stage.geography, self.now, t);
-            self.stations = crew::play(&self.stage, &spells, std::mem::take(&mut self.stations))?;
+            let spells = plan::spells(&self.shared.geography, self.now, t);
+            self.stations = crew::play(&self.shared, &spells, std::mem::take(&mut self.stations))?;
             self.now = t;
         }
         Ok(())
@@ -153,7 +141,7 @@ impl Valley {
     /// Plays to the scenario's end, and takes the last measurements.
     pub fn finish(mut self) -> Result<Outcome, LabError> {
         let end = self.heading.end.max(self.now);
-        for meeting in &mut self.stage.geography.meetings {
+        for meeting in &mut self.shared.geography.meetings {
             meeting.end = meeting.end.min(end);
         }
         self.stations.iter_mut().for_each(|station| station.agenda.push((end, Due::Closing)));
@@ -168,10 +156,10 @@ impl Valley {
             tallies: tallies.collect(),
             heading: self.heading,
             devices: self.specs,
-            watched: self.stage.watches.into_iter().map(watched).collect(),
-            contact_bytes: self.stage.contact_bytes.into_iter().map(AtomicU64::into_inner).collect(),
+            watched: self.shared.watches.into_iter().map(watched).collect(),
+            contact_bytes: self.shared.contact_bytes.into_iter().map(AtomicU64::into_inner).collect(),
             short_contacts: self.short_contacts,
-            camp_bytes: self.stage.camp_bytes.into_inner(),
+            camp_bytes: self.shared.camp_bytes.into_inner(),
             spread: None,
         })
     }
@@ -179,7 +167,7 @@ impl Valley {
     /// An event in the past happens now.
     pub fn add_event(&mut self, mut event: Event) -> Result<(), LabError> {
         event.t = event.t.max(self.now);
-        let station = &mut self.stations[admit(&self.stage.geography, &mut self.stage.labels, &event)?];
+        let station = &mut self.stations[admit(&self.shared.geography, &mut self.shared.labels, &event)?];
         let at = station.people.cues.partition_point(|cue| cue.t <= event.t);
         station.people.cues.insert(at, Cue { t: event.t, op: event.op, watch: None });
         station.agenda.push((event.t, Due::Events));
@@ -191,7 +179,7 @@ impl Valley {
         if span < Time::ZERO && kind != FaultKind::Skew {
             return Err(LabError::Scenario(format!("the fault at {t} lasts a negative time")));
         }
-        let agenda = &mut self.stations[self.stage.geography.device(&device)?].agenda;
+        let agenda = &mut self.stations[self.shared.geography.device(&device)?].agenda;
         if kind == FaultKind::Rollback {
             self.images += 1;
             agenda.push((t - span, Due::KeepImage(self.images)));
@@ -201,13 +189,9 @@ impl Valley {
     }
 
     pub fn add_contact(&mut self, contact: Contact) -> Result<(), LabError> {
-        self.stage.geography.add_contact(&contact)?;
-        self.stage.contact_bytes.push(AtomicU64::new(0));
+        self.shared.geography.add_contact(&contact)?;
+        self.shared.contact_bytes.push(AtomicU64::new(0));
         Ok(())
-    }
-
-    pub fn add_move(&mut self, step: Move) -> Result<(), LabError> {
-        self.stage.geography.add_move(&step)
     }
 
     /// Gives every device a step now, in which it serves any clients other than the lab.
@@ -230,27 +214,23 @@ impl Valley {
 
     /// The id of a labelled record, once it has been made.
     pub fn record(&self, label: &str) -> Option<RecordId> {
-        self.stage.labels.get(label)?.id()
+        self.shared.labels.get(label)?.id()
     }
 
     /// If the valley is split, every record that any host has made.
     pub fn shared_records(&self) -> Option<Vec<RecordId>> {
-        self.stage.split.as_ref().map(|_| self.stage.labels.ids())
+        self.shared.split.as_ref().map(|_| self.shared.labels.ids())
     }
 
     pub fn device(&self, name: &str) -> Result<DeviceId, LabError> {
-        Ok(self.stations[self.stage.geography.device(name)?].id())
-    }
-
-    pub fn is_up(&self, device: DeviceId) -> bool {
-        self.index_of(device).is_ok_and(|index| self.stations[index].is_up())
+        Ok(self.stations[self.shared.geography.device(name)?].id())
     }
 
     /// Shows what is durably on a device's disk.
     pub fn inspect(&mut self, device: DeviceId, visit: &mut dyn FnMut(&dyn Disk)) -> Result<(), LabError> {
         let index = self.index_of(device)?;
         let station = &mut self.stations[index];
-        station.device.inspect(visit).map_err(|trouble| self.stage.breakdown(station, self.now, trouble))
+        station.device.inspect(visit).map_err(|trouble| self.shared.breakdown(station, self.now, trouble))
     }
 
     fn index_of(&self, device: DeviceId) -> Result<usize, LabError> {
@@ -259,34 +239,11 @@ impl Valley {
     }
 
     fn show_disks(&mut self, occasion: Occasion) -> Result<(), LabError> {
-        let (stage, now) = (&self.stage, self.now);
-        let is_here = |station: &&mut Station| stage.split.as_ref().is_none_or(|split| split.owns(station.index));
+        let (shared, now) = (&self.shared, self.now);
+        let is_here = |station: &&mut Station| shared.split.as_ref().is_none_or(|split| split.owns(station.index));
         let stations: Vec<_> = self.stations.iter_mut().filter(is_here).map(parking_lot::Mutex::new).collect();
-        stage
-            .settings
-            .map(&stations, |station| stage.show_disk(&mut station.lock(), now, occasion))
-            .into_iter()
-            .collect()
-    }
-}
-
-impl Stage {
-    fn show_disk(&self, station: &mut Station, at: Time, occasion: Occasion) -> Result<(), LabError> {
-        let id = station.id();
-        if let Some(observer) = self.settings.observer.as_ref().filter(|it| it.wants_disk(at, id, occasion)) {
-            let bytes = station.device.disk_use().bytes;
-            let mut show = |disk: &dyn Disk| observer.observe(at, id, Happening::Disk { occasion, disk, bytes });
-            let shown = station.device.inspect(&mut show);
-            shown.map_err(|trouble| self.breakdown(station, at, trouble))?;
-        }
-        Ok(())
-    }
-
-    fn breakdown(&self, station: &Station, at: Time, trouble: Trouble) -> LabError {
-        if self.settings.progress.is_interrupted() {
-            return LabError::Interrupted;
-        }
-        LabError::Breakdown { device: self.geography.devices[station.index].clone(), at, problem: trouble.to_string() }
+        let shown = shared.settings.map(&stations, |station| shared.show_disk(&mut station.lock(), now, occasion));
+        shown.into_iter().collect()
     }
 }
 
@@ -298,35 +255,4 @@ fn admit(geography: &Geography, labels: &mut Labels, event: &Event) -> Result<us
     let device = geography.device(&event.device)?;
     labels.admit(device, event)?;
     Ok(device)
-}
-
-fn post_lookouts(scenario: &Scenario, stations: &mut [Station]) {
-    let shelters = scenario.devices.iter().filter(|spec| spec.role == Role::Shelter);
-    let mut watched: BTreeSet<_> = shelters.map(|spec| &spec.camp).chain([&None]).collect();
-    let faulty = scenario.faults.iter().map(|fault| &fault.device);
-    let unsteady: BTreeSet<_> = faulty.chain(scenario.moves.iter().map(|step| &step.device)).collect();
-    // The last of a camp's handhelds, since the first may be likelier to become its hub.
-    for (spec, station) in scenario.devices.iter().zip(stations).rev() {
-        if spec.role == Role::Shelter {
-            station.lookout = Some(Lookout::new(true));
-        } else if spec.role == Role::Handheld && !unsteady.contains(&spec.device) && watched.insert(&spec.camp) {
-            station.lookout = Some(Lookout::new(false));
-        }
-    }
-}
-
-/// Has every device that could be at a short pass read its counters before and after. Returns those contacts.
-fn post_meters(geography: &Geography, settings: &Settings, stations: &mut [Station]) -> Vec<usize> {
-    let short = geography.meetings.iter().enumerate().filter(|(_, meeting)| meeting.end - meeting.start < SHORT_PASS);
-    let homes = geography.homes.iter().copied().enumerate();
-    let haunts: Vec<_> = homes.chain(geography.moves.iter().map(|&(_, device, camp)| (device, camp))).collect();
-    for (_, meeting) in short.clone() {
-        let present = haunts.iter().filter(|&&(device, camp)| meeting.sides.iter().any(|it| it.holds(device, camp)));
-        let all_arrived = meeting.end + settings.latency + Time::millis(1);
-        for device in present.map(|&(device, _)| device).collect::<BTreeSet<_>>() {
-            let readings = [(meeting.start, true), (all_arrived, false)];
-            stations[device].agenda.extend(readings.map(|(at, begins)| (at, Due::ShortPass { begins })));
-        }
-    }
-    short.map(|(contact, _)| contact).collect()
 }

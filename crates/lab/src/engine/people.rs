@@ -58,7 +58,7 @@ impl<'a> Island<'a> {
         let mut any = false;
         while let Some(cue) = self.stations[slot].people.cues.pop_front_if(|cue| cue.t <= now) {
             any = true;
-            self.stage.settings.progress.played.fetch_add(1, Relaxed);
+            self.shared.settings.progress.played.fetch_add(1, Relaxed);
             let made = self.label_made_by(&cue.op);
             let people = &mut self.stations[slot].people;
             people.count += 1;
@@ -80,18 +80,18 @@ impl<'a> Island<'a> {
 
     fn label_made_by(&self, op: &Op) -> Option<&'a Label> {
         let Op::Create { record, .. } = op else { return None };
-        Some(self.stage.labels.known(record))
+        Some(self.shared.labels.known(record))
     }
 
     fn name_record(&self, op: &Op, id: Option<RecordId>) {
         if let Op::Create { record, .. } = op {
-            self.stage.labels.known(record).decide(id);
-            self.stage.split.as_ref().inspect(|split| split.mesh.announce(record, id));
+            self.shared.labels.known(record).decide(id);
+            self.shared.split.as_ref().inspect(|split| split.mesh.announce(record, id));
         }
     }
 
     fn label_needed_by(&self, slot: Slot, id: u64) -> Option<&'a Label> {
-        Some(self.stage.labels.known(self.stations[slot].people.visits.get(&id)?.cue.op.needs()?))
+        Some(self.shared.labels.known(self.stations[slot].people.visits.get(&id)?.cue.op.needs()?))
     }
 
     /// A label that was due by this time, but whose camp has not been played that far.
@@ -128,7 +128,7 @@ impl<'a> Island<'a> {
                 Request::Create(Create { kind: *kind, about: needed, fields: fields.to_map(), key })
             }
             Op::Edit { set, unset, add, .. } => {
-                let seen = visit.seen.clone().filter(|_| self.stage.settings.careful_edits);
+                let seen = visit.seen.clone().filter(|_| self.shared.settings.careful_edits);
                 let add = add.iter().cloned().collect();
                 Request::Edit(record, Edit { set: set.to_map(), unset: unset.clone(), add, seen, key })
             }
@@ -137,7 +137,7 @@ impl<'a> Island<'a> {
             Op::Fetch { .. } => Request::Fetch(record),
             Op::Release { .. } => Request::Release(record),
             Op::DeclareLost { lost } => {
-                let lost = self.stage.geography.device(lost).expect("it was checked when the event was added");
+                let lost = self.shared.geography.device(lost).expect("it was checked when the event was added");
                 Request::DeclareLost(DeviceId(lost as u32 + 1))
             }
             Op::Ask(request) => (**request).clone(),
@@ -169,7 +169,7 @@ impl<'a> Island<'a> {
                 let cue = station.people.visits.remove(&id).expect("it was just seen").cue;
                 match reply {
                     Reply::Written(written) => {
-                        let probe = cue.watch.filter(|&watch| self.stage.watches[watch].probe.is_some());
+                        let probe = cue.watch.filter(|&watch| self.shared.watches[watch].probe.is_some());
                         station.tally.writes.insert(written.update, Write::new(cue.t, probe));
                         self.name_record(&cue.op, Some(written.record));
                         cue.watch.inspect(|&watch| self.start_rumour(watch));

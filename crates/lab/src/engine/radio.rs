@@ -73,7 +73,7 @@ pub struct Medium {
 impl Island<'_> {
     /// `arrived` have just moved.
     pub fn open_media(&mut self, arrived: &[Slot]) {
-        let geography = &self.stage.geography;
+        let geography = &self.shared.geography;
         let mut camps: Vec<Camp> = self.spell.devices.iter().filter_map(|&(_, camp)| camp).collect();
         camps.sort_unstable();
         camps.dedup();
@@ -141,7 +141,7 @@ impl Island<'_> {
 
     pub fn listen_soon(&mut self) {
         if self.signals.is_none() && !std::mem::replace(&mut self.listening, true) {
-            self.put(self.now + NOTICE + self.stage.settings.latency, Item::Listen);
+            self.put(self.now + NOTICE + self.shared.settings.latency, Item::Listen);
         }
     }
 
@@ -175,7 +175,7 @@ impl Island<'_> {
     }
 
     pub fn dial(&mut self, slot: Slot, link: LinkId, address: Address) {
-        let (peer, latency) = (address.0 as usize, self.stage.settings.latency);
+        let (peer, latency) = (address.0 as usize, self.shared.settings.latency);
         let route = self.route(slot, peer);
         let mut wire = Wire { link, peer, peer_link: link };
         if let Some((medium, peer_slot)) = route {
@@ -252,8 +252,8 @@ impl Island<'_> {
     pub fn aired(&mut self, medium: usize) {
         let Some((sender, bytes)) = self.media[medium].airing.take() else { return };
         let counter = match self.media[medium].reach {
-            Reach::Camp(_) => &self.stage.camp_bytes,
-            Reach::Meeting(meeting, _) => &self.stage.contact_bytes[meeting],
+            Reach::Camp(_) => &self.shared.camp_bytes,
+            Reach::Meeting(meeting, _) => &self.shared.contact_bytes[meeting],
         };
         counter.fetch_add(bytes as u64, Relaxed);
         if let Sender::Link(slot, wire) = sender
@@ -291,7 +291,7 @@ impl Island<'_> {
         if let Some((_, peer_slot)) = self.end_of(slot, wire).and_then(|end| end.route) {
             let far = Wire { link: wire.peer_link, peer: self.stations[slot].index, peer_link: wire.link };
             let lag = if matches!(arrival, Arrival::Cut) { Time(1) } else { Time::ZERO };
-            self.schedule(self.now + self.stage.settings.latency + lag, peer_slot, Due::Arrival(far, arrival));
+            self.schedule(self.now + self.shared.settings.latency + lag, peer_slot, Due::Arrival(far, arrival));
         }
     }
 

@@ -10,6 +10,7 @@ use serde_json::Value;
 use super::devices::{Devices, wait_for};
 use super::network::{Camp, Network};
 use crate::LabError;
+use crate::scenario::RADIO_BITS_PER_S;
 
 const FLEET: [(&str, &str, Option<Camp>); 7] = [
     ("north-desk", "shelter", Some(Camp::North)),
@@ -22,7 +23,6 @@ const FLEET: [(&str, &str, Option<Camp>); 7] = [
 ];
 /// Long enough to take in each idle link's probe.
 const IDLE_FOR: Duration = Duration::from_secs(60);
-const RADIO_BITS_PER_S: f64 = 2e6;
 
 /// Long enough to be a body, which travels apart from the name.
 const WHAT_WAS_SEEN: &str = "Walking towards the school with her daughter and a blue rucksack; both unhurt.";

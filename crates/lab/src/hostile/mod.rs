@@ -25,7 +25,7 @@ pub struct Trial {
 }
 
 pub fn verdict_on(story: &str) -> Result<Verdict, LabError> {
-    Ok(story.parse::<Story>()?.play(&Simulator::default())?.verdict)
+    Ok(story.parse::<Story>()?.play(&Simulator)?.verdict)
 }
 
 /// With no `harm`, each seed picks its own. `done` is called after each world.

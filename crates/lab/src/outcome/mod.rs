@@ -14,6 +14,8 @@ use floodline_api::{Stage, Status, Traffic, UpdateId};
 use floodline_fleet::Role;
 pub use parts::Part;
 use serde::{Deserialize, Serialize};
+#[cfg(target_os = "linux")]
+pub(crate) use short_passes::USEFUL;
 pub use short_passes::{Meter, SHORT_PASS, ShortPasses};
 pub use spread::Spread;
 pub use summary::{Summary, Timing, Waits};
@@ -147,7 +149,7 @@ impl Outcome {
         let shelters = self.devices.iter().zip(&self.tallies).filter(|(spec, _)| spec.role == Role::Shelter);
         let arrivals = shelters.flat_map(|(spec, tally)| tally.arrivals.iter().map(move |(&w, it)| (w, spec, it)));
         let finds = arrivals.clone().filter_map(|(watch, shelter, arrival)| {
-            // Dated to the write, a leak is one that the benchmark's scorer will see too.
+            // Dated to the write, a leak shows to whoever scores these files too.
             let t = if arrival.leaked { self.watched[watch].written } else { arrival.found? };
             Some((label(watch), &shelter.device, t, arrival.rank?, u8::from(arrival.at_end)))
         });

@@ -14,7 +14,7 @@ use crate::Time;
 
 pub const SHORT_PASS: Time = Time::seconds(2);
 /// The purposes that are known only when a load is whole, or given up.
-const USEFUL: [&str; 2] = ["summaries", "bodies"];
+pub(crate) const USEFUL: [&str; 2] = ["summaries", "bodies"];
 const WASTED: [&str; 2] = ["duplicates", "cut"];
 
 /// One device's counters, read as each short pass begins and ends.

@@ -51,7 +51,7 @@ struct Eavesdropper {
 impl Host for Eavesdropper {
     fn devices(&self, founding: &Founding, settings: &Settings) -> Result<Vec<Box<dyn Device>>, LabError> {
         self.members.lock().clone_from(&founding.members);
-        Simulator::default().devices(founding, settings)
+        Simulator.devices(founding, settings)
     }
 }
 

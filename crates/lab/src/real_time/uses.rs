@@ -6,7 +6,7 @@ use std::fmt;
 use floodline_api::Status;
 use serde::Serialize;
 
-const USEFUL: [&str; 2] = ["summaries", "bodies"];
+use crate::outcome::USEFUL;
 
 /// Bytes, as they were framed and encrypted.
 #[derive(Debug, Default, Serialize)]

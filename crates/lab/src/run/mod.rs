@@ -14,7 +14,6 @@ use floodline_node::Folder;
 use floodline_store::{Store, Syncing};
 use tempfile::TempDir;
 
-pub(crate) use self::files::bytes_in;
 use self::process::Process;
 pub use self::program::find_program;
 use crate::device::Device;
@@ -57,17 +56,7 @@ impl Processes {
     pub fn folder(&self, device: floodline_api::DeviceId) -> PathBuf {
         self.site.scratch.path().join(device.to_string())
     }
-}
 
-fn setup(error: impl ToString) -> LabError {
-    LabError::Setup(format!("cannot prepare a device's data folder: {}", error.to_string()))
-}
-
-pub(crate) fn open_store(folder: &Path, cap: u64) -> Result<Store, LabError> {
-    Store::open(folder, floodline_store::Settings { cap, syncing: Syncing::Simulated }).map_err(setup)
-}
-
-impl Processes {
     /// Makes each device's data folder, with the existing records in its store.
     pub(crate) fn prepare(&self, founding: &Founding, settings: &Settings) -> Result<Vec<Folder>, LabError> {
         let members: Vec<_> = founding.members.iter().zip(&founding.specs).collect();
@@ -97,6 +86,14 @@ impl Processes {
         fs::remove_dir_all(model.path()).map_err(setup)?;
         folders.into_iter().collect()
     }
+}
+
+fn setup(error: impl ToString) -> LabError {
+    LabError::Setup(format!("cannot prepare a device's data folder: {}", error.to_string()))
+}
+
+pub(crate) fn open_store(folder: &Path, cap: u64) -> Result<Store, LabError> {
+    Store::open(folder, floodline_store::Settings { cap, syncing: Syncing::Simulated }).map_err(setup)
 }
 
 impl Host for Processes {

@@ -8,11 +8,9 @@ use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 
 use super::words::{CAMPS, ITEMS, name, place, prose};
-use super::{Contact, DeviceSpec, Event, Events, Heading, Move, Op, Probe, Scenario};
+use super::{Contact, DeviceSpec, Event, Events, Heading, Move, Op, PASS, Probe, RADIO_BITS_PER_S, Scenario};
 use crate::Time;
 
-pub const PASS: Time = Time::seconds(30);
-pub const RADIO_BITS_PER_S: f64 = 2e6;
 /// How long a walker stays at each end of the walk.
 const VISIT: Time = Time::minutes(20);
 

@@ -9,10 +9,14 @@ mod words;
 pub use events::{Event, Events, Fields, Op};
 pub(crate) use files::write_csv;
 use floodline_fleet::Role;
-pub use generate::{PASS, RADIO_BITS_PER_S, Recipe};
+pub use generate::Recipe;
 use serde::{Deserialize, Serialize};
 
 use crate::Time;
+
+/// How long a vehicle is in range of a camp, and the rate of their radios.
+pub const PASS: Time = Time::seconds(30);
+pub const RADIO_BITS_PER_S: f64 = 2e6;
 
 #[derive(Clone, Debug, Default)]
 pub struct Scenario {
@@ -47,7 +51,7 @@ impl Default for Heading {
             start: jiff::Timestamp::constant(1_800_000_000, 0),
             writes_end: Time::ZERO,
             end: Time::ZERO,
-            camp_bits_per_s: 2e6,
+            camp_bits_per_s: RADIO_BITS_PER_S,
         }
     }
 }
@@ -71,6 +75,13 @@ impl DeviceSpec {
             Role::Shelter => 32_000,
         };
         Self { device: device.into(), role, capacity_bytes: megabytes * 1_000_000, camp }
+    }
+}
+
+impl From<&DeviceSpec> for floodline_check::Device {
+    fn from(spec: &DeviceSpec) -> Self {
+        let DeviceSpec { device: name, role, capacity_bytes, camp } = spec.clone();
+        Self { name, role, capacity_bytes, camp }
     }
 }
 

@@ -18,8 +18,6 @@ use self::values::Values;
 use crate::device::{Call, Device, DiskUse, Input, Tampering, Trouble, Turn};
 use crate::{Founding, Host, LabError, Settings, Time};
 
-#[derive(Default)]
-#[non_exhaustive]
 pub struct Simulator;
 
 impl Host for Simulator {

@@ -7,12 +7,11 @@ use floodline_api::{Create, DeviceId, Kind, List, Request};
 
 use super::expect::Expectation;
 use super::{Story, words};
-use crate::scenario::{Contact, DeviceSpec, Event, Events, Fault, FaultKind, Move, Op};
+use crate::scenario::{Contact, DeviceSpec, Event, Events, Fault, FaultKind, Move, Op, PASS};
 use crate::{LabError, Scenario, Settings, Time};
 
 /// Time enough for a device to answer, so that the next step cannot cut it off.
 const ANSWER: Time = Time::seconds(4);
-const PASS: Time = Time::seconds(30);
 const PASS_BYTES: u64 = 7_500_000;
 /// In healing, every vehicle passes every camp and every lone device once a round.
 const HEALING_ROUNDS: usize = 12;
@@ -156,9 +155,7 @@ impl Teller {
 
     fn enrol(&mut self, devices: &[&str], camp: Option<&str>) -> Result<(), String> {
         for device in devices {
-            let (role, capacity_bytes) = words::role(device)?;
-            let (device, camp) = (device.to_string(), camp.map(String::from));
-            self.scenario.devices.push(DeviceSpec { device, role, capacity_bytes, camp });
+            self.scenario.devices.push(DeviceSpec::usual(device, words::role(device)?, camp.map(String::from)));
         }
         Ok(())
     }

@@ -33,13 +33,13 @@ pub fn variant<T: DeserializeOwned>(word: &str) -> Option<T> {
     serde_json::from_value(word.into()).ok()
 }
 
-/// A device's first letter gives its role, and the capacity that goes with that.
-pub fn role(device: &str) -> Result<(Role, u64), String> {
+/// A device's first letter gives its role.
+pub fn role(device: &str) -> Result<Role, String> {
     match device.chars().next() {
-        Some('h') => Ok((Role::Handheld, 64_000_000)),
-        Some('d') => Ok((Role::Drone, 512_000_000)),
-        Some('t') => Ok((Role::Truck, 8_000_000_000)),
-        Some('s') => Ok((Role::Shelter, 32_000_000_000)),
+        Some('h') => Ok(Role::Handheld),
+        Some('d') => Ok(Role::Drone),
+        Some('t') => Ok(Role::Truck),
+        Some('s') => Ok(Role::Shelter),
         _ => Err(format!("{device:?} must begin with h, d, t or s, for handheld, drone, truck or shelter")),
     }
 }

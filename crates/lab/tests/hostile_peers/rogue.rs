@@ -55,7 +55,7 @@ pub struct Rogues {
 
 impl Host for Rogues {
     fn devices(&self, founding: &Founding, settings: &Settings) -> Result<Vec<Box<dyn Device>>, LabError> {
-        let devices = Simulator::default().devices(founding, settings)?.into_iter().zip(&founding.members);
+        let devices = Simulator.devices(founding, settings)?.into_iter().zip(&founding.members);
         let corrupt = |(inner, enrolment): (Box<dyn Device>, &Enrolment)| match enrolment
             .certificate
             .claims

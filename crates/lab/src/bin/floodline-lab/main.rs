@@ -196,7 +196,7 @@ fn main() -> ExitCode {
         #[cfg(target_os = "linux")]
         Command::Device(arguments) => passing::try_device(arguments),
         Command::Age(arguments) => ageing::age(arguments),
-        Command::Sim(arguments) => play(arguments, &Simulator::default()),
+        Command::Sim(arguments) => play(arguments, &Simulator),
         Command::Field(field) => return field.run().map_or_else(|error| judged(Err(error)), ExitCode::from),
         Command::Merge { parts, out } => {
             Part::merge(&parts).and_then(|(outcome, history)| write(&outcome, &history, &out))
@@ -211,7 +211,7 @@ fn main() -> ExitCode {
         Command::Story { file, real: true, site } => {
             return judged(site.processes().and_then(|host| checking::story(&file, &host)));
         }
-        Command::Story { file, .. } => return judged(checking::story(&file, &Simulator::default())),
+        Command::Story { file, .. } => return judged(checking::story(&file, &Simulator)),
         Command::Recall { scenario, hour, samples, threads } => recall(&scenario, hour, samples, threads),
         Command::Strike { scenario, out, fault, hours } => strike(&scenario, &out, fault, Time::hours(hours.into())),
         Command::Make { preset: Preset::Brook, out, seed } => {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use clap::{Args, value_parser};
 use floodline_lab::real_time::{Backlog, Pass, Radio, Trial};
+use floodline_lab::scenario::RADIO_BITS_PER_S;
 use floodline_lab::{LabError, Scenario, Settings, Time};
 
 use crate::progress::{showing_progress, stop_on_ctrl_c};
@@ -79,7 +80,7 @@ pub fn try_device(arguments: Device) -> Result<(), LabError> {
             showing_progress(&settings.progress, span, || Backlog::make(scenario, span, &settings, &folder))?
         }
     };
-    let radio = Radio { bits_per_s: 2e6, round_trip: Duration::from_millis(100), loss: 0.0 };
+    let radio = Radio { bits_per_s: RADIO_BITS_PER_S, round_trip: Duration::from_millis(100), loss: 0.0 };
     for with_laptop in [true, false].into_iter().skip(arguments.no_laptop.into()) {
         let trial = Trial { backlog: &backlog, with_laptop, radio, span: Duration::from_secs(arguments.seconds) };
         println!("{}", trial.run(&host, &settings.progress, |line| eprintln!("{line}"))?);

@@ -10,11 +10,11 @@ use serde::{Deserialize, Serialize};
 use super::Elsewhere;
 use super::mesh::Line;
 use crate::device::{Input, Output};
-use crate::engine::Stage;
 use crate::engine::geography::Camp;
 use crate::engine::island::{Island, Slot};
 use crate::engine::plan::Spell;
 use crate::engine::radio::LinkEnd;
+use crate::engine::shared::Shared;
 use crate::engine::station::{Due, Station};
 use crate::{LabError, Time};
 
@@ -109,12 +109,12 @@ pub fn send_home(mut station: Station) -> Option<Station> {
 }
 
 /// Plays a spell as a guest.
-pub fn stay(stage: &Stage, spell: &Spell, mut station: Station, line: Line) -> Result<Station, LabError> {
+pub fn stay(shared: &Shared, spell: &Spell, mut station: Station, line: Line) -> Result<Station, LabError> {
     let devices = spell.devices.iter().copied().filter(|&(device, _)| device == station.index).collect();
     let (meetings, waits_for, followers) = Default::default();
     let alone = Spell { from: spell.from, to: spell.to, devices, meetings, waits_for, followers };
     let aerial = Aerial::take(&mut station);
-    let mut island = Island::new(stage, &alone, vec![station]);
+    let mut island = Island::new(shared, &alone, vec![station]);
     island.signals = Some(Vec::new());
     // Before anything can happen, so that the rumours at the spell's start are heard first.
     island.play_split(spell.from)?;
@@ -142,9 +142,9 @@ pub fn stay(stage: &Stage, spell: &Spell, mut station: Station, line: Line) -> R
 impl Island<'_> {
     /// Plays what is due before `limit`, and waits for any record that it needs.
     pub fn play_split(&mut self, limit: Time) -> Result<(), LabError> {
-        let (stage, split) = (self.stage, self.stage.split.as_ref().expect("the valley is split"));
+        let (shared, split) = (self.shared, self.shared.split.as_ref().expect("the valley is split"));
         while let Some(label) = self.play_before(limit)? {
-            split.mesh.learn_until(&stage.labels, || label.is_decided())?;
+            split.mesh.learn_until(&shared.labels, || label.is_decided())?;
         }
         Ok(())
     }

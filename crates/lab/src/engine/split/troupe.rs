@@ -7,13 +7,13 @@ use std::sync::mpsc::channel;
 
 use super::{Split, guest};
 use crate::LabError;
-use crate::engine::Stage;
 use crate::engine::island::Island;
 use crate::engine::plan::Spell;
+use crate::engine::shared::Shared;
 use crate::engine::station::Station;
 
 pub(in crate::engine) fn play(
-    stage: &Stage,
+    shared: &Shared,
     split: &Split,
     spells: &[Spell],
     stations: Vec<Station>,
@@ -40,13 +40,13 @@ pub(in crate::engine) fn play(
                     let (party, finished) = (gathering.remove(&index).unwrap_or_default(), finished.clone());
                     playing.push(index);
                     scope.spawn(move || {
-                        let played = catch_unwind(AssertUnwindSafe(|| take_part(stage, split, spell, party)));
+                        let played = catch_unwind(AssertUnwindSafe(|| take_part(shared, split, spell, party)));
                         _ = finished.send((index, played.unwrap_or(Err(LabError::Setup("a device panicked".into())))));
                     });
                 }
             }
             let Some(&slowest) = playing.iter().min() else { return Ok(()) };
-            stage.settings.progress.reach(spells[slowest].from);
+            shared.settings.progress.reach(spells[slowest].from);
             let (index, played) = finishes.recv().expect("there is a sender here");
             playing.swap_remove(playing.iter().position(|&spell| spell == index).expect("it was being played"));
             idle = played.inspect_err(|_| split.mesh.close())?;
@@ -56,18 +56,18 @@ pub(in crate::engine) fn play(
     Ok(done)
 }
 
-fn take_part(stage: &Stage, split: &Split, spell: &Spell, mut party: Vec<Station>) -> Result<Vec<Station>, LabError> {
+fn take_part(shared: &Shared, split: &Split, spell: &Spell, mut party: Vec<Station>) -> Result<Vec<Station>, LabError> {
     let (conductor, stay) = (split.conductor(spell), |device| (device, spell.from.0));
     if conductor != split.number {
         let station = party.pop().expect("guests go one by one");
         let line = split.mesh.line(conductor, stay(station.index));
-        return Ok(vec![guest::stay(stage, spell, station, line)?]);
+        return Ok(vec![guest::stay(shared, spell, station, line)?]);
     }
     for &(device, _) in spell.devices.iter().filter(|&&(device, _)| !split.owns(device)) {
         party.push(guest::receive(device, split.mesh.line(split.owners[device], stay(device)))?);
     }
     party.sort_by_key(|station| station.index);
-    let mut island = Island::new(stage, spell, party);
+    let mut island = Island::new(shared, spell, party);
     island.play_split(spell.to)?;
     island.end();
     Ok(island.stations.into_iter().filter_map(guest::send_home).collect())
