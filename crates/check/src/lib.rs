@@ -5,7 +5,7 @@
 
 pub mod history;
 mod judging;
-mod merging;
+mod parts;
 mod recording;
 mod verdict;
 

@@ -6,6 +6,7 @@ mod holders;
 mod ledger;
 mod order;
 mod past;
+mod sights;
 mod stories;
 mod values;
 mod versions;
@@ -56,9 +57,9 @@ struct Judge<'h> {
     rulings: Vec<Ruling>,
     pasts: past::Pasts,
     holders: holders::Holders,
-    sights: order::Sights<'h>,
-    values: values::Memory<'h>,
-    versions: versions::Memory<'h>,
+    sights: sights::Sights<'h>,
+    values: values::Values<'h>,
+    versions: versions::Versions<'h>,
     origins: Vec<writes::Origin>,
     closing: Option<ending::Closing<'h>>,
 }
@@ -108,9 +109,9 @@ impl<'h> Judge<'h> {
             rulings: Vec::new(),
             pasts: past::Pasts::new(ledger, history.devices.len()),
             holders: holders::Holders::new(ledger),
-            sights: order::Sights::new(history.devices.len()),
-            values: values::Memory::default(),
-            versions: versions::Memory::default(),
+            sights: sights::Sights::new(history.devices.len()),
+            values: values::Values::default(),
+            versions: versions::Versions::default(),
             origins: vec![writes::Origin::default(); ledger.entries.len()],
             closing: None,
         }

@@ -1,11 +1,11 @@
 //! What devices show: that it is a real version, and never behind their past.
 
-use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use floodline_api::{DeviceId, RecordId, Scope};
 
 use super::ledger::{Chronicle, WriteNo};
+use super::sights::Sight;
 use super::versions::Bounds;
 use super::{Judge, LOSSES_COVERED};
 use crate::history::{Extent, Search, View, index};
@@ -17,69 +17,6 @@ const ONE_CLICK: Duration = Duration::from_secs(10);
 const LOAN: (Duration, usize) = (Duration::from_secs(12 * 3600), 32);
 /// That is asked only of fleets in which no disk is smaller than this.
 const ROOMY_BYTES: u64 = 32 << 20;
-
-/// The last time that a device showed a record.
-#[derive(Clone)]
-pub struct Sight<'h> {
-    pub device: DeviceId,
-    pub at: Duration,
-    pub view: &'h View,
-    pub bounds: Bounds,
-    /// How many views the device had shown before it.
-    serial: usize,
-    /// It has said "unavailable here" since.
-    pub withdrawn: bool,
-    /// It has released the record since, which ends a loan and excuses nothing else.
-    released: bool,
-}
-
-#[derive(Clone, Default)]
-struct Screen<'h> {
-    last: HashMap<RecordId, Sight<'h>>,
-    views: usize,
-    creates: HashSet<RecordId>,
-    /// Records that others it has shown are about: when, and which other.
-    subjects: HashMap<RecordId, (Duration, &'h View)>,
-}
-
-pub struct Sights<'h> {
-    screens: Vec<Screen<'h>>,
-}
-
-impl<'h> Sights<'h> {
-    pub fn new(devices: usize) -> Self {
-        Self { screens: vec![Screen::default(); devices] }
-    }
-
-    pub fn last(&self, device: DeviceId, record: RecordId) -> Option<&Sight<'h>> {
-        self.screens[index(device)].last.get(&record)
-    }
-
-    pub fn has_shown_create(&self, device: DeviceId, record: RecordId) -> bool {
-        self.screens[index(device)].creates.contains(&record)
-    }
-
-    pub fn created(&mut self, device: DeviceId, record: RecordId) {
-        self.screens[index(device)].creates.insert(record);
-    }
-
-    fn withdraw(&mut self, device: DeviceId, record: RecordId) {
-        self.screens[index(device)].last.entry(record).and_modify(|sight| sight.withdrawn = true);
-    }
-
-    pub fn release(&mut self, device: DeviceId, record: RecordId) {
-        self.screens[index(device)].last.entry(record).and_modify(|sight| sight.released = true);
-    }
-
-    /// The device has shown records that the history does not follow.
-    pub fn pass_over(&mut self, device: DeviceId, views: usize) {
-        self.screens[index(device)].views += views;
-    }
-
-    pub fn forget(&mut self, device: DeviceId) {
-        self.screens[index(device)] = Screen::default();
-    }
-}
 
 impl<'h> Judge<'h> {
     pub(super) fn read(&mut self, device: DeviceId, record: RecordId, view: &'h View, verdict: &mut Verdict) {

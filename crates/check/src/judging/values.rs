@@ -6,7 +6,7 @@ use floodline_api::{DeviceId, UpdateId};
 
 use super::Judge;
 use super::ledger::{Chronicle, Touch, WriteNo};
-use super::order::Sight;
+use super::sights::Sight;
 use super::versions::Bounds;
 use crate::history::{Change, Extent, Shown, Value, View};
 use crate::{Clause, Verdict};
@@ -15,7 +15,7 @@ use crate::{Clause, Verdict};
 type Span = (i64, i64);
 
 #[derive(Default)]
-pub struct Memory<'h> {
+pub struct Values<'h> {
     /// Pairs of concurrent values that have been shown in this order.
     orders: HashSet<(&'h str, UpdateId, UpdateId)>,
     /// For a value that was set on a count, the sum of the amounts that it took the place of. A client is not

@@ -28,7 +28,7 @@ pub struct Bounds {
 }
 
 #[derive(Default)]
-pub struct Memory<'h> {
+pub struct Versions<'h> {
     resolved: HashMap<(RecordId, u32, u32), Rc<Set>>,
     /// The latest write from each camp that each device's copies have included. Only for guessing.
     heard: HashMap<(DeviceId, Option<&'h str>), Duration>,
@@ -36,7 +36,7 @@ pub struct Memory<'h> {
     pub bounded: u64,
 }
 
-impl<'h> Memory<'h> {
+impl<'h> Versions<'h> {
     pub fn heard(&mut self, device: DeviceId, entry: &Entry<'h>) {
         let latest = self.heard.entry((device, entry.camp)).or_default();
         *latest = entry.at.max(*latest);
@@ -97,24 +97,24 @@ impl Judge<'_> {
         let local =
             set(&|_, entry| old_news[entry.slot] || (made[entry.slot] && entry.camp == self.standing(source).camp));
         for base in [&local, &old_news, &owed] {
-            if let Search::Found(set) = puzzle.search(base, |entry| entry.camp.map(String::from)) {
+            if let Attempt::Found(set) = puzzle.search(base, |entry| entry.camp.map(String::from)) {
                 return Ok(Rc::new(set));
             }
         }
         // Every true version has the first few of each writer's updates, so this search misses nothing.
         let with_past = puzzle.search(&owed, |entry| entry.writer);
-        if let Search::Found(set) = with_past {
+        if let Attempt::Found(set) = with_past {
             return Ok(Rc::new(set));
         }
         match (with_past, puzzle.search(&vec![false; writes.len()], |entry| entry.writer)) {
-            (_, Search::Found(set)) => Ok(Rc::new(set)),
-            (Search::GaveUp, _) => Err(Some(Bounds { surely: Rc::new(owed), perhaps: Rc::new(made) })),
+            (_, Attempt::Found(set)) => Ok(Rc::new(set)),
+            (Attempt::GaveUp, _) => Err(Some(Bounds { surely: Rc::new(owed), perhaps: Rc::new(made) })),
             _ => Err(None),
         }
     }
 }
 
-enum Search {
+enum Attempt {
     Found(Set),
     NoneExists,
     GaveUp,
@@ -147,8 +147,8 @@ impl Puzzle<'_> {
     }
 
     /// Tries `base` with the first few of each lane's other writes.
-    fn search<Lane: Ord>(&self, base: &[bool], lane: impl Fn(&Entry) -> Lane) -> Search {
-        let Some((count, digest)) = self.shortfall(base) else { return Search::NoneExists };
+    fn search<Lane: Ord>(&self, base: &[bool], lane: impl Fn(&Entry) -> Lane) -> Attempt {
+        let Some((count, digest)) = self.shortfall(base) else { return Attempt::NoneExists };
         let mut lanes = BTreeMap::<Lane, Vec<usize>>::new();
         for slot in (0..base.len()).filter(|&slot| self.made[slot] && !base[slot]) {
             lanes.entry(lane(self.writes[slot])).or_default().push(slot);
@@ -158,9 +158,9 @@ impl Puzzle<'_> {
         let spare = lanes.iter().map(Vec::len).sum();
         let mut walk = Walk { writes: self.writes, set: base.to_vec(), steps: 0 };
         match walk.take(&lanes, spare, count, digest) {
-            true => Search::Found(walk.set),
-            false if walk.steps < MOST_STEPS => Search::NoneExists,
-            false => Search::GaveUp,
+            true => Attempt::Found(walk.set),
+            false if walk.steps < MOST_STEPS => Attempt::NoneExists,
+            false => Attempt::GaveUp,
         }
     }
 }

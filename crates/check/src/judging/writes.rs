@@ -6,7 +6,7 @@ use floodline_api::DeviceId;
 
 use super::Judge;
 use super::ledger::WriteNo;
-use super::order::Sight;
+use super::sights::Sight;
 use crate::history::{Change, Write};
 use crate::{Clause, Verdict};
 
