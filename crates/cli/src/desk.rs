@@ -14,7 +14,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::Global;
 use crate::connection::Connection;
-use crate::output::{Output, print};
+use crate::output::{Output, despite_early_reader, print};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -126,7 +126,9 @@ fn counts(progress: &Progress) -> String {
 fn export(client: &Client, subject: Subject, path: Option<&Path>) -> Result<()> {
     let mut body = client.download(&subject.path())?;
     let broken = |error| anyhow!("the export broke off ({error}): check `floodline status`, and export again");
-    let Some(path) = path else { return io::copy(&mut body, &mut io::stdout().lock()).map(drop).map_err(broken) };
+    let Some(path) = path else {
+        return despite_early_reader(io::copy(&mut body, &mut io::stdout().lock()).map(drop)).map_err(broken);
+    };
     // Only its owner can read it, and half a file never takes the name of a whole one.
     let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
     let mut draft = tempfile::NamedTempFile::new_in(folder)

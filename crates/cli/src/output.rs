@@ -1,6 +1,6 @@
 //! Printing for people, or for programs.
 
-use std::io::{ErrorKind, Write};
+use std::io::{self, ErrorKind, Write};
 
 use anyhow::Result;
 use floodline_api::Refusal;
@@ -32,12 +32,13 @@ impl Output {
     }
 }
 
-/// A reader that has seen enough, such as `head`, is not an error.
 pub fn print(text: &str) -> Result<()> {
-    match writeln!(std::io::stdout(), "{}", text.trim_end_matches('\n')) {
-        Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),
-        _ => Ok(()),
-    }
+    Ok(despite_early_reader(writeln!(io::stdout(), "{}", text.trim_end_matches('\n')))?)
+}
+
+/// A reader that has seen enough, such as `head`, is not an error.
+pub fn despite_early_reader(written: io::Result<()>) -> io::Result<()> {
+    written.or_else(|error| if error.kind() == ErrorKind::BrokenPipe { Ok(()) } else { Err(error) })
 }
 
 /// Records are written by anyone in the valley, and must not be able to command a terminal.

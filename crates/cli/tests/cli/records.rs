@@ -31,6 +31,10 @@ fn a_shelter_keeps_people_rosters_and_supplies_across_a_kill() {
     let fields = &site.json("desk", &format!("read {report}"))["fields"];
     assert!(fields["height"][0]["value"] == 162 && fields["contact"].is_null());
     site.shows("desk", "status", &["a shelter of North", "not yet custodied"]);
+    for line in ["status", "export people"] {
+        let (_, unread) = std::io::pipe().unwrap();
+        assert!(site.command("desk", line).stdout(unread).status().unwrap().success(), "{line} | head");
+    }
 
     assert!(site.signal("desk", "TERM").success());
     site.shows("desk", "verify", &["Sound"]);
