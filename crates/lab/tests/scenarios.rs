@@ -29,6 +29,14 @@ fn what_is_written_reads_back_the_same() {
     assert_eq!(events(&read), events(&written));
 }
 
+#[test]
+fn a_scenario_can_be_written_over_the_folder_that_it_was_read_from() {
+    let folder = tempfile::tempdir().unwrap();
+    small().write(folder.path()).unwrap();
+    Scenario::read(folder.path()).unwrap().write(folder.path()).unwrap();
+    assert_eq!(events(&Scenario::read(folder.path()).unwrap()), events(&small()));
+}
+
 /// The error that comes of putting `text` in one of a good scenario's files.
 fn complaint(file: &str, text: &str) -> String {
     let folder = tempfile::tempdir().unwrap();

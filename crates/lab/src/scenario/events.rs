@@ -217,14 +217,16 @@ impl Events {
         }
     }
 
+    /// By way of a draft, since `path` may be the file that they are being read from.
     pub(super) fn write(&self, path: &Path) -> Result<(), LabError> {
-        let file = File::create(path).map_err(LabError::in_file(path))?;
+        let draft = path.with_extension("draft");
+        let file = File::create(&draft).map_err(LabError::in_file(&draft))?;
         let mut encoder = zstd::Encoder::new(file, 1).map_err(LabError::in_file(path))?;
         self.for_each(|event| {
             let line = serde_json::to_string(&event.into_line()).expect("events always encode");
             writeln!(encoder, "{line}").map_err(LabError::in_file(path))
         })?;
-        encoder.finish().map(drop).map_err(LabError::in_file(path))
+        encoder.finish().and_then(|_| std::fs::rename(draft, path)).map_err(LabError::in_file(path))
     }
 }
 
