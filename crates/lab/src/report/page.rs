@@ -64,12 +64,12 @@ impl Report {
                     @if let [run] = &*self.runs { (headline(run)) }
                     (self.section("find", "Time to find", "From a responder logging a sighting, until a search by name \
                         lists it at a shelter that was out of range. The limit is what the vehicles' routes would \
-                        allow with endless bandwidth: no store can be left of it."))
+                        allow with endless bandwidth: no store can be quicker."))
                     (self.section("load", "Against load", "A store keeps up while its slowest searches stay near the \
                         limit. An arrow at the top is a run that fell further behind, or never caught up."))
                     section { h2 { "The figures" } (self.figures()) }
                     (self.section("bytes", "Bytes", "The lab counts every byte that crosses a contact, and the devices \
-                        say what each was for. Summaries go to every shelter. Bodies go to three."))
+                        say what each was for. Summaries go to every shelter, and bodies to at least three."))
                     (self.section("buffer", "Buffers", "All of a device's files, each hour."))
                     (self.section("custody", "Custody", "Until the writer's own device says so. Custodied is on three \
                         disks, one of them a shelter's. Lasting is at three shelters in different camps."))
@@ -153,10 +153,12 @@ fn headline(run: &Run) -> Markup {
     let tile = |value: Markup, words: &str| html! { div.sheet { strong { (value) } (words) } };
     html! {
         div.tiles {
-            (tile(html! { (hours(run.find().measured.p95)) }, "to find, at p95"))
-            (tile(html! { (ratio(run, |waits| waits.p95)) "×" }, "the physical limit"))
+            @if run.find().measured.count > 0 { (tile(html! { (hours(run.find().measured.p95)) }, "to find, at p95")) }
+            @if let Some(ratio) = run.ratio(|waits| waits.p95) {
+                (tile(html! { (format!("{ratio:.3}×")) }, "the physical limit"))
+            }
             (tile(html! { (figure(run.summary.flooded_bytes_an_update)) " B" }, "a flooded update, all in"))
-            (tile(verdict(run), "of the promises"))
+            (tile(verdict(run), "the promises, as checked"))
         }
     }
 }

@@ -112,7 +112,11 @@ pub fn buffers(runs: &[Run]) -> Vec<(Role, Markup)> {
         if capacity > 0.0 && capacity < 4.0 * fullest {
             lines.push(line("capacity", "#111", Stroke::Dashed, vec![(0.0, capacity), (days, capacity)]));
         }
-        let room = if capacity > 0.0 { format!(", of {} MB", capacity.round()) } else { String::new() };
+        let room = match capacity {
+            1000.0.. => format!(", of {} GB", figure(capacity / 1e3)),
+            0.0 => String::new(),
+            _ => format!(", of {} MB", figure(capacity)),
+        };
         let megabytes = Axis::linear("MB on disk", 0.0, highest(&lines, |point| point.1));
         chart::lines(
             &format!("The fullest {}{room}", role.name()),
