@@ -24,7 +24,7 @@ In an earlier form of the model, giving either direction of a pass priority over
 
 ## The choice
 
-The guess was wrong. At the loads in the brief the order makes no difference, and far beyond them even knowing the future gains a tenth. Going from 45 bytes
+The guess was wrong. At the loads that Floodline is built for, the order makes no difference, and far beyond them even knowing the future gains a tenth. Going from 45 bytes
 to 27 gains twice that. So the log's order stays, with its one vector and its safe cut at any byte, and the effort went into bytes.
 
 ## Short passes

@@ -1,6 +1,6 @@
 # What we took from earlier systems
 
-The brief fixes the family of design: store, carry and forward, with an encounter-history score. These are the
+The family of design was fixed from the start: store, carry and forward, with an encounter-history score. These are the
 ideas that we took from that literature, and the ones that the link budget made us leave.
 
 | work | its idea | what we took | what we left, and why |

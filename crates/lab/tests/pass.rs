@@ -7,7 +7,7 @@ use std::time::Duration;
 use floodline_lab::real_time::{Pass, Radio};
 use floodline_lab::{Processes, Settings, find_program};
 
-/// How soon and how full are for the benchmark to say: a busy computer must not fail this.
+/// How soon and how full are for `floodline-lab pass` to say: a busy computer must not fail this.
 #[test]
 fn a_lossy_pass_carries_news_and_no_more_than_its_rate_allows() {
     let radio = Radio { bits_per_s: 1e6, round_trip: Duration::from_millis(100), loss: 0.01 };

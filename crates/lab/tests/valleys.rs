@@ -1,4 +1,4 @@
-//! Whole valleys, through the program, as the benchmark runs them.
+//! Whole valleys, through the program, as a person would run them.
 
 use std::fs;
 use std::path::Path;
