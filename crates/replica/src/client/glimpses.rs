@@ -50,6 +50,12 @@ impl Replica {
             _ => return,
         };
         glimpses.retain(|(id, _)| shown.contains(id));
+        for &(id, _) in &glimpses {
+            if self.pocket.grip(id) == Some(Grip::Early) {
+                // It has now shown a later version than the pocket's.
+                self.pocket.regrip(&mut *self.disk, id, Grip::Blind);
+            }
+        }
         for id in shown.into_iter().filter(|&id| self.pocket.grip(id) == Some(Grip::Lent)) {
             let is_new = glimpses.iter().all(|&(other, _)| other != id);
             glimpses.extend(is_new.then(|| self.pocket.get(&*self.disk, id)).flatten().map(|record| (id, record)));

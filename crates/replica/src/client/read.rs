@@ -20,7 +20,7 @@ impl Replica {
     }
 
     /// Whether the pocket's copy of a record is as good as a hub's.
-    pub(super) fn keeps(&self, id: RecordId) -> bool {
+    pub(crate) fn keeps(&self, id: RecordId) -> bool {
         matches!(self.pocket.grip(id), Some(Grip::Exact | Grip::Unconfirmed))
     }
 
@@ -33,7 +33,12 @@ impl Replica {
                 .filter(|record| record.version.updates > 0 && self.has_loan_of(id))
                 .map(|record| (record, None)),
             // Its own edits alone would be an older version than one that it has shown.
-            None if self.has_pocket() && !self.keeps(id) && self.shown.may_have(&*self.disk, id) => None,
+            None if self.has_pocket()
+                && self.pocket.grip(id).is_none_or(|grip| grip == Grip::Blind)
+                && self.shown.may_have(&*self.disk, id) =>
+            {
+                None
+            }
             _ => self.own_copy(id).filter(|record| record.version.updates > 0).map(|record| (record, None)),
         }
     }

@@ -31,6 +31,15 @@ pub(crate) enum Grip {
     Blind,
     /// Exact, but only here because it was shown lately.
     Lent,
+    /// As it was before its create, which came without the record that it is about and so may not be shown.
+    Early,
+}
+
+impl Grip {
+    /// Whether others' edits are applied. They may depend on parts of the record that the copy lacks.
+    pub fn follows(self) -> bool {
+        !matches!(self, Self::Blind | Self::Early)
+    }
 }
 
 /// What the pocket is exact as of.
@@ -143,8 +152,9 @@ impl Pocket {
         self.kept.iter().filter(move |&(_, &grip)| wanted(grip)).map(|(&id, _)| id)
     }
 
+    /// The records that only a copy can bring up to date.
     pub fn blind(&self) -> impl Iterator<Item = RecordId> + '_ {
-        self.held_with(|grip| grip == Grip::Blind)
+        self.held_with(|grip| !grip.follows())
     }
 
     pub fn subscription(&self) -> Subscribe {
@@ -157,7 +167,7 @@ impl Pocket {
             past: None,
             beyond: Vec::new(),
             exact: self.held_with(|grip| grip == Grip::Exact).collect(),
-            inexact: self.held_with(|grip| matches!(grip, Grip::Unconfirmed | Grip::Blind)).collect(),
+            inexact: self.held_with(|grip| grip == Grip::Unconfirmed || !grip.follows()).collect(),
             lent: self.held_with(|grip| grip == Grip::Lent).collect(),
         }
     }
@@ -165,7 +175,7 @@ impl Pocket {
     /// Each writer's last update in the records that are exact. Nothing if one of them cannot tell.
     pub fn contents(&self, disk: &dyn Disk) -> Option<Heads> {
         let mut heads = Heads::default();
-        for id in self.held_with(|grip| grip != Grip::Blind) {
+        for id in self.held_with(Grip::follows) {
             let record = self.get(disk, id)?;
             record.last_edits()?.iter().copied().chain(record.origin.map(|_| id)).for_each(|last| heads.add(last));
         }
@@ -231,7 +241,7 @@ impl Pocket {
     pub fn with_subjects(&self, disk: &dyn Disk, id: RecordId) -> (Vec<RecordId>, bool) {
         let (mut records, mut next) = (Vec::new(), Some(id));
         while let Some(id) = next.filter(|id| !records.contains(id) && records.len() <= MAX_ABOUT_DEPTH) {
-            let Some(record) = self.get(disk, id).filter(|_| self.grip(id) != Some(Grip::Blind)) else {
+            let Some(record) = self.get(disk, id).filter(|_| self.grip(id).is_some_and(Grip::follows)) else {
                 return (records, false);
             };
             next = record.subject();
@@ -253,10 +263,9 @@ impl Pocket {
     pub fn get(&self, disk: &dyn Disk, id: RecordId) -> Option<Record> {
         self.kept.get(&id)?;
         let (grip, mut record): (Grip, Record) = disk.load(Table::Pocket, &id.to_key())?;
-        // Another's edit may depend on parts of the record that a blind copy lacks, so it cannot be shown.
         let updates = self.unfolded.get(&id).into_iter().flatten();
         updates
-            .filter(|update| grip != Grip::Blind || update.id.writer.device == self.device)
+            .filter(|update| grip.follows() || update.id.writer.device == self.device)
             .for_each(|update| record.apply(update));
         Some(record)
     }

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_record::{RecordId, UpdateId};
 
-use super::{Pocket, pocket_bytes};
+use super::{Grip, Pocket, pocket_bytes};
 use crate::link::LOCAL;
-use crate::link::message::Refresh;
+use crate::link::message::{Refresh, ToHub};
 use crate::roll::Fault;
 use crate::room::Use;
 use crate::timers::Timer;
@@ -41,6 +41,7 @@ impl Replica {
                 refresh.frontier = self.pocket.cut.frontier.clone();
             }
             self.return_loans(std::mem::take(&mut refresh.lapsed));
+            self.put_off_creates_without_subjects(&refresh);
             let created = refresh.updates.iter().filter(|it| it.is_create()).map(|it| it.id);
             let begun: Vec<_> = created.chain(refresh.copies.iter().map(|&(id, _)| id)).collect();
             let touched = self.touching_own_bodies(&refresh);
@@ -62,6 +63,22 @@ impl Replica {
             self.timers.set(Timer::Resubscribe, self.now + LOOK_FOR_ROOM);
         }
         Ok(())
+    }
+
+    /// A record that was kept before its create came stays as it is, until a copy comes with what it is about.
+    fn put_off_creates_without_subjects(&mut self, refresh: &Refresh) {
+        let device = self.me.device;
+        let others = refresh.updates.iter().filter(|update| update.id.writer.device != device);
+        for (id, subject) in others.filter_map(|update| Some((update.id, update.subject()?))) {
+            let is_here = || {
+                refresh.copies.iter().any(|&(copy, _)| copy == subject)
+                    || self.pocket.with_subjects(&*self.disk, subject).1
+            };
+            if self.keeps(id) && !is_here() {
+                self.pocket.regrip(&mut *self.disk, id, Grip::Early);
+                self.upstream.into_iter().for_each(|hub| self.send(hub, ToHub::Watch(id)));
+            }
+        }
     }
 
     /// This device's bodies that a record in the pocket still shows.

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use floodline_fleet::Role;
-use floodline_record::{DeviceId, Record, RecordId, Update};
+use floodline_record::{DeviceId, Record, RecordId};
 
 use crate::index::MAX_ABOUT_DEPTH;
 use crate::link::message::{Lack, Plea, Refresh, Subscribe, Trade};
@@ -103,9 +103,9 @@ impl Replica {
     /// The log has all that the pocket has, and sends the updates since.
     fn catch_up(&mut self, device: DeviceId, pocket: &Subscribe, recent: &Base) -> Option<Refresh> {
         let mut updates = self.includes(pocket).then(|| self.missed(pocket, &pocket.own, &recent.vector))??;
-        let wanted: Vec<_> = pocket.inexact.iter().copied().chain(new_subjects(device, pocket, &updates)).collect();
-        let found = self.remake(wanted.iter().copied().collect(), recent);
-        let copies: BTreeMap<_, _> = wanted.into_iter().filter_map(|id| with_subjects(&found, id)).flatten().collect();
+        let found = self.remake(pocket.inexact.iter().copied().collect(), recent);
+        let copies: BTreeMap<_, _> =
+            pocket.inexact.iter().filter_map(|&id| with_subjects(&found, id)).flatten().collect();
         updates.retain(|update| !copies.contains_key(&update.record()));
         let (updates, copies) = (updates.into_iter().map(Arc::new).collect(), copies.into_iter().collect());
         Some(Refresh { updates, copies, ..self.refresh_to_log(device, pocket) })
@@ -131,9 +131,6 @@ impl Replica {
         has.merge(&pocket.own);
         let updates =
             (!pocket.vector.covers(self.log.vector())).then(|| self.missed(pocket, &has, &recent.vector))??;
-        if new_subjects(device, pocket, &updates).next().is_some() {
-            return None;
-        }
         let mut refresh = self.refresh_from(&pocket.vector, self.log.heads().of(device));
         refresh.frontier.merge(&pocket.frontier);
         // Only they can bring what the log lacks.
@@ -159,13 +156,6 @@ impl Replica {
         }
         found
     }
-}
-
-/// What the pocket lacks of the subjects of records that it kept before their creates came.
-fn new_subjects(device: DeviceId, pocket: &Subscribe, updates: &[Update]) -> impl Iterator<Item = RecordId> {
-    let is_exact = |id: &RecordId| pocket.exact.binary_search(id).is_ok();
-    let late = updates.iter().filter(move |update| update.id.writer.device != device && is_exact(&update.id));
-    late.filter_map(Update::subject).filter(move |subject| !is_exact(subject))
 }
 
 /// A record may be shown only with what it is about.
