@@ -30,3 +30,7 @@ edit s1 r0 guest/0=Tomas_Berg
 wait 1s
 wipe s0 250340ms
 heal
+create s0 r20 person name=Ivana_Horvat
+wait 1m
+expect h1 finds Ivana Horvat
+heal
