@@ -146,6 +146,20 @@ Nearly all of these worlds have small disks and few shelters, so we also swept w
 | A drone with room took no third copy | It had skipped the slice, and only keepers fetched those again | Vehicles do too | `wiped-drone-skips-a-third-copy` |
 | Nor did a half empty handheld | It let go of spare slices only when it was full | It lets go of as many as the load needs | `spare-slices-keep-a-parcel-out` |
 
+## Pockets that stood still
+
+From the 14 worlds in 100,000 that broke `Identical` at `43e5b8c`. The commonest cause has [a page of its own](rescuing-pockets.md).
+
+| symptom | cause | fix | story |
+| --- | --- | --- | --- |
+| A lone handheld's pocket never moved again | It had places that were lost. Only a hub could start it afresh, from copies that its own had no room for | A vehicle can | `lone-pocket-with-places-that-are-gone` |
+| The same beside a laptop, which had every update in it | It was pinned to a lost place | It is pinned to the updates, by id | `pinned-to-a-place-that-is-gone` |
+| One lost update, once shown, froze every record in a pocket for a week | A pocket could move only to a log that had all that its device had shown | It keeps that update, and takes the log's by id | `shown-an-update-that-is-gone`, `shown-an-update-that-is-cut-off`, `amount-from-a-lost-place-counts-once` (by hand) |
+| A full hub that had lost its disk took no more slices | It would read past any stream but those of its own device | Those too | `full-hub-and-its-earlier-stream` |
+| A handheld had no room for its own writes in its pocket | It knew that it was short, but left that room out when it worked out how much of its index to give up | It counts it | `index-takes-the-promised-room` |
+| A full drone showed an old version | It indexed every record to which an edit had come before the create | Only its own crew's | hostile world 1043341 |
+| A sighting was shown, and its subject was unavailable | It had been edited before its create came, and the hub had no copy of the subject to send with that | The pocket's copy stays as it was until one comes | `create-comes-without-its-subject` |
+
 ## Places that are lost for good
 
 A write names what it depends on by places in streams. If a hub and both keepers drown before a vehicle comes, the survivors' writes and
@@ -169,6 +183,8 @@ an update that it depended on.
 - If a laptop is lost while no handheld in its camp has room even for summaries, what they write next waits the 7 days.
 - A handheld that edits a record with no hub in range says "unavailable here" for it, and lists its edits, if it may have shown the record and has no loan of it.
 - A device that has shown the updates of more than 16 writers since its last write can name its past only by places. So where no third device has room, a mark can be withheld that would have been safe.
+- A handheld that has shown an update which is then lost everywhere cannot know what that depended on. Until its hub gives up on the place, it shows only its own pocket, and a record
+  that it edited blind stays partial.
 - A salvaged slice behind a gap that nobody can refill stays a stray. Its updates are shown only if their writers still have them.
 - Writes stranded behind one that even its parity cannot rebuild wait for a person. Once written again, the old ones still take room on their device and at its hub.
 - A shelter that edits another camp's record does not send for the rest of it.
