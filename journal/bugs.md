@@ -175,6 +175,15 @@ pockets name places that no log has, and every later write waits behind them.
 This trades one thing. If a vehicle took those places before the flood and is not heard of for all that time, a write can be shown before
 an update that it depended on.
 
+## Searches that rode out and never came back
+
+`floodline-lab recall` left 9 of 129 such searches unanswered after 8 days. The first guess was namesakes, but only 0.4% of the scenario's people have more than 20 later ones.
+
+| symptom | cause | fix | story |
+| --- | --- | --- | --- |
+| A hub had the record, and could never find it again | Names are forgotten oldest first, but a camp's own records and busy ones are kept. A report's copy of a record that was still here was ignored, name and all | Its name is taken in again | `name-forgotten-before-its-record` |
+| The first of many namesakes never came | A report had the best 20 matches, and the newest win a tie | It has up to 250 exact namesakes | `oldest-of-many-namesakes` |
+
 ## What is still so
 
 - Survivors of such a flood wait until somebody declares the witnesses lost.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::str::FromStr;
 
-use floodline_api::{Create, DeviceId, Kind, List, Request};
+use floodline_api::{Create, DeviceId, Kind, List, Request, Search};
 
 use super::expect::Expectation;
 use super::{Story, words};
@@ -128,6 +128,9 @@ impl Teller {
             ("fetch", [record]) => Op::Fetch { record: record.to_string() },
             ("release", [record]) => Op::Release { record: record.to_string() },
             ("search", name) => Op::Search { name: name.join(" ") },
+            ("send-out", name) => {
+                Op::Ask(Box::new(Request::Search(Search { name: name.join(" "), limit: 20, send_out: true })))
+            }
             ("list", [kind]) => {
                 Op::Ask(Box::new(Request::List(List { kind: words::kind(kind)?, after: None, limit: 50 })))
             }

@@ -19,7 +19,8 @@ use crate::{LinkId, Replica};
 
 const REPORT: &str = "report";
 const MAX_REPORT_BYTES: usize = 2 << 20;
-const MATCHES_PER_NAME: usize = 20;
+/// A report has this many matches for a name, and more only if they are its namesakes: any of those may be the one.
+const MATCHES_PER_NAME: (usize, usize) = (20, 250);
 /// The size at which a body is offered before it has been compressed.
 const TYPICAL_BODY_BYTES: u32 = 1500;
 
@@ -115,13 +116,16 @@ impl Replica {
         if self.is_catching_up() || !asked().all(is_reached) {
             return None;
         }
-        let named = inquiry
-            .names
-            .iter()
-            .take(MAX_INQUIRY_NAMES)
-            .flat_map(|name| self.index.search(disk, name, MATCHES_PER_NAME));
+        let mut named = Vec::new();
+        for name in inquiry.names.iter().take(MAX_INQUIRY_NAMES) {
+            let ranked = self.index.search(disk, name, MATCHES_PER_NAME.1).into_iter().enumerate();
+            let kept = ranked.filter(|(rank, found)| *rank < MATCHES_PER_NAME.0 || found.score == 1.0);
+            named.extend(kept.map(|(rank, found)| (rank, found.record)));
+        }
+        // If the report fills, it is the commonest names that are cut short.
+        named.sort();
         let (mut records, mut bytes) = (BTreeMap::new(), 0);
-        for id in named.map(|found| found.record).chain(asked()) {
+        for id in asked().chain(named.into_iter().map(|(_, id)| id)) {
             if let Some(record) = self.index.get(disk, id) {
                 let mut group = self.index.subjects(disk, &record).unwrap_or_default();
                 group.push((id, record));
@@ -207,11 +211,13 @@ impl Replica {
             return false;
         }
         let mut records: BTreeMap<_, _> = report.records.into_iter().collect();
-        records.retain(|&id, _| self.index.get(&*self.disk, id).is_none());
+        // A record can outlast its name, so one that is here already is adopted too, as it is here.
+        let kept: Vec<_> = records.keys().filter_map(|&id| Some((id, self.index.get(&*self.disk, id)?))).collect();
+        kept.iter().for_each(|(id, _)| drop(records.remove(id)));
         let updates = self.log.since(&*self.disk, &report.vector, |update| records.contains_key(&update.record()));
         let Some(updates) = updates else { return false };
         updates.iter().for_each(|it| _ = records.entry(it.record()).and_modify(|record| record.apply(it)));
-        self.index.adopt(&mut *self.disk, &self.log, records.into_iter().collect(), self.now);
+        self.index.adopt(&mut *self.disk, &self.log, records.into_iter().chain(kept).collect(), self.now);
         self.copies_arrived();
         true
     }
