@@ -81,7 +81,9 @@ impl Device {
 
     fn turn(&mut self, replica: &mut Replica, clients: &mut Clients) -> Result<ControlFlow<()>, DiskError> {
         let mut flow = ControlFlow::Continue(());
-        self.surroundings.deliver(replica);
+        if self.errands.is_empty() || !self.surroundings.gives_way() {
+            self.surroundings.deliver(replica);
+        }
         self.clock_ahead.store(self.surroundings.clock_ahead(), Ordering::Relaxed);
         // Whoever sends an errand rings afterwards, so any that come later get a turn of their own.
         let (mut waiting, mut calls_due) = (self.errands.len(), self.surroundings.calls_due());

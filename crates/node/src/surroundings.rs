@@ -20,6 +20,12 @@ pub trait Surroundings: Send {
     /// Sets the replica's clock, and gives it the beacons, links and bytes that have come since the last turn.
     fn deliver(&mut self, replica: &mut Replica);
 
+    /// Clients are waiting. Returns whether they may have this turn to themselves, with no call to `deliver`. The
+    /// replica's clock then stands still, so none of its own work comes due ahead of their answers.
+    fn gives_way(&mut self) -> bool {
+        false
+    }
+
     /// How many numbered calls this turn must wait for. Only the lab numbers its calls.
     fn calls_due(&self) -> usize {
         0

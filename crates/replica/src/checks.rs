@@ -42,14 +42,21 @@ impl Checks {
         input: &[&[u8]],
         check: impl FnOnce() -> Result<T, E>,
     ) -> Result<Arc<T>, E> {
-        let Some(shards) = &self.0 else { return check().map(Arc::new) };
-        let (key, shard) = find(shards, input);
-        if let Some(passed) = shard().passed.get(&key).and_then(|passed| passed.clone().downcast().ok()) {
-            return Ok(passed);
+        self.recall(input).map_or_else(|| Ok(self.remember(input, check()?)), Ok)
+    }
+
+    pub(crate) fn recall<T: Any + Send + Sync>(&self, input: &[&[u8]]) -> Option<Arc<T>> {
+        let (key, shard) = find(self.0.as_ref()?, input);
+        shard().passed.get(&key)?.clone().downcast().ok()
+    }
+
+    pub(crate) fn remember<T: Any + Send + Sync>(&self, input: &[&[u8]], passed: T) -> Arc<T> {
+        let passed = Arc::new(passed);
+        if let Some(shards) = &self.0 {
+            let (key, shard) = find(shards, input);
+            shard().passed.insert(key, passed.clone());
         }
-        let passed = Arc::new(check()?);
-        shard().passed.insert(key, passed.clone());
-        Ok(passed)
+        passed
     }
 
     /// Runs `verify`, unless it has passed lately on the same `input`.

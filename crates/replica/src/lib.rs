@@ -147,6 +147,7 @@ pub struct Replica {
     hub: Hub,
     links: BTreeMap<LinkId, Link>,
     last_link: LinkId,
+    inbox: Option<link::Inbox>,
     exchanges: BTreeMap<LinkId, Exchange>,
     partials: Partials,
     /// Contacts in a row that ended before their summaries did.
@@ -220,6 +221,7 @@ impl Replica {
             hub: Hub::default(),
             links: BTreeMap::new(),
             last_link: LOCAL,
+            inbox: None,
             exchanges: BTreeMap::new(),
             partials: Partials::default(),
             starved_contacts: 0,
@@ -283,12 +285,30 @@ impl Replica {
     }
 
     pub fn receive(&mut self, link: LinkId, bytes: &[u8]) {
+        self.begin_receiving(link, bytes);
+        while self.go_on_receiving() {}
+    }
+
+    /// `receive`, for a host that serves its clients between the steps. Any earlier one is finished first.
+    pub fn begin_receiving(&mut self, link: LinkId, bytes: &[u8]) {
+        while self.go_on_receiving() {}
         if let Err(fault) = self.take_bytes(link, bytes) {
             self.drop_link(link, fault);
         }
     }
 
+    /// Does a few milliseconds' work. Returns whether there is more.
+    pub fn go_on_receiving(&mut self) -> bool {
+        let Some(mut inbox) = self.inbox.take() else { return false };
+        match self.read_inbox(&mut inbox) {
+            Ok(has_more) => self.inbox = has_more.then_some(inbox),
+            Err(fault) => self.drop_link(inbox.link, fault),
+        }
+        self.inbox.is_some()
+    }
+
     pub fn closed(&mut self, link: LinkId) {
+        while self.go_on_receiving() {}
         self.forget_link(link);
     }
 

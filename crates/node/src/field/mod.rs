@@ -30,8 +30,10 @@ use crate::{Bell, Config, Handle, StartError, Surroundings};
 
 /// Bounds the bytes that have been read and not yet given to the replica, at this many chunks.
 const MAX_REPORTS: usize = 32;
-/// Clients wait while the replica digests what it has received, and summaries are dense.
-const MAX_BYTES_A_TURN: usize = 32 << 10;
+/// Clients wait while the replica digests what it has received, so it begins no further step after the first of
+/// these. The second is for when reports pile up, so that a disk that is slow to sync does not slow a pass.
+const RECEIVE_FOR: (Duration, Duration) = (Duration::from_millis(2), Duration::from_millis(30));
+const CLOCK_MAY_STAND: Duration = Duration::from_millis(100);
 
 /// What the sockets' thread tells the replica's.
 enum Report {
@@ -58,6 +60,8 @@ impl Reporter {
 
 pub struct Field {
     started: Instant,
+    /// When the replica's clock was set, unless clients have had a turn to themselves since.
+    ticked: Option<Instant>,
     address: SocketAddr,
     runtime: runtime::Handle,
     reporter: Reporter,
@@ -85,6 +89,7 @@ impl Field {
         tokio::spawn(door::answer(listener, reporter.clone(), handle.clone()));
         Ok(Self {
             started: Instant::now(),
+            ticked: None,
             address,
             runtime: runtime::Handle::current(),
             reporter,
@@ -123,7 +128,7 @@ impl Field {
             Report::Link(serial, report) => {
                 let Some(&mut (id, ref mut link)) = self.links.get_mut(&serial) else { return };
                 match report {
-                    link::Report::Received(bytes) => replica.receive(id, &bytes),
+                    link::Report::Received(bytes) => replica.begin_receiving(id, &bytes),
                     link::Report::Room => link.has_room = true,
                     link::Report::Closed => {
                         self.close(id);
@@ -142,6 +147,7 @@ impl Surroundings for Field {
 
     fn deliver(&mut self, replica: &mut Replica) {
         replica.tick(self.now());
+        self.ticked = Some(Instant::now());
         self.stillborn.drain(..).for_each(|id| replica.closed(id));
         if self.in_range.has_changed().unwrap_or(false) {
             let heard =
@@ -149,17 +155,20 @@ impl Surroundings for Field {
             let heard = self.in_range.borrow_and_update().iter().map(heard).collect();
             replica.hear(heard);
         }
-        let mut received = 0;
-        for _ in 0..self.reports.len() {
-            if received >= MAX_BYTES_A_TURN {
-                return self.reporter.bell.ring();
+        let began = Instant::now();
+        while began.elapsed() < if self.reports.len() < MAX_REPORTS / 2 { RECEIVE_FOR.0 } else { RECEIVE_FOR.1 } {
+            if !replica.go_on_receiving() {
+                let Ok(report) = self.reports.try_recv() else { return };
+                self.take(report, replica);
             }
-            let Ok(report) = self.reports.try_recv() else { break };
-            if let Report::Link(_, link::Report::Received(bytes)) = &report {
-                received += bytes.len();
-            }
-            self.take(report, replica);
         }
+        self.reporter.bell.ring();
+    }
+
+    fn gives_way(&mut self) -> bool {
+        // Whatever rang for this turn still needs one.
+        self.reporter.bell.ring();
+        self.ticked.take().is_some_and(|ticked| ticked.elapsed() < CLOCK_MAY_STAND)
     }
 
     fn act(&mut self, action: Action) {
@@ -203,6 +212,7 @@ impl Surroundings for Field {
     }
 
     fn reset(&mut self, _: &DiskError) {
+        self.ticked = None;
         self.links.clear();
         self.serials.clear();
         self.stillborn.clear();

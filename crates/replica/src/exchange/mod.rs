@@ -18,6 +18,7 @@ use self::summaries::{Feeding, Following};
 use crate::board::{Pin, Topic, Versions};
 use crate::link::Shared;
 use crate::link::message::{Bond, Message, Trade};
+use crate::log::Verifying;
 use crate::member::{Outbox, STUCK_AFTER};
 use crate::roll::Fault;
 use crate::timers::Timer;
@@ -62,6 +63,8 @@ pub(crate) struct Exchange {
     stuck: Option<VecDeque<u64>>,
     outgoing: Option<Outgoing>,
     incoming: Option<Incoming>,
+    /// A slice that has all come.
+    verifying: Option<(Incoming, Box<Verifying>)>,
     /// Bytes of pieces that are not yet counted as useful or not.
     pub uncharged: u64,
 }
@@ -118,6 +121,7 @@ impl Replica {
             stuck: None,
             outgoing: None,
             incoming: None,
+            verifying: None,
             uncharged: 0,
         };
         self.exchanges.insert(id, exchange);

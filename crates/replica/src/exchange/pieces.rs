@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 
 use crate::link::FRAME_BYTES;
 use crate::link::message::{Load, Message, Piece, Trade};
+use crate::log::{Verification, Verifying};
 use crate::roll::Fault;
 use crate::vector::Span;
 use crate::{LinkId, Replica};
@@ -106,16 +107,49 @@ impl Replica {
             return Ok(());
         }
         let useful = match incoming.load {
-            Load::Slice(span) => self.take_slice(id, span, &incoming.bytes)?,
+            Load::Slice(span) if self.log.vector().has(span) && !self.wants_again(span) => false,
+            Load::Slice(_) => {
+                let verification = Verifying::begin(&incoming.bytes, &self.roll)?;
+                return self.take_if_verified(id, incoming, verification);
+            }
             load => self.take_load(id, load, &incoming.bytes)?,
         };
+        self.count_load(id, &incoming, useful);
+        Ok(())
+    }
+
+    /// Whether the link's next message must wait for a slice.
+    pub(crate) fn is_verifying(&self, id: LinkId) -> bool {
+        self.exchanges.get(&id).is_some_and(|exchange| exchange.verifying.is_some())
+    }
+
+    pub(crate) fn verify_some(&mut self, id: LinkId) -> Result<(), Fault> {
+        let unfinished = self.exchanges.get_mut(&id).and_then(|exchange| exchange.verifying.take());
+        let Some((incoming, verifying)) = unfinished else { return Ok(()) };
+        let verification = verifying.step(&incoming.bytes, &self.roll)?;
+        self.take_if_verified(id, incoming, verification)
+    }
+
+    fn take_if_verified(&mut self, id: LinkId, incoming: Incoming, verification: Verification) -> Result<(), Fault> {
+        match verification {
+            Verification::Unfinished(verifying) => {
+                self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?.verifying = Some((incoming, verifying));
+            }
+            Verification::Passed(slice) => {
+                let useful = self.take_slice(id, &slice, &incoming.bytes)?;
+                self.count_load(id, &incoming, useful);
+            }
+        }
+        Ok(())
+    }
+
+    fn count_load(&mut self, id: LinkId, incoming: &Incoming, useful: bool) {
         let traffic = self.traffic(id);
         *match incoming.load {
             _ if !useful => &mut traffic.duplicates,
             Load::Slice(_) => &mut traffic.summaries,
             _ => &mut traffic.bodies,
         } += incoming.cost;
-        Ok(())
     }
 
     /// Keeps what had come of a load when its link was cut, and forgets older ones that are no longer needed.

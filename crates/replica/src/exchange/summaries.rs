@@ -269,13 +269,9 @@ impl Replica {
     }
 
     /// Returns whether it brought anything.
-    pub(super) fn take_slice(&mut self, id: LinkId, span: Span, bytes: &[u8]) -> Result<bool, Fault> {
-        if self.log.vector().has(span) && !self.wants_again(span) {
-            return Ok(false);
-        }
-        let slice = Slice::verify(bytes, &self.roll)?;
+    pub(super) fn take_slice(&mut self, id: LinkId, slice: &Slice, bytes: &[u8]) -> Result<bool, Fault> {
         if self.log.vector().has(slice.span) {
-            return Ok(self.wants_again(slice.span) && self.keep_again(&slice, bytes));
+            return Ok(self.wants_again(slice.span) && self.keep_again(slice, bytes));
         }
         let on_disk = slice.bytes_on_disk(bytes, self.index.is_complete());
         // What follows a hole cannot be pledged, so it is not worth the last of the room.
@@ -292,7 +288,7 @@ impl Replica {
         if passing {
             self.note_hole(slice.span);
         }
-        let new = self.log.add_slice(&mut *self.disk, &slice, bytes)?;
+        let new = self.log.add_slice(&mut *self.disk, slice, bytes)?;
         self.traffic(id).updates += new.len() as u64;
         self.last_slice = self.now;
         self.log_grew(&new);

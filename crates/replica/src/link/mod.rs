@@ -65,6 +65,12 @@ pub(crate) struct Peer {
     pub roll_versions: Option<Versions>,
 }
 
+/// What has come on a link, and has yet to be acted on.
+pub(crate) struct Inbox {
+    pub link: LinkId,
+    events: std::vec::IntoIter<Event>,
+}
+
 impl Replica {
     pub(crate) fn open_link(&mut self, dial: Option<(Address, Bond)>) -> LinkId {
         self.last_link.0 += 1;
@@ -140,18 +146,26 @@ impl Replica {
         link.last_heard = self.now;
         let events = link.channel.receive(bytes)?;
         self.sendable.extend((link.peer.is_none() && link.channel.queued() > 0).then_some(id));
-        for event in events {
-            match event {
-                _ if !self.links.contains_key(&id) => break,
-                Event::Introduced(introduction, key) => self.introduce(id, introduction, &key)?,
-                Event::Message(bytes, charge) => {
+        self.inbox = Some(Inbox { link: id, events: events.into_iter() });
+        Ok(())
+    }
+
+    /// Acts on what is in the inbox, as far as the next slice that takes a while. Returns whether anything is left.
+    pub(crate) fn read_inbox(&mut self, inbox: &mut Inbox) -> Result<bool, Fault> {
+        let id = inbox.link;
+        self.verify_some(id)?;
+        while !self.is_verifying(id) {
+            match inbox.events.next().filter(|_| self.links.contains_key(&id)) {
+                None => return Ok(false),
+                Some(Event::Introduced(introduction, key)) => self.introduce(id, introduction, &key)?,
+                Some(Event::Message(bytes, charge)) => {
                     let message = decode(&bytes).ok_or(Fault::Garbled)?;
                     self.charge(id, &message, charge as u64);
                     self.dispatch(id, message)?;
                 }
             }
         }
-        Ok(())
+        Ok(true)
     }
 
     pub(crate) fn dispatch(&mut self, id: LinkId, message: Message) -> Result<(), Fault> {

@@ -6,6 +6,7 @@ mod entry;
 mod floor;
 mod past;
 mod slice;
+mod verifying;
 mod writers;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::entry::{Chain, Entry, Handed, Proof, Write};
 pub(crate) use self::floor::Base;
 pub(crate) use self::slice::{Sealed, Slice};
+pub(crate) use self::verifying::{Verification, Verifying};
 use self::writers::Writers;
 use crate::roll::Fault;
 use crate::rows::{Rows, encode, number_in};

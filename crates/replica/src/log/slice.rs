@@ -1,15 +1,13 @@
 //! A slice: the summaries of a span of one stream, sealed once and never changed.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use floodline_record::{MAX_PACKED, MAX_PACKED_WEIGHT, Update, UpdateId, Writer, pack, unpack};
 use serde::{Deserialize, Serialize};
 
-use super::entry::{Chain, Entry, Proof};
-use crate::roll::{Fault, Roll};
+use super::entry::{Entry, Proof};
 use crate::rows::{decode, encode};
-use crate::vector::{Place, Span, Vector};
+use crate::vector::{Span, Vector};
 
 /// Ordinary summaries stay far below this. Bulky ones are split, so that a nearly full device can take some.
 const MAX_SLICE_BYTES: usize = 64 << 10;
@@ -40,13 +38,13 @@ pub(crate) struct Slice {
 
 /// Numbers the runs of a sequence of updates.
 #[derive(Default)]
-struct Runs {
+pub(super) struct Runs {
     open: BTreeMap<Writer, (u32, usize)>,
     count: usize,
 }
 
 impl Runs {
-    fn of(&mut self, id: UpdateId) -> usize {
+    pub fn of(&mut self, id: UpdateId) -> usize {
         let run = match self.open.get(&id.writer) {
             Some(&(seq, run)) if seq.checked_add(1) == Some(id.seq) => run,
             _ => {
@@ -129,29 +127,6 @@ impl Slice {
     pub fn reopen(bytes: &[u8]) -> Option<Self> {
         let sealed: Sealed = decode(bytes)?;
         Some(Self::new(sealed.span, sealed.needs, &sealed.runs, unpack(&sealed.packed).ok()?))
-    }
-
-    /// Opens a slice from a peer.
-    pub fn verify(bytes: &[u8], roll: &Roll) -> Result<Arc<Self>, Fault> {
-        roll.checks.once(&[b"slice", bytes], || {
-            let Ok((Sealed { span, needs, proof, runs, packed }, [])) = postcard::take_from_bytes(bytes) else {
-                return Err(Fault::Garbled);
-            };
-            let updates = unpack(&packed)?;
-            if span.first == 0 || span.last.checked_sub(span.first).map(|gap| gap as usize + 1) != Some(updates.len()) {
-                return Err(Fault::Garbled);
-            }
-            let mut heads: Vec<(UpdateId, Chain)> = runs.iter().map(|run| (UpdateId::default(), run.before)).collect();
-            let (mut numbers, mut chain, nothing) = (Runs::default(), proof.before, Vector::default());
-            for (index, update) in updates.iter().enumerate() {
-                let head = heads.get_mut(numbers.of(update.id)).ok_or(Fault::Garbled)?;
-                *head = (update.id, head.1.written(update));
-                chain = chain.placed(if index == 0 { &needs } else { &nothing }, head.1);
-            }
-            proof.verify_places(roll, Place { stream: span.stream, n: span.last }, chain)?;
-            runs.iter().zip(heads).try_for_each(|(run, (last, head))| run.verify_writes(roll, last, head))?;
-            Ok(Self::new(span, needs, &runs, updates))
-        })
     }
 
     /// About the most that taking it needs. Only a complete index must have room for all its records.

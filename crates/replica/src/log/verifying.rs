@@ -1,0 +1,92 @@
+//! Verifying a peer's slice. A large one takes longer than a client should wait, so it is done in steps.
+
+use std::sync::Arc;
+
+use floodline_record::{Update, UpdateId, unpack};
+
+use super::entry::Chain;
+use super::slice::{Runs, Sealed, Slice};
+use crate::roll::{Fault, Roll};
+use crate::vector::{Place, Vector};
+
+/// Each is two or three milliseconds' work.
+const HASHES_A_STEP: usize = 1024;
+const SIGNATURES_A_STEP: usize = 48;
+
+/// A slice that is not to be believed yet.
+pub(crate) struct Verifying {
+    sealed: Sealed,
+    updates: Vec<Update>,
+    numbers: Runs,
+    /// How many updates have been hashed, and the chains so far: the stream's, and each run's with its last update.
+    hashed: usize,
+    chain: Chain,
+    heads: Vec<(UpdateId, Chain)>,
+    /// How many runs have had their signatures checked.
+    signed: usize,
+}
+
+pub(crate) enum Verification {
+    Unfinished(Box<Verifying>),
+    Passed(Arc<Slice>),
+}
+
+impl Slice {
+    /// Opens a slice from a peer, all at once.
+    pub fn verify(bytes: &[u8], roll: &Roll) -> Result<Arc<Self>, Fault> {
+        let mut verification = Verifying::begin(bytes, roll)?;
+        loop {
+            match verification {
+                Verification::Unfinished(verifying) => verification = verifying.step(bytes, roll)?,
+                Verification::Passed(slice) => return Ok(slice),
+            }
+        }
+    }
+}
+
+impl Verifying {
+    pub fn begin(bytes: &[u8], roll: &Roll) -> Result<Verification, Fault> {
+        if let Some(slice) = roll.checks.recall(&[b"slice", bytes]) {
+            return Ok(Verification::Passed(slice));
+        }
+        let Ok((sealed, [])) = postcard::take_from_bytes::<Sealed>(bytes) else { return Err(Fault::Garbled) };
+        let (updates, span) = (unpack(&sealed.packed)?, sealed.span);
+        if span.first == 0 || span.last.checked_sub(span.first).map(|gap| gap as usize + 1) != Some(updates.len()) {
+            return Err(Fault::Garbled);
+        }
+        let heads = sealed.runs.iter().map(|run| (UpdateId::default(), run.before)).collect();
+        let (chain, numbers) = (sealed.proof.before, Runs::default());
+        Ok(Verification::Unfinished(Box::new(Self { sealed, updates, numbers, hashed: 0, chain, heads, signed: 0 })))
+    }
+
+    /// `bytes` are those that it began with.
+    pub fn step(mut self: Box<Self>, bytes: &[u8], roll: &Roll) -> Result<Verification, Fault> {
+        if self.hashed < self.updates.len() {
+            self.hash_some(roll)?;
+        } else if self.signed < self.heads.len() {
+            let runs = self.sealed.runs.iter().zip(&self.heads).skip(self.signed);
+            runs.take(SIGNATURES_A_STEP).try_for_each(|(run, &(last, head))| run.verify_writes(roll, last, head))?;
+            self.signed += SIGNATURES_A_STEP;
+        } else {
+            let Sealed { span, needs, runs, .. } = self.sealed;
+            let slice = Slice::new(span, needs, &runs, self.updates);
+            return Ok(Verification::Passed(roll.checks.remember(&[b"slice", bytes], slice)));
+        }
+        Ok(Verification::Unfinished(self))
+    }
+
+    /// After the last update, it checks the hub's signature.
+    fn hash_some(&mut self, roll: &Roll) -> Result<(), Fault> {
+        let (Sealed { span, needs, proof, .. }, nothing) = (&self.sealed, Vector::default());
+        for update in self.updates[self.hashed..].iter().take(HASHES_A_STEP) {
+            let head = self.heads.get_mut(self.numbers.of(update.id)).ok_or(Fault::Garbled)?;
+            *head = (update.id, head.1.written(update));
+            self.chain = self.chain.placed(if self.hashed == 0 { needs } else { &nothing }, head.1);
+            self.hashed += 1;
+        }
+        if self.hashed == self.updates.len() {
+            proof.verify_places(roll, Place { stream: span.stream, n: span.last }, self.chain)?;
+        }
+        Ok(())
+    }
+}
