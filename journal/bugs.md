@@ -131,7 +131,7 @@ message that rested on them. What a device has and what it wants are now two fie
 
 ## The last few in a hundred thousand
 
-Nearly all of these worlds have small disks and few shelters, so we also swept worlds that were all given small disks. Those fail about five times as often.
+Nearly all of these worlds have small disks and few shelters, so we also swept worlds that were all given small disks.
 
 | symptom | cause | fix | story |
 | --- | --- | --- | --- |
@@ -194,6 +194,8 @@ an update that it depended on.
 - A device that has shown the updates of more than 16 writers since its last write can name its past only by places. So where no third device has room, a mark can be withheld that would have been safe.
 - A handheld that has shown an update which is then lost everywhere cannot know what that depended on. Until its hub gives up on the place, it shows only its own pocket, and a record
   that it edited blind stays partial.
-- A salvaged slice behind a gap that nobody can refill stays a stray. Its updates are shown only if their writers still have them.
+- A slice that was sealed before its disk was damaged, or its log started again, stays a stray behind a gap that nobody can refill. Its updates are shown only if
+  their writers still have them. [Why](naming-the-past.md#what-it-does-not-mend).
+- A drone lets go only when three trucks or shelters have a thing. In a fleet with fewer, and no other carrier, a drone that fills up carries no more.
 - Writes stranded behind one that even its parity cannot rebuild wait for a person. Once written again, the old ones still take room on their device and at its hub.
 - A shelter that edits another camp's record does not send for the rest of it.

@@ -37,7 +37,7 @@ none, such as amounts. When that overflows, the device falls back on its frontie
 - A pocket that is ahead of its hub for 2 minutes is started afresh from that hub, if the hub has all that it *showed*. So a responder who walks into a camp with older news
   can search there at once. Before, she had only her own records until the next vehicle.
 - Where shelters are few, a device that is short of room publishes an **anchor**: the summaries that it has with no hole under them, and its own custodied writes. A writer counts
-  its own copy as the third if its ids are all anchored.
+  its own copy as the third if its ids are all anchored. Later an anchor also came to list the summaries beyond its holes, and shelters to publish their marks.
 
 ## Numbers
 
@@ -64,3 +64,12 @@ Those seeds were in view. On 100,800 that were not, 46 failed at that point.
 ## What it does not mend
 
 A slice carries only the frontier. If its writer and a slice before it are both lost, it waits behind the gap though it may not depend on anything there.
+A loose entry now carries the ids too, so a repaired disk can hand it in again. For sealed slices we weighed these, and built none:
+
+| | why not |
+| --- | --- |
+| Give up on the gap after some hours | One damaged disk and a slow truck look the same, and the order would break |
+| Keepers keep each write's ids and signature until it is settled | At a guess 100 bytes a write on every keeper, where its summary takes 19. The devices in the failing worlds were full, and would have dropped them first |
+| A shelter keeps each write as it was handed in | A second row with every write, and it mends only the shelters' cases |
+
+In each such world that we looked at, three or more devices had lost their disks or been revoked, the writer among them.
