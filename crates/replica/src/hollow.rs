@@ -92,7 +92,8 @@ impl Replica {
 
     /// The first place in each stream whose slice it wants again.
     pub(crate) fn wanted_again(&self) -> Vec<Place> {
-        let wanted: BTreeSet<_> = self.holes().chain(self.gaps()).filter(|&span| self.wants_again(span)).collect();
+        let gaps = self.gaps().filter_map(|gap| self.log.first_missing(gap)).map(Span::from);
+        let wanted: BTreeSet<_> = self.holes().chain(gaps).filter(|&span| self.wants_again(span)).collect();
         let mut firsts: Vec<_> = wanted.into_iter().map(|span| Place { stream: span.stream, n: span.first }).collect();
         firsts.dedup_by_key(|place| place.stream);
         firsts

@@ -1,30 +1,68 @@
 //! Third copies that fall to small devices, in a fleet with too few shelters and trucks to make them.
 
+use super::{Hold, Parcel, Provenance};
 use crate::Replica;
 use crate::custody::{COPIES, Holders};
 use crate::holdings::{Holdings, Lane, Lot};
-use crate::room::Room;
+use crate::link::message::Load;
+use crate::roll::Fault;
+use crate::room::{Room, Use};
+use crate::rows::{decode, encode};
+use crate::timers::Timer;
 use crate::vector::Span;
 
 impl Replica {
-    /// The first place of each run that has too few holders, if this keeper or vehicle has room to be one more.
+    /// The runs of places that have too few holders, if this keeper or vehicle has room to be one more.
     pub(crate) fn gaps(&self) -> impl Iterator<Item = Span> + '_ {
         let holds = self.keeper || self.me.role.is_vehicle();
         let is_able = holds && self.room == Room::Ample && self.roll.has_few_shelters();
         let pledges = self.board.holdings().values().filter(move |_| is_able);
         let lots = pledges.flat_map(Holdings::lots).filter(|lot| lot.lane != Lane::Remains);
-        let starts = lots.flat_map(move |lot| {
-            let at = move |n| Lot { span: Span { first: n, last: n, ..lot.span }, ..lot };
-            std::iter::successors(Some(at(lot.span.first)), move |&place| {
+        let runs = lots.flat_map(move |lot| {
+            let from = move |first| {
+                let rest = Lot { span: Span { first, ..lot.span }, ..lot };
                 let all = self.board.holdings().values().chain([self.hold.held()]);
-                all.map(|holdings| holdings.alike_until(place)).min().filter(|&n| n < lot.span.last).map(|n| at(n + 1))
-            })
+                let last = all.map(|holdings| holdings.alike_until(rest)).fold(lot.span.last, u32::min);
+                Lot { span: Span { last, ..rest.span }, ..lot }
+            };
+            let next = move |run: &Lot| (run.span.last < lot.span.last).then(|| from(run.span.last + 1));
+            std::iter::successors(Some(from(lot.span.first)), next)
         });
-        starts
-            .filter(|&it| {
-                !self.hold.held().covers(it) && Holders::new(&self.roll, self.board.holders(it)).count() < COPIES
-            })
-            .map(|it| it.span)
+        runs.filter(|&it| {
+            !self.hold.held().covers(it) && Holders::new(&self.roll, self.board.holders(it)).count() < COPIES
+        })
+        .map(|it| it.span)
+    }
+
+    /// On a very small disk, one parcel can be too large for a device that is half empty.
+    pub(crate) fn would_keep_part(&self, load: Load) -> bool {
+        let is_short = |lot: Lot| Holders::new(&self.roll, self.board.holders(lot)).count() < COPIES;
+        self.fits(Use::Spare, 0)
+            && self.roll.has_few_shelters()
+            && matches!(load, Load::Parcel(lot) if lot.lane != Lane::Remains && is_short(lot))
+    }
+
+    /// Keeps the first half of such a parcel, or of that, and so on.
+    pub(crate) fn keep_part(&mut self, load: Load, bytes: &[u8]) -> Result<(), Fault> {
+        let Load::Parcel(lot) = load else { return Ok(()) };
+        if !self.would_keep_part(load) || !self.log.retains(lot.span) {
+            return Ok(());
+        }
+        let places = Hold::verify(&*self.disk, &mut self.log, &self.roll, lot, bytes)?;
+        let bodies = decode::<Parcel>(bytes).and_then(|parcel| parcel.open()).ok_or(Fault::Garbled)?;
+        let bodies: Vec<_> = bodies.iter().map(|(id, body)| (*id, body)).collect();
+        let parts = std::iter::successors(Some(bodies.len() / 2), |count| Some(count / 2))
+            .take_while(|&count| count > 0)
+            .map(|count| {
+                let part = Lot { span: Span { last: places[count].0 - 1, ..lot.span }, ..lot };
+                (part, count, encode(&Parcel::new(part, &bodies[..count])))
+            });
+        let mut parts = parts.take_while(|(part, ..)| !self.hold.held().covers(*part));
+        if let Some((part, count, bytes)) = parts.find(|(.., bytes)| self.fits(Use::Carry, bytes.len() as u64)) {
+            self.hold.stow(&mut *self.disk, part, &bytes, &places[..count], Provenance::Spare, self.now);
+            self.timers.set(Timer::PublishHoldings, self.now);
+        }
+        Ok(())
     }
 
     /// Then it deals with vehicles itself, since its hub may have no room.

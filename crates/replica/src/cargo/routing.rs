@@ -59,9 +59,11 @@ impl Replica {
                 || manifest.provenance == Provenance::Native && 1 + self.members_holding(lot).count() < COPIES;
             (!only_native || is_its_business()) && !self.has_offered(id, Load::Parcel(lot))
         };
+        // A drone may have let go before a truck lost its copy, and be destroyed before it can say so.
+        let firms_up = peer.role >= Role::Truck && self.roll.has_few_shelters();
         let mut census = None::<Census>;
         for (&lot, manifest) in self.hold.parcels.iter().filter(|&(&lot, manifest)| is_open(lot, manifest)) {
-            let known_lasting = lot.lane == Lane::Remains || manifest.lasting_at == Some(setbacks);
+            let known_lasting = lot.lane == Lane::Remains || (manifest.lasting_at == Some(setbacks) && !firms_up);
             let spreads = manifest.spreads(lot) && peer.role != Role::Handheld;
             if (known_lasting && !spreads) || theirs.is_some_and(|theirs| theirs.covers(lot)) {
                 continue;
@@ -79,7 +81,8 @@ impl Replica {
                 }
                 _ => {
                     lasting.push(lot);
-                    (spreads.then_some(Urgency::Spread), 0)
+                    let is_frail = case.is_some_and(|case| firms_up && !case.holders.relieve(Role::Drone));
+                    ((spreads || is_frail).then_some(Urgency::Spread), 0)
                 }
             };
             offers.extend(urgency.map(|urgency| Offer {

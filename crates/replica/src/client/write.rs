@@ -1,7 +1,7 @@
 //! Making a write: signed, on this device's disk, and on its way to the hub.
 
 use floodline_api::{Create, Edit, Refusal, Written};
-use floodline_record::{About, BadWrite, Draft, Record, RecordId, Target, UpdateId, Writer};
+use floodline_record::{About, BadWrite, Draft, Record, RecordId, Target, Update, UpdateId, Writer};
 use rand_chacha::rand_core::RngCore;
 
 use super::{Seen, Shown};
@@ -53,9 +53,16 @@ impl Replica {
             Some(glimpse) => self.with_own_writes(id, Some(glimpse)),
             None => self.own_copy(id),
         };
-        let copy = copy.unwrap_or_default();
-        self.note_record_seen(id, &copy);
-        copy
+        copy.unwrap_or_default()
+    }
+
+    /// An edit depends on what it takes the place of, and not on the rest of a copy that may never have been shown.
+    fn note_edited(&mut self, update: &Update, copy: &Record) {
+        if update.changes.iter().any(|change| change.absorbed != 0) {
+            return self.note_record_seen(update.record(), copy);
+        }
+        let create = copy.origin.map(|_| update.record());
+        self.note_seen(&Vector::default(), Some(update.replaces.iter().copied().chain(create)));
     }
 
     fn write(&mut self, target: Target, draft: Draft, key: Option<String>) -> Result<Written, Refusal> {
@@ -77,6 +84,7 @@ impl Replica {
             BadWrite::TooLarge(_) | BadWrite::TooManyFields(_) => Refusal::TooLarge(error.to_string()),
             _ => Refusal::Invalid(error.to_string()),
         })?;
+        self.note_edited(&update, &current);
         let write = Write::sign(&self.enrolment.secret, chain, update, body);
         rests_on.into_iter().for_each(|record| self.renew_loan(record));
         self.return_overdue_loans();

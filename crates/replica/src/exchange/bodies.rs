@@ -250,7 +250,7 @@ impl Replica {
             if is_spread || coming.contains(&offer.load) || !self.lacks(offer.load) {
                 continue;
             }
-            if self.has_room_for(offer, promised) {
+            if self.has_room_for(offer, promised) || (promised == 0 && self.would_keep_part(offer.load)) {
                 promised += u64::from(offer.bytes);
                 wanted.push((index as u16, self.partials.offset(offer.load, offer.bytes)));
                 expected.push((offer.load, offer));
@@ -339,6 +339,7 @@ impl Replica {
             return Ok(false);
         }
         if !self.has_room_for(Offer { bytes: bytes.len() as u32, ..offer }, 0) {
+            self.keep_part(load, bytes)?;
             self.refuse_load(id, offer);
             return Ok(false);
         }

@@ -328,19 +328,24 @@ impl Log {
 
     /// Whether every summary in `span` is on the disk.
     pub fn retains(&self, span: Span) -> bool {
+        self.first_missing(span).is_none()
+    }
+
+    /// The first place in `span` whose summary is not on the disk.
+    pub fn first_missing(&self, span: Span) -> Option<Place> {
         // Some of what is below the floor may still be here, after a skip.
-        let mut next = span.first;
-        for (_, position) in self.by_end.range(Place { stream: span.stream, n: next }..) {
+        let mut next = Place { stream: span.stream, n: span.first };
+        for (_, position) in self.by_end.range(next..) {
             let held = self.items[position].span;
-            if held.stream != span.stream || held.first > next {
-                return false;
+            if held.stream != span.stream || held.first > next.n {
+                break;
             }
             if held.last >= span.last {
-                return true;
+                return None;
             }
-            next = held.last + 1;
+            next.n = held.last + 1;
         }
-        false
+        Some(next)
     }
 
     /// Visits the summaries in a span that the log retains. Returns whether it could.
