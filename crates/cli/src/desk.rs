@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Result, anyhow, bail, ensure};
 use clap::{Subcommand, ValueEnum};
 use floodline_client::Client;
 use floodline_desk::Progress;
@@ -87,6 +87,7 @@ fn bar(bar: ProgressBar, template: &str) -> ProgressBar {
 
 fn import(client: &Client, subject: Subject, path: &Path, dry_run: bool, output: Output) -> Result<()> {
     let mut file = File::open(path).map_err(|error| anyhow!("cannot open {} ({error})", path.display()))?;
+    ensure!(!path.is_dir(), "{} is a folder: name a file", path.display());
     let bar =
         bar(ProgressBar::new(file.metadata()?.len()), "{wide_bar} {decimal_bytes} of {decimal_total_bytes}, {msg}");
     let (finished, waiting) = mpsc::channel::<()>();

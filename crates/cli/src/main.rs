@@ -16,6 +16,7 @@ mod verify;
 mod volunteers;
 mod writing;
 
+use std::convert::Infallible;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -50,7 +51,7 @@ struct Global {
     #[arg(long, global = true, env = "FLOODLINE_DATA", value_name = "FOLDER")]
     data: Option<PathBuf>,
     /// The device's API, if its data folder is not at hand, as in http://127.0.0.1:7350
-    #[arg(long, global = true, env = "FLOODLINE_URL")]
+    #[arg(long, global = true, env = "FLOODLINE_URL", value_parser = url)]
     url: Option<String>,
     /// The API's token, if the data folder is not at hand
     #[arg(long, global = true, env = "FLOODLINE_TOKEN", hide_env_values = true)]
@@ -71,6 +72,11 @@ impl Global {
     fn output(&self) -> Output {
         Output { json: self.json }
     }
+}
+
+/// The `http://` may be left out, as it is in floodline.toml.
+fn url(text: &str) -> Result<String, Infallible> {
+    Ok(if text.contains("://") { text.into() } else { format!("http://{text}") })
 }
 
 fn user_folder(variable: &str, in_home: &str) -> PathBuf {

@@ -9,6 +9,7 @@ use serde_json::{Value, json};
 
 use crate::connection::{Connection, unexpected};
 use crate::output::Output;
+use crate::showing;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -189,7 +190,7 @@ impl Movement {
 
 impl Command {
     pub fn run(self, device: &mut Connection, output: Output) -> Result<()> {
-        let request = self.request(device)?;
+        let (wanted, request) = (self.kind_edited(), self.request(device)?);
         // As a person would, look before writing, so that the write comes after what this camp already knows.
         let looked = match request {
             Request::Edit(record, _) | Request::Create(Create { about: Some(record), .. }) => {
@@ -197,6 +198,13 @@ impl Command {
             }
             _ => None,
         };
+        if let Some((record, Reply::Reading(reading))) = &looked
+            && let Some((found, wanted)) = reading.view().and_then(|view| view.kind).zip(wanted)
+            && found != wanted
+        {
+            let [found, wanted] = [found, wanted].map(|kind| showing::kind(Some(kind)));
+            bail!("{record} is a {found}, not a {wanted}, and nothing was written: check the id");
+        }
         let written = match device.ask(request)? {
             Reply::Written(written) => written,
             Reply::Done => return output.show(&json!({}), || "Released.".into()),
@@ -216,6 +224,15 @@ impl Command {
                 false => format!("Saved on this device as {what}.\nTo see how safe it is: floodline stage {update}"),
             }
         })
+    }
+
+    /// Ids differ by a digit, and a guest who is checked in to a supply is on no roster.
+    fn kind_edited(&self) -> Option<Kind> {
+        match self {
+            Self::Roster(_) => Some(Kind::Roster),
+            Self::Supply(_) => Some(Kind::Supply),
+            _ => None,
+        }
     }
 
     fn request(self, device: &mut Connection) -> Result<Request> {

@@ -26,6 +26,10 @@ fn bad_records_and_unknown_ids() {
     let record = site.write("desk", "sighting Ana");
     site.refuses("desk", &format!("edit {record} --json"), r#""error":"invalid""#);
     site.refuses("desk", "status --token wrong", "the file `token`");
+    site.refuses("desk", &format!("roster check-in {record} Bo"), "is a sighting, not a roster");
+    site.refuses("desk", &format!("supply receive {record} 5"), "is a sighting, not a supply");
+    site.refuses("desk", "import rosters devices", "is a folder");
+    site.run("desk", &format!("status --url {}", site.addresses("desk").api.unwrap()));
 
     let client =
         Client::new(&format!("http://{}", site.addresses("desk").api.unwrap()), &site.folder("desk").token().unwrap());
