@@ -1,4 +1,4 @@
-//! The commands that hold the store to its promises: `check`, `hostile` and `story`.
+//! The commands that hold the store to its promises: `check`, `hostile` and `story`. Each says whether they held.
 
 use std::path::{Path, PathBuf};
 
@@ -27,7 +27,6 @@ pub struct Hostile {
     shrink: Option<PathBuf>,
 }
 
-/// Each of these says whether the promises held.
 pub fn check(result: &Path) -> Result<bool, LabError> {
     let history = History::load(&result.join(History::FILE)).map_err(LabError::setup)?;
     let verdict = judge(&history);

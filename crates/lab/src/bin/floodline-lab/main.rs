@@ -147,6 +147,15 @@ enum Preset {
     Walkers,
 }
 
+impl Preset {
+    fn scenario(self, seed: u64) -> Scenario {
+        match self {
+            Self::Brook => Recipe { seed, ..Recipe::default() }.scenario("brook"),
+            Self::Walkers => Recipe { seed, ..Recipe::walkers() }.scenario("walkers"),
+        }
+    }
+}
+
 #[derive(Args)]
 struct Site {
     /// The program to run, if not the one that was built beside this.
@@ -186,49 +195,50 @@ fn parse_word<T: DeserializeOwned>(name: &str) -> Result<T, serde_json::Error> {
 }
 
 fn main() -> ExitCode {
-    let done = match Cli::parse().command {
-        Command::Run { play: arguments, site } => site.processes().and_then(|host| play(arguments, &host)),
-        Command::Demo { port, speed, no_open, site } => {
-            demonstrate(site, demo::Options { port, speed, ..demo::Options::default() }, !no_open)
-        }
-        #[cfg(target_os = "linux")]
-        Command::Pass(arguments) => passing::measure(arguments),
-        #[cfg(target_os = "linux")]
-        Command::Device(arguments) => passing::try_device(arguments),
-        Command::Age(arguments) => ageing::age(arguments),
-        Command::Sim(arguments) => play(arguments, &Simulator),
-        Command::Field(field) => return field.run().map_or_else(|error| judged(Err(error)), ExitCode::from),
-        Command::Merge { parts, out } => {
-            Part::merge(&parts).and_then(|(outcome, history)| write(&outcome, &history, &out))
-        }
-        Command::Report { results, out, svg } => Report::new(&results).and_then(|report| {
-            svg.iter().try_for_each(|folder| report.write_plots(folder))?;
-            report.write_page(&out).inspect(|()| println!("wrote {}", out.display()))
-        }),
-        Command::Drill(drill) => drill.run(),
-        Command::Check { result } => return judged(checking::check(&result)),
-        Command::Hostile(arguments) => return judged(checking::hostile(arguments)),
-        Command::Story { file, real: true, site } => {
-            return judged(site.processes().and_then(|host| checking::story(&file, &host)));
-        }
-        Command::Story { file, .. } => return judged(checking::story(&file, &Simulator)),
-        Command::Recall { scenario, hour, samples, threads } => recall(&scenario, hour, samples, threads),
-        Command::Strike { scenario, out, fault, hours } => strike(&scenario, &out, fault, Time::hours(hours.into())),
-        Command::Make { preset: Preset::Brook, out, seed } => {
-            Recipe { seed, ..Recipe::default() }.scenario("brook").write(&out)
-        }
-        Command::Make { preset: Preset::Walkers, out, seed } => {
-            Recipe { seed, ..Recipe::walkers() }.scenario("walkers").write(&out)
-        }
-    };
-    judged(done.map(|()| true))
-}
-
-fn judged(passed: Result<bool, LabError>) -> ExitCode {
-    passed.map(|passed| if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }).unwrap_or_else(|error| {
+    run(Cli::parse().command).unwrap_or_else(|error| {
         eprintln!("error: {error}");
         ExitCode::FAILURE
     })
+}
+
+fn run(command: Command) -> Result<ExitCode, LabError> {
+    let judged = |passed| if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE };
+    match command {
+        Command::Check { result } => return checking::check(&result).map(judged),
+        Command::Hostile(arguments) => return checking::hostile(arguments).map(judged),
+        Command::Story { file, real: true, site } => return checking::story(&file, &site.processes()?).map(judged),
+        Command::Story { file, .. } => return checking::story(&file, &Simulator).map(judged),
+        Command::Field(field) => return field.run().map(ExitCode::from),
+
+        Command::Demo { port, speed, no_open, site } => {
+            demonstrate(site, demo::Options { port, speed, ..demo::Options::default() }, !no_open)?
+        }
+        Command::Run { play: arguments, site } => play(arguments, &site.processes()?)?,
+        Command::Sim(arguments) => play(arguments, &Simulator)?,
+        Command::Merge { parts, out } => {
+            let (outcome, history) = Part::merge(&parts)?;
+            write(&outcome, &history, &out)?
+        }
+        Command::Drill(drill) => drill.run()?,
+        Command::Report { results, out, svg } => report(&results, &out, svg.as_deref())?,
+        #[cfg(target_os = "linux")]
+        Command::Pass(arguments) => passing::measure(arguments)?,
+        #[cfg(target_os = "linux")]
+        Command::Device(arguments) => passing::try_device(arguments)?,
+        Command::Age(arguments) => ageing::age(arguments)?,
+        Command::Recall { scenario, hour, samples, threads } => recall(&scenario, hour, samples, threads)?,
+        Command::Strike { scenario, out, fault, hours } => strike(&scenario, &out, fault, Time::hours(hours.into()))?,
+        Command::Make { preset, out, seed } => preset.scenario(seed).write(&out)?,
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn report(results: &[String], page: &Path, plots: Option<&Path>) -> Result<(), LabError> {
+    let report = Report::new(results)?;
+    plots.map_or(Ok(()), |folder| report.write_plots(folder))?;
+    report.write_page(page)?;
+    println!("wrote {}", page.display());
+    Ok(())
 }
 
 fn strike(scenario: &Path, out: &Path, kind: FaultKind, span: Time) -> Result<(), LabError> {
