@@ -1,6 +1,7 @@
 // Draws the scene that the lab serves, and sends back what the controls ask for.
 
 const POLL_MS = 100;
+const RETRY_MS = 2000;
 const ROAD_Y = 165;
 const SKY_Y = 62;
 const CAMP_Y = 215;
@@ -66,6 +67,9 @@ function draw(scene) {
     nodes.stops.set(vehicle.name, button);
     $("#stops").append(button);
   }
+  // A phone shows a part of the map, and the first sighting starts in the middle.
+  const scroller = $(".scroller");
+  scroller.scrollLeft = (scroller.scrollWidth - scroller.clientWidth) / 2;
 }
 
 function showMap(scene) {
@@ -158,6 +162,8 @@ for (const button of $("#speeds").elements) {
 
 async function poll() {
   const scene = await fetch("/scene").then((response) => response.json()).catch(() => null);
+  // After a silence it may be another valley, whose desks are at other addresses.
+  if (scene && !$("#gone").hidden) return location.reload();
   $("#gone").hidden = scene !== null;
   if (scene?.camps.length) {
     if (!nodes.camps.length) draw(scene);
@@ -165,6 +171,6 @@ async function poll() {
     showJourney(scene);
     showControls(scene);
   }
-  if (scene) setTimeout(poll, POLL_MS);
+  setTimeout(poll, scene ? POLL_MS : RETRY_MS);
 }
 poll();
