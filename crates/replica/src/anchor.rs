@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::Replica;
 use crate::board::Topic;
 use crate::custody::{COPIES, Holders, Standing};
-use crate::holdings::{Holdings, Lane, Lot};
+use crate::holdings::{Holdings, Lot};
 use crate::log::{Handed, Write};
 use crate::room::Room;
 use crate::vector::{Heads, Vector};
@@ -56,7 +56,7 @@ impl Replica {
         }
         let further = self.log.items_from(0).map(|(_, item)| item.span).filter(|&span| !self.sound_vector().has(span));
         Anchor {
-            further: further.flat_map(|span| Lane::BOTH.map(|lane| Lot { lane, span })).collect(),
+            further: further.flat_map(Lot::both).collect(),
             vector: self.sound_vector().clone(),
             heads: self.sound_heads().clone(),
             marked,
@@ -110,7 +110,7 @@ impl Replica {
             thirds().any(|anchor| anchor.heads.has(id)) || anchors.values().any(|anchor| anchor.marked.has(id))
         };
         let is_witnessed = write.witnesses.iter().any(|witness| *witness != self.me.device && is_third(witness));
-        let seen = write.seen.updates.iter().map(|(writer, seq)| UpdateId { writer, seq });
+        let seen = write.seen.updates.lasts();
         // A frontier leaves out the device's own latest writes, which count only if this disk is the third.
         let has_own = is_third(&self.me.device) || write.after.is_none_or(has_update);
         (has_own && (is_witnessed || has_places(&write.needs)))

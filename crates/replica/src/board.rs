@@ -9,7 +9,7 @@ use floodline_record::{DeviceId, RecordId, UpdateId};
 use serde::{Deserialize, Serialize};
 
 use crate::anchor::Anchor;
-use crate::holdings::{Holdings, Lane, Lot};
+use crate::holdings::{Holdings, Lot};
 use crate::roll::{Fault, Roll, Ruling};
 use crate::rows::{Rows, decode, encode};
 use crate::vector::Place;
@@ -255,9 +255,9 @@ impl Board {
 
     /// Whether any device but that one has pledged the place, in either lane.
     pub fn speaks_of(&self, place: Place, but: DeviceId) -> bool {
-        self.holdings.iter().any(|(&holder, holdings)| {
-            holder != but && Lane::BOTH.into_iter().any(|lane| holdings.covers(Lot { lane, span: place.into() }))
-        })
+        self.holdings
+            .iter()
+            .any(|(&holder, holdings)| holder != but && Lot::both(place).into_iter().any(|lot| holdings.covers(lot)))
     }
 
     pub fn asks(&self) -> &BTreeMap<DeviceId, Asks> {

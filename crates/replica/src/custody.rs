@@ -10,7 +10,8 @@ use floodline_fleet::{Claims, Role, SecretKey, Signature};
 use floodline_record::DeviceId;
 use serde::{Deserialize, Serialize};
 
-use crate::holdings::Holdings;
+use crate::Replica;
+use crate::holdings::{Holdings, Lot};
 use crate::roll::{Fault, Roll, Site};
 use crate::rows::encode;
 
@@ -123,5 +124,12 @@ impl<'a> Holders<'a> {
         let shelters =
             self.devices.iter().filter(|device| device.role == Role::Shelter && sites.insert(Site::of(device)));
         shelters.take(COPIES).chain(self.devices.iter().take(COPIES)).map(|device| device.device).collect()
+    }
+}
+
+impl Replica {
+    /// Those whose notices pledge the whole of a lot.
+    pub(crate) fn holders_of(&self, lot: Lot) -> Holders<'_> {
+        Holders::new(&self.roll, self.board.holders(lot))
     }
 }

@@ -42,7 +42,7 @@ impl Replica {
         let is_shelter = |device| self.roll.get(device).is_some_and(|it| it.role == Role::Shelter);
         let mut pledged = Vector::default();
         for (_, holdings) in self.board.holdings().iter().filter(|&(&it, _)| is_shelter(it) && !self.roll.is_lost(it)) {
-            holdings.lots().for_each(|lot| pledged.raise(lot.span.stream, lot.span.last));
+            pledged.merge(&holdings.ends());
         }
         floor.beyond(&pledged)
     }

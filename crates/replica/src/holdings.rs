@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use floodline_record::{DeviceId, Update};
 use serde::{Deserialize, Serialize};
 
-use crate::vector::{Span, Stream};
+use crate::vector::{Span, Stream, Vector};
 
 /// The bodies of creates and of edits travel apart. A create's stays at a few shelters. Edits' bodies
 /// spread to them all, so that whoever holds a record's create has the record whole.
@@ -39,6 +39,12 @@ pub(crate) struct Lot {
 }
 
 impl Lot {
+    /// Between them, every update in the span.
+    pub fn both(span: impl Into<Span>) -> [Self; 2] {
+        let span = span.into();
+        Lane::BOTH.map(|lane| Self { lane, span })
+    }
+
     pub fn remains(self) -> Self {
         Self { lane: Lane::Remains, ..self }
     }
@@ -128,6 +134,13 @@ impl Holdings {
                 ranges.0.iter().map(move |&(first, last)| Lot { lane, span: Span { stream, first, last } })
             })
         })
+    }
+
+    /// The last place that is held in each stream.
+    pub fn ends(&self) -> Vector {
+        let mut ends = Vector::default();
+        self.lots().for_each(|lot| ends.raise(lot.span.stream, lot.span.last));
+        ends
     }
 
     /// The part that is in one stream.

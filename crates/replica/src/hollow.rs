@@ -77,10 +77,7 @@ impl Replica {
     /// The summaries that three others have, with all their past. A receipt for a place says that much of the stream
     /// up to it, and so does an anchor. None of the three lets go until firmer holders have taken over.
     fn on_three_other_disks(&self) -> Vector {
-        let mut logs = BTreeMap::<_, Vector>::new();
-        for (&holder, holdings) in self.board.holdings() {
-            holdings.lots().for_each(|lot| logs.entry(holder).or_default().raise(lot.span.stream, lot.span.last));
-        }
+        let mut logs: BTreeMap<_, _> = self.board.holdings().iter().map(|(&holder, it)| (holder, it.ends())).collect();
         for notice in self.board.on(Topic::Anchor) {
             if let Some(Content::Anchor(anchor)) = notice.read() {
                 logs.entry(notice.pin.1).or_default().merge(&anchor.vector);

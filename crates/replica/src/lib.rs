@@ -1,8 +1,8 @@
 //! One device's decisions, with no sockets, clock or runtime: inputs go in, and actions come out.
 //!
 //! A host calls [`Replica::tick`], then any inputs, then [`Replica::poll`], which syncs the disk before
-//! it returns what to do. Nothing can leave a replica in any other way, so no acknowledgement, receipt
-//! or answer can rest on bytes that a power cut could still take back.
+//! it returns what to do. Only then may it call [`Replica::transmit`] for the links' bytes. So no acknowledgement,
+//! receipt or answer can rest on bytes that a power cut could still take back.
 
 mod anchor;
 pub mod audit;
@@ -31,6 +31,7 @@ mod room;
 mod rows;
 mod salvage;
 mod score;
+mod scrub;
 mod sheltered;
 pub mod staging;
 mod timers;
@@ -422,7 +423,7 @@ impl Replica {
         self.offer_afresh();
         self.make_room();
         self.log.close_slice();
-        salvage::scrub(&mut *self.disk);
+        scrub::scrub(&mut *self.disk);
         if self.is_sequencing() || !self.exchanges.is_empty() {
             self.timers.set(Timer::Tidy, self.now + TIDY_EVERY);
         }

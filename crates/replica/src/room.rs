@@ -7,8 +7,7 @@ use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
 use serde::{Deserialize, Serialize};
 
-use crate::custody::Holders;
-use crate::holdings::{Lane, Lot};
+use crate::holdings::Lot;
 use crate::link::message::{Load, Offer, ToHub, Urgency};
 use crate::timers::Timer;
 use crate::vector::Span;
@@ -167,18 +166,14 @@ impl Replica {
 
     fn set_room(&mut self, room: Room) {
         if std::mem::replace(&mut self.room, room) != room {
-            if let Some(hub) = self.upstream {
-                self.send(hub, ToHub::Room(room));
-            }
+            self.tell_hub(ToHub::Room(room));
             self.reconsider();
         }
     }
 
     /// Whether a device of that role could let go of the whole of this span.
     pub(crate) fn is_safe_elsewhere(&self, span: Span, role: Role) -> bool {
-        Lane::BOTH
-            .into_iter()
-            .all(|lane| Holders::new(&self.roll, self.board.holders(Lot { lane, span })).relieve(role))
+        Lot::both(span).into_iter().all(|lot| self.holders_of(lot).relieve(role))
     }
 
     pub(crate) fn make_room(&mut self) {
@@ -248,7 +243,7 @@ impl Replica {
             let is_read = self.keeper && !self.log.floor().has(lot.span);
             let useful = if role.is_vehicle() { self.hold.parcels[lot].spreads(*lot) } else { is_read };
             (low || !useful) && {
-                let holders = Holders::new(&self.roll, self.board.holders(*lot));
+                let holders = self.holders_of(*lot);
                 holders.relieve(role) && (holders.is_spread() || (low && !role.is_vehicle()))
             }
         };

@@ -28,11 +28,8 @@ const STRAY_PARCEL: &[u8] = b"stray parcel ";
 const STRAY_PASTS: &[u8] = b"stray pasts ";
 /// About this much is taken back in one poll, so that clients are served meanwhile.
 const BATCH_BYTES: usize = 256 << 10;
-const SCRUBBED: &[u8] = b"scrubbed ";
-/// At each tidying: of slices and of parcels, which makes a gigabyte in four days, and of each other table.
-const SCRUB_BYTES: (usize, usize) = (5 << 20, 32 << 10);
 
-/// Makes a disk that has only some rows of [`crate::audit::HOLDING`] into one that a replica can open.
+/// Makes a disk that has only the intact rows of its irreplaceable tables into one that a replica can open.
 /// It may be run again on its own result. The caller commits.
 pub fn salvage(disk: &mut dyn Disk) {
     seal_loose(disk);
@@ -65,26 +62,6 @@ fn seal_loose(disk: &mut dyn Disk) {
         }
     }
     disk.clear(Table::Loose, &[]);
-}
-
-/// Reads some more of the disk, so that damage is found while there are other copies to repair it from.
-pub(crate) fn scrub(disk: &mut dyn Disk) {
-    for table in Table::ALL {
-        let most = if matches!(table, Table::Slices | Table::Parcels) { SCRUB_BYTES.0 } else { SCRUB_BYTES.1 };
-        let key = [SCRUBBED, &[table as u8]].concat();
-        let from = disk.get(Table::State, &key).unwrap_or_default();
-        let (mut bytes, mut next) = (0, Vec::new());
-        disk.scan(table, &from, &mut |key, value| {
-            if bytes > most {
-                next = key.to_vec();
-            }
-            bytes += key.len() + value.len();
-            next.is_empty()
-        });
-        if next != from {
-            disk.put(Table::State, &key, &next);
-        }
-    }
 }
 
 /// Rows that are on the disk, but not yet in the log or the hold.

@@ -130,6 +130,11 @@ impl Heads {
         self.raise(id.writer, id.seq);
     }
 
+    /// Each writer's last update.
+    pub fn lasts(&self) -> impl Iterator<Item = UpdateId> + '_ {
+        self.iter().map(|(writer, seq)| UpdateId { writer, seq })
+    }
+
     /// The highest number that any of a device's writers has reached.
     pub fn highest(&self, device: DeviceId) -> u32 {
         self.of(device).0.into_values().max().unwrap_or(0)

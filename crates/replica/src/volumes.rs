@@ -9,7 +9,7 @@ use floodline_fleet::Role;
 use serde::{Deserialize, Serialize};
 
 use crate::board::{Content, Pin, Versions};
-use crate::custody::{COPIES, Holders, Standing};
+use crate::custody::{COPIES, Standing};
 use crate::duty::Duty;
 use crate::holdings::{Holdings, Lane, Lot};
 use crate::link::message::Trade;
@@ -33,7 +33,7 @@ impl Replica {
             return [(Volume::default(), self.stopgaps())].into();
         }
         let parcels = self.hold.parcels.iter().map(|(&lot, manifest)| (manifest.arrived, lot));
-        let loose = self.log.loose_spans().flat_map(|span| Lane::BOTH.map(|lane| (self.now, Lot { lane, span })));
+        let loose = self.log.loose_spans().flat_map(Lot::both).map(|lot| (self.now, lot));
         let mut volumes = BTreeMap::<_, Holdings>::new();
         parcels.chain(loose).for_each(|(arrived, lot)| volumes.entry(Volume::at(arrived)).or_default().insert(lot));
         volumes.into_iter().map(|(volume, held)| (volume, self.whole(&held))).collect()
@@ -46,12 +46,11 @@ impl Replica {
         if self.me.role != Role::Handheld || !self.board.has_old_volumes() {
             return;
         }
-        let summaries =
-            self.log.items_from(0).flat_map(|(_, item)| Lane::BOTH.map(|lane| Lot { lane, span: item.span }));
+        let summaries = self.log.items_from(0).flat_map(|(_, item)| Lot::both(item.span));
         let here = summaries.chain(self.hold.parcels.keys().copied()).chain(self.hub.awaited());
         let here: Vec<_> =
             here.filter(|lot| lot.lane != Lane::Remains && floor.get(lot.span.stream) >= lot.span.first).collect();
-        let is_settled = |&lot: &Lot| Holders::new(&self.roll, self.board.holders(lot)).standing() == Standing::Settled;
+        let is_settled = |&lot: &Lot| self.holders_of(lot).standing() == Standing::Settled;
         if self.hollow.is_some() || self.roll.has_few_shelters() || !here.iter().all(is_settled) {
             if self.board.recall_volumes(&mut *self.disk) {
                 self.ask_for_volumes();
@@ -59,7 +58,7 @@ impl Replica {
             return;
         }
         let is_vehicle = |device| self.roll.get(device).is_some_and(|claims| claims.role.is_vehicle());
-        let is_at_shelters = |lot: Lot| Holders::new(&self.roll, self.board.holders(lot)).sites().len() >= COPIES;
+        let is_at_shelters = |lot: Lot| self.holders_of(lot).sites().len() >= COPIES;
         let useless = self.board.old_volumes().filter(|&(author, _, volume, later)| {
             let is_behind =
                 volume.lots().all(|lot| floor.has(lot.span)) && !here.iter().any(|&lot| volume.touches(lot));

@@ -2,7 +2,7 @@
 
 use super::{Hold, Parcel, Provenance};
 use crate::Replica;
-use crate::custody::{COPIES, Holders};
+use crate::custody::COPIES;
 use crate::holdings::{Holdings, Lane, Lot};
 use crate::link::message::Load;
 use crate::roll::Fault;
@@ -28,15 +28,12 @@ impl Replica {
             let next = move |run: &Lot| (run.span.last < lot.span.last).then(|| from(run.span.last + 1));
             std::iter::successors(Some(from(lot.span.first)), next)
         });
-        runs.filter(|&it| {
-            !self.hold.held().covers(it) && Holders::new(&self.roll, self.board.holders(it)).count() < COPIES
-        })
-        .map(|it| it.span)
+        runs.filter(|&it| !self.hold.held().covers(it) && self.holders_of(it).count() < COPIES).map(|it| it.span)
     }
 
     /// On a very small disk, one parcel can be too large for a device that is half empty.
     pub(crate) fn would_keep_part(&self, load: Load) -> bool {
-        let is_short = |lot: Lot| Holders::new(&self.roll, self.board.holders(lot)).count() < COPIES;
+        let is_short = |lot: Lot| self.holders_of(lot).count() < COPIES;
         self.fits(Use::Spare, 0)
             && self.roll.has_few_shelters()
             && matches!(load, Load::Parcel(lot) if lot.lane != Lane::Remains && is_short(lot))

@@ -70,7 +70,7 @@ impl Hold {
     }
 
     fn recount(&mut self, log: &Log) {
-        let loose = log.loose_spans().flat_map(|span| Lane::BOTH.map(|lane| Lot { lane, span }));
+        let loose = log.loose_spans().flat_map(Lot::both);
         self.held = self.parcels.keys().copied().chain(loose).collect();
     }
 
@@ -79,7 +79,7 @@ impl Hold {
     }
 
     pub fn has_any_of(&self, span: Span) -> bool {
-        Lane::BOTH.into_iter().any(|lane| self.held.touches(Lot { lane, span }))
+        Lot::both(span).into_iter().any(|lot| self.held.touches(lot))
     }
 
     pub fn take_grown(&mut self) -> BTreeSet<Stream> {
@@ -92,7 +92,7 @@ impl Hold {
         if update.body.is_some() {
             disk.save(Table::BodyIndex, &update.id.to_key(), &(Lane::of(update), entry.place));
         }
-        Lane::BOTH.into_iter().for_each(|lane| self.held.insert(Lot { lane, span: entry.place.into() }));
+        Lot::both(entry.place).into_iter().for_each(|lot| self.held.insert(lot));
         self.grown.insert(entry.place.stream);
     }
 

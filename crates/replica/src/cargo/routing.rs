@@ -197,7 +197,7 @@ impl Replica {
     pub(crate) fn stopgaps(&self) -> Holdings {
         let is_short = |&(&lot, manifest): &(&Lot, &Manifest)| {
             self.now - manifest.arrived >= SHORT_AFTER && {
-                let holders = Holders::new(&self.roll, self.board.holders(lot));
+                let holders = self.holders_of(lot);
                 !holders.sites().is_empty() && !holders.relieve(Role::Handheld)
             }
         };
@@ -216,7 +216,7 @@ impl Replica {
 
     /// Whether this member has business with a passing vehicle that its hub cannot do for it.
     pub(crate) fn needs_a_vehicle(&self) -> bool {
-        let homeless = |lot: &Lot| Holders::new(&self.roll, self.board.holders(*lot)).sites().is_empty();
+        let homeless = |lot: &Lot| self.holders_of(*lot).sites().is_empty();
         match self.me.role {
             // A handheld is its hub only while it is behind, and may have let go of what it lacks.
             Role::Shelter => {

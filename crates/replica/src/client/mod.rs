@@ -2,6 +2,7 @@
 
 mod glimpses;
 mod read;
+mod retries;
 mod seen;
 mod session;
 mod shown;

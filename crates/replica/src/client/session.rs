@@ -85,7 +85,7 @@ impl Replica {
             self.note_forgotten_records(request);
         }
         if !self.has_lived_through(token) {
-            let updates = token.seen.updates.iter().map(|(writer, seq)| UpdateId { writer, seq });
+            let updates = token.seen.updates.lasts();
             self.note_seen(&token.seen.base, Some(updates.chain(token.last_write)));
         }
     }
@@ -109,7 +109,7 @@ impl Replica {
             let forgot_write = token.device == self.me.device && token.last_write.is_some_and(|id| !self.remembers(id));
             forgot_write || self.unproven(token).is_some()
         };
-        let forgotten = self.past.heads.iter().any(|(writer, seq)| !self.remembers(UpdateId { writer, seq }));
+        let forgotten = self.past.heads.lasts().any(|write| !self.remembers(write));
         forgotten || self.is_catching_up() || token.is_some_and(behind)
     }
 
@@ -150,7 +150,7 @@ impl Replica {
     pub(crate) fn learn_of_past(&mut self, pledged: &Holdings) {
         if self.me.role == Role::Shelter {
             self.fall_behind();
-            pledged.lots().for_each(|lot| self.past.vector.raise(lot.span.stream, lot.span.last));
+            self.past.vector.merge(&pledged.ends());
         }
     }
 

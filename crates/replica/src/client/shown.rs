@@ -78,7 +78,7 @@ impl Replica {
             (self.shown.incomplete, self.shown.asked) = (true, Some(request));
             self.disk.save(Table::State, SHOWN_COUNT, &self.shown);
             self.disk.delete(Table::State, KNOWN);
-            self.upstream.into_iter().for_each(|hub| self.send(hub, ToHub::Query(request, Query::Known)));
+            self.tell_hub(ToHub::Query(request, Query::Known));
         }
     }
 

@@ -69,7 +69,7 @@ impl Replica {
             camp: self.me.camp.map(|camp| self.roll.camp_name(camp)),
             duty: duty.into(),
             catching_up,
-            entries: self.log.vector().iter().map(|(_, n)| u64::from(n)).sum(),
+            entries: self.log.vector().total(),
             neighbours: neighbours.collect(),
             capacity_bytes: self.disk.capacity(),
             room_bytes: self.disk.room(),

@@ -5,9 +5,10 @@
 use floodline_api::{Edit, Stranded, StrandedWrite};
 use floodline_record::Record;
 
+use super::retries::Retries;
 use crate::Replica;
 use crate::log::Write;
-use crate::member::{Outbox, Retries};
+use crate::member::Outbox;
 
 /// A megabyte, if each is as large as a write may be.
 const PAGE: usize = 16;

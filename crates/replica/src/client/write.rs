@@ -4,11 +4,12 @@ use floodline_api::{Create, Edit, Refusal, Written};
 use floodline_record::{About, BadWrite, Draft, Record, RecordId, Target, Update, UpdateId, Writer};
 use rand_chacha::rand_core::RngCore;
 
+use super::retries::Retries;
 use super::{Seen, Shown};
 use crate::Replica;
 use crate::link::message::ToHub;
 use crate::log::{Chain, Handed, Write};
-use crate::member::{Grip, Outbox, Retries, pocket_bytes};
+use crate::member::{Grip, Outbox, pocket_bytes};
 use crate::room::Use;
 use crate::rows::encode;
 use crate::vector::Vector;
@@ -98,7 +99,7 @@ impl Replica {
         if self.has_pocket() && self.pocket.grip(record).is_none() {
             let grip = if record == id { Grip::Unconfirmed } else { Grip::Blind };
             self.pocket.keep(&mut *self.disk, record, grip, &Record::default());
-            self.upstream.into_iter().for_each(|hub| self.send(hub, ToHub::Watch(record)));
+            self.tell_hub(ToHub::Watch(record));
         }
 
         let written = Written { record, update: id, replaced: write.update.replaces.clone(), retried: false };
@@ -108,7 +109,7 @@ impl Replica {
         let witnesses = if self.has_pocket() { self.pocket.cut.witnesses.clone() } else { vec![self.me.device] };
         // It may have written things that only its view remembers.
         let earlier = self.view_heads().of(self.me.device);
-        self.note_seen(&Vector::default(), Some(earlier.iter().map(|(writer, seq)| UpdateId { writer, seq })));
+        self.note_seen(&Vector::default(), Some(earlier.lasts()));
         let (needs, seen) = (self.view_frontier().clone(), self.replace_seen(Seen::default()));
         let handed = Handed { write, needs, witnesses, seen, after: self.outbox.pen.last };
         self.start_waiting();

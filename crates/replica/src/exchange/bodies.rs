@@ -10,7 +10,6 @@ use floodline_fleet::Role;
 use super::Exchange;
 use super::pieces::Outgoing;
 use crate::cargo::{Hold, Provenance};
-use crate::custody::Holders;
 use crate::holdings::{Lane, Lot};
 use crate::link::message::{Bond, Load, Message, Offer, Trade, Urgency};
 use crate::roll::Fault;
@@ -279,7 +278,7 @@ impl Replica {
         if let Load::Parcel(lot) = offer.load
             && lot.lane != Lane::Remains
             && self.roll.has_few_shelters()
-            && !Holders::new(&self.roll, self.board.holders(lot)).is_custodied()
+            && !self.holders_of(lot).is_custodied()
             && self.fits(Use::Notice, 0)
             && self.hold.stow_bodiless(&mut *self.disk, &mut self.log, lot, self.now)
         {

@@ -1,6 +1,7 @@
 //! An exchange: what two devices that keep logs send each other, and in what order.
 //!
-//! Asks and their answers are small, and go first. Then summaries, then receipts, then bodies. A contact can end at any byte.
+//! A contact can end at any byte. Asks and their answers are small, and go first. Then summaries, then receipts,
+//! then bodies. `next_bulk` has that order, and the little that may jump it in an overloaded valley.
 
 mod bodies;
 mod pieces;

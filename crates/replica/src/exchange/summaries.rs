@@ -18,7 +18,7 @@ use crate::{LinkId, Millis, Replica};
 /// The most streams that a peer may claim to have.
 const MAX_STREAMS: usize = 1 << 16;
 /// A small device that has had no slice for this long may skip what its carriers no longer have.
-const STUCK_AFTER: Millis = Millis::hours(48);
+const SKIP_AFTER: Millis = Millis::hours(48);
 /// A new keeper is sent about this much, which takes half a minute of the camp's radio.
 const NEW_KEEPER_BYTES: u64 = 8 << 20;
 
@@ -56,7 +56,7 @@ impl Replica {
             _ if self.upstream == Some(id) || self.log.vector().is_empty() => Some(
                 if self.me.role == Role::Drone { u64::MAX } else { NEW_KEEPER_BYTES }.min(self.disk.capacity() / 5),
             ),
-            _ => (exchange.bond == Bond::Camp || self.now - self.last_slice >= STUCK_AFTER).then_some(u64::MAX),
+            _ => (exchange.bond == Bond::Camp || self.now - self.last_slice >= SKIP_AFTER).then_some(u64::MAX),
         };
         if let Some(link) = self.links.get_mut(&id).filter(|_| at_most.is_some()) {
             link.expect_long_messages();

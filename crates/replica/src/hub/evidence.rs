@@ -176,9 +176,10 @@ impl Replica {
         self.await_other_places();
         let settling = self.exchanges.values().any(|exchange| exchange.bond == Bond::Camp && !exchange.is_drained());
         if !self.is_sequencing() || (settling && self.now - self.started < Millis::minutes(2)) {
-            return if settling {
-                self.timers.set(Timer::Roundup, self.now + ROUNDUP_DELAY)
-            };
+            if settling {
+                self.timers.set(Timer::Roundup, self.now + ROUNDUP_DELAY);
+            }
+            return;
         }
         let is_passing =
             |id: &LinkId| self.links.get(id).is_some_and(|link| self.now - link.opened < Millis::minutes(2));
@@ -267,9 +268,7 @@ impl Replica {
                     None => _ = by_notice.insert(witness),
                 }
             }
-            let lots = || {
-                evidence.writes.iter().flat_map(|&(_, place)| Lane::BOTH.map(|lane| Lot { lane, span: place.into() }))
-            };
+            let lots = || evidence.writes.iter().flat_map(|&(_, place)| Lot::both(place));
             let volumes = by_notice.into_iter().flat_map(|holder| self.board.volumes_of(holder));
             let volumes = volumes.filter(|(_, volume)| lots().any(|lot| volume.covers(lot)));
             evidence.notices.extend(volumes.filter_map(|(pin, _)| self.board.get(pin).cloned()));

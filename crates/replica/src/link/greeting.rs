@@ -121,7 +121,8 @@ impl Replica {
     pub(super) fn greet(&mut self, id: LinkId, Hello { bond, reach, laden, room }: Hello) -> Result<(), Fault> {
         let link = self.links.get(&id).filter(|link| !link.greeted).ok_or(Fault::OutOfTurn)?;
         let ((_, role), dialled) = (link.certified.ok_or(Fault::OutOfTurn)?, link.address.is_some());
-        if if dialled { link.bond != Some(bond) } else { !self.welcomes(bond, role) } {
+        let is_agreed = if dialled { link.bond == Some(bond) } else { self.welcomes(bond, role) };
+        if !is_agreed {
             return Err(Fault::OutOfTurn);
         }
         if !dialled {

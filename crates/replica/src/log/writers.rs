@@ -43,7 +43,7 @@ impl Writers {
 
     /// Forgets all but each other device's latest writers, here and in `whole`, which includes these.
     pub fn forget_old(&mut self, whole: &mut Self, own: DeviceId) {
-        let mut lasts: Vec<_> = self.heads.iter().map(|(writer, seq)| UpdateId { writer, seq }).collect();
+        let mut lasts: Vec<_> = self.heads.lasts().collect();
         lasts.retain(|last| last.writer.device != own);
         lasts.sort_by_key(|last| (last.writer.device, std::cmp::Reverse(last.seq)));
         let devices = lasts.chunk_by(|one, next| one.writer.device == next.writer.device);

@@ -148,8 +148,8 @@ impl Replica {
     }
 
     fn tell_of_returns(&mut self, loans: Vec<(RecordId, u64)>) {
-        if let Some(hub) = self.upstream.filter(|_| !loans.is_empty()) {
-            self.send(hub, ToHub::Return(loans));
+        if !loans.is_empty() {
+            self.tell_hub(ToHub::Return(loans));
         }
     }
 
@@ -158,8 +158,10 @@ impl Replica {
         let (records, complete) = self.pocket.with_subjects(&*self.disk, id);
         for id in records.into_iter().filter(|&id| self.pocket.grip(id) == Some(Grip::Lent)).collect::<Vec<_>>() {
             self.pocket.regrip(&mut *self.disk, id, if complete { Grip::Exact } else { Grip::Unconfirmed });
-            // A hub sends a record with its subjects.
-            self.upstream.into_iter().filter(|_| !complete).for_each(|hub| self.send(hub, ToHub::Watch(id)));
+            if !complete {
+                // A hub sends a record with its subjects.
+                self.tell_hub(ToHub::Watch(id));
+            }
         }
     }
 

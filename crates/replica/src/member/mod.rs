@@ -12,7 +12,7 @@ use floodline_fleet::Role;
 use floodline_record::{Record, RecordId, UpdateId};
 
 pub(crate) use self::loans::MAX_LOANS;
-pub(crate) use self::outbox::{Outbox, Retries};
+pub(crate) use self::outbox::Outbox;
 pub(crate) use self::pocket::{Cut, Grip, Pocket, list, pocket_bytes};
 pub(crate) use self::rescue::Rescue;
 use crate::link::LOCAL;
@@ -95,12 +95,18 @@ impl Replica {
         self.ask_again();
     }
 
+    /// While it has no hub, nothing is sent. `attach` tells the next one all that it needs.
+    pub(crate) fn tell_hub(&mut self, message: ToHub) {
+        if let Some(hub) = self.upstream {
+            self.send(hub, message);
+        }
+    }
+
     /// A ruling may have voided a receipt on its way here, so the hub is told how far the writes have really got.
     pub(crate) fn await_again(&mut self) {
-        if let (Some(hub), awaited) = (self.upstream, self.outbox.awaited())
-            && !awaited.is_empty()
-        {
-            self.send(hub, ToHub::Await(awaited));
+        let awaited = self.outbox.awaited();
+        if !awaited.is_empty() {
+            self.tell_hub(ToHub::Await(awaited));
         }
     }
 

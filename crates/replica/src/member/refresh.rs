@@ -76,7 +76,7 @@ impl Replica {
             };
             if self.keeps(id) && !is_here() {
                 self.pocket.regrip(&mut *self.disk, id, Grip::Early);
-                self.upstream.into_iter().for_each(|hub| self.send(hub, ToHub::Watch(id)));
+                self.tell_hub(ToHub::Watch(id));
             }
         }
     }
