@@ -2,12 +2,17 @@
 //!
 //! [`Call::of`] and [`decode`] are the mapping alone, for those who bring their own HTTP.
 
+mod mapping;
+
 use std::io::Read;
 use std::time::Duration;
 
-use floodline_api::{Refusal, Reply, Request, Response, SESSION_HEADER, Session, Stage};
+use floodline_api::{Request, Response, SESSION_HEADER, Session};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+
+use self::mapping::failure_in;
+pub use self::mapping::{Call, decode};
 
 const MAX_REPLY_BYTES: u64 = 256 << 20;
 
@@ -15,85 +20,11 @@ const MAX_REPLY_BYTES: u64 = 256 << 20;
 pub enum ClientError {
     #[error("no device answers at {url} ({cause}): start it with `floodline serve`")]
     Unreachable { url: String, cause: ureq::Error },
-    /// Not a [`Refusal`]: the request never got as far as the device's records, or its disk has failed.
+    /// Not a [`floodline_api::Refusal`]: the request never got as far as the device's records, or its disk has failed.
     #[error("{message}")]
     Failed { code: String, message: String },
     #[error("that address answers, but not as a Floodline device of this version does ({0}): check it")]
     Garbled(#[from] serde_json::Error),
-}
-
-/// A request, as HTTP.
-pub struct Call {
-    pub method: &'static str,
-    pub path: String,
-    /// JSON, or empty.
-    pub body: Vec<u8>,
-}
-
-impl Call {
-    pub fn of(request: &Request) -> Self {
-        fn json(value: impl Serialize) -> Vec<u8> {
-            serde_json::to_vec(&value).expect("requests always encode")
-        }
-        let (method, path, body) = match request {
-            Request::Create(create) => ("POST", "records".into(), json(create)),
-            Request::Edit(id, edit) => ("PATCH", format!("records/{id}"), json(edit)),
-            Request::Read(id) => ("GET", format!("records/{id}"), Vec::new()),
-            Request::Fetch(id) => ("POST", format!("records/{id}/fetch"), Vec::new()),
-            Request::Release(id) => ("POST", format!("records/{id}/release"), Vec::new()),
-            Request::Search(search) => ("POST", "search".into(), json(search)),
-            Request::List(list) => {
-                let kind = String::from_utf8_lossy(&json(list.kind)).replace('"', "");
-                let after = list.after.map(|id| format!("&after={id}")).unwrap_or_default();
-                ("GET", format!("records?kind={kind}&limit={}{after}", list.limit), Vec::new())
-            }
-            Request::Stage(id) => ("GET", format!("updates/{id}/stage"), Vec::new()),
-            Request::DeclareLost(device) => ("POST", format!("devices/{device}/lost"), Vec::new()),
-            Request::Revoke(device) => ("POST", format!("devices/{device}/revoke"), Vec::new()),
-            Request::Stranded { from } => ("GET", format!("stranded?from={from}"), Vec::new()),
-            Request::Status => ("GET", "status".into(), Vec::new()),
-        };
-        Self { method, path: format!("/v1/{path}"), body }
-    }
-}
-
-#[derive(Deserialize)]
-struct Envelope {
-    session: Option<Session>,
-    error: Option<String>,
-    message: Option<String>,
-    stage: Option<Stage>,
-}
-
-/// Reads the body that came back for `request`, whatever its HTTP status.
-pub fn decode(request: &Request, body: &[u8]) -> Result<Response, ClientError> {
-    use serde_json::from_slice;
-
-    let Envelope { session, error, message, stage } = from_slice(body)?;
-    let (session, message) = (session.unwrap_or_default(), message.unwrap_or_default());
-    let result = match error.as_deref() {
-        None => Ok(match request {
-            Request::Create(_) | Request::Edit(..) => Reply::Written(from_slice(body)?),
-            Request::Read(_) | Request::Fetch(_) => Reply::Reading(from_slice(body)?),
-            Request::Search(_) => Reply::Found(from_slice(body)?),
-            Request::List(_) => Reply::Listing(from_slice(body)?),
-            Request::Stage(_) => {
-                Reply::Stage(stage.ok_or(<serde_json::Error as serde::de::Error>::missing_field("stage"))?)
-            }
-            Request::Stranded { .. } => Reply::Stranded(from_slice(body)?),
-            Request::Status => Reply::Status(from_slice(body)?),
-            Request::Release(_) | Request::DeclareLost(_) | Request::Revoke(_) => Reply::Done,
-        }),
-        Some(code) => {
-            Err(Refusal::from_code(code, &message).ok_or(ClientError::Failed { code: code.into(), message })?)
-        }
-    };
-    Ok(Response { session, result })
-}
-
-fn failure_in(body: &[u8]) -> Result<(), ClientError> {
-    let Envelope { error, message, .. } = serde_json::from_slice(body)?;
-    error.map_or(Ok(()), |code| Err(ClientError::Failed { code, message: message.unwrap_or_default() }))
 }
 
 /// One client of one device. It sends back the latest session that it was given.

@@ -4,6 +4,7 @@
 
 mod columns;
 mod compact;
+mod compression;
 mod draft;
 mod id;
 mod merge;
@@ -11,7 +12,7 @@ mod pack;
 mod template;
 mod update;
 
-pub use columns::{deflate, inflate};
+pub use compression::{deflate, inflate};
 pub use draft::{BadWrite, Draft};
 pub use id::{BadId, DeviceId, RecordId, Timestamp, UpdateId, Writer};
 pub use merge::{Field, Origin, Record, Slot, Value, Version};

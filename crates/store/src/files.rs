@@ -1,7 +1,5 @@
 //! The files under SQLite. Every byte that it writes passes through here, which is what makes the cap hard.
 
-use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 use std::fs::{File, OpenOptions};
 use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
@@ -9,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use crate::Syncing;
+use crate::held::Held;
 
 /// SQLite is told to leave this much free at the end of each page.
 pub const PAGE_SUM_BYTES: usize = 4;
@@ -73,7 +72,7 @@ impl Files {
         let length = file.metadata()?.len();
         self.record(purpose, length);
         self.record_synced(purpose, length);
-        let held = (self.syncing == Syncing::Simulated).then(|| Held { blocks: BTreeMap::new(), intact: length });
+        let held = (self.syncing == Syncing::Simulated).then(|| Held::over(length));
         let unsynced_name = (length == 0).then(|| path.to_owned());
         Ok(OpenFile { files: self.shared(), purpose, file, length, held, unsynced_name })
     }
@@ -219,73 +218,8 @@ impl OpenFile {
 }
 
 /// Reads the part of the range that is below `length`, and zeroes the rest.
-fn read_below(file: &File, length: u64, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+pub fn read_below(file: &File, length: u64, buffer: &mut [u8], offset: u64) -> io::Result<()> {
     let (present, absent) = buffer.split_at_mut(length.saturating_sub(offset).min(buffer.len() as u64) as usize);
     absent.fill(0);
     file.read_exact_at(present, offset)
-}
-
-const BLOCK: u64 = 4096;
-
-/// Writes that have not been synced, which die with the process.
-struct Held {
-    blocks: BTreeMap<u64, Vec<u8>>,
-    /// How much of the real file there is to read.
-    intact: u64,
-}
-
-/// Splits a range at the edges of blocks: each block's offset, the range within it, and the range within the whole.
-fn pieces(offset: u64, length: usize) -> impl Iterator<Item = (u64, std::ops::Range<usize>, std::ops::Range<usize>)> {
-    let end = offset + length as u64;
-    (offset / BLOCK..end.div_ceil(BLOCK)).map(move |number| {
-        let block = number * BLOCK;
-        let (from, to) = (offset.max(block), end.min(block + BLOCK));
-        (block, (from - block) as usize..(to - block) as usize, (from - offset) as usize..(to - offset) as usize)
-    })
-}
-
-impl Held {
-    fn read(&self, file: &File, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        for (block, inside, part) in pieces(offset, buffer.len()) {
-            match self.blocks.get(&block) {
-                Some(bytes) => buffer[part].copy_from_slice(&bytes[inside]),
-                None => read_below(file, self.intact, &mut buffer[part], block + inside.start as u64)?,
-            }
-        }
-        Ok(())
-    }
-
-    fn write(&mut self, file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
-        for (block, inside, part) in pieces(offset, bytes.len()) {
-            let held = match self.blocks.entry(block) {
-                Entry::Occupied(entry) => entry.into_mut(),
-                Entry::Vacant(entry) => {
-                    let mut old = vec![0; BLOCK as usize];
-                    if inside.len() < old.len() {
-                        read_below(file, self.intact, &mut old, block)?;
-                    }
-                    entry.insert(old)
-                }
-            };
-            held[inside].copy_from_slice(&bytes[part]);
-        }
-        Ok(())
-    }
-
-    fn cut(&mut self, length: u64) {
-        self.intact = length;
-        self.blocks.retain(|block, bytes| {
-            bytes[length.saturating_sub(*block).min(BLOCK) as usize..].fill(0);
-            *block < length
-        });
-    }
-
-    fn release(&mut self, file: &File, length: u64) -> io::Result<()> {
-        for (block, bytes) in &self.blocks {
-            file.write_all_at(&bytes[..(length - block).min(BLOCK) as usize], *block)?;
-        }
-        self.blocks.clear();
-        self.intact = length;
-        Ok(())
-    }
 }

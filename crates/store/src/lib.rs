@@ -8,13 +8,17 @@
 //! | `store` | The batch of uncommitted changes, and the count of room |
 //! | `engine` | The tables and the two ways to commit |
 //! | `plan` | How the cap is shared out |
-//! | `files`, `vfs` | What lies under SQLite: the cap, page checksums, and the lab's power cuts |
+//! | `folder` | The files' names, and the lock |
+//! | `files`, `vfs` | What lies under SQLite: the cap, and page checksums |
+//! | `held` | The lab's power cuts |
 //! | `mark` | Noticing that the newest commits have been cut off |
 //! | `scrub` | Reading a large store through in the background |
 //! | `repair` | Rescuing the rows of a damaged store |
 
 mod engine;
 mod files;
+mod folder;
+mod held;
 mod mark;
 mod plan;
 mod repair;
@@ -25,9 +29,10 @@ mod vfs;
 use std::path::PathBuf;
 
 use floodline_disk::DiskError;
+pub use folder::erase;
 pub use plan::MIN_CAP;
 pub use repair::{Rescued, repair};
-pub use store::{Store, erase};
+pub use store::Store;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Syncing {

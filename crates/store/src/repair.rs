@@ -7,8 +7,8 @@ use std::path::Path;
 use floodline_disk::{Disk, DiskError, Table};
 
 use crate::engine::{Direction, Engine, first_page};
+use crate::folder::{LIVE, REPAIRED, lock, remove};
 use crate::plan::Plan;
-use crate::store::{LIVE, REPAIRED, lock, remove};
 use crate::{OpenError, Settings, Store, drive_error};
 
 /// Rows that do not fit beside the damaged store wait in memory until it is gone. More than this are given up.

@@ -6,7 +6,8 @@ use axum::http::header;
 use axum::response::IntoResponse;
 use floodline_api::{Reply, Request, Status, Traffic};
 
-use super::reply::{Client, Outcome};
+use super::reply::Outcome;
+use super::request::Client;
 
 pub async fn metrics(client: Client) -> Outcome {
     let (Reply::Status(status), _) = client.reply(Request::Status).await? else {

@@ -3,6 +3,7 @@
 mod freight;
 mod metrics;
 mod reply;
+mod request;
 mod routes;
 
 use std::net::SocketAddr;

@@ -2,18 +2,16 @@
 
 use axum::Json;
 use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
-use axum::extract::{FromRequest, FromRequestParts};
-use axum::http::request::Parts;
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
-use floodline_api::{Refusal, Reply, Request, SESSION_HEADER, Session, Stage};
+use floodline_api::{Refusal, SESSION_HEADER, Session, Stage};
 use floodline_disk::DiskError;
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use crate::driven::CALL_HEADER;
-use crate::handle::Errand;
-use crate::{Handle, Unavailable};
+use crate::Unavailable;
+
+pub type Outcome = Result<Response, Problem>;
 
 /// A reply's own fields, and the session to send with the next request.
 #[derive(Serialize, ToSchema)]
@@ -25,7 +23,7 @@ pub struct Answer<T> {
 
 #[derive(Serialize, ToSchema)]
 pub struct StageNow {
-    stage: Stage,
+    pub stage: Stage,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -50,7 +48,7 @@ impl Problem {
         Self { status, error, message: message.to_string(), session: None }
     }
 
-    fn refused(refusal: &Refusal, session: Session) -> Self {
+    pub fn refused(refusal: &Refusal, session: Session) -> Self {
         let status = match refusal {
             Refusal::Invalid(_) => StatusCode::BAD_REQUEST,
             Refusal::TooLarge(_) => StatusCode::PAYLOAD_TOO_LARGE,
@@ -114,71 +112,5 @@ impl From<PathRejection> for Problem {
 impl From<QueryRejection> for Problem {
     fn from(rejection: QueryRejection) -> Self {
         Self::new(StatusCode::BAD_REQUEST, "invalid", rejection.body_text())
-    }
-}
-
-/// Axum's extractors, but failing in JSON.
-#[derive(FromRequest)]
-#[from_request(via(Json), rejection(Problem))]
-pub struct Body<T>(pub T);
-
-#[derive(FromRequestParts)]
-#[from_request(via(axum::extract::Path), rejection(Problem))]
-pub struct Path<T>(pub T);
-
-#[derive(FromRequestParts)]
-#[from_request(via(axum::extract::Query), rejection(Problem))]
-pub struct Query<T>(pub T);
-
-/// The device, as one client sees it.
-pub struct Client {
-    handle: Handle,
-    session: Option<Session>,
-    /// The lab's number for this call, until the device has been given it.
-    call: Option<u64>,
-}
-
-impl Drop for Client {
-    fn drop(&mut self) {
-        if let Some(call) = self.call {
-            let _ = self.handle.errands.try_send(Errand::TurnedAway(call));
-        }
-    }
-}
-
-impl FromRequestParts<Handle> for Client {
-    type Rejection = Problem;
-
-    async fn from_request_parts(parts: &mut Parts, handle: &Handle) -> Result<Self, Problem> {
-        let header = parts.headers.get(SESSION_HEADER).filter(|value| !value.is_empty());
-        let session = header.map(|value| Session(String::from_utf8_lossy(value.as_bytes()).into()));
-        let call = parts.headers.get(CALL_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
-        Ok(Self { handle: handle.clone(), session, call })
-    }
-}
-
-pub type Outcome = Result<Response, Problem>;
-
-impl Client {
-    pub async fn reply(mut self, request: Request) -> Result<(Reply, Session), Problem> {
-        let response = self.handle.call(request, self.session.take(), self.call.take()).await?;
-        match response.result {
-            Ok(reply) => Ok((reply, response.session)),
-            Err(refusal) => Err(Problem::refused(&refusal, response.session)),
-        }
-    }
-
-    pub async fn ask(self, request: Request) -> Outcome {
-        let (reply, session) = self.reply(request).await?;
-        Ok(match reply {
-            Reply::Written(written) => answer(written, session),
-            Reply::Reading(reading) => answer(reading, session),
-            Reply::Found(found) => answer(found, session),
-            Reply::Listing(listing) => answer(listing, session),
-            Reply::Stage(stage) => answer(StageNow { stage }, session),
-            Reply::Stranded(stranded) => answer(stranded, session),
-            Reply::Status(status) => answer(status, session),
-            Reply::Done => answer(Done {}, session),
-        })
     }
 }

@@ -16,7 +16,8 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 use utoipa::{IntoParams, OpenApi, PartialSchema, ToSchema};
 
-use super::reply::{Answer, Body, Client, Done, Outcome, Path, Problem, Query, StageNow, answer};
+use super::reply::{Answer, Done, Outcome, Problem, StageNow, answer};
+use super::request::{Body, Client, Path, Query};
 use crate::{Handle, Invitation, InviteError};
 
 pub fn v1() -> Router<Handle> {
