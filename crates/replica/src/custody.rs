@@ -102,6 +102,11 @@ impl<'a> Holders<'a> {
         self.has_shelter() && self.sites().len() >= COPIES.min(self.roll.shelter_sites().len())
     }
 
+    /// Whether it has further to go, and only shelters have it. If they are gone, nobody will take it on.
+    pub fn is_becalmed(&self) -> bool {
+        !self.is_spread() && self.devices.iter().all(|device| device.role == Role::Shelter)
+    }
+
     /// Whether a device may let go of its copy. It counts only on firmer roles than its own, and a
     /// shelter never lets go, so devices cannot each count on the others.
     pub fn relieve(&self, role: Role) -> bool {

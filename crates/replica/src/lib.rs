@@ -137,8 +137,8 @@ pub struct Replica {
     subscribed: bool,
     /// How far its past had got when it subscribed.
     subscribed_at: Option<Moment>,
-    /// When the last refresh that it tried to take came, and the room that it needed.
-    last_refresh: (Millis, u64),
+    /// When a refresh came that it had no room for, and the room that it needed, until a hub has made that good.
+    refused_refresh: Option<(Millis, u64)>,
     rescue: Rescue,
 
     // Its neighbours.
@@ -214,7 +214,7 @@ impl Replica {
             subscription: [0; 8],
             subscribed: true,
             subscribed_at: None,
-            last_refresh: Default::default(),
+            refused_refresh: None,
             rescue: Rescue::default(),
             duty: Duty::Carrier,
             keeper: false,
@@ -422,6 +422,10 @@ impl Replica {
         self.hand_in_strays();
         self.offer_afresh();
         self.make_room();
+        if self.is_full() {
+            // It may be counting on one vehicle's receipt, and those shrink too often to be setbacks.
+            self.round_up();
+        }
         self.log.close_slice();
         scrub::scrub(&mut *self.disk);
         if self.is_sequencing() || !self.exchanges.is_empty() {

@@ -102,7 +102,7 @@ impl Replica {
             // Parity costs them nothing. It lives in what they leave, and is trimmed to that.
             Use::OwnWrite => return self.disk.room() + self.disk.bytes(Table::Parity) >= leaving(what) + bytes,
             // Most of what summaries leave is for own writes, and some of those may be here already.
-            Use::Summaries => {
+            Use::Summaries if !is_least => {
                 leaving(Use::Notice).max(self.share(what.leaves()).saturating_sub(self.disk.bytes(Table::Outbox)))
             }
             _ => leaving(what),
@@ -184,8 +184,9 @@ impl Replica {
             false => Room::Full,
         });
         self.publish_anchor();
+        let resumable: Vec<_> = self.exchanges.keys().copied().filter(|&id| self.may_resume(id)).collect();
+        resumable.into_iter().for_each(|id| self.review_following(id));
         if !self.is_full() {
-            self.exchanges.keys().copied().collect::<Vec<_>>().into_iter().for_each(|id| self.review_following(id));
             self.invite_refused();
             self.invite_offers();
         }

@@ -89,6 +89,10 @@ impl Strays {
         strays
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.slices.is_empty() && self.parcels.is_empty()
+    }
+
     /// The log must keep clear of the positions before this.
     pub fn end(&self) -> Position {
         self.slices.last_key_value().map_or(0, |(position, _)| position + 1)
@@ -97,7 +101,7 @@ impl Strays {
 
 impl Replica {
     pub(crate) fn review_strays(&mut self) {
-        if !self.strays.slices.is_empty() || !self.strays.parcels.is_empty() {
+        if !self.strays.is_empty() {
             self.timers.set(Timer::Reclaim, self.now + Millis(1));
         }
     }
@@ -114,6 +118,9 @@ impl Replica {
         if bytes > 0 {
             self.cargo_changed();
             self.review_strays();
+            if self.strays.is_empty() {
+                self.review_keeping();
+            }
             self.timers.set(Timer::PublishHoldings, self.now + Millis::seconds(1));
         }
     }
@@ -162,16 +169,20 @@ impl Replica {
     fn reclaim_slice(&mut self, position: Position) -> Option<usize> {
         let (span, needs) = self.strays.slices.get(&position)?;
         let (span, key) = (*span, position.to_be_bytes());
-        let is_next = !self.log.vector().has(span) && self.log.vector().admits(span, needs);
-        if !is_next && !self.log.retains(span) && !self.has_passed(span) {
+        let (is_skipped, is_needed) = (self.log.vector().has(span), !self.log.retains(span) && !self.has_passed(span));
+        if is_needed && !is_skipped && !self.log.vector().admits(span, needs) {
             return None;
         }
         let bytes = self.disk.get(Table::Slices, &key)?;
-        if is_next {
+        if is_needed {
             // It is on the disk already, and takes more room only while it moves.
             let slice = Slice::reopen(&bytes).filter(|_| self.has_room(Use::Refresh, bytes.len() as u64))?;
-            let new = self.log.add_slice(&mut *self.disk, &slice, &bytes).ok()?;
-            self.log_grew(&new);
+            if is_skipped {
+                self.log.put_back(&mut *self.disk, &slice, &bytes);
+            } else {
+                let new = self.log.add_slice(&mut *self.disk, &slice, &bytes).ok()?;
+                self.log_grew(&new);
+            }
         }
         self.disk.delete(Table::Slices, &key);
         self.disk.delete(Table::State, &[STRAY_SLICE, &key].concat());

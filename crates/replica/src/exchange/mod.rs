@@ -51,8 +51,8 @@ pub(crate) struct Exchange {
     feeding: Option<Feeding>,
     /// While this device follows the peer's log.
     following: Option<Following>,
-    /// This device stopped following for lack of room.
-    paused: bool,
+    /// This device stopped following, for lack of this much room.
+    paused: Option<u64>,
     /// The peer's versions of notices, once it has joined.
     pub their_notices: Option<Versions>,
     pub notices_due: BTreeSet<Pin>,
@@ -112,7 +112,7 @@ impl Replica {
             sealed: Vector::default(),
             feeding: None,
             following: None,
-            paused: false,
+            paused: None,
             their_notices: None,
             notices_due: BTreeSet::new(),
             drained: false,
@@ -149,7 +149,8 @@ impl Replica {
     fn should_follow(&self, id: LinkId) -> bool {
         match self.exchanges.get(&id).map(|exchange| exchange.bond) {
             Some(Bond::Far) => true,
-            Some(Bond::Camp) => self.upstream != Some(id) || self.keeper,
+            // A stray may be the last copy, and cannot be offered until the log has caught up with it.
+            Some(Bond::Camp) => self.upstream != Some(id) || self.keeper || !self.strays.is_empty(),
             Some(Bond::Aside) if self.me.role.is_vehicle() => {
                 self.links.get(&id).is_some_and(|link| self.now - link.opened >= HUB_FIRST)
             }
@@ -163,7 +164,7 @@ impl Replica {
         self.keep_partial(id);
         let Some(exchange) = self.exchanges.remove(&id) else { return false };
         if exchange.bond == Bond::Far {
-            if exchange.peer_drained && !exchange.paused {
+            if exchange.peer_drained && exchange.paused.is_none() {
                 self.forsaken.note_contact(&mut *self.disk);
             }
             if exchange.peer_drained && self.peer(id).is_some_and(|peer| peer.role >= Role::Truck) {

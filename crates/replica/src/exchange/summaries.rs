@@ -67,7 +67,7 @@ impl Replica {
             may_skip: at_most.is_some(),
             lean: full,
         });
-        exchange.paused = false;
+        exchange.paused = None;
         let vector = (exchange.shared.vector.as_ref() != Some(&vector)).then_some(vector);
         Follow { vector, partial: self.partials.slices(), at_most, lean: full, again, hollow: self.hollow.is_some() }
     }
@@ -75,10 +75,11 @@ impl Replica {
     /// Starts or stops following, as this device's duty and room now call for.
     pub(crate) fn review_following(&mut self, id: LinkId) {
         let (should, full) = (self.should_follow(id), self.is_full());
+        let may_resume = self.may_resume(id);
         let Some(exchange) = self.exchanges.get_mut(&id) else { return };
         let is_due = match &exchange.following {
             Some(following) => exchange.bond == Bond::Camp && following.lean != full,
-            None => !(exchange.paused && full),
+            None => exchange.paused.is_none() || may_resume,
         };
         if should && is_due {
             let follow = self.follow(id);
@@ -88,10 +89,16 @@ impl Replica {
         }
     }
 
+    /// A device can stay full for good, and yet find room for the slice that it refused.
+    pub(crate) fn may_resume(&self, id: LinkId) -> bool {
+        let refused = self.exchanges.get(&id).and_then(|exchange| exchange.paused);
+        !self.is_full() || refused.is_some_and(|bytes| self.fits(Use::Summaries, bytes))
+    }
+
     /// Refuses the rest of a peer's log for now.
-    fn pause(&mut self, id: LinkId) {
+    fn pause(&mut self, id: LinkId, bytes: u64) {
         if let Some(exchange) = self.exchanges.get_mut(&id) {
-            (exchange.following, exchange.paused) = (None, true);
+            (exchange.following, exchange.paused) = (None, Some(bytes));
         }
         self.send(id, Trade::Unfollow);
         self.refuse_carry();
@@ -255,7 +262,7 @@ impl Replica {
             self.refuse_carry();
             self.review_following(id);
         } else if !fits {
-            self.pause(id);
+            self.pause(id, bytes);
         }
         Ok(fits)
     }

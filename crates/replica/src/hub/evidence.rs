@@ -197,9 +197,8 @@ impl Replica {
             };
             let in_camp = self.hold.held().covers(lot)
                 || (self.log.vector().has(lot.span) && self.members_holding(lot).next().is_some());
-            is_safe
-                || in_camp
-                || (self.is_full() && holders.count() > 0 && (self.log.vector().has(lot.span) || holders.has_firm()))
+            let will_do = self.is_full() && (self.log.vector().has(lot.span) || holders.has_firm());
+            in_camp || ((is_safe || will_do) && !holders.is_becalmed())
         };
         let awaited = &self.hub.ledger.awaited;
         let mut unheld: BTreeMap<_, _> = awaited.iter().map(|(&(.., writer), &(id, _))| (id, writer)).collect();

@@ -92,7 +92,7 @@ impl Replica {
         let hello = Hello {
             bond,
             reach: if bond == Bond::Camp && !dialled { Reach::default() } else { self.scores.reach(self.now) },
-            laden: !self.log.vector().is_empty() || !self.waiting.is_empty(),
+            laden: !self.log.vector().is_empty() || !self.waiting.is_empty() || !self.strays.is_empty(),
             room: self.room,
         };
         self.send(id, Message::Hello(hello));

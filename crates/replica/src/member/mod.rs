@@ -79,7 +79,7 @@ impl Replica {
             let mut subscription = self.pocket.subscription();
             (subscription.past, self.subscribed_at) = (Some(self.whole_past()), self.sights.moment());
             subscription.beyond = self.outbox.beyond().map(|update| update.id).collect();
-            if !self.subscribed {
+            if !self.subscribed || self.refused_refresh.is_some() {
                 // There was no room for the updates, and copies take only as much as the records have grown.
                 subscription.inexact.append(&mut subscription.exact);
             }
@@ -172,8 +172,13 @@ impl Replica {
         if keeper {
             self.ask_for_volumes();
         }
+        self.review_keeping();
+    }
+
+    /// Follows the hub's log or stops, as this member now has reason to.
+    pub(crate) fn review_keeping(&mut self) {
         self.upstream.into_iter().for_each(|hub| self.review_following(hub));
-        if !keeper && self.log.loose_spans().next().is_some() {
+        if !self.keeper && self.log.loose_spans().next().is_some() {
             // The hub may be about to think again, and sealing alone would make slices that overlap its own.
             self.timers.set(Timer::Seal, self.now + Millis::minutes(1));
         }

@@ -100,8 +100,12 @@ impl Replica {
         refresh.updates.retain(|update| self.pocket.grip(update.record()).is_some());
         let copies = refresh.copies.iter().map(|(id, copy)| Pocket::growth(&*self.disk, *id, copy));
         let bytes = refresh.updates.iter().map(|update| pocket_bytes(update)).chain(copies).sum();
-        self.last_refresh = (self.now, bytes);
-        self.has_room(Use::Refresh, bytes)
+        let fits = self.has_room(Use::Refresh, bytes);
+        // Between two hubs a device serves itself, which says nothing of what the next one will send.
+        if !fits || self.upstream != Some(LOCAL) || self.is_sequencing() {
+            self.refused_refresh = (!fits).then_some((self.now, bytes));
+        }
+        fits
     }
 
     fn brings_only_own_writes(&self, refresh: &Refresh) -> bool {
@@ -112,9 +116,8 @@ impl Replica {
     }
 
     pub(crate) fn resubscribe(&mut self) {
-        let (at, bytes) = self.last_refresh;
-        let bytes = if self.now - at < TRY_COPIES_AFTER { bytes } else { self.outbox.beyond_bytes() };
-        match (self.subscribed, self.fits(Use::Refresh, bytes)) {
+        let is_worth_trying = |(at, bytes)| self.now - at >= TRY_COPIES_AFTER || self.fits(Use::Refresh, bytes);
+        match (self.subscribed, self.refused_refresh.is_none_or(is_worth_trying)) {
             (true, _) => {}
             (false, true) => self.subscribe_afresh(),
             (false, false) => self.timers.set(Timer::Resubscribe, self.now + LOOK_FOR_ROOM),

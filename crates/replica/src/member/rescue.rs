@@ -66,11 +66,12 @@ impl Replica {
 
     /// Copies are dear, so it asks for them only where updates will not do.
     fn pocket_to_rescue(&self) -> Subscribe {
-        let blind: Vec<_> = self.pocket.blind().collect();
-        let exact = self.pocket.records().filter(|id| blind.binary_search(id).is_err()).collect();
+        let blind: BTreeSet<_> = self.pocket.blind().collect();
+        let (inexact, exact) =
+            self.pocket.records().partition(|id| blind.contains(id) || self.refused_refresh.is_some());
         Subscribe {
             exact,
-            inexact: blind,
+            inexact,
             past: Some(self.whole_past()),
             beyond: self.outbox.beyond().map(|update| update.id).collect(),
             ..self.pocket.subscription()
