@@ -187,6 +187,19 @@ an update that it depended on.
 | A hub had the record, and could never find it again | Names are forgotten oldest first, but a camp's own records and busy ones are kept. A report's copy of a record that was still here was ignored, name and all | Its name is taken in again | `name-forgotten-before-its-record` |
 | The first of many namesakes never came | A report had the best 20 matches, and the newest win a tie | It has up to 250 exact namesakes | `oldest-of-many-namesakes` |
 
+## Last copies that stayed where they were
+
+Found in worlds drawn with only small disks and many losses, where failures are far commoner.
+
+| symptom | cause | fix | story |
+| --- | --- | --- | --- |
+| A repaired handheld was catching up for good | A record's updates are reckoned larger than its copy, and only copies fitted. The wish for them was spent on the moment between two hubs in which a device serves itself | It lasts until a hub has made the refresh good, and is tried every 10 minutes | `repaired-pocket-fits-only-as-copies` |
+| The same, under a handheld hub | Vehicles were never asked for copies | They are then | `rescued-pocket-fits-only-as-copies` |
+| The last copy of a body stayed a stray | Its device was no keeper, so its log never caught up with it | A device with strays follows its hub, and takes back a stray that it has skipped | `last-copy-is-a-members-stray` |
+| The same, on a full keeper | Summaries' least share was not honoured, and a device that had paused waited until it was no longer full | It resumes once the slice that it refused would fit | `full-keeper-lacks-one-slice` |
+| A full writer had the last copy, and kept it | It counted on two drowned laptops that nobody had declared lost | A write with further to go, and no holder but shelters elsewhere, is handed in again | `both-laptops-drown-unreported` |
+| The same | It counted on a truck that had lost its disk, and a vehicle's receipt shrinking is no setback | A full hub looks again at each tidying | `only-carrier-rolled-back` |
+
 ## What is still so
 
 - Survivors of such a flood wait until somebody declares the witnesses lost.
