@@ -8,12 +8,12 @@ use crate::site::{Site, radio, until};
 
 const TEXT: &str = "She was carried up to the school by two neighbours, and is asking for her brother.";
 
-/// Spoils every row that has this text.
+/// Spoils every row that has this text, by more than the one bit that a repair could put back.
 fn damage(site: &Site, device: &str, text: &str) {
     let path = site.path(&format!("devices/{device}/store.db"));
     let mut bytes = fs::read(&path).unwrap();
     while let Some(at) = bytes.windows(text.len()).position(|window| window == text.as_bytes()) {
-        bytes[at] ^= 1;
+        bytes[at..][..text.len()].fill(b'#');
     }
     fs::write(path, bytes).unwrap();
 }
