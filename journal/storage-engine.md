@@ -36,7 +36,15 @@ A damaged store that is nearly full cannot be copied beside itself. The most pre
 reserve. What does not fit waits in memory (256 MB at most) until the damaged file has gone. So a repair can briefly
 pass a handheld's 32 MB of memory, and a power cut at that moment loses those last rows.
 
-Of 400 single flipped bits, every one is noticed, and at least 396 cost no more than one row (`tests/store.rs`).
+Of 400 single flipped bits, every one is noticed (`tests/store.rs`). We thought that a repair then lost a row or a page at
+most. That was the luck of the test's seed: when a new table moved the pages, one of its flips made a cell of an *inner* page
+overrun, SQLite refused the page, and the 162 rows beneath it, of 481, were lost. Two ways to mend that:
+
+- *Read the orphaned leaves ourselves.* It would also outlive an inner page that is lost whole. But it takes a reader of SQLite's
+  format and its log, and a free page has old rows with good checksums, which must not come back. Not built.
+- *Put the bit back*, which is what we do. A page's CRC says which single bit has changed, so a repair loses nothing to one.
+
+Heavier damage to an inner page still costs the rows beneath it. Other holders supply those.
 A small store is read through at every start. A large one is read by a thread at 4 MB a second, once a day.
 
 ## Figures

@@ -8,15 +8,13 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use crate::Syncing;
 use crate::held::Held;
-
-/// SQLite is told to leave this much free at the end of each page.
-pub const PAGE_SUM_BYTES: usize = 4;
+use crate::pages::{PAGE_SUM_BYTES, page_is_sound, page_sum, unflip};
 
 /// The files of one database, and the rules that they share.
 pub struct Files {
     pub page_size: usize,
     pub syncing: Syncing,
-    /// Off only to rescue rows, which have checksums of their own.
+    /// Off only to rescue rows, which have checksums of their own. A damaged page is then read as well as it can be.
     pub checks_pages: bool,
     ledger: Mutex<Ledger>,
     itself: Weak<Self>,
@@ -127,19 +125,6 @@ impl Files {
     }
 }
 
-/// The offset is summed too, so that a page written to the wrong place is caught.
-fn page_sum(page: &[u8], offset: u64) -> [u8; PAGE_SUM_BYTES] {
-    let mut hasher = crc32fast::Hasher::new();
-    hasher.update(&offset.to_le_bytes());
-    hasher.update(&page[..page.len() - PAGE_SUM_BYTES]);
-    hasher.finalize().to_le_bytes()
-}
-
-/// A free page may never have been written. SQLite itself rejects a page of zeros that is in use.
-pub fn page_is_sound(page: &[u8], offset: u64) -> bool {
-    page.ends_with(&page_sum(page, offset)) || page.iter().all(|byte| *byte == 0)
-}
-
 pub struct OpenFile {
     files: Arc<Files>,
     purpose: Purpose,
@@ -161,8 +146,11 @@ impl OpenFile {
             Some(held) => held.read(&self.file, buffer, offset)?,
             None => read_below(&self.file, self.length, buffer, offset)?,
         }
-        if self.files.checks_pages && self.is_page(buffer) && !page_is_sound(buffer, offset) {
-            return Err(io::ErrorKind::InvalidData.into());
+        if self.is_page(buffer) && !page_is_sound(buffer, offset) {
+            if self.files.checks_pages {
+                return Err(io::ErrorKind::InvalidData.into());
+            }
+            unflip(buffer, offset);
         }
         Ok(offset + buffer.len() as u64 <= self.length)
     }

@@ -9,7 +9,8 @@
 //! | `engine` | The tables and the two ways to commit |
 //! | `plan` | How the cap is shared out |
 //! | `folder` | The files' names, and the lock |
-//! | `files`, `vfs` | What lies under SQLite: the cap, and page checksums |
+//! | `files`, `vfs` | What lies under SQLite: the cap |
+//! | `pages` | Page checksums, and undoing a flipped bit |
 //! | `held` | The lab's power cuts |
 //! | `mark` | Noticing that the newest commits have been cut off |
 //! | `scrub` | Reading a large store through in the background |
@@ -20,6 +21,7 @@ mod files;
 mod folder;
 mod held;
 mod mark;
+mod pages;
 mod plan;
 mod repair;
 mod scrub;

@@ -9,7 +9,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
 use std::time::Duration;
 use std::{io, thread};
 
-use crate::files::page_is_sound;
+use crate::pages::page_is_sound;
 
 /// Together, 4 MB a second: a valley's shelter in a quarter of an hour, unnoticed.
 const STRIDE_BYTES: usize = 256 << 10;

@@ -13,7 +13,8 @@ use std::{io, ptr, slice};
 
 use rusqlite::{Connection, ffi};
 
-use crate::files::{Files, OpenFile, PAGE_SUM_BYTES, Purpose};
+use crate::files::{Files, OpenFile, Purpose};
+use crate::pages::PAGE_SUM_BYTES;
 
 /// Registered with SQLite for as long as it lives. It must outlive the connection that uses it.
 pub struct Vfs {

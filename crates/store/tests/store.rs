@@ -267,6 +267,27 @@ fn any_flipped_bit_is_noticed_and_usually_costs_one_row_at_most() {
     assert!(losses[395] <= 1 && losses[399] < before.len() / 10, "{:?} of {}", &losses[390..], before.len());
 }
 
+/// Any one bit is put back by its page's checksum. A byte cannot be, and the repair must find a way round it.
+#[test]
+fn a_repair_loses_nothing_to_a_flipped_bit_and_usually_one_row_at_most_to_a_garbled_byte() {
+    let (original, before) = filled(2 * MB, 0.4);
+    let mut dice = Dice::new(2);
+    let mut losses = |mask: fn(&mut Dice) -> u8| {
+        let round = |_| {
+            let folder = copy(original.path());
+            alter(&folder.path().join("store.db"), |bytes| {
+                let at = dice.below(bytes.len() as u64) as usize;
+                bytes[at] ^= mask(&mut dice);
+            });
+            lost_in_repair(folder.path(), 2 * MB, &before)
+        };
+        (0..150).map(round).filter(|&lost| lost > 0).collect::<Vec<_>>()
+    };
+    assert_eq!(losses(|dice| 1 << dice.below(8)), [0; 0]);
+    let garbled = losses(|dice| 3 << dice.below(7));
+    assert!(garbled.len() > 50 && garbled.iter().filter(|&&lost| lost > 1).count() <= 3, "{garbled:?}");
+}
+
 #[test]
 fn a_bit_that_flips_while_the_store_is_open_is_never_returned() {
     let (folder, before) = filled(1000 * MB, 0.002);

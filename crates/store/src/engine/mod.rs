@@ -14,7 +14,8 @@ use rusqlite::config::DbConfig;
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, ffi};
 
-use crate::files::{Files, page_is_sound};
+use crate::files::Files;
+use crate::pages::page_is_sound;
 use crate::plan::{PAGE_SIZES, Plan};
 use crate::scrub::Scrub;
 use crate::vfs::{Vfs, reserve_page_sums};

@@ -1,0 +1,60 @@
+//! The checksum at the end of each page, which notices damage and can undo the least of it.
+
+/// SQLite is told to leave this much free at the end of each page.
+pub const PAGE_SUM_BYTES: usize = 4;
+/// CRC-32's, with its lowest power first.
+const POLYNOMIAL: u32 = 0xedb8_8320;
+
+/// The offset is summed too, so that a page written to the wrong place is caught.
+pub fn page_sum(page: &[u8], offset: u64) -> [u8; PAGE_SUM_BYTES] {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(&offset.to_le_bytes());
+    hasher.update(&page[..page.len() - PAGE_SUM_BYTES]);
+    hasher.finalize().to_le_bytes()
+}
+
+/// A free page may never have been written. SQLite itself rejects a page of zeros that is in use.
+pub fn page_is_sound(page: &[u8], offset: u64) -> bool {
+    page.ends_with(&page_sum(page, offset)) || page.iter().all(|byte| *byte == 0)
+}
+
+/// Puts back a single flipped bit, which in one of the tree's inner pages could hide all the rows beneath it.
+///
+/// Each bit of a page changes the sum in a way of its own, and no two bits together change it as one does. Heavier
+/// damage is taken for one bit about once in 130,000 times at worst, and the rows' own sums still catch that.
+pub fn unflip(page: &mut [u8], offset: u64) {
+    let Some(stored) = page.last_chunk() else { return };
+    let difference = u32::from_le_bytes(*stored) ^ u32::from_le_bytes(page_sum(page, offset));
+    // What each bit does to the sum, from the page's last backwards.
+    let effects = std::iter::successors(Some(1 << 31), |effect| Some((effect >> 1) ^ ((effect & 1) * POLYNOMIAL)));
+    if let Some((bit, _)) = (0..8 * page.len()).rev().zip(effects).find(|&(_, effect)| effect == difference) {
+        page[bit / 8] ^= 1 << (bit % 8);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::plan::PAGE_SIZES;
+
+    #[test]
+    fn any_one_bit_is_put_back_and_two_are_not_guessed_at() {
+        for size in PAGE_SIZES.map(|size| size as usize) {
+            let mut sound: Vec<_> = (0..size).map(|at| (at * at / 7) as u8).collect();
+            let sum = page_sum(&sound, 8192);
+            sound[size - PAGE_SUM_BYTES..].copy_from_slice(&sum);
+            let flipped = |bits: &[usize]| {
+                let mut page = sound.clone();
+                bits.iter().for_each(|bit| page[bit / 8] ^= 1 << (bit % 8));
+                page
+            };
+            for bit in 0..8 * size {
+                let pair = [bit, (5 * bit + 1) % (8 * size)];
+                let (mut one, mut two) = (flipped(&[bit]), flipped(&pair));
+                unflip(&mut one, 8192);
+                unflip(&mut two, 8192);
+                assert!(one == sound && two == flipped(&pair), "bit {bit} of {size} bytes");
+            }
+        }
+    }
+}
