@@ -12,6 +12,9 @@ at all. [How they were found](checking-the-promises.md) is told elsewhere. This 
 | The same after a wipe | The set went with the disk | The token counts its entries, so a new disk learns that it has forgotten | hostile worlds |
 | An edit just after a read did not replace what was read | Only one copy was remembered, and not if it had a subject or the pocket had moved | The last copies are *glimpses*. The hub says which are still exact, and a stale one still says what an edit replaces | `edit-after-a-glimpse` |
 | A sighting was shown, and its subject was unavailable | The second read timed out; or the record was kept before its create came; or a release overtook a read | Subjects come with an answer, and with a late create. A subject is not released | `subject-on-a-slow-radio`, `create-after-keeping`, `released-during-a-read` |
+| A record that was edited blind stayed partial | Its pocket had lost places, and nobody could say that they held no edit to that record | A hub lists the edits that are on fewer than three disks, and a vehicle sends a copy if none of them is to that record | `blind-edit-in-a-pocket-with-lost-places` |
+| A pocket asked for help at every pass, and got none | It asked the first vehicle in range, which was a full drone parked in the camp | It asks again on a link only when that log has grown | `stale-drone-takes-every-plea` |
+| An edit waited for a create that was lost, and that its writer had never been shown | It named the create of whatever copy it was made to | A create that was shown is in its past already, so it names only what it replaces | `edit-of-a-create-never-shown` |
 | A handheld called its own record unavailable | It skipped past the create while the pocket's copy was unconfirmed | Coming up from below the floor takes a copy of every record | `own-record-below-the-floor` |
 | A repair dropped intact slices and parcels | `salvage` kept only loose entries | They become *strays*, and are taken back when the log admits them | `salvage-keeps-slices` |
 | A repaired handheld showed an edit without its create | Salvaged writes were laid on an empty pocket | They are handed in, but shown only once placed, and new writes do not wait for them | `salvaged-edit-without-its-past` |
@@ -209,7 +212,7 @@ Found in worlds drawn with only small disks and many losses, where failures are 
 - A handheld that edits a record with no hub in range says "unavailable here" for it, and lists its edits, if it may have shown the record and has no loan of it.
 - A device that has shown the updates of more than 16 writers since its last write can name its past only by places. So where no third device has room, a mark can be withheld that would have been safe.
 - A handheld that has shown an update which is then lost everywhere cannot know what that depended on. Until its hub gives up on the place, it shows only its own pocket, and a record
-  that it edited blind stays partial.
+  that it edited blind stays partial if the lost places may have an edit to it.
 - A slice that was sealed before its disk was damaged, or its log started again, stays a stray behind a gap that nobody can refill. Its updates are shown only if
   their writers still have them. [Why](naming-the-past.md#what-it-does-not-mend).
 - A drone lets go only when three trucks or shelters have a thing. In a fleet with fewer, and no other carrier, a drone that fills up carries no more.

@@ -45,7 +45,21 @@ A hub says at each contact which members it cannot serve. After 12 hours of that
 2. It has all that the device has *shown*, and sends a copy of every record. The pocket's lost places are gone after that.
 3. It sends the updates that the pocket lacks, by id. The pocket keeps its lost places, so its hub still does not answer it, and it asks again at the next pass.
 
+## A record that was edited blind
+
+At first the third way brought no copies, and that was the commonest cause left: 4 of the 9 worlds that we next cut down. What the device shows may depend on any update in the lost places,
+so a copy that lacks one of them may be older than its past.
+
+| | outcome |
+| --- | --- |
+| Send the copy anyway, after 12 hours | Rejected. It trades a stale answer for a wrong one, with no loss at all if the places are only far away |
+| Say "unavailable here" | Rejected. The device wrote to the record, and has shown it as partial |
+| Keep an own body until the edit that replaces it is on three disks, so that the pocket is not pinned | It would mend 2 of the 4 |
+| **List the edits in those places (chosen)** | All 4. A refresh with three witnesses carries no list, so a camp with its keepers pays one byte |
+
+The pocket keeps up to 64 such edits as its **tail** (`member/tail.rs`). A vehicle that has all before the tail sends a copy of any record whose edits in the tail it has too.
+
 ## What it does not mend
 
-The third way needs every record in the pocket to have had 32 editors or fewer, and it cannot bring a copy of a record that was edited blind. Such a pocket waits, as before, until its
-hub gives up on the places.
+The third way needs every record in the pocket to have had 32 editors or fewer. It brings no copy of a record that has a lost edit, or if the lost places had three witnesses or
+reach back beyond the tail. Such a pocket waits, as before, until its hub gives up on the places.

@@ -62,8 +62,7 @@ impl Replica {
         if update.changes.iter().any(|change| change.absorbed != 0) {
             return self.note_record_seen(update.record(), copy);
         }
-        let create = copy.origin.map(|_| update.record());
-        self.note_seen(&Vector::default(), Some(update.replaces.iter().copied().chain(create)));
+        self.note_seen(&Vector::default(), Some(update.replaces.iter().copied()));
     }
 
     fn write(&mut self, target: Target, draft: Draft, key: Option<String>) -> Result<Written, Refusal> {

@@ -47,6 +47,8 @@ pub(crate) struct Exchange {
     pub is_hollow: bool,
     /// What a keeper has been told that this hub has sealed.
     pub sealed: Vector,
+    /// What the peer had when it was last asked to rescue the pocket.
+    pub pleaded_at: Option<Vector>,
     /// While the peer follows this log.
     feeding: Option<Feeding>,
     /// While this device follows the peer's log.
@@ -110,6 +112,7 @@ impl Replica {
             confirmed: Vector::default(),
             is_hollow: false,
             sealed: Vector::default(),
+            pleaded_at: None,
             feeding: None,
             following: None,
             paused: None,

@@ -64,6 +64,7 @@ impl Replica {
                 if let ToMember::Refresh(refresh) = &mut message {
                     let sound = witnesses(&frontier).into_iter().filter(|(_, keeper)| !keeper.is_hollow);
                     refresh.witnesses.extend(sound.map(|&(device, _)| device));
+                    refresh.edits.take_if(|_| refresh.witnesses.len() >= COPIES);
                 }
                 released.push((*id, message));
             }

@@ -25,6 +25,7 @@ use crate::holdings::Lot;
 use crate::link::message::{ToHub, ToMember};
 use crate::link::{LOCAL, Shared};
 use crate::log::Chain;
+use crate::member::RecentEdits;
 use crate::roll::Fault;
 use crate::room::Room;
 use crate::timers::Timer;
@@ -41,6 +42,7 @@ pub(crate) struct Hub {
     members: BTreeMap<LinkId, Member>,
     pub keepers: BTreeSet<LinkId>,
     watchers: Watchers,
+    recent_edits: RecentEdits,
     /// Members with messages held back.
     holding_back: BTreeSet<LinkId>,
     /// Members whose subscription waits for this log to catch up with their pocket, and since when.

@@ -36,6 +36,8 @@ pub(super) struct Feed {
     /// What the pocket has, once it has every refresh sent so far.
     vector: Vector,
     heads: Heads,
+    /// How many edits the hub had noted when its log last had no more than that.
+    edits_noted: Option<u64>,
     afresh: bool,
     refreshed: Millis,
     gathered: Vec<Arc<Update>>,
@@ -126,6 +128,7 @@ impl Replica {
             }
             self.hub.watchers.extend(all.iter().chain(feed.lent.keys()).map(|&record| (record, id)));
             self.hub.parked.remove(&id);
+            feed.edits_noted = (!afresh && vector.covers(self.log.vector())).then_some(self.hub.recent_edits.count);
             Subscription::Live(Feed { vector: if afresh { Vector::default() } else { vector }, afresh, ..feed })
         } else {
             let due = *self.hub.parked.entry(id).or_insert(self.now) + AFRESH_AFTER;
@@ -226,6 +229,7 @@ impl Replica {
     }
 
     pub(crate) fn feed_watchers(&mut self, updates: &[&Update]) {
+        self.hub.recent_edits.note(updates);
         let share = MAX_GATHERED_FOR_ALL / self.hub.members.len().max(1);
         let limit = if self.index.is_complete() { MAX_GATHERED_WEIGHT } else { MAX_GATHERED_WEIGHT.min(share) };
         let mut overflowing = BTreeSet::new();
@@ -296,7 +300,9 @@ impl Replica {
         }
         let before = std::mem::replace(&mut feed.vector, self.log.vector().clone());
         feed.heads.merge(&heads);
+        let noted = feed.edits_noted.replace(self.hub.recent_edits.count).filter(|_| id != LOCAL);
         let mut refresh = Refresh {
+            edits: noted.and_then(|count| self.hub.recent_edits.since(count)),
             lapsed: std::mem::take(&mut feed.lapsed),
             afresh: std::mem::take(&mut feed.afresh),
             updates: std::mem::take(&mut feed.gathered),

@@ -15,7 +15,7 @@ use crate::custody::{Receipt, Standing};
 use crate::holdings::{Lane, Lot};
 use crate::index::Match;
 use crate::log::{Base, Entry, Handed};
-use crate::member::MAX_LOANS;
+use crate::member::{Edits, MAX_LOANS, Tail};
 use crate::room::Room;
 use crate::score::Reach;
 use crate::vector::{Heads, Place, Span, Stream, Vector};
@@ -262,6 +262,7 @@ pub(crate) struct Plea {
     pub pocket: Subscribe,
     /// Each writer's last update in the pocket's records, if they can all tell, and you lack some of my places.
     pub contents: Option<Heads>,
+    pub tail: Option<Tail>,
 }
 
 /// What keeps a hub from serving a pocket.
@@ -391,6 +392,8 @@ pub(crate) struct Refresh {
     /// The entries for the member's own writes that have grown.
     pub heads: Heads,
     pub updates: Vec<Arc<Update>>,
+    /// Every edit in the places that it brings, if they are few and fewer than three disks have them.
+    pub edits: Option<Edits>,
     /// Exact as of the later vector.
     pub copies: Vec<(RecordId, Record)>,
 }

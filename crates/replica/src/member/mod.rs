@@ -7,6 +7,7 @@ mod pocket;
 mod refresh;
 mod rescue;
 mod stages;
+mod tail;
 
 use floodline_fleet::Role;
 use floodline_record::{Record, RecordId, UpdateId};
@@ -15,6 +16,7 @@ pub(crate) use self::loans::MAX_LOANS;
 pub(crate) use self::outbox::Outbox;
 pub(crate) use self::pocket::{Cut, Grip, Pocket, list, pocket_bytes};
 pub(crate) use self::rescue::Rescue;
+pub(crate) use self::tail::{Edits, RecentEdits, Tail};
 use crate::link::LOCAL;
 use crate::link::message::{Awaited, ToHub, ToMember};
 use crate::roll::Fault;

@@ -10,6 +10,7 @@ use floodline_names::{Mention, NameList};
 use floodline_record::{Body, DeviceId, Record, RecordId, Timestamp, Update, UpdateId};
 use serde::{Deserialize, Serialize};
 
+use super::Tail;
 use super::loans::Loans;
 use crate::index::MAX_ABOUT_DEPTH;
 use crate::link::message::{Refresh, Subscribe};
@@ -52,6 +53,7 @@ pub(crate) struct Cut {
     /// This device's own writes that the vector includes.
     pub heads: Heads,
     pub written: BTreeMap<Stream, Timestamp>,
+    pub tail: Option<Tail>,
 }
 
 /// A row of the journal. `replaced` records have a newer row of their own, or none.
@@ -109,6 +111,7 @@ impl Pocket {
     }
 
     fn turn(&mut self, Page { refresh, replaced }: Page) {
+        self.cut.tail = Tail::after(self.cut.tail.take(), &self.cut.vector, &refresh);
         if refresh.afresh {
             self.cut.vector = Vector::default();
         }

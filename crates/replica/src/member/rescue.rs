@@ -53,6 +53,10 @@ impl Replica {
         let Some(exchange) = self.exchanges.get(&id).filter(|exchange| is_able && exchange.is_drained()) else {
             return;
         };
+        // A vehicle that stays in the camp is always the first in range, and may be far behind the one that passes.
+        if exchange.pleaded_at.as_ref() == Some(&exchange.confirmed) {
+            return;
+        }
         let is_ahead = !exchange.confirmed.covers(&self.pocket.cut.frontier);
         // A vehicle says what it has once the hub has had its turn.
         if !is_ahead || !exchange.confirmed.is_empty() {
@@ -60,7 +64,8 @@ impl Replica {
             let pocket = self.pocket_to_rescue();
             (self.rescue.is_wanted, self.rescue.asked) = (false, Some((id, fingerprint(&pocket))));
             self.links.entry(id).and_modify(|link| link.expect_long_messages());
-            self.send(id, Trade::Stale(Box::new(Plea { pocket, contents })));
+            self.exchanges.entry(id).and_modify(|exchange| exchange.pleaded_at = Some(exchange.confirmed.clone()));
+            self.send(id, Trade::Stale(Box::new(Plea { pocket, contents, tail: self.pocket.cut.tail.clone() })));
         }
     }
 
@@ -84,6 +89,8 @@ impl Replica {
             self.subscribed_at = self.sights.moment();
             self.take_refresh(refresh)?;
             self.subscribe_afresh();
+        } else {
+            self.exchanges.entry(from).and_modify(|exchange| exchange.pleaded_at = None);
         }
         Ok(())
     }
@@ -126,17 +133,33 @@ impl Replica {
     }
 
     /// The device has shown what the log lacks, and may never have. The pocket keeps that, and gets all that the log
-    /// has besides. No copy from here could be exact for it.
+    /// has besides.
     fn go_on_alongside(&mut self, device: DeviceId, plea: &Plea, recent: &Base) -> Option<Refresh> {
         let (pocket, mut has) = (&plea.pocket, plea.contents.clone()?);
         has.merge(&pocket.own);
-        let updates =
-            (!pocket.vector.covers(self.log.vector())).then(|| self.missed(pocket, &has, &recent.vector))??;
+        let copies = self.copies_alongside(plea, recent);
+        let is_news = !pocket.vector.covers(self.log.vector()) || !copies.is_empty();
+        let mut updates = is_news.then(|| self.missed(pocket, &has, &recent.vector))??;
+        updates.retain(|update| !copies.contains_key(&update.record()));
         let mut refresh = self.refresh_from(&pocket.vector, self.log.heads().of(device));
         refresh.frontier.merge(&pocket.frontier);
         // Only they can bring what the log lacks.
         refresh.witnesses.clone_from(&pocket.witnesses);
-        Some(Refresh { updates: updates.into_iter().map(Arc::new).collect(), ..refresh })
+        let (updates, copies) = (updates.into_iter().map(Arc::new).collect(), copies.into_iter().collect());
+        Some(Refresh { updates, copies, ..refresh })
+    }
+
+    /// The copies that a pocket needs, and that would be the same if the log had the places that it lacks.
+    fn copies_alongside(&mut self, Plea { pocket, tail, .. }: &Plea, recent: &Base) -> BTreeMap<RecordId, Record> {
+        let Some(tail) = tail else { return BTreeMap::new() };
+        let found = self.remake(pocket.inexact.iter().copied().collect(), recent);
+        let is_exact = |(id, copy): &(_, Record)| copy.origin.is_some() && tail.adds_nothing_to(*id, &self.log);
+        let groups = pocket.inexact.iter().filter_map(|&id| {
+            let mut group = with_subjects(&found, id)?;
+            group.retain(|(id, _)| !pocket.exact.contains(id) && !pocket.lent.contains(id));
+            group.iter().all(is_exact).then_some(group)
+        });
+        groups.flatten().collect()
     }
 
     /// What leaves a pocket's vector the same as the log's.
