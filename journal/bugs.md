@@ -56,6 +56,11 @@ at all. [How they were found](checking-the-promises.md) is told elsewhere. This 
 | A keeper with room took nothing for half an hour | Its outbox had emptied, and only a tidying looked | It looks then | `full-until-the-next-tidying` |
 | A shelter was the only third disk, and could be sent no entries | It lacked what its handheld hub had let go of | It is given the writes as waiting ones | `shelter-below-its-hubs-floor` |
 | A keeper that had room again was not given a parcel | It had declined it while it was not following | Following again starts the offers afresh | `declined-while-not-following` |
+| A write waited minutes behind another camp's news, or at a hub too full to pass it on | Keepers take the log in order | It is [passed round whole](three-disks-in-two-minutes.md) | `keepers-busy-with-news`, `hub-too-full-to-pass-it-on` |
+| A write stayed on 2 disks for good | Its keepers had skipped its place, so they could not take its parcel | The same, to a keeper that has stalled if there is no other | `keepers-that-cannot-follow` |
+| A newcomer's writes stayed on 1 or 2 disks until it stepped down | Only a vehicle could make up a hub's copies | So can another hub | `two-hubs-one-copy-short` |
+| A camp of small handhelds changed hubs again and again | A new hub was offered more than it could hold, and said that it was full while half empty | It puts off the rest until it has taken what fits | `full-before-taking-anything` |
+| A repaired handheld called itself full while half empty | Its own writes came back as updates, whose room in the pocket is only estimated, and generously | An emptied pocket asks for copies | `pocket-rebuilt-after-damage` |
 
 ## Stalls
 

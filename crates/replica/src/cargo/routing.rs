@@ -126,12 +126,8 @@ impl Replica {
             if is_ours && !case.holders.relieve(Role::Handheld) && (in_camp < COPIES || peer.role == Role::Shelter) {
                 return Some(Urgency::Custody);
             }
-        } else if native
-            && self.duty == Duty::Hub
-            && peer.role.is_vehicle()
-            && in_camp + manifest.handed_to.len() < COPIES
-        {
-            // A vehicle that is in range makes up the number.
+        } else if native && self.duty == Duty::Hub && in_camp + manifest.handed_to.len() < COPIES {
+            // Whoever else is in range makes up the number.
             return Some(Urgency::Custody);
         }
         if !homeless && !case.holders.is_custodied() && self.now - manifest.arrived >= SHORT_AFTER {

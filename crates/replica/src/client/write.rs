@@ -112,7 +112,7 @@ impl Replica {
         let (needs, seen) = (self.view_frontier().clone(), self.replace_seen(Seen::default()));
         let handed = Handed { write, needs, witnesses, seen, after: self.outbox.pen.last };
         self.start_waiting();
-        self.outbox.add(&mut *self.disk, handed);
+        self.outbox.add(&mut *self.disk, handed, self.now);
         self.trim_parity();
         self.hand_in();
         Ok(written)

@@ -53,6 +53,8 @@ pub(super) struct Loading {
     has_answered: bool,
     /// The room that there was when a load was last refused.
     refused_with: Option<u64>,
+    /// A load was declined only because of those that were still to come.
+    has_put_off: bool,
     expected: BTreeMap<Load, Offer>,
 }
 
@@ -237,8 +239,7 @@ impl Replica {
             return self.timers.set(Timer::Offer, self.hub.informed);
         }
         let in_camp = exchange.bond == Bond::Camp;
-        let live = self.exchanges.iter().filter(|&(&link, _)| self.is_heard_lately(link));
-        let coming: BTreeSet<_> = live.flat_map(|(_, exchange)| exchange.loading.expected.keys().copied()).collect();
+        let coming: BTreeSet<_> = self.coming().collect();
         let mut promised: u64 = self.exchanges.values().map(|exchange| exchange.loading.expected_bytes()).sum();
 
         let their_offer = self.exchanges.get_mut(&id).and_then(|exchange| exchange.loading.their_offer.take());
@@ -253,6 +254,9 @@ impl Replica {
                 promised += u64::from(offer.bytes);
                 wanted.push((index as u16, self.partials.offset(offer.load, offer.bytes)));
                 expected.push((offer.load, offer));
+            } else if in_camp && !(coming.is_empty() && expected.is_empty()) {
+                // To say that it is full would set off a change of keepers, or of hubs, before it had taken anything.
+                self.exchanges.entry(id).and_modify(|exchange| exchange.loading.has_put_off = true);
             } else {
                 self.refuse_load(id, offer);
             }
@@ -262,6 +266,19 @@ impl Replica {
             exchange.loading.has_answered |= !early;
         }
         self.send(id, Trade::Want(wanted));
+    }
+
+    /// The loads that are on their way here.
+    fn coming(&self) -> impl Iterator<Item = Load> {
+        let live = self.exchanges.iter().filter(|&(&link, _)| self.is_heard_lately(link));
+        live.flat_map(|(_, exchange)| exchange.loading.expected.keys().copied())
+    }
+
+    pub(super) fn invite_put_off(&mut self, id: LinkId) {
+        if self.exchanges[&id].loading.has_put_off && self.coming().next().is_none() {
+            self.exchanges.entry(id).and_modify(|exchange| exchange.loading.has_put_off = false);
+            self.send(id, Trade::OfferAfresh);
+        }
     }
 
     fn refuse_load(&mut self, id: LinkId, offer: Offer) {

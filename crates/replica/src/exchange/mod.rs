@@ -133,6 +133,7 @@ impl Replica {
             self.join_exchange(id);
         }
         self.pass_on_waiting();
+        self.muster_soon();
         self.timers.set(Timer::Tidy, self.now + crate::TIDY_EVERY);
     }
 
@@ -243,6 +244,7 @@ impl Replica {
             self.find_stuck(id);
             self.offer(id);
             self.answer_offer(id);
+            self.invite_put_off(id);
             self.ask_for_rescue(id);
             let exchange = &self.exchanges[&id];
             if more

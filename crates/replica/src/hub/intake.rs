@@ -4,7 +4,7 @@ use floodline_record::UpdateId;
 
 use super::waiting::Wait;
 use crate::holdings::Lane;
-use crate::link::message::{Awaited, Bond, ToMember, Trade};
+use crate::link::message::{Awaited, Bond, Fresh, ToMember, Trade};
 use crate::log::{Entry, Handed};
 use crate::roll::Fault;
 use crate::room::Use;
@@ -18,6 +18,7 @@ impl Replica {
         if self.hub.members.get(&from).is_none_or(|member| member.device != id.writer.device) {
             return Err(Fault::Forged);
         }
+        self.watch_fresh(from, Fresh::of(&handed.write, None), Millis(0));
         if !self.take_handed(from, handed)?
             && let Some(member) = self.hub.members.get_mut(&from).filter(|member| !member.refused.contains(&id))
         {
@@ -98,6 +99,7 @@ impl Replica {
 
     /// Tells the writer, if it is here, and whoever handed the write in.
     pub(crate) fn report_placed(&mut self, from: Option<LinkId>, id: UpdateId, lane: Lane, place: Place) {
+        self.hub.shortfall.note_placed(id, place);
         let is_writer =
             |link: &LinkId| self.hub.members.get(link).is_some_and(|member| member.device == id.writer.device);
         let writer = from.filter(is_writer).or_else(|| self.hub.members.keys().copied().find(is_writer));

@@ -43,7 +43,8 @@ impl Muster {
 
 impl Replica {
     pub(crate) fn muster_soon(&mut self) {
-        if !self.hub.keepers.is_empty() {
+        let could_pass_round = !self.hub.shortfall.is_empty() && !self.exchanges.is_empty();
+        if !self.hub.keepers.is_empty() || could_pass_round {
             self.timers.set(Timer::Muster, self.now + MUSTER_AFTER);
         }
     }
@@ -70,7 +71,8 @@ impl Replica {
         if std::mem::replace(&mut muster.stalled, stalled) != muster.stalled {
             self.appoint(true);
         }
-        if behind {
+        self.review_shortfall();
+        if behind || !self.hub.shortfall.is_empty() {
             self.muster_soon();
         }
     }

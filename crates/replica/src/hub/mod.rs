@@ -6,6 +6,7 @@ mod holding_back;
 mod intake;
 mod keepers;
 mod questions;
+mod shortfall;
 mod subscription;
 mod waiting;
 mod watchers;
@@ -18,6 +19,7 @@ use floodline_record::{DeviceId, UpdateId};
 use self::evidence::Ledger;
 pub(crate) use self::forsaking::Forsaken;
 use self::keepers::Muster;
+use self::shortfall::Shortfall;
 use self::subscription::Subscription;
 pub(crate) use self::waiting::Waiting;
 use self::watchers::Watchers;
@@ -53,6 +55,7 @@ pub(crate) struct Hub {
     /// What devices outside the camp have said that they have.
     pub exported: Vector,
     muster: Muster,
+    shortfall: Shortfall,
     /// The head of this run's stream.
     chain: Chain,
     /// By then a new hub has heard from its members what they hold.
@@ -168,6 +171,7 @@ impl Replica {
         self.hub.holding_back.remove(&id);
         self.hub.parked.remove(&id);
         self.hub.ledger.forget(id, member.device);
+        self.hub.shortfall.forget(id);
         if member.laden {
             // The camp may be a copy short now.
             self.timers.set(Timer::Recount, self.now + evidence::ROUNDUP_DELAY);
@@ -186,6 +190,9 @@ impl Replica {
         match message {
             ToHub::Hand(handed) => self.take_write(id, *handed)?,
             ToHub::Await(writes) => self.await_writes(id, writes)?,
+            ToHub::Fresh(write, _) if write.id.writer.device != member.device => return Err(Fault::Forged),
+            ToHub::Fresh(write, age) => self.watch_fresh(id, write, age),
+            ToHub::Again(handed) => self.pass_round(&handed)?,
             ToHub::Subscribe(subscribe) => self.subscribe(id, subscribe)?,
             ToHub::Watch(record) => self.watch(id, record)?,
             ToHub::Return(loans) => self.take_back(id, loans)?,
@@ -194,6 +201,9 @@ impl Replica {
             ToHub::Receipt(receipt) => self.take_receipt(id, receipt)?,
             ToHub::Room(room) => {
                 member.room = room;
+                if member.is_full() {
+                    self.hub.shortfall.note_full(member.device);
+                }
                 self.timers.set(Timer::Appoint, self.now);
             }
         }

@@ -9,12 +9,13 @@ use floodline_fleet::Certificate;
 use floodline_record::{Body, DeviceId, Record, RecordId, Timestamp, Update, UpdateId};
 use serde::{Deserialize, Serialize};
 
+use crate::Millis;
 use crate::board::{Notice, Versions};
 use crate::client::{Known, Seen};
 use crate::custody::{Receipt, Standing};
 use crate::holdings::{Lane, Lot};
 use crate::index::Match;
-use crate::log::{Base, Entry, Handed};
+use crate::log::{Base, Entry, Handed, Write};
 use crate::member::{Edits, MAX_LOANS, Tail};
 use crate::room::Room;
 use crate::score::Reach;
@@ -208,6 +209,10 @@ pub(crate) enum ToHub {
     Hand(Box<Handed>),
     /// Tell me when these earlier writes get further.
     Await(Vec<Awaited>),
+    /// This write, which another hub placed, is only so old, and may not be on three disks yet.
+    Fresh(Fresh, Millis),
+    /// The write that you are short of copies of.
+    Again(Box<Handed>),
     Subscribe(Subscribe),
     /// I now keep this record too, and may not have all of it.
     Watch(RecordId),
@@ -226,6 +231,23 @@ pub(crate) struct Awaited {
     pub place: Place,
     pub lane: Lane,
     pub standing: Standing,
+}
+
+/// A write that has just been made.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Fresh {
+    pub id: UpdateId,
+    pub place: Option<Place>,
+    pub lane: Lane,
+    pub has_body: bool,
+    pub bytes: u32,
+}
+
+impl Fresh {
+    pub fn of(write: &Write, place: Option<Place>) -> Self {
+        let (has_body, bytes) = (write.body.is_some(), write.bytes() as u32);
+        Self { id: write.update.id, place, lane: Lane::of(&write.update), has_body, bytes }
+    }
 }
 
 /// Keep these records up to date for me, from this vector on.
@@ -359,6 +381,8 @@ pub(crate) enum ToMember {
     Taken(UpdateId, Option<Place>),
     /// Hand these in again: I had no room, or I know of nobody who holds them.
     Resend(Vec<UpdateId>),
+    /// Send this write of yours again, if it is fresh, for others to hold until the keepers have it.
+    Short(UpdateId),
     Evidence(Evidence),
     /// The fingerprint of your subscription, as I have it. Refreshes for any other would corrupt your pocket.
     Subscribed([u8; 8]),

@@ -17,8 +17,10 @@ pub(crate) use self::outbox::Outbox;
 pub(crate) use self::pocket::{Cut, Grip, Pocket, list, pocket_bytes};
 pub(crate) use self::rescue::Rescue;
 pub(crate) use self::tail::{Edits, RecentEdits, Tail};
+use crate::custody::Standing;
 use crate::link::LOCAL;
-use crate::link::message::{Awaited, ToHub, ToMember};
+use crate::link::message::{Awaited, Fresh, ToHub, ToMember};
+use crate::log::Handed;
 use crate::roll::Fault;
 use crate::rows::fingerprint;
 use crate::timers::Timer;
@@ -27,6 +29,8 @@ use crate::{LinkId, Millis, Replica};
 
 /// A member waits this long for its hub before it turns to vehicles itself, which costs a pass far more.
 pub(crate) const STUCK_AFTER: Millis = Millis::hours(12);
+/// A write is due on three disks in this long. Until then, that matters more than sparing the radio.
+pub(crate) const FRESH_FOR: Millis = Millis::minutes(2);
 
 impl Replica {
     /// A shelter's index has every record, so it needs no pocket.
@@ -81,8 +85,10 @@ impl Replica {
             let mut subscription = self.pocket.subscription();
             (subscription.past, self.subscribed_at) = (Some(self.whole_past()), self.sights.moment());
             subscription.beyond = self.outbox.beyond().map(|update| update.id).collect();
-            if !self.subscribed || self.refused_refresh.is_some() {
-                // There was no room for the updates, and copies take only as much as the records have grown.
+            let is_emptied = self.outbox.has_salvaged() && self.pocket.cut.vector.is_empty();
+            if !self.subscribed || self.refused_refresh.is_some() || is_emptied {
+                // There was no room for the updates, or may be none for all that a repair took out of the pocket.
+                // Copies take only as much as the records have grown.
                 subscription.inexact.append(&mut subscription.exact);
             }
             self.subscription = fingerprint(&subscription);
@@ -90,6 +96,11 @@ impl Replica {
         }
         self.subscribed = true;
         self.give_receipts(self.hold.held().streams().collect());
+        for write in &placed {
+            if let Some((handed, age)) = self.fresh_write(write.id) {
+                self.send(hub, ToHub::Fresh(Fresh::of(&handed.write, Some(write.place)), age));
+            }
+        }
         if !placed.is_empty() {
             self.send(hub, ToHub::Await(placed));
         }
@@ -102,6 +113,12 @@ impl Replica {
         if let Some(hub) = self.upstream {
             self.send(hub, message);
         }
+    }
+
+    /// A write of this device's that may not be on three disks yet, and is not overdue. With its age.
+    fn fresh_write(&self, id: UpdateId) -> Option<(Handed, Millis)> {
+        let age = self.now - self.outbox.get(id).filter(|own| own.standing() == Standing::Saved)?.made?;
+        (age < FRESH_FOR).then(|| Some((self.outbox.handed(&*self.disk, id)?, age)))?
     }
 
     /// A ruling may have voided a receipt on its way here, so the hub is told how far the writes have really got.
@@ -152,6 +169,11 @@ impl Replica {
                 self.start_waiting();
                 writes.into_iter().for_each(|id| self.outbox.resend(id));
                 self.hand_in();
+            }
+            ToMember::Short(id) => {
+                if let Some((handed, _)) = self.fresh_write(id) {
+                    self.tell_hub(ToHub::Again(Box::new(handed)));
+                }
             }
             ToMember::Evidence(evidence) => self.weigh(evidence)?,
             ToMember::Subscribed(echo) if echo != self.subscription => return Err(Fault::Garbled),

@@ -46,7 +46,8 @@ pub(crate) struct Own {
     pub lane: Lane,
     pub at: Timestamp,
     mark: Mark,
-    /// When it got its place, if that was in this run.
+    /// When it was made, and when it got its place, if that was in this run.
+    pub made: Option<Millis>,
     placed: Millis,
 }
 
@@ -99,7 +100,7 @@ impl Outbox {
         disk.each(Table::State, MARK, |key, mark: Mark| _ = marks.insert(number_in(key), mark));
         disk.each(Table::Outbox, &[], |key, Handed { write, after, .. }| {
             let number = number_in(key);
-            outbox.remember(number, &write.update, marks.remove(&number).unwrap_or_default());
+            outbox.remember(number, &write.update, marks.remove(&number).unwrap_or_default(), None);
             let is_beyond = number >= outbox.pen.salvaged && !included.has(write.update.id);
             if !is_beyond && !included.has(write.update.id) {
                 outbox.salvaged.insert(write.update.id, Salvaged { bytes: pocket_bytes(&write.update), after });
@@ -112,16 +113,16 @@ impl Outbox {
         outbox
     }
 
-    fn remember(&mut self, number: u64, update: &Update, mark: Mark) {
-        let own =
-            Own { number, record: update.record(), lane: Lane::of(update), at: update.at, mark, placed: Millis(0) };
+    fn remember(&mut self, number: u64, update: &Update, mark: Mark, made: Option<Millis>) {
+        let (record, lane) = (update.record(), Lane::of(update));
+        let own = Own { number, record, lane, at: update.at, mark, made, placed: Millis(0) };
         self.writes.insert(update.id, own);
         self.unplaced.extend((mark.place.is_none() && mark.standing == Standing::Saved).then_some(number));
     }
 
-    pub fn add(&mut self, disk: &mut dyn Disk, handed: Handed) {
+    pub fn add(&mut self, disk: &mut dyn Disk, handed: Handed, now: Millis) {
         let number = self.pen.count;
-        self.remember(number, &handed.write.update, Mark::default());
+        self.remember(number, &handed.write.update, Mark::default(), Some(now));
         self.pen.written.add(handed.write.update.id);
         (self.pen.last, self.pen.count) = (Some(handed.write.update.id), number + 1);
         disk.save(Table::Outbox, &number.to_be_bytes(), &handed);
@@ -217,6 +218,10 @@ impl Outbox {
 
     pub fn writes_to(&self, record: RecordId) -> impl Iterator<Item = UpdateId> {
         self.writes.iter().filter(move |(_, own)| own.record == record).map(|(&id, _)| id)
+    }
+
+    pub fn has_salvaged(&self) -> bool {
+        !self.salvaged.is_empty()
     }
 
     pub fn beyond_bytes(&self) -> u64 {

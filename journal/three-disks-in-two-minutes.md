@@ -1,0 +1,27 @@
+# Three disks in two minutes
+
+## The problem
+
+A write gets its second and third copies by way of the log: the hub places it, and the keepers follow. That costs nothing extra, but the log
+goes in order. A keeper with megabytes of other camps' news still to take comes to the write minutes late, and one that cannot follow its hub's log never does.
+`ThreeDisks` broke in 3 of 100,000 hostile worlds, and for 20 of 125,449 writes at 900,000 updates a day.
+
+That is too rare to work with. So we drew worlds for this clause alone: one camp of 3 to 10, a radio at an eighth of its speed, disks of 0.5 to 12 MB,
+bursts of 30 KB writes, and passes that bring megabytes. It broke in 13 of 395.
+
+## The options
+
+| option | worlds, of 395 | |
+| --- | --- | --- |
+| As it was | 13 | |
+| Every writer sends every write to two neighbours as well | not built | Each write would cross the camp's radio twice as often, for the sake of one in thousands |
+| A writer does so if it has no mark after 30 seconds | not built | A camp with no laptop has no marks for hours. Only the hub knows who has what |
+| The hub withdraws a parcel that has got its copies since it was offered, to spare the radio | no change | Dropped. It gave the same worlds with and without |
+| **The hub watches fresh writes, and passes round those that are getting nowhere** | 5 | Chosen |
+
+At each muster the hub looks at the writes of the last two minutes that it does not know to be on three disks (`hub/shortfall.rs`). If the keepers have got no
+further with one, or with any before it, for 30 seconds, the hub asks its writer for it. It passes that to just enough others, who hold it as a waiting write until
+it is safe elsewhere. They need no log for that. The hub has to ask because sealing drops a write's own signature.
+A writer that changes hubs tells the new one which of its placed writes are still fresh.
+
+Three smaller causes came out of hostile worlds with small disks, and are in [the list of bugs](bugs.md#too-few-copies).
