@@ -48,7 +48,9 @@ impl Tale {
     /// Creates a record, or sets its one field in the place of its first value.
     fn write(&mut self, device: DeviceId, edits: Option<usize>) -> usize {
         let number = self.writes.len();
-        let id = UpdateId { writer: Writer { device, incarnation: 1 }, seq: number as u32 + 1 };
+        let is_loss = |event: &&Event| event.device == device && matches!(event.what, What::Befell(Fate::DiskLost));
+        let incarnation = 1 + self.history.events.iter().filter(is_loss).count() as u32;
+        let id = UpdateId { writer: Writer { device, incarnation }, seq: number as u32 + 1 };
         let create = edits.map(|create| self.writes[create].0.id);
         self.history.rows.push(vec![Piece { id, part: Part::Whole, mark: 0 }]);
         self.store(device, number);
@@ -158,6 +160,38 @@ fn an_old_disk_excuses_an_old_answer_only_in_a_new_session() {
             tale.tell(ANA, What::NewSession);
         }
         tale.show(ANA, &[report], &[report]);
+        assert_eq!(tale.broken(), broken);
+    }
+}
+
+#[test]
+fn an_old_answer_is_not_excused_by_a_loss_that_comes_after_it() {
+    let mut tale = Tale::new();
+    let report = tale.write(BEN, None);
+    let correction = tale.write(SHELTER, Some(report));
+    tale.show(ANA, &[report, correction], &[correction]);
+    tale.tell(ANA, What::Befell(Fate::DiskLost));
+    tale.show(ANA, &[report], &[report]);
+    tale.tell(SHELTER, What::Befell(Fate::DiskLost));
+    assert_eq!(tale.broken(), [Clause::NeverBackward]);
+}
+
+#[test]
+fn a_session_goes_on_after_a_lost_disk_only_if_its_writes_were_on_another() {
+    for (copied, new_session, broken) in
+        [(true, false, vec![]), (false, true, vec![]), (false, false, vec![Clause::OwnWrites])]
+    {
+        let mut tale = Tale::new();
+        let first = tale.write(ANA, None);
+        if copied {
+            tale.store(SHELTER, first);
+        }
+        tale.tell(ANA, What::Befell(Fate::DiskLost));
+        if new_session {
+            tale.tell(ANA, What::NewSession);
+        }
+        tale.write(ANA, None);
+        tale.tell(SHELTER, What::Befell(Fate::DiskLost));
         assert_eq!(tale.broken(), broken);
     }
 }

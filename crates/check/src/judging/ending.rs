@@ -176,7 +176,7 @@ impl<'h> Judge<'h> {
         }
     }
 
-    fn summary_holders(&self, number: WriteNo) -> impl Iterator<Item = DeviceId> {
+    pub(super) fn summary_holders(&self, number: WriteNo) -> impl Iterator<Item = DeviceId> {
         self.holders.holds[number].iter().filter(|hold| hold.has_summary()).map(|hold| hold.device)
     }
 

@@ -79,6 +79,8 @@ struct Standing<'h> {
     amnesiac: bool,
     /// The writes that were in its past when it lost a disk. Its token may name them.
     forgotten: Vec<WriteNo>,
+    /// Those of them that it wrote itself and that no other disk had, until it next answers.
+    vanished: Vec<WriteNo>,
     disk_bytes: u64,
     bytes_written: u64,
     /// The write that each retry key was first used for.
@@ -128,7 +130,7 @@ impl<'h> Judge<'h> {
             What::Listed(views) => views.iter().for_each(|view| _ = self.shown(device, view, verdict)),
             // Alone, and with no token, a device cannot tell an old disk from a restart.
             What::NewSession if self.standing(device).amnesiac => {
-                self.pasts.forget_all(device);
+                self.pasts.forget(device);
                 self.sights.forget(device);
             }
             What::Reached(update, stage) => self.reached(*update, *stage),
@@ -169,9 +171,7 @@ impl<'h> Judge<'h> {
                 let past: Vec<_> = past.map(|(number, _)| number).collect();
                 self.standing_mut(device).forgotten.extend(past);
                 self.holders.lose(device);
-                if self.pasts.forget_stranded(self.ledger, device, now) {
-                    self.sights.forget(device);
-                }
+                self.standing_mut(device).vanished = self.vanished_with(device);
             }
         }
     }

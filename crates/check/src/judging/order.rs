@@ -109,7 +109,7 @@ impl<'h> Judge<'h> {
     /// Judges any view, whether of a read, a search or a list, and adds it to the device's past.
     pub(super) fn shown(&mut self, device: DeviceId, view: &'h View, verdict: &mut Verdict) -> Option<Bounds> {
         let ledger = self.ledger;
-        self.standing_mut(device).amnesiac = false;
+        self.resume(device, verdict);
         let interrupted =
             ledger.interrupted.contains(&view.record.writer.device) && !ledger.by_id.contains_key(&view.record);
         let record = match ledger.records.get(&view.record) {
@@ -159,6 +159,34 @@ impl<'h> Judge<'h> {
         screen.last.insert(view.record, sight);
         screen.views += 1;
         Some(bounds)
+    }
+
+    /// The writes that a device's client made, and that are on no disk now that it has lost its own.
+    pub(super) fn vanished_with(&self, device: DeviceId) -> Vec<WriteNo> {
+        let has_vanished = |&number: &WriteNo| {
+            let entry = &self.ledger.entries[number];
+            entry.device == device && entry.write.asked.is_some() && self.summary_holders(number).next().is_none()
+        };
+        // Between two censuses, a copy may have been made unseen.
+        self.standing(device)
+            .forgotten
+            .iter()
+            .copied()
+            .filter(|_| self.history.every_commit)
+            .filter(has_vanished)
+            .collect()
+    }
+
+    /// The device answers a client. If it has lost its disk, it thereby claims to have caught up with the token.
+    pub(super) fn resume(&mut self, device: DeviceId, verdict: &mut Verdict) {
+        let standing = self.standing_mut(device);
+        standing.amnesiac = false;
+        for number in std::mem::take(&mut standing.vanished) {
+            let is_behind = self.is_owed(device, number) && self.summary_holders(number).next().is_none();
+            verdict.expect(Clause::OwnWrites, !is_behind, || {
+                self.tell_travels(number, device, "answers in the same session, though no disk has that")
+            });
+        }
     }
 
     fn check_count_has_not_fallen(&self, device: DeviceId, record: &Chronicle, view: &View, verdict: &mut Verdict) {

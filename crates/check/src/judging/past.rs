@@ -67,25 +67,7 @@ impl Pasts {
         }
     }
 
-    /// A device that has lost its disk cannot be held to what no longer exists anywhere. Says if there was any.
-    /// But its client's token names that, so what it writes in the same session still depends on it.
-    pub fn forget_stranded(&mut self, ledger: &Ledger, device: DeviceId, at: Duration) -> bool {
-        if !self.devices[index(device)].has_perished {
-            return false;
-        }
-        let counts = self.devices[index(device)].counts.clone();
-        self.forget_all(device);
-        for (writes, count) in ledger.by_writer.iter().zip(counts) {
-            let is_in_token = |&number: &WriteNo| self.stranded[number] && ledger.entries[number].write.asked.is_some();
-            self.devices[index(device)].has_perished |= writes[..count as usize].iter().any(is_in_token);
-            if let Some(&last) = writes[..count as usize].iter().take_while(|number| !self.stranded[**number]).last() {
-                self.learn(ledger, device, last, at);
-            }
-        }
-        true
-    }
-
-    pub fn forget_all(&mut self, device: DeviceId) {
+    pub fn forget(&mut self, device: DeviceId) {
         let past = &mut self.devices[index(device)];
         *past = Past { counts: vec![0; past.counts.len()], ..Past::default() };
     }

@@ -33,6 +33,7 @@ impl<'h> Judge<'h> {
         if self.ledger.entries[number].event != self.event {
             return;
         }
+        self.resume(device, verdict);
         let knew = |record| self.sights.has_shown_create(device, record);
         let origin = Origin {
             blind: write.kind.is_none() && !knew(write.record),
@@ -59,7 +60,6 @@ impl<'h> Judge<'h> {
 
         let is_on_loan = self.sights.last(device, write.record).is_some_and(|sight| self.is_on_loan(sight));
         let standing = self.standing_mut(device);
-        standing.amnesiac = false;
         standing.bytes_written += u64::from(write.bytes);
         // A device that once showed a record, and has no copy now, can only answer "unavailable here": its edit
         // alone would be an older version. One that has lost a disk cannot know what it once showed.
