@@ -206,3 +206,22 @@ fn concurrent_values_must_both_be_shown() {
     tale.show(CHE, &[report, alive, injured], &[injured]);
     assert_eq!(tale.broken(), [Clause::Concurrent]);
 }
+
+#[test]
+fn a_shelter_may_not_count_on_a_device_that_it_has_revoked() {
+    for (past_holders, holders, broken) in [
+        ([ANA, BEN], [ANA, BEN], vec![]),
+        ([ANA, BEN], [ANA, CHE], vec![Clause::Custodied]),
+        ([ANA, CHE], [ANA, BEN], vec![Clause::Survives]),
+    ] {
+        let mut tale = Tale::new();
+        let report = tale.write(SHELTER, None);
+        past_holders.into_iter().for_each(|holder| tale.store(holder, report));
+        tale.tell(SHELTER, What::Ruled { on: CHE, revoked: true });
+        let correction = tale.write(SHELTER, Some(report));
+        holders.into_iter().for_each(|holder| tale.store(holder, correction));
+        tale.tell(SHELTER, What::Reached(tale.writes[correction].0.id, Stage::Custodied));
+        tale.tell(SHELTER, What::Closing);
+        assert_eq!(tale.broken(), broken);
+    }
+}

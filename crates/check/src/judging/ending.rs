@@ -77,10 +77,8 @@ impl<'h> Judge<'h> {
         })
     }
 
-    /// A ruling can go down with the shelter that made it.
     pub(super) fn must_have_heard(&self, device: DeviceId, ruling: &Ruling) -> bool {
-        self.are_connected(device, ruling.by)
-            && self.standing(ruling.by).disk_lost_at.is_none_or(|lost| lost < ruling.at)
+        self.are_connected(device, ruling.by) && self.is_remembered(ruling)
     }
 
     fn knows_is_lost(&self, device: DeviceId, lost: DeviceId) -> bool {
@@ -150,9 +148,10 @@ impl<'h> Judge<'h> {
     fn check_none_stranded(&self, verdict: &mut Verdict) {
         let shelters_lost = self.losses.iter().filter(|device| self.is_shelter(**device)).count();
         let frail = self.pasts.resting_on(|earlier| self.summary_holders(earlier).count() <= LOSSES_COVERED);
+        let on_the_revoked = self.resting_on_the_revoked();
         for (number, stage) in self.holders.stages.iter().enumerate() {
             if *stage >= Stage::Custodied && self.losses.is_empty() {
-                verdict.expect(Clause::Survives, !frail[number], || {
+                verdict.expect(Clause::Survives, !frail[number] && !on_the_revoked.contains(&number), || {
                     let words = "marked it, and an update that it depends on would go with two disks";
                     self.tell_travels(number, self.ledger.entries[number].device, words)
                 });
@@ -174,6 +173,20 @@ impl<'h> Judge<'h> {
                 });
             }
         }
+    }
+
+    /// The writes that depend on an unmarked one whose third disk is that of a device that their writer had revoked.
+    fn resting_on_the_revoked(&self) -> BTreeSet<WriteNo> {
+        let mut writes = BTreeSet::new();
+        for revoked in self.rulings.iter().filter(|ruling| ruling.revoked).map(|ruling| ruling.on) {
+            let rests = self.pasts.resting_on(|earlier| {
+                let others = self.summary_holders(earlier).filter(|holder| *holder != revoked);
+                let is_new = self.ledger.entries[earlier].write.asked.is_some();
+                is_new && self.holders.stages[earlier] == Stage::Saved && others.count() <= LOSSES_COVERED
+            });
+            writes.extend((0..rests.len()).filter(|&number| rests[number] && self.writer_had_revoked(number, revoked)));
+        }
+        writes
     }
 
     pub(super) fn summary_holders(&self, number: WriteNo) -> impl Iterator<Item = DeviceId> {

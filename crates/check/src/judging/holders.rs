@@ -214,7 +214,8 @@ impl Judge<'_> {
                     expect(Clause::Lasting, self.is_lasting(holders.clone()), writer, "has called it lasting")
                 }
                 Claim::Marked(_) => {
-                    expect(Clause::Custodied, self.is_custody(holders.clone()), writer, "has called it custodied")
+                    let pledged = holders.clone().filter(|holder| !self.writer_had_revoked(number, *holder));
+                    expect(Clause::Custodied, self.is_custody(pledged), writer, "has called it custodied")
                 }
                 Claim::Dropped(device) => {
                     let others = holders.clone().filter(|holder| *holder != device);

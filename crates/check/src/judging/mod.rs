@@ -192,6 +192,18 @@ impl<'h> Judge<'h> {
         self.rulings.iter().any(|ruling| ruling.on == device)
     }
 
+    /// Whether the write's own device had revoked that one by then, and cannot have forgotten it.
+    fn writer_had_revoked(&self, number: WriteNo, device: DeviceId) -> bool {
+        let entry = &self.ledger.entries[number];
+        let mut own = self.rulings.iter().filter(|ruling| ruling.by == entry.device && ruling.at < entry.at);
+        own.any(|ruling| ruling.revoked && ruling.on == device && self.is_remembered(ruling))
+    }
+
+    /// A ruling can go down with the disk of the shelter that made it.
+    fn is_remembered(&self, ruling: &Ruling) -> bool {
+        self.standing(ruling.by).disk_lost_at.is_none_or(|lost| lost < ruling.at)
+    }
+
     fn remarks(&self) -> Vec<String> {
         let (writes, records) = (self.ledger.entries.len(), self.ledger.records.len());
         let sample = match self.history.one_record_in {
