@@ -113,3 +113,33 @@ Summaries in searches and lists count towards the 32, as they always did in unsa
 ends the checker's hold on a loan, which is less than "the last 32 that it read" in `docs/promises.md`.
 
 An invitation now has a session too, and the second checker's exemption for it is gone.
+
+## A fifth review: two demands withdrawn, and the changes since `43e5b8c`
+
+Neither withdrawal hid a failure of the system. But each gave a reason that the checker then did not hold the system to.
+No older story lost a line, and hostile worlds are drawn as they were.
+
+### Tightened
+
+| change | was the old test wrong? | what was done |
+| --- | --- | --- |
+| `875c21b`: a write need not arrive if its session outlived a lost disk, and something in that session's past is gone | Yes. In seed 1012331 the edit follows one that went with two disks, so showing it would break the order | **Both ways at once:** the write was excused because it depends on the old past, and the device was still excused from having that past. It could show an older version in the same session, if the newer one perished at any time in the run. Now nothing is forgotten until a new session, and going on without a write of its own that no disk has breaks `OwnWrites` |
+| `5a4c024`: no mark is due where the third copy of something in the write's past is on a revoked device, and no other has room | Yes. In seed 1097348 two losses would strand the write, since nobody may link to the third disk | **One-sided:** the mark was called false, but nothing objected to it. Now a shelter that has revoked a device breaks `Custodied` if it counts that device for a later write, and `Survives` if it counts it for that write's unmarked past |
+
+Each has tests in `crates/check/tests/judge.rs` that failed before. With a bug planted that ignores the token's last write, 300 worlds with two losses broke a clause in
+1 before `875c21b`, in 8 with it, and in 10 now. The second tightening has caught only histories made by hand. It covers the revoking shelter's own writes and no others,
+because no promise says how soon another device hears of a ruling.
+
+The stricter checker raised no new complaint in 3,868 worlds with two losses and 1,518 with more. Of 53 stories that had failed at some time, it withdrew complaints
+from two, and both were traced. In each, the write did depend on one that is on no disk, and the checker had forgotten so at a disk's loss.
+
+### Kept
+
+| change | was the old test wrong? | as strict? |
+| --- | --- | --- |
+| `d180655`, `0dd5959`: moves and renames in the checker and the lab | | Yes. Read line by line: the same conditions, capacities and times |
+| `pinned-to-a-place-that-is-gone` goes on after its healing | | Nearly. It gains an `expect`, but its ending is judged after two healings, not one |
+| The hostile peers speak the third wire version | Yes. They could no longer shake hands | Yes |
+| `603d88f`: the test of stranded writes spoils 12 bytes, not a bit | Yes. A repair now puts one bit back, so nothing was stranded | Yes. The damage is worse and the assertions are the same. But `flip` on real processes no longer costs a row, so there `damaged-disks` loses rows only by `truncate` |
+
+"No room" still means half full. In seed 1097348 the handhelds that excuse the mark are 65% to 67% full, and what they lack is one summary.
