@@ -207,6 +207,8 @@ Found in worlds drawn with only small disks and many losses, where failures are 
 | The same, on a full keeper | Summaries' least share was not honoured, and a device that had paused waited until it was no longer full | It resumes once the slice that it refused would fit | `full-keeper-lacks-one-slice` |
 | A full writer had the last copy, and kept it | It counted on two drowned laptops that nobody had declared lost | A write with further to go, and no holder but shelters elsewhere, is handed in again | `both-laptops-drown-unreported` |
 | The same | It counted on a truck that had lost its disk, and a vehicle's receipt shrinking is no setback | A full hub looks again at each tidying | `only-carrier-rolled-back` |
+| A wiped laptop's last entry stayed on one keeper | The hub got that entry's past from a truck, and hubs told their keepers nothing, so the keeper thought that it could not be taken | A hub says what it has while a keeper has more | `hub-refilled-behind-its-keepers-back` |
+| Writes that a hub placed after a hole were strays for good | The hole's only holder was revoked and the writer drowned, and sealing had thrown away what lets a write be handed in again | A device with holes keeps that, until they are filled | `sealed-after-a-hole-for-good` |
 
 ## What is still so
 

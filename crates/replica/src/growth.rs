@@ -97,6 +97,7 @@ impl Replica {
             return;
         }
         slices.iter().for_each(|entries| self.hold.wrap(&mut *self.disk, entries, self.now));
+        slices.iter().for_each(|entries| self.keep_pasts(entries));
         self.rewind_feeds();
         self.review_remains_soon();
         self.cargo_changed();

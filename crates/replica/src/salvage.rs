@@ -24,7 +24,7 @@ use crate::{Millis, Replica};
 
 const STRAY_SLICE: &[u8] = b"stray slice ";
 const STRAY_PARCEL: &[u8] = b"stray parcel ";
-/// For a stray slice that was loose: each write's own signature and past, which a slice leaves out.
+/// For a slice that was sealed here, and is or may become a stray: each write's own signature and past, which a slice leaves out.
 const STRAY_PASTS: &[u8] = b"stray pasts ";
 /// About this much is taken back in one poll, so that clients are served meanwhile.
 const BATCH_BYTES: usize = 256 << 10;
@@ -55,13 +55,17 @@ fn seal_loose(disk: &mut dyn Disk) {
             let (count, slice) = Slice::seal_next(&entries[from..]);
             let run = &entries[from..][..count];
             disk.put(Table::Slices, &keys[from], &slice);
-            let pasts: Vec<_> = run.iter().map(|entry| (entry.write.proof, &entry.past)).collect();
-            disk.save(Table::State, &[STRAY_PASTS, &keys[from]].concat(), &pasts);
+            save_pasts(disk, &keys[from], run);
             Parcel::wrap_entries(run).iter().for_each(|parcel| disk.save(Table::Parcels, &encode(&parcel.lot), parcel));
             from += run.len();
         }
     }
     disk.clear(Table::Loose, &[]);
+}
+
+fn save_pasts(disk: &mut dyn Disk, slice_key: &[u8], entries: &[Entry]) {
+    let pasts: Vec<_> = entries.iter().map(|entry| (entry.write.proof, &entry.past)).collect();
+    disk.save(Table::State, &[STRAY_PASTS, slice_key].concat(), &pasts);
 }
 
 /// Rows that are on the disk, but not yet in the log or the hold.
@@ -125,6 +129,25 @@ impl Replica {
         }
     }
 
+    /// What is sealed after a hole becomes a stray if the hole is never filled, and must then be handed in again.
+    pub(crate) fn keep_pasts(&mut self, sealed: &[Entry]) {
+        if self.hollow.is_some()
+            && self.fits(Use::Notice, 0)
+            && let Some(position) = sealed.last().and_then(|last| self.log.position_of(last.place))
+        {
+            save_pasts(&mut *self.disk, &position.to_be_bytes(), sealed);
+        }
+    }
+
+    /// The log has no holes any more.
+    pub(crate) fn drop_kept_pasts(&mut self) {
+        let mut kept = Vec::new();
+        self.disk.each(Table::State, STRAY_PASTS, |key, _: Vec<(Proof, Seen)>| kept.push(number_in(key)));
+        for position in kept.into_iter().filter(|position| !self.strays.slices.contains_key(position)) {
+            self.disk.delete(Table::State, &[STRAY_PASTS, &position.to_be_bytes()].concat());
+        }
+    }
+
     /// A write behind a gap may depend on nothing in it, or only on updates that have been given other places.
     pub(crate) fn hand_in_strays(&mut self) {
         for position in self.strays.slices.keys().copied().collect::<Vec<_>>() {
@@ -150,8 +173,8 @@ impl Replica {
         for ((before, update), (proof, seen)) in (span.first - 1..).zip(updates).zip(pasts) {
             needs.raise(span.stream, before);
             let body = bodies.remove(&update.id);
-            if !self.log.heads().has(update.id) && update.matches(body.as_ref()) {
-                let (write, witnesses) = (Write { update, body, proof }, vec![span.stream.0.device]);
+            let (write, witnesses) = (Write { update, body, proof }, vec![span.stream.0.device]);
+            if !self.log.heads().has(write.update.id) && write.verify(&self.roll).is_ok() {
                 writes.push(Handed { write, needs: needs.clone(), witnesses, seen, after: None });
             }
         }

@@ -170,11 +170,13 @@ impl Replica {
         if exchange.confirmed.len() > MAX_STREAMS { Err(Fault::Overloaded) } else { Ok(()) }
     }
 
-    /// Tells a peer what has reached the disk. A hub need not: its keepers get everything from it.
+    /// Tells a peer what has reached the disk. A hub need not, unless its keeper has something that it lacks:
+    /// the keeper must then learn when the hub has had the past of that from elsewhere.
     pub(super) fn confirm(&mut self, id: LinkId) {
         let Some(exchange) = self.exchanges.get_mut(&id) else { return };
-        let listens = exchange.bond != Bond::Camp || self.upstream == Some(id);
-        if let Some(following) = exchange.following.as_mut().filter(|f| listens && f.version != self.log.version()) {
+        let is_hub = exchange.bond == Bond::Camp && self.upstream != Some(id);
+        let listens = || !is_hub || !self.log.vector().covers(&exchange.confirmed);
+        if let Some(following) = exchange.following.as_mut().filter(|f| f.version != self.log.version() && listens()) {
             let grown = self.log.vector().beyond(&following.told);
             following.told.merge(&grown);
             following.version = self.log.version();
