@@ -15,6 +15,8 @@ at all. [How they were found](checking-the-promises.md) is told elsewhere. This 
 | A record that was edited blind stayed partial | Its pocket had lost places, and nobody could say that they held no edit to that record | A hub lists the edits that are on fewer than three disks, and a vehicle sends a copy if none of them is to that record | `blind-edit-in-a-pocket-with-lost-places` |
 | A pocket asked for help at every pass, and got none | It asked the first vehicle in range, which was a full drone parked in the camp | It asks again on a link only when that log has grown | `stale-drone-takes-every-plea` |
 | An edit waited for a create that was lost, and that its writer had never been shown | It named the create of whatever copy it was made to | A create that was shown is in its past already, so it names only what it replaces | `edit-of-a-create-never-shown` |
+| **A wiped handheld showed its own record without its own create** | It had edited it blind, and only a client's token could tell it that an earlier disk may have known the record | So does a refresh with own writes that it does not remember | `blind-edit-of-a-forgotten-own-record` |
+| **A repaired handheld showed its own sighting, and the subject was unavailable** | A writer was taken to have its own records' subjects, but they went with the disk | A create that it does not remember waits for its subject, like another's | `own-sighting-outlives-its-subject` |
 | A handheld called its own record unavailable | It skipped past the create while the pocket's copy was unconfirmed | Coming up from below the floor takes a copy of every record | `own-record-below-the-floor` |
 | A repair dropped intact slices and parcels | `salvage` kept only loose entries | They become *strays*, and are taken back when the log admits them | `salvage-keeps-slices` |
 | A repaired handheld showed an edit without its create | Salvaged writes were laid on an empty pocket | They are handed in, but shown only once placed, and new writes do not wait for them | `salvaged-edit-without-its-past` |

@@ -37,6 +37,8 @@ use crate::{Action, Millis, Replica, Ticket};
 const PATIENCE: Millis = Millis::seconds(3);
 /// A shelter that has just started gives its camp this long to say whether its disk is old.
 const FIRST_WORD: Millis = Millis(1200);
+/// The number of a query that no client is waiting on. Tickets count from 1.
+pub(crate) const NO_REQUEST: u64 = 0;
 const MAX_PENDING: usize = 1024;
 const MAX_FETCHING: usize = 32;
 const MAX_NAME_BYTES: usize = 1024;

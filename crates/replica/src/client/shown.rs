@@ -72,8 +72,9 @@ impl Shown {
 }
 
 impl Replica {
-    /// A client goes on from an earlier disk. The view has all that it was shown there, so the hub's log has too.
-    pub(super) fn note_forgotten_records(&mut self, request: u64) {
+    /// A client goes on from an earlier disk, or the hub has writes that one made. The view has all that the client
+    /// was shown there, and all that those writes depend on, so the hub's log has too.
+    pub(crate) fn note_forgotten_records(&mut self, request: u64) {
         if self.has_pocket() {
             (self.shown.incomplete, self.shown.asked) = (true, Some(request));
             self.disk.save(Table::State, SHOWN_COUNT, &self.shown);

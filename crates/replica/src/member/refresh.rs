@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use floodline_record::{RecordId, UpdateId};
 
 use super::{Grip, Pocket, pocket_bytes};
+use crate::client::NO_REQUEST;
 use crate::link::LOCAL;
 use crate::link::message::{Refresh, ToHub};
 use crate::roll::Fault;
@@ -41,6 +42,9 @@ impl Replica {
                 refresh.frontier = self.pocket.cut.frontier.clone();
             }
             self.return_loans(std::mem::take(&mut refresh.lapsed));
+            if !self.outbox.pen.written.covers(&refresh.heads.beyond(&self.pocket.cut.heads)) {
+                self.note_forgotten_records(NO_REQUEST);
+            }
             self.put_off_creates_without_subjects(&refresh);
             let created = refresh.updates.iter().filter(|it| it.is_create()).map(|it| it.id);
             let begun: Vec<_> = created.chain(refresh.copies.iter().map(|&(id, _)| id)).collect();
@@ -66,16 +70,17 @@ impl Replica {
     }
 
     /// A record that was kept before its create came stays as it is, until a copy comes with what it is about.
+    /// So does one of this device's own that an earlier disk wrote, since the subject went with that disk.
     fn put_off_creates_without_subjects(&mut self, refresh: &Refresh) {
-        let device = self.me.device;
-        let others = refresh.updates.iter().filter(|update| update.id.writer.device != device);
-        for (id, subject) in others.filter_map(|update| Some((update.id, update.subject()?))) {
+        let unshown = refresh.updates.iter().filter(|update| !self.outbox.pen.written.has(update.id));
+        for (id, subject) in unshown.filter_map(|update| Some((update.id, update.subject()?))).collect::<Vec<_>>() {
             let is_here = || {
                 refresh.copies.iter().any(|&(copy, _)| copy == subject)
                     || self.pocket.with_subjects(&*self.disk, subject).1
             };
             if self.keeps(id) && !is_here() {
-                self.pocket.regrip(&mut *self.disk, id, Grip::Early);
+                let grip = if id.writer.device == self.me.device { Grip::Blind } else { Grip::Early };
+                self.pocket.regrip(&mut *self.disk, id, grip);
                 self.tell_hub(ToHub::Watch(id));
             }
         }
