@@ -1,6 +1,7 @@
 //! Records, search results and stages, in words for people.
 
 use floodline_api::{Coverage, Edit, Found, Hit, Kind, Listing, Reading, RecordView, Scope, Stage, ValueView};
+use floodline_names::LIKELY;
 
 use crate::output::{count, plain, span, table};
 
@@ -89,11 +90,15 @@ pub fn found(found: &Found) -> String {
         };
         [name, status, format!("{years} {}", brief(view, "sex")).trim().into(), brief(view, "place"), age(view), record]
     };
-    let hits = match found.hits.is_empty() {
+    let (likely, unlike): (Vec<_>, Vec<_>) = found.hits.iter().partition(|hit| hit.score >= LIKELY);
+    let mut text = match likely.is_empty() {
         true => "No match here yet. That does not mean that they have not been found.\n".into(),
-        false => table(found.hits.iter().map(row)),
+        false => table(likely.into_iter().map(row)),
     };
-    hits + &coverage(&found.coverage)
+    if !unlike.is_empty() {
+        text += &format!("Names that are less alike:\n{}", table(unlike.into_iter().map(row)));
+    }
+    text + &coverage(&found.coverage)
 }
 
 pub fn listing(listing: &Listing) -> String {
