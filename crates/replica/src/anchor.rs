@@ -60,7 +60,7 @@ impl Replica {
             vector: self.sound_vector().clone(),
             heads: self.sound_heads().clone(),
             marked,
-            held: self.whole(self.hold.held()),
+            held: self.whole(self.hold.held()).lots().chain(self.waiting.placed().map(|(_, lot)| lot)).collect(),
         }
     }
 

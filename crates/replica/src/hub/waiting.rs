@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::client::Seen;
 use crate::custody::COPIES;
 use crate::duty::Duty;
+use crate::holdings::{Lane, Lot};
 use crate::link::message::Trade;
 use crate::log::Handed;
 use crate::rows::Rows;
@@ -29,6 +30,7 @@ pub(super) struct Wait {
     pub seen: Seen,
     pub after: Option<UpdateId>,
     pub is_first: bool,
+    lane: Lane,
     /// Once another hub has placed it, it is only kept until it is safe.
     pub place: Option<Place>,
 }
@@ -42,7 +44,15 @@ pub(crate) struct Row {
 impl Wait {
     pub(super) fn of(Handed { write, needs, witnesses, seen, after }: &Handed) -> Self {
         let (needs, witnesses, seen) = (needs.clone(), witnesses.clone(), seen.clone());
-        Self { needs, witnesses, seen, after: *after, is_first: write.is_first(), place: None }
+        Self {
+            needs,
+            witnesses,
+            seen,
+            after: *after,
+            is_first: write.is_first(),
+            lane: Lane::of(&write.update),
+            place: None,
+        }
     }
 }
 
@@ -86,6 +96,11 @@ impl Waiting {
 
     pub(super) fn unplaced(&self) -> impl Iterator<Item = (UpdateId, &Wait)> {
         self.0.iter().filter(|(_, wait)| wait.place.is_none()).map(|(&id, wait)| (id, wait))
+    }
+
+    /// The writes that some hub has placed since.
+    pub fn placed(&self) -> impl Iterator<Item = (UpdateId, Lot)> {
+        self.0.iter().filter_map(|(&id, wait)| Some((id, Lot { lane: wait.lane, span: wait.place?.into() })))
     }
 
     /// What each unplaced write needs, and who had that.
@@ -152,9 +167,9 @@ impl Replica {
     }
 
     pub(crate) fn drop_relieved_waiting(&mut self) {
-        let relieved = |place: Place| self.is_safe_elsewhere(place.into(), self.me.role);
-        let safe = self.waiting.0.iter().filter(|(_, wait)| wait.place.is_some_and(relieved));
-        for id in safe.map(|(&id, _)| id).collect::<Vec<_>>() {
+        let is_held_twice = |lot: Lot| self.hold.held().covers(lot) && self.log.retains(lot.span);
+        let relieved = |&(_, lot): &(_, Lot)| is_held_twice(lot) || self.is_safe_elsewhere(lot.span, self.me.role);
+        for (id, _) in self.waiting.placed().filter(relieved).collect::<Vec<_>>() {
             self.waiting.remove(&mut *self.disk, id);
         }
     }
