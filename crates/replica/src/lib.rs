@@ -58,6 +58,7 @@ pub use crate::freight::{Bookmark, Freight, Loaded, Unloaded};
 use crate::hollow::Hollow;
 use crate::hub::{Forsaken, Hub, Waiting};
 use crate::index::Index;
+pub use crate::link::WIRE_VERSION;
 use crate::link::message::Message;
 use crate::link::{LOCAL, Link};
 use crate::log::Log;

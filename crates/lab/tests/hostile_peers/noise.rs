@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use floodline_api::DeviceId;
 use floodline_fleet::{Certificate, Enrolment, Fleet};
+use floodline_replica::WIRE_VERSION;
 use serde::{Deserialize, Serialize};
 use snow::{HandshakeState, TransportState};
 
-pub const VERSION: u8 = 3;
 const PATTERN: &str = "Noise_XXpsk0_25519_ChaChaPoly_BLAKE2s";
 const FRAME_BYTES: usize = 8192;
 /// More than either side's half of a handshake.
@@ -57,7 +57,7 @@ impl End {
             peer: None,
             arrived: Vec::new(),
             read: 1,
-            outgoing: vec![VERSION],
+            outgoing: vec![WIRE_VERSION],
         };
         if dialled {
             end.frame(&[]);

@@ -9,11 +9,11 @@ use floodline_disk::Disk;
 use floodline_fleet::{Applicant, Authority, Enrolment};
 use floodline_lab::device::{Call, Device, DiskUse, Input, Output, Tampering, Trouble, Turn};
 use floodline_lab::{Founding, Host, LabError, Settings, Simulator, Time};
-use floodline_replica::{Heard, LinkId, Now};
+use floodline_replica::{Heard, LinkId, Now, WIRE_VERSION};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::noise::{End, VERSION};
+use crate::noise::End;
 
 /// The links that a trick dials itself are numbered from here.
 const FIRST_OWN_LINK: u64 = 1 << 40;
@@ -130,7 +130,7 @@ impl Rogue {
 
     fn hear(&mut self, heard: &[Heard]) {
         let (count, bytes) = match self.trick {
-            Trick::Swarm => (300, vec![VERSION, 0x1f, 0xff, 0]),
+            Trick::Swarm => (300, vec![WIRE_VERSION, 0x1f, 0xff, 0]),
             Trick::Replay if !self.recorded.is_empty() => (1, self.recorded.clone()),
             _ => (0, Vec::new()),
         };

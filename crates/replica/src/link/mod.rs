@@ -9,8 +9,9 @@ use floodline_fleet::Role;
 use floodline_record::DeviceId;
 use rand_chacha::rand_core::RngCore;
 
+pub(crate) use self::channel::FRAME_BYTES;
+pub use self::channel::WIRE_VERSION;
 use self::channel::{Channel, Event};
-pub(crate) use self::channel::{FRAME_BYTES, WIRE_VERSION};
 pub(crate) use self::greeting::Shared;
 use self::message::{Bond, Hello, Message, Trade};
 use crate::board::Versions;
