@@ -22,8 +22,7 @@ everything stands: the vector before the batch, the vector after it, and the las
 
 ## The rest of the wait
 
-With the index in steps, a shelter at rest answered well within its targets, but during a pass the p99 of a read was still about 30 ms. We guessed that the index's steps were too large. Timing each part of a turn showed
-otherwise:
+With the index in steps, a shelter at rest answered well within its targets, but during a pass the p99 of a read was still about 30 ms. We timed each part of a turn:
 
 | what kept a client waiting | for | how often |
 | --- | --- | --- |
@@ -40,7 +39,7 @@ Single runs of `floodline-lab device`, on a busy machine, gave these p99s during
 | The same, and waiting clients get a turn in which nothing is received | 31, 24, 34 ms |
 | **Steps and the clients' own turn, with the checkpoint left at 4 MB** | 28, 15, 17 ms |
 
-Steps alone gained nothing: a request still shared its turn with whatever had been received or had come due, and its answer waited for that turn's commit. Smaller checkpoints only put more requests behind one.
+Steps alone showed no gain, in a noisy run: a request still shared its turn with whatever had been received or had come due, and its answer waited for that turn's commit. Smaller checkpoints only put more requests behind one.
 The clients get every other turn at most, so they cannot hold up a pass. The simulator verifies a slice in one go, so a seed replays as before.
 
 Then alternately, three times each, on a machine that ran nothing else:
