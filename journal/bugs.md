@@ -155,6 +155,7 @@ Nearly all of these worlds have small disks and few shelters, so we also swept w
 | A repaired shelter had the only copy of a write, and never showed it | The slice was behind a lost place, and a slice does not say what each write depends on | A loose entry does, and is handed in again if the gap stays | `loose-write-behind-a-lost-place` |
 | A write on three disks stayed *saved* | An edit was taken to depend on all of its device's copy, and a part that it never showed was on two disks | It depends on the create and on what it replaces | `edit-of-a-copy-never-shown` |
 | The same, with no loss at all | Its third copy was one that a full handheld had been given to keep waiting. Nothing pledged those, and they stayed when their parcels came | An anchor lists them once they have a place, and a parcel takes their place | `third-copy-is-a-waiting-write` |
+| The same, after a repair | Its third copy was a stray, on a handheld with no room to refill the gap before it | An anchor lists strays too | `third-copy-is-a-stray` |
 | A wiped truck's copy was not made again | A drone that had let go was destroyed before it could say so, and its receipt made three | With few shelters, trucks take spare copies until a drone could let go | `drone-lets-go-and-is-lost` |
 | A half empty drone took no third copies | One parcel was a quarter of its disk, and it asked again only for the first slice of a run | It keeps part of such a parcel, and asks from the first slice that it lacks | `parcel-too-large-for-a-drone` |
 | A drone with room took no third copy | It had skipped the slice, and only keepers fetched those again | Vehicles do too | `wiped-drone-skips-a-third-copy` |
@@ -223,6 +224,7 @@ Found in worlds drawn with only small disks and many losses, where failures are 
 - A device that has shown the updates of more than 16 writers since its last write can name its past only by places. So where no third device has room, a mark can be withheld that would have been safe.
 - A handheld that has shown an update which is then lost everywhere cannot know what that depended on. Until its hub gives up on the place, it shows only its own pocket, and a record
   that it edited blind stays partial if the lost places may have an edit to it.
+- If a handheld has shown an update that only a revoked device still has in a log, its pocket differs from the shelters for good. Nothing can be taken from a pocket into a log.
 - A slice that was sealed before its disk was damaged, or its log started again, stays a stray behind a gap that nobody can refill. Its updates are shown only if
   their writers still have them. [Why](naming-the-past.md#what-it-does-not-mend).
 - A drone lets go only when three trucks or shelters have a thing. In a fleet with fewer, and no other carrier, a drone that fills up carries no more.

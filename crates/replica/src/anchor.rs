@@ -27,7 +27,7 @@ pub(crate) struct Anchor {
     pub further: Holdings,
     /// Its own writes whose summaries are on three disks with all their past, as the custodied ones are.
     pub marked: Heads,
-    /// What it holds whole. Its receipts leave out what comes after a hole.
+    /// What it holds whole. Its receipts leave out what comes after a hole, strays, and writes that it keeps waiting.
     pub held: Holdings,
 }
 
@@ -55,12 +55,13 @@ impl Replica {
             return Anchor { marked, ..Anchor::default() };
         }
         let further = self.log.items_from(0).map(|(_, item)| item.span).filter(|&span| !self.sound_vector().has(span));
+        let aside = self.waiting.placed().map(|(_, lot)| lot).chain(self.strays.whole());
         Anchor {
-            further: further.flat_map(Lot::both).collect(),
+            further: further.chain(self.strays.spans()).flat_map(Lot::both).collect(),
             vector: self.sound_vector().clone(),
             heads: self.sound_heads().clone(),
             marked,
-            held: self.whole(self.hold.held()).lots().chain(self.waiting.placed().map(|(_, lot)| lot)).collect(),
+            held: self.whole(self.hold.held()).lots().chain(aside).collect(),
         }
     }
 

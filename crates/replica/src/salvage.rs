@@ -12,7 +12,7 @@ use floodline_record::{DeviceId, Record};
 
 use crate::cargo::{Hold, Parcel, Provenance};
 use crate::client::Seen;
-use crate::holdings::Lot;
+use crate::holdings::{Holdings, Lot};
 use crate::link::LOCAL;
 use crate::log::{Entry, Handed, Position, Proof, Sealed, Slice, Write};
 use crate::member::{Grip, Outbox, Pocket};
@@ -95,6 +95,16 @@ impl Strays {
 
     pub fn is_empty(&self) -> bool {
         self.slices.is_empty() && self.parcels.is_empty()
+    }
+
+    pub fn spans(&self) -> impl Iterator<Item = Span> + '_ {
+        self.slices.values().map(|&(span, _)| span)
+    }
+
+    /// The parcels whose summaries are here too.
+    pub fn whole(&self) -> impl Iterator<Item = Lot> + '_ {
+        let summaries: Holdings = self.spans().flat_map(Lot::both).collect();
+        self.parcels.iter().copied().filter(move |&lot| summaries.covers(lot))
     }
 
     /// The log must keep clear of the positions before this.
