@@ -25,3 +25,20 @@ it is safe elsewhere. They need no log for that. The hub has to ask because seal
 A writer that changes hubs tells the new one which of its placed writes are still fresh.
 
 Three smaller causes came out of hostile worlds with small disks, and are in [the list of bugs](bugs.md#too-few-copies).
+
+## What it costs, and what it mends
+
+| | before | after |
+| --- | --- | --- |
+| `valley-100`, 900,123 writes: bytes in contacts, and in camps | 768.8 and 3,913.1 MB | the same |
+| The same: p50 and p95 of the time to find | 20.7 and 39.7 h | the same |
+| An overloaded valley with a radio of 100 kbit/s: writes that were late, of 109,000 | 11 | 0 |
+| The same: bytes in camps | 860 MB | 884 MB |
+
+After it, none was late in 3,000 worlds with a forger in the camp, or in 5,372 with disks of down to 400 KB, many faults, and the radio at its real speed.
+
+## What is still so
+
+Every late write that we still know of is in a world whose radio runs at an eighth of its speed. In the two that we cut down, a burst of 30 KB writes fills it,
+and the fresh write waits behind other custody traffic. Nothing puts it first across links. One more is late because its camp's handhelds
+were full until 8 seconds before it was due.
