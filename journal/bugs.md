@@ -213,6 +213,8 @@ Found in worlds drawn with only small disks and many losses, where failures are 
 | The same | It counted on a truck that had lost its disk, and a vehicle's receipt shrinking is no setback | A full hub looks again at each tidying | `only-carrier-rolled-back` |
 | A wiped laptop's last entry stayed on one keeper | The hub got that entry's past from a truck, and hubs told their keepers nothing, so the keeper thought that it could not be taken | A hub says what it has while a keeper has more | `hub-refilled-behind-its-keepers-back` |
 | Writes that a hub placed after a hole were strays for good | The hole's only holder was revoked and the writer drowned, and sealing had thrown away what lets a write be handed in again | A device with holes keeps that, until they are filled | `sealed-after-a-hole-for-good` |
+| The last copy of a write waited on a drone for good | The drone had no room for what the write needed, and vehicles passed on no waiting writes | One that has refused a peer's log gives them to that peer | `waiting-on-a-full-drone` |
+| An own write was refused too soon | Our first fix for `full-keeper-lacks-one-slice` let summaries' least share come out of the room for own writes | It does so only as far as the pocket has used that room | `summaries-leave-room-for-own-writes` |
 
 ## What is still so
 

@@ -102,8 +102,10 @@ impl Replica {
             // Parity costs them nothing. It lives in what they leave, and is trimmed to that.
             Use::OwnWrite => return self.disk.room() + self.disk.bytes(Table::Parity) >= leaving(what) + bytes,
             // Most of what summaries leave is for own writes, and some of those may be here already.
-            Use::Summaries if !is_least => {
-                leaving(Use::Notice).max(self.share(what.leaves()).saturating_sub(self.disk.bytes(Table::Outbox)))
+            Use::Summaries => {
+                let settled = if is_least { self.disk.bytes(Table::Pocket) } else { 0 };
+                let own = self.disk.bytes(Table::Outbox) + settled;
+                leaving(Use::Notice).max(self.share(what.leaves()).saturating_sub(own))
             }
             _ => leaving(what),
         };

@@ -301,6 +301,9 @@ impl Replica {
         };
         let stuck = self.outbox.unsettled().into_iter().filter(|&(_, place)| is_stuck(place)).map(|(number, _)| number);
         let stuck = stuck.collect();
+        if self.me.role.is_vehicle() && exchange.paused.is_some() {
+            self.pass_waiting_ahead(id);
+        }
         self.exchanges.entry(id).and_modify(|exchange| exchange.stuck = Some(stuck));
     }
 

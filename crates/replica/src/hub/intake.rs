@@ -107,11 +107,14 @@ impl Replica {
             self.tell(writer, ToMember::Taken(id, Some(place)));
             self.hub.ledger.expect(writer, Awaited { id, place, lane, standing: Default::default() });
         }
-        let afar = |link: &LinkId| {
-            self.peer(*link).is_some_and(|peer| peer.bond != Bond::Camp && peer.device == id.writer.device)
+        let waits_afar = |&link: &LinkId| {
+            self.peer(link).is_some_and(|peer| {
+                let brought_it = from == Some(link) && peer.role.is_vehicle();
+                peer.bond != Bond::Camp && (peer.device == id.writer.device || brought_it)
+            })
         };
-        if let Some(writer) = self.exchanges.keys().copied().find(afar) {
-            self.send(writer, Trade::Placed(id, place));
+        for peer in self.exchanges.keys().copied().filter(waits_afar).collect::<Vec<_>>() {
+            self.send(peer, Trade::Placed(id, place));
         }
         let holders = self.hub.neighbours().filter(|(link, member)| member.laden && !self.hub.is_keeper(*link));
         let holders = holders

@@ -152,13 +152,20 @@ impl Replica {
         let holders = self.exchanges.keys().copied().filter(|&link| self.would_hold(link)).collect();
         let before = std::mem::replace(&mut self.hub.holding_waiting, holders);
         for to in self.hub.holding_waiting.difference(&before).copied().collect::<Vec<_>>() {
-            self.pass_waiting_to(to);
+            self.pass_waiting_to(to, self.waiting.unplaced().map(|(id, _)| id).collect());
         }
     }
 
-    fn pass_waiting_to(&mut self, to: LinkId) {
+    /// A vehicle that has no room for a peer's log may never place its waiting writes, so it gives the peer those that
+    /// it might.
+    pub(crate) fn pass_waiting_ahead(&mut self, to: LinkId) {
+        let writes = self.waiting.unplaced().filter(|(_, wait)| self.exchanges[&to].confirmed.covers(&wait.needs));
+        self.pass_waiting_to(to, writes.map(|(id, _)| id).collect());
+    }
+
+    fn pass_waiting_to(&mut self, to: LinkId, writes: Vec<UpdateId>) {
         let mut bytes = 0;
-        for id in self.waiting.unplaced().map(|(id, _)| id).collect::<Vec<_>>() {
+        for id in writes {
             if let Some(handed) = self.waiting.load(&*self.disk, id).filter(|_| bytes < MAX_PASSED_BYTES) {
                 bytes += handed.write.bytes();
                 self.send(to, Trade::Waiting(Box::new(handed)));

@@ -151,6 +151,7 @@ impl Replica {
 
     pub(crate) fn note_placed_afar(&mut self, id: UpdateId, place: Place) {
         self.outbox.note_taken(&mut *self.disk, id, Some(place), self.now);
+        self.waiting.note_placed(&mut *self.disk, id, place);
         if let (Some(own), Some(hub)) = (self.outbox.get(id), self.upstream) {
             self.send(hub, ToHub::Await(vec![Awaited { id, place, lane: own.lane, standing: own.standing() }]));
         }
