@@ -215,9 +215,11 @@ Found in worlds drawn with only small disks and many losses, where failures are 
 | Writes that a hub placed after a hole were strays for good | The hole's only holder was revoked and the writer drowned, and sealing had thrown away what lets a write be handed in again | A device with holes keeps that, until they are filled | `sealed-after-a-hole-for-good` |
 | The last copy of a write waited on a drone for good | The drone had no room for what the write needed, and vehicles passed on no waiting writes | One that has refused a peer's log gives them to that peer | `waiting-on-a-full-drone` |
 | An own write was refused too soon | Our first fix for `full-keeper-lacks-one-slice` let summaries' least share come out of the room for own writes | It does so only as far as the pocket has used that room | `summaries-leave-room-for-own-writes` |
+| Writes had two holders, and a third device was half empty | Of a parcel too large for it, it would keep only a part that began at the start | It goes on from what it has | `second-part-of-a-parcel` |
 
 ## What is still so
 
+- A stray slice is taken back by copying it, so on a disk with less room than that slice it stays a stray.
 - Survivors of such a flood wait until somebody declares the witnesses lost.
 - With fewer than three shelters and vehicles, a handheld may never drop a summary. Once the log outgrows it, its writes may stay
   *saved*: what they depend on is then on two disks only.

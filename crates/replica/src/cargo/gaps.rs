@@ -39,7 +39,7 @@ impl Replica {
             && matches!(load, Load::Parcel(lot) if lot.lane != Lane::Remains && is_short(lot))
     }
 
-    /// Keeps the first half of such a parcel, or of that, and so on.
+    /// Keeps the rest of such a parcel after what is held already, or the first half of that, and so on.
     pub(crate) fn keep_part(&mut self, load: Load, bytes: &[u8]) -> Result<(), Fault> {
         let Load::Parcel(lot) = load else { return Ok(()) };
         if !self.would_keep_part(load) || !self.log.retains(lot.span) {
@@ -48,13 +48,19 @@ impl Replica {
         let places = Hold::verify(&*self.disk, &mut self.log, &self.roll, lot, bytes)?;
         let bodies = decode::<Parcel>(bytes).and_then(|parcel| parcel.open()).ok_or(Fault::Garbled)?;
         let bodies: Vec<_> = bodies.iter().map(|(id, body)| (*id, body)).collect();
-        let parts = std::iter::successors(Some(bodies.len() / 2), |count| Some(count / 2))
-            .take_while(|&count| count > 0)
-            .map(|count| {
-                let part = Lot { span: Span { last: places[count].0 - 1, ..lot.span }, ..lot };
-                (part, count, encode(&Parcel::new(part, &bodies[..count])))
-            });
-        let mut parts = parts.take_while(|(part, ..)| !self.hold.held().covers(*part));
+        let up_to = |next: Option<&(u32, _)>, first| Lot {
+            span: Span { first, last: next.map_or(lot.span.last, |(n, _)| n - 1), ..lot.span },
+            ..lot
+        };
+        let is_held = |&count: &usize| self.hold.held().covers(up_to(places.get(count), lot.span.first));
+        let held = (1..places.len()).take_while(is_held).count();
+        let first = if held == 0 { lot.span.first } else { places[held].0 };
+        let (places, bodies) = (&places[held..], &bodies[held..]);
+        let counts = std::iter::successors(Some(bodies.len()), |count| Some(count / 2)).take_while(|&count| count > 0);
+        let mut parts = counts.map(|count| {
+            let part = up_to(places.get(count), first);
+            (part, count, encode(&Parcel::new(part, &bodies[..count])))
+        });
         if let Some((part, count, bytes)) = parts.find(|(.., bytes)| self.fits(Use::Carry, bytes.len() as u64)) {
             self.hold.stow(&mut *self.disk, part, &bytes, &places[..count], Provenance::Spare, self.now);
             self.timers.set(Timer::PublishHoldings, self.now);
