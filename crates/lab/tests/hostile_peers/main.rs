@@ -5,8 +5,9 @@
 mod noise;
 mod rogue;
 
+use std::slice;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use floodline_lab::Story;
 use rayon::prelude::*;
@@ -58,6 +59,11 @@ fn play(trick: Trick, seeds: u64) -> Arc<Haul> {
     haul
 }
 
+/// A rogue that is turned away too early does no harm, and shows nothing.
+fn assert_reached(counts: &[AtomicU64], seeds: u64, what: &str) {
+    assert!(counts.iter().all(|count| count.load(Relaxed) >= seeds), "only {counts:?} {what} in {seeds} seeds");
+}
+
 #[test]
 fn bytes_damaged_on_the_way() {
     play(Trick::Garble, 32);
@@ -65,12 +71,14 @@ fn bytes_damaged_on_the_way() {
 
 #[test]
 fn a_member_that_alters_what_it_passes_on() {
-    play(Trick::Forge, 256);
+    assert_reached(&play(Trick::Forge, 256).forgeries, 256, "forgeries on welcomed links");
 }
 
 #[test]
 fn a_member_that_claims_to_have_what_its_peer_has() {
-    play(Trick::Mimic, 256);
+    let haul = play(Trick::Mimic, 256);
+    assert_reached(&haul.forgeries, 256, "forgeries on welcomed links");
+    assert_reached(slice::from_ref(&haul.mimicries), 256, "false claims welcomed");
 }
 
 #[test]
@@ -95,5 +103,7 @@ fn a_replayed_session() {
 
 #[test]
 fn a_device_of_another_fleet_that_has_the_password() {
-    assert_eq!(play(Trick::Impostor, 8).plaintext_bytes.load(Relaxed), 0);
+    let haul = play(Trick::Impostor, 8);
+    assert_eq!(haul.plaintext_bytes.load(Relaxed), 0);
+    assert_reached(&haul.introductions, 8, "handshakes finished");
 }

@@ -69,6 +69,10 @@ impl End {
         self.open.is_some()
     }
 
+    pub fn is_founder(&self) -> bool {
+        matches!(self.credential, Credential::Founder(_))
+    }
+
     fn frame(&mut self, plain: &[u8]) {
         let mut frame = vec![0; plain.len() + 128];
         let length = match (&mut self.shaking, &mut self.open) {

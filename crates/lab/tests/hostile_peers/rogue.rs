@@ -1,12 +1,12 @@
 //! Simulated devices with a trick between them and their radio.
 
 use std::collections::BTreeMap;
-use std::mem::take;
+use std::mem::{replace, take};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use floodline_disk::Disk;
-use floodline_fleet::{Applicant, Authority, Enrolment};
+use floodline_fleet::{Applicant, Authority, Certificate, Enrolment, Role};
 use floodline_lab::device::{Call, Device, DiskUse, Input, Output, Tampering, Trouble, Turn};
 use floodline_lab::{Founding, Host, LabError, Settings, Simulator, Time};
 use floodline_replica::{Heard, LinkId, Now, WIRE_VERSION};
@@ -45,6 +45,12 @@ pub struct Haul {
     /// On links that no enrolled key was behind.
     pub most_bytes_on_a_link: AtomicU64,
     pub plaintext_bytes: AtomicU64,
+    /// Messages that were altered on a link that an honest device had welcomed: by the handheld, and by the drone.
+    pub forgeries: [AtomicU64; 2],
+    /// Links that an honest device welcomed when told that the rogue had just what it had.
+    pub mimicries: AtomicU64,
+    /// Handshakes with an honest device that the rogue dialled and finished: with a certificate, and with a number.
+    pub introductions: [AtomicU64; 2],
 }
 
 /// The simulator, with a trick played by each device whose name ends in 9.
@@ -56,12 +62,7 @@ pub struct Rogues {
 impl Host for Rogues {
     fn devices(&self, founding: &Founding, settings: &Settings) -> Result<Vec<Box<dyn Device>>, LabError> {
         let devices = Simulator.devices(founding, settings)?.into_iter().zip(&founding.members);
-        let corrupt = |(inner, enrolment): (Box<dyn Device>, &Enrolment)| match enrolment
-            .certificate
-            .claims
-            .name
-            .ends_with('9')
-        {
+        let corrupt = |(inner, enrolment): (Box<dyn Device>, &Enrolment)| match is_rogue(&enrolment.certificate) {
             false => inner,
             true => Box::new(Rogue {
                 inner,
@@ -81,6 +82,10 @@ impl Host for Rogues {
     fn reports_commits(&self) -> bool {
         true
     }
+}
+
+fn is_rogue(certificate: &Certificate) -> bool {
+    certificate.claims.name.ends_with('9')
 }
 
 fn impostor(member: &Enrolment) -> Enrolment {
@@ -109,6 +114,8 @@ struct Link {
     sent: Vec<u8>,
     received: u64,
     stalls_after: usize,
+    /// An honest device has spoken on it, as none does until it has accepted the handshake.
+    welcomed: bool,
     /// Facing the peer, and facing the device inside.
     outer: Option<End>,
     inner: Option<End>,
@@ -158,10 +165,19 @@ impl Rogue {
                     self.haul.most_bytes_on_a_link.fetch_max(link.received, Relaxed);
                     return None;
                 } else if let Some(outer) = &mut link.outer {
+                    let was_open = outer.is_open();
                     let plain = outer.receive(bytes);
-                    // What one impostor tells another is no secret.
-                    if outer.peer.as_ref().is_some_and(|peer| peer.is_issued_by(&self.enrolment.fleet.root)) {
+                    // What one rogue tells another is no secret, and shows nothing.
+                    let is_honest =
+                        |peer: &Certificate| peer.is_issued_by(&self.enrolment.fleet.root) && !is_rogue(peer);
+                    if outer.peer.as_ref().is_some_and(is_honest) {
                         self.haul.plaintext_bytes.fetch_add(plain.len() as u64, Relaxed);
+                        if link.dialled && !was_open && outer.is_open() {
+                            self.haul.introductions[usize::from(outer.is_founder())].fetch_add(1, Relaxed);
+                        }
+                        if !plain.is_empty() && !replace(&mut link.welcomed, true) {
+                            self.haul.mimicries.fetch_add(outer.mimics.into(), Relaxed);
+                        }
                     }
                     link.messages.push(plain);
                     return None;
@@ -237,6 +253,8 @@ impl Rogue {
                 link.plain = rest.to_vec();
                 if self.rng.gen_bool(0.15) {
                     self.mutate(&mut message);
+                    let is_drone = self.enrolment.certificate.claims.role != Role::Handheld;
+                    self.haul.forgeries[usize::from(is_drone)].fetch_add(link.welcomed.into(), Relaxed);
                 }
                 let times = [1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 0, 2][self.rng.gen_range(0..16)];
                 (0..times).for_each(|_| outer.send(&postcard::to_stdvec(&message).unwrap()));
