@@ -225,3 +225,18 @@ fn a_shelter_may_not_count_on_a_device_that_it_has_revoked() {
         assert_eq!(tale.broken(), broken);
     }
 }
+
+#[test]
+fn what_a_handheld_accepted_from_a_revoked_device_is_owed_to_the_shelter() {
+    let mut tale = Tale::new();
+    [SHELTER, ANA].into_iter().for_each(|device| tale.tell(device, What::Befell(Fate::Moved(Some("north".into())))));
+    let report = tale.write(SHELTER, None);
+    let correction = tale.write(CHE, Some(report));
+    tale.show(ANA, &[report, correction], &[correction]);
+    tale.tell(SHELTER, What::Ruled { on: CHE, revoked: true });
+    let own = tale.write(ANA, Some(report));
+    tale.tell(SHELTER, What::Closing);
+    tale.show(SHELTER, &[report], &[report]);
+    tale.show(ANA, &[report, correction, own], &[correction, own]);
+    assert!(tale.broken().contains(&Clause::Identical));
+}
