@@ -143,3 +143,52 @@ from two, and both were traced. In each, the write did depend on one that is on 
 | `603d88f`: the test of stranded writes spoils 12 bytes, not a bit | Yes. A repair now puts one bit back, so nothing was stranded | Yes. The damage is worse and the assertions are the same. But `flip` on real processes no longer costs a row, so there `damaged-disks` loses rows only by `truncate` |
 
 "No room" still means half full. In seed 1097348 the handhelds that excuse the mark are 65% to 67% full, and what they lack is one summary.
+
+## A sixth review: an excuse refused, the fifth's tightenings, and rogues that got nowhere
+
+### Refused
+
+It was proposed that `Identical` excuse a handheld whose view has a write that no connected device has in a log, as when its last holder is revoked.
+**The old demand is right.** Promise 4 makes no such exception, and in each of the five stories offered, a handheld that is in touch has on its disk what the shelter lacks.
+
+| seeds | what differs | what the system must do |
+| --- | --- | --- |
+| 6001331 | After one loss, a pocket has a revoked device's create, and no shelter does | This is "what any other device had already accepted from it is kept everywhere". Keep the signed update beside the copy until it is settled, and hand it in |
+| 7015521 | After one loss, a handheld's edit rests on a record that it has on loan, and that no connected log has | The same |
+| 6001121, 5000436, 7000577 | Two of a create's holders are wiped and the third is revoked. Its writer reads it whole, beside a shelter that has only a later edit | That is more than promise 1 covers, but promise 4 has no such limit, and the writer could hand its record in again |
+
+The excuse was also too wide. In histories made by hand, with no loss at all, it passed a shelter that never gets a revoked device's accepted edit (now a test in
+`judge.rs`), and a pocket that never gets the shelter's own correction. These worlds stay red, and are in [the list of what is still so](bugs.md#what-is-still-so).
+
+One case no system could meet: a device's own write rests on something that it no longer has, and whose three holders are all lost or revoked. None of the five is that,
+so the checker has no excuse for it yet.
+
+### Kept
+
+| change | was the old test wrong? | as strict? |
+| --- | --- | --- |
+| `efcd801`: a lost disk forgets nothing of a session's past | Yes. It demanded that a write arrive though it depends on one that is gone, which would break the order | Stricter, **but for one history:** a handheld shows another's write, both lose their disks, it is then salvaged, and it writes in the same session. That used to break `Arrives`, and now breaks nothing. The fault is answering while behind the token, and without the salvage it was not caught before either |
+| `f941971`: a shelter's mark may not rest on a device that it has revoked | It was too lax | Yes. It only takes holders out of a count, and adds a condition |
+| `9dc7027`: the hostile peers take the wire's version from the replica | Yes. They were a version behind | Yes, and tightened below |
+
+### Tightened
+
+With the rogue put a version behind again, the forger's and the mimic's tests fail, as "hardly tried". **The impostor's passed,** since it counted the links that it opened. Each now
+asserts how far its rogue got with honest devices, at least once for each seed played, and the impostor's then fails too.
+
+| test | what is counted | seeds | measured |
+| --- | --- | --- | --- |
+| Forger | Messages altered on a link that its peer had welcomed, by the handheld and by the drone | 256 | 1,049 and 7,736 |
+| Mimic | The same, and links welcomed after its false claim | 256 | 984 and 6,086, and 3,203 |
+| Impostor | Handshakes that it dialled and finished, with a certificate and with a founder's number | 8 | 281 and 271 |
+
+A replayed session gets no bytes back at all, which looks like the same fault. But its first frame, sent alone, gets the 125 bytes of an answer, so it is refused later than that.
+
+### What still gets through
+
+Each was tried in a history made by hand. All three also passed before `efcd801`, and none is known to happen.
+
+- A handheld that has lost its disk goes on in the same session without *another's* write that it had shown, and that is on no disk. Its later writes are then excused from arriving.
+  A history does not say what is in a pocket, so this cannot be told from an old disk that still has the copy.
+- It answers "unavailable here" in the same session, for a write of its own that is on no disk. Only views and writes count as going on.
+- A holder lets go of a write whose third other copy is on a revoked device. `Eviction` and `Pledged` still count that one.
