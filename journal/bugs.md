@@ -156,6 +156,7 @@ Nearly all of these worlds have small disks and few shelters, so we also swept w
 | A write on three disks stayed *saved* | An edit was taken to depend on all of its device's copy, and a part that it never showed was on two disks | It depends on the create and on what it replaces | `edit-of-a-copy-never-shown` |
 | The same, with no loss at all | Its third copy was one that a full handheld had been given to keep waiting. Nothing pledged those, and they stayed when their parcels came | An anchor lists them once they have a place, and a parcel takes their place | `third-copy-is-a-waiting-write` |
 | The same, after a repair | Its third copy was a stray, on a handheld with no room to refill the gap before it | An anchor lists strays too | `third-copy-is-a-stray` |
+| A body stayed on one handheld for good | It had been passed round to be kept waiting. Once placed, such a write was never handed in again, though its hub lost it | Its holder awaits it as a writer does, and the hub asks for it if nobody has it | `last-copy-is-a-waiting-write` |
 | A wiped truck's copy was not made again | A drone that had let go was destroyed before it could say so, and its receipt made three | With few shelters, trucks take spare copies until a drone could let go | `drone-lets-go-and-is-lost` |
 | A half empty drone took no third copies | One parcel was a quarter of its disk, and it asked again only for the first slice of a run | It keeps part of such a parcel, and asks from the first slice that it lacks | `parcel-too-large-for-a-drone` |
 | A drone with room took no third copy | It had skipped the slice, and only keepers fetched those again | Vehicles do too | `wiped-drone-skips-a-third-copy` |

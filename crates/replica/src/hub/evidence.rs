@@ -201,10 +201,10 @@ impl Replica {
             in_camp || ((is_safe || will_do) && !holders.is_becalmed())
         };
         let awaited = &self.hub.ledger.awaited;
-        let mut unheld: BTreeMap<_, _> = awaited.iter().map(|(&(.., writer), &(id, _))| (id, writer)).collect();
-        for (&(lane, place, _), (id, told)) in awaited {
-            if is_held(lane, place, *told) {
-                unheld.remove(id);
+        let mut unheld: BTreeSet<_> = awaited.iter().map(|(&(.., writer), &(id, _))| (id, writer)).collect();
+        for (&(lane, place, writer), &(id, told)) in awaited {
+            if is_held(lane, place, told) {
+                unheld.remove(&(id, writer));
             }
         }
         let mut resends = BTreeMap::<_, Vec<_>>::new();

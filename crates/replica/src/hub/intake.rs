@@ -3,6 +3,7 @@
 use floodline_record::UpdateId;
 
 use super::waiting::Wait;
+use crate::custody::Standing;
 use crate::holdings::Lane;
 use crate::link::message::{Awaited, Bond, Fresh, ToMember, Trade};
 use crate::log::{Entry, Handed};
@@ -116,12 +117,17 @@ impl Replica {
         for peer in self.exchanges.keys().copied().filter(waits_afar).collect::<Vec<_>>() {
             self.send(peer, Trade::Placed(id, place));
         }
-        let holders = self.hub.neighbours().filter(|(link, member)| member.laden && !self.hub.is_keeper(*link));
-        let holders = holders
-            .map(|(link, _)| link)
-            .filter(|&link| Some(link) != writer && (from.is_none() || from == Some(link)));
+        // A keeper is sent the entry, unless it takes slices only.
+        let gets_entry = |link| self.hub.is_keeper(link) && self.follows_lean(link) == Some(false);
+        let holders = self.hub.neighbours().filter(|&(link, member)| member.laden && !gets_entry(link));
+        let holders = holders.map(|(link, _)| link).filter(|&link| {
+            Some(link) != writer && (from == Some(link) || (from.is_none() && !self.hub.is_keeper(link)))
+        });
         for holder in holders.collect::<Vec<_>>() {
             self.tell(holder, ToMember::Taken(id, Some(place)));
+            if from == Some(holder) {
+                self.hub.ledger.expect(holder, Awaited { id, place, lane, standing: Standing::Lasting });
+            }
         }
     }
 

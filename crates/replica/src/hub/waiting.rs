@@ -8,10 +8,10 @@ use floodline_record::{DeviceId, UpdateId};
 use serde::{Deserialize, Serialize};
 
 use crate::client::Seen;
-use crate::custody::COPIES;
+use crate::custody::{COPIES, Standing};
 use crate::duty::Duty;
 use crate::holdings::{Lane, Lot};
-use crate::link::message::Trade;
+use crate::link::message::{Awaited, Trade};
 use crate::log::Handed;
 use crate::rows::Rows;
 use crate::vector::{Place, Vector};
@@ -103,15 +103,25 @@ impl Waiting {
         self.0.iter().filter_map(|(&id, wait)| Some((id, Lot { lane: wait.lane, span: wait.place?.into() })))
     }
 
+    /// The same, for a hub to look after. It will ask for any that nobody else holds, and has no stage to report.
+    pub fn awaited(&self) -> impl Iterator<Item = Awaited> {
+        self.placed().map(|(id, Lot { lane, span })| Awaited {
+            id,
+            place: Place { stream: span.stream, n: span.first },
+            lane,
+            standing: Standing::Lasting,
+        })
+    }
+
     /// What each unplaced write needs, and who had that.
     pub(super) fn needs(&self) -> impl Iterator<Item = (&Vector, &[DeviceId])> {
         self.unplaced().map(|(_, wait)| (&wait.needs, &wait.witnesses[..]))
     }
 
-    /// The hub has placed a write that this device was holding for it.
-    pub fn note_placed(&mut self, disk: &mut dyn Disk, id: UpdateId, place: Place) {
+    /// The hub has placed a write that this device was holding for it, or must do so again.
+    pub fn note_placed(&mut self, disk: &mut dyn Disk, id: UpdateId, place: impl Into<Option<Place>>) {
         if let Some(handed) = self.load(disk, id) {
-            self.put(disk, handed, Some(place));
+            self.put(disk, handed, place.into());
         }
     }
 }
@@ -161,6 +171,19 @@ impl Replica {
     pub(crate) fn pass_waiting_ahead(&mut self, to: LinkId) {
         let writes = self.waiting.unplaced().filter(|(_, wait)| self.exchanges[&to].confirmed.covers(&wait.needs));
         self.pass_waiting_to(to, writes.map(|(id, _)| id).collect());
+    }
+
+    /// The hub knows of nobody who holds these, so any that are kept here need another place.
+    pub(crate) fn hand_in_waiting(&mut self, writes: &[UpdateId]) {
+        let placed = self.waiting.placed().map(|(id, _)| id);
+        let last_copies: Vec<_> = placed.filter(|id| writes.contains(id)).collect();
+        for &id in &last_copies {
+            self.waiting.note_placed(&mut *self.disk, id, None);
+        }
+        match self.upstream.filter(|hub| self.exchanges.contains_key(hub)) {
+            Some(hub) => self.pass_waiting_to(hub, last_copies),
+            None => self.place_waiting(),
+        }
     }
 
     fn pass_waiting_to(&mut self, to: LinkId, writes: Vec<UpdateId>) {

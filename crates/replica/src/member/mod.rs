@@ -75,7 +75,7 @@ impl Replica {
         self.rescue.is_wanted = false;
         // Only the hub that remembered those writes can be counted on to bring them.
         self.past.heads = Heads::default();
-        let placed = self.outbox.change_hub();
+        let mut placed = self.outbox.change_hub();
         let Some(hub) = upstream else { return };
         if hub == LOCAL {
             self.admit_self();
@@ -101,6 +101,7 @@ impl Replica {
                 self.send(hub, ToHub::Fresh(Fresh::of(&handed.write, Some(write.place)), age));
             }
         }
+        placed.extend(self.waiting.awaited());
         if !placed.is_empty() {
             self.send(hub, ToHub::Await(placed));
         }
@@ -168,6 +169,7 @@ impl Replica {
             }
             ToMember::Resend(writes) => {
                 self.start_waiting();
+                self.hand_in_waiting(&writes);
                 writes.into_iter().for_each(|id| self.outbox.resend(id));
                 self.hand_in();
             }
