@@ -29,6 +29,8 @@ const CUSTODY_OVERDUE_HOURS: u8 = 12;
 const CUSTODY_OVERDUE_BYTES: u64 = 1536 << 10;
 const OFFER_EVERY: Millis = Millis::seconds(2);
 const OFFER_AGAIN: Millis = Millis(250);
+/// What was put off is not put off again this soon. Making room for it may let go of what came, which would come again.
+const PUT_OFF_EVERY: Millis = Millis::seconds(10);
 
 #[derive(Default)]
 pub(super) struct Loading {
@@ -55,6 +57,8 @@ pub(super) struct Loading {
     refused_with: Option<u64>,
     /// A load was declined only because of those that were still to come.
     has_put_off: bool,
+    /// When those that were put off were last invited again.
+    invited: Option<Millis>,
     expected: BTreeMap<Load, Offer>,
 }
 
@@ -239,6 +243,7 @@ impl Replica {
             return self.timers.set(Timer::Offer, self.hub.informed);
         }
         let in_camp = exchange.bond == Bond::Camp;
+        let may_put_off = in_camp && exchange.loading.invited.is_none_or(|then| self.now - then >= PUT_OFF_EVERY);
         let coming: BTreeSet<_> = self.coming().collect();
         let mut promised: u64 = self.exchanges.values().map(|exchange| exchange.loading.expected_bytes()).sum();
 
@@ -254,7 +259,7 @@ impl Replica {
                 promised += u64::from(offer.bytes);
                 wanted.push((index as u16, self.partials.offset(offer.load, offer.bytes)));
                 expected.push((offer.load, offer));
-            } else if in_camp && !(coming.is_empty() && expected.is_empty()) {
+            } else if may_put_off && !(coming.is_empty() && expected.is_empty()) {
                 // To say that it is full would set off a change of keepers, or of hubs, before it had taken anything.
                 self.exchanges.entry(id).and_modify(|exchange| exchange.loading.has_put_off = true);
             } else {
@@ -276,7 +281,9 @@ impl Replica {
 
     pub(super) fn invite_put_off(&mut self, id: LinkId) {
         if self.exchanges[&id].loading.has_put_off && self.coming().next().is_none() {
-            self.exchanges.entry(id).and_modify(|exchange| exchange.loading.has_put_off = false);
+            self.exchanges.entry(id).and_modify(|Exchange { loading, .. }| {
+                (loading.has_put_off, loading.invited) = (false, Some(self.now));
+            });
             self.send(id, Trade::OfferAfresh);
         }
     }
