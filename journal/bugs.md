@@ -218,6 +218,13 @@ Found in worlds drawn with only small disks and many losses, where failures are 
 | An own write was refused too soon | Our first fix for `full-keeper-lacks-one-slice` let summaries' least share come out of the room for own writes | It does so only as far as the pocket has used that room | `summaries-leave-room-for-own-writes` |
 | Writes had two holders, and a third device was half empty | Of a parcel too large for it, it would keep only a part that began at the start | It goes on from what it has | `second-part-of-a-parcel` |
 
+## Found by a sweep that stood still, and by `recall`
+
+| what went wrong | why | the fix | story |
+| --- | --- | --- | --- |
+| Two worlds in 14,000 never ended, and a real camp's radio would have run flat out | A handheld put off a large parcel until some small ones had come. To make room for it, it let go of those, so it wanted them again and put off the large one again | What was put off is taken or refused at its second offer | `put-off-without-end` |
+| A search that rode out came back, and the family saw only a name | Records are trimmed oldest first, by the hour. One pass brings more than fit, so the answer went with the rest of that hour's | What was sent for outlasts three days of news | `sent-for-and-crowded-out` |
+
 ## What is still so
 
 - A stray slice is taken back by copying it, so on a disk with less room than that slice it stays a stray.

@@ -280,7 +280,7 @@ impl Staging {
                 let of_kind =
                     part.slice.updates.iter().filter(|update| update.target == Target::Create { kind, about: None });
                 if disk.bytes(Table::Records) < disk.capacity() / 9 {
-                    index.adopt(disk, &log, of_kind.map(|update| (update.id, created(update))).collect(), Millis(0));
+                    index.adopt(disk, of_kind.map(|update| (update.id, created(update))).collect(), Millis(0));
                     commit(disk);
                 }
             }

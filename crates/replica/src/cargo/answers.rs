@@ -15,12 +15,14 @@ use crate::roll::Fault;
 use crate::room::Use;
 use crate::rows::{decode, encode};
 use crate::vector::Vector;
-use crate::{LinkId, Replica};
+use crate::{LinkId, Millis, Replica};
 
 const REPORT: &str = "report";
 const MAX_REPORT_BYTES: usize = 2 << 20;
 /// A report has this many matches for a name, and more only if they are its namesakes: any of those may be the one.
 const MATCHES_PER_NAME: (usize, usize) = (20, 250);
+/// One pass can bring more records than a handheld has room for, and a family may not be back for a day or two.
+const OUTLASTS_NEWS_FOR: Millis = Millis::hours(72);
 /// The size at which a body is offered before it has been compressed.
 const TYPICAL_BODY_BYTES: u32 = 1500;
 
@@ -217,7 +219,8 @@ impl Replica {
         let updates = self.log.since(&*self.disk, &report.vector, |update| records.contains_key(&update.record()));
         let Some(updates) = updates else { return false };
         updates.iter().for_each(|it| _ = records.entry(it.record()).and_modify(|record| record.apply(it)));
-        self.index.adopt(&mut *self.disk, &self.log, records.into_iter().chain(kept).collect(), self.now);
+        self.index.fold_all(&mut *self.disk, &self.log, self.now);
+        self.index.adopt(&mut *self.disk, records.into_iter().chain(kept).collect(), self.now + OUTLASTS_NEWS_FOR);
         self.copies_arrived();
         true
     }

@@ -125,14 +125,13 @@ impl Index {
         self.get(disk, id).or_else(|| is_unheard_of().then(Record::default))
     }
 
-    /// Takes in records that are exact as of the log's vector.
-    pub fn adopt(&mut self, disk: &mut dyn Disk, log: &Log, records: Vec<(RecordId, Record)>, now: Millis) {
-        self.fold_all(disk, log, now);
+    /// Takes in records that are exact as of the log's vector, after `fold_all`. They are trimmed as if they had changed at `rank`.
+    pub fn adopt(&mut self, disk: &mut dyn Disk, records: Vec<(RecordId, Record)>, rank: Millis) {
         for (id, record) in records {
             for (field, name) in record.names().filter(|_| !self.role.is_vehicle()) {
                 self.names.add(Mention { record: id, field: field.into(), name });
             }
-            self.records.adopt(disk, id, record, now);
+            self.records.adopt(disk, id, record, rank);
         }
         self.names.flush(disk);
     }

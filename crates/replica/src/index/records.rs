@@ -26,7 +26,7 @@ const ROWS_A_TRIM: usize = 8192;
 /// A page of a list ends after this many rows, found or not, so that it never takes long.
 const MAX_LIST_SCAN: usize = 20_000;
 
-/// The hour of the last change, on this device's steady clock, and then the record.
+/// The hour of the last change on this device's steady clock, unless it was adopted with a later, and then the record.
 type Row = (u32, Record);
 type Batch = BTreeMap<RecordId, Vec<Update>>;
 
@@ -117,12 +117,13 @@ impl Records {
         Some(record)
     }
 
-    fn row(disk: &dyn Disk, id: RecordId) -> Option<Record> {
-        disk.load::<Row>(Table::Records, &id.to_key()).map(|(_, record)| record)
+    fn row(disk: &dyn Disk, id: RecordId) -> Option<Row> {
+        disk.load(Table::Records, &id.to_key())
     }
 
     pub fn get(&self, disk: &dyn Disk, id: RecordId) -> Option<Record> {
-        self.merged(id, self.merged(id, Self::row(disk, id), self.folding.get(&id)), self.gathered.get(&id))
+        let folded = Self::row(disk, id).map(|(_, record)| record);
+        self.merged(id, self.merged(id, folded, self.folding.get(&id)), self.gathered.get(&id))
     }
 
     /// Starts on what has gathered. `vector` is the log's.
@@ -140,11 +141,11 @@ impl Records {
             && let Some((id, updates)) = self.folding.pop_first()
         {
             let is_new = updates[0].is_create() && !self.early.contains(&id);
-            let row = if is_new { None } else { Self::row(disk, id) };
+            let (rank, row) = if is_new { None } else { Self::row(disk, id) }.unzip();
             effort += 1;
             if let Some(record) = self.merged(id, row, Some(&updates)) {
                 effort += 3 + record.fields.len() / 16;
-                self.save_if_it_fits(disk, id, &encode(&(hour(now), record)));
+                self.save_if_it_fits(disk, id, &encode(&(hour(now).max(rank.unwrap_or(0)), record)));
             }
             self.progress.through = Some(id);
         }
@@ -172,9 +173,9 @@ impl Records {
     }
 
     /// Puts in a record that is exact as of the log's vector. Nothing may be left to fold.
-    pub fn adopt(&mut self, disk: &mut dyn Disk, id: RecordId, record: Record, now: Millis) {
+    pub fn adopt(&mut self, disk: &mut dyn Disk, id: RecordId, record: Record, rank: Millis) {
         assert_eq!(self.backlog(), 0);
-        disk.save(Table::Records, &id.to_key(), &(hour(now), record));
+        disk.save(Table::Records, &id.to_key(), &(hour(rank), record));
     }
 
     pub fn clear(&mut self, disk: &mut dyn Disk, log: &Log) {

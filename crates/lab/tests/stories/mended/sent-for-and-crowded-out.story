@@ -1,0 +1,28 @@
+# A record that a search had brought back ranked no higher than the pass's other news, and was trimmed before anyone looked.
+camp north h0 h1 h2
+camp south s0
+camp east s1
+camp west s2
+alone t0 t1
+capacity 1MB h0 h1 h2
+wait 1m
+create s0 r0 sighting name=John_Smith status=alive
+heal
+wait 3h
+repeat 2500
+create s0 other$ sighting name=~20 status=alive
+end
+heal
+expect h2 unavailable r0
+send-out h2 John Smith
+pass t0 north
+pass t0 south
+pass t0 north
+wait 3h
+repeat 2500
+create s0 later$ sighting name=~20 status=alive
+end
+pass t0 south
+pass t0 north
+wait 10m
+expect h2 whole r0
