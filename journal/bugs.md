@@ -217,6 +217,7 @@ Found in worlds drawn with only small disks and many losses, where failures are 
 | The last copy of a write waited on a drone for good | The drone had no room for what the write needed, and vehicles passed on no waiting writes | One that has refused a peer's log gives them to that peer | `waiting-on-a-full-drone` |
 | An own write was refused too soon | Our first fix for `full-keeper-lacks-one-slice` let summaries' least share come out of the room for own writes | It does so only as far as the pocket has used that room | `summaries-leave-room-for-own-writes` |
 | Writes had two holders, and a third device was half empty | Of a parcel too large for it, it would keep only a part that began at the start | It goes on from what it has | `second-part-of-a-parcel` |
+| **A false mark** | A keeper pledged a body whose slice was damaged. Checking a parcel reads the slice, but not if that is still open in memory or, as here, simulated devices share the check | The slice's row is always read | `parcel-for-a-damaged-slice` |
 
 ## Found by a sweep that stood still, and by `recall`
 

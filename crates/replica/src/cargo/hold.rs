@@ -111,6 +111,8 @@ impl Hold {
         lot: Lot,
         bytes: &[u8],
     ) -> Result<std::sync::Arc<Vec<(u32, UpdateId)>>, Fault> {
+        // Its receipt will speak for these summaries, so damage to them must show now, even if the check is shared.
+        log.read_rows(disk, lot.span);
         roll.checks.once(&[b"parcel", &encode(&lot), bytes], || {
             let parcel = decode::<Parcel>(bytes).filter(|parcel| parcel.lot == lot).ok_or(Fault::Garbled)?;
             let mut announced = Vec::new();

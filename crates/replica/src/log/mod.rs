@@ -326,6 +326,15 @@ impl Log {
         self.opened.as_ref().map(|(_, slice)| slice.clone())
     }
 
+    /// Reads the slices that have a part of `span` from the disk, which notices if they are damaged.
+    pub fn read_rows(&self, disk: &dyn Disk, span: Span) {
+        let positions = self.by_end.range(Place { stream: span.stream, n: span.first }..).map(|(_, position)| position);
+        let overlaps = |held: Span| held.stream == span.stream && held.first <= span.last;
+        for position in positions.take_while(|position| overlaps(self.items[position].span)) {
+            disk.get(Table::Slices, &position.to_be_bytes());
+        }
+    }
+
     /// Frees the memory of the slice opened last.
     pub fn close_slice(&mut self) {
         self.opened = None;
