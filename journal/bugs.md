@@ -237,7 +237,8 @@ Found in worlds drawn with only small disks and many losses, where failures are 
 - A device that has shown the updates of more than 16 writers since its last write can name its past only by places. So where no third device has room, a mark can be withheld that would have been safe.
 - A handheld that has shown an update which is then lost everywhere cannot know what that depended on. Until its hub gives up on the place, it shows only its own pocket, and a record
   that it edited blind stays partial if the lost places may have an edit to it.
-- If a handheld has shown an update that only a revoked device still has in a log, its pocket differs from the shelters for good. Nothing can be taken from a pocket into a log.
+- If a handheld has shown an update that only a revoked device still has in a log, its pocket differs from the shelters for good. So it does if its own create has
+  gone from every log within reach. Nothing can be taken from a pocket into a log, and both break `Identical`.
 - A slice that was sealed before its disk was damaged, or its log started again, stays a stray behind a gap that nobody can refill. Its updates are shown only if
   their writers still have them. [Why](naming-the-past.md#what-it-does-not-mend).
 - A drone lets go only when three trucks or shelters have a thing. In a fleet with fewer, and no other carrier, a drone that fills up carries no more.
