@@ -50,7 +50,7 @@ impl Beacon {
             return None;
         }
         if version != WIRE_VERSION {
-            tracing::warn!("ignored a device in range: {}", crate::roll::Fault::Version(version));
+            tracing::warn!("ignored a device in range: {}", crate::fault::Fault::Version(version));
             return None;
         }
         decode(&plain)

@@ -9,8 +9,9 @@ use floodline_record::{DeviceId, RecordId, UpdateId};
 use serde::{Deserialize, Serialize};
 
 use crate::anchor::Anchor;
+use crate::fault::Fault;
 use crate::holdings::{Holdings, Lot};
-use crate::roll::{Fault, Roll, Ruling};
+use crate::roll::{Roll, Ruling};
 use crate::rows::{Rows, decode, encode};
 use crate::vector::Place;
 use crate::volumes::Volume;

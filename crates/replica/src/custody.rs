@@ -11,8 +11,9 @@ use floodline_record::DeviceId;
 use serde::{Deserialize, Serialize};
 
 use crate::Replica;
+use crate::fault::Fault;
 use crate::holdings::{Holdings, Lot};
-use crate::roll::{Fault, Roll, Site};
+use crate::roll::{Roll, Site};
 use crate::rows::encode;
 
 /// How many devices must hold an update whole.

@@ -12,11 +12,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::board::Notice;
 use crate::cargo::{Hold, Provenance};
+use crate::fault::Fault;
 use crate::holdings::Lot;
 use crate::link::LOCAL;
 use crate::link::message::{Load, Offer, Urgency};
 use crate::log::{Position, Slice};
-use crate::roll::Fault;
 use crate::room::Use;
 use crate::rows::{decode, encode};
 use crate::timers::Timer;

@@ -8,9 +8,9 @@ use rand_chacha::rand_core::RngCore;
 use serde::Serialize;
 
 use crate::board::{Board, Content, Notice, Pin, Topic, Versions};
+use crate::fault::Fault;
 use crate::holdings::Holdings;
 use crate::link::message::Message;
-use crate::roll::Fault;
 use crate::room::Use;
 use crate::timers::Timer;
 use crate::{LinkId, Millis, Replica};

@@ -3,10 +3,10 @@
 use floodline_disk::Table;
 use floodline_record::Update;
 
+use crate::fault::Fault;
 use crate::holdings::Lane;
 use crate::link::message::{Bond, Trade};
 use crate::log::Entry;
-use crate::roll::Fault;
 use crate::timers::Timer;
 use crate::vector::{Place, Vector};
 use crate::{Action, Millis, Replica};

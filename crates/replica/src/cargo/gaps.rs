@@ -3,9 +3,9 @@
 use super::{Hold, Parcel, Provenance};
 use crate::Replica;
 use crate::custody::COPIES;
+use crate::fault::Fault;
 use crate::holdings::{Holdings, Lane, Lot};
 use crate::link::message::Load;
-use crate::roll::Fault;
 use crate::room::{Room, Use};
 use crate::rows::{decode, encode};
 use crate::timers::Timer;

@@ -8,9 +8,10 @@ use serde::{Deserialize, Serialize};
 
 use super::parcel::Parcel;
 use crate::Millis;
+use crate::fault::Fault;
 use crate::holdings::{Holdings, Lane, Lot};
 use crate::log::{Entry, Log};
-use crate::roll::{Fault, Roll};
+use crate::roll::Roll;
 use crate::rows::{Rows, decode, encode};
 use crate::vector::{Place, Span, Stream};
 

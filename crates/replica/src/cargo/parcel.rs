@@ -6,9 +6,10 @@ use floodline_fleet::{Role, SecretKey, Signature};
 use floodline_record::{Body, DeviceId, Digest, MAX_WRITE_BYTES, UpdateId, deflate, inflate};
 use serde::{Deserialize, Serialize};
 
+use crate::fault::Fault;
 use crate::holdings::{Lane, Lot};
 use crate::log::Entry;
-use crate::roll::{Fault, Roll};
+use crate::roll::Roll;
 use crate::rows::{decode, encode};
 use crate::vector::Span;
 

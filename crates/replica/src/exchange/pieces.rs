@@ -3,10 +3,10 @@
 
 use std::collections::VecDeque;
 
+use crate::fault::Fault;
 use crate::link::FRAME_BYTES;
 use crate::link::message::{Load, Message, Piece, Trade};
 use crate::log::{Verification, Verifying};
-use crate::roll::Fault;
 use crate::vector::Span;
 use crate::{LinkId, Replica};
 

@@ -6,10 +6,10 @@
 use floodline_disk::Table;
 use floodline_fleet::Role;
 
+use crate::fault::Fault;
 use crate::growth::LEAN_SEAL;
 use crate::link::message::{Bond, Follow, Load, Message, Trade};
 use crate::log::{Base, Entry, Position, Slice};
-use crate::roll::Fault;
 use crate::room::Use;
 use crate::timers::Timer;
 use crate::vector::{Span, Vector};

@@ -8,10 +8,10 @@ use floodline_record::{DeviceId, UpdateId};
 
 use crate::board::Topic;
 use crate::custody::{COPIES, Holders, Receipt, Standing};
+use crate::fault::Fault;
 use crate::holdings::{Holdings, Lane, Lot};
 use crate::link::LOCAL;
 use crate::link::message::{Awaited, Bond, Evidence, ToHub, ToMember};
-use crate::roll::Fault;
 use crate::timers::Timer;
 use crate::vector::{Place, Span, Stream};
 use crate::{LinkId, Millis, Replica};

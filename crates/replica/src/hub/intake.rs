@@ -4,10 +4,10 @@ use floodline_record::UpdateId;
 
 use super::waiting::Wait;
 use crate::custody::Standing;
+use crate::fault::Fault;
 use crate::holdings::Lane;
 use crate::link::message::{Awaited, Bond, Fresh, ToMember, Trade};
 use crate::log::{Entry, Handed};
-use crate::roll::Fault;
 use crate::room::Use;
 use crate::timers::Timer;
 use crate::vector::Place;

@@ -10,8 +10,8 @@ use floodline_record::{Record, RecordId};
 
 use super::subscription::{MAX_WATCHED, Subscription};
 use crate::client::Known;
+use crate::fault::Fault;
 use crate::link::message::{Answer, Answered, Query, ToMember};
-use crate::roll::Fault;
 use crate::{LinkId, Replica};
 
 /// An answer brings about this much of what its records are about. The rest must be asked for.

@@ -9,12 +9,12 @@ use std::collections::{BTreeSet, VecDeque};
 use floodline_record::{DeviceId, UpdateId};
 
 use crate::custody::COPIES;
+use crate::fault::Fault;
 use crate::holdings::Lot;
 use crate::link::Shared;
 use crate::link::message::{Bond, Fresh, ToMember, Trade};
 use crate::log::Handed;
 use crate::member::FRESH_FOR;
-use crate::roll::Fault;
 use crate::vector::Place;
 use crate::{LinkId, Millis, Replica};
 

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use floodline_record::{Record, RecordId, Update, UpdateId};
 
+use crate::fault::Fault;
 use crate::link::LOCAL;
 use crate::link::message::{Lack, Refresh, Subscribe, ToMember};
-use crate::roll::Fault;
 use crate::timers::Timer;
 use crate::vector::{Heads, Vector};
 use crate::{LinkId, Millis, Replica};

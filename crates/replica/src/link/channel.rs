@@ -16,7 +16,7 @@ use snow::types::{Cipher, Dh, Hash, Random};
 use snow::{HandshakeState, TransportState};
 
 use super::message::Introduction;
-use crate::roll::Fault;
+use crate::fault::Fault;
 use crate::rows::{decode, encode};
 
 /// The first byte of every link and every beacon.

@@ -10,7 +10,7 @@
 use super::message::{Bond, Credential, Fingerprints, Hello, Introduction, Message};
 use super::{Link, Peer};
 use crate::board::Versions;
-use crate::roll::Fault;
+use crate::fault::Fault;
 use crate::rows::fingerprint;
 use crate::score::Reach;
 use crate::timers::Timer;

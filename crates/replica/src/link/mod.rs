@@ -15,7 +15,7 @@ use self::channel::{Channel, Event};
 pub(crate) use self::greeting::Shared;
 use self::message::{Bond, Hello, Message, Trade};
 use crate::board::Versions;
-use crate::roll::Fault;
+use crate::fault::Fault;
 use crate::rows::{decode, encode};
 use crate::score::Reach;
 use crate::timers::Timer;

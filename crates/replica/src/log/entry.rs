@@ -8,7 +8,8 @@ use floodline_record::{Body, DeviceId, MAX_WRITE_BYTES, Update, UpdateId};
 use serde::{Deserialize, Serialize};
 
 use crate::client::Seen;
-use crate::roll::{Fault, Roll};
+use crate::fault::Fault;
+use crate::roll::Roll;
 use crate::rows::encode;
 use crate::vector::{Place, Vector};
 

@@ -21,7 +21,7 @@ pub(crate) use self::floor::Base;
 pub(crate) use self::slice::{Sealed, Slice};
 pub(crate) use self::verifying::{Verification, Verifying};
 use self::writers::Writers;
-use crate::roll::Fault;
+use crate::fault::Fault;
 use crate::rows::{Rows, encode, number_in};
 use crate::vector::{Heads, Place, Span, Stream, Vector};
 

@@ -6,7 +6,8 @@ use floodline_record::{Update, UpdateId, unpack};
 
 use super::entry::Chain;
 use super::slice::{Runs, Sealed, Slice};
-use crate::roll::{Fault, Roll};
+use crate::fault::Fault;
+use crate::roll::Roll;
 use crate::vector::{Place, Vector};
 
 /// Each is two or three milliseconds' work.

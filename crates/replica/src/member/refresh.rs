@@ -6,9 +6,9 @@ use floodline_record::{RecordId, UpdateId};
 
 use super::{Grip, Pocket, pocket_bytes};
 use crate::client::NO_REQUEST;
+use crate::fault::Fault;
 use crate::link::LOCAL;
 use crate::link::message::{Refresh, ToHub};
-use crate::roll::Fault;
 use crate::room::Use;
 use crate::timers::Timer;
 use crate::vector::Heads;

@@ -9,10 +9,10 @@ use std::sync::Arc;
 use floodline_fleet::Role;
 use floodline_record::{DeviceId, Record, RecordId};
 
+use crate::fault::Fault;
 use crate::index::MAX_ABOUT_DEPTH;
 use crate::link::message::{Lack, Plea, Refresh, Subscribe, Trade};
 use crate::log::Base;
-use crate::roll::Fault;
 use crate::rows::{encode, fingerprint};
 use crate::vector::Vector;
 use crate::{LinkId, Millis, Replica};

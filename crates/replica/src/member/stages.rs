@@ -9,10 +9,10 @@ use super::Pocket;
 use crate::anchor::Anchors;
 use crate::board::Content;
 use crate::custody::{COPIES, Holders, Standing};
+use crate::fault::Fault;
 use crate::holdings::Lot;
 use crate::link::message::Evidence;
 use crate::log::Write;
-use crate::roll::Fault;
 use crate::timers::Timer;
 use crate::{Action, Millis, Replica};
 
