@@ -219,12 +219,14 @@ Found in worlds drawn with only small disks and many losses, where failures are 
 | Writes had two holders, and a third device was half empty | Of a parcel too large for it, it would keep only a part that began at the start | It goes on from what it has | `second-part-of-a-parcel` |
 | **A false mark** | A keeper pledged a body whose slice was damaged. Checking a parcel reads the slice, but not if that is still open in memory or, as here, simulated devices share the check | The slice's row is always read | `parcel-for-a-damaged-slice` |
 
-## Found by a sweep that stood still, and by `recall`
+## Found by the last sweeps, and by `recall`
 
 | what went wrong | why | the fix | story |
 | --- | --- | --- | --- |
 | Two worlds in 14,000 never ended, and a real camp's radio would have run flat out | A handheld put off a large parcel until some small ones had come. To make room for it, it let go of those, so it wanted them again and put off the large one again | What was put off is taken or refused at its second offer | `put-off-without-end` |
 | A search that rode out came back, and the family saw only a name | Records are trimmed oldest first, by the hour. One pass brings more than fit, so the answer went with the rest of that hour's | What was sent for outlasts three days of news | `sent-for-and-crowded-out` |
+| A write was custodied, and its writer was never told | It was also among the writer's waiting writes, which a hub looks after with no stage to report. That entry replaced the true one | A device's own writes are awaited once | `own-write-awaited-twice` |
+| The last write of a burst was late to its third disk | The hub spent its musters passing round earlier ones, which vehicles had taken already | It counts those copies | `passed-round-though-a-drone-has-it` |
 
 ## What is still so
 

@@ -83,6 +83,13 @@ impl Hold {
         Lot::both(span).into_iter().any(|lot| self.held.touches(lot))
     }
 
+    /// Those outside the camp who have confirmed a copy of the parcel that has this place.
+    pub fn handed_to(&self, lane: Lane, place: Place) -> impl Iterator<Item = DeviceId> {
+        let nearest = self.parcels.range(..=Lot { lane, span: Span { last: u32::MAX, ..place.into() } }).next_back();
+        let has_it = |lot: &Lot| lot.lane == lane && lot.span.stream == place.stream && lot.span.last >= place.n;
+        nearest.filter(|(lot, _)| has_it(lot)).into_iter().flat_map(|(_, manifest)| manifest.handed_to.iter().copied())
+    }
+
     pub fn take_grown(&mut self) -> BTreeSet<Stream> {
         std::mem::take(&mut self.grown)
     }

@@ -151,8 +151,14 @@ impl Replica {
         let lot = place.map(|place| Lot { lane, span: place.into() });
         let is_here = self.waiting.has_unplaced(id) || lot.is_some_and(|lot| self.hold.held().covers(lot));
         let members = lot.into_iter().flat_map(|lot| self.members_holding(lot));
+        let carriers = place.into_iter().flat_map(|place| self.hold.handed_to(lane, place));
         let by_summary = self.keepers_past(place.filter(|_| !has_body));
-        members.chain(by_summary).chain([id.writer.device]).chain(is_here.then_some(self.me.device)).collect()
+        members
+            .chain(carriers)
+            .chain(by_summary)
+            .chain([id.writer.device])
+            .chain(is_here.then_some(self.me.device))
+            .collect()
     }
 
     /// The keepers whose logs have got as far as this.

@@ -101,7 +101,8 @@ impl Replica {
                 self.send(hub, ToHub::Fresh(Fresh::of(&handed.write, Some(write.place)), age));
             }
         }
-        placed.extend(self.waiting.awaited());
+        // One of its own is awaited already, at the stage that it has really reached.
+        placed.extend(self.waiting.awaited().filter(|write| self.outbox.get(write.id).is_none()));
         if !placed.is_empty() {
             self.send(hub, ToHub::Await(placed));
         }
