@@ -209,7 +209,8 @@ impl Replica {
 
     /// Returns whether it could be brought up to date, which one from below the floor cannot.
     fn adopt_report(&mut self, report: Report) -> bool {
-        if !report.vector.covers(self.log.floor()) || !self.has_room(Use::Refresh, 2 * encode(&report).len() as u64) {
+        // In this order, since making room may raise the floor.
+        if !self.has_room(Use::Refresh, 2 * encode(&report).len() as u64) || !report.vector.covers(self.log.floor()) {
             return false;
         }
         let mut records: BTreeMap<_, _> = report.records.into_iter().collect();
