@@ -228,6 +228,8 @@ Found in worlds drawn with only small disks and many losses, where failures are 
 | A write was custodied, and its writer was never told | It was also among the writer's waiting writes, which a hub looks after with no stage to report. That entry replaced the true one | A device's own writes are awaited once | `own-write-awaited-twice` |
 | The last write of a burst was late to its third disk | The hub spent its musters passing round earlier ones, which vehicles had taken already | It counts those copies | `passed-round-though-a-drone-has-it` |
 | **A handheld hub showed a record without an edit that its log had had, for good** | It found that its log could bring a shelter's report up to date, and then made room for the report by letting go of that part of the log | It makes room first | `report-outrun-by-the-floor` |
+| A burst on a slow radio was late to its third disk | Its writer was a keeper, and was sent back every body | It takes the body from its outbox | `keeper-sent-its-own-writes` |
+| Small writes were on two disks for over 2 minutes, on real processes, beside an idle handheld | The hub waited for as long as the keepers got further with any earlier write, and under steady writing they always did | A write of under 8 KB waits only 30 seconds | The audit's `backlog` |
 
 ## What is still so
 

@@ -37,8 +37,11 @@ Three smaller causes came out of hostile worlds with small disks, and are in [th
 
 After it, none was late in 3,000 worlds with a forger in the camp, or in 5,372 with disks of down to 400 KB, many faults, and the radio at its real speed.
 
+Two things were added later. The second checker wrote steadily while keepers took in a pass, so they always got a little further, and nothing was ever passed round. Now only a write of
+over 8 KB waits on their progress. And a trace of a burst showed a third of the radio going to send a keeper its own writes back, which now come without their bodies.
+
 ## What is still so
 
-Every late write that we still know of is in a world whose radio runs at an eighth of its speed. In the two that we cut down, a burst of 30 KB writes fills it,
+Every late write that we still know of is in a world whose radio runs at an eighth of its speed. In those that we cut down, a burst of 30 KB writes fills it,
 and the fresh write waits behind other custody traffic. Nothing puts it first across links. One more is late because its camp's handhelds
 were full until 8 seconds before it was due.

@@ -209,7 +209,7 @@ impl Replica {
                 self.reconsider();
             }
             Trade::Base(base, holes) => self.take_base(id, base, &holes)?,
-            Trade::Entry(entry) => self.take_entry(id, &entry)?,
+            Trade::Entry(mut entry) => self.take_entry(id, &mut entry)?,
             Trade::Sealed(through) if self.upstream == Some(id) => self.seal(&through),
             Trade::Sealed(_) => return Err(Fault::OutOfTurn),
             Trade::Waiting(handed) => self.take_waiting(id, *handed)?,

@@ -234,7 +234,11 @@ impl Replica {
         let feeding = self.exchanges.get_mut(&id)?.feeding.as_mut()?;
         feeding.sent.raise(span.stream, span.last);
         if !item.sealed {
-            return crate::rows::Rows::load(&*self.disk, Table::Loose, &key).map(|entry| Trade::Entry(entry).into());
+            let mut entry: Box<Entry> = crate::rows::Rows::load(&*self.disk, Table::Loose, &key)?;
+            if self.is_in_outbox_of(id, &entry) {
+                entry.write.body = None;
+            }
+            return Some(Trade::Entry(entry).into());
         }
         let offset = feeding.partial.iter().find(|(partial, _)| *partial == span).map_or(0, |&(_, offset)| offset);
         self.start_load(id, Load::Slice(span), self.disk.get(Table::Slices, &key)?, offset)
@@ -269,7 +273,11 @@ impl Replica {
         Ok(fits)
     }
 
-    pub(super) fn take_entry(&mut self, id: LinkId, entry: &Entry) -> Result<(), Fault> {
+    pub(super) fn take_entry(&mut self, id: LinkId, entry: &mut Entry) -> Result<(), Fault> {
+        // A keeper is not sent back the body of its own write.
+        if entry.write.body.is_none() && entry.write.update.body.is_some() {
+            entry.write.body = self.outbox.body(&*self.disk, entry.write.update.id);
+        }
         entry.verify(&self.roll)?;
         if self.wants_item(id, entry.place.into(), &entry.needs, Some(entry.write.bytes()), true)? {
             self.append(entry)?;

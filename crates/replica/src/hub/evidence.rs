@@ -12,6 +12,7 @@ use crate::fault::Fault;
 use crate::holdings::{Holdings, Lane, Lot};
 use crate::link::LOCAL;
 use crate::link::message::{Awaited, Bond, Evidence, ToHub, ToMember};
+use crate::log::Entry;
 use crate::timers::Timer;
 use crate::vector::{Place, Span, Stream};
 use crate::{LinkId, Millis, Replica};
@@ -103,6 +104,12 @@ impl Replica {
     pub(crate) fn members_holding(&self, lot: Lot) -> impl Iterator<Item = DeviceId> {
         let receipts = self.hub.ledger.receipts.get(&lot.span.stream).into_iter().flatten();
         receipts.filter(move |(_, receipt)| receipt.holdings.covers(lot)).map(|(&holder, _)| holder)
+    }
+
+    /// Whether a member wrote this entry, and must still have it, since it is waiting to hear that it is lasting.
+    pub(crate) fn is_in_outbox_of(&self, link: LinkId, Entry { write, place, .. }: &Entry) -> bool {
+        let awaited = self.hub.ledger.awaited.get(&(Lane::of(&write.update), *place, link));
+        awaited.is_some_and(|&(id, told)| id == write.update.id && told < Standing::Lasting)
     }
 
     /// Whether a handheld hub can do without a parcel: three members have it, and one will take it to a vehicle itself.

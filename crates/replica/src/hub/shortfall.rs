@@ -19,8 +19,9 @@ use crate::vector::Place;
 use crate::{LinkId, Millis, Replica};
 
 /// What is passed round crosses the radio again when the keepers come to it. So they are left alone for this long,
-/// and for as long as they are working through the writes before it.
+/// and, unless it is light, for as long as they are working through the writes before it.
 const PATIENCE: Millis = Millis::seconds(30);
+const LIGHT_BYTES: u32 = 8 << 10;
 /// About this much is asked for at one muster.
 const MAX_ASKED_BYTES: u64 = 128 << 10;
 const MAX_WATCHED: usize = 1024;
@@ -85,7 +86,7 @@ impl Replica {
             let summaries = self.keepers_past(short.write.place).count();
             let had_summaries = std::mem::replace(&mut short.summaries, summaries);
             is_moving |= is_done || summaries > had_summaries;
-            if is_moving {
+            if is_moving && short.write.bytes > LIGHT_BYTES {
                 short.moved = self.now;
             }
             !is_done && self.now - short.made < FRESH_FOR
