@@ -136,7 +136,8 @@ impl Folder {
     /// A folder that was copied here may have come open to everyone. Some file systems cannot close it.
     pub(crate) fn make_private(&self) {
         let close = |path: &Path, mode| fs::set_permissions(path, fs::Permissions::from_mode(mode));
-        let files = [FLEET, KEY].iter().try_for_each(|name| close(&self.0.join(name), 0o600));
+        let secrets = [FLEET, KEY, TOKEN].map(|name| self.0.join(name));
+        let files = secrets.iter().filter(|path| path.exists()).try_for_each(|path| close(path, 0o600));
         if let Err(error) = files.and(close(&self.0, 0o700)) {
             tracing::warn!(%error, "other users of this computer may be able to read the device's key");
         }

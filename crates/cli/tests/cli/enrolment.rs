@@ -26,7 +26,10 @@ fn keys_are_readable_only_by_their_owner_even_after_a_careless_copy() {
     let mut site = Site::with(&["desk,shelter,North"]);
     let others_may = |site: &Site, file| site.path(file).metadata().unwrap().permissions().mode() & 0o077 != 0;
     assert!(!others_may(&site, "fleet.key") && !others_may(&site, "devices/desk/device.key"));
-    fs::set_permissions(site.path("devices/desk/device.key"), fs::Permissions::from_mode(0o644)).unwrap();
+    fs::write(site.path("devices/desk/token"), "copied-with-the-folder").unwrap();
+    for file in ["devices/desk/device.key", "devices/desk/token"] {
+        fs::set_permissions(site.path(file), fs::Permissions::from_mode(0o644)).unwrap();
+    }
     site.serve("desk");
     assert!(
         ["devices/desk/device.key", "devices/desk/token", "devices/desk/store.db"]
