@@ -1,7 +1,8 @@
 """A second opinion on the promises, written from the documents alone. It shares no code with the lab or its checker.
 
     python3 tools/audit run FLOODLINE FOLDER [SEED]    plain processes fail under load; about 5 minutes
-    python3 tools/audit SCENE FLOODLINE FOLDER [SEED]  the same for one aimed scene: wanderer, revocation, repair, marks or clocks
+    python3 tools/audit SCENE FLOODLINE FOLDER [SEED]  the same for one aimed scene: wanderer, revocation, repair, marks, clocks,
+                                                       parity, blocks, bits, backlog, errand or commands
     python3 tools/audit judge FOLDER                   holds what was recorded against each promise
 
 It needs Linux, with `ip`, `tc`, `unshare` and `nsenter`, and leave to make network namespaces. `clocks` needs libfaketime.
@@ -11,11 +12,15 @@ import os
 import pathlib
 import sys
 
+from commands import Commands
+from crowding import Backlog, Errand
+from damage import Bits, Blocks, Parity
 from flood import Flood
 from judge import judge
-from scenes import SCENES
+from scenes import Clocks, Marks, Repair, Revocation, Wanderer
 
-PLAYS = {"run": Flood, **SCENES}
+SCENES = Wanderer, Revocation, Repair, Marks, Clocks, Parity, Blocks, Bits, Backlog, Errand, Commands
+PLAYS = {"run": Flood, **{scene.__name__.lower(): scene for scene in SCENES}}
 
 match sys.argv[1:]:
     case [play, *rest] if play in PLAYS and len(rest) in (2, 3):

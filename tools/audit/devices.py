@@ -1,5 +1,6 @@
 """Plain `floodline serve` processes, each in its own network namespace. A camp is a bridge."""
 
+import contextlib
 import glob
 import http.client
 import json
@@ -58,8 +59,12 @@ class Device:
         self.record.note(what, device=self.name, **details)
 
     def command(self, *words):
-        done = subprocess.run([*self.floodline, *words], capture_output=True, text=True)
+        done = self.attempt(*words)
         self.note("command", words=list(map(str, words)), code=done.returncode, said=done.stdout + done.stderr)
+        return done.stdout
+
+    def attempt(self, *words):
+        return subprocess.run([*self.floodline, *words], stdin=subprocess.DEVNULL, capture_output=True, text=True)
 
     def configure(self, capacity):
         settings = f'capacity = {capacity}\napi = "0.0.0.0:7350"\ninterfaces = ["wlan0"]\n'
@@ -105,15 +110,25 @@ class Device:
         self.note("lost its disk")
         self.start()
 
+    @contextlib.contextmanager
+    def opened_up(self, harmless=False):
+        """Its store's bytes, to be changed while it is stopped. Harmless damage may cost time and stages, and nothing else."""
+        self.stop(signal.SIGINT)
+        yield (store := bytearray((self.folder / "store.db").read_bytes()))
+        (self.folder / "store.db").write_bytes(store)
+        self.disks_lost += not harmless
+        self.note("bit flipped" if harmless else "lost its disk")
+        self.start()
+
     def damage_disk(self, text=None):
         """In the middle, or where the text is."""
-        self.stop(signal.SIGINT)
-        with open(self.folder / "store.db", "r+b") as store:
-            store.seek(store.read().index(text.encode()) if text else store.seek(0, os.SEEK_END) // 2)
-            store.write(b"mud" * 10)
-        self.disks_lost += 1
-        self.note("lost its disk")
-        self.start()
+        with self.opened_up() as store:
+            at = store.index(text.encode()) if text else len(store) // 2
+            store[at : at + 30] = b"mud" * 10
+
+    def throttle(self, rate):
+        """What it can receive."""
+        shell(f"tc qdisc replace dev radio{self.port} root tbf rate {rate} burst 16k latency 200ms")
 
     def destroy(self):
         self.gone = True

@@ -17,12 +17,12 @@ CAMPS = [*SHELTERED, "marsh"]
 # No truck reaches the island, and nothing befalls it, until its hub and a keeper are destroyed.
 ISLANDERS = [f"island-{n}" for n in range(1, 6)]
 CAPACITY = {"handheld": 64_000_000, "shelter": 32_000_000_000, "truck": 8_000_000_000}
-SMALL_DISK = 3_000_000
 LOAD_S, DRAIN_S, PASS_S = 150, 100, 3.5
 
 
 class Flood:
     clock_errors_s = {}
+    capacities = {"small": 3_000_000}
     # Devices at which nobody works but the script.
     scripted = []
 
@@ -88,7 +88,7 @@ class Flood:
         device = Device(self, name, role, camp)
         if code:
             device.command("join", code, "--name", name)
-        device.configure(SMALL_DISK if name == "small" else CAPACITY[role])
+        device.configure(self.capacities.get(name, CAPACITY[role]))
         device.copy_disk()
         device.start()
         self.devices[name] = device

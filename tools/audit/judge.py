@@ -67,7 +67,7 @@ class Judge:
         self.lost_at, self.revoked, self.orders = collections.defaultdict(list), {}, set()
         self.last_views, self.lasting = collections.defaultdict(dict), collections.defaultdict(dict)
         self.closing, self.released, self.fetched = False, {}, set()
-        self.lately = collections.defaultdict(dict)
+        self.lately, self.flipped_at = collections.defaultdict(dict), {}
         releases = [event for event in self.events if event["what"] == "release" and not is_refused(event)]
         self.releasing = {(event["device"], event["record"]): event["began"] for event in reversed(releases)}
         for event in (it for it in self.events if it["what"] == "lost its disk"):
@@ -146,6 +146,8 @@ class Judge:
                 self.camps[device] = event.get("camp", self.camps.get(device))
             case "lost its disk":
                 self.disks[device] += 1
+            case "bit flipped":
+                self.flipped_at[device] = event["at"]
             case "revoked":
                 self.revoked[device] = event["at"]
             case "new session":
@@ -175,7 +177,7 @@ class Judge:
             case "search":
                 self.check_search(event, reply)
             case "list":
-                for view in reply["records"]:
+                for view in views_in(event):
                     self.check_view(event, view)
         if event["what"] == "down":
             self.expect("6 no device stops by itself", True, event)
@@ -191,22 +193,27 @@ class Judge:
         device = event["device"]
         if error != "no answer":
             self.expect("6 a failure has a message", event["code"] >= 400 and event["reply"].get("message"), event)
-        if error == event.get("refusal"):
+        if event.get("refusal") in (error, "any"):
             pass
         elif error == "catching_up":
-            self.expect("3 only a device that lost a disk says 'catching up'", self.lost_at[device], event)
+            harmed = self.lost_at[device] or device in self.flipped_at
+            self.expect("3 only a device that lost a disk says 'catching up'", harmed, event)
         elif error == "full":
             own = [it for it in self.writes.values() if it.device == device and it.answered]
             size = sum(len(json.dumps(sent)) for sent in [event["sent"], *(it.sent for it in own)])
             self.expect("2 room is kept for own writes", size >= self.fleet[device]["capacity"] / 16, event, size)
         elif error == "not_written_here":
             write = self.by_id[event["update"]]
-            self.expect("1 a writer that kept its disk knows its write's stage", write.disk < event["disk"], event)
+            excused = write.disk < event["disk"] or self.precedes_a_flip(write)
+            self.expect("1 a writer that kept its disk knows its write's stage", excused, event)
         else:
             ordinary = error in ("no answer", "unavailable", "busy", "not_custodied")
             self.expect("6 no other refusal", ordinary, event, event["reply"])
         if self.closing and error != "not_written_here" and event["client"].endswith("z"):
             self.expect("4 in the end every device answers", False, event, error)
+
+    def precedes_a_flip(self, write):
+        return write.began < self.flipped_at.get(write.device, 0)
 
     def own_writes(self, event, record):
         if self.releasing.get((event["device"], record), event["at"]) < event["at"]:
@@ -420,7 +427,7 @@ class Judge:
             waits = any(write.past & bit for bit in self.vanished)
             promise = "1 an acknowledged write reaches the shelters" + (", even if its past is gone" if waits else "")
             self.expect(promise, self.lives(write), where, write.id)
-            if self.lives(write):
+            if self.lives(write) and not self.precedes_a_flip(write):
                 self.expect("1 in the end its writer calls it lasting", write.stage == "lasting", where, write.id)
         elif write.began > self.revoked.get(write.device, float("inf")) + 2 * UPSET_S:
             self.expect("4 what a revoked device writes later is refused", not self.lives(write), where, write.id)
@@ -441,7 +448,12 @@ def is_refused(event):
 def views_in(event):
     reply = event.get("reply", {})
     summaries = [hit["summary"] for hit in reply.get("hits", []) if hit["summary"]]
-    return [reply] if "version" in reply else reply.get("records", summaries)
+    return [view for view in ([reply] if "version" in reply else reply.get("records", summaries)) if not is_clerical(view)]
+
+
+def is_clerical(view):
+    """A clerk writes in bulk or at the command line, with no marks. Its scene judges those records."""
+    return {value["device"] for values in view["fields"].values() for value in values} == {"clerk"}
 
 
 def marks_in(view):

@@ -55,9 +55,12 @@ class Responder(Client):
         if self.last_write and self.last_write[2] == self.device.disks_lost:
             self.ask(*self.last_write[0], record=self.last_write[1])
 
-    def create(self, kind, fields, about=None):
+    def invent_name(self):
         syllables = lambda: "".join(self.random.choice("bdklmnprstv") + self.random.choice("aeiou") for _ in range(4))
-        name = f"{syllables()} {syllables()}".title()
+        return f"{syllables()} {syllables()}".title()
+
+    def create(self, kind, fields, about=None):
+        name = self.invent_name()
         reply = self.write(None, {"kind": kind, "about": about, "fields": {"name": name, **fields}})
         if "record" in reply:
             self.made.append(reply["record"])
@@ -128,3 +131,14 @@ class Responder(Client):
             self.unsettled.remove(write)
         if reply.get("stage") == "lasting" and unedited:
             self.flood.called_lasting.put(update)
+
+
+class Clerk(Responder):
+    """Works at the device called `clerk`. Its requests are recorded, and left to its scene to judge."""
+
+    def ask(self, verb, *request, **details):
+        return Client.ask(self, "clerical", *request, refusal="any", **details)
+
+    def file(self, **fields):
+        body = {"kind": "sighting", "fields": {"name": self.invent_name(), "status": "alive", **fields}}
+        return self.ask("write", "POST", "/records", body).get("record")

@@ -8,7 +8,7 @@ import time
 
 from devices import Client
 from flood import PASS_S, SHELTERED, Flood
-from responder import Responder
+from responder import Clerk, Responder
 
 # Only for what must happen in the end: a busy machine may take long, but never for ever.
 PATIENCE_S = 120
@@ -18,6 +18,7 @@ class Scene(Flood):
     """Four camps, each of a laptop and two handhelds, and a truck. Ana and Bo start in the north."""
 
     scripted = ["ana", "bo"]
+    last_route = SHELTERED
 
     def fleet(self):
         fleet = [(f"{camp}-desk", "shelter", camp) for camp in SHELTERED]
@@ -28,9 +29,10 @@ class Scene(Flood):
         self.set_up()
         self.began, self.route, self.steering = time.time(), list(SHELTERED), threading.Lock()
         threading.Thread(target=self.tour, daemon=True).start()
+        threading.Thread(target=self.weigh_folders, daemon=True).start()
         self.spawn(self.visit_shelters)
         self.play(self.person("ana"), self.person("bo"))
-        self.send_truck(SHELTERED)
+        self.send_truck(self.last_route)
         self.finish()
 
     def tour(self):
@@ -49,6 +51,9 @@ class Scene(Flood):
         self.responders.append(Responder(self, self.devices[device], f"{device}p{len(self.responders)}"))
         return self.responders[-1]
 
+    def clerk(self):
+        return Clerk(self, self.devices["clerk"], "clerk")
+
     def expect(self, promise, held, person, *details):
         person.device.note("expected", promise=promise, held=bool(held), details=details)
 
@@ -57,6 +62,13 @@ class Scene(Flood):
         while not (held := condition()) and time.time() < deadline:
             time.sleep(0.1)
         self.expect(promise, held, person)
+
+    def wait_for_all(self, promise, person, records, condition):
+        deadline = time.time() + PATIENCE_S
+        for record in records:
+            while not (held := condition(person.read(record))) and time.time() < deadline:
+                time.sleep(0.1)
+            self.expect(promise, held, person, record)
 
     def wait_to_show(self, person, record, availability=("whole", "partial")):
         shows = lambda: person.read(record).get("availability") in availability
@@ -86,6 +98,10 @@ class Scene(Flood):
 
 def status(client):
     return client.ask("status", "GET", "/status")
+
+
+def is_whole(view):
+    return view.get("availability") == "whole"
 
 
 class Wanderer(Scene):
@@ -219,8 +235,7 @@ class Repair(Scene):
         ana.device.move(None)
         self.write_and_retry(ana, 1500)
         sent = self.write_and_retry(ana, 200)
-        sent.remove(hit := self.random.choice(sent))
-        ana.device.damage_disk(hit[0]["fields"]["name"])
+        ana.device.damage_disk(self.random.choice(sent)[0]["fields"]["name"])
         self.wait_to_answer(ana)
         self.wait_for("6 a damaged store is noticed", ana, lambda: "damaged" in open(ana.device.log.name).read())
         ana.new_session()
@@ -232,7 +247,7 @@ class Repair(Scene):
         self.wait_to_show(desk, kept[-1][1])
         self.wait_for("6 a damaged store hands in its writes", ana, lambda: "id" in desk.read(sent[-1][1]))
         for _, record in sent:
-            self.expect("6 a damaged store loses only the damaged write", "id" in desk.read(record), ana, record)
+            self.expect("1 damage to one write loses none", "id" in desk.read(record), ana, record)
         self.retry(ana, sent)
 
         for person in bo, desk:
@@ -315,6 +330,3 @@ class Clocks(Scene):
     def play(self, ana, bo):
         self.spawn(self.strike_at_random)
         self.wait_until(70)
-
-
-SCENES = {scene.__name__.lower(): scene for scene in (Wanderer, Revocation, Repair, Marks, Clocks)}

@@ -1,0 +1,101 @@
+"""Scenes in which a flood of news from the south, all written by a clerk, crowds out what matters in another camp."""
+
+import base64
+import time
+
+from flood import CAMPS, SHELTERED
+from scenes import Scene, is_whole, status
+
+
+class Crowding(Scene):
+    scripted = ["ana", "bo", "clerk"]
+
+    def fleet(self):
+        return [(name, role, "south" if name == "clerk" else camp) for name, role, camp in super().fleet()]
+
+    def make_news(self, records, details):
+        """Short values travel with a summary, and these do not compress."""
+        clerk, south = self.clerk(), self.person("south-desk")
+        self.wait_for_hub(clerk)
+        for _ in range(records):
+            clerk.file(**{f"d{n}": base64.b64encode(clerk.random.randbytes(30)).decode() for n in range(details)})
+        self.wait_for("1 a clerk's writes become custodied", clerk, lambda: status(clerk).get("uncustodied") == 0)
+        self.wait_to_show(south, last := self.sighting(south))
+        return last
+
+    def carry_news(self, last, person):
+        self.send_truck(["south", "south", "south", "east"])
+        self.wait_to_show(self.person("east-desk"), last)
+        self.send_truck([person.device.camp])
+        self.wait_to_show(person, last)
+
+
+class Backlog(Crowding):
+    """The north's keepers have minutes of news to take. Two minutes after Ana writes, she and the laptop are destroyed."""
+
+    def play(self, ana, bo):
+        self.wait_for_hub(ana)
+        self.wait_for_stage(ana, self.sighting(ana), "lasting")
+        self.send_truck([])
+        last = self.make_news(600, 200)
+        members = [it for it in self.living("handheld") if it.camp == "north"]
+        for device in members:
+            device.throttle("120kbit")
+        self.carry_news(last, desk := self.person("north-desk"))
+        self.send_truck([])
+        records = [self.sighting(ana) for _ in range(10)]
+        time.sleep(120)
+        ana.device.note("backlog", entries={it.name: status(self.person(it.name)).get("entries") for it in [desk.device, *members]})
+        ana.device.destroy()
+        desk.device.destroy()
+        for device in members:
+            device.throttle("1gbit")
+        far = self.person("hill-desk")
+        for name in "ana", "north-desk":
+            self.rule(far.device, "lost", name)
+        self.send_truck(["north", "north", "north", "hill", "hill", "south", "east"])
+        self.wait_for_all("1 behind a backlog, a write is still on 3 disks in 2 minutes", far, records, is_whole)
+
+
+class Errand(Crowding):
+    """Small handhelds with no laptop send for old records, and nobody looks until more news than fits has come."""
+
+    scripted = [*Crowding.scripted, "cy"]
+    capacities = dict.fromkeys(["ana", "bo", "cy"], 2_000_000)
+    last_route = CAMPS
+
+    def fleet(self):
+        return [(name, role, "marsh" if name in self.capacities else camp) for name, role, camp in super().fleet()]
+
+    def play(self, ana, bo):
+        south, tour = self.person("south-desk"), ["marsh", "south", "marsh", "east", "hill", "north"]
+        searched, fetched, unasked, witness = ([self.sighting(south) for _ in range(3)] for _ in range(4))
+        self.wait_for_stage(south, witness[-1], "lasting")
+        self.bring_news(ana, tour)
+        self.expect_crowded_out(bo, [*searched, *fetched])
+        for record in searched:
+            body = {"name": dict(self.named)[record], "limit": 1, "send_out": True}
+            bo.ask("search", "POST", "/search", body, record=record)
+        for record in *fetched, *witness:
+            bo.ask("read", "POST", f"/records/{record}/fetch", record=record)
+        # Bo must not see them yet, or he would keep copies of his own.
+        self.wait_for_all("5 what a camp with no laptop sends for arrives", ana, [*witness, *fetched], is_whole)
+        self.bring_news(ana, tour)
+        for record in *searched, *fetched:
+            self.expect("5 a record that was sent for outlasts the news that follows", "id" in bo.read(record), bo, record)
+        for record in fetched:
+            self.expect("5 so does its long text", is_whole(bo.read(record)), bo, record)
+        self.expect_crowded_out(bo, unasked)
+
+    def bring_news(self, person, tour):
+        self.send_truck(SHELTERED)
+        last = self.make_news(4000, 1)
+        self.wait_to_show(self.person("hill-desk"), last)
+        self.send_truck(tour)
+        is_there = lambda: person.ask("search", "POST", "/search", query, record=last).get("hits", [{}])[:1]
+        query = {"name": dict(self.named)[last], "limit": 1}
+        self.wait_for("4 news reaches a camp with no laptop", person, lambda: [it.get("record") for it in is_there()] == [last])
+
+    def expect_crowded_out(self, person, records):
+        for record in records:
+            self.expect("0 the scene crowds out what nobody sent for", "id" not in person.read(record), person, record)
