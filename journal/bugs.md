@@ -230,6 +230,7 @@ Found in worlds drawn with only small disks and many losses, where failures are 
 | **A handheld hub showed a record without an edit that its log had had, for good** | It found that its log could bring a shelter's report up to date, and then made room for the report by letting go of that part of the log | It makes room first | `report-outrun-by-the-floor` |
 | A burst on a slow radio was late to its third disk | Its writer was a keeper, and was sent back every body | It takes the body from its outbox | `keeper-sent-its-own-writes` |
 | Small writes were on two disks for over 2 minutes, on real processes, beside an idle handheld | The hub waited for as long as the keepers got further with any earlier write, and under steady writing they always did | A write of under 8 KB waits only 30 seconds | The audit's `backlog` |
+| A lost shelter's copies were not made again, on real processes | A truck had made them lasting and let go, and the first shelter heard of the loss before it heard that. So it saw no fall, and waited its 8 hours. With that wait cut to 20 seconds, the kept disks healed | Word of a lost shelter ends the wait | `lasting-unheard-then-lost` |
 
 ## What is still so
 

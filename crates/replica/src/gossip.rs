@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use floodline_fleet::Certificate;
+use floodline_fleet::{Certificate, Role};
 use rand_chacha::rand_core::RngCore;
 use serde::Serialize;
 
@@ -11,6 +11,7 @@ use crate::board::{Board, Content, Notice, Pin, Topic, Versions};
 use crate::fault::Fault;
 use crate::holdings::Holdings;
 use crate::link::message::Message;
+use crate::roll::Ruling;
 use crate::room::Use;
 use crate::timers::Timer;
 use crate::{LinkId, Millis, Replica};
@@ -122,6 +123,12 @@ impl Replica {
         let is_own = pin.1 == self.me.device && pin.0 != Topic::Anchor;
         if is_own || pin.0.is_about_the_roll() || self.fits(Use::Notice, notice.bytes() as u64) {
             Board::save(&mut *self.disk, &notice);
+        }
+        if let Content::Ruling(Ruling::Lost(device) | Ruling::Revoked(device)) = content
+            && !self.roll.is_lost(device)
+            && self.roll.get(device).is_some_and(|it| it.role == Role::Shelter)
+        {
+            self.shelter_lost = self.now;
         }
         self.board.pin(&mut self.roll, notice, content);
         if self.board.setbacks() != setbacks {

@@ -158,8 +158,8 @@ impl Replica {
         if !travels && !matches!(self.policy, Policy::Flood | Policy::Random) {
             return None;
         }
-        // It was lasting, so a home has lost its copy, and no carrier that had it before has it now.
-        let fallen = manifest.lasting_at.is_some() && worth > 0.0;
+        // It was lasting, or may have been unheard, so a home has lost its copy, and no carrier that had it has it now.
+        let fallen = (manifest.lasting_at.is_some() || manifest.moved < self.shelter_lost) && worth > 0.0;
         let impatient = fallen || self.now - manifest.moved >= if worth > 0.0 { RESTLESS } else { PATIENCE };
         let first = native && manifest.handed_to.is_empty();
         let chosen = match self.policy {
