@@ -77,7 +77,7 @@ class Blocks(Scene):
 
 
 class Bits(Scene):
-    """Bits flip on busy devices of every role, and on Ana's while she is alone. Each may forget stages, and no more."""
+    """Bits flip on busy devices of every role, and on Ana's while she is alone. That may cost time, and no more."""
 
     def play(self, ana, bo):
         self.wait_for_hub(ana)

@@ -112,7 +112,7 @@ class Device:
 
     @contextlib.contextmanager
     def opened_up(self, harmless=False):
-        """Its store's bytes, to be changed while it is stopped. Harmless damage may cost time and stages, and nothing else."""
+        """Its store's bytes, to be changed while it is stopped. Harmless damage may cost time, and nothing else."""
         self.stop(signal.SIGINT)
         yield (store := bytearray((self.folder / "store.db").read_bytes()))
         (self.folder / "store.db").write_bytes(store)

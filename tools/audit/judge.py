@@ -204,16 +204,17 @@ class Judge:
             self.expect("2 room is kept for own writes", size >= self.fleet[device]["capacity"] / 16, event, size)
         elif error == "not_written_here":
             write = self.by_id[event["update"]]
-            excused = write.disk < event["disk"] or self.precedes_a_flip(write)
-            self.expect("1 a writer that kept its disk knows its write's stage", excused, event)
+            promise = "1 a writer that kept its disk knows its write's stage" + self.despite_a_flip(write)
+            self.expect(promise, write.disk < event["disk"], event, write.id)
         else:
             ordinary = error in ("no answer", "unavailable", "busy", "not_custodied")
             self.expect("6 no other refusal", ordinary, event, event["reply"])
         if self.closing and error != "not_written_here" and event["client"].endswith("z"):
             self.expect("4 in the end every device answers", False, event, error)
 
-    def precedes_a_flip(self, write):
-        return write.began < self.flipped_at.get(write.device, 0)
+    def despite_a_flip(self, write):
+        """A repair is known to forget stages. That has lines of its own, so that it hides no other breach."""
+        return ", even after a flipped bit" if write.began < self.flipped_at.get(write.device, 0) else ""
 
     def own_writes(self, event, record):
         if self.releasing.get((event["device"], record), event["at"]) < event["at"]:
@@ -427,8 +428,9 @@ class Judge:
             waits = any(write.past & bit for bit in self.vanished)
             promise = "1 an acknowledged write reaches the shelters" + (", even if its past is gone" if waits else "")
             self.expect(promise, self.lives(write), where, write.id)
-            if self.lives(write) and not self.precedes_a_flip(write):
-                self.expect("1 in the end its writer calls it lasting", write.stage == "lasting", where, write.id)
+            if self.lives(write):
+                promise = "1 in the end its writer calls it lasting" + self.despite_a_flip(write)
+                self.expect(promise, write.stage == "lasting", where, write.id)
         elif write.began > self.revoked.get(write.device, float("inf")) + 2 * UPSET_S:
             self.expect("4 what a revoked device writes later is refused", not self.lives(write), where, write.id)
 
@@ -452,7 +454,7 @@ def views_in(event):
 
 
 def is_clerical(view):
-    """A clerk writes in bulk or at the command line, with no marks. Its scene judges those records."""
+    """A clerk writes in bulk or at the command line, with no marks, so what its records hold is not judged here."""
     return {value["device"] for values in view["fields"].values() for value in values} == {"clerk"}
 
 
