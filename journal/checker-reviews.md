@@ -192,3 +192,22 @@ Each was tried in a history made by hand. All three also passed before `efcd801`
   A history does not say what is in a pocket, so this cannot be told from an old disk that still has the copy.
 - It answers "unavailable here" in the same session, for a write of its own that is on no disk. Only views and writes count as going on.
 - A holder lets go of a write whose third other copy is on a revoked device. `Eviction` and `Pledged` still count that one.
+
+## A seventh review: an excuse in the second checker
+
+### Refused
+
+`9a7d091` let the second checker pass a writer that forgets its writes' stages after a flipped bit. **That hid a real shortfall.** Promise 1 says that a client can ask any write's stage.
+In `bits` with seed 3072, all 25 repairs lost no row, and yet 1,375 of 1,376 earlier writes were answered with "this device did not make that write". The judge printed that as *held*.
+It now reports them as broken, on two lines of their own, and `bits` exits with 1 until the system is mended. The other 13 runs of that audit are judged just as before.
+
+### Kept
+
+| change | as strict? |
+| --- | --- |
+| `9a7d091`: "catching up" is allowed after a flipped bit | Yes. It costs time and gives no wrong answer. Every shelter and handheld must still answer in the end, and all of its past is still owed |
+| `9a7d091`: the judge skips the records of `clerk`, and allows it any refusal | Yes, for all that was judged before: no older scene has a clerk, and a record with anyone else's value is still judged. **But its own records are hardly judged.** Nothing asks whether the bulk news of `backlog` and `errand` reaches every shelter, nor would a refused write be noticed there. None was refused in this audit |
+| `9a7d091`: `repair` may lose no write, and scenes weigh folders | Stricter |
+| `d1865b1`: the rogues must get as far as they are meant to | Stricter. No seed or limit changed. The count of plain text now leaves out enrolled rogues as peers, but the impostor's test has none |
+| `516227c`: a test that a revoked device's accepted edit is owed to the shelter | It only adds a demand, which is promise 4's |
+| `b11865f`: `one-keeper-too-few` also stops passing writes round | Yes. A planted bug is there to show that a clause can fail, and the clause is unchanged. With a keeper too few, passing round now makes the third copy, and 400 worlds broke nothing in `ThreeDisks`. With both planted, 18 of the first 25 break it. So that clause does not notice the loss of a keeper alone |

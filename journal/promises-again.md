@@ -28,7 +28,7 @@ A scene has 15 to 17 devices, 12 of them under the same load, and is held to all
 | `clocks` | One device is two years slow, one three hours fast and a laptop a day fast, under random faults |
 | `parity` | A handheld that has just lost its hub, and one that is alone and full, lose a page with the only copy of some writes |
 | `blocks` | A store has 80 only copies. Each page after its first 4 KB is overwritten in turn, and then each block of 4 KB |
-| `bits` | 25 bits flip, on devices of every role, many in the head of an inner page. Nothing is excused but a delay and forgotten stages |
+| `bits` | 25 bits flip, on devices of every role, many in the head of an inner page. Nothing is excused but a delay |
 | `backlog` | A camp's handhelds receive at 120 kbit/s, and a truck brings 4 MB of news. Two minutes after a write, its writer and the laptop are destroyed |
 | `errand` | Handhelds of 2 MB with no laptop send for old records, and look again only after more news than fits |
 | `commands` | The guides at the command line, with mistakes. The kiosk, import and export, an eavesdropper, a spoilt drive, a full drive, and stranded writes |
@@ -43,12 +43,30 @@ updates it has. The seed fixes the dice but not the timing, so a run does not re
 | 6fb226a | All but `clocks`, seed 2; `wanderer`, 3 | 1.10; 3.5; 3.15 |
 | 43e5b8c | `run` and the first five scenes, seeds 1, 2 and 3 | 1.10 and 3.5 |
 | 24e3af9 | `run` and the last six scenes, while they were being written | 1.11, 1.13, 1.14, 5.10 and 6.5 |
-| **e73d1f2**, the final protocol | **`run` and each scene, twice, with seeds drawn at random** | **1.8 and 1.9 in one run; 1.13, 1.14, 3.5, 5.10 and 6.5** |
+| e73d1f2 | `run` and each scene, twice, with seeds drawn at random | 1.8 and 1.9 in one run; 1.13, 1.14, 3.5, 5.10 and 6.5; 1.15, which the judge then excused |
+| **4a0a1fe** | **`run` and each scene once, and `backlog` three times** | **1.13, 1.14, 1.15, 3.5 and 5.10** |
 
-The seeds: `run` 2321 and 2780, `wanderer` 2417 and 3964, `revocation` 3185 and 3402, `repair` 6365 and 3346, `marks` 5407 and 2432, `clocks` 6037 and 6912,
+The seeds at e73d1f2: `run` 2321 and 2780, `wanderer` 2417 and 3964, `revocation` 3185 and 3402, `repair` 6365 and 3346, `marks` 5407 and 2432, `clocks` 6037 and 6912,
 `parity` 3565 and 2352, `blocks` 8813 and 6820, `bits` 1869 and 1750, `backlog` 5541 and 7282, `errand` 3195 and 1104, `commands` 2873 and 7336.
 
-## The outcome, at e73d1f2
+## The outcome, at 4a0a1fe
+
+Two fixes came after e73d1f2, so it was all run again, by someone who had written none of it. Each was run once, and every seed but 7282 was drawn at random.
+The 14 runs had 60,015 write requests, 301,188 reads and 48,839 searches. None lost a custodied write, gave a false mark, or showed a wrong value or an older version.
+
+| runs and seeds | outcome |
+| --- | --- |
+| `backlog` 7282, 1610 and 6713 | All held: 1.8 for 22,089 writes, 1.9 for 10,620 records, and 1.11 for 30 writes |
+| `run` 5697, `revocation` 1667, `repair` 2614, `marks` 8036, `clocks` 6651, `commands` 7208 | All held |
+| `blocks` 7332 | 1.13 **broken**, for 22 of 34 blocks |
+| `parity` 1040 | 1.14 **broken**, for all 410 records of the full handheld |
+| `bits` 3072 | 1.15 **broken**, for 1,375 of 1,376 writes |
+| `wanderer` 2421 | 3.5 **broken**, in both cases |
+| `errand` 4214 | 5.10 **broken**, in all 3 |
+
+Nothing else broke in any of them.
+
+## Each promise, at e73d1f2
 
 The 24 runs, added up: 85,291 write requests, 439,984 reads and 70,765 searches. None lost a custodied write, gave a false mark, or showed a wrong value or an older version.
 "Not tested" means not by this audit: [docs/promises.md](../docs/promises.md) names the tests that hold most of those.
@@ -63,13 +81,14 @@ The 24 runs, added up: 85,291 write requests, 439,984 reads and 70,765 searches.
 | 1.5 | A custodied write survives the loss of any 2 devices, and stays showable | held, 67,454, for the losses that were drawn |
 | 1.6 | Three handhelds, or two devices and a drive, are not custody. Two shelters are not lasting | held, for 20 seconds each, twice |
 | 1.7 | At the lasting mark, 3 shelters have it whole | held, 2,464 |
-| 1.8 | A writer can be asked any write's stage, and in the end says lasting | **broken** for 65 of 64,321, all in one run. A writer whose disk was lost or repaired says that it did not make the write |
-| 1.9 | Lost copies are made again: in the end 3 shelters have each record whole | **broken** for 29 of 34,176, in that run |
+| 1.8 | A writer can be asked any write's stage, and in the end says lasting | **broken** for 65 of 64,321, all in one run, and mended in 4a0a1fe. A writer whose disk was lost says that it did not make the write |
+| 1.9 | Lost copies are made again: in the end 3 shelters have each record whole | **broken** for 29 of 34,176, in that run, and mended with it |
 | 1.10 | A damaged store keeps, and passes on, the writes that are intact | held, 400, and the damaged write came back too |
 | 1.11 | A write is on 3 disks in 2 minutes even while the keepers have minutes of news to take | held, 20 |
 | 1.12 | A write's only copy outlives a flipped bit or a lost page. Stranded writes can be written again, once | held: 50 bits, 301 pages and 2 strandings |
 | 1.13 | It outlives a lost disk block of 4 KB | **broken**, for 52 of 73 blocks |
 | 1.14 | A lone handheld reads its own records after a repair | held, 9,977, but **broken** for all 823 on one that is full |
+| 1.15 | A writer still knows its writes' stages after a flipped bit | **broken**, but excused and not counted at this commit |
 | **2** | **Eviction** | |
 | 2.1 | Nothing is dropped without custody elsewhere, or for its age | not tested, but through 1.1, 1.5 and 1.9 |
 | 2.2 | A handheld's folder never exceeds its capacity | held, weighed 20 times a second |
@@ -126,20 +145,22 @@ The 24 runs, added up: 85,291 write requests, 439,984 reads and 70,765 searches.
 
 ## What is still broken
 
-**A lost shelter's copies were not all made again** (1.8, 1.9), in `backlog` with seed 7282. Four shelters became three, and the loss was declared. Of one camp's writes,
-65 from one stretch of 14 seconds stayed *custodied*, with 29 records whole at only two shelters. We started every device again from its disk, also with the clocks 2, 8 and 40 days on,
-and more rounds of the truck changed nothing. `floodline fetch` at the third shelter does bring a record. We have not found the cause.
-Two more runs, with seeds 4409 and 9158, did not meet it, which does not show that it is gone.
-
-The documents allow the rest, though we would want better. `wanderer`, `blocks`, `parity` and `errand` exit with 1 on account of them, and `run` sometimes does.
+The documents allow these, though we would want better. `wanderer`, `blocks`, `parity`, `bits` and `errand` exit with 1 on account of them, and `run` sometimes does.
 
 - **A handheld with no hub cannot always read back its own edit** (3.5), of a record that it showed long ago or from a lost disk. It says "unavailable here", and lists the edit apart.
   The edit is safe, and arrives.
 - **Parity does not outlive a disk block** (1.13). A handheld's store has pages of 1 KB, and a write's parity is usually within the same 4 KB. The later writes are then stranded.
 - **A full handheld that is alone shows none of its own records after a repair** (1.14). It says "catching up", and to a new session "unavailable here". All are whole as soon as it meets a hub.
+- **One flipped bit makes a writer forget the stages of its earlier writes** (1.15), though the repair puts the bit back and loses no row. It says "this device did not make that write",
+  which is untrue, even of a write that was only *saved*. The writes all arrive, but a client that waits for a mark never gets it.
 - **The text of a record that was sent for can be crowded out** (5.10). Its summary stays, and says that the text is pending.
 
 ## What it found that was mended
+
+**A lost shelter's copies were not made again** (1.8, 1.9), in `backlog` with seed 7282 at e73d1f2: 65 writes stayed *custodied*, and 29 records were whole at only two shelters.
+Their first shelter heard of the loss before it heard that they had been lasting, and so waited 8 hours to send them out again. That is 8 hours of running, which is why setting the clocks on changed nothing.
+Since 4a0a1fe, word of a lost shelter ends the wait. A seed does not fix the timing, and only one of four earlier runs met this, so three clean runs prove little. The story `lasting-unheard-then-lost` does: it fails
+before the fix, and passes with it. **The word is not saved,** so a shelter that restarts before the next vehicle still waits its 8 hours. We tried that in a variant of the story, and the copy was made once they were over.
 
 **Writes were still on two disks after two minutes** (1.11), and all 10 went with their writer and its laptop. The hub passed a write round only if its keepers were getting nowhere, and while
 the camp went on writing they always got a little further. With nobody else writing, it held. Since e73d1f2 a light write is [passed round by its own age](three-disks-in-two-minutes.md).
@@ -172,3 +193,4 @@ The second audit changed the first one's judge in two ways besides adding to it.
 And the one line for reading back an edit is now three, with none excused. `repair` at first let a fifth of the writes go, which hid 1.10 in its first run.
 
 The third audit made `repair` stricter: not even the damaged write may be lost. The records that a scene writes in bulk or at the command line have no marks, so only that scene judges them.
+Of the bulk news in `backlog` and `errand`, it asks only that it become custodied. That audit also excused forgotten stages after a flipped bit, and [a review](checker-reviews.md#a-seventh-review-an-excuse-in-the-second-checker) took the excuse out.
