@@ -250,3 +250,7 @@ Found in worlds drawn with only small disks and many losses, where failures are 
 - A drone lets go only when three trucks or shelters have a thing. In a fleet with fewer, and no other carrier, a drone that fills up carries no more.
 - Writes stranded behind one that even its parity cannot rebuild wait for a person. Once written again, the old ones still take room on their device and at its hub.
 - A shelter that edits another camp's record does not send for the rest of it.
+- A shelter that restarts between hearing of another's loss and the next vehicle waits 8 hours before it sends out a body that it never heard was lasting.
+- After more than 2 losses a hub may give up on a place. A write that depended on it is then shown, and even marked, without it, and a pocket may go back to an older version.
+  That is so too if the place is still on a revoked device, where the checker counts it as existing.
+- Worlds drawn with only tiny disks and many losses still fail, far more often than ordinary ones. We have not traced all of those.

@@ -38,7 +38,9 @@ pub enum Refusal {
     Full,
     #[error("this device is catching up with what it knew before: try again once it has met its camp or a vehicle")]
     CatchingUp,
-    #[error("this device did not make that write: ask the device that did")]
+    #[error(
+        "this device did not make that write, or has had its disk repaired or replaced since, and cannot tell its stage"
+    )]
     NotWrittenHere,
     #[error("a write to that record is not yet safe elsewhere: release it later")]
     NotCustodied,
