@@ -39,7 +39,7 @@ pub enum Refusal {
     #[error("this device is catching up with what it knew before: try again once it has met its camp or a vehicle")]
     CatchingUp,
     #[error(
-        "this device did not make that write, or has had its disk repaired or replaced since, and cannot tell its stage"
+        "this device did not make that write: ask the device that did. One forgets once its disk is repaired or replaced"
     )]
     NotWrittenHere,
     #[error("a write to that record is not yet safe elsewhere: release it later")]
