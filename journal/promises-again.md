@@ -152,7 +152,7 @@ The documents allow these, though we would want better. `wanderer`, `blocks`, `p
 - **Parity does not outlive a disk block** (1.13). A handheld's store has pages of 1 KB, and a write's parity is usually within the same 4 KB. The later writes are then stranded.
 - **A full handheld that is alone shows none of its own records after a repair** (1.14). It says "catching up", and to a new session "unavailable here". All are whole as soon as it meets a hub.
 - **One flipped bit makes a writer forget the stages of its earlier writes** (1.15), though the repair puts the bit back and loses no row. It said "this device did not make that write",
-  which was untrue, even of a write that was only *saved*. It now says that it cannot tell. The writes all arrive, but a client that waits for a mark never gets it.
+  which was untrue, even of a write that was only *saved*. It now adds that a repair makes it forget. The writes all arrive, but a client that waits for a mark never gets it.
 - **The text of a record that was sent for can be crowded out** (5.10). Its summary stays, and says that the text is pending.
 
 ## What it found that was mended
