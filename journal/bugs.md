@@ -232,6 +232,9 @@ Found in worlds drawn with only small disks and many losses, where failures are 
 | Small writes were on two disks for over 2 minutes, on real processes, beside an idle handheld | The hub waited for as long as the keepers got further with any earlier write, and under steady writing they always did | A write of under 8 KB waits only 30 seconds | The audit's `backlog` |
 | A lost shelter's copies were not made again, on real processes | A truck had made them lasting and let go, and the first shelter heard of the loss before it heard that. So it saw no fall, and waited its 8 hours. With that wait cut to 20 seconds, the kept disks healed | Word of a lost shelter ends the wait | `lasting-unheard-then-lost` |
 
+Two first guesses were wrong. We put the searches that never came back down to namesakes and forgotten names, and mended those; `recall` then lost 14 of 128, where it had lost 9 of 129. With the trim mended, it lost none.
+And passing light writes round sooner did not mend the burst on a slow radio, where a heavy write was then late instead. Reckoning a write's age from its timestamp was not built, since clocks decide nothing here.
+
 ## What is still so
 
 - A stray slice is taken back by copying it, so on a disk with less room than that slice it stays a stray.
