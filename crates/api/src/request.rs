@@ -35,6 +35,9 @@ pub enum Request {
     Stage(UpdateId),
     /// Stop keeping a record that this device wrote. Answered by `Done`.
     Release(RecordId),
+    /// Go on without the updates that this device has shown and its hub has given up for lost, though records may then
+    /// be older than it has shown them. Values that only it still has are written again. Answered by `Done`.
+    CarryOn,
     /// At a shelter: that device is gone for good, so its copies must be made again. Answered by `Done`.
     DeclareLost(DeviceId),
     /// At a shelter: as `DeclareLost`, and its links and receipts are refused. Answered by `Done`.

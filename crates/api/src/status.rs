@@ -16,6 +16,8 @@ pub struct Status {
     /// `hub`, `keeper`, `member`, `carrier`, or `searching` for a hub.
     pub duty: String,
     pub catching_up: bool,
+    /// It has shown updates that its hub has given up for lost. It shows only its own records until told to carry on.
+    pub has_shown_lost: bool,
     /// How many entries of the valley's log this device has been through. It grows whenever news arrives.
     pub entries: u64,
     /// Devices with an open link to this one.

@@ -34,7 +34,13 @@ fn identity(status: &Status) -> String {
         "searching" => "It is looking for a hub.",
         _ => "It carries between camps.",
     };
-    let behind = if status.catching_up { " It is CATCHING UP with what it knew before." } else { "" };
+    let behind = match (status.catching_up, status.has_shown_lost) {
+        (true, _) => " It is CATCHING UP with what it knew before.",
+        (_, true) => {
+            " It shows ONLY ITS OWN RECORDS, since others that it showed are lost: see `floodline carry-on --help`."
+        }
+        _ => "",
+    };
     format!("{name} (device {device}), a {role}{camp}. {duty}{behind}\n")
 }
 

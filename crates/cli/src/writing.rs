@@ -65,6 +65,10 @@ pub enum Command {
     },
     /// Stop keeping a record that this device wrote, once it is safe elsewhere
     Release { record: RecordId },
+    /// Go on without updates that this device has shown, and that have been given up for lost
+    ///
+    /// Records may then be older than it has shown them. Values that only it still has are written again.
+    CarryOn,
 }
 
 #[derive(Subcommand)]
@@ -205,9 +209,11 @@ impl Command {
             let [found, wanted] = [found, wanted].map(|kind| showing::kind(Some(kind)));
             bail!("{record} is a {found}, not a {wanted}, and nothing was written: check the id");
         }
+        let done =
+            if request == Request::CarryOn { "It will carry on, once its hub has answered." } else { "Released." };
         let written = match device.ask(request)? {
             Reply::Written(written) => written,
-            Reply::Done => return output.show(&json!({}), || "Released.".into()),
+            Reply::Done => return output.show(&json!({}), || done.into()),
             _ => return unexpected(),
         };
         if let Some((record, Reply::Reading(Reading::UnavailableHere { .. }))) = looked {
@@ -266,6 +272,7 @@ impl Command {
                 Request::Edit(record, Edit { set, unset, add, seen, key: more.retry.key })
             }
             Self::Release { record } => Request::Release(record),
+            Self::CarryOn => Request::CarryOn,
         })
     }
 }

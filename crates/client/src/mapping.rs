@@ -31,6 +31,7 @@ impl Call {
                 ("GET", format!("records?kind={kind}&limit={}{after}", list.limit), Vec::new())
             }
             Request::Stage(id) => ("GET", format!("updates/{id}/stage"), Vec::new()),
+            Request::CarryOn => ("POST", "carry-on".into(), Vec::new()),
             Request::DeclareLost(device) => ("POST", format!("devices/{device}/lost"), Vec::new()),
             Request::Revoke(device) => ("POST", format!("devices/{device}/revoke"), Vec::new()),
             Request::Stranded { from } => ("GET", format!("stranded?from={from}"), Vec::new()),
@@ -65,7 +66,7 @@ pub fn decode(request: &Request, body: &[u8]) -> Result<Response, ClientError> {
             }
             Request::Stranded { .. } => Reply::Stranded(from_slice(body)?),
             Request::Status => Reply::Status(from_slice(body)?),
-            Request::Release(_) | Request::DeclareLost(_) | Request::Revoke(_) => Reply::Done,
+            Request::Release(_) | Request::CarryOn | Request::DeclareLost(_) | Request::Revoke(_) => Reply::Done,
         }),
         Some(code) => {
             Err(Refusal::from_code(code, &message).ok_or(ClientError::Failed { code: code.into(), message })?)

@@ -51,6 +51,10 @@ impl Device {
         Ok(response.result)
     }
 
+    pub async fn carry_on(&self) -> Outcome<()> {
+        Ok(self.request(Request::CarryOn).await?.map(drop)?)
+    }
+
     /// Seconds since 1970.
     pub fn now(&self) -> i64 {
         self.handle.now().0

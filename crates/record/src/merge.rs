@@ -153,6 +153,14 @@ impl Record {
         if self.version.updates == 0 { Some(&[]) } else { self.editors.as_deref() }
     }
 
+    /// Whether it has that update, which is to the record `id`. Nothing if it cannot tell.
+    pub fn includes(&self, id: RecordId, update: UpdateId) -> Option<bool> {
+        if update == id {
+            return Some(self.origin.is_some());
+        }
+        Some(self.last_edits()?.iter().any(|last| last.writer == update.writer && last.seq >= update.seq))
+    }
+
     /// The updates that, with the create, imply all the others in it. Nothing if it cannot name them all.
     pub fn newest(&self) -> Option<impl Iterator<Item = UpdateId>> {
         let valueless = if self.version.updates == 0 { &[][..] } else { self.valueless.as_deref()? };

@@ -51,7 +51,7 @@ use rand_chacha::rand_core::{RngCore, SeedableRng};
 use crate::board::Board;
 use crate::cargo::{Answers, Hold, Wishes};
 pub use crate::checks::Checks;
-use crate::client::{Clients, Moment, Past, Shown, Sights, Tally};
+use crate::client::{Clients, Loss, Moment, Past, Shown, Sights, Tally};
 use crate::duty::{Duty, Hearing};
 use crate::exchange::{Exchange, Partials};
 use crate::fault::Fault;
@@ -114,6 +114,7 @@ pub struct Replica {
     placed_from_waiting: u64,
     strays: Strays,
     forsaken: Forsaken,
+    loss: Loss,
     foundering: Foundering,
     answers: Answers,
     wishes: Wishes,
@@ -203,6 +204,7 @@ impl Replica {
             waiting: Waiting::open(&*disk),
             placed_from_waiting: 0,
             forsaken: Forsaken::open(&*disk),
+            loss: Loss::default(),
             answers: Answers::open(&*disk),
             wishes: Wishes::open(&*disk),
             hollow: disk.load(Table::State, hollow::KEY),

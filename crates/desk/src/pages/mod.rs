@@ -72,6 +72,7 @@ pub fn routes() -> Router {
         .route("/sent", get(sent::page))
         .route("/status", get(status::page))
         .route("/status/new-session", post(status::new_session))
+        .route("/status/carry-on", post(status::carry_on))
         .route("/staff", get(staff::page).post(staff::add))
         .route("/staff/remove", post(staff::remove))
         .route_layer(from_fn(staff_only));

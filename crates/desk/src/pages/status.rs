@@ -27,7 +27,8 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
         h1 { (say!("section.status")) }
         div #status data-live {
             p.lead { bdi { (status.name) } " · " (term("role", &status.role)) " · " (term("duty", &status.duty)) }
-            @if status.catching_up { (catching_up()) }
+            @if status.catching_up { (held_up(&say!("device.catching_up"), "/status/new-session")) }
+            @if status.has_shown_lost { (held_up(&say!("device.has_shown_lost"), "/status/carry-on")) }
             @if status.stranded > 0 { p.notice.danger { (icon("warning")) (say!("device.stranded", n = status.stranded)) } }
             @if is_vehicle { (driver_advice(&status)) }
             dl.figures.card {
@@ -62,11 +63,11 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
     Ok(visit.show(Page::new("status", say!("section.status"), body).live()).await)
 }
 
-fn catching_up() -> Markup {
+fn held_up(why: &str, way_on: &str) -> Markup {
     html! {
         div.notice.warning.partial {
-            span { (say!("device.catching_up")) }
-            (form::action("/status/new-session", html! {
+            span { (why) }
+            (form::action(way_on, html! {
                 button data-confirm=(say!("device.carry_on_sure")) { (say!("device.carry_on")) }
             }))
         }
@@ -77,6 +78,11 @@ fn catching_up() -> Markup {
 pub async fn new_session(Extension(visit): Visitor) -> Redirect {
     *visit.device.session() = None;
     Redirect::to("/")
+}
+
+pub async fn carry_on(Extension(visit): Visitor) -> Outcome<Redirect> {
+    visit.device.carry_on().await?;
+    Ok(Redirect::to("/status"))
 }
 
 fn driver_advice(status: &Status) -> Markup {

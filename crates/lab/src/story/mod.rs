@@ -38,6 +38,11 @@ impl std::fmt::Display for Ending {
 }
 
 impl Story {
+    /// Plays it unjudged, and leaves the valley running for whatever a story cannot say.
+    pub fn begin(&self, host: &dyn Host) -> Result<Valley, LabError> {
+        Valley::new(&self.scenario, host, self.settings.clone())
+    }
+
     /// Plays it, and judges its history against the promises.
     pub fn play(&self, host: &dyn Host) -> Result<Ending, LabError> {
         let witness = Witness::new(&self.scenario, host);

@@ -1,5 +1,6 @@
 //! Clients' requests. Most take a question to the hub first, and none waits long for it.
 
+mod carrying_on;
 mod glimpses;
 mod read;
 mod retries;
@@ -17,6 +18,7 @@ use floodline_api::{Reading, Refusal, Reply, Request, Response, Session, Stage};
 use floodline_fleet::Role;
 use floodline_record::{RecordId, UpdateId};
 
+pub(crate) use self::carrying_on::Loss;
 use self::glimpses::Glimpses;
 pub(crate) use self::seen::{Moment, Seen, Sights};
 pub(crate) use self::session::Past;
@@ -202,6 +204,7 @@ impl Replica {
             Request::List(list) => Ok(Reply::Listing(self.list(&list, answer))),
             Request::Stage(update) => self.stage(update).map(Reply::Stage),
             Request::Release(record) => self.release(record),
+            Request::CarryOn => self.carry_on(),
             Request::DeclareLost(device) => self.declare(Ruling::Lost(device)),
             Request::Revoke(device) => self.declare(Ruling::Revoked(device)),
         };

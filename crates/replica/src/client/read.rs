@@ -76,7 +76,7 @@ impl Replica {
         Some(edits)
     }
 
-    fn own_body(&self, record: RecordId, by: UpdateId, digest: Digest) -> Option<Body> {
+    pub(super) fn own_body(&self, record: RecordId, by: UpdateId, digest: Digest) -> Option<Body> {
         let disk = &*self.disk;
         Pocket::body(disk, record, by).or_else(|| self.body(by, digest)).or_else(|| self.outbox.body(disk, by))
     }

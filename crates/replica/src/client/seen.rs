@@ -33,6 +33,15 @@ impl Seen {
     fn everything_in(frontier: &Vector) -> Self {
         Self { base: frontier.clone(), updates: Heads::default() }
     }
+
+    pub fn merge(&mut self, other: &Self) {
+        self.base.merge(&other.base);
+        self.updates.merge(&other.updates);
+    }
+
+    pub fn covers(&self, other: &Self) -> bool {
+        self.base.covers(&other.base) && self.updates.covers(&other.updates)
+    }
 }
 
 /// A run of the device, and how often its past has grown in that run.
@@ -117,11 +126,19 @@ impl Replica {
         self.replace_seen(self.sights.seen.clone());
     }
 
+    /// Whatever it has shown that is not in its view now, nothing depends on any more.
+    pub(super) fn rest_past_on_view(&mut self) {
+        self.sights.pinned = Seen::default();
+        self.replace_seen(Seen::everything_in(self.view_frontier()));
+    }
+
     /// All that this device has shown or written, or cannot go back on.
     pub(crate) fn whole_past(&self) -> Seen {
+        if self.loss.is_accepted() {
+            return self.surviving_past();
+        }
         let mut past = self.sights.seen.clone();
-        past.base.merge(&self.sights.pinned.base);
-        past.updates.merge(&self.sights.pinned.updates);
+        self.outbox.pasts().chain([&self.sights.pinned]).for_each(|more| past.merge(more));
         past.updates.merge(&self.pocket.cut.heads.beyond(&self.outbox.pen.written));
         self.outbox.pen.last.into_iter().for_each(|id| past.updates.add(id));
         past
@@ -129,6 +146,6 @@ impl Replica {
 
     /// Whether the log has all that some device had shown.
     pub(crate) fn has_all(&self, seen: &Seen) -> bool {
-        self.meets(&seen.base) && self.log.heads().covers(&seen.updates)
+        self.log.vector().covers(&seen.base) && self.log.heads().covers(&seen.updates)
     }
 }

@@ -69,6 +69,7 @@ impl Replica {
             camp: self.me.camp.map(|camp| self.roll.camp_name(camp)),
             duty: duty.into(),
             catching_up,
+            has_shown_lost: !self.loss.places.is_empty() && !self.loss.is_accepted(),
             entries: self.log.vector().total(),
             neighbours: neighbours.collect(),
             capacity_bytes: self.disk.capacity(),

@@ -61,7 +61,12 @@ impl Replica {
     }
 
     /// Nothing if one of the field's values is still on its way.
-    fn values(&self, record: &Record, field: &Field, bodies: &BTreeMap<UpdateId, Body>) -> Option<Vec<ValueView>> {
+    pub(super) fn values(
+        &self,
+        record: &Record,
+        field: &Field,
+        bodies: &BTreeMap<UpdateId, Body>,
+    ) -> Option<Vec<ValueView>> {
         // Without the create, a count lacks its start.
         if record.origin.is_none() && field.values.is_empty() {
             return None;

@@ -12,9 +12,10 @@ use serde::{Deserialize, Serialize};
 
 use super::subscription::Subscription;
 use crate::custody::COPIES;
+use crate::link::message::ToMember;
 use crate::rows::Rows;
-use crate::vector::{Stream, Vector};
-use crate::{Millis, Replica};
+use crate::vector::{Span, Stream, Vector};
+use crate::{LinkId, Millis, Replica};
 
 const KEY: &[u8] = b"forsaken";
 const GRACE: Millis = Millis::hours(24);
@@ -59,6 +60,16 @@ impl Replica {
     /// Whether the log has all of `needs` that is still worth waiting for.
     pub(crate) fn meets(&self, needs: &Vector) -> bool {
         needs.iter().all(|(stream, n)| n <= self.log.vector().get(stream).max(self.forsaken.vector.get(stream)))
+    }
+
+    /// A pocket is never taken back over what its device has shown. That is for a person to ask.
+    pub(super) fn tell_of_loss(&mut self, member: LinkId, pocket: &Vector) {
+        let log = self.log.vector();
+        let lost: Vec<_> =
+            pocket.beyond(log).iter().map(|(stream, last)| Span { stream, first: log.get(stream) + 1, last }).collect();
+        if self.is_sequencing() && !lost.is_empty() && self.meets(pocket) {
+            self.send(member, ToMember::Forsaken(lost));
+        }
     }
 
     /// A witness that is here would have brought it by now.

@@ -99,10 +99,9 @@ impl Replica {
     /// Whether the log has all that a pocket has, or at least, after a while, all that its device has shown.
     fn could_serve(&self, id: LinkId, subscribe: &Subscribe) -> bool {
         let has_waited = self.hub.parked.get(&id).is_some_and(|&since| self.now - since >= AFRESH_AFTER);
-        let is_ready = has_waited && self.is_sequencing() && !self.is_catching_up() && !self.log.vector().is_empty();
-        self.meets(&subscribe.vector)
-            || self.includes(subscribe)
-            || (is_ready && subscribe.past.as_ref().is_some_and(|past| self.has_all(past)))
+        let is_due = (has_waited && !self.log.vector().is_empty()) || self.meets(&subscribe.vector);
+        let is_ready = is_due && self.is_sequencing() && !self.is_catching_up();
+        self.includes(subscribe) || (is_ready && subscribe.past.as_ref().is_some_and(|past| self.has_all(past)))
     }
 
     fn try_subscription(&mut self, id: LinkId, mut subscribe: Subscribe) {
@@ -134,6 +133,9 @@ impl Replica {
             let due = *self.hub.parked.entry(id).or_insert(self.now) + AFRESH_AFTER;
             if self.now < due {
                 self.timers.set(Timer::Parked, due);
+            }
+            if is_sure && !is_ready {
+                self.tell_of_loss(id, &subscribe.vector);
             }
             Subscription::Parked(subscribe)
         };

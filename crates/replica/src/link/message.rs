@@ -391,6 +391,8 @@ pub(crate) enum ToMember {
     Answer(Answered),
     /// A contact has begun, and I cannot refresh your pocket, or lack a copy that you need.
     Unserved(Lack),
+    /// I have given up on these places in your pocket, and you may have shown something in them.
+    Forsaken(Vec<Span>),
 }
 
 /// Signed proof of who holds these writes.

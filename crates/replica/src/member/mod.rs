@@ -84,7 +84,7 @@ impl Replica {
             self.pocket.loans.change_hub();
             let mut subscription = self.pocket.subscription();
             (subscription.past, self.subscribed_at) = (Some(self.whole_past()), self.sights.moment());
-            subscription.beyond = self.outbox.beyond().map(|update| update.id).collect();
+            subscription.beyond = self.writes_beyond_cut();
             let is_emptied = self.outbox.has_salvaged() && self.pocket.cut.vector.is_empty();
             if !self.subscribed || self.refused_refresh.is_some() || is_emptied {
                 // There was no room for the updates, or may be none for all that a repair took out of the pocket.
@@ -108,6 +108,19 @@ impl Replica {
         }
         self.hand_in();
         self.ask_again();
+    }
+
+    /// It then serves itself, which says nothing of what the next hub will send.
+    fn is_between_hubs(&self) -> bool {
+        self.upstream == Some(LOCAL) && !self.is_sequencing()
+    }
+
+    /// Its own writes of which a refresh must say whether it includes them. One that goes back may leave out any.
+    fn writes_beyond_cut(&self) -> Vec<UpdateId> {
+        match self.loss.is_accepted() {
+            true => self.outbox.ids_from(Standing::Saved).collect(),
+            false => self.outbox.beyond().map(|update| update.id).collect(),
+        }
     }
 
     /// While it has no hub, nothing is sent. `attach` tells the next one all that it needs.
@@ -187,6 +200,7 @@ impl Replica {
                 self.note_served();
             }
             ToMember::Unserved(lack) => self.note_unserved(lack),
+            ToMember::Forsaken(places) => self.loss.places = places,
             ToMember::Answer(answered) => {
                 self.borrow(answered.number, answered.loans());
                 self.take_reply(answered.number, answered.answer);

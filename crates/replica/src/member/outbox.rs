@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::parity::Parity;
 use super::pocket_bytes;
 use crate::Millis;
+use crate::client::Seen;
 use crate::custody::Standing;
 use crate::holdings::Lane;
 use crate::link::message::Awaited;
@@ -17,6 +18,7 @@ use crate::rows::{Rows, number_in};
 use crate::vector::{Heads, Place};
 
 const PEN: &[u8] = b"pen";
+const LEFT: &[u8] = b"left";
 const MARK: &[u8] = b"mark ";
 /// Writes handed to the hub and not yet answered.
 const WINDOW: usize = 32;
@@ -46,6 +48,7 @@ pub(crate) struct Own {
     pub lane: Lane,
     pub at: Timestamp,
     mark: Mark,
+    seen: Seen,
     /// When it was made, and when it got its place, if that was in this run.
     pub made: Option<Millis>,
     placed: Millis,
@@ -86,6 +89,8 @@ pub(crate) struct Outbox {
     unplaced: BTreeSet<u64>,
     /// Settled, and in the view, so their rows can go.
     leaving: Vec<UpdateId>,
+    /// What the writes that have gone depended on, until a hub is next known to have all of the view.
+    left: Seen,
 }
 
 fn mark_key(number: u64) -> Vec<u8> {
@@ -95,12 +100,13 @@ fn mark_key(number: u64) -> Vec<u8> {
 impl Outbox {
     pub fn open(disk: &dyn Disk, included: &Heads) -> Self {
         let pen = disk.load(Table::State, PEN).unwrap_or_default();
-        let mut outbox = Self { pen, parity: Parity::open(disk), ..Self::default() };
+        let left = disk.load(Table::State, LEFT).unwrap_or_default();
+        let mut outbox = Self { pen, left, parity: Parity::open(disk), ..Self::default() };
         let mut marks = BTreeMap::new();
         disk.each(Table::State, MARK, |key, mark: Mark| _ = marks.insert(number_in(key), mark));
-        disk.each(Table::Outbox, &[], |key, Handed { write, after, .. }| {
+        disk.each(Table::Outbox, &[], |key, Handed { write, after, seen, .. }| {
             let number = number_in(key);
-            outbox.remember(number, &write.update, marks.remove(&number).unwrap_or_default(), None);
+            outbox.remember(number, &write.update, seen, marks.remove(&number).unwrap_or_default(), None);
             let is_beyond = number >= outbox.pen.salvaged && !included.has(write.update.id);
             if !is_beyond && !included.has(write.update.id) {
                 outbox.salvaged.insert(write.update.id, Salvaged { bytes: pocket_bytes(&write.update), after });
@@ -113,16 +119,16 @@ impl Outbox {
         outbox
     }
 
-    fn remember(&mut self, number: u64, update: &Update, mark: Mark, made: Option<Millis>) {
+    fn remember(&mut self, number: u64, update: &Update, seen: Seen, mark: Mark, made: Option<Millis>) {
         let (record, lane) = (update.record(), Lane::of(update));
-        let own = Own { number, record, lane, at: update.at, mark, made, placed: Millis(0) };
+        let own = Own { number, record, lane, at: update.at, mark, seen, made, placed: Millis(0) };
         self.writes.insert(update.id, own);
         self.unplaced.extend((mark.place.is_none() && mark.standing == Standing::Saved).then_some(number));
     }
 
     pub fn add(&mut self, disk: &mut dyn Disk, handed: Handed, now: Millis) {
         let number = self.pen.count;
-        self.remember(number, &handed.write.update, Mark::default(), Some(now));
+        self.remember(number, &handed.write.update, handed.seen.clone(), Mark::default(), Some(now));
         self.pen.written.add(handed.write.update.id);
         (self.pen.last, self.pen.count) = (Some(handed.write.update.id), number + 1);
         disk.save(Table::Outbox, &number.to_be_bytes(), &handed);
@@ -150,6 +156,17 @@ impl Outbox {
         });
         disk.save(Table::State, PEN, &Pen { count, salvaged: count, ..Pen::default() });
         records
+    }
+
+    /// If a write that has left the outbox is not `included`, those after it are stranded, and new ones must not follow them.
+    pub fn write_off_lost(&mut self, disk: &mut dyn Disk, included: &Heads) {
+        let is_due = |(id, own): &(&UpdateId, &Own)| own.number >= self.pen.salvaged && !included.has(**id);
+        let next = self.writes.iter().filter(is_due).map(|(_, own)| own.number).min();
+        let after = next.and_then(|number| Self::row(disk, number)).map_or(self.pen.last, |handed| handed.after);
+        if after.is_some_and(|id| !included.has(id)) {
+            (self.pen.last, self.pen.salvaged) = (None, self.pen.count);
+            disk.save(Table::State, PEN, &self.pen);
+        }
     }
 
     pub fn get(&self, id: UpdateId) -> Option<&Own> {
@@ -302,6 +319,17 @@ impl Outbox {
         }
     }
 
+    /// What its latest writes depend on. A log that has them may yet lack this, if some hub gave up on it.
+    pub fn pasts(&self) -> impl Iterator<Item = &Seen> {
+        self.writes().map(|own| &own.seen).chain([&self.left])
+    }
+
+    pub fn forget_left(&mut self, disk: &mut dyn Disk) {
+        if std::mem::take(&mut self.left) != Seen::default() {
+            disk.delete(Table::State, LEFT);
+        }
+    }
+
     pub fn has_leaving(&self) -> bool {
         !self.leaving.is_empty()
     }
@@ -313,7 +341,12 @@ impl Outbox {
                 let handed = Self::row(disk, number);
                 disk.delete(Table::Outbox, &number.to_be_bytes());
                 disk.delete(Table::State, &mark_key(number));
-                return Some((handed?.write, self.writes.remove(&id)?.mark.place));
+                let (write, own) = (handed?.write, self.writes.remove(&id)?);
+                if !self.left.covers(&own.seen) {
+                    self.left.merge(&own.seen);
+                    disk.save(Table::State, LEFT, &self.left);
+                }
+                return Some((write, own.mark.place));
             }
         }
         None

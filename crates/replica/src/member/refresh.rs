@@ -23,8 +23,10 @@ impl Replica {
         if !self.has_pocket() || !refresh.updates.iter().all(|update| update.is_well_formed()) {
             return Err(Fault::Garbled);
         }
-        if refresh.afresh && self.subscribed_at != self.sights.moment() {
-            // It may have shown more of its pocket meanwhile than the hub has.
+        let goes_back = refresh.afresh && self.loss.is_accepted();
+        let parting = goes_back.then(|| self.prepare_to_part(&refresh)).flatten();
+        // It may have shown more of its pocket meanwhile than the hub has.
+        if (refresh.afresh && self.subscribed_at != self.sights.moment()) || (goes_back && parting.is_none()) {
             self.subscribed = false;
             self.timers.set(Timer::Resubscribe, self.now);
             return Ok(());
@@ -63,6 +65,7 @@ impl Replica {
             let included = self.pocket.cut.heads.clone();
             let device = self.me.device;
             self.pocket.tidy(&mut *self.disk, |id| id.writer.device == device && !included.has(id));
+            parting.into_iter().for_each(|parting| self.part_with_lost(parting));
         } else {
             self.timers.set(Timer::Resubscribe, self.now + LOOK_FOR_ROOM);
         }
@@ -106,8 +109,7 @@ impl Replica {
         let copies = refresh.copies.iter().map(|(id, copy)| Pocket::growth(&*self.disk, *id, copy));
         let bytes = refresh.updates.iter().map(|update| pocket_bytes(update)).chain(copies).sum();
         let fits = self.has_room(Use::Refresh, bytes);
-        // Between two hubs a device serves itself, which says nothing of what the next one will send.
-        if !fits || self.upstream != Some(LOCAL) || self.is_sequencing() {
+        if !fits || !self.is_between_hubs() {
             self.refused_refresh = (!fits).then_some((self.now, bytes));
         }
         fits
@@ -130,7 +132,7 @@ impl Replica {
     }
 
     /// A hub takes one subscription on a link.
-    pub(super) fn subscribe_afresh(&mut self) {
+    pub(crate) fn subscribe_afresh(&mut self) {
         match self.upstream {
             Some(LOCAL) => self.attach(Some(LOCAL)),
             Some(hub) => self.hang_up(hub),

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use floodline_fleet::Role;
 use floodline_record::{DeviceId, Record, RecordId};
 
+use crate::client::Loss;
 use crate::fault::Fault;
 use crate::index::MAX_ABOUT_DEPTH;
 use crate::link::message::{Lack, Plea, Refresh, Subscribe, Trade};
@@ -41,6 +42,10 @@ impl Replica {
     }
 
     pub(super) fn note_served(&mut self) {
+        if self.subscribed && !self.is_between_hubs() {
+            self.loss = Loss::default();
+            self.outbox.forget_left(&mut *self.disk);
+        }
         if self.subscribed && self.pocket.blind().next().is_none() {
             (self.rescue.is_wanted, self.rescue.unserved_since) = (false, None);
         }
@@ -78,7 +83,7 @@ impl Replica {
             exact,
             inexact,
             past: Some(self.whole_past()),
-            beyond: self.outbox.beyond().map(|update| update.id).collect(),
+            beyond: self.writes_beyond_cut(),
             ..self.pocket.subscription()
         }
     }

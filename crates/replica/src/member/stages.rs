@@ -78,6 +78,9 @@ impl Replica {
                 Pocket::put_body(&mut *self.disk, record, update.id, &body);
             }
         }
+        if !self.has_pocket() {
+            self.outbox.forget_left(&mut *self.disk);
+        }
         if self.is_full() {
             self.timers.set(Timer::MakeRoom, self.now + Millis::seconds(1));
         }

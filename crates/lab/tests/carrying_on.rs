@@ -1,0 +1,134 @@
+//! A handheld has shown updates that are then lost from every log. It never goes back on them by itself, and when a
+//! person tells it to carry on, what it alone still had reaches the shelters.
+
+use floodline_api::{Create, Kind, Reading, RecordView, Refusal, Reply, Request, Search, Status};
+use floodline_lab::{Simulator, Story, Time, Valley};
+use serde_json::{Value, json};
+
+struct Played(Valley);
+
+impl Played {
+    /// The story's contacts go on after that hour.
+    fn until(hour: i64, story: &str) -> Self {
+        let mut played = Self(story.parse::<Story>().unwrap().begin(&Simulator).unwrap());
+        played.wait(Time::minutes(60 * hour));
+        played
+    }
+
+    fn wait(&mut self, span: Time) {
+        self.0.run_until(self.0.now() + span).unwrap();
+    }
+
+    fn ask(&mut self, device: &str, request: Request) -> Result<Reply, Refusal> {
+        self.0.ask(self.0.device(device).unwrap(), request).unwrap().unwrap().result
+    }
+
+    fn status(&mut self, device: &str) -> Status {
+        let Ok(Reply::Status(status)) = self.ask(device, Request::Status) else { panic!("no status") };
+        *status
+    }
+
+    fn read(&mut self, device: &str, label: &str) -> RecordView {
+        match self.ask(device, Request::Read(self.0.record(label).unwrap())) {
+            Ok(Reply::Reading(Reading::Whole(view) | Reading::Partial(view))) => view,
+            other => panic!("{device} answers {other:?} for {label}"),
+        }
+    }
+
+    fn values(&mut self, device: &str, label: &str, field: &str) -> Value {
+        self.read(device, label).fields.remove(field).into_iter().flatten().map(|value| value.value).collect()
+    }
+
+    fn finds(&mut self, device: &str, name: &str) -> bool {
+        let found = self.ask(device, Request::Search(Search { name: name.into(), limit: 20, send_out: false }));
+        matches!(found, Ok(Reply::Found(found)) if found.hits.iter().any(|hit| hit.name == name && hit.summary.is_some()))
+    }
+}
+
+#[test]
+fn a_drowned_laptops_edit_is_kept_and_then_written_again() {
+    let mut valley = Played::until(
+        72,
+        "camp north s0 h0 h1 h2 h3 h4
+         camp south s1
+         camp east s2
+         camp west s3
+         alone t0
+         wait 1m
+         create h4 ana person name=Ana_Ruiz status=missing place=Mill
+         create h4 rice supply quantity=100
+         wait 1m
+         pass t0 north
+         pass t0 south
+         edit s0 ana status=found text=~900 -place
+         edit s1 ana status=seen
+         wait 5s
+         read h4 ana
+         wait 5s
+         lose s0
+         lose h0
+         lose h1
+         declare-lost s1 s0
+         declare-lost s1 h0
+         declare-lost s1 h1
+         create s2 mei person name=Mei_Lin
+         repeat 4
+         heal
+         end",
+    );
+    assert_eq!(valley.values("s2", "ana", "status"), json!(["seen"]));
+    assert_eq!(valley.values("h4", "ana", "status"), json!(["found", "seen"]));
+    assert!(valley.status("h4").has_shown_lost && !valley.finds("h4", "Mei Lin"));
+    // Its neighbour was shown nothing of the kind.
+    assert!(!valley.status("h3").has_shown_lost && valley.finds("h3", "Mei Lin"));
+    assert!(matches!(valley.ask("h3", Request::CarryOn), Err(Refusal::Invalid(_))));
+
+    let text = valley.values("h4", "ana", "text");
+    assert_eq!(valley.ask("h4", Request::CarryOn), Ok(Reply::Done));
+    valley.wait(Time::minutes(60 * 60));
+    assert!(!valley.status("h4").has_shown_lost && valley.finds("h4", "Mei Lin"));
+    assert_eq!(valley.values("s2", "ana", "status"), json!(["found", "seen"]));
+    assert_eq!(valley.values("s2", "ana", "text"), text);
+    assert_eq!(valley.values("s2", "ana", "place"), json!([]));
+    for label in ["ana", "rice"] {
+        assert_eq!(valley.read("h4", label).version, valley.read("s2", label).version);
+    }
+}
+
+#[test]
+fn a_writer_whose_lasting_report_is_lost_writes_it_again_and_goes_on_writing() {
+    let mut valley = Played::until(
+        216,
+        "camp c0 s0 h0 h1
+         alone t0 d0
+         capacity 433KB h1
+         existing h1 omar person name=Omar_Haddad status=missing text=~1919
+         repeat 31
+         create h1 bulk.$ sighting status=seen text=~30000
+         end
+         lose d0
+         wipe h0 1s
+         wipe s0 1s
+         wipe t0 1s
+         wait 15m
+         pass t0 c0
+         declare-lost s0 d0
+         edit s0 omar status=seen
+         repeat 8
+         heal
+         end",
+    );
+    assert!(!valley.finds("s0", "Omar Haddad"));
+    assert!(valley.status("h1").has_shown_lost);
+    let text = valley.values("h1", "omar", "text");
+
+    assert_eq!(valley.ask("h1", Request::CarryOn), Ok(Reply::Done));
+    valley.wait(Time::minutes(5));
+    let fields = [("name".into(), json!("Mei Lin"))].into();
+    valley.ask("h1", Request::Create(Create { kind: Kind::Sighting, about: None, fields, key: None })).unwrap();
+    valley.wait(Time::minutes(24 * 60));
+    assert!(valley.finds("s0", "Omar Haddad") && valley.finds("s0", "Mei Lin"));
+    assert_eq!(valley.values("s0", "omar", "text"), text);
+    assert_eq!(valley.read("h1", "omar").version, valley.read("s0", "omar").version);
+    assert_eq!(valley.status("h1").stranded, 11);
+}
