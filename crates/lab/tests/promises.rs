@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use floodline_check::Clause;
+use floodline_lab::hostile::Draw;
 use floodline_lab::{Host, Processes, Simulator, Story, find_program, hostile};
 use rayon::prelude::*;
 
@@ -112,7 +113,7 @@ fn a_custodied_write_survives_any_two_losses_at_any_moment() {
 
 #[test]
 fn hostile_worlds_keep_every_promise() {
-    let trial = hostile::trial(0..2000, None, || ()).unwrap();
+    let trial = hostile::trial(0..2000, Draw::default(), || ()).unwrap();
     assert!(trial.failures.is_empty(), "{}\nseeds: {:?}", trial.verdict, trial.failures);
     for &clause in Clause::ALL {
         assert!(trial.verdict.cases(clause) > 0, "no world put {clause:?} to the test");
@@ -121,6 +122,6 @@ fn hostile_worlds_keep_every_promise() {
 
 #[test]
 fn a_seed_replays_exactly() {
-    let play = || hostile::verdict_on(&hostile::world(7, None)).unwrap().to_string();
+    let play = || hostile::verdict_on(&hostile::world(7, Draw::default())).unwrap().to_string();
     assert_eq!(play(), play());
 }

@@ -10,7 +10,7 @@ use floodline_check::{Clause, Verdict};
 use rayon::prelude::*;
 
 pub use self::shrink::shrink;
-pub use self::world::{Harm, world};
+pub use self::world::{Draw, Harm, world};
 use crate::story::Story;
 use crate::{LabError, Simulator};
 
@@ -28,11 +28,11 @@ pub fn verdict_on(story: &str) -> Result<Verdict, LabError> {
     Ok(story.parse::<Story>()?.play(&Simulator)?.verdict)
 }
 
-/// With no `harm`, each seed picks its own. `done` is called after each world.
-pub fn trial(seeds: Range<u64>, harm: Option<Harm>, done: impl Fn() + Sync) -> Result<Trial, LabError> {
+/// `done` is called after each world.
+pub fn trial(seeds: Range<u64>, draw: Draw, done: impl Fn() + Sync) -> Result<Trial, LabError> {
     let try_one = |seed| {
         let verdict =
-            verdict_on(&world(seed, harm)).map_err(|error| LabError::Setup(format!("world {seed}: {error}")))?;
+            verdict_on(&world(seed, draw)).map_err(|error| LabError::Setup(format!("world {seed}: {error}")))?;
         done();
         Ok(Trial { failures: verdict.violated().map(|(clause, _)| (clause, vec![seed])).collect(), worlds: 1, verdict })
     };

@@ -26,6 +26,20 @@ pub enum Harm {
     ManyLosses,
 }
 
+/// Which worlds are drawn. What is not asked for, each seed picks for itself.
+#[derive(Clone, Copy, Debug, Default, clap::Args)]
+pub struct Draw {
+    /// The worst that happens in them. Each seed picks for itself, unless given.
+    #[arg(long)]
+    pub harm: Option<Harm>,
+    /// Give handhelds and drones 0.4 to 2 MB of disk in every world, and not just one in five.
+    #[arg(long)]
+    pub tiny_disks: bool,
+    /// Heal for nine days, so that hubs give up on what was lost. Then play another burst, and heal again.
+    #[arg(long)]
+    pub aftermath: bool,
+}
+
 struct World {
     rng: ChaCha8Rng,
     story: String,
@@ -51,7 +65,7 @@ macro_rules! tell {
 }
 
 /// The story of the world that this seed draws.
-pub fn world(seed: u64, harm: Option<Harm>) -> String {
+pub fn world(seed: u64, Draw { harm, tiny_disks, aftermath }: Draw) -> String {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let drawn = match rng.gen_range(0..10) {
         0 => Harm::None,
@@ -64,11 +78,17 @@ pub fn world(seed: u64, harm: Option<Harm>) -> String {
     let story = format!("seed {seed}  # {harm:?}\n");
     let (camps, devices, missed, records) = Default::default();
     let mut world = World { rng, story, harm, losses_left, prose: 1500, camps, devices, missed, records, serial: 0 };
-    world.settle();
+    world.settle(tiny_disks);
     for _ in 0..world.rng.gen_range(4..16) {
         world.burst();
     }
     world.heal();
+    if aftermath {
+        world.losses_left = 0;
+        tell!(world, "repeat 5\nheal\nend");
+        world.burst();
+        world.heal();
+    }
     world.story
 }
 
@@ -100,7 +120,7 @@ impl World {
     }
 
     /// `s0` and `t0` are never destroyed, so that there is something to heal with.
-    fn settle(&mut self) {
+    fn settle(&mut self, tiny_disks: bool) {
         for option in ["ragged", "careful"] {
             if self.rng.gen_bool(0.5) {
                 tell!(self, "{option}");
@@ -120,7 +140,7 @@ impl World {
         for letter in ['t', 'd', 't'].into_iter().take(self.rng.gen_range(1..=3)) {
             self.enrol(letter, None);
         }
-        if self.rng.gen_bool(0.2) {
+        if self.rng.gen_bool(0.2) || tiny_disks {
             self.prose = LONG_PROSE;
             for (name, _) in self.devices.clone().iter().filter(|(name, _)| name.starts_with(['h', 'd'])) {
                 tell!(self, "capacity {}KB {name}", self.between(400.0, 2000.0));

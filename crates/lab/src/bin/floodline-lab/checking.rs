@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use clap::Args;
 use floodline_check::{History, judge};
-use floodline_lab::hostile::{self, Harm};
+use floodline_lab::hostile::{self, Draw};
 use floodline_lab::{Host, LabError, Story};
 use indicatif::ProgressBar;
 
@@ -16,9 +16,8 @@ pub struct Hostile {
     /// How many worlds to play.
     #[arg(long, default_value_t = 1000)]
     seeds: u64,
-    /// The worst that happens in them. Each seed picks for itself, unless given.
-    #[arg(long)]
-    harm: Option<Harm>,
+    #[command(flatten)]
+    draw: Draw,
     /// Print the first seed's world as a story, and play nothing.
     #[arg(long)]
     print: bool,
@@ -40,20 +39,20 @@ pub fn story(file: &Path, host: &dyn Host) -> Result<bool, LabError> {
     Ok(ending.is_happy())
 }
 
-pub fn hostile(Hostile { from, seeds, harm, print, shrink }: Hostile) -> Result<bool, LabError> {
+pub fn hostile(Hostile { from, seeds, draw, print, shrink }: Hostile) -> Result<bool, LabError> {
     if print {
-        print!("{}", hostile::world(from, harm));
+        print!("{}", hostile::world(from, draw));
         return Ok(true);
     }
     let bar = ProgressBar::new(seeds);
-    let trial = hostile::trial(from..from.saturating_add(seeds), harm, || bar.inc(1))?;
+    let trial = hostile::trial(from..from.saturating_add(seeds), draw, || bar.inc(1))?;
     bar.finish_and_clear();
     println!("{}\n{} worlds, from seed {from}", trial.verdict, trial.worlds);
     for (clause, seeds) in &trial.failures {
         println!("{clause:?} broke in {} of them, first with seeds {:?}", seeds.len(), &seeds[..seeds.len().min(8)]);
         if let Some(folder) = &shrink {
             let file = folder.join(format!("{clause:?}-{}.story", seeds[0]).to_lowercase());
-            let story = hostile::shrink(&hostile::world(seeds[0], harm), *clause);
+            let story = hostile::shrink(&hostile::world(seeds[0], draw), *clause);
             std::fs::create_dir_all(folder)
                 .and_then(|()| std::fs::write(&file, &story))
                 .map_err(LabError::in_file(&file))?;
