@@ -105,14 +105,8 @@ impl Log {
         let Some((&last, item)) = self.items.last_key_value() else { return };
         let end = Place { stream: item.span.stream, n: item.span.last };
         let mut needed: Vector = [(end.stream, end.n)].into_iter().collect();
-        let mut sinking = Vec::new();
-        for (&position, item) in self.items.iter().rev() {
-            if needed.get(item.span.stream) >= item.span.first {
-                needed.merge(&item.needs);
-                sinking.extend((!self.floor.vector.has(item.span)).then_some(position));
-            }
-        }
-        for position in sinking {
+        let sinking = self.walk_past(&mut needed).filter(|(_, item)| !self.floor.vector.has(item.span));
+        for position in sinking.map(|(position, _)| position).collect::<Vec<_>>() {
             disk.load(Table::Shelf, &position.to_be_bytes()).into_iter().for_each(|shelved| self.floor.add(shelved));
             let updates = self.contents(disk, position);
             self.floor.undercut.extend(updates.iter().flat_map(|slice| &slice.updates).map(Update::record));
@@ -128,8 +122,7 @@ impl Log {
     /// The parts of a span, which the vector includes, whose summaries are still on the disk.
     pub fn retained(&self, span: Span) -> impl Iterator<Item = Span> + '_ {
         let (stream, floor) = (span.stream, self.floor.vector.get(span.stream));
-        let items = self.by_end.range(Place { stream, n: span.first }..).map(|(_, position)| self.items[position].span);
-        let below = items.take_while(move |held| held.stream == stream && held.first <= span.last.min(floor));
+        let below = self.overlapping(Span { last: span.last.min(floor), ..span }).map(|(_, held)| held);
         let all = below.chain([Span { stream, first: floor.saturating_add(1), last: u32::MAX }]);
         all.map(move |held| Span { stream, first: held.first.max(span.first), last: held.last.min(span.last) })
             .filter(|part| part.first <= part.last)

@@ -326,13 +326,16 @@ impl Log {
         self.opened.as_ref().map(|(_, slice)| slice.clone())
     }
 
+    /// The items that have a part of `span`, in the order of their ends.
+    fn overlapping(&self, span: Span) -> impl Iterator<Item = (Position, Span)> + '_ {
+        let from_first = self.by_end.range(Place { stream: span.stream, n: span.first }..);
+        let items = from_first.map(|(_, &position)| (position, self.items[&position].span));
+        items.take_while(move |(_, held)| held.stream == span.stream && held.first <= span.last)
+    }
+
     /// Reads the slices that have a part of `span` from the disk, which notices if they are damaged.
     pub fn read_rows(&self, disk: &dyn Disk, span: Span) {
-        let positions = self.by_end.range(Place { stream: span.stream, n: span.first }..).map(|(_, position)| position);
-        let overlaps = |held: Span| held.stream == span.stream && held.first <= span.last;
-        for position in positions.take_while(|position| overlaps(self.items[position].span)) {
-            disk.get(Table::Slices, &position.to_be_bytes());
-        }
+        self.overlapping(span).for_each(|(position, _)| _ = disk.get(Table::Slices, &position.to_be_bytes()));
     }
 
     /// Frees the memory of the slice opened last.
@@ -349,9 +352,8 @@ impl Log {
     pub fn first_missing(&self, span: Span) -> Option<Place> {
         // Some of what is below the floor may still be here, after a skip.
         let mut next = Place { stream: span.stream, n: span.first };
-        for (_, position) in self.by_end.range(next..) {
-            let held = self.items[position].span;
-            if held.stream != span.stream || held.first > next.n {
+        for (_, held) in self.overlapping(span) {
+            if held.first > next.n {
                 break;
             }
             if held.last >= span.last {

@@ -2,7 +2,7 @@
 
 use floodline_disk::{Disk, Table};
 
-use super::{Log, Position, Shelved};
+use super::{Item, Log, Position, Shelved};
 use crate::rows::Rows;
 use crate::vector::{Heads, Span, Vector};
 
@@ -12,12 +12,19 @@ const MAX_NAMED_ITEMS: usize = 256;
 impl Log {
     /// These places and all that they depend on, as far as the slices here show.
     pub fn with_past(&self, mut places: Vector) -> Vector {
-        for item in self.items.values().rev() {
-            if places.get(item.span.stream) >= item.span.first {
+        self.walk_past(&mut places).for_each(drop);
+        places
+    }
+
+    /// The items that these places are in or depend on, the latest first. What each needs is added to `places`.
+    pub(super) fn walk_past<'a>(&'a self, places: &'a mut Vector) -> impl Iterator<Item = (Position, &'a Item)> {
+        self.items_from(0).rev().filter(|(_, item)| {
+            let is_within = places.get(item.span.stream) >= item.span.first;
+            if is_within {
                 places.merge(&item.needs);
             }
-        }
-        places
+            is_within
+        })
     }
 
     /// As much of the log as is not in these spans, and does not depend on them, as far as the slices here show.
