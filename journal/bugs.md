@@ -231,6 +231,7 @@ Found in worlds drawn with only small disks and many losses, where failures are 
 | A burst on a slow radio was late to its third disk | Its writer was a keeper, and was sent back every body | It takes the body from its outbox | `keeper-sent-its-own-writes` |
 | Small writes were on two disks for over 2 minutes, on real processes, beside an idle handheld | The hub waited for as long as the keepers got further with any earlier write, and under steady writing they always did | A write of under 8 KB waits only 30 seconds | The audit's `backlog` |
 | A lost shelter's copies were not made again, on real processes | A truck had made them lasting and let go, and the first shelter heard of the loss before it heard that. So it saw no fall, and waited its 8 hours. With that wait cut to 20 seconds, the kept disks healed | Word of a lost shelter ends the wait | `lasting-unheard-then-lost` |
+| The same, if that shelter restarted before the next vehicle | The word was kept in memory | Setbacks are counted on disk, and a parcel that has not moved since the last one does not wait. That is one rule where there were two | `restart-after-word-of-a-loss` |
 
 Two first guesses were wrong. We put the searches that never came back down to namesakes and forgotten names, and mended those; `recall` then lost 14 of 128, where it had lost 9 of 129. With the trim mended, it lost none.
 And passing light writes round sooner did not mend the burst on a slow radio, where a heavy write was then late instead. Reckoning a write's age from its timestamp was not built, since clocks decide nothing here.
@@ -253,7 +254,6 @@ And passing light writes round sooner did not mend the burst on a slow radio, wh
 - A drone lets go only when three trucks or shelters have a thing. In a fleet with fewer, and no other carrier, a drone that fills up carries no more.
 - Writes stranded behind one that even its parity cannot rebuild wait for a person. Once written again, the old ones still take room on their device and at its hub.
 - A shelter that edits another camp's record does not send for the rest of it.
-- A shelter that restarts between hearing of another's loss and the next vehicle waits 8 hours before it sends out a body that it never heard was lasting.
 - After more than 2 losses a hub may give up on a place. A write that depended on it is then shown, and even marked, without it, and a pocket may go back to an older version.
   That is so too if the place is still on a revoked device, where the checker counts it as existing.
 - Worlds drawn with only tiny disks and many losses still fail, far more often than ordinary ones. We have not traced all of those.

@@ -160,7 +160,7 @@ The documents allow these, though we would want better. `wanderer`, `blocks`, `p
 **A lost shelter's copies were not made again** (1.8, 1.9), in `backlog` with seed 7282 at e73d1f2: 65 writes stayed *custodied*, and 29 records were whole at only two shelters.
 Their first shelter heard of the loss before it heard that they had been lasting, and so waited 8 hours to send them out again. That is 8 hours of running, which is why setting the clocks on changed nothing.
 Since 4a0a1fe, word of a lost shelter ends the wait. A seed does not fix the timing, and only one of four earlier runs met this, so three clean runs prove little. The story `lasting-unheard-then-lost` does: it fails
-before the fix, and passes with it. **The word is not saved,** so a shelter that restarts before the next vehicle still waits its 8 hours. We tried that in a variant of the story, and the copy was made once they were over.
+before the fix, and passes with it. At first the word was not saved, so a shelter that restarted before the next vehicle still waited its 8 hours. It is now (`restart-after-word-of-a-loss`).
 
 **Writes were still on two disks after two minutes** (1.11), and all 10 went with their writer and its laptop. The hub passed a write round only if its keepers were getting nowhere, and while
 the camp went on writing they always got a little further. With nobody else writing, it held. Since e73d1f2 a light write is [passed round by its own age](three-disks-in-two-minutes.md).

@@ -124,8 +124,6 @@ pub(crate) struct Board {
     /// Volumes that this device has no use for, so that peers do not send them again.
     forgotten: Versions,
     asks: BTreeMap<DeviceId, Asks>,
-    /// Grows whenever a lasting holder turns out to hold less than was thought.
-    setbacks: u64,
 }
 
 impl Board {
@@ -146,31 +144,30 @@ impl Board {
         disk.save(Table::Notices, &encode(&notice.pin), notice);
     }
 
-    /// `notice` must be verified, and newer than the one that it replaces.
-    pub fn pin(&mut self, roll: &mut Roll, notice: Arc<Notice>, content: Content) {
-        let author = notice.pin.1;
-        match content {
-            Content::Enrolled(certificates) => {
-                certificates.iter().for_each(|certificate| _ = roll.admit(certificate));
-                self.setbacks += 1;
-            }
-            Content::Ruling(ruling) => {
-                roll.apply(ruling);
-                self.setbacks += 1;
-            }
-            Content::Asks(asks) => _ = self.asks.insert(author, asks),
-            Content::Anchor(_) => {}
-            Content::Holdings(new) => {
-                // With few shelters, vehicles and handhelds make up the number of lasting copies.
-                let counts =
-                    roll.has_few_shelters() || roll.get(author).is_some_and(|author| author.role == Role::Shelter);
-                let Topic::Holdings(volume) = notice.pin.0 else { return };
-                let shrank = self.replace_volume(author, volume, Some(new));
-                self.setbacks += u64::from(counts && shrank);
-            }
-        }
+    /// `notice` must be verified, and newer than the one that it replaces. Returns whether it is a *setback*: what
+    /// was lasting may be so no longer.
+    pub fn pin(&mut self, roll: &mut Roll, notice: Arc<Notice>, content: Content) -> bool {
+        let (topic, author) = notice.pin;
         self.forgotten.remove(&notice.pin);
         self.notices.insert(notice.pin, notice);
+        match (content, topic) {
+            (Content::Enrolled(certificates), _) => {
+                certificates.iter().for_each(|certificate| _ = roll.admit(certificate));
+                roll.counts_towards_lasting(author)
+            }
+            (Content::Ruling(ruling @ (Ruling::Lost(device) | Ruling::Revoked(device))), _) => {
+                roll.apply(ruling);
+                roll.counts_towards_lasting(device)
+            }
+            (Content::Holdings(new), Topic::Holdings(volume)) => {
+                self.replace_volume(author, volume, Some(new)) && roll.counts_towards_lasting(author)
+            }
+            (Content::Asks(asks), _) => {
+                self.asks.insert(author, asks);
+                false
+            }
+            (Content::Holdings(_) | Content::Anchor(_), _) => false,
+        }
     }
 
     /// Replaces a volume. Returns whether its author now holds less.
@@ -240,10 +237,6 @@ impl Board {
     pub fn versions(&self, about_the_roll: bool) -> Versions {
         let all = self.notices.values().map(|notice| (notice.pin, notice.version)).chain(self.forgotten.clone());
         all.filter(|((topic, _), _)| topic.is_about_the_roll() == about_the_roll).collect()
-    }
-
-    pub fn setbacks(&self) -> u64 {
-        self.setbacks
     }
 
     pub fn holdings(&self) -> &BTreeMap<DeviceId, Holdings> {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use floodline_fleet::{Certificate, Role};
+use floodline_fleet::Certificate;
 use rand_chacha::rand_core::RngCore;
 use serde::Serialize;
 
@@ -11,7 +11,6 @@ use crate::board::{Board, Content, Notice, Pin, Topic, Versions};
 use crate::fault::Fault;
 use crate::holdings::Holdings;
 use crate::link::message::Message;
-use crate::roll::Ruling;
 use crate::room::Use;
 use crate::timers::Timer;
 use crate::{LinkId, Millis, Replica};
@@ -118,20 +117,16 @@ impl Replica {
 
     fn pin(&mut self, notice: Arc<Notice>, content: Content) {
         let pin = notice.pin;
-        let setbacks = self.board.setbacks();
         self.sheltered.take_if(|_| pin.0 != Topic::Asks);
         let is_own = pin.1 == self.me.device && pin.0 != Topic::Anchor;
         if is_own || pin.0.is_about_the_roll() || self.fits(Use::Notice, notice.bytes() as u64) {
             Board::save(&mut *self.disk, &notice);
         }
-        if let Content::Ruling(Ruling::Lost(device) | Ruling::Revoked(device)) = content
-            && !self.roll.is_lost(device)
-            && self.roll.get(device).is_some_and(|it| it.role == Role::Shelter)
-        {
-            self.shelter_lost = self.now;
+        let is_setback = self.board.pin(&mut self.roll, notice, content);
+        if is_setback {
+            self.hold.note_setback(&mut *self.disk);
         }
-        self.board.pin(&mut self.roll, notice, content);
-        if self.board.setbacks() != setbacks {
+        if is_setback || pin.0.is_about_the_roll() {
             // Some writer may now have the only copy.
             self.timers.set(Timer::Roundup, self.now + Millis::minutes(1));
         }

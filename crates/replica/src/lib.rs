@@ -123,8 +123,6 @@ pub struct Replica {
     room_made: Option<(Millis, u64)>,
     last_seal: Millis,
     last_slice: Millis,
-    /// When it last heard that a shelter was lost, if that was in this run.
-    shelter_lost: Millis,
 
     // Its own writes and reads.
     outbox: Outbox,
@@ -213,7 +211,6 @@ impl Replica {
             room_made: None,
             last_seal: started,
             last_slice: started,
-            shelter_lost: Millis(0),
             unplaced_since: started,
             shown: Shown::open(&*disk),
             clients: Clients::default(),

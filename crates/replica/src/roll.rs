@@ -100,6 +100,10 @@ impl Roll {
         self.shelter_sites().len() < crate::custody::COPIES
     }
 
+    pub fn counts_towards_lasting(&self, device: DeviceId) -> bool {
+        self.has_few_shelters() || self.get(device).is_some_and(|device| device.role == Role::Shelter)
+    }
+
     /// A revoked device is lost too.
     pub fn is_lost(&self, device: DeviceId) -> bool {
         self.lost.contains(&device) || self.is_revoked(device)

@@ -7,7 +7,7 @@ use crate::fault::Fault;
 use crate::holdings::{Holdings, Lane, Lot};
 use crate::link::message::Load;
 use crate::room::{Room, Use};
-use crate::rows::{decode, encode};
+use crate::rows::encode;
 use crate::timers::Timer;
 use crate::vector::Span;
 
@@ -45,9 +45,9 @@ impl Replica {
         if !self.would_keep_part(load) || !self.log.retains(lot.span) {
             return Ok(());
         }
-        let places = Hold::verify(&*self.disk, &mut self.log, &self.roll, lot, bytes)?;
-        let bodies = decode::<Parcel>(bytes).and_then(|parcel| parcel.open()).ok_or(Fault::Garbled)?;
-        let bodies: Vec<_> = bodies.iter().map(|(id, body)| (*id, body)).collect();
+        self.log.read_rows(&*self.disk, lot.span);
+        let unpacked = Hold::unpack(&*self.disk, &mut self.log, &self.roll, lot, bytes)?;
+        let (places, bodies): (Vec<_>, Vec<_>) = unpacked.iter().map(|(n, id, body)| ((*n, *id), (*id, body))).unzip();
         let up_to = |next: Option<&(u32, _)>, first| Lot {
             span: Span { first, last: next.map_or(lot.span.last, |(n, _)| n - 1), ..lot.span },
             ..lot

@@ -15,6 +15,8 @@ use crate::roll::Roll;
 use crate::rows::{Rows, decode, encode};
 use crate::vector::{Place, Span, Stream};
 
+const SETBACKS: &[u8] = b"setbacks";
+
 /// How a parcel came to be here.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Provenance {
@@ -40,9 +42,11 @@ pub(crate) struct Manifest {
     pub moved: Millis,
     /// The best score among the carriers that it was handed to.
     pub best_carrier: f32,
-    /// The board's count of setbacks when the parcel was last found to be lasting, which saves finding it again.
+    /// How many setbacks there had been when it last moved.
+    setbacks: u32,
+    /// It has been found to be lasting since the last setback, which saves finding that again.
     #[serde(skip)]
-    pub lasting_at: Option<u64>,
+    pub is_lasting: bool,
 }
 
 impl Manifest {
@@ -60,11 +64,13 @@ pub(crate) struct Hold {
     grown: BTreeSet<Stream>,
     /// Heavy parcels of edits, whose remains are about to be made.
     pub(super) rested: Vec<Lot>,
+    /// How often this disk has had word that what was lasting may be so no longer.
+    setbacks: u32,
 }
 
 impl Hold {
     pub fn open(disk: &dyn Disk, log: &Log) -> Self {
-        let mut hold = Self::default();
+        let mut hold = Self { setbacks: disk.load(Table::State, SETBACKS).unwrap_or(0), ..Self::default() };
         disk.each(Table::Manifest, &[], |key, manifest| hold.parcels.extend(decode(key).map(|lot| (lot, manifest))));
         hold.recount(log);
         hold
@@ -122,13 +128,24 @@ impl Hold {
         // Its receipt will speak for these summaries, so damage to them must show now, even if the check is shared.
         log.read_rows(disk, lot.span);
         roll.checks.once(&[b"parcel", &encode(&lot), bytes], || {
-            let parcel = decode::<Parcel>(bytes).filter(|parcel| parcel.lot == lot).ok_or(Fault::Garbled)?;
-            let mut announced = Vec::new();
-            let known = log.visit(disk, lot.span, |n, update| {
-                announced.extend(update.body.filter(|_| lot.lane.carries(update)).map(|digest| (n, update.id, digest)));
-            });
-            if known { parcel.verify(roll, announced) } else { Err(Fault::Forged) }
+            Ok(Self::unpack(disk, log, roll, lot, bytes)?.into_iter().map(|(n, id, _)| (n, id)).collect())
         })
+    }
+
+    /// The same check, for when the bodies themselves are wanted.
+    pub fn unpack(
+        disk: &dyn Disk,
+        log: &mut Log,
+        roll: &Roll,
+        lot: Lot,
+        bytes: &[u8],
+    ) -> Result<Vec<(u32, UpdateId, Body)>, Fault> {
+        let parcel = decode::<Parcel>(bytes).filter(|parcel| parcel.lot == lot).ok_or(Fault::Garbled)?;
+        let mut announced = Vec::new();
+        let known = log.visit(disk, lot.span, |n, update| {
+            announced.extend(update.body.filter(|_| lot.lane.carries(update)).map(|digest| (n, update.id, digest)));
+        });
+        if known { parcel.verify(roll, announced) } else { Err(Fault::Forged) }
     }
 
     /// `bodies` are those in it that are not yet indexed.
@@ -152,13 +169,25 @@ impl Hold {
             age: 0,
             moved: now,
             best_carrier: 0.0,
-            lasting_at: None,
+            setbacks: self.setbacks,
+            is_lasting: false,
         };
         disk.put(Table::Parcels, &encode(&lot), bytes);
         disk.save(Table::Manifest, &encode(&lot), &manifest);
         self.parcels.insert(lot, manifest);
         self.held.insert(lot);
         self.grown.insert(lot.span.stream);
+    }
+
+    pub fn note_setback(&mut self, disk: &mut dyn Disk) {
+        self.setbacks = self.setbacks.wrapping_add(1);
+        disk.save(Table::State, SETBACKS, &self.setbacks);
+        self.parcels.values_mut().for_each(|manifest| manifest.is_lasting = false);
+    }
+
+    /// Whether there has been a setback since the parcel last moved.
+    pub fn is_set_back(&self, manifest: &Manifest) -> bool {
+        manifest.setbacks != self.setbacks
     }
 
     pub fn note_age(&mut self, disk: &mut dyn Disk, lot: Lot, age: u8) {
@@ -176,7 +205,7 @@ impl Hold {
             }
             manifest.best_carrier = manifest.best_carrier.max(score);
             manifest.moved = now;
-            manifest.lasting_at = None;
+            manifest.setbacks = self.setbacks;
             disk.save(Table::Manifest, &encode(&lot), manifest);
         }
     }

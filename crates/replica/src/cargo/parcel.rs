@@ -79,7 +79,7 @@ impl Parcel {
         mut self,
         roll: &Roll,
         mut announced: Vec<(u32, UpdateId, Digest)>,
-    ) -> Result<Vec<(u32, UpdateId)>, Fault> {
+    ) -> Result<Vec<(u32, UpdateId, Body)>, Fault> {
         let bodies = self.open().ok_or(Fault::Forged)?;
         match (self.lot.lane, self.thinned_by.take()) {
             (Lane::Creates | Lane::Edits, None) => {}
@@ -93,6 +93,7 @@ impl Parcel {
         }
         let digests = bodies.iter().map(|(id, body)| (*id, body.digest(*id)));
         let is_true = digests.eq(announced.iter().map(|&(_, id, digest)| (id, digest)));
-        is_true.then(|| announced.into_iter().map(|(n, id, _)| (n, id)).collect()).ok_or(Fault::Forged)
+        let numbered = announced.into_iter().zip(bodies).map(|((n, ..), (id, body))| (n, id, body));
+        is_true.then(|| numbered.collect()).ok_or(Fault::Forged)
     }
 }

@@ -48,7 +48,7 @@ impl Replica {
     /// By rank, and among equals the oldest first.
     pub(crate) fn offers_for(&mut self, id: LinkId) -> Vec<Offer> {
         let mut offers: Vec<_> = self.answers_for(id);
-        let (luck, own_reach, setbacks) = (self.rng.next_u64(), self.scores.reach(self.now), self.board.setbacks());
+        let (luck, own_reach) = (self.rng.next_u64(), self.scores.reach(self.now));
         let Some(peer) = self.peer(id) else { return Vec::new() };
         let (theirs, mut lasting) = (self.board.holdings().get(&peer.device), Vec::new());
         // Weighing a parcel is slow, and a shelter may hold ten thousand that are not yet lasting.
@@ -63,7 +63,7 @@ impl Replica {
         let firms_up = peer.role >= Role::Truck && self.roll.has_few_shelters();
         let mut census = None::<Census>;
         for (&lot, manifest) in self.hold.parcels.iter().filter(|&(&lot, manifest)| is_open(lot, manifest)) {
-            let known_lasting = lot.lane == Lane::Remains || (manifest.lasting_at == Some(setbacks) && !firms_up);
+            let known_lasting = lot.lane == Lane::Remains || (manifest.is_lasting && !firms_up);
             let spreads = manifest.spreads(lot) && peer.role != Role::Handheld;
             if (known_lasting && !spreads) || theirs.is_some_and(|theirs| theirs.covers(lot)) {
                 continue;
@@ -93,7 +93,7 @@ impl Replica {
             }));
         }
         for lot in lasting {
-            self.hold.parcels.entry(lot).and_modify(|manifest| manifest.lasting_at = Some(setbacks));
+            self.hold.parcels.entry(lot).and_modify(|manifest| manifest.is_lasting = true);
         }
         offers.sort_by_key(|offer| (offer.rank(), Reverse(offer.age)));
         offers
@@ -158,8 +158,8 @@ impl Replica {
         if !travels && !matches!(self.policy, Policy::Flood | Policy::Random) {
             return None;
         }
-        // It was lasting, or may have been unheard, so a home has lost its copy, and no carrier that had it has it now.
-        let fallen = (manifest.lasting_at.is_some() || manifest.moved < self.shelter_lost) && worth > 0.0;
+        // It may have been lasting, heard of or not, and then no carrier that had it has it now.
+        let fallen = self.hold.is_set_back(manifest) && worth > 0.0;
         let impatient = fallen || self.now - manifest.moved >= if worth > 0.0 { RESTLESS } else { PATIENCE };
         let first = native && manifest.handed_to.is_empty();
         let chosen = match self.policy {
@@ -203,7 +203,7 @@ impl Replica {
     /// A peer has confirmed a copy.
     pub(crate) fn note_handed(&mut self, id: LinkId, lot: Lot) {
         let (Some(peer), Some(manifest)) = (self.peer(id), self.hold.parcels.get(&lot)) else { return };
-        if peer.bond != Bond::Camp && lot.lane != Lane::Remains && manifest.lasting_at != Some(self.board.setbacks()) {
+        if peer.bond != Bond::Camp && lot.lane != Lane::Remains && !manifest.is_lasting {
             let (device, worth): (DeviceId, _) =
                 (peer.device, self.worth(&peer.reach, &self.case(lot, manifest, self.board.holders(lot)).sites));
             self.hold.note_handed(&mut *self.disk, lot, device, worth, self.now);
