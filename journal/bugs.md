@@ -162,6 +162,18 @@ Nearly all of these worlds have small disks and few shelters, so we also swept w
 | A drone with room took no third copy | It had skipped the slice, and only keepers fetched those again | Vehicles do too | `wiped-drone-skips-a-third-copy` |
 | Nor did a half empty handheld | It let go of spare slices only when it was full | It lets go of as many as the load needs | `spare-slices-keep-a-parcel-out` |
 
+## Writes that reached no shelter
+
+From worlds with only tiny disks and many losses. The commonest cause has [a page of its own](blocked-slices.md).
+
+| symptom | cause | fix | story |
+| --- | --- | --- | --- |
+| Marked writes stayed on a camp's keepers for good | Their slices came after a place that was lost everywhere, and their writer had lost its disk | The camp keeps each write's signature and past, and hands it over whole | `keepers-stand-on-a-lost-floor`, `blocked-slice-of-a-newcomer` |
+| The same, on a repaired disk | Only what had been loose could be handed in again | So can what was sealed, once the gap has stayed for 12 hours | none yet |
+| The same, for a shelter's writes | A shelter that had never run took the log that it started with as shown | It tells no row from a void one | `blocked-slices-on-full-keepers`, `blocked-slices-and-a-shelter-gone-unreported` |
+| A body stayed on one member for good | It was a waiting write, its writer was revoked, and its hub was too full to place it | After 12 hours the member takes it to a vehicle | `waiting-write-under-a-full-hub` |
+| A full handheld's writes stayed in its outbox, after one loss | A drone had placed them and was destroyed. For a full hub, any holder would do, for ever | Not once contacts have come for 12 hours with no word of a shelter | `placed-on-a-drone-that-is-lost` |
+
 ## Pockets that stood still
 
 From the 14 worlds in 100,000 that broke `Identical` at `43e5b8c`. The commonest cause has [a page of its own](rescuing-pockets.md).
@@ -249,8 +261,9 @@ And passing light writes round sooner did not mend the burst on a slow radio, wh
   that it edited blind stays partial if the lost places may have an edit to it.
 - If a handheld has shown an update that only a revoked device still has in a log, its pocket differs from the shelters for good. So it does if its own create has
   gone from every log within reach. Nothing can be taken from a pocket into a log, and both break `Identical`.
-- A slice that was sealed before its disk was damaged, or its log started again, stays a stray behind a gap that nobody can refill. Its updates are shown only if
-  their writers still have them. [Why](naming-the-past.md#what-it-does-not-mend).
+- The writes of a slice behind a lost place stay where they are if only vehicles or other camps have it, or wait 7 days if they name their past by places. [More](blocked-slices.md#what-it-does-not-mend).
+- A sighting depends on its subject if its device had a copy, shown or not. So where no third device has room for the subject, its mark is withheld.
+- A shelter that loses power within 5 seconds of a read or a write takes its whole log as shown. If it is then wiped and some of that is lost, a client with that token finds it "catching up" for good.
 - A drone lets go only when three trucks or shelters have a thing. In a fleet with fewer, and no other carrier, a drone that fills up carries no more.
 - Writes stranded behind one that even its parity cannot rebuild wait for a person. Once written again, the old ones still take room on their device and at its hub.
 - A shelter that edits another camp's record does not send for the rest of it.

@@ -57,19 +57,11 @@ Those seeds were in view. On 100,800 that were not, 46 failed at that point.
 
 - That a pocket could go back freely over what it had not shown. If another's edit has replaced one of the device's own bodies, that body is gone, and the older version could not be
   read. Counting such an edit as shown mended that and withheld ten marks. It now only pins the pocket.
-- That a shelter could take its whole log as shown after each restart, to save a sync on reads. Three worlds in 100,000 then stalled. It now deletes the row at the first read that
+- That a shelter could take its whole log as shown after each restart, to save a sync on reads. Three worlds in 100,000 then stalled. It now voids the row at the first read that
   changes it and writes it 5 seconds later, which is two syncs in 5 seconds at most.
 - That a search's headline could be treated as unnameable. Rosters are searched all the time, so nearly every write after a search fell back on the frontier.
 
 ## What it does not mend
 
 A slice carries only the frontier. If its writer and a slice before it are both lost, it waits behind the gap though it may not depend on anything there.
-A loose entry now carries the ids too, so a repaired disk can hand it in again. For sealed slices we weighed these, and built none:
-
-| | why not |
-| --- | --- |
-| Give up on the gap after some hours | One damaged disk and a slow truck look the same, and the order would break |
-| Keepers keep each write's ids and signature until it is settled | At a guess 100 bytes a write on every keeper, where its summary takes 19. The devices in the failing worlds were full, and would have dropped them first |
-| A shelter keeps each write as it was handed in | A second row with every write, and it mends only the shelters' cases |
-
-In each such world that we looked at, three or more devices had lost their disks or been revoked, the writer among them.
+A loose entry now carries the ids too, so a repaired disk can hand it in again. For sealed slices we at first built nothing. [The camp now keeps the ids](blocked-slices.md).

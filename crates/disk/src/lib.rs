@@ -50,10 +50,12 @@ pub enum Table {
     Desk = 17,
     /// What rebuilds a damaged row of the outbox. A disk keeps it in other pages than those rows, if it can.
     Parity = 18,
+    /// What slices leave out of the camp's latest writes, in case those must be placed again.
+    Pasts = 19,
 }
 
 impl Table {
-    pub const ALL: [Table; 19] = [
+    pub const ALL: [Table; 20] = [
         Self::State,
         Self::Outbox,
         Self::Retries,
@@ -73,6 +75,7 @@ impl Table {
         Self::Answers,
         Self::Desk,
         Self::Parity,
+        Self::Pasts,
     ];
 }
 

@@ -6,7 +6,7 @@ use floodline_disk::{DiskError, Table};
 use floodline_store::{OpenError, Rescued, Settings, Store};
 
 /// What a repair keeps, most precious first. All else is rebuilt from it, or fetched again.
-pub const IRREPLACEABLE: [Table; 8] = [
+pub const IRREPLACEABLE: [Table; 9] = [
     Table::Outbox,
     Table::Parity,
     Table::Retries,
@@ -15,6 +15,7 @@ pub const IRREPLACEABLE: [Table; 8] = [
     Table::Loose,
     Table::Parcels,
     Table::Slices,
+    Table::Pasts,
 ];
 
 pub fn repair(folder: &Path, settings: Settings) -> Result<Rescued, OpenError> {

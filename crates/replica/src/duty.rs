@@ -78,6 +78,11 @@ impl Replica {
         matches!(self.duty, Duty::Hub | Duty::Carrier)
     }
 
+    pub(crate) fn has_unfit_hub(&self) -> bool {
+        let Duty::Member { address, .. } = self.duty else { return false };
+        self.hearing.neighbours.get(&address).is_some_and(|hub| !hub.beacon.fit)
+    }
+
     pub(crate) fn welcomes(&self, bond: Bond, role: Role) -> bool {
         match bond {
             Bond::Camp => self.duty == Duty::Hub && !role.is_vehicle(),

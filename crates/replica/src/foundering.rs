@@ -15,18 +15,40 @@ use crate::log::Log;
 use crate::rows::Rows;
 use crate::salvage::Strays;
 use crate::vector::{Span, Stream, Vector};
-use crate::{Millis, Replica};
+use crate::{LinkId, Millis, Replica};
 
 /// Carriers may only be out of date, and starting again costs some passes.
 const PATIENCE: Millis = Millis::hours(12);
 const LEAST_CONTACTS: u32 = 4;
 
+/// Places that every carrier has lacked since some time, and how many carriers that was.
 #[derive(Default)]
-pub(crate) struct Foundering {
-    /// Places in the floor that every carrier has lacked since then, and how many carriers that was.
-    doubted: Vector,
+struct Doubt {
+    places: Vector,
     since: Millis,
     contacts: u32,
+}
+
+impl Doubt {
+    /// After another carrier, which `lacks` some of any places. If it has all these, the doubt is about `next`.
+    fn sounded(&self, now: Millis, next: &Vector, lacks: impl Fn(&Vector) -> Vector) -> Self {
+        match lacks(&self.places) {
+            still if still.is_empty() => Self { places: lacks(next), since: now, contacts: 1 },
+            still => Self { places: still, contacts: self.contacts + 1, ..*self },
+        }
+    }
+
+    fn is_settled(&self, now: Millis) -> bool {
+        self.contacts >= LEAST_CONTACTS && now - self.since >= PATIENCE
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Foundering {
+    /// Of the floor, where no shelter's receipt speaks for it.
+    floor: Doubt,
+    /// Of all that its slices need and it lacks. The shelter that a receipt names may be gone with nobody knowing.
+    blockage: Doubt,
     has_foundered: bool,
 }
 
@@ -47,29 +69,43 @@ impl Replica {
         floor.beyond(&pledged)
     }
 
+    /// Those of `places` that a peer with `theirs` lacks, and cannot get from this log.
+    fn out_of_reach(&self, places: &Vector, theirs: &Vector) -> Vector {
+        let mut lacked = places.beyond(theirs);
+        lacked.retain(|stream, n| !self.log.retains(Span { stream, first: theirs.get(stream) + 1, last: n }));
+        lacked
+    }
+
     /// A carrier has given all that it had, and has `theirs`.
     pub(crate) fn sound_floor(&mut self, theirs: &Vector) {
-        let doubt = |floor: &Vector| {
-            let mut lacked = floor.beyond(theirs);
-            lacked.retain(|stream, n| !self.log.retains(Span { stream, first: theirs.get(stream) + 1, last: n }));
+        self.foundering.floor = self.foundering.floor.sounded(self.now, self.log.floor(), |floor| {
+            let lacked = self.out_of_reach(floor, theirs);
             if lacked.is_empty() { lacked } else { self.unsupported(&lacked) }
-        };
-        let still = doubt(&self.foundering.doubted);
-        self.foundering = match still.is_empty() {
-            true => Foundering { doubted: doubt(self.log.floor()), since: self.now, contacts: 1, ..self.foundering },
-            false => Foundering { doubted: still, contacts: self.foundering.contacts + 1, ..self.foundering },
-        };
+        });
+    }
+
+    /// A contact has ended, or a member has had its hub for another while.
+    pub(crate) fn sound_blockage(&mut self, id: LinkId) {
+        if let Some(exchange) = self.exchanges.get(&id).filter(|it| it.peer_drained && self.feeds_a_firm_hub(id)) {
+            let mut needed = self.strays.needs();
+            needed.merge(self.log.floor());
+            let lacks = |places: &Vector| self.out_of_reach(places, &exchange.confirmed);
+            self.foundering.blockage = self.foundering.blockage.sounded(self.now, &needed, lacks);
+        }
+    }
+
+    /// Whether some of its slices come after a place that no shelter or truck seems to have.
+    pub(crate) fn is_blocked(&self) -> bool {
+        self.foundering.blockage.is_settled(self.now)
     }
 
     pub(crate) fn review_floor(&mut self) {
-        if !self.is_sequencing()
-            || self.foundering.contacts < LEAST_CONTACTS
-            || self.now - self.foundering.since < PATIENCE
-        {
+        self.upstream.into_iter().for_each(|hub| self.sound_blockage(hub));
+        if !self.is_sequencing() || !self.foundering.floor.is_settled(self.now) {
             return;
         }
         tracing::warn!("started the log again, since what it had let go of is no longer safe elsewhere");
-        self.foundering = Foundering { has_foundered: true, ..Foundering::default() };
+        (self.foundering.floor, self.foundering.has_foundered) = (Doubt::default(), true);
         self.seal_all();
         self.hang_up_all();
         self.index.fold_all(&mut *self.disk, &self.log, self.now);

@@ -59,7 +59,6 @@ impl Replica {
         let now_sound = self.log.without(hollow.holes.iter().copied());
         if hollow.holes.is_empty() {
             self.disk.delete(Table::State, KEY);
-            self.drop_kept_pasts();
         } else {
             hollow.heads.merge(&self.log.heads_within(&*self.disk, &now_sound, &hollow.sound));
             hollow.sound.merge(&now_sound.beyond(&hollow.sound));

@@ -26,6 +26,7 @@ mod index;
 mod link;
 mod log;
 mod member;
+mod pasts;
 mod port;
 mod roll;
 mod room;
@@ -65,6 +66,7 @@ use crate::link::message::Message;
 use crate::link::{LOCAL, Link};
 use crate::log::Log;
 use crate::member::{Outbox, Pocket, Rescue};
+use crate::pasts::Pasts;
 pub use crate::port::*;
 use crate::roll::Roll;
 use crate::room::Room;
@@ -113,6 +115,7 @@ pub struct Replica {
     /// Bytes, since the last commit.
     placed_from_waiting: u64,
     strays: Strays,
+    pasts: Pasts,
     forsaken: Forsaken,
     loss: Loss,
     foundering: Foundering,
@@ -201,6 +204,7 @@ impl Replica {
             hold: Hold::open(&*disk, &log),
             waiting: Waiting::open(&*disk),
             placed_from_waiting: 0,
+            pasts: Pasts::open(&*disk),
             forsaken: Forsaken::open(&*disk),
             loss: Loss::default(),
             answers: Answers::open(&*disk),
@@ -425,6 +429,9 @@ impl Replica {
         self.review_remains();
         self.review_strays();
         self.hand_in_strays();
+        self.list_blocked_afresh();
+        self.review_pasts();
+        self.waiting.note_time(self.now);
         self.offer_afresh();
         self.make_room();
         if self.is_full() {

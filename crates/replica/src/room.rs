@@ -21,6 +21,8 @@ pub(crate) enum Use {
     Carry,
     Summaries,
     Notice,
+    /// What slices leave out. It has a small share of its own.
+    Pasts,
     OwnWrite,
     /// Bringing the pocket up to date, without which own writes cannot leave the outbox.
     Refresh,
@@ -34,7 +36,7 @@ impl Use {
             Self::Carry => 24,
             Self::Summaries => 22,
             Self::Notice => 8,
-            Self::OwnWrite => 3,
+            Self::Pasts | Self::OwnWrite => 3,
             Self::Refresh => 1,
         }
     }

@@ -2,7 +2,7 @@
 //!
 //! Nothing intact is thrown away. Slices and parcels become *strays*, and each is taken back as soon as
 //! the log has all that it needs: at once up to the first gap, and the rest when others have refilled it.
-//! Nobody may have what was loose, so those writes are handed in again if the gap stays.
+//! Nobody else may have the camp's latest writes, so those are handed in again if the gap stays.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,11 +11,12 @@ use floodline_fleet::Role;
 use floodline_record::{DeviceId, Record};
 
 use crate::cargo::{Hold, Parcel, Provenance};
-use crate::client::Seen;
+use crate::client::Sights;
 use crate::holdings::{Holdings, Lot};
 use crate::link::LOCAL;
-use crate::log::{Entry, Handed, Position, Proof, Sealed, Slice, Write};
+use crate::log::{Entry, Position, Sealed, Slice};
 use crate::member::{Grip, Outbox, Pocket};
+use crate::pasts::Pasts;
 use crate::room::Use;
 use crate::rows::{Rows, decode, encode, number_in};
 use crate::timers::Timer;
@@ -24,8 +25,8 @@ use crate::{Millis, Replica};
 
 const STRAY_SLICE: &[u8] = b"stray slice ";
 const STRAY_PARCEL: &[u8] = b"stray parcel ";
-/// For a slice that was sealed here, and is or may become a stray: each write's own signature and past, which a slice leaves out.
-const STRAY_PASTS: &[u8] = b"stray pasts ";
+/// For a slice whose entries were loose when the disk was damaged.
+const STRAY_FRESH: &[u8] = b"stray fresh ";
 /// About this much is taken back in one poll, so that clients are served meanwhile.
 const BATCH_BYTES: usize = 256 << 10;
 
@@ -34,6 +35,7 @@ const BATCH_BYTES: usize = 256 << 10;
 pub fn salvage(disk: &mut dyn Disk) {
     seal_loose(disk);
     Strays::set_aside(disk);
+    Sights::void(disk);
 
     // The next hub is asked for copies of these.
     let mut pocket = Pocket::open(disk, DeviceId::default());
@@ -49,23 +51,20 @@ fn seal_loose(disk: &mut dyn Disk) {
         keys.push(key.to_vec());
         entries.push(entry);
     });
+    let mut pasts = Pasts::open(disk);
     for (keys, entries) in streams.values() {
         let mut from = 0;
         while from < entries.len() {
             let (count, slice) = Slice::seal_next(&entries[from..]);
             let run = &entries[from..][..count];
             disk.put(Table::Slices, &keys[from], &slice);
-            save_pasts(disk, &keys[from], run);
+            disk.put(Table::State, &[STRAY_FRESH, &keys[from]].concat(), &[0]);
+            Pasts::of(run).for_each(|(span, row)| pasts.put(disk, span, &row, u64::MAX));
             Parcel::wrap_entries(run).iter().for_each(|parcel| disk.save(Table::Parcels, &encode(&parcel.lot), parcel));
             from += run.len();
         }
     }
     disk.clear(Table::Loose, &[]);
-}
-
-fn save_pasts(disk: &mut dyn Disk, slice_key: &[u8], entries: &[Entry]) {
-    let pasts: Vec<_> = entries.iter().map(|entry| (entry.write.proof, &entry.past)).collect();
-    disk.save(Table::State, &[STRAY_PASTS, slice_key].concat(), &pasts);
 }
 
 /// Rows that are on the disk, but not yet in the log or the hold.
@@ -99,6 +98,24 @@ impl Strays {
 
     pub fn spans(&self) -> impl Iterator<Item = Span> + '_ {
         self.slices.values().map(|&(span, _)| span)
+    }
+
+    pub fn slices(&self) -> impl Iterator<Item = (Position, Span)> + '_ {
+        self.slices.iter().map(|(&position, &(span, _))| (position, span))
+    }
+
+    pub fn parcels(&self) -> impl Iterator<Item = &Lot> {
+        self.parcels.iter()
+    }
+
+    /// The places that must be in a log before all these slices can be.
+    pub fn needs(&self) -> Vector {
+        let mut all = Vector::default();
+        for (span, needs) in self.slices.values() {
+            all.merge(needs);
+            all.raise(span.stream, span.first - 1);
+        }
+        all
     }
 
     /// The parcels whose summaries are here too.
@@ -139,56 +156,22 @@ impl Replica {
         }
     }
 
-    /// What is sealed after a hole becomes a stray if the hole is never filled, and must then be handed in again.
-    pub(crate) fn keep_pasts(&mut self, sealed: &[Entry]) {
-        if self.hollow.is_some()
-            && self.fits(Use::Notice, 0)
-            && let Some(position) = sealed.last().and_then(|last| self.log.position_of(last.place))
-        {
-            save_pasts(&mut *self.disk, &position.to_be_bytes(), sealed);
-        }
-    }
-
-    /// The log has no holes any more.
-    pub(crate) fn drop_kept_pasts(&mut self) {
-        let mut kept = Vec::new();
-        self.disk.each(Table::State, STRAY_PASTS, |key, _: Vec<(Proof, Seen)>| kept.push(number_in(key)));
-        for position in kept.into_iter().filter(|position| !self.strays.slices.contains_key(position)) {
-            self.disk.delete(Table::State, &[STRAY_PASTS, &position.to_be_bytes()].concat());
-        }
-    }
-
     /// A write behind a gap may depend on nothing in it, or only on updates that have been given other places.
+    /// Others may have what was sealed, and the gap will likely be refilled, so that waits until it plainly will not.
     pub(crate) fn hand_in_strays(&mut self) {
-        for position in self.strays.slices.keys().copied().collect::<Vec<_>>() {
-            let Some(writes) = self.stray_writes(position) else { continue };
+        for (position, span) in self.strays.slices().collect::<Vec<_>>() {
+            let rows: Vec<_> = self.pasts.within(span).collect();
+            let is_fresh = || self.disk.get(Table::State, &[STRAY_FRESH, &position.to_be_bytes()].concat()).is_some();
+            if rows.is_empty() || !(self.is_blocked() || is_fresh()) {
+                continue;
+            }
+            let mut writes = self.slice_at(position).map(|slice| self.unseal(slice)).unwrap_or_default();
+            writes.retain(|handed| !self.log.heads().has(handed.write.update.id));
             if !writes.into_iter().all(|handed| self.take_handed(LOCAL, handed).is_ok_and(|had_room| had_room)) {
                 return;
             }
-            self.disk.delete(Table::State, &[STRAY_PASTS, &position.to_be_bytes()].concat());
+            rows.into_iter().for_each(|row| self.pasts.remove(&mut *self.disk, row));
         }
-    }
-
-    /// The writes of a stray slice that the log lacks, as if their writers had just handed them in.
-    fn stray_writes(&self, position: Position) -> Option<Vec<Handed>> {
-        let key = position.to_be_bytes();
-        let pasts: Vec<(Proof, Seen)> = self.disk.load(Table::State, &[STRAY_PASTS, &key].concat())?;
-        let Slice { span, mut needs, updates, .. } = Slice::reopen(&self.disk.get(Table::Slices, &key)?)?;
-        let is_within =
-            |lot: &&Lot| lot.span.stream == span.stream && (span.first..=span.last).contains(&lot.span.last);
-        let parcels = self.strays.parcels.iter().filter(is_within);
-        let parcels = parcels.filter_map(|lot| self.disk.load::<Parcel>(Table::Parcels, &encode(lot))?.open());
-        let mut bodies: BTreeMap<_, _> = parcels.flatten().collect();
-        let mut writes = Vec::new();
-        for ((before, update), (proof, seen)) in (span.first - 1..).zip(updates).zip(pasts) {
-            needs.raise(span.stream, before);
-            let body = bodies.remove(&update.id);
-            let (write, witnesses) = (Write { update, body, proof }, vec![span.stream.0.device]);
-            if !self.log.heads().has(write.update.id) && write.verify(&self.roll).is_ok() {
-                writes.push(Handed { write, needs: needs.clone(), witnesses, seen, after: None });
-            }
-        }
-        Some(writes)
     }
 
     /// Whether the log has skipped a span, and this device need not hold it.
@@ -219,7 +202,7 @@ impl Replica {
         }
         self.disk.delete(Table::Slices, &key);
         self.disk.delete(Table::State, &[STRAY_SLICE, &key].concat());
-        self.disk.delete(Table::State, &[STRAY_PASTS, &key].concat());
+        self.disk.delete(Table::State, &[STRAY_FRESH, &key].concat());
         self.strays.slices.remove(&position);
         Some(bytes.len())
     }

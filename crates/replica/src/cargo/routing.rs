@@ -226,6 +226,7 @@ impl Replica {
                     !self.keeper || self.is_full() || self.now - manifest.moved >= Millis(LEFT_AFTER.0 * (1 + carriers))
                 };
                 self.could_stop_a_gap()
+                    || self.stuck_waiting().next().is_some()
                     || self.hold.parcels.iter().any(|(lot, manifest)| homeless(lot) && is_left(lot, manifest))
             }
         }

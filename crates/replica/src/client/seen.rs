@@ -57,13 +57,19 @@ pub(crate) struct Sights {
 }
 
 impl Sights {
-    /// With no row, a shelter may have shown all of its log. It names the newest part by ids, since those are the
-    /// places that are likeliest to be lost.
+    /// A disk with no row has shown nothing. With a void one, a shelter may have shown all of its log. It names the
+    /// newest part by ids, since those are the places that are likeliest to be lost.
     pub fn open(disk: &dyn Disk, shelters_log: Option<&Log>) -> Self {
-        disk.load(Table::State, KEY).unwrap_or_else(|| {
+        let Some(row) = disk.load::<Option<Self>>(Table::State, KEY) else { return Self::default() };
+        row.unwrap_or_else(|| {
             let (base, updates) = shelters_log.map(|log| log.split_basis(disk, MAX_WRITERS / 2)).unwrap_or_default();
             Self { seen: Seen { base, updates }, ..Self::default() }
         })
+    }
+
+    /// What the device has shown is no longer known.
+    pub fn void(disk: &mut dyn Disk) {
+        disk.save(Table::State, KEY, &None::<Self>);
     }
 
     pub fn moment(&self) -> Option<Moment> {
@@ -108,15 +114,15 @@ impl Replica {
         if self.has_pocket() {
             self.save_sights();
         } else if !self.timers.is_set(Timer::SaveSights) {
-            // A shelter does not slow each read with a sync. It only takes out the row that is no longer true.
-            self.disk.delete(Table::State, KEY);
+            // A shelter does not slow each read with a sync. It only voids the row that is no longer true.
+            Sights::void(&mut *self.disk);
             self.timers.set(Timer::SaveSights, self.now + SAVE_AFTER);
         }
         before
     }
 
     pub(crate) fn save_sights(&mut self) {
-        self.disk.save(Table::State, KEY, &self.sights);
+        self.disk.save(Table::State, KEY, &Some(&self.sights));
     }
 
     /// The pocket's copy of this record may never go back from where it is now.

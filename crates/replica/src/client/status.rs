@@ -24,7 +24,7 @@ fn purpose(table: Table) -> &'static str {
     match table {
         Table::Outbox | Table::Parity | Table::Retries => "own writes",
         Table::Pocket | Table::PocketJournal | Table::PocketBodies => "own records",
-        Table::Slices | Table::Shelf => "summaries",
+        Table::Slices | Table::Shelf | Table::Pasts => "summaries",
         Table::Loose | Table::Waiting | Table::Parcels | Table::Manifest | Table::BodyIndex => "bodies",
         Table::Records => "index",
         Table::Names => "names",

@@ -372,10 +372,9 @@ impl Replica {
         }
         if let Load::Parcel(lot) = load {
             let bodies = Hold::verify(&*self.disk, &mut self.log, &self.roll, lot, bytes)?;
-            // Someone who has just walked in may still be a hub, and brings what was written on the way.
-            let on_foot = !self.me.role.is_vehicle() && self.peer(id).is_some_and(|peer| !peer.role.is_vehicle());
             let provenance = match offer.urgency {
-                Urgency::Custody if on_foot => Provenance::Native,
+                // It may have been written on the way in.
+                Urgency::Custody if self.is_on_foot(id) => Provenance::Native,
                 Urgency::Race | Urgency::Spare | Urgency::Spread => Provenance::Spare,
                 _ => Provenance::Charge,
             };

@@ -3,6 +3,7 @@
 //! A contact can end at any byte. Asks and their answers are small, and go first. Then summaries, then receipts,
 //! then bodies. `next_bulk` has that order, and the little that may jump it in an overloaded valley.
 
+mod blocked;
 mod bodies;
 mod pieces;
 mod summaries;
@@ -11,7 +12,9 @@ mod turns;
 use std::collections::{BTreeSet, VecDeque};
 
 use floodline_fleet::Role;
+use floodline_record::UpdateId;
 
+use self::blocked::Unblocking;
 use self::bodies::Loading;
 pub(crate) use self::pieces::Partials;
 use self::pieces::{Incoming, Outgoing};
@@ -22,8 +25,9 @@ use crate::link::Shared;
 use crate::link::message::{Bond, Message, Trade};
 use crate::log::Verifying;
 use crate::member::{Outbox, STUCK_AFTER};
+use crate::pasts::Pasts;
 use crate::timers::Timer;
-use crate::vector::{Place, Vector};
+use crate::vector::{Place, Span, Vector};
 use crate::{LinkId, Millis, Replica};
 
 /// After this many contacts in a row have ended before their summaries did, the next lets notices and
@@ -35,6 +39,13 @@ const NOTICES_AFTER: Millis = Millis::seconds(5);
 
 /// A vehicle gives the hub this long before it takes summaries from a member, which has mostly the same ones.
 const HUB_FIRST: Millis = Millis::seconds(10);
+
+/// A write that must be handed over whole.
+enum Stuck {
+    /// By its number in the outbox.
+    Own(u64),
+    Waiting(UpdateId),
+}
 
 pub(crate) struct Exchange {
     pub bond: Bond,
@@ -59,11 +70,14 @@ pub(crate) struct Exchange {
     pub their_notices: Option<Versions>,
     pub notices_due: BTreeSet<Pin>,
     drained: bool,
-    peer_drained: bool,
+    pub peer_drained: bool,
     overdue: bool,
     loading: Loading,
-    /// The numbers of this device's writes that must be handed over whole. Known once the summaries are through.
-    stuck: Option<VecDeque<u64>>,
+    /// Known once the summaries are through.
+    stuck: Option<VecDeque<Stuck>>,
+    unblocking: Unblocking,
+    /// The rows of pasts for the slices that the peer has been sent.
+    pasts_due: VecDeque<Span>,
     outgoing: Option<Outgoing>,
     incoming: Option<Incoming>,
     /// A slice that has all come.
@@ -82,8 +96,9 @@ impl Exchange {
         self.peer_drained || self.overdue
     }
 
-    fn has_stuck_due(&self) -> bool {
-        self.stuck.as_ref().is_some_and(|stuck| !stuck.is_empty()) && self.loading.has_nothing_to_send()
+    fn has_leftovers_due(&self) -> bool {
+        let has_stuck = self.stuck.as_ref().is_some_and(|stuck| !stuck.is_empty());
+        (has_stuck || self.unblocking.has_more()) && self.loading.has_nothing_to_send()
     }
 }
 
@@ -99,6 +114,11 @@ impl Replica {
 
     pub(crate) fn has_contact(&self) -> bool {
         self.exchanges.values().any(|exchange| exchange.bond != Bond::Camp)
+    }
+
+    /// Whether neither end of a link is a vehicle. Someone who has just walked into a camp may still be a hub.
+    fn is_on_foot(&self, id: LinkId) -> bool {
+        !self.me.role.is_vehicle() && self.peer(id).is_some_and(|peer| !peer.role.is_vehicle())
     }
 
     pub(crate) fn start_exchange(&mut self, id: LinkId, shared: Shared) {
@@ -123,6 +143,8 @@ impl Replica {
             overdue: bond == Bond::Far && self.starved_contacts >= MAX_STARVED_CONTACTS,
             loading: Loading::default(),
             stuck: None,
+            unblocking: Unblocking::default(),
+            pasts_due: VecDeque::new(),
             outgoing: None,
             incoming: None,
             verifying: None,
@@ -166,8 +188,12 @@ impl Replica {
     /// Returns whether nothing was left to do.
     pub(crate) fn end_exchange(&mut self, id: LinkId) -> bool {
         self.keep_partial(id);
+        self.sound_blockage(id);
         let Some(exchange) = self.exchanges.remove(&id) else { return false };
         if exchange.bond == Bond::Far {
+            if exchange.peer_drained {
+                self.hub.last_news = self.now;
+            }
             if exchange.peer_drained && exchange.paused.is_none() {
                 self.forsaken.note_contact(&mut *self.disk);
             }
@@ -213,6 +239,9 @@ impl Replica {
             Trade::Sealed(through) if self.upstream == Some(id) => self.seal(&through),
             Trade::Sealed(_) => return Err(Fault::OutOfTurn),
             Trade::Waiting(handed) => self.take_waiting(id, *handed)?,
+            Trade::Pasts(span, row) => self.take_pasts(span, &row)?,
+            Trade::Blocked(writes) => self.answer_blocked(id, writes),
+            Trade::Lacking(writes) => exchange.unblocking.take_want(writes),
             Trade::Placed(write, place) => self.note_placed_afar(write, place),
             Trade::Piece(piece) => self.take_piece(id, piece)?,
             Trade::Offer { offers, early } => exchange.loading.take_offer(offers, early)?,
@@ -241,6 +270,9 @@ impl Replica {
                 exchange.drained = true;
                 self.send(id, Trade::Drained);
             }
+            if !more {
+                self.list_blocked(id);
+            }
             self.find_stuck(id);
             self.offer(id);
             self.answer_offer(id);
@@ -250,7 +282,8 @@ impl Replica {
             if more
                 || exchange.outgoing.is_some()
                 || exchange.loading.next_wanted().is_some()
-                || exchange.has_stuck_due()
+                || !exchange.pasts_due.is_empty()
+                || exchange.has_leftovers_due()
             {
                 self.sendable.insert(id);
             }
@@ -273,7 +306,14 @@ impl Replica {
         let jumps_the_queue = self.exchanges.get(&id)?.loading.is_early();
         let first = if jumps_the_queue { self.next_load(id) } else { None };
         let backlog = first.or_else(|| self.next_summaries(id)).or_else(|| self.next_notice(id));
-        backlog.or_else(|| self.say_drained(id)).or_else(|| self.next_load(id)).or_else(|| self.next_stuck(id))
+        let backlog = backlog.or_else(|| self.say_drained(id)).or_else(|| self.next_pasts(id));
+        backlog.or_else(|| self.next_load(id)).or_else(|| self.next_leftover(id))
+    }
+
+    fn next_pasts(&mut self, id: LinkId) -> Option<Message> {
+        let due = &mut self.exchanges.get_mut(&id)?.pasts_due;
+        std::iter::from_fn(|| due.pop_front())
+            .find_map(|span| Some(Trade::Pasts(span, Pasts::load(&*self.disk, span)?).into()))
     }
 
     /// No poll need follow the last of a backlog, since a peer that has no room confirms nothing.
@@ -299,20 +339,25 @@ impl Replica {
             }
             None => self.has_stuck_writes(),
         };
-        let stuck = self.outbox.unsettled().into_iter().filter(|&(_, place)| is_stuck(place)).map(|(number, _)| number);
-        let stuck = stuck.collect();
+        let stuck = self.outbox.unsettled().into_iter().filter(|&(_, place)| is_stuck(place));
+        let stuck =
+            stuck.map(|(number, _)| Stuck::Own(number)).chain(self.stuck_waiting().map(Stuck::Waiting)).collect();
         if self.me.role.is_vehicle() && exchange.paused.is_some() {
             self.pass_waiting_ahead(id);
         }
         self.exchanges.entry(id).and_modify(|exchange| exchange.stuck = Some(stuck));
     }
 
-    /// Stuck writes go to whoever passes, to be placed there. They are uncompressed, and
+    /// Stuck and blocked writes go to whoever passes, to be placed there. They are uncompressed, and
     /// parcels that leave make room for them at home, so they go last.
-    fn next_stuck(&mut self, id: LinkId) -> Option<Message> {
-        let exchange = self.exchanges.get_mut(&id).filter(|exchange| exchange.has_stuck_due())?;
-        let number = exchange.stuck.as_mut()?.pop_front()?;
-        Outbox::row(&*self.disk, number).map(|handed| Trade::Waiting(Box::new(handed)).into())
+    fn next_leftover(&mut self, id: LinkId) -> Option<Message> {
+        let exchange = self.exchanges.get_mut(&id).filter(|exchange| exchange.has_leftovers_due())?;
+        let handed = match exchange.stuck.as_mut().and_then(VecDeque::pop_front) {
+            Some(Stuck::Own(number)) => Outbox::row(&*self.disk, number),
+            Some(Stuck::Waiting(write)) => self.waiting.load(&*self.disk, write),
+            None => self.next_blocked(id),
+        };
+        handed.map(|handed| Trade::Waiting(Box::new(handed)).into())
     }
 
     fn due_notice(&mut self, id: LinkId) -> Option<Pin> {

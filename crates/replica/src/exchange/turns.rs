@@ -18,7 +18,7 @@ const STALLED: Millis = Millis::seconds(5);
 
 impl Exchange {
     fn is_busy(&self) -> bool {
-        !self.is_drained() || self.loading.backlog_bytes() > 0 || self.has_stuck_due()
+        !self.is_drained() || self.loading.backlog_bytes() > 0 || self.has_leftovers_due()
     }
 }
 

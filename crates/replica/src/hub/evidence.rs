@@ -13,6 +13,7 @@ use crate::holdings::{Holdings, Lane, Lot};
 use crate::link::LOCAL;
 use crate::link::message::{Awaited, Bond, Evidence, ToHub, ToMember};
 use crate::log::Entry;
+use crate::member::STUCK_AFTER;
 use crate::timers::Timer;
 use crate::vector::{Place, Span, Stream};
 use crate::{LinkId, Millis, Replica};
@@ -28,6 +29,8 @@ type Key = (Lane, Place, LinkId);
 pub(super) struct Ledger {
     /// Members' writes, each with what its writer has been told.
     awaited: BTreeMap<Key, (UpdateId, Standing)>,
+    /// The places that a full hub has left to holders outside the camp, none of them a shelter, and since when.
+    entrusted: BTreeMap<Place, Millis>,
     /// The latest receipt of each member, for each stream.
     receipts: BTreeMap<Stream, BTreeMap<DeviceId, Receipt>>,
     /// From these places on, more may be held than when they were last looked at.
@@ -194,8 +197,10 @@ impl Replica {
             // A vehicle may have placed some, and has yet to give its receipt.
             return self.timers.set(Timer::Roundup, self.now + ROUNDUP_DELAY);
         }
-        // A full hub cannot make the camp's three copies, so for it any holder will do.
-        let is_held = |lane, place: Place, told| {
+        // A full hub cannot make the camp's three copies, so for it any holder will do. But a vehicle that has long
+        // brought a write to no shelter may be gone, with nobody knowing.
+        let mut entrusted = BTreeMap::new();
+        let mut is_held = |lane, place: Place, told| {
             let (lot, (holders, _)) = (Lot { lane, span: place.into() }, self.holders_at(lane, place));
             let is_safe = if told == Standing::Saved {
                 holders.is_custodied()
@@ -204,7 +209,12 @@ impl Replica {
             };
             let in_camp = self.hold.held().covers(lot)
                 || (self.log.vector().has(lot.span) && self.members_holding(lot).next().is_some());
-            let will_do = self.is_full() && (self.log.vector().has(lot.span) || holders.has_firm());
+            let mut will_do = self.is_full() && (self.log.vector().has(lot.span) || holders.has_firm());
+            if will_do && !in_camp && told == Standing::Saved && holders.sites().is_empty() {
+                let since = self.hub.ledger.entrusted.get(&place).copied().unwrap_or(self.now);
+                entrusted.insert(place, since);
+                will_do = self.hub.last_news - since < STUCK_AFTER;
+            }
             in_camp || ((is_safe || will_do) && !holders.is_becalmed())
         };
         let awaited = &self.hub.ledger.awaited;
@@ -214,6 +224,7 @@ impl Replica {
                 unheld.remove(&(id, writer));
             }
         }
+        self.hub.ledger.entrusted = entrusted;
         let mut resends = BTreeMap::<_, Vec<_>>::new();
         unheld.into_iter().for_each(|(id, writer)| resends.entry(writer).or_default().push(id));
         resends.into_iter().for_each(|(writer, writes)| self.send(writer, ToMember::Resend(writes)));

@@ -112,7 +112,7 @@ impl Replica {
         }
         let waits_afar = |&link: &LinkId| {
             self.peer(link).is_some_and(|peer| {
-                let brought_it = from == Some(link) && peer.role.is_vehicle();
+                let brought_it = from == Some(link) && (peer.role.is_vehicle() || peer.bond == Bond::Aside);
                 peer.bond != Bond::Camp && (peer.device == id.writer.device || brought_it)
             })
         };

@@ -60,6 +60,8 @@ pub(crate) struct Hub {
     chain: Chain,
     /// By then a new hub has heard from its members what they hold.
     pub informed: Millis,
+    /// When a contact last brought all the receipts that it had.
+    pub last_news: Millis,
 }
 
 /// A member of the camp, as its hub knows it. A device with no other hub is a member of its own.
@@ -109,6 +111,10 @@ impl Hub {
 
     pub fn has_members(&self) -> bool {
         self.neighbours().next().is_some()
+    }
+
+    pub fn has_member(&self, id: LinkId) -> bool {
+        self.members.contains_key(&id)
     }
 
     pub fn is_keeper(&self, id: LinkId) -> bool {

@@ -13,9 +13,10 @@ use crate::duty::Duty;
 use crate::holdings::{Lane, Lot};
 use crate::link::message::{Awaited, Trade};
 use crate::log::Handed;
+use crate::member::STUCK_AFTER;
 use crate::rows::Rows;
 use crate::vector::{Place, Vector};
-use crate::{LinkId, Replica};
+use crate::{LinkId, Millis, Replica};
 
 /// The most waiting writes that are passed on when a link opens.
 const MAX_PASSED_BYTES: u64 = 2 << 20;
@@ -33,6 +34,8 @@ pub(super) struct Wait {
     lane: Lane,
     /// Once another hub has placed it, it is only kept until it is safe.
     pub place: Option<Place>,
+    /// The first tidying that found it as it is.
+    since: Option<Millis>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -52,6 +55,7 @@ impl Wait {
             is_first: write.is_first(),
             lane: Lane::of(&write.update),
             place: None,
+            since: None,
         }
     }
 }
@@ -63,7 +67,7 @@ impl Waiting {
         waiting
     }
 
-    pub(super) fn has_unplaced(&self, id: UpdateId) -> bool {
+    pub fn has_unplaced(&self, id: UpdateId) -> bool {
         self.0.get(&id).is_some_and(|wait| wait.place.is_none())
     }
 
@@ -85,7 +89,7 @@ impl Waiting {
         crate::rows::decode::<Row>(row).map(|row| row.handed)
     }
 
-    pub(super) fn load(&self, disk: &dyn Disk, id: UpdateId) -> Option<Handed> {
+    pub fn load(&self, disk: &dyn Disk, id: UpdateId) -> Option<Handed> {
         self.0.get(&id).and_then(|_| Self::decode(&disk.get(Table::Waiting, &id.to_key())?))
     }
 
@@ -96,6 +100,10 @@ impl Waiting {
 
     pub(super) fn unplaced(&self) -> impl Iterator<Item = (UpdateId, &Wait)> {
         self.0.iter().filter(|(_, wait)| wait.place.is_none()).map(|(&id, wait)| (id, wait))
+    }
+
+    pub fn note_time(&mut self, now: Millis) {
+        self.0.values_mut().for_each(|wait| _ = wait.since.get_or_insert(now));
     }
 
     /// The writes that some hub has placed since.
@@ -171,6 +179,14 @@ impl Replica {
     pub(crate) fn pass_waiting_ahead(&mut self, to: LinkId) {
         let writes = self.waiting.unplaced().filter(|(_, wait)| self.exchanges[&to].confirmed.covers(&wait.needs));
         self.pass_waiting_to(to, writes.map(|(id, _)| id).collect());
+    }
+
+    /// The writes that a member's full hub has long left without a place. Their writers may be gone, so a vehicle must
+    /// place them.
+    pub(crate) fn stuck_waiting(&self) -> impl Iterator<Item = UpdateId> {
+        let is_old = |wait: &Wait| wait.since.is_some_and(|since| self.now - since >= STUCK_AFTER);
+        let waiting = self.has_unfit_hub().then(|| self.waiting.unplaced());
+        waiting.into_iter().flatten().filter(move |(_, wait)| is_old(wait)).map(|(id, _)| id)
     }
 
     /// The hub knows of nobody who holds these, so any that are kept here need another place.

@@ -9,7 +9,6 @@ use floodline_fleet::Certificate;
 use floodline_record::{Body, DeviceId, Record, RecordId, Timestamp, Update, UpdateId};
 use serde::{Deserialize, Serialize};
 
-use crate::Millis;
 use crate::board::{Notice, Versions};
 use crate::client::{Known, Seen};
 use crate::custody::{Receipt, Standing};
@@ -20,6 +19,7 @@ use crate::member::{Edits, MAX_LOANS, Tail};
 use crate::room::Room;
 use crate::score::Reach;
 use crate::vector::{Heads, Place, Span, Stream, Vector};
+use crate::{Millis, pasts};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
@@ -101,6 +101,12 @@ pub(crate) enum Trade {
     /// The hub has sealed up to here, and its keepers should make the same slices.
     Sealed(Vector),
     Waiting(Box<Handed>),
+    /// What a slice that I have sent you leaves out. No vehicle sends it, or is sent it.
+    Pasts(Span, pasts::Row),
+    /// These writes are in slices that nobody can take.
+    Blocked(Vec<UpdateId>),
+    /// Of those, send me these whole.
+    Lacking(Vec<UpdateId>),
     /// I have placed that write of yours.
     Placed(UpdateId, Place),
     Piece(Piece),

@@ -185,11 +185,6 @@ impl Log {
         self.loose.get(&id).copied()
     }
 
-    /// Of the item that ends there.
-    pub fn position_of(&self, last: Place) -> Option<Position> {
-        self.by_end.get(&last).copied()
-    }
-
     pub fn is_loose(&self, place: Place) -> bool {
         self.by_end.get(&place).is_some_and(|position| !self.items[position].sealed)
     }

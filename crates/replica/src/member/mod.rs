@@ -167,8 +167,9 @@ impl Replica {
     pub(crate) fn note_placed_afar(&mut self, id: UpdateId, place: Place) {
         self.outbox.note_taken(&mut *self.disk, id, Some(place), self.now);
         self.waiting.note_placed(&mut *self.disk, id, place);
-        if let (Some(own), Some(hub)) = (self.outbox.get(id), self.upstream) {
-            self.send(hub, ToHub::Await(vec![Awaited { id, place, lane: own.lane, standing: own.standing() }]));
+        let own = self.outbox.get(id).map(|own| Awaited { id, place, lane: own.lane, standing: own.standing() });
+        if let Some(write) = own.or_else(|| self.waiting.awaited().find(|write| write.id == id)) {
+            self.tell_hub(ToHub::Await(vec![write]));
         }
     }
 

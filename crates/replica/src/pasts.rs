@@ -1,0 +1,140 @@
+//! What a slice leaves out: each write's own signature, and just what it depends on.
+//!
+//! A slice can be taken only after every place before it. If one of those is lost everywhere, its writes need other
+//! places, and for that they must be as their writers handed them in. So the devices of the camp that sealed a slice
+//! keep the difference, in a small share of their disks, at least until the slice is safe elsewhere. No vehicle carries it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use floodline_disk::{Disk, Table};
+use floodline_fleet::Role;
+
+use crate::Replica;
+use crate::cargo::Parcel;
+use crate::client::Seen;
+use crate::fault::Fault;
+use crate::holdings::Lot;
+use crate::log::{Entry, Handed, Position, Proof, Slice, Write};
+use crate::room::Use;
+use crate::rows::{Rows, decode, encode};
+use crate::vector::Span;
+
+/// Each row is one message.
+const MAX_ROW_WRITES: u32 = 128;
+const MAX_ROW_BYTES: u64 = 256 << 10;
+/// They take a fiftieth of the disk at most, and no more than this.
+const MAX_BYTES: u64 = 4 << 20;
+
+/// For each place of a span.
+pub(crate) type Row = Vec<(Proof, Seen)>;
+
+/// The spans that have a row.
+pub(crate) struct Pasts(BTreeSet<Span>);
+
+impl Pasts {
+    pub fn open(disk: &dyn Disk) -> Self {
+        Self(disk.keys(Table::Pasts, &[]).iter().filter_map(|key| decode(key)).collect())
+    }
+
+    /// The rows for one slice's entries.
+    pub fn of(entries: &[Entry]) -> impl Iterator<Item = (Span, Row)> {
+        entries.chunks(MAX_ROW_WRITES as usize).map(|run| {
+            let span = Span { last: run[run.len() - 1].place.n, ..run[0].place.into() };
+            (span, run.iter().map(|entry| (entry.write.proof, entry.past.clone())).collect())
+        })
+    }
+
+    /// Keeps a row, unless all of them would then take more than `limit`.
+    pub fn put(&mut self, disk: &mut dyn Disk, span: Span, row: &Row, limit: u64) {
+        let row = encode(row);
+        let bytes = row.len() as u64;
+        if bytes <= MAX_ROW_BYTES && disk.bytes(Table::Pasts) + bytes <= limit && self.0.insert(span) {
+            disk.put(Table::Pasts, &encode(&span), &row);
+        }
+    }
+
+    pub fn load(disk: &dyn Disk, span: Span) -> Option<Row> {
+        disk.load(Table::Pasts, &encode(&span))
+    }
+
+    pub fn remove(&mut self, disk: &mut dyn Disk, span: Span) {
+        disk.delete(Table::Pasts, &encode(&span));
+        self.0.remove(&span);
+    }
+
+    /// The rows that are wholly inside a slice's span.
+    pub fn within(&self, span: Span) -> impl Iterator<Item = Span> + '_ {
+        let starting = self.0.range(Span { last: 0, ..span }..=Span { first: span.last, ..span });
+        starting.copied().filter(move |row| row.last <= span.last)
+    }
+}
+
+impl Replica {
+    fn room_for_pasts(&self) -> u64 {
+        (self.disk.capacity() / 50).min(MAX_BYTES)
+    }
+
+    /// Even a full disk can, since the loose entries that had them took more. But the oldest stay when their own room
+    /// is used up: a writer's later writes cannot be placed without them.
+    pub(crate) fn keep_pasts(&mut self, sealed: &[Entry]) {
+        let limit = self.room_for_pasts();
+        Pasts::of(sealed).for_each(|(span, row)| self.pasts.put(&mut *self.disk, span, &row, limit));
+    }
+
+    /// They follow a slice that was sent within the camp.
+    pub(crate) fn take_pasts(&mut self, span: Span, row: &Row) -> Result<(), Fault> {
+        let places = span.last.checked_sub(span.first).filter(|&gap| gap < MAX_ROW_WRITES).map(|gap| gap as usize + 1);
+        if places != Some(row.len()) {
+            return Err(Fault::Garbled);
+        }
+        if self.log.retains(span) && self.fits(Use::Pasts, encode(row).len() as u64) {
+            let limit = self.room_for_pasts();
+            self.pasts.put(&mut *self.disk, span, row, limit);
+        }
+        Ok(())
+    }
+
+    /// Whether three firm devices have these summaries, with all that comes before them.
+    pub(crate) fn has_got_out(&self, span: Span) -> bool {
+        self.is_sheltered(span) || self.is_safe_elsewhere(span, Role::Handheld)
+    }
+
+    /// Once half their room is taken, lets go of those whose slices have got out, or are no longer here.
+    pub(crate) fn review_pasts(&mut self) {
+        if self.disk.bytes(Table::Pasts) > self.room_for_pasts() / 2 {
+            self.find_sheltered();
+            let is_here = |span| self.log.retains(span) || !self.strays.is_empty();
+            let spare = self.pasts.0.iter().copied().filter(|&span| !is_here(span) || self.has_got_out(span));
+            spare.collect::<Vec<_>>().into_iter().for_each(|span| self.pasts.remove(&mut *self.disk, span));
+        }
+    }
+
+    /// The slice at that position, in the log or astray.
+    pub(crate) fn slice_at(&self, position: Position) -> Option<Slice> {
+        Slice::reopen(&self.disk.get(Table::Slices, &position.to_be_bytes())?)
+    }
+
+    /// The writes of a slice that are whole here, as if their writers had just handed them in.
+    pub(crate) fn unseal(&self, Slice { span, mut needs, updates, .. }: Slice) -> Vec<Handed> {
+        let rows = self.pasts.within(span).filter_map(|row| Some((row.first..).zip(Pasts::load(&*self.disk, row)?)));
+        let mut pasts: BTreeMap<_, _> = rows.flatten().collect();
+        let overlaps =
+            |lot: &&Lot| lot.span.stream == span.stream && lot.span.first <= span.last && lot.span.last >= span.first;
+        let lots = self.hold.parcels.keys().chain(self.strays.parcels()).filter(overlaps);
+        let parcels = lots.filter_map(|lot| self.disk.load::<Parcel>(Table::Parcels, &encode(lot))?.open());
+        let mut bodies: BTreeMap<_, _> = parcels.flatten().collect();
+        let writes = (span.first..=span.last).zip(updates).filter_map(|(n, update)| {
+            let ((proof, seen), body) = (pasts.remove(&n)?, bodies.remove(&update.id));
+            let (write, witnesses) = (Write { update, body, proof }, vec![span.stream.0.device]);
+            needs.raise(span.stream, n - 1);
+            write.verify(&self.roll).is_ok().then(|| Handed {
+                write,
+                needs: needs.clone(),
+                witnesses,
+                seen,
+                after: None,
+            })
+        });
+        writes.collect()
+    }
+}

@@ -1,0 +1,49 @@
+# Slices behind a lost place
+
+## The problem
+
+A log takes a slice only after every place before it. A small device lets go of old slices once three firm devices have them, and a repair can lose one. If that place then goes from
+every disk, all that its camp sealed afterwards is *blocked*: it is on the keepers, and may have been marked, and nobody can take it. Most of those writes do not depend on the lost one.
+A writer hands its own in again, but its disk is often among those lost.
+
+We knew from worlds drawn with only tiny disks and many losses, where this was the commonest way for a write to reach no shelter. One of them needed only two losses.
+
+To be placed again, a write needs two things that a slice leaves out so as to flood at under 20 bytes: its own signature, and [the ids of what it depends on](naming-the-past.md).
+
+## Options
+
+| | what it costs | outcome |
+| --- | --- | --- |
+| Shelters skip the lost place, as keepers skip to a floor | Nothing | Rejected. If the place turned up after all, no shelter would ever take it, and a write that did depend on it would be shown without it |
+| Slices or parcels carry each write's past | Bytes in every pass | Rejected unbuilt |
+| A hub takes over a whole slice under new places, since one signature vouches for a run | No signatures kept. But parcels must be made again, and one write that has to wait holds up the rest | Rejected unbuilt. It still needs the pasts |
+| **The camp keeps what its slices leave out (chosen)** | 80 bytes and the ids for each write, in a fiftieth of the disk or 4 MB. Nothing in a pass | Below |
+
+We had rejected the last one before, because the devices in the failing worlds were full and would have dropped it first. With a share of its own it is not dropped, and a full disk can
+always afford it at sealing, since the loose entry that it comes from was larger.
+
+## What was built
+
+- `pasts.rs` keeps the signature and past of each write that a device seals. They follow a slice to a keeper that is sent slices only, and they outlive a repair. They go once half their
+  room is used and the slice is on three firm devices.
+- A device is blocked when every shelter or truck that it has fed for 12 hours, four at least, has lacked a place that it cannot give them (`foundering.rs`). It takes no receipt's word
+  for that place, since the shelter that signed it may be gone with nobody knowing. Being wrong costs only a second place for some writes.
+- A blocked handheld or drone lists those writes to each such peer, and sends whole the ones that the peer lacks, after everything else (`exchange/blocked.rs`). It needs no room for that.
+  Any blocked device also hands in its own strays.
+- The peer treats them as any write: it places one as soon as it has that write's own past, and otherwise keeps it waiting. So the order is as safe as it was.
+
+## Wrong guesses
+
+- That this would mend the three stories that we began with. It mended one. In the others the writer was a shelter, whose first write named its whole log as its past. A missing row of what it had
+  shown meant both "it lost power before saving" and "it has never run", as on a disk that the lab has filled beforehand. The first now leaves a void row. No real laptop gains by that.
+- That the pasts could go in the table of small singletons. A repair does not keep that table.
+- That they could wait behind a link's parcels, and needed sending only between a hub and its members. In one world a newcomer was still a hub when it gave away its slice, and was wiped a second later.
+
+## What it does not mend
+
+- A slice that only vehicles or other camps have. They never get its pasts.
+- What a camp seals while its pasts' room is full: a handheld's holds at most some 11,000 writes, and fewer if they name much.
+- A write whose body is lost cannot be placed again, and so neither can its writer's later ones.
+- A write that names its past by places, and so takes in the lost one, waits until a hub [gives up on it](bugs.md#places-that-are-lost-for-good), which takes 7 days. That is so after a device has shown more than 16 writers'
+  updates, or if a shelter lost power within 5 seconds of a read or a write.
+- The blocked copies still take room on their keepers.
