@@ -50,8 +50,31 @@ applied front to back, and verified against one chain.
 The columns come from cutting each value's *text* into a template and its numbers and words (`record/template.rs`). No
 field name or language is built in, and there is no trained dictionary.
 
-Each run of one writer carries the chain hash that it starts from, 16 of its 80 bytes. Without it a device would need every
+Each run of one writer carries the chain hash that it starts from, 16 of its 80 bytes ([now 12](#the-last-half-byte)). Without it a device would need every
 writer's chain head to verify anything. With it a slice proves itself, so a vehicle or a new keeper needs no history.
 
 Signatures are now a third of the cost. Half-aggregation would save about 2.5 bytes an update, but no well-kept
 crate does it, and the time to find is already at the limit.
+
+## The last half byte
+
+`valley` seed 1 came to cost 20.03 bytes an update, against a target of 20. We took apart 192 slices of another seed (254,610 updates), expecting slack in the columns:
+
+| column | bytes an update | its entropy, taking each byte alone |
+| --- | --- | --- |
+| Words, where they are first spelt out | 3.08 | 3.68 |
+| Bodies' digests | 2.03 | 2.01 |
+| Numbers, and words that have been seen | 1.75 | 1.51 |
+| Writers: the author, and each one's device and incarnation | 1.46 | 1.36 |
+| The record, and ids that are named | 1.60 | 1.39 |
+| The time | 0.64 | 0.58 |
+| Shapes and templates | 0.47 | 0.41 |
+
+An arithmetic coder would get half a byte or so, and be our own code on a shelter's busiest path. Guessing each column from the others would only learn the benchmark's generator.
+
+| the 16 bytes that each run starts from | outcome |
+| --- | --- |
+| Cut every chain to 12 bytes | Rejected. With 2⁴⁸ hashes a writer could make two slices under one hub's signature |
+| **Cut only what a writer's next update is chained to (chosen)** | A forger faces 96 bits, as for a body. Heads are still signed whole, by writer and hub |
+
+That took 2.1% off the summaries' bytes, on the first 19 hours of `valley --seed 7 --records 200000`.

@@ -114,7 +114,7 @@ impl Part {
                 order.push(update.id.writer);
                 (update.id, start)
             });
-            *run = (update.id, run.1.written(update));
+            *run = (update.id, run.1.tie().written(update));
             chain = chain.placed(&needs, run.1);
         }
         let secret = |device| &member(members, device).secret;
@@ -129,7 +129,7 @@ impl Part {
             ),
             runs: order
                 .iter()
-                .map(|writer| Proof::of_writes(secret(writer.device), start, runs[writer].0, runs[writer].1))
+                .map(|writer| Proof::of_writes(secret(writer.device), start.tie(), runs[writer].0, runs[writer].1))
                 .collect(),
             packed: pack(updates.iter()),
         };

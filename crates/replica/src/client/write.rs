@@ -8,7 +8,7 @@ use super::retries::Retries;
 use super::{Seen, Shown};
 use crate::Replica;
 use crate::link::message::ToHub;
-use crate::log::{Chain, Handed, Write};
+use crate::log::{Handed, Tie, Write};
 use crate::member::{Grip, Outbox, pocket_bytes};
 use crate::room::Use;
 use crate::rows::encode;
@@ -36,13 +36,13 @@ impl Replica {
 
     /// The next write's id, and the chain that it goes on from. It is numbered above all that this device is known
     /// to have written. A writer's numbers have no gaps, so learning of writes that a lost disk had takes a new one.
-    fn next_write(&mut self) -> (UpdateId, Chain) {
+    fn next_write(&mut self) -> (UpdateId, Tie) {
         let (device, Outbox { pen, chain, .. }) = (self.me.device, &self.outbox);
         let highest = self.view_heads().highest(device).min(MAX_LEARNT_SEQ).max(pen.written.highest(device));
         let (writer, chain) = match pen.last.filter(|_| !chain.is_start()) {
-            None => (self.writer, Chain::default()),
+            None => (self.writer, Tie::default()),
             Some(last) if last.seq == highest => (last.writer, *chain),
-            Some(_) => (Writer { device, incarnation: self.rng.next_u32() }, Chain::default()),
+            Some(_) => (Writer { device, incarnation: self.rng.next_u32() }, Tie::default()),
         };
         (UpdateId { writer, seq: highest + 1 }, chain)
     }

@@ -16,49 +16,62 @@ use crate::vector::{Place, Vector};
 const WRITE: &str = "write";
 const PLACE: &str = "place";
 
+/// The head of a chain, which is what is signed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Chain([u8; 16]);
 
+/// What a writer's next update is chained to. A slice has one for each writer in it, so it is no longer than a body's
+/// digest. A writer that could make two of them collide would gain nothing, since its hub signs every head whole.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Tie([u8; 12]);
+
 impl Chain {
-    fn then(self, next: &impl Serialize) -> Self {
-        let mut hash = [0; 16];
-        hash.copy_from_slice(&blake3::hash(&encode(&(self, next))).as_bytes()[..16]);
-        Self(hash)
+    fn of(contents: &impl Serialize) -> Self {
+        let hash = blake3::hash(&encode(contents));
+        Self(std::array::from_fn(|at| hash.as_bytes()[at]))
     }
 
+    pub fn tie(self) -> Tie {
+        Tie(std::array::from_fn(|at| self.0[at]))
+    }
+
+    /// A stream's chain, one entry further.
+    pub fn placed(self, needs: &Vector, writers_chain: Chain) -> Self {
+        Self::of(&(self, needs, writers_chain))
+    }
+}
+
+impl Tie {
     pub fn is_start(self) -> bool {
         self == Self::default()
     }
 
     /// A writer's chain, one update further.
-    pub fn written(self, update: &Update) -> Self {
-        self.then(update)
-    }
-
-    /// A stream's chain, one entry further.
-    pub fn placed(self, needs: &Vector, writers_chain: Chain) -> Self {
-        self.then(&(needs, writers_chain))
+    pub fn written(self, update: &Update) -> Chain {
+        Chain::of(&(self, update))
     }
 }
 
-/// A signature on a run of a chain, with the hash that the run starts from.
+/// A signature on a run of a writer's chain or a stream's, with the hash that the run starts from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Proof {
-    pub before: Chain,
+pub(crate) struct Proof<Start = Tie> {
+    pub before: Start,
     pub signature: Signature,
 }
 
 impl Proof {
-    pub fn of_writes(secret: &SecretKey, before: Chain, last: UpdateId, head: Chain) -> Self {
+    pub fn of_writes(secret: &SecretKey, before: Tie, last: UpdateId, head: Chain) -> Self {
         Self { before, signature: secret.sign(WRITE, &encode(&(last, head))) }
-    }
-
-    pub fn of_places(secret: &SecretKey, before: Chain, last: Place, head: Chain) -> Self {
-        Self { before, signature: secret.sign(PLACE, &encode(&(last, head))) }
     }
 
     pub fn verify_writes(&self, roll: &Roll, last: UpdateId, head: Chain) -> Result<(), Fault> {
         roll.verify(last.writer.device, WRITE, &encode(&(last, head)), &self.signature)
+    }
+}
+
+impl Proof<Chain> {
+    pub fn of_places(secret: &SecretKey, before: Chain, last: Place, head: Chain) -> Self {
+        Self { before, signature: secret.sign(PLACE, &encode(&(last, head))) }
     }
 
     pub fn verify_places(&self, roll: &Roll, last: Place, head: Chain) -> Result<(), Fault> {
@@ -75,7 +88,7 @@ pub(crate) struct Write {
 }
 
 impl Write {
-    pub fn sign(secret: &SecretKey, before: Chain, update: Update, body: Option<Body>) -> Self {
+    pub fn sign(secret: &SecretKey, before: Tie, update: Update, body: Option<Body>) -> Self {
         Self { proof: Proof::of_writes(secret, before, update.id, before.written(&update)), update, body }
     }
 
@@ -125,7 +138,7 @@ pub(crate) struct Entry {
     pub place: Place,
     /// With the entries before it, implies everything that the hub had. Empty unless news came since the last entry.
     pub needs: Vector,
-    pub proof: Proof,
+    pub proof: Proof<Chain>,
     /// Just what the write depends on, in case the places before it are lost. A slice leaves this out.
     pub past: Seen,
 }

@@ -16,7 +16,7 @@ use floodline_disk::{Disk, Table};
 use floodline_record::{DeviceId, RecordId, Timestamp, Update, UpdateId};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::entry::{Chain, Entry, Handed, Proof, Write};
+pub(crate) use self::entry::{Chain, Entry, Handed, Proof, Tie, Write};
 pub(crate) use self::floor::Base;
 pub(crate) use self::slice::{Sealed, Slice};
 pub(crate) use self::verifying::{Verification, Verifying};

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use floodline_record::{MAX_PACKED, MAX_PACKED_WEIGHT, Update, UpdateId, Writer, pack, unpack};
 use serde::{Deserialize, Serialize};
 
-use super::entry::{Entry, Proof};
+use super::entry::{Chain, Entry, Proof};
 use crate::rows::{decode, encode};
 use crate::vector::{Span, Vector};
 
@@ -21,7 +21,7 @@ pub(crate) struct Sealed {
     /// What its first entry needs. A slice ends wherever a later entry needs more, so that no two
     /// slices can wait for each other.
     pub needs: Vector,
-    pub proof: Proof,
+    pub proof: Proof<Chain>,
     /// One for each run of consecutive updates by one writer, in the order in which the runs begin.
     pub runs: Vec<Proof>,
     #[serde(with = "serde_bytes")]
@@ -66,7 +66,7 @@ fn next_slice(entries: &[Entry]) -> usize {
         let (write, id) = (&entry.write, entry.write.update.id);
         weight += write.update.weight();
         // A device that signs two histories must not be able to spoil a slice for everyone in it.
-        let previous = chains.insert(id.writer, (id.seq, write.head()));
+        let previous = chains.insert(id.writer, (id.seq, write.head().tie()));
         let forked = previous.is_some_and(|(seq, head)| seq.wrapping_add(1) == id.seq && head != write.proof.before)
             || chain.replace(entry.head()).is_some_and(|head| head != entry.proof.before);
         let follows = entry.place.n - entries[0].place.n == *index as u32;

@@ -22,7 +22,7 @@ pub(crate) struct Verifying {
     /// How many updates have been hashed, and the chains so far: the stream's, and each run's with its last update.
     hashed: usize,
     chain: Chain,
-    heads: Vec<(UpdateId, Chain)>,
+    heads: Vec<Option<(UpdateId, Chain)>>,
     /// How many runs have had their signatures checked.
     signed: usize,
 }
@@ -55,7 +55,7 @@ impl Verifying {
         if span.first == 0 || span.last.checked_sub(span.first).map(|gap| gap as usize + 1) != Some(updates.len()) {
             return Err(Fault::Garbled);
         }
-        let heads = sealed.runs.iter().map(|run| (UpdateId::default(), run.before)).collect();
+        let heads = vec![None; sealed.runs.len()];
         let (chain, numbers) = (sealed.proof.before, Runs::default());
         Ok(Verification::Unfinished(Box::new(Self { sealed, updates, numbers, hashed: 0, chain, heads, signed: 0 })))
     }
@@ -66,7 +66,10 @@ impl Verifying {
             self.hash_some(roll)?;
         } else if self.signed < self.heads.len() {
             let runs = self.sealed.runs.iter().zip(&self.heads).skip(self.signed);
-            runs.take(SIGNATURES_A_STEP).try_for_each(|(run, &(last, head))| run.verify_writes(roll, last, head))?;
+            runs.take(SIGNATURES_A_STEP).try_for_each(|(run, head)| {
+                let (last, head) = head.ok_or(Fault::Garbled)?;
+                run.verify_writes(roll, last, head)
+            })?;
             self.signed += SIGNATURES_A_STEP;
         } else {
             let Sealed { span, needs, runs, .. } = self.sealed;
@@ -78,11 +81,13 @@ impl Verifying {
 
     /// After the last update, it checks the hub's signature.
     fn hash_some(&mut self, roll: &Roll) -> Result<(), Fault> {
-        let (Sealed { span, needs, proof, .. }, nothing) = (&self.sealed, Vector::default());
+        let (Sealed { span, needs, proof, runs, .. }, nothing) = (&self.sealed, Vector::default());
         for update in self.updates[self.hashed..].iter().take(HASHES_A_STEP) {
-            let head = self.heads.get_mut(self.numbers.of(update.id)).ok_or(Fault::Garbled)?;
-            *head = (update.id, head.1.written(update));
-            self.chain = self.chain.placed(if self.hashed == 0 { needs } else { &nothing }, head.1);
+            let run = self.numbers.of(update.id);
+            let so_far = self.heads.get_mut(run).ok_or(Fault::Garbled)?;
+            let head = so_far.map_or(runs[run].before, |(_, head)| head.tie()).written(update);
+            *so_far = Some((update.id, head));
+            self.chain = self.chain.placed(if self.hashed == 0 { needs } else { &nothing }, head);
             self.hashed += 1;
         }
         if self.hashed == self.updates.len() {

@@ -13,7 +13,7 @@ use crate::client::Seen;
 use crate::custody::Standing;
 use crate::holdings::Lane;
 use crate::link::message::Awaited;
-use crate::log::{Chain, Handed, Write};
+use crate::log::{Handed, Tie, Write};
 use crate::rows::{Rows, number_in};
 use crate::vector::{Heads, Place};
 
@@ -70,8 +70,8 @@ struct Salvaged {
 #[derive(Default)]
 pub(crate) struct Outbox {
     pub pen: Pen,
-    /// The head of this run's chain of writes.
-    pub chain: Chain,
+    /// Where this run's chain of writes goes on.
+    pub chain: Tie,
     pub parity: Parity,
     writes: BTreeMap<UpdateId, Own>,
     /// Writes whose bodies may be on two disks only, but whose summaries are known to be on three with all their past.
@@ -134,7 +134,7 @@ impl Outbox {
         disk.save(Table::Outbox, &number.to_be_bytes(), &handed);
         self.parity.cover(disk, number);
         disk.save(Table::State, PEN, &self.pen);
-        self.chain = handed.write.head();
+        self.chain = handed.write.head().tie();
         self.unsent.insert(number, handed.write.update.id);
         self.beyond_bytes += pocket_bytes(&handed.write.update);
         self.beyond.push_back(handed.write.update);
