@@ -62,4 +62,4 @@ The pocket keeps up to 64 such edits as its **tail** (`member/tail.rs`). A vehic
 ## What it does not mend
 
 The third way needs every record in the pocket to have had 32 editors or fewer. It brings no copy of a record that has a lost edit, or if the lost places had three witnesses or
-reach back beyond the tail. Such a pocket waits, as before, until its hub gives up on the places.
+reach back beyond the tail. Such a pocket waits, as before, until its hub gives up on the places, and then [for a person](carrying-on.md).

@@ -1,0 +1,44 @@
+# A handheld that has shown what no log has
+
+## The problem
+
+A hub [gives up on places](bugs.md#places-that-are-lost-for-good) that went with all their witnesses. It then started every waiting pocket afresh from its own log, so a handheld that
+had shown a lost update showed an older version, and threw away the last copy of the newer one.
+
+We had filed that under "more than 2 losses". It takes one: a laptop is wiped while its camp's handhelds are too full to be keepers, and a week goes by
+(`mended/pocket-goes-back-after-a-week.story`). No hostile world had shown it, because they all ended after two days.
+
+## Options
+
+| | outcome |
+| --- | --- |
+| Hand the lost updates back to a log | Rejected unbuilt. A pocket has merged records and no signatures, so any handheld could forge anyone's values. And a log cannot take a writer's third update without the first two |
+| Join the two copies of each record | Rejected unbuilt. It needs each editor's share of the version and of every count, and busy records have more editors than a record can name. It does nothing for records that were shown and not kept |
+| Go on, and say "unavailable here" for whatever has ever been shown | Rejected unbuilt. That takes in the device's own rosters, for good. And any record at all may be among what the lost update depended on |
+| Never go on | Right, but the handheld can never search again |
+| **Never go on by itself. A person may tell it to (chosen)** | Below |
+
+## What was built
+
+The hub tells the member which of its places it has given up on. The member keeps to its pocket, which [vehicles go on refreshing](rescuing-pockets.md), and says so in its status.
+A handheld that had shown nothing lost is started afresh as before, and nobody is asked.
+
+`floodline carry-on`, or a button on the desk, lets it go back, over those places only. In the same commit, each lost value in a record that it keeps is written again as its own edit.
+That edit replaces only what the lost one had, so a value written meanwhile stays beside it. `crates/lab/tests/carrying_on.rs` plays this for a drowned laptop's edit, and for a lasting report that lost all three holders.
+
+## Wrong guesses
+
+- **That a device's last write implies all that it had shown before.** That is why `Seen` starts again at each write. But a hub that has given up places the write without its past, and every log then
+  has the write and takes it for proof. The first fix left seed 5000436 going backward for that reason. A pocket's past now takes in that of each write in its outbox, and of those that have left since a hub last served it.
+- That any refresh means that the loss is over. Between two hubs a keeper serves itself, from a log that counts the lost places, and that undid the person's word.
+- That five worlds failed because a revoked device had the last copy. In the one that we traced, the revocation had been wiped along with its shelter. The hub was rightly waiting for a drone that nobody had reported.
+
+## Numbers
+
+`floodline-lab hostile --aftermath` now heals for nine days and then plays on. With `--tiny-disks`, none of 600 worlds with two losses broke a clause, and 1 of 1,500 with many.
+
+## What it does not mend
+
+- Until a person acts, the handheld's copy differs from the shelters'. The promises of order and of convergence cannot both be kept there, and we keep order.
+- A *write* that depended on what was lost is still placed without it, with nobody asked. Asking its writer would be strict, but a sighting would then never be found if that phone was lost or never looked at.
+- Lost amounts are not written again, nor values in a record with more than 32 editors, nor text that the pocket never had. A record whose create was lost comes back as partial.
