@@ -38,9 +38,7 @@ pub enum Refusal {
     Full,
     #[error("this device is catching up with what it knew before: try again once it has met its camp or a vehicle")]
     CatchingUp,
-    #[error(
-        "this device did not make that write: ask the device that did. One forgets once its disk is repaired or replaced"
-    )]
+    #[error("this device did not make that write: ask the device that did. One forgets what it has lost with its disk")]
     NotWrittenHere,
     #[error("a write to that record is not yet safe elsewhere: release it later")]
     NotCustodied,

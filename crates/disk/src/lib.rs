@@ -16,7 +16,7 @@ pub enum Table {
     State = 0,
     /// This device's own writes, whole, until they are safe elsewhere.
     Outbox = 1,
-    /// Keys of recent writes, so that a retry does not apply twice.
+    /// What clients may ask of earlier writes: recent keys, so that a retry does not apply twice, and which are settled.
     Retries = 2,
     /// Records that this device wrote, as last heard.
     Pocket = 3,

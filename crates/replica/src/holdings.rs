@@ -53,7 +53,7 @@ impl Lot {
 /// Sorted ranges that neither overlap nor touch. They are encoded as gaps and lengths, which are small.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Vec<u32>", into = "Vec<u32>")]
-struct Ranges(Vec<(u32, u32)>);
+pub(crate) struct Ranges(Vec<(u32, u32)>);
 
 impl From<Vec<u32>> for Ranges {
     fn from(steps: Vec<u32>) -> Self {
@@ -85,7 +85,11 @@ impl Ranges {
         self.reaching(span.first).is_some_and(|(first, last)| first <= span.first && span.last <= last)
     }
 
-    fn insert(&mut self, first: u32, last: u32) {
+    pub fn has(&self, n: u32) -> bool {
+        self.reaching(n).is_some_and(|(first, _)| first <= n)
+    }
+
+    pub fn insert(&mut self, first: u32, last: u32) {
         let from = self.0.partition_point(|&(_, end)| end.saturating_add(1) < first);
         let to = self.0.partition_point(|&(start, _)| start <= last.saturating_add(1));
         let joined = self.0[from..to].iter().fold((first, last), |(a, b), &(c, d)| (a.min(c), b.max(d)));

@@ -29,7 +29,7 @@ use crate::board::Topic;
 use crate::custody::Standing;
 use crate::link::LOCAL;
 use crate::link::message::{Answer, Query, ToHub};
-use crate::member::Pocket;
+use crate::member::{Pocket, Settled};
 use crate::roll::Ruling;
 use crate::timers::Timer;
 
@@ -229,8 +229,7 @@ impl Replica {
     fn stage(&self, id: UpdateId) -> Result<Stage, Refusal> {
         match self.outbox.get(id) {
             Some(own) => Ok(own.standing().stage()),
-            // Only a settled write leaves the outbox.
-            None if self.outbox.pen.written.has(id) => Ok(Stage::Lasting),
+            None if Settled::has(&*self.disk, id) => Ok(Stage::Lasting),
             None => Err(Refusal::NotWrittenHere),
         }
     }

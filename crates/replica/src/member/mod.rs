@@ -6,6 +6,7 @@ mod parity;
 mod pocket;
 mod refresh;
 mod rescue;
+mod settled;
 mod stages;
 mod tail;
 
@@ -16,6 +17,7 @@ pub(crate) use self::loans::MAX_LOANS;
 pub(crate) use self::outbox::Outbox;
 pub(crate) use self::pocket::{Cut, Grip, Pocket, list, pocket_bytes};
 pub(crate) use self::rescue::Rescue;
+pub(crate) use self::settled::Settled;
 pub(crate) use self::tail::{Edits, RecentEdits, Tail};
 use crate::custody::Standing;
 use crate::fault::Fault;

@@ -7,7 +7,7 @@ use floodline_record::{Body, RecordId, Timestamp, Update, UpdateId, Writer};
 use serde::{Deserialize, Serialize};
 
 use super::parity::Parity;
-use super::pocket_bytes;
+use super::{Settled, pocket_bytes};
 use crate::Millis;
 use crate::client::Seen;
 use crate::custody::Standing;
@@ -144,6 +144,7 @@ impl Outbox {
     pub fn start_after(disk: &mut dyn Disk, last: UpdateId) {
         let written = [(last.writer, last.seq)].into_iter().collect();
         disk.save(Table::State, PEN, &Pen { written, last: Some(last), ..Pen::default() });
+        Settled::note(disk, 1, last);
     }
 
     /// Rebuilds what rows it can, and starts a new pen after them all. Returns the records that they write to.
@@ -341,6 +342,7 @@ impl Outbox {
                 let handed = Self::row(disk, number);
                 disk.delete(Table::Outbox, &number.to_be_bytes());
                 disk.delete(Table::State, &mark_key(number));
+                Settled::note(disk, id.seq, id);
                 let (write, own) = (handed?.write, self.writes.remove(&id)?);
                 if !self.left.covers(&own.seen) {
                     self.left.merge(&own.seen);

@@ -1,0 +1,33 @@
+//! Which of this device's writes have left the outbox.
+//!
+//! After a repair, a write that is not in the outbox may have been lost from it. So this is kept apart from the pen,
+//! in rows that a repair keeps. Writes settle nearly in order, so a writer's are a few ranges.
+
+use floodline_disk::{Disk, Table};
+use floodline_record::{UpdateId, Writer};
+
+use crate::holdings::Ranges;
+use crate::rows::{Rows, encode};
+
+pub(crate) struct Settled;
+
+impl Settled {
+    fn key(writer: Writer) -> Vec<u8> {
+        [&b"s"[..], &encode(&writer)].concat()
+    }
+
+    fn of(disk: &dyn Disk, writer: Writer) -> Ranges {
+        disk.load(Table::Retries, &Self::key(writer)).unwrap_or_default()
+    }
+
+    pub fn has(disk: &dyn Disk, id: UpdateId) -> bool {
+        Self::of(disk, id.writer).has(id.seq)
+    }
+
+    /// Its writer's writes from `first` up to this one.
+    pub fn note(disk: &mut dyn Disk, first: u32, last: UpdateId) {
+        let mut settled = Self::of(disk, last.writer);
+        settled.insert(first, last.seq);
+        disk.save(Table::Retries, &Self::key(last.writer), &settled);
+    }
+}
