@@ -1,6 +1,7 @@
 //! Disk damage takes the only copy of one write along with its parity, and a person rescues those that came after it.
 
 use std::fs;
+use std::ops::Range;
 
 use serde_json::{Value, json};
 
@@ -8,10 +9,14 @@ use crate::site::{Site, radio, until};
 
 const TEXT: &str = "She was carried up to the school by two neighbours, and is asking for her brother.";
 
-/// Spoils every row that has this text, by more than the one bit that a repair could put back.
+/// Where a small store keeps the parity of its pages.
+const STRIPES: Range<usize> = 8 << 10..24 << 10;
+
+/// Spoils every row that has this text, by more than the one bit that a repair could put back, and what could rebuild their pages.
 fn damage(site: &Site, device: &str, text: &str) {
     let path = site.path(&format!("devices/{device}/store.db"));
     let mut bytes = fs::read(&path).unwrap();
+    bytes[STRIPES].fill(b'#');
     while let Some(at) = bytes.windows(text.len()).position(|window| window == text.as_bytes()) {
         bytes[at..][..text.len()].fill(b'#');
     }
