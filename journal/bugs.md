@@ -36,6 +36,8 @@ at all. [How they were found](checking-the-promises.md) is told elsewhere. This 
 | A record that had just been read was unavailable | Its loan lapsed whenever a pocket had to start from copies | Only if the hub has no copy of it | `loan-through-a-fresh-start` |
 | A member whose subscription was altered showed a record with an update missing | It took refreshes that were meant for another pocket | The hub echoes the subscription's fingerprint | `hostile_peers` |
 | Damage took the only copy of one write, and the intact writes after it were never shown anywhere | Each must follow the one before, and the device cannot know that the lost one is not on some carrier | [Parity](only-copies.md) rebuilds the lost write. For damage beyond that, `floodline stranded` lists the later ones and writes them again | Found by `tools/audit`; `only-copy-damaged` (by hand) |
+| A flipped bit made a writer forget its stages. A lost block stranded writes, and left a full, lone handheld with nothing to show | Any damage made a device start again from its irreplaceable rows, and a write's parity was in the same block | The store [puts the pages back](mending-in-place.md) as they were | `store/tests/store.rs`, `node/src/recovery.rs` |
+| After heavier damage, a writer denied its lasting writes | It took any write of its pen's that had left the outbox for settled, and a repair must start a new pen | It lists the settled ones, in rows that a repair keeps | `stages-after-a-repair` (by hand) |
 
 ## Too few copies
 

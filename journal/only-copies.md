@@ -31,7 +31,7 @@ With 80 unplaced writes, we overwrote each of the store's 151 pages in turn. All
 The other two are the roots of SQLite's trees: one lost every write, and the other 48.
 
 A real disk loses 4 KB at a time, and a handheld's pages are 1 KB. The second checker overwrote whole blocks, and 52 of 73 lost writes: a write and its parity are in different trees, but in neighbouring pages.
-Parity in a file of its own would mend that, and we have not built it.
+So the store now [puts a lost block back](mending-in-place.md) before any row is looked at. This parity is for what that cannot do: heavier damage, and large stores.
 
-Those, two damaged writes in one stripe, or a write along with its parity, can still strand later ones. `floodline stranded` remains for that, and needs a person,
+After such damage, two lost writes in one stripe, or a write along with its parity, can still strand later ones. `floodline stranded` remains for that, and needs a person,
 since only a person can judge that the lost write will not turn up.

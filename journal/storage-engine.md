@@ -44,7 +44,7 @@ overrun, SQLite refused the page, and the 162 rows beneath it, of 481, were lost
   format and its log, and a free page has old rows with good checksums, which must not come back. Not built.
 - *Put the bit back*, which is what we do. A page's CRC says which single bit has changed, so a repair loses nothing to one.
 
-Heavier damage to an inner page still costs the rows beneath it. Other holders supply those.
+Such a bit, and on a small store a whole block, is now [mended in place](mending-in-place.md), with no copying. Heavier damage to an inner page still costs the rows beneath it. Other holders supply those.
 A small store is read through at every start. A large one is read by a thread at 4 MB a second, once a day.
 
 ## Figures

@@ -18,7 +18,18 @@ pub const IRREPLACEABLE: [Table; 9] = [
     Table::Pasts,
 ];
 
+/// Puts the store back just as it was if that can be done, and otherwise starts again from what is intact.
 pub fn repair(folder: &Path, settings: Settings) -> Result<Rescued, OpenError> {
+    if floodline_store::mend(folder, settings)? > 0 {
+        match Store::open(folder, settings).and_then(|store| Ok(store.verify()?)) {
+            Err(OpenError::Disk(DiskError::Damaged(_))) => {}
+            verified => return verified.map(|rows| Rescued { rows, gaps: 0 }),
+        }
+    }
+    salvage(folder, settings)
+}
+
+fn salvage(folder: &Path, settings: Settings) -> Result<Rescued, OpenError> {
     floodline_store::repair(folder, settings, &IRREPLACEABLE, floodline_replica::salvage)
 }
 
@@ -34,12 +45,13 @@ pub fn reopen(folder: &Path, settings: Settings, failure: &DiskError) -> Result<
     let DiskError::Damaged(damage) = failure else { return open(folder, settings) };
     tracing::error!(damage, "the store is damaged, and is being repaired");
     let Rescued { rows, gaps } = repair(folder, settings)?;
-    tracing::warn!(rows, gaps, "the store is repaired; other holders will supply the rest");
+    tracing::warn!(rows, gaps, "the store is repaired; other holders will supply anything that is missing");
     Store::open(folder, settings)
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
     use std::fs;
 
     use floodline_api::{Create, Kind, Request};
@@ -52,6 +64,7 @@ mod tests {
 
     const SETTINGS: Settings = Settings { cap: 64_000_000, syncing: Syncing::Simulated };
     const PAGE_BYTES: usize = 1024;
+    const BLOCK_BYTES: usize = 4096;
     /// Every key hangs from the first of these pages, and every long value from the second.
     const ROOTS: [usize; 2] = [1, 2];
 
@@ -91,6 +104,28 @@ mod tests {
             damaged[page * PAGE_BYTES..][..PAGE_BYTES].fill(0xaa);
             fs::write(folder.path().join("store.db"), damaged).unwrap();
             assert!(outbox(folder.path()) == written, "page {page}");
+        }
+    }
+
+    /// So the device shows what it showed, and knows what it knew, though it is alone.
+    #[test]
+    fn no_row_of_any_table_is_lost_with_a_block() {
+        let all_rows = |folder: &Path| {
+            let (store, mut rows) = (open(folder, SETTINGS).unwrap(), BTreeMap::new());
+            for table in Table::ALL {
+                store.scan(table, &[], &mut |key, row| rows.insert((table, key.to_vec()), row.to_vec()).is_none());
+            }
+            rows
+        };
+        let original = tempfile::tempdir().unwrap();
+        write_alone(original.path(), 80);
+        let (written, sound) = (all_rows(original.path()), fs::read(original.path().join("store.db")).unwrap());
+
+        for block in 0..sound.len() / BLOCK_BYTES {
+            let (folder, mut damaged) = (tempfile::tempdir().unwrap(), sound.clone());
+            damaged[block * BLOCK_BYTES..][..BLOCK_BYTES].fill(0xaa);
+            fs::write(folder.path().join("store.db"), damaged).unwrap();
+            assert!(all_rows(folder.path()) == written, "block {block}");
         }
     }
 }

@@ -2,13 +2,15 @@
 
 use std::fs::{File, OpenOptions};
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use crate::Syncing;
 use crate::held::Held;
-use crate::pages::{PAGE_SUM_BYTES, page_is_sound, page_sum, unflip};
+use crate::pages::{page_is_sound, summed, unflip};
+use crate::stripes::{AREA, Stripes};
 
 /// The files of one database, and the rules that they share.
 pub struct Files {
@@ -17,6 +19,8 @@ pub struct Files {
     /// Off only to rescue rows, which have checksums of their own. A damaged page is then read as well as it can be.
     pub checks_pages: bool,
     ledger: Mutex<Ledger>,
+    /// The parity of the database's pages, synced or not.
+    stripes: Mutex<Option<Stripes>>,
     itself: Weak<Self>,
 }
 
@@ -45,6 +49,7 @@ impl Files {
             syncing,
             checks_pages,
             ledger,
+            stripes: Mutex::default(),
             itself: itself.clone(),
         })
     }
@@ -70,9 +75,21 @@ impl Files {
         let length = file.metadata()?.len();
         self.record(purpose, length);
         self.record_synced(purpose, length);
+        if purpose == Purpose::Database {
+            *self.stripes() = Stripes::read(&file);
+        }
         let held = (self.syncing == Syncing::Simulated).then(|| Held::over(length));
         let unsynced_name = (length == 0).then(|| path.to_owned());
         Ok(OpenFile { files: self.shared(), purpose, file, length, held, unsynced_name })
+    }
+
+    /// Starts again from parity that is right for the database as it is on the drive.
+    pub fn restripe(&self, database: &File, actual: Stripes) -> io::Result<()> {
+        if Stripes::read(database).as_ref() != Some(&actual) {
+            database.write_all_at(&actual.pages(), AREA.start)?;
+        }
+        *self.stripes() = Some(actual);
+        Ok(())
     }
 
     /// Only journals are ever removed.
@@ -120,6 +137,10 @@ impl Files {
         self.itself.upgrade().expect("it is borrowed, and so alive")
     }
 
+    fn stripes(&self) -> MutexGuard<'_, Option<Stripes>> {
+        self.stripes.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     fn ledger(&self) -> MutexGuard<'_, Ledger> {
         self.ledger.lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -142,10 +163,7 @@ impl OpenFile {
 
     /// Fills with zeros what lies past the end, and says whether all of `buffer` lay before it.
     pub fn read(&self, buffer: &mut [u8], offset: u64) -> io::Result<bool> {
-        match &self.held {
-            Some(held) => held.read(&self.file, buffer, offset)?,
-            None => read_below(&self.file, self.length, buffer, offset)?,
-        }
+        self.read_unchecked(buffer, offset)?;
         if self.is_page(buffer) && !page_is_sound(buffer, offset) {
             if self.files.checks_pages {
                 return Err(io::ErrorKind::InvalidData.into());
@@ -155,22 +173,45 @@ impl OpenFile {
         Ok(offset + buffer.len() as u64 <= self.length)
     }
 
+    fn read_unchecked(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        match &self.held {
+            Some(held) => held.read(&self.file, buffer, offset),
+            None => read_below(&self.file, self.length, buffer, offset),
+        }
+    }
+
     pub fn write(&mut self, bytes: &[u8], offset: u64) -> io::Result<()> {
         let end = offset + bytes.len() as u64;
         if end > self.length {
             self.files.grow(self.purpose, end)?;
-            self.length = end;
         }
-        let summed;
-        let bytes = if self.is_page(bytes) {
-            summed = [&bytes[..bytes.len() - PAGE_SUM_BYTES], &page_sum(bytes, offset)].concat();
-            &summed
-        } else {
-            bytes
-        };
+        if !self.is_page(bytes) {
+            return self.write_unchecked(bytes, offset);
+        }
+        let page = summed(bytes, offset);
+        self.unstripe(offset..end);
+        self.write_unchecked(&page, offset)?;
+        self.files.stripes().iter_mut().for_each(|stripes| _ = stripes.toggle(&page, offset));
+        Ok(())
+    }
+
+    fn write_unchecked(&mut self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.length = self.length.max(offset + bytes.len() as u64);
         match &mut self.held {
             Some(held) => held.write(&self.file, bytes, offset),
             None => self.file.write_all_at(bytes, offset),
+        }
+    }
+
+    /// Takes out of the parity the pages that are about to go. One that is damaged leaves its stripe out of step.
+    fn unstripe(&self, offsets: Range<u64>) {
+        if let (Purpose::Database, Some(stripes)) = (self.purpose, &mut *self.files.stripes()) {
+            let mut page = vec![0; self.files.page_size];
+            for offset in (offsets.start..offsets.end.min(self.length)).step_by(page.len()) {
+                if self.read_unchecked(&mut page, offset).is_ok() {
+                    stripes.toggle(&page, offset);
+                }
+            }
         }
     }
 
@@ -181,6 +222,7 @@ impl OpenFile {
         if length > self.length {
             self.files.grow(self.purpose, length)?;
         }
+        self.unstripe(length..self.length);
         // Even a simulated drive shrinks at once, or the room could not be given to the other file.
         self.file.set_len(length)?;
         self.files.record(self.purpose, length);
@@ -192,6 +234,9 @@ impl OpenFile {
     }
 
     pub fn sync(&mut self) -> io::Result<()> {
+        let is_striped = self.purpose == Purpose::Database && self.length >= AREA.end;
+        let parity = self.files.stripes().as_ref().filter(|_| is_striped).map(Stripes::pages);
+        parity.map_or(Ok(()), |pages| self.write_unchecked(&pages, AREA.start))?;
         match &mut self.held {
             Some(held) => held.release(&self.file, self.length)?,
             None => self.file.sync_data()?,

@@ -11,27 +11,32 @@
 //! | `folder` | The files' names, and the lock |
 //! | `files`, `vfs` | What lies under SQLite: the cap |
 //! | `pages` | Page checksums, and undoing a flipped bit |
+//! | `stripes` | Parity for a small store's pages |
 //! | `held` | The lab's power cuts |
 //! | `mark` | Noticing that the newest commits have been cut off |
 //! | `scrub` | Reading a large store through in the background |
-//! | `repair` | Rescuing the rows of a damaged store |
+//! | `mend` | Putting damaged pages back as they were |
+//! | `repair` | Rescuing the rows of a store that cannot be mended |
 
 mod engine;
 mod files;
 mod folder;
 mod held;
 mod mark;
+mod mend;
 mod pages;
 mod plan;
 mod repair;
 mod scrub;
 mod store;
+mod stripes;
 mod vfs;
 
 use std::path::PathBuf;
 
 use floodline_disk::DiskError;
 pub use folder::erase;
+pub use mend::mend;
 pub use plan::MIN_CAP;
 pub use repair::{Rescued, repair};
 pub use store::Store;

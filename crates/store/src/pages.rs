@@ -1,5 +1,11 @@
 //! The checksum at the end of each page, which notices damage and can undo the least of it.
 
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+
+/// The least that a drive loses at once.
+const BLOCK_BYTES: u64 = 4096;
 /// SQLite is told to leave this much free at the end of each page.
 pub const PAGE_SUM_BYTES: usize = 4;
 /// CRC-32's, with its lowest power first.
@@ -13,9 +19,31 @@ pub fn page_sum(page: &[u8], offset: u64) -> [u8; PAGE_SUM_BYTES] {
     hasher.finalize().to_le_bytes()
 }
 
+/// The page, with its sum in place.
+pub fn summed(page: &[u8], offset: u64) -> Vec<u8> {
+    [&page[..page.len() - PAGE_SUM_BYTES], &page_sum(page, offset)].concat()
+}
+
+pub fn page_is_summed(page: &[u8], offset: u64) -> bool {
+    page.ends_with(&page_sum(page, offset))
+}
+
 /// A free page may never have been written. SQLite itself rejects a page of zeros that is in use.
 pub fn page_is_sound(page: &[u8], offset: u64) -> bool {
-    page.ends_with(&page_sum(page, offset)) || page.iter().all(|byte| *byte == 0)
+    page_is_summed(page, offset) || page.iter().all(|byte| *byte == 0)
+}
+
+/// Visits each whole page of a file, with its offset. Those that the drive cannot read come as pages that are not sound.
+pub fn each_page(file: &File, size: usize, mut visit: impl FnMut(&mut [u8], u64) -> io::Result<()>) -> io::Result<()> {
+    let (length, mut block) = (file.metadata()?.len(), [0; BLOCK_BYTES as usize]);
+    for start in (0..length).step_by(block.len()) {
+        let block = &mut block[..BLOCK_BYTES.min(length - start) as usize];
+        if file.read_exact_at(block, start).is_err() {
+            block.fill(0xff);
+        }
+        block.chunks_exact_mut(size).zip((start..).step_by(size)).try_for_each(|(page, offset)| visit(page, offset))?;
+    }
+    Ok(())
 }
 
 /// Puts back a single flipped bit, which in one of the tree's inner pages could hide all the rows beneath it.

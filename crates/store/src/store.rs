@@ -61,7 +61,7 @@ fn footprint(bytes: usize) -> u64 {
 
 impl Store {
     /// Opens the store in `folder`, or makes an empty one, and locks the folder until it is dropped.
-    /// If the error is [`DiskError::Damaged`], [`crate::repair`] is the way on.
+    /// If the error is [`DiskError::Damaged`], [`crate::mend`] is the way on, or failing that [`crate::repair`].
     pub fn open(folder: &Path, settings: Settings) -> Result<Self, OpenError> {
         let lock = lock(folder)?;
         if folder.join(REPAIRED).with_extension("db").exists() {
@@ -90,7 +90,7 @@ impl Store {
             return Err(DiskError::Damaged("the newest commits are missing from the log".into()).into());
         }
         let scrub = match plan.checks_at_start() {
-            true => engine.check_pages(0..u64::MAX).map(|()| None)?,
+            true => engine.check_pages(0..u64::MAX).and_then(|()| engine.restripe()).map(|()| None)?,
             false => Some(engine.start_scrub()?),
         };
         let used = engine.used()?;

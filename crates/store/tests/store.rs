@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use floodline_disk::{Disk, DiskError, MemoryDisk, Table};
-use floodline_store::{OpenError, Settings, Store, Syncing, repair};
+use floodline_store::{OpenError, Settings, Store, Syncing, mend, repair};
 use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
 use tempfile::{TempDir, tempdir};
@@ -326,6 +326,63 @@ fn a_lost_page_costs_only_its_own_rows_and_the_repair_of_a_full_store_stays_insi
     let peak =
         peak_during(folder.path(), || assert!((1..60).contains(&lost_in_repair(folder.path(), 8 * MB, &before))));
     assert!(peak <= 8 * MB);
+}
+
+/// Whether mending gives back just these rows.
+fn is_mended(folder: &Path, cap: u64, before: &Rows) -> bool {
+    mend(folder, settings(cap)).unwrap();
+    Store::open(folder, settings(cap)).is_ok_and(|store| store.verify().is_ok() && rows(&store) == *before)
+}
+
+#[test]
+fn any_one_block_of_a_full_store_is_put_back_as_it_was() {
+    let ((original, before), mut dice) = (filled(MB, 0.95), Dice::new(3));
+    for at in (0..fs::metadata(original.path().join("store.db")).unwrap().len() as usize).step_by(4096) {
+        for block in [vec![0; 4096], dice.bytes(4096)] {
+            let folder = copy(original.path());
+            alter(&folder.path().join("store.db"), |bytes| {
+                bytes[at..].iter_mut().zip(&block).for_each(|(byte, new)| *byte = *new);
+            });
+            // A start comes first, and must not take the damage into the parity.
+            drop(Store::open(folder.path(), settings(MB)));
+            assert!(is_mended(folder.path(), MB, &before), "at {at}");
+        }
+    }
+}
+
+#[test]
+fn the_parity_follows_commits_of_every_size_and_is_right_after_a_power_cut() {
+    let (mut dice, folder) = (Dice::new(4), tempdir().unwrap());
+    let mut store = Store::open(folder.path(), settings(2 * MB)).unwrap();
+    for round in 0..200 {
+        for _ in 0..[1, 10, 200][round % 3] {
+            let ((table, key), value) = (dice.place(100), dice.value(20_000));
+            if store.room() > 50_000 { store.put(table, &key, &value) } else { store.delete(table, &key) }
+        }
+        store.commit().unwrap();
+        let survivor = copy(folder.path());
+        alter(&survivor.path().join("store.db"), |bytes| {
+            let at = dice.below(bytes.len() as u64 / 4096) as usize * 4096;
+            bytes[at..][..4096].fill(0xaa);
+        });
+        drop(Store::open(survivor.path(), settings(2 * MB)));
+        assert!(is_mended(survivor.path(), 2 * MB, &rows(&store)), "round {round}");
+    }
+}
+
+#[test]
+fn a_flipped_bit_is_put_back_in_a_large_store_too() {
+    let (folder, before) = filled(1000 * MB, 0.002);
+    alter(&folder.path().join("store.db"), |bytes| [20, 4100, 700_000].into_iter().for_each(|at| bytes[at] ^= 8));
+    assert!(is_mended(folder.path(), 1000 * MB, &before));
+}
+
+#[test]
+fn two_lost_pages_of_one_stripe_are_not_guessed_at() {
+    let (folder, _) = filled(MB, 0.5);
+    alter(&folder.path().join("store.db"), |bytes| bytes[100 << 10..130 << 10].fill(0xaa));
+    assert_eq!(mend(folder.path(), settings(MB)).unwrap(), 0);
+    assert!(is_damaged(folder.path(), MB));
 }
 
 #[test]

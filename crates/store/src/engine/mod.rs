@@ -3,7 +3,7 @@
 mod commit;
 
 use std::collections::BTreeMap;
-use std::fs::File;
+use std::fs::{File, OpenOptions};
 use std::io::{BufReader, Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -18,6 +18,7 @@ use crate::files::Files;
 use crate::pages::page_is_sound;
 use crate::plan::{PAGE_SIZES, Plan};
 use crate::scrub::Scrub;
+use crate::stripes::{AREA, STRIPED_PAGE_BYTES, Survey};
 use crate::vfs::{Vfs, reserve_page_sums};
 use crate::{OpenError, Syncing, drive_error};
 
@@ -32,6 +33,9 @@ const SCHEMA: &str = "
     CREATE TABLE long (id INTEGER PRIMARY KEY, value BLOB);
     CREATE TABLE apart (id INTEGER PRIMARY KEY, value BLOB);
     CREATE TABLE pending (key BLOB, sum INTEGER, value);";
+
+/// The schema and the roots take six pages. The few bytes that the further ones cannot hold stay in the value's root.
+const AREA_VALUE_BYTES: u64 = AREA.end - 6 * STRIPED_PAGE_BYTES as u64;
 
 /// What a key has in the database now.
 #[derive(Clone, Copy)]
@@ -145,7 +149,30 @@ impl Engine {
     }
 
     fn create(&self) -> Result<(), DiskError> {
-        self.run(&format!("BEGIN; {SCHEMA} PRAGMA user_version = {FORMAT}; COMMIT;"))
+        // A new database's pages are handed out in order, so this value lies over the area.
+        let area = format!("CREATE TABLE stripes (area); INSERT INTO stripes VALUES (zeroblob({AREA_VALUE_BYTES}));");
+        let area = if self.is_striped() { area.as_str() } else { "" };
+        self.run(&format!("BEGIN; {SCHEMA} {area} PRAGMA user_version = {FORMAT}; COMMIT;"))?;
+        assert!(!self.is_striped() || self.length()? == AREA.end, "rows would lie where the parity goes");
+        Ok(())
+    }
+
+    fn is_striped(&self) -> bool {
+        self.page_size == STRIPED_PAGE_BYTES as u64
+    }
+
+    /// Puts the pages' parity back in step, after a power cut or damage. It follows a check of all the pages.
+    pub fn restripe(&self) -> Result<(), DiskError> {
+        if !self.is_striped() {
+            return Ok(());
+        }
+        let database = OpenOptions::new().read(true).write(true).open(&self.path).map_err(drive_error)?;
+        let Survey { actual, rebuilt } = Survey::of(&database).map_err(drive_error)?;
+        match rebuilt.first() {
+            // Zeros pass for a page that was never written.
+            Some((offset, _)) => Err(DiskError::Damaged(format!("the page at byte {offset} has been wiped"))),
+            None => self.vfs.files().restripe(&database, actual).map_err(drive_error),
+        }
     }
 
     pub fn stored(&self, key: &[u8]) -> Result<Option<Stored>, DiskError> {

@@ -1,0 +1,129 @@
+//! Parity for a small store's pages, so that a lost block of the drive can be put back as it was.
+//!
+//! Pages are dealt in turn into stripes, and each stripe keeps the XOR of its pages, so any run of as many pages as
+//! there are stripes can be rebuilt. The parity has blocks of its own in the database's file, which SQLite takes for
+//! one long value and never reads. It is written before each sync of that file.
+//!
+//! A power cut may leave it out of step with the pages, until the next start. That can cost a rebuilding, but never
+//! gives a wrong one: each stripe also keeps a fingerprint of its pages, which a rebuilt page must complete.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+
+use crate::pages::{PAGE_SUM_BYTES, each_page, page_is_summed, page_sum, summed};
+use crate::plan::PAGE_SIZES;
+
+/// Only stores with pages of this size have parity. Putting it back in step takes a read of the whole file.
+pub const STRIPED_PAGE_BYTES: usize = PAGE_SIZES[0] as usize;
+/// Whole blocks, so that none of them has both parity and pages.
+pub const AREA: Range<u64> = 8 << 10..24 << 10;
+const AREA_PAGES: usize = (AREA.end - AREA.start) as usize / STRIPED_PAGE_BYTES;
+/// One page's worth goes to the fingerprints and the label.
+const STRIPES: usize = AREA_PAGES - 1;
+const CONTENT_BYTES: usize = STRIPED_PAGE_BYTES - PAGE_SUM_BYTES;
+const FINGERPRINT_BYTES: usize = 16;
+const STRIPE_BYTES: usize = CONTENT_BYTES + FINGERPRINT_BYTES;
+/// Ends the area. In a file without it, those pages may be rows, and must not be written over.
+const LABEL: &[u8] = b"the end of floodline's stripes, version 1";
+
+/// The contents of the area's pages.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Stripes(Vec<u8>);
+
+/// A page's sum will not do by itself: the XOR of any three sound pages has the sum that goes with it.
+fn fingerprint(sum: &[u8]) -> [u8; FINGERPRINT_BYTES] {
+    *blake3::hash(sum).as_bytes().first_chunk().expect("a hash is longer")
+}
+
+fn stripe_of(offset: u64) -> Range<usize> {
+    let start = offset as usize / STRIPED_PAGE_BYTES % STRIPES * STRIPE_BYTES;
+    start..start + STRIPE_BYTES
+}
+
+fn xor<'a>(sums: &mut [u8], bytes: impl IntoIterator<Item = &'a u8>) {
+    sums.iter_mut().zip(bytes).for_each(|(sum, byte)| *sum ^= byte);
+}
+
+impl Stripes {
+    fn of_nothing() -> Self {
+        Self([&vec![0; AREA_PAGES * CONTENT_BYTES - LABEL.len()], LABEL].concat())
+    }
+
+    /// What a database's file has, if it has any.
+    pub fn read(database: &File) -> Option<Self> {
+        let mut pages = [[0; STRIPED_PAGE_BYTES]; AREA_PAGES];
+        database.read_exact_at(pages.as_flattened_mut(), AREA.start).ok()?;
+        let contents = pages.map(|page| page[..CONTENT_BYTES].to_vec()).concat();
+        contents.ends_with(LABEL).then_some(Self(contents))
+    }
+
+    /// What to write at the start of the area.
+    pub fn pages(&self) -> Vec<u8> {
+        let contents = self.0.chunks(CONTENT_BYTES).zip(AREA.step_by(STRIPED_PAGE_BYTES));
+        let page = |(content, offset): (&[u8], u64)| summed(&[content, &[0; PAGE_SUM_BYTES]].concat(), offset);
+        contents.map(page).collect::<Vec<_>>().concat()
+    }
+
+    /// Adds a page, or takes it out again. Says whether it did: one that is damaged or was never written is left out.
+    pub fn toggle(&mut self, page: &[u8], offset: u64) -> bool {
+        let counts = !AREA.contains(&offset) && page_is_summed(page, offset);
+        if counts {
+            let (content, sum) = page.split_at(CONTENT_BYTES);
+            let (contents, fingerprints) = self.0[stripe_of(offset)].split_at_mut(CONTENT_BYTES);
+            xor(contents, content);
+            xor(fingerprints, &fingerprint(sum));
+        }
+        counts
+    }
+
+    /// The page that belongs at `offset`, if that is all that `actual` lacks of its stripe.
+    fn rebuild(&self, actual: &Self, offset: u64) -> Option<Vec<u8>> {
+        let mut rest = self.0[stripe_of(offset)].to_vec();
+        xor(&mut rest, &actual.0[stripe_of(offset)]);
+        let page = &rest[..STRIPED_PAGE_BYTES];
+        rest.ends_with(&fingerprint(&page_sum(page, offset))).then(|| summed(page, offset))
+    }
+}
+
+/// What a read of the whole file shows.
+pub struct Survey {
+    /// The parity of the pages that are sound.
+    pub actual: Stripes,
+    /// The pages that are gone, and that the file's own parity gives back, by their offsets.
+    pub rebuilt: Vec<(u64, Vec<u8>)>,
+}
+
+impl Survey {
+    pub fn of(database: &File) -> io::Result<Self> {
+        let (mut actual, mut absent) = (Stripes::of_nothing(), Vec::new());
+        each_page(database, STRIPED_PAGE_BYTES, |page, offset| {
+            absent.extend((!actual.toggle(page, offset) && !AREA.contains(&offset)).then_some(offset));
+            Ok(())
+        })?;
+        let kept = Stripes::read(database);
+        let rebuilt = absent.into_iter().filter_map(|offset| Some((offset, kept.as_ref()?.rebuild(&actual, offset)?)));
+        Ok(Self { rebuilt: rebuilt.collect(), actual })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parity_that_is_out_of_step_rebuilds_nothing() {
+        let (lost, changed) = (AREA.end, AREA.end + (STRIPES * STRIPED_PAGE_BYTES) as u64);
+        let page = |fill, offset| summed(&[fill; STRIPED_PAGE_BYTES], offset);
+        let of = |pages: &[(u8, u64)]| {
+            let mut stripes = Stripes::of_nothing();
+            pages.iter().for_each(|&(fill, offset)| assert!(stripes.toggle(&page(fill, offset), offset)));
+            stripes
+        };
+        let kept = of(&[(1, lost), (2, changed)]);
+        assert_eq!(kept.rebuild(&of(&[(2, changed)]), lost), Some(page(1, lost)));
+        assert_eq!(kept.rebuild(&of(&[(7, changed)]), lost), None);
+        assert_eq!(kept.rebuild(&of(&[]), lost), None);
+    }
+}
