@@ -103,6 +103,8 @@ mod tests {
             let (folder, mut damaged) = (tempfile::tempdir().unwrap(), sound.clone());
             damaged[page * PAGE_BYTES..][..PAGE_BYTES].fill(0xaa);
             fs::write(folder.path().join("store.db"), damaged).unwrap();
+            // As if the damage were more than can be mended.
+            salvage(folder.path(), SETTINGS).unwrap();
             assert!(outbox(folder.path()) == written, "page {page}");
         }
     }
