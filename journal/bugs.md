@@ -238,7 +238,8 @@ Found in worlds drawn with only small disks and many losses, where failures are 
 | what went wrong | why | the fix | story |
 | --- | --- | --- | --- |
 | Two worlds in 14,000 never ended, and a real camp's radio would have run flat out | A handheld put off a large parcel until some small ones had come. To make room for it, it let go of those, so it wanted them again and put off the large one again | What was put off is taken or refused at its second offer | `put-off-without-end` |
-| A search that rode out came back, and the family saw only a name | Records are trimmed oldest first, by the hour. One pass brings more than fit, so the answer went with the rest of that hour's | Its summary outlasts three days of news. Its text may still have to be sent for again | `sent-for-and-crowded-out` |
+| A search that rode out came back, and the family saw only a name | Records are trimmed oldest first, by the hour. One pass brings more than fit, so the answer went with the rest of that hour's | Its summary outlasts three days of news | `sent-for-and-crowded-out` |
+| The text of a record that had been sent for was pending again | Once the ask was down, it was a spare copy like any other | What a device sent for itself stays three days too, in up to a thirty-second of its disk | `fetched-text-crowded-out` (by hand) |
 | A write was custodied, and its writer was never told | It was also among the writer's waiting writes, which a hub looks after with no stage to report. That entry replaced the true one | A device's own writes are awaited once | `own-write-awaited-twice` |
 | The last write of a burst was late to its third disk | The hub spent its musters passing round earlier ones, which vehicles had taken already | It counts those copies | `passed-round-though-a-drone-has-it` |
 | **A handheld hub showed a record without an edit that its log had had, for good** | It found that its log could bring a shelter's report up to date, and then made room for the report by letting go of that part of the log | It makes room first | `report-outrun-by-the-floor` |

@@ -1,6 +1,6 @@
 //! Answers to other devices' asks. They are spare copies, flooded for as long as the ask stays up.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_disk::{Disk, Table};
 use floodline_fleet::{Role, Signature};
@@ -22,7 +22,9 @@ const MAX_REPORT_BYTES: usize = 2 << 20;
 /// A report has this many matches for a name, and more only if they are its namesakes: any of those may be the one.
 const MATCHES_PER_NAME: (usize, usize) = (20, 250);
 /// One pass can bring more records than a handheld has room for, and a family may not be back for a day or two.
-const OUTLASTS_NEWS_FOR: Millis = Millis::hours(72);
+pub(super) const OUTLASTS_NEWS_FOR: Millis = Millis::hours(72);
+/// The bodies that this device sent for may take this part of the disk for that long.
+const GRANTED_SHARE: u64 = 32;
 /// The size at which a body is offered before it has been compressed.
 const TYPICAL_BODY_BYTES: u32 = 1500;
 
@@ -66,6 +68,10 @@ impl Answers {
     pub fn body(&self, disk: &dyn Disk, id: UpdateId) -> Option<Body> {
         self.0.get(&Load::Body(id))?;
         open_body(&disk.get(Table::Answers, &encode(&Load::Body(id)))?)
+    }
+
+    pub(super) fn has_body(&self, id: UpdateId) -> bool {
+        self.0.contains_key(&Load::Body(id))
     }
 
     fn put(&mut self, disk: &mut dyn Disk, load: Load, bytes: &[u8]) {
@@ -226,9 +232,22 @@ impl Replica {
         true
     }
 
+    /// The latest of the bodies that this device sent for. Whoever asked may not have been back to read them.
+    fn granted_lately(&self) -> BTreeSet<Load> {
+        let lately = self.wishes.granted.iter().rev().filter(|&&(_, when)| self.now - when < OUTLASTS_NEWS_FOR);
+        let mut room = self.disk.capacity() / GRANTED_SHARE;
+        let fits = |load: &Load| {
+            let left = self.answers.0.get(load).and_then(|&bytes| room.checked_sub(bytes.into()));
+            left.inspect(|&left| room = left).is_some()
+        };
+        lately.map(|&(id, _)| Load::Body(id)).filter(fits).collect()
+    }
+
     /// Drops the answers that nobody is waiting for. Bodies may be read again, so they go only if `bodies_too`.
     pub(crate) fn drop_answers(&mut self, bodies_too: bool) {
-        let spare = |load: &Load| (bodies_too || !matches!(load, Load::Body(_))) && !self.is_asked_for(*load);
+        let granted = self.granted_lately();
+        let is_awaited = |load: &Load| granted.contains(load) || self.is_asked_for(*load);
+        let spare = |load: &Load| (bodies_too || !matches!(load, Load::Body(_))) && !is_awaited(load);
         for load in self.answers.0.keys().copied().filter(spare).collect::<Vec<_>>() {
             self.answers.remove(&mut *self.disk, load);
         }

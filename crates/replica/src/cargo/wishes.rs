@@ -7,6 +7,7 @@ use floodline_record::{Body, Digest, Record, RecordId, UpdateId};
 use rand_chacha::rand_core::RngCore;
 use serde::{Deserialize, Serialize};
 
+use super::answers::OUTLASTS_NEWS_FOR;
 use crate::board::{Asks, Inquiry, Topic};
 use crate::rows::Rows;
 use crate::timers::Timer;
@@ -26,6 +27,8 @@ pub(crate) struct Wishes {
     whole: BTreeMap<RecordId, Millis>,
     /// The bodies that those records lack.
     pub(super) bodies: BTreeMap<UpdateId, Digest>,
+    /// The bodies that have come lately, the latest last, each with when.
+    pub(super) granted: Vec<(UpdateId, Millis)>,
     pub(super) inquiries: BTreeMap<u32, (Inquiry, Millis)>,
     /// Gathers until the next contact.
     draft: Inquiry,
@@ -115,7 +118,11 @@ impl Replica {
             bodies.extend(lacking);
         }
         self.wishes.whole.retain(|id, _| !fulfilled.contains(id));
-        self.wishes.bodies = bodies;
+        let Wishes { bodies: wished, granted, .. } = &mut self.wishes;
+        granted.retain(|&(id, when)| now - when < OUTLASTS_NEWS_FOR && self.answers.has_body(id));
+        let come = wished.keys().filter(|&&id| !bodies.contains_key(&id) && self.answers.has_body(id));
+        granted.extend(come.map(|&id| (id, now)));
+        *wished = bodies;
 
         if self.disk.get(Table::State, KEY) != Some(crate::rows::encode(&self.wishes)) {
             self.disk.save(Table::State, KEY, &self.wishes);
