@@ -40,8 +40,30 @@ After it, none was late in 3,000 worlds with a forger in the camp, or in 5,372 w
 Two things were added later. The second checker wrote steadily while keepers took in a pass, so they always got a little further, and nothing was ever passed round. Now only a write of
 over 8 KB waits on their progress. And a trace of a burst showed a third of the radio going to send a keeper its own writes back, which now come without their bodies.
 
+## A congested radio
+
+In hostile world 20051640, 37 writes of 30 KB came in 74 seconds, on a radio of 30 KB a second. Each could have crossed it five times and been on time, and two crossings make three disks.
+A trace showed just five, and more: to the hub, two keepers, a walker and a parked drone. The queue was on the writer's link, where the hub could not see it.
+
+We drew 400 such bursts, in camps of 3 to 9 with up to two walkers and a drone, and added the world and its two cut-down stories.
+
+| | worlds with a late write, of 403 | late writes |
+| --- | --- | --- |
+| As it was | 60 | 743 |
+| A body that was sealed before a keeper had it goes ahead of later entries | 61 | 869 |
+| While writes come in 30 seconds late, the hub feeds only two keepers | 31 | 306 |
+| Both | 20 | 224 |
+| And keepers hold back from a parked vehicle too | 18 | 205 |
+| **The same, at 15 seconds** | **17** | **179** |
+| At 8 seconds | 17 | 146 |
+
+The first is no gain alone: it only changes which writes are late. We guessed that the hub could spare the radio by itself, but a drone that it put off was fed by the keepers instead.
+We kept 15 seconds, since a handheld that was only out of range for a moment looks late too.
+
+Lateness is read from the gaps between one writer's stamps, against the reader's steady clock (`hub/congestion.rs`). An age sent with the write would be zero, since it waits after it is sent.
+A wrong clock can only make spare copies wait, for three minutes at most.
+
 ## What is still so
 
-Every late write that we still know of is in a world whose radio runs at an eighth of its speed. In those that we cut down, a burst of 30 KB writes fills it,
-and the fresh write waits behind other custody traffic. Nothing puts it first across links. One more is late because its camp's handhelds
-were full until 8 seconds before it was due.
+A write still crosses the radio three times or more, where two would do, because members are shown only what two keepers have. In all 17 worlds above, the radio had time for fewer than four crossings.
+One more world is late because its camp's handhelds were full until 8 seconds before it was due.

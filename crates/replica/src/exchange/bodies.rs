@@ -177,7 +177,7 @@ impl Replica {
         }
         // An offer would overtake the asks or summaries that are still to go, and be declined for want of them.
         let sending_slice = exchange.outgoing.as_ref().is_some_and(Outgoing::is_slice);
-        if self.has_asks_due(id) || (!early && (sending_slice || self.next_item(id).is_some())) {
+        if self.has_asks_due(id) || (!early && (sending_slice || self.has_slices_due(id))) {
             return self.timers.set(Timer::Offer, self.now + OFFER_AGAIN);
         }
 

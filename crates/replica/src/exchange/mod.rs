@@ -22,7 +22,7 @@ use self::summaries::{Feeding, Following};
 use crate::board::{Pin, Topic, Versions};
 use crate::fault::Fault;
 use crate::link::Shared;
-use crate::link::message::{Bond, Message, Trade};
+use crate::link::message::{Bond, Message, Trade, Urgency};
 use crate::log::Verifying;
 use crate::member::{Outbox, STUCK_AFTER};
 use crate::pasts::Pasts;
@@ -279,7 +279,9 @@ impl Replica {
             self.invite_put_off(id);
             self.ask_for_rescue(id);
             let exchange = &self.exchanges[&id];
-            if more
+            if let Some(until) = self.waits_until(id) {
+                self.timers.set(Timer::Offer, until);
+            } else if more
                 || exchange.outgoing.is_some()
                 || exchange.loading.next_wanted().is_some()
                 || !exchange.pasts_due.is_empty()
@@ -292,7 +294,7 @@ impl Replica {
 
     /// The next bulk for a link that has room.
     pub(crate) fn next_bulk(&mut self, id: LinkId) -> Option<Message> {
-        let exchange = self.exchanges.get(&id).filter(|exchange| exchange.joined)?;
+        let exchange = self.exchanges.get(&id).filter(|exchange| exchange.joined && self.waits_until(id).is_none())?;
         if exchange.outgoing.is_some() {
             return self.next_piece(id);
         }
@@ -303,7 +305,10 @@ impl Replica {
         {
             return Some(notice);
         }
-        let jumps_the_queue = self.exchanges.get(&id)?.loading.is_early();
+        // What was sealed before a keeper had it is older than the loose entries, and due on three disks sooner.
+        let loading = &self.exchanges.get(&id)?.loading;
+        let is_due = loading.next_wanted().is_some_and(|offer| offer.urgency == Urgency::Custody);
+        let jumps_the_queue = loading.is_early() || (is_due && !self.has_slices_due(id));
         let first = if jumps_the_queue { self.next_load(id) } else { None };
         let backlog = first.or_else(|| self.next_summaries(id)).or_else(|| self.next_notice(id));
         let backlog = backlog.or_else(|| self.say_drained(id)).or_else(|| self.next_pasts(id));

@@ -219,6 +219,13 @@ impl Replica {
         None
     }
 
+    /// Whether the peer has yet to be sent anything but loose entries, which no parcel can have.
+    pub(super) fn has_slices_due(&mut self, id: LinkId) -> bool {
+        let Some(next) = self.next_item(id) else { return false };
+        let sent = self.exchanges[&id].feeding.as_ref().map(Feeding::sent);
+        self.log.items_from(next).any(|(_, item)| item.sealed && sent.is_some_and(|sent| !sent.has(item.span)))
+    }
+
     /// Sealing moves entries to earlier positions, which a feed may have passed.
     pub(crate) fn rewind_feeds(&mut self) {
         self.exchanges

@@ -54,6 +54,10 @@ impl Replica {
         let muster = &self.hub.muster;
         for &id in &self.hub.keepers {
             let Some(confirmed) = self.exchanges.get(&id).map(|exchange| &exchange.confirmed) else { continue };
+            if self.waits_until(id).is_some() {
+                behind = true;
+                continue;
+            }
             // A keeper that gives no receipts is as little use as one that takes nothing.
             let receipted = self.receipted_by(self.hub.members[&id].device);
             let owes = |n| n > receipted && self.log.is_loose(Place { stream: self.stream, n });

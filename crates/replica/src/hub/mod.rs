@@ -1,5 +1,6 @@
 //! A hub's work for its camp: placing writes, appointing keepers, relaying receipts, and answering questions.
 
+mod congestion;
 mod evidence;
 mod forsaking;
 mod holding_back;
@@ -16,6 +17,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use floodline_fleet::Role;
 use floodline_record::{DeviceId, UpdateId};
 
+use self::congestion::Congestion;
 use self::evidence::Ledger;
 pub(crate) use self::forsaking::Forsaken;
 use self::keepers::Muster;
@@ -56,6 +58,7 @@ pub(crate) struct Hub {
     pub exported: Vector,
     muster: Muster,
     shortfall: Shortfall,
+    congestion: Congestion,
     /// The head of this run's stream.
     chain: Chain,
     /// By then a new hub has heard from its members what they hold.
