@@ -63,7 +63,13 @@ We kept 15 seconds, since a handheld that was only out of range for a moment loo
 Lateness is read from the gaps between one writer's stamps, against the reader's steady clock (`hub/congestion.rs`). An age sent with the write would be zero, since it waits after it is sent.
 A wrong clock can only make spare copies wait, for three minutes at most.
 
+## Old writes that passed for fresh
+
+At 900,000 updates a day, 4 of 125,449 writes were late, with the radio at its full speed. We guessed at keepers that had skipped the write, and were wrong. We replayed the valley to its 92nd hour, and traced one.
+Its camp had just changed hubs, and the new keepers could not follow the log. The hub was about to pass the write round, when a member handed in more than a thousand that had been waiting for hours.
+The hub watches 1,024 writes, and took every one that it was handed for new. Now a writer says a write's age if it is fresh, and the hub watches no others. We have not traced the other three.
+
 ## What is still so
 
 A write still crosses the radio three times or more, where two would do, because members are shown only what two keepers have. In all 17 worlds above, the radio had time for fewer than four crossings.
-One more world is late because its camp's handhelds were full until 8 seconds before it was due.
+A hub still watches only the latest 1,024 fresh writes. One more world is late because its camp's handhelds were full until 8 seconds before it was due.

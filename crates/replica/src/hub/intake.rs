@@ -14,12 +14,12 @@ use crate::vector::Place;
 use crate::{LinkId, Millis, Replica};
 
 impl Replica {
-    pub(super) fn take_write(&mut self, from: LinkId, handed: Handed) -> Result<(), Fault> {
+    pub(super) fn take_write(&mut self, from: LinkId, handed: Handed, age: Option<Millis>) -> Result<(), Fault> {
         let id = handed.write.update.id;
         if self.hub.members.get(&from).is_none_or(|member| member.device != id.writer.device) {
             return Err(Fault::Forged);
         }
-        self.watch_fresh(from, Fresh::of(&handed.write, None), Millis(0));
+        age.into_iter().for_each(|age| self.watch_fresh(from, Fresh::of(&handed.write, None), age));
         if !self.take_handed(from, handed)?
             && let Some(member) = self.hub.members.get_mut(&from).filter(|member| !member.refused.contains(&id))
         {

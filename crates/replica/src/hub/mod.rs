@@ -197,7 +197,7 @@ impl Replica {
             return Err(Fault::Overloaded);
         }
         match message {
-            ToHub::Hand(handed) => self.take_write(id, *handed)?,
+            ToHub::Hand(handed, age) => self.take_write(id, *handed, age)?,
             ToHub::Await(writes) => self.await_writes(id, writes)?,
             ToHub::Fresh(write, _) if write.id.writer.device != member.device => return Err(Fault::Forged),
             ToHub::Fresh(write, age) => self.watch_fresh(id, write, age),

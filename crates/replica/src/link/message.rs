@@ -212,7 +212,8 @@ impl Offer {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum ToHub {
-    Hand(Box<Handed>),
+    /// With its age, if it is fresh.
+    Hand(Box<Handed>, Option<Millis>),
     /// Tell me when these earlier writes get further.
     Await(Vec<Awaited>),
     /// This write, which another hub placed, is only so old, and may not be on three disks yet.

@@ -132,10 +132,14 @@ impl Replica {
         }
     }
 
-    /// A write of this device's that may not be on three disks yet, and is not overdue. With its age.
-    fn fresh_write(&self, id: UpdateId) -> Option<(Handed, Millis)> {
+    /// A write of this device's is fresh if it may not be on three disks yet, and is not overdue.
+    fn age_if_fresh(&self, id: UpdateId) -> Option<Millis> {
         let age = self.now - self.outbox.get(id).filter(|own| own.standing() == Standing::Saved)?.made?;
-        (age < FRESH_FOR).then(|| Some((self.outbox.handed(&*self.disk, id)?, age)))?
+        (age < FRESH_FOR).then_some(age)
+    }
+
+    fn fresh_write(&self, id: UpdateId) -> Option<(Handed, Millis)> {
+        self.age_if_fresh(id).and_then(|age| Some((self.outbox.handed(&*self.disk, id)?, age)))
     }
 
     /// A ruling may have voided a receipt on its way here, so the hub is told how far the writes have really got.
@@ -149,7 +153,8 @@ impl Replica {
     pub(crate) fn hand_in(&mut self) {
         let Some(hub) = self.upstream.filter(|&hub| hub != LOCAL || self.is_sequencing()) else { return };
         while let Some(handed) = self.outbox.next_to_hand(&*self.disk) {
-            self.send(hub, ToHub::Hand(Box::new(handed)));
+            let age = self.age_if_fresh(handed.write.update.id);
+            self.send(hub, ToHub::Hand(Box::new(handed), age));
         }
     }
 
