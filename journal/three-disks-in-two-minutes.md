@@ -71,5 +71,5 @@ The hub watches 1,024 writes, and took every one that it was handed for new. Now
 
 ## What is still so
 
-A write still crosses the radio three times or more, where two would do, because members are shown only what two keepers have. In all 17 worlds above, the radio had time for fewer than four crossings.
+A write still crosses the radio three times or more, where two would do, because members are shown only what two keepers have. Other changes have since moved the elections in those worlds, and 18 are late, with 206 writes. In each the radio had time for fewer than four crossings, and for more than two.
 A hub still watches only the latest 1,024 fresh writes. One more world is late because its camp's handhelds were full until 8 seconds before it was due.
