@@ -46,4 +46,5 @@ always afford it at sealing, since the loose entry that it comes from was larger
 - A write whose body is lost cannot be placed again, and so neither can its writer's later ones.
 - A write that names its past by places, and so takes in the lost one, waits until a hub [gives up on it](bugs.md#places-that-are-lost-for-good), which takes 7 days. That is so after a device has shown more than 16 writers'
   updates, or if a shelter lost power within 5 seconds of a read or a write.
+- A body whose summary has got out at another place, while that place's body was lost. The peer seems to have the write, and does not ask for it. Asking for bodies too would have every truck place them again.
 - The blocked copies still take room on their keepers.

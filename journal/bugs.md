@@ -171,7 +171,7 @@ From worlds with only tiny disks and many losses. The commonest cause has [a pag
 | symptom | cause | fix | story |
 | --- | --- | --- | --- |
 | Marked writes stayed on a camp's keepers for good | Their slices came after a place that was lost everywhere, and their writer had lost its disk | The camp keeps each write's signature and past, and hands it over whole | `keepers-stand-on-a-lost-floor`, `blocked-slice-of-a-newcomer` |
-| The same, on a repaired disk | Only what had been loose could be handed in again | So can what was sealed, once the gap has stayed for 12 hours | none yet |
+| The same, on a repaired disk | Only what had been loose could be handed in again | So can what was sealed, once the gap has stayed for 12 hours | `sealed-strays-behind-a-lost-place` (by hand) |
 | The same, for a shelter's writes | A shelter that had never run took the log that it started with as shown | It tells no row from a void one | `blocked-slices-on-full-keepers`, `blocked-slices-and-a-shelter-gone-unreported` |
 | A body stayed on one member for good | It was a waiting write, its writer was revoked, and its hub was too full to place it | After 12 hours the member takes it to a vehicle | `waiting-write-under-a-full-hub` |
 | A full handheld's writes stayed in its outbox, after one loss | A drone had placed them and was destroyed. For a full hub, any holder would do, for ever | Not once contacts have come for 12 hours with no word of a shelter | `placed-on-a-drone-that-is-lost` |
