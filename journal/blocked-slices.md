@@ -32,6 +32,18 @@ always afford it at sealing, since the loose entry that it comes from was larger
   Any blocked device also hands in its own strays.
 - The peer treats them as any write: it places one as soon as it has that write's own past, and otherwise keeps it waiting. So the order is as safe as it was.
 
+## Numbers
+
+6,000 worlds with tiny disks and many losses, drawn with about three times the usual gluts and losses coming thicker. The two smaller fixes [listed with this one](bugs.md#writes-that-reached-no-shelter) went in too.
+
+| worlds that broke | `Remade` | `Arrives` | `WholeAtThree` | `Running` |
+| --- | --- | --- | --- | --- |
+| before | 6 | 4 | 2 | 4 |
+| after | 1 | 0 | 1 | 3 |
+
+Those seeds were in view. Of up to 4,000 that were not, two still broke `Remade` and `Arrives`, each with the last copy on a repaired truck. On `valley-1000 --faults` with three days of writes, the contacts moved 2,898 MB before and after,
+and the times to find, open and custody were the same.
+
 ## Wrong guesses
 
 - That this would mend the three stories that we began with. It mended one. In the others the writer was a shelter, whose first write named its whole log as its past. A missing row of what it had
