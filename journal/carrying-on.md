@@ -30,6 +30,9 @@ That edit replaces only what the lost one had, so a value written meanwhile stay
 
 - **That a device's last write implies all that it had shown before.** That is why `Seen` starts again at each write. But a hub that has given up places the write without its past, and every log then
   has the write and takes it for proof. The first fix left seed 5000436 going backward for that reason. A pocket's past now takes in that of each write in its outbox, and of those that have left since a hub last served it.
+- That the pocket's copy is what the device last showed. Its newest writes lie on top. A review found that a lost value came back beside the device's own later one, and that a count, written again, swallowed an amount
+  that was still in the outbox. Each edit is now worked out from the record as it was shown, and as it is once the pocket has gone back.
+- That writes settle in order. A report can leave the outbox before an earlier edit, so a lost write may come after any that are left.
 - That any refresh means that the loss is over. Between two hubs a keeper serves itself, from a log that counts the lost places, and that undid the person's word.
 - That five worlds failed because a revoked device had the last copy. In the one that we traced, the revocation had been wiped along with its shelter. The hub was rightly waiting for a drone that nobody had reported.
 
@@ -41,4 +44,5 @@ That edit replaces only what the lost one had, so a value written meanwhile stay
 
 - Until a person acts, the handheld's copy differs from the shelters'. The promises of order and of convergence cannot both be kept there, and we keep order.
 - A *write* that depended on what was lost is still placed without it, with nobody asked. Asking its writer would be strict, but a sighting would then never be found if that phone was lost or never looked at.
-- Lost amounts are not written again, nor values in a record with more than 32 editors, nor text that the pocket never had. A record whose create was lost comes back as partial.
+- Lost amounts are not written again, nor a count that was set after any amount, nor values in a record with more than 32 editors, nor text that the pocket never had. A record whose create was lost comes back as partial.
+- Two handhelds that carry on before either has the other's edit both write the value again, and it shows twice. A long text does so even if they take turns.

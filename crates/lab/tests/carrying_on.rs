@@ -1,7 +1,8 @@
 //! A handheld has shown updates that are then lost from every log. It never goes back on them by itself, and when a
 //! person tells it to carry on, what it alone still had reaches the shelters.
 
-use floodline_api::{Create, Kind, Reading, RecordView, Refusal, Reply, Request, Search, Status};
+use floodline_api::{Create, Edit, Kind, Reading, RecordView, Refusal, Reply, Request, Search, Status};
+use floodline_lab::scenario::{Fault, FaultKind};
 use floodline_lab::{Simulator, Story, Time, Valley};
 use serde_json::{Value, json};
 
@@ -37,6 +38,10 @@ impl Played {
 
     fn values(&mut self, device: &str, label: &str, field: &str) -> Value {
         self.read(device, label).fields.remove(field).into_iter().flatten().map(|value| value.value).collect()
+    }
+
+    fn edit(&mut self, device: &str, label: &str, edit: Edit) {
+        self.ask(device, Request::Edit(self.0.record(label).unwrap(), edit)).unwrap();
     }
 
     fn finds(&mut self, device: &str, name: &str) -> bool {
@@ -131,4 +136,147 @@ fn a_writer_whose_lasting_report_is_lost_writes_it_again_and_goes_on_writing() {
     assert_eq!(valley.values("s0", "omar", "text"), text);
     assert_eq!(valley.read("h1", "omar").version, valley.read("s0", "omar").version);
     assert_eq!(valley.status("h1").stranded, 11);
+}
+
+/// By hour 72, `h3` and `h4` alone have the laptop's edits, and have been told so. `h4` is away from hour 76 to 85.
+const TWO_SURVIVORS: &str = "
+    camp north s0 h0 h1 h2 h3 h4
+    camp south s1
+    camp east s2
+    camp west s3
+    alone t0
+    wait 1m
+    create h4 ana person name=Ana_Ruiz status=missing
+    create h4 rice supply unit=kg
+    wait 1m
+    edit h3 ana place=Mill
+    wait 1m
+    pass t0 north
+    pass t0 south
+    edit s0 ana status=found
+    edit s0 rice quantity=100
+    edit s1 rice quantity+=5
+    wait 5s
+    read h3 ana
+    read h4 ana
+    read h4 rice
+    wait 5s
+    lose s0
+    lose h0
+    lose h1
+    declare-lost s1 s0
+    declare-lost s1 h0
+    declare-lost s1 h1
+    repeat 2
+    heal
+    end
+    move h4
+    wait 10h
+    move h4 north
+    repeat 2
+    heal
+    end";
+
+#[test]
+fn a_lost_value_that_the_device_has_since_replaced_is_not_written_again() {
+    for hour in [72, 80] {
+        let mut valley = Played::until(hour, TWO_SURVIVORS);
+        valley.edit("h4", "ana", Edit { set: [("status".into(), json!("reunited"))].into(), ..Edit::default() });
+        assert_eq!(valley.ask("h4", Request::CarryOn), Ok(Reply::Done));
+        valley.wait(Time::minutes(60 * 60));
+        assert_eq!(valley.values("s2", "ana", "status"), json!(["reunited"]), "at hour {hour}");
+    }
+}
+
+#[test]
+fn an_amount_in_the_outbox_counts_once_beside_a_count_that_is_written_again() {
+    for hour in [72, 80] {
+        let mut valley = Played::until(hour, TWO_SURVIVORS);
+        valley.edit("h4", "rice", Edit { add: [("quantity".into(), 7)].into(), ..Edit::default() });
+        assert_eq!(valley.values("h4", "rice", "quantity"), json!([112]));
+        assert_eq!(valley.ask("h4", Request::CarryOn), Ok(Reply::Done));
+        valley.wait(Time::minutes(60 * 60));
+        assert_eq!(valley.values("s2", "rice", "quantity"), json!([112]), "at hour {hour}");
+    }
+}
+
+#[test]
+fn the_second_survivor_to_carry_on_writes_nothing_twice() {
+    let mut valley = Played::until(72, TWO_SURVIVORS);
+    for device in ["h3", "h4"] {
+        assert_eq!(valley.ask(device, Request::CarryOn), Ok(Reply::Done));
+        valley.wait(Time::minutes(30 * 60));
+    }
+    assert_eq!(valley.values("s2", "ana", "status"), json!(["found"]));
+}
+
+#[test]
+fn a_handheld_that_is_its_own_hub_carries_on() {
+    let alone = "lose h1\nlose h2\nlose h3\ndeclare-lost s1 h2\ndeclare-lost s1 h3";
+    let mut valley = Played::until(72, &TWO_SURVIVORS.replace("lose h1", alone));
+    assert_eq!(valley.values("h4", "ana", "status"), json!(["found"]));
+    assert_eq!(valley.ask("h4", Request::CarryOn), Ok(Reply::Done));
+    valley.wait(Time::minutes(80 * 60));
+    assert_eq!(valley.values("s2", "ana", "status"), json!(["found"]));
+    assert_eq!(valley.read("h4", "ana").version, valley.read("s2", "ana").version);
+}
+
+#[test]
+fn a_power_cut_while_carrying_on_costs_at_most_asking_again() {
+    for after in (0..9).map(|power| Time::millis(8_i64.pow(power))) {
+        let mut valley = Played::until(66, TWO_SURVIVORS);
+        assert_eq!(valley.ask("h4", Request::CarryOn), Ok(Reply::Done));
+        let (t, span) = (valley.0.now() + after, Time::seconds(1));
+        valley.0.add_fault(Fault { t, device: "h4".into(), kind: FaultKind::Power, span }).unwrap();
+        valley.wait(Time::minutes(30 * 60));
+        if valley.status("h4").has_shown_lost {
+            assert_eq!(valley.values("h4", "ana", "status"), json!(["found"]));
+            assert_eq!(valley.ask("h4", Request::CarryOn), Ok(Reply::Done));
+        }
+        valley.wait(Time::minutes(40 * 60));
+        assert_eq!(valley.values("s2", "ana", "status"), json!(["found"]), "cut after {after}");
+        assert_eq!(valley.values("s2", "rice", "quantity"), json!([105]), "cut after {after}");
+        assert_eq!(valley.read("h4", "ana").version, valley.read("s2", "ana").version, "cut after {after}");
+    }
+}
+
+#[test]
+fn a_writer_goes_on_writing_when_a_lost_report_had_overtaken_an_edit_in_its_outbox() {
+    let mut valley = Played::until(
+        216,
+        "camp c0 s0 h0 h1 h2 h3 h4
+         camp c1 s1
+         camp c2 s2
+         alone t0
+         wait 1m
+         create h3 ana person name=Ana_Ruiz
+         wait 5s
+         edit h4 ana text=~50000
+         create h4 omar person name=Omar_Haddad
+         wait 1m
+         meet t0 c0 30s 20KB
+         wait 2m
+         pass t0 c1
+         pass t0 c2
+         pass t0 c0
+         read h4 ana
+         wait 10s
+         lose h1
+         wipe h0 1s
+         wipe t0 1s
+         wipe s0 1s
+         wipe s1 1s
+         wipe s2 1s
+         wait 15m
+         declare-lost s0 h1
+         repeat 8
+         heal
+         end",
+    );
+    assert_eq!(valley.ask("h4", Request::CarryOn), Ok(Reply::Done));
+    valley.wait(Time::minutes(5));
+    let fields = [("name".into(), json!("Mei Lin"))].into();
+    valley.ask("h4", Request::Create(Create { kind: Kind::Sighting, about: None, fields, key: None })).unwrap();
+    valley.wait(Time::minutes(24 * 60));
+    assert!(valley.finds("s0", "Mei Lin") && valley.finds("s0", "Omar Haddad"));
 }

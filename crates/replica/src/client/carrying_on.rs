@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::{Edit, Refusal, Reply};
-use floodline_record::{Record, RecordId, UpdateId};
+use floodline_record::{Body, Record, RecordId, UpdateId};
 use rand_chacha::rand_core::RngCore;
 
 use super::Seen;
@@ -33,7 +33,21 @@ impl Loss {
 /// What is left to do once the pocket has taken the refresh that goes back.
 pub(crate) struct Parting {
     own: Heads,
-    last_values: Vec<(RecordId, Edit)>,
+    last_copies: Vec<LastCopy>,
+}
+
+/// A record as this device showed it before going back, with its own latest writes.
+struct LastCopy {
+    id: RecordId,
+    record: Record,
+    bodies: BTreeMap<UpdateId, Body>,
+}
+
+impl LastCopy {
+    /// The updates whose values it has.
+    fn writes(&self) -> BTreeSet<UpdateId> {
+        self.record.fields.values().flat_map(|field| &field.values).map(|value| value.by).collect()
+    }
 }
 
 impl Replica {
@@ -57,15 +71,22 @@ impl Replica {
 
     /// Nothing if there is no room to write the last values again. The person is then asked again.
     pub(crate) fn prepare_to_part(&mut self, refresh: &Refresh) -> Option<Parting> {
-        let owned = refresh.copies.iter().filter(|(id, _)| self.pocket.owns(*id));
-        let last_values: Vec<_> = owned.flat_map(|(id, copy)| self.values_missing_from(*id, copy)).collect();
-        // Each takes room in the outbox and in the pocket.
-        let bytes: usize = last_values.iter().map(|(_, edit)| 2 * encode(&edit.set).len() + 1024).sum();
+        let (mut last_copies, mut bytes) = (Vec::new(), 0);
+        for (id, copy) in refresh.copies.iter().filter(|(id, _)| self.pocket.owns(*id)) {
+            let (last, mut next) = (self.last_copy(*id), copy.clone());
+            let unplaced = self.outbox.beyond().filter(|own| own.record() == *id && !refresh.heads.has(own.id));
+            unplaced.for_each(|own| next.apply(own));
+            let edits = last.writes().into_iter().filter_map(|by| self.edit_restoring(&last, by, &next));
+            // Each takes room in the outbox and in the pocket.
+            let more: usize = edits.map(|edit| 2 * encode(&edit.set).len() + 1024).sum();
+            last_copies.extend((more > 0).then_some(last));
+            bytes += more;
+        }
         self.loss.is_accepted = bytes == 0 || self.has_room(Use::OwnWrite, bytes as u64);
-        self.loss.is_accepted.then(|| Parting { own: refresh.heads.clone(), last_values })
+        self.loss.is_accepted.then(|| Parting { own: refresh.heads.clone(), last_copies })
     }
 
-    pub(crate) fn part_with_lost(&mut self, Parting { own, last_values }: Parting) {
+    pub(crate) fn part_with_lost(&mut self, Parting { own, last_copies }: Parting) {
         self.loss = Loss::default();
         self.clients.glimpses = Default::default();
         self.rest_past_on_view();
@@ -76,42 +97,46 @@ impl Replica {
         self.outbox.write_off_lost(&mut *self.disk, &own);
         self.outbox = Outbox::open(&*self.disk, &own);
         self.writer.incarnation = self.rng.next_u32();
-        for (record, edit) in last_values {
-            if let Err(refusal) = self.edit(record, edit) {
-                tracing::warn!(%record, %refusal, "could not write a lost value again");
+        for last in last_copies {
+            for by in last.writes() {
+                // A count absorbs every amount in the copy that it is written on, so it must be worked out from that.
+                let edit = self.edit_restoring(&last, by, &self.own_copy(last.id).unwrap_or_default());
+                if let Some(Err(refusal)) = edit.map(|edit| self.edit(last.id, edit)) {
+                    tracing::warn!(record = %last.id, %refusal, "could not write a lost value again");
+                }
             }
         }
         self.subscribe_afresh();
     }
 
-    /// An edit for each lost update that has values in the pocket's copy of a record. The outbox sees to its own.
-    fn values_missing_from(&self, id: RecordId, theirs: &Record) -> Vec<(RecordId, Edit)> {
-        let ours = self.pocket.get(&*self.disk, id).unwrap_or_default();
-        let is_lost = |by: &UpdateId| theirs.includes(id, *by) == Some(false) && self.outbox.get(*by).is_none();
-        let writes = ours.fields.values().flat_map(|field| &field.values).map(|value| value.by);
-        let lost: BTreeSet<_> = writes.filter(is_lost).collect();
-        let edits = lost.into_iter().map(|by| self.edit_restoring(id, by, &ours, theirs));
-        edits.filter(|edit| !edit.set.is_empty() || !edit.unset.is_empty()).map(|edit| (id, edit)).collect()
+    fn last_copy(&self, id: RecordId) -> LastCopy {
+        let record = self.own_copy(id).unwrap_or_default();
+        let bodies = record.bodies().into_iter().filter_map(|(by, digest)| Some((by, self.own_body(id, by, digest)?)));
+        LastCopy { id, bodies: bodies.collect(), record }
     }
 
-    /// It replaces only what the lost updates had replaced, so a value that was written meanwhile stays beside it.
-    fn edit_restoring(&self, id: RecordId, by: UpdateId, ours: &Record, theirs: &Record) -> Edit {
-        let body = ours.bodies().get(&by).and_then(|&digest| self.own_body(id, by, digest));
-        let bodies: BTreeMap<_, _> = body.map(|body| (by, body)).into_iter().collect();
-        let (mut lost, mut replaced) = (ours.clone(), Vec::new());
-        lost.fields.retain(|name, field| {
+    /// Writes an update's values again if it was lost, or if what they replaced was, so that older ones have come back.
+    /// It replaces only what the last copy had seen replaced, so a value that was written meanwhile stays beside it.
+    fn edit_restoring(&self, last: &LastCopy, by: UpdateId, theirs: &Record) -> Option<Edit> {
+        let LastCopy { id, record: ours, bodies } = last;
+        // The outbox sees to its own.
+        let is_lost = theirs.includes(*id, by) == Some(false) && self.outbox.get(by).is_none();
+        let (mut restored, mut replaced) = (ours.clone(), vec![by]);
+        restored.fields.retain(|name, field| {
             let surviving = theirs.fields.get(name).cloned().unwrap_or_default();
-            let current: Vec<_> = field.values.iter().map(|value| value.by).collect();
+            let standing: Vec<_> = surviving.values.iter().map(|value| value.by).collect();
+            let mut older = standing.clone();
+            older.retain(|&old| ours.includes(*id, old) == Some(true) && field.values.iter().all(|it| it.by != old));
             // Another device may have written it again already. A stocktake may have absorbed lost amounts.
             field.values.retain(|value| {
-                value.by == by && value.absorbed == 0 && surviving.values.iter().all(|other| other.slot != value.slot)
+                let is_missing = is_lost && surviving.values.iter().all(|other| other.slot != value.slot);
+                value.by == by && value.absorbed == 0 && (is_missing || (standing.contains(&by) && !older.is_empty()))
             });
             field.added = surviving.added;
-            let is_restored = !field.values.is_empty() && self.values(ours, field, &bodies).is_some();
-            let older = surviving.values.iter().map(|value| value.by).filter(|by| !current.contains(by));
-            replaced.extend(older.filter(|&by| is_restored && ours.includes(id, by) == Some(true)));
+            let is_restored = !field.values.is_empty() && self.values(ours, field, bodies).is_some();
+            replaced.extend(older.into_iter().filter(|_| is_restored));
             is_restored
         });
-        Edit { seen: Some(replaced), ..self.as_edit(&lost, &bodies) }
+        (!restored.fields.is_empty()).then(|| Edit { seen: Some(replaced), ..self.as_edit(&restored, bodies) })
     }
 }

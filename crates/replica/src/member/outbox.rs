@@ -162,9 +162,9 @@ impl Outbox {
     /// If a write that has left the outbox is not `included`, those after it are stranded, and new ones must not follow them.
     pub fn write_off_lost(&mut self, disk: &mut dyn Disk, included: &Heads) {
         let is_due = |(id, own): &(&UpdateId, &Own)| own.number >= self.pen.salvaged && !included.has(**id);
-        let next = self.writes.iter().filter(is_due).map(|(_, own)| own.number).min();
-        let after = next.and_then(|number| Self::row(disk, number)).map_or(self.pen.last, |handed| handed.after);
-        if after.is_some_and(|id| !included.has(id)) {
+        // Writes do not settle in order, so the gap may come after any of them.
+        let followed = self.writes.iter().filter(is_due).filter_map(|(_, own)| Self::row(disk, own.number)?.after);
+        if followed.chain(self.pen.last).any(|id| !included.has(id) && self.get(id).is_none()) {
             (self.pen.last, self.pen.salvaged) = (None, self.pen.count);
             disk.save(Table::State, PEN, &self.pen);
         }
@@ -352,5 +352,33 @@ impl Outbox {
             }
         }
         None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_disk::MemoryDisk;
+    use floodline_record::Target;
+
+    use super::*;
+
+    #[test]
+    fn new_writes_do_not_follow_a_lost_one_that_settled_out_of_turn() {
+        let (mut disk, mut outbox, nothing) = (MemoryDisk::new(1 << 20), Outbox::default(), Heads::default());
+        for seq in 1..=2 {
+            let (id, target) = (UpdateId { seq, ..UpdateId::default() }, Target::Edit(RecordId::default()));
+            let update = Update { id, at: Timestamp(0), target, changes: vec![], replaces: vec![], body: None };
+            let write = Write::sign(&[0; 32].into(), outbox.chain, update, None);
+            let (needs, witnesses, seen) = Default::default();
+            outbox.add(&mut disk, Handed { write, needs, witnesses, seen, after: outbox.pen.last }, Millis(0));
+        }
+        outbox.write_off_lost(&mut disk, &nothing);
+        let second = outbox.pen.last.expect("both can still be handed in");
+
+        let written = outbox.pen.written.clone();
+        outbox.advance(&mut disk, second, Standing::Settled, &written);
+        outbox.take_settled(&mut disk).unwrap();
+        outbox.write_off_lost(&mut disk, &nothing);
+        assert_eq!(outbox.pen.last, None);
     }
 }
