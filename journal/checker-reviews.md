@@ -211,3 +211,15 @@ It now reports them as broken, on two lines of their own, and `bits` exits with 
 | `d1865b1`: the rogues must get as far as they are meant to | Stricter. No seed or limit changed. The count of plain text now leaves out enrolled rogues as peers, but the impostor's test has none |
 | `516227c`: a test that a revoked device's accepted edit is owed to the shelter | It only adds a demand, which is promise 4's |
 | `b11865f`: `one-keeper-too-few` also stops passing writes round | Yes. A planted bug is there to show that a clause can fail, and the clause is unchanged. With a keeper too few, passing round now makes the third copy, and 400 worlds broke nothing in `ThreeDisks`. With both planted, 18 of the first 25 break it. So that clause does not notice the loss of a keeper alone |
+
+## An eighth review: new kinds of world, and damage that can now be mended
+
+Nothing was refused. No existing story or assertion changed, nor `crates/check`, nor the planted bugs.
+
+| change | as strict? |
+| --- | --- |
+| `b16a2c3`: the second checker no longer excuses stages forgotten after a flipped bit | Stricter. Both conditions are again just what they were before the excuse. A flipped bit now only changes the line on which a breach is reported |
+| `8e7f81d`: `--tiny-disks` and `--aftermath` | Yes. Without them, seeds 0 to 1,999 print the same bytes as before: with no `--harm`, with `passing`, and with `many-losses` |
+| `bd5b157`: the test of stranded writes also spoils the pages' parity | Yes. It does more damage, and asserts the same. It would fail if the write were mended after all |
+| `db0eee5`: the test of the writes' parity salvages before it opens | Yes. Mending would otherwise pass it with that parity broken. It no longer shows that opening notices the damage, but `no_row_of_any_table_is_lost_with_a_block` does |
+| `f6f4498`: a shelter that has never run has shown nothing | It changes no test, and is true. But worlds with `existing` records used to start each shelter as if it might have shown its whole log, and now only a crash or a repair gets there |
