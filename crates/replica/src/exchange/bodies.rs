@@ -243,7 +243,7 @@ impl Replica {
             return self.timers.set(Timer::Offer, self.hub.informed);
         }
         let in_camp = exchange.bond == Bond::Camp;
-        let may_put_off = in_camp && exchange.loading.invited.is_none_or(|then| self.now - then >= PUT_OFF_EVERY);
+        let may_put_off = exchange.loading.invited.is_none_or(|then| self.now - then >= PUT_OFF_EVERY);
         let coming: BTreeSet<_> = self.coming().collect();
         let mut promised: u64 = self.exchanges.values().map(|exchange| exchange.loading.expected_bytes()).sum();
 
@@ -259,10 +259,15 @@ impl Replica {
                 promised += u64::from(offer.bytes);
                 wanted.push((index as u16, self.partials.offset(offer.load, offer.bytes)));
                 expected.push((offer.load, offer));
-            } else if may_put_off && !(coming.is_empty() && expected.is_empty()) {
-                // To say that it is full would set off a change of keepers, or of hubs, before it had taken anything.
+                continue;
+            }
+            // What is on its way may turn out to need less room, if two peers have cut the same writes into different parcels.
+            let is_put_off = may_put_off && !(coming.is_empty() && expected.is_empty());
+            if is_put_off && (in_camp || offer.urgency == Urgency::Custody) {
                 self.exchanges.entry(id).and_modify(|exchange| exchange.loading.has_put_off = true);
-            } else {
+            }
+            // To say that it is full would set off a change of keepers, or of hubs, before it had taken anything.
+            if !(is_put_off && in_camp) {
                 self.refuse_load(id, offer);
             }
         }
