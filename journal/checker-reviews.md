@@ -214,7 +214,7 @@ It now reports them as broken, on two lines of their own, and `bits` exits with 
 
 ## An eighth review: new kinds of world, and damage that can now be mended
 
-Nothing was refused. No existing story or assertion changed, nor `crates/check`, nor the planted bugs.
+No landed story or assertion changed, nor `crates/check`, nor the planted bugs.
 
 | change | as strict? |
 | --- | --- |
@@ -223,3 +223,31 @@ Nothing was refused. No existing story or assertion changed, nor `crates/check`,
 | `bd5b157`: the test of stranded writes also spoils the pages' parity | Yes. It does more damage, and asserts the same. It would fail if the write were mended after all |
 | `db0eee5`: the test of the writes' parity salvages before it opens | Yes. Mending would otherwise pass it with that parity broken. It no longer shows that opening notices the damage, but `no_row_of_any_table_is_lost_with_a_block` does |
 | `f6f4498`: a shelter that has never run has shown nothing | It changes no test, and is true. But worlds with `existing` records used to start each shelter as if it might have shown its whole log, and now only a crash or a repair gets there |
+
+### A story that was swapped when it failed
+
+A draft of `mended/sealed-body-behind-later-writes.story` began to fail when another change moved its election, and its world was changed. The new one is a sound test: 24 of its 80 writes were late
+before `3896eac`, and none is now. **But it is not as strict, and the draft was not wrong.** That still breaks `ThreeDisks`, with 26 of 80 writes late where there were 38. It is
+[the known shortfall on a slow radio](three-disks-in-two-minutes.md#what-is-still-so), and is kept here until that is mended:
+
+```text
+seed 334
+radio 30KB
+camp c0 h0 h1 h2 h3
+camp c1 h10 h11 h12
+alone d0
+wait 30s
+move h10 c0
+wait 9s
+repeat 39
+create h2 g0.$ sighting status=seen text=~30000
+wait 500ms
+end
+wait 1s
+repeat 41
+create h2 g1.$ sighting status=seen text=~30000
+wait 2000ms
+end
+wait 4s
+wait 5m
+```
