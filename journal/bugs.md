@@ -255,6 +255,13 @@ Found in worlds drawn with only small disks and many losses, where failures are 
 Two first guesses were wrong. We put the searches that never came back down to namesakes and forgotten names, and mended those; `recall` then lost 14 of 128, where it had lost 9 of 129. With the trim mended, it lost none.
 And passing light writes round sooner did not mend the burst on a slow radio, where a heavy write was then late instead. Reckoning a write's age from its timestamp was not built, since clocks decide nothing here.
 
+## Found in the aftermath
+
+| what went wrong | the cause | the story or test |
+| --- | --- | --- |
+| A week after one loss, a handheld showed an older version, and the newer one was gone | A hub that gave up on a place started every pocket afresh. [Now a person must ask](carrying-on.md) | `pocket-goes-back-after-a-week` |
+| The same, after that fix | The handheld's last write, placed without its past, was taken to imply that past | Seed 5000436, with tiny disks |
+
 ## What is still so
 
 - A stray slice is taken back by copying it, so on a disk with less room than that slice it stays a stray.
@@ -264,16 +271,15 @@ And passing light writes round sooner did not mend the burst on a slow radio, wh
 - If a laptop is lost while no handheld in its camp has room even for summaries, what they write next waits the 7 days.
 - A handheld that edits a record with no hub in range says "unavailable here" for it, and lists its edits, if it may have shown the record and has no loan of it.
 - A device that has shown the updates of more than 16 writers since its last write can name its past only by places. So where no third device has room, a mark can be withheld that would have been safe.
-- A handheld that has shown an update which is then lost everywhere cannot know what that depended on. Until its hub gives up on the place, it shows only its own pocket, and a record
-  that it edited blind stays partial if the lost places may have an edit to it.
-- If a handheld has shown an update that only a revoked device still has in a log, its pocket differs from the shelters for good. So it does if its own create has
-  gone from every log within reach. Nothing can be taken from a pocket into a log, and both break `Identical`.
+- A handheld that has shown an update which is then lost from every log within reach shows only its own pocket, [until a person has it carry on](carrying-on.md). Meanwhile its copies may
+  differ from the shelters', and a record that it edited blind stays partial if the lost places may have an edit to it. That breaks `Identical`.
 - The writes of a slice behind a lost place stay where they are if only vehicles or other camps have it, or wait 7 days if they name their past by places. [More](blocked-slices.md#what-it-does-not-mend).
 - A sighting depends on its subject if its device had a copy, shown or not. So where no third device has room for the subject, its mark is withheld.
 - A shelter that loses power within 5 seconds of a read or a write takes its whole log as shown. If it is then wiped and some of that is lost, a client with that token finds it "catching up" for good.
 - A drone lets go only when three trucks or shelters have a thing. In a fleet with fewer, and no other carrier, a drone that fills up carries no more.
 - Writes stranded behind one that even its parity cannot rebuild wait for a person. Once written again, the old ones still take room on their device and at its hub.
 - A shelter that edits another camp's record does not send for the rest of it.
-- After more than 2 losses a hub may give up on a place. A write that depended on it is then shown, and even marked, without it, and a pocket may go back to an older version.
-  That is so too if the place is still on a revoked device, where the checker counts it as existing.
+- When a hub gives up on a place, a write that depended on it is shown, and even marked, without it. The checker objects if that place is still on a revoked device, if the write becomes lasting,
+  or if it took fewer than 3 losses and the 7 days.
+- A shelter that is catching up refuses `declare-lost` and `revoke` too, until it has met a vehicle or its client starts a new session.
 - Worlds drawn with only tiny disks and many losses still fail, far more often than ordinary ones. We have not traced all of those.
