@@ -82,7 +82,8 @@ impl Replica {
             last_copies.extend((more > 0).then_some(last));
             bytes += more;
         }
-        self.loss.is_accepted = bytes == 0 || self.has_room(Use::OwnWrite, bytes as u64);
+        // The refresh takes its room first.
+        self.loss.is_accepted = bytes == 0 || self.has_room(Use::OwnWrite, bytes as u64 + self.room_for(refresh));
         self.loss.is_accepted.then(|| Parting { own: refresh.heads.clone(), last_copies })
     }
 

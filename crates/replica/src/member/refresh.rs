@@ -106,13 +106,17 @@ impl Replica {
     /// Takes out of a refresh what the pocket does not need, and says whether there is room for the rest.
     fn can_take(&mut self, refresh: &mut Refresh) -> bool {
         refresh.updates.retain(|update| self.pocket.grip(update.record()).is_some());
-        let copies = refresh.copies.iter().map(|(id, copy)| Pocket::growth(&*self.disk, *id, copy));
-        let bytes = refresh.updates.iter().map(|update| pocket_bytes(update)).chain(copies).sum();
+        let bytes = self.room_for(refresh);
         let fits = self.has_room(Use::Refresh, bytes);
         if !fits || !self.is_between_hubs() {
             self.refused_refresh = (!fits).then_some((self.now, bytes));
         }
         fits
+    }
+
+    pub(crate) fn room_for(&self, refresh: &Refresh) -> u64 {
+        let copies = refresh.copies.iter().map(|(id, copy)| Pocket::growth(&*self.disk, *id, copy));
+        refresh.updates.iter().map(|update| pocket_bytes(update)).chain(copies).sum()
     }
 
     fn brings_only_own_writes(&self, refresh: &Refresh) -> bool {
