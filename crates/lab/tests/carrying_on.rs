@@ -3,7 +3,7 @@
 
 use floodline_api::{Create, Edit, Kind, Reading, RecordView, Refusal, Reply, Request, Search, Status};
 use floodline_lab::scenario::{Fault, FaultKind};
-use floodline_lab::{Simulator, Story, Time, Valley};
+use floodline_lab::{Host, Processes, Simulator, Story, Time, Valley, find_program};
 use serde_json::{Value, json};
 
 struct Played(Valley);
@@ -11,7 +11,11 @@ struct Played(Valley);
 impl Played {
     /// The story's contacts go on after that hour.
     fn until(hour: i64, story: &str) -> Self {
-        let mut played = Self(story.parse::<Story>().unwrap().begin(&Simulator).unwrap());
+        Self::on(&Simulator, hour, story)
+    }
+
+    fn on(host: &dyn Host, hour: i64, story: &str) -> Self {
+        let mut played = Self(story.parse::<Story>().unwrap().begin(host).unwrap());
         played.wait(Time::minutes(60 * hour));
         played
     }
@@ -51,8 +55,10 @@ impl Played {
 }
 
 #[test]
-fn a_drowned_laptops_edit_is_kept_and_then_written_again() {
-    let mut valley = Played::until(
+fn a_drowned_laptops_edit_is_kept_and_then_written_again_on_real_processes() {
+    let processes = Processes::new(&find_program().unwrap(), &std::env::temp_dir(), false).unwrap();
+    let mut valley = Played::on(
+        &processes,
         72,
         "camp north s0 h0 h1 h2 h3 h4
          camp south s1
