@@ -2,7 +2,7 @@
 
     python3 tools/audit run FLOODLINE FOLDER [SEED]    plain processes fail under load; about 5 minutes
     python3 tools/audit SCENE FLOODLINE FOLDER [SEED]  the same for one aimed scene: wanderer, revocation, repair, marks, clocks,
-                                                       parity, blocks, bits, backlog, errand or commands
+                                                       parity, blocks, bits, mending, wreckage, hasty, backlog, errand or commands
     python3 tools/audit judge FOLDER                   holds what was recorded against each promise
 
 It needs Linux, with `ip`, `tc`, `unshare` and `nsenter`, and leave to make network namespaces. `clocks` needs libfaketime.
@@ -17,9 +17,10 @@ from crowding import Backlog, Errand
 from damage import Bits, Blocks, Parity
 from flood import Flood
 from judge import judge
+from mending import Hasty, Mending, Wreckage
 from scenes import Clocks, Marks, Repair, Revocation, Wanderer
 
-SCENES = Wanderer, Revocation, Repair, Marks, Clocks, Parity, Blocks, Bits, Backlog, Errand, Commands
+SCENES = Wanderer, Revocation, Repair, Marks, Clocks, Parity, Blocks, Bits, Mending, Wreckage, Hasty, Backlog, Errand, Commands
 PLAYS = {"run": Flood, **{scene.__name__.lower(): scene for scene in SCENES}}
 
 match sys.argv[1:]:
