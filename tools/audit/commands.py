@@ -10,6 +10,7 @@ import urllib.parse
 import urllib.request
 
 from devices import Client, Device, shell
+from mending import PARITY
 from scenes import Scene, is_whole, status
 
 UNKNOWN = "999-00000000-1"
@@ -165,7 +166,7 @@ class Commands(Scene):
         self.wait_for_all("2 a full drive costs no acknowledged write", clerk, filter(None, saved), is_whole)
 
     def stranding(self, clerk, desk):
-        """Damage takes a write and its parity."""
+        """Damage takes a write, its parity, and the parity of the pages."""
         self.wait_for_hub(clerk)
         supply = self.make(clerk, "supply", "create", "flour", "100")
         self.wait_for_stage(clerk, supply, "custodied", "lasting")
@@ -175,6 +176,7 @@ class Commands(Scene):
             clerk.device.command("supply", "hand-out", supply, "10")
         with clerk.device.opened_up() as store:
             store[:] = store.replace(name.encode(), b"m" * len(name))
+            store[PARITY] = self.random.randbytes(len(store[PARITY]))
         self.wait_to_answer(clerk)
         clerk.device.move("north")
         clerk.new_session()
