@@ -224,6 +224,7 @@ No landed story or assertion changed, nor `crates/check`, nor the planted bugs.
 | `db0eee5`: the test of the writes' parity salvages before it opens | Yes. Mending would otherwise pass it with that parity broken. It no longer shows that opening notices the damage, but `no_row_of_any_table_is_lost_with_a_block` does |
 | `f6f4498`: a shelter that has never run has shown nothing | It changes no test, and is true. But worlds with `existing` records used to start each shelter as if it might have shown its whole log, and now only a crash or a repair gets there |
 | `mended/sealed-body-behind-later-writes.story` in place of its draft, judged again by a second person | No, as is said below. It is a true test of its fix: 24 of 80 writes are late with the earlier program, and none at `5dc703b`. The draft has 38 and 26, and no test plays it. The journal says that such bursts still fail |
+| `4621d29`: the second checker's `commands` also spoils the pages' parity | Yes. It had demanded stranded writes from damage that is now mended. The assertions and seed are the same, and `parity`, `blocks` and `mending` have the lighter damage |
 
 ### A story that was swapped when it failed
 
