@@ -30,7 +30,7 @@ pub(crate) struct Seen {
 }
 
 impl Seen {
-    fn everything_in(frontier: &Vector) -> Self {
+    pub fn everything_in(frontier: &Vector) -> Self {
         Self { base: frontier.clone(), updates: Heads::default() }
     }
 
@@ -135,6 +135,7 @@ impl Replica {
     /// Whatever it has shown that is not in its view now, nothing depends on any more.
     pub(super) fn rest_past_on_view(&mut self) {
         self.sights.pinned = Seen::default();
+        self.outbox.give_up_pasts(&mut *self.disk);
         self.replace_seen(Seen::everything_in(self.view_frontier()));
     }
 

@@ -15,13 +15,15 @@ use crate::holdings::Lane;
 use crate::link::message::Awaited;
 use crate::log::{Handed, Tie, Write};
 use crate::rows::{Rows, number_in};
-use crate::vector::{Heads, Place};
+use crate::vector::{Heads, Place, Vector};
 
 const PEN: &[u8] = b"pen";
 const LEFT: &[u8] = b"left";
 const MARK: &[u8] = b"mark ";
 /// Writes handed to the hub and not yet answered.
 const WINDOW: usize = 32;
+/// About the most writers that `Left` names. It goes with every subscription.
+const MAX_LEFT: usize = 48;
 
 /// What this device has ever written, as far as its disk remembers.
 #[derive(Default, Serialize, Deserialize)]
@@ -89,8 +91,15 @@ pub(crate) struct Outbox {
     unplaced: BTreeSet<u64>,
     /// Settled, and in the view, so their rows can go.
     leaving: Vec<UpdateId>,
-    /// What the writes that have gone depended on, until a hub is next known to have all of the view.
-    left: Seen,
+    left: Left,
+}
+
+/// What the writes that have gone depended on. Even a lasting write may outlive that, so it is never forgotten unasked.
+#[derive(Default, Serialize, Deserialize)]
+struct Left {
+    seen: Seen,
+    /// The writes with lower numbers do not count: a person has had the device carry on since.
+    from: u64,
 }
 
 fn mark_key(number: u64) -> Vec<u8> {
@@ -322,13 +331,21 @@ impl Outbox {
 
     /// What its latest writes depend on. A log that has them may yet lack this, if some hub gave up on it.
     pub fn pasts(&self) -> impl Iterator<Item = &Seen> {
-        self.writes().map(|own| &own.seen).chain([&self.left])
+        self.writes().filter(|own| own.number >= self.left.from).map(|own| &own.seen).chain([&self.left.seen])
     }
 
-    pub fn forget_left(&mut self, disk: &mut dyn Disk) {
-        if std::mem::take(&mut self.left) != Seen::default() {
-            disk.delete(Table::State, LEFT);
+    /// A log has all of the view, whose frontier is therefore a shorter name for all that its writes depended on.
+    /// Ids outlive places, so it keeps them while they are few.
+    pub fn shorten_left(&mut self, disk: &mut dyn Disk, frontier: &Vector) {
+        if self.left.seen.updates.len() + self.left.seen.base.len() > MAX_LEFT + frontier.len() {
+            self.left.seen = Seen::everything_in(frontier);
+            disk.save(Table::State, LEFT, &self.left);
         }
+    }
+
+    pub fn give_up_pasts(&mut self, disk: &mut dyn Disk) {
+        self.left = Left { seen: Seen::default(), from: self.pen.count };
+        disk.save(Table::State, LEFT, &self.left);
     }
 
     pub fn has_leaving(&self) -> bool {
@@ -344,8 +361,8 @@ impl Outbox {
                 disk.delete(Table::State, &mark_key(number));
                 Settled::note(disk, id.seq, id);
                 let (write, own) = (handed?.write, self.writes.remove(&id)?);
-                if !self.left.covers(&own.seen) {
-                    self.left.merge(&own.seen);
+                if number >= self.left.from && !self.left.seen.covers(&own.seen) {
+                    self.left.seen.merge(&own.seen);
                     disk.save(Table::State, LEFT, &self.left);
                 }
                 return Some((write, own.mark.place));

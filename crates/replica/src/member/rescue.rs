@@ -44,7 +44,7 @@ impl Replica {
     pub(super) fn note_served(&mut self) {
         if self.subscribed && !self.is_between_hubs() {
             self.loss = Loss::default();
-            self.outbox.forget_left(&mut *self.disk);
+            self.outbox.shorten_left(&mut *self.disk, &self.pocket.cut.frontier);
         }
         if self.subscribed && self.pocket.blind().next().is_none() {
             (self.rescue.is_wanted, self.rescue.unserved_since) = (false, None);

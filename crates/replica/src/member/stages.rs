@@ -79,7 +79,7 @@ impl Replica {
             }
         }
         if !self.has_pocket() {
-            self.outbox.forget_left(&mut *self.disk);
+            self.outbox.shorten_left(&mut *self.disk, self.log.basis());
         }
         if self.is_full() {
             self.timers.set(Timer::MakeRoom, self.now + Millis::seconds(1));

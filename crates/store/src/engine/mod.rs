@@ -22,7 +22,7 @@ use crate::stripes::{AREA, STRIPED_PAGE_BYTES, Survey};
 use crate::vfs::{Vfs, reserve_page_sums};
 use crate::{OpenError, Syncing, drive_error};
 
-pub const FORMAT: u32 = 5;
+pub const FORMAT: u32 = 6;
 
 /// A short value sits beside its key, so that finding it walks one tree. A long one would make that tree deep
 /// and every comparison slow, so it goes in `long`, and `value` holds its id.
