@@ -57,6 +57,7 @@ impl Replica {
             self.hub.watchers.insert((record, id));
         }
         self.tell(id, ToMember::Answer(answered));
+        self.recall_if_crowded(id);
         if self.hub.watchers.len() > MAX_WATCHED { Err(Fault::Overloaded) } else { Ok(()) }
     }
 

@@ -5,9 +5,11 @@ use std::sync::Arc;
 
 use floodline_record::{Record, RecordId, Update, UpdateId};
 
+use super::Member;
 use crate::fault::Fault;
 use crate::link::LOCAL;
 use crate::link::message::{Lack, Refresh, Subscribe, ToMember};
+use crate::member::FIRM_LOANS;
 use crate::timers::Timer;
 use crate::vector::{Heads, Vector};
 use crate::{LinkId, Millis, Replica};
@@ -23,6 +25,9 @@ const IDLE_REFRESH: Millis = Millis::hours(6);
 /// A pocket that is ahead of the log waits this long for keepers to bring the rest.
 const AFRESH_AFTER: Millis = Millis::minutes(2);
 pub(super) const MAX_WATCHED: usize = 1 << 20;
+/// The loans that a shelter, or a smaller hub, feeds before it holds members to even shares. They take its memory, and
+/// all of them are named over the camp's radio when the hub changes.
+const MAX_LENT: (usize, usize) = (1 << 17, 1 << 15);
 
 pub(super) enum Subscription {
     None,
@@ -113,18 +118,19 @@ impl Replica {
         subscribe.needs_copies = is_ready && !has_updates;
         let has_copies = || subscribe.records().all(|record| self.copy(record).is_some());
         let subscription = if is_ready && (has_updates || has_copies()) {
-            let Subscribe { vector, exact, inexact, lent, .. } = subscribe;
+            let Subscribe { vector, exact, inexact, mut lent, .. } = subscribe;
             let all: BTreeSet<_> = exact.into_iter().chain(inexact.iter().copied()).collect();
-            let lent = lent.into_iter().filter(|record| !all.contains(record)).map(|record| (record, 0)).collect();
-            let mut feed = Feed { owed: inexact.into_iter().collect(), lent, ..Feed::default() };
+            lent.retain(|record| !all.contains(record));
+            let mut feed = Feed { owed: inexact.into_iter().collect(), ..Feed::default() };
             feed.gathered = updates.into_iter().flatten().map(Arc::new).collect();
             // Copies are the only way up from below the floor, and the shorter way from far behind.
             if !has_updates || (feed.gathered.len() > MAX_REPLAYED && self.index.is_complete()) {
                 feed.gathered.retain(|update| all.contains(&update.record()) && self.copy(update.record()).is_none());
-                feed.lapsed =
-                    feed.lent.extract_if(.., |&record, _| self.copy(record).is_none()).map(|it| it.0).collect();
-                feed.owed = all.iter().chain(feed.lent.keys()).copied().collect();
+                feed.lapsed = lent.split_off(lent.len().min(FIRM_LOANS));
+                feed.lapsed.extend(lent.extract_if(.., |record| self.copy(*record).is_none()));
+                feed.owed = all.iter().chain(&lent).copied().collect();
             }
+            feed.lent = lent.into_iter().map(|record| (record, 0)).collect();
             self.hub.watchers.extend(all.iter().chain(feed.lent.keys()).map(|&record| (record, id)));
             self.hub.parked.remove(&id);
             feed.edits_noted = (!afresh && vector.covers(self.log.vector())).then_some(self.hub.recent_edits.count);
@@ -142,6 +148,20 @@ impl Replica {
         if let Ok(slot) = self.subscription(id) {
             *slot = subscription;
             self.refresh(id);
+            self.recall_if_crowded(id);
+        }
+    }
+
+    /// The member says which loans end, since it may have edited any of them.
+    pub(super) fn recall_if_crowded(&mut self, id: LinkId) {
+        let lent = |member: &Member| match &member.subscription {
+            Subscription::Live(feed) => feed.lent.len(),
+            _ => 0,
+        };
+        let (members, most) = (&self.hub.members, if self.index.is_complete() { MAX_LENT.0 } else { MAX_LENT.1 });
+        let share = (most / members.len().max(1)).max(FIRM_LOANS);
+        if members.get(&id).is_some_and(|it| lent(it) > share) && members.values().map(lent).sum::<usize>() > most {
+            self.tell(id, ToMember::Recall(share));
         }
     }
 

@@ -15,7 +15,7 @@ use crate::custody::{Receipt, Standing};
 use crate::holdings::{Lane, Lot};
 use crate::index::Match;
 use crate::log::{Base, Entry, Handed, Write};
-use crate::member::{Edits, MAX_LOANS, Tail};
+use crate::member::{Edits, Tail};
 use crate::room::Room;
 use crate::score::Reach;
 use crate::vector::{Heads, Place, Span, Stream, Vector};
@@ -273,7 +273,7 @@ pub(crate) struct Subscribe {
     pub inexact: Vec<RecordId>,
     /// My writes that the vector does not include. A refresh must say which of them it does.
     pub beyond: Vec<UpdateId>,
-    /// Records that I can do without, if that is too much trouble.
+    /// Records that I can do without, if that is too much trouble. The most wanted come first.
     pub lent: Vec<RecordId>,
     /// The hub has found that updates will not do.
     #[serde(skip)]
@@ -372,7 +372,7 @@ pub(crate) struct Answered {
 impl Answered {
     /// The copies that the hub keeps up to date from now on, until they are returned.
     pub fn loans(&self) -> Vec<(RecordId, &Record)> {
-        let whole = self.answer.copies().into_iter().filter(|&(.., whole)| whole).take(MAX_LOANS / 2);
+        let whole = self.answer.copies().into_iter().filter(|&(.., whole)| whole);
         let subjects = self.subjects.iter().map(|(id, subject)| (*id, subject));
         whole.map(|(id, record, _)| (id, record)).chain(subjects).collect()
     }
@@ -400,6 +400,8 @@ pub(crate) enum ToMember {
     Unserved(Lack),
     /// I have given up on these places in your pocket, and you may have shown something in them.
     Forsaken(Vec<Span>),
+    /// The camp has too many loans. Keep only this many of yours.
+    Recall(usize),
 }
 
 /// Signed proof of who holds these writes.

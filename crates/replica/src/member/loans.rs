@@ -1,9 +1,10 @@
-//! Loans: copies of the records that a device has shown lately, which its hub keeps exact like the rest of the pocket.
+//! Loans: copies of the records that a device has shown, which its hub keeps exact like the rest of the pocket.
 //!
-//! An edit usually follows a read, and the hub may be gone by then. An old copy could not be shown again, since
-//! whatever was shown meanwhile may depend on a later one.
+//! A device may edit any of them with no hub in range, and must then be able to read it. An old copy could not be shown
+//! again, since whatever was shown meanwhile may depend on a later one. So a loan ends only for want of room.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_disk::{Disk, Table};
 use floodline_record::{Record, RecordId};
@@ -15,12 +16,21 @@ use crate::room::Use;
 use crate::rows::Rows;
 use crate::{Millis, Replica};
 
-const KEY: &[u8] = b"loans";
-pub(crate) const MAX_LOANS: usize = 256;
-/// They take this part of the disk at most, but for those just shown, which the reader may be about to use.
-const SHARE: u64 = 64;
+const KEY: &[u8] = b"loan ";
+/// The latest loans, which a device keeps even when it is full or its hub is crowded.
+pub(crate) const FIRM_LOANS: usize = 256;
+const FIRM: Allowance = Allowance { count: FIRM_LOANS, share: 64 };
+const USUAL: Allowance = Allowance { count: 8192, share: 16 };
 const JUST_SHOWN: Millis = Millis::seconds(30);
+/// After this long a loan is no longer shown by itself. It is kept in case a write comes to rest on it.
 const TERM: Millis = Millis::hours(24);
+
+#[derive(Clone, Copy)]
+struct Allowance {
+    count: usize,
+    /// They take this part of the disk at most, but for those just shown, which the reader may be about to use.
+    share: u64,
+}
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Loan {
@@ -31,29 +41,42 @@ struct Loan {
     answer: u64,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub(super) struct Loans {
     loans: BTreeMap<RecordId, Loan>,
     /// It never stands still or goes back, so that it gives an order.
     clock: Millis,
+    unsaved: BTreeSet<RecordId>,
 }
 
 impl Loans {
     pub fn open(disk: &dyn Disk) -> Self {
-        disk.load(Table::State, KEY).unwrap_or_default()
+        let mut loans = BTreeMap::<_, Loan>::new();
+        disk.each(Table::State, KEY, |key, loan| loans.extend(RecordId::from_key(key).map(|id| (id, loan))));
+        let clock = loans.values().map(|loan| loan.shown).max().unwrap_or_default();
+        Self { loans, clock, unsaved: BTreeSet::new() }
     }
 
-    pub fn save(&self, disk: &mut dyn Disk) {
-        disk.save(Table::State, KEY, self);
+    pub fn save(&mut self, disk: &mut dyn Disk) {
+        for id in std::mem::take(&mut self.unsaved) {
+            let key = [KEY, &id.to_key()].concat();
+            match self.loans.get(&id) {
+                Some(loan) => disk.save(Table::State, &key, loan),
+                None => disk.delete(Table::State, &key),
+            }
+        }
     }
 
     pub fn weigh(&mut self, id: RecordId, bytes: usize) {
         self.loans.entry(id).or_default().bytes = bytes as u32;
+        self.unsaved.insert(id);
     }
 
     /// Returns the answer that it came with.
     pub fn end(&mut self, id: RecordId) -> Option<u64> {
-        self.loans.remove(&id).map(|loan| loan.answer)
+        let loan = self.loans.remove(&id)?;
+        self.unsaved.insert(id);
+        Some(loan.answer)
     }
 
     pub fn change_hub(&mut self) {
@@ -62,29 +85,41 @@ impl Loans {
 
     fn renew(&mut self, id: RecordId, now: Millis) {
         self.clock = now.max(self.clock + Millis(1));
-        self.loans.entry(id).and_modify(|loan| loan.shown = self.clock);
+        if let Some(loan) = self.loans.get_mut(&id) {
+            loan.shown = self.clock;
+            self.unsaved.insert(id);
+        }
     }
 
-    fn overdue(&self, now: Millis, most_bytes: u64, most_beyond: usize) -> Vec<RecordId> {
-        let mut latest_first: Vec<_> = self.loans.iter().collect();
-        latest_first.sort_by_key(|(_, loan)| std::cmp::Reverse(loan.shown));
-        let (mut count, mut bytes) = (0, 0);
+    pub fn latest_first(&self) -> Vec<RecordId> {
+        let mut loans: Vec<_> = self.loans.iter().map(|(&id, loan)| (Reverse(loan.shown), id)).collect();
+        loans.sort_unstable();
+        loans.into_iter().map(|(_, id)| id).collect()
+    }
+
+    fn overdue(&self, now: Millis, most: usize, most_bytes: u64, most_beyond: usize) -> Vec<RecordId> {
+        if self.loans.len() <= most && self.loans.values().map(|loan| u64::from(loan.bytes)).sum::<u64>() <= most_bytes
+        {
+            return Vec::new();
+        }
+        let (mut overdue, mut count, mut bytes) = (self.latest_first(), 0, 0);
         // A large one that does not fit leaves the room to older ones.
-        latest_first.retain(|(_, loan)| {
-            let (age, fits) = (now - loan.shown, bytes + u64::from(loan.bytes) <= most_bytes);
-            let stays = age < TERM && count < MAX_LOANS && (fits || (age < JUST_SHOWN && count < most_beyond));
+        overdue.retain(|id| {
+            let loan = self.loans[id];
+            let fits = bytes + u64::from(loan.bytes) <= most_bytes;
+            let stays = count < most && (fits || (now - loan.shown < JUST_SHOWN && count < most_beyond));
             count += usize::from(stays);
             bytes += if stays && fits { u64::from(loan.bytes) } else { 0 };
             !stays
         });
-        latest_first.into_iter().map(|(&id, _)| id).collect()
+        overdue
     }
 }
 
 impl Replica {
     /// Takes in the copies that came with an answer, the most wanted first. They are exact as of the pocket's cut.
     pub(crate) fn borrow(&mut self, answer: u64, copies: Vec<(RecordId, &Record)>) {
-        let (mut declined, mut changed, mut share) = (Vec::new(), false, self.disk.capacity() / SHARE);
+        let (mut declined, mut changed, mut share) = (Vec::new(), false, self.disk.capacity() / FIRM.share);
         for &(id, record) in &copies {
             let grip = self.pocket.grip(id);
             if matches!(grip, Some(Grip::Exact | Grip::Lent)) {
@@ -112,7 +147,7 @@ impl Replica {
         }
     }
 
-    /// A loan may be shown only for its term, and while its subjects can be.
+    /// A loan may be shown by itself only for its term, and while its subjects can be.
     pub(crate) fn has_loan_of(&self, id: RecordId) -> bool {
         self.pocket.loans.loans.get(&id).is_some_and(|loan| self.now - loan.shown < TERM)
             && self.pocket.with_subjects(&*self.disk, id).1
@@ -126,9 +161,25 @@ impl Replica {
     }
 
     pub(crate) fn return_overdue_loans(&mut self) {
+        self.return_loans_beyond(if self.is_full() { FIRM } else { USUAL });
+    }
+
+    /// Its hub is feeding more loans than it has memory for.
+    pub(super) fn take_recall(&mut self, count: usize) {
+        self.return_loans_beyond(Allowance { count: count.max(FIRM_LOANS), ..USUAL });
+    }
+
+    /// A vehicle has one pass in which to do it. Alongside a log that is behind, it must be told which edits each record has.
+    pub(super) fn lighten_for_rescue(&mut self, is_ahead: bool) {
+        self.return_loans_beyond(FIRM);
+        let is_busy = |&id: &RecordId| self.pocket.get(&*self.disk, id).is_none_or(|it| it.last_edits().is_none());
+        self.return_loans(self.pocket.loans.loans.keys().copied().filter(|id| is_ahead && is_busy(id)).collect());
+    }
+
+    fn return_loans_beyond(&mut self, Allowance { count, share }: Allowance) {
         // However short the disk is, a record and its subject.
-        let most_beyond = if self.has_room_to_spare() { MAX_LOANS } else { 2 };
-        self.return_loans(self.pocket.loans.overdue(self.now, self.disk.capacity() / SHARE, most_beyond));
+        let most_beyond = if self.has_room_to_spare() { FIRM_LOANS } else { 2 };
+        self.return_loans(self.pocket.loans.overdue(self.now, count, self.disk.capacity() / share, most_beyond));
     }
 
     /// Says whether there were any.

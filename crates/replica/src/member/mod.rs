@@ -13,7 +13,7 @@ mod tail;
 use floodline_fleet::Role;
 use floodline_record::{Record, RecordId, UpdateId};
 
-pub(crate) use self::loans::MAX_LOANS;
+pub(crate) use self::loans::FIRM_LOANS;
 pub(crate) use self::outbox::Outbox;
 pub(crate) use self::pocket::{Cut, Grip, Pocket, list, pocket_bytes};
 pub(crate) use self::rescue::Rescue;
@@ -209,6 +209,7 @@ impl Replica {
             }
             ToMember::Unserved(lack) => self.note_unserved(lack),
             ToMember::Forsaken(places) => self.loss.places = places,
+            ToMember::Recall(count) => self.take_recall(count),
             ToMember::Answer(answered) => {
                 self.borrow(answered.number, answered.loans());
                 self.take_reply(answered.number, answered.answer);

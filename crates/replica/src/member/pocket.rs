@@ -30,7 +30,7 @@ pub(crate) enum Grip {
     Unconfirmed,
     /// It was edited without being seen. Only this device's own values are in it.
     Blind,
-    /// Exact, but only here because it was shown lately.
+    /// Exact, but only here because it was shown.
     Lent,
     /// As it was before its create, which came without the record that it is about and so may not be shown.
     Early,
@@ -171,7 +171,7 @@ impl Pocket {
             beyond: Vec::new(),
             exact: self.held_with(|grip| grip == Grip::Exact).collect(),
             inexact: self.held_with(|grip| grip == Grip::Unconfirmed || !grip.follows()).collect(),
-            lent: self.held_with(|grip| grip == Grip::Lent).collect(),
+            lent: self.loans.latest_first(),
         }
     }
 

@@ -65,11 +65,13 @@ impl Replica {
         let is_ahead = !exchange.confirmed.covers(&self.pocket.cut.frontier);
         // A vehicle says what it has once the hub has had its turn.
         if !is_ahead || !exchange.confirmed.is_empty() {
+            let confirmed = exchange.confirmed.clone();
+            self.lighten_for_rescue(is_ahead);
             let contents = is_ahead.then(|| self.pocket.contents(&*self.disk)).flatten();
             let pocket = self.pocket_to_rescue();
             (self.rescue.is_wanted, self.rescue.asked) = (false, Some((id, fingerprint(&pocket))));
             self.links.entry(id).and_modify(|link| link.expect_long_messages());
-            self.exchanges.entry(id).and_modify(|exchange| exchange.pleaded_at = Some(exchange.confirmed.clone()));
+            self.exchanges.entry(id).and_modify(|exchange| exchange.pleaded_at = Some(confirmed));
             self.send(id, Trade::Stale(Box::new(Plea { pocket, contents, tail: self.pocket.cut.tail.clone() })));
         }
     }
