@@ -25,6 +25,7 @@ at all. [How they were found](checking-the-promises.md) is told elsewhere. This 
 | A full handheld stopped with a full disk | The index was folded with no look at the room | A row that does not fit is forgotten | `index-overruns-the-disk` |
 | A nearly full handheld's store refused every commit, for good | Hundreds of writes settled at once, and their bodies moved to the pocket in one commit, which needs room for both copies | A commit moves 256 KB at most. The simulator's disk cannot show this | a real process, by hand |
 | A handheld said "unavailable here" for a record that it had just edited | A glimpse was in memory only, and any change to its record ended it | [Loans](loans.md), which replace exact glimpses | `edited-long-after-a-read`, `edited-after-a-restart-alone` (by hand) |
+| The same, if it had shown it over a day or 256 records before | Its loan had ended, though there was room | A loan [ends only for want of room](loans.md#for-as-long-as-there-is-room) | `edited-long-after-it-was-shown` (by hand) |
 | A sighting was listed, and its subject timed out | Only a read brought subjects | Every answer does, as loans | `subject-of-a-listed-sighting` |
 | A handheld's own value was pending, in a record that it had edited blind | Another's edit took the value out, and could not be shown itself | A blind copy takes no notice of others' edits | `own-value-in-a-blind-copy` |
 | A wiped handheld could never again show a blind edit | It might have shown any record | Not one that is newer than its catching up. Its hub says which those are | `blind-edit-after-a-wipe` (by hand) |
@@ -261,6 +262,7 @@ And passing light writes round sooner did not mend the burst on a slow radio, wh
 | --- | --- | --- |
 | A week after one loss, a handheld showed an older version, and the newer one was gone | A hub that gave up on a place started every pocket afresh. [Now a person must ask](carrying-on.md) | `pocket-goes-back-after-a-week` |
 | The same, after that fix | The handheld's last write, placed without its past, was taken to imply that past | Seed 5000436, with tiny disks |
+| The same, when that write was lasting and had left the outbox | What it depended on was forgotten as soon as any hub had the whole pocket. That hub could still be lost | `lasting-write-outlives-its-past` (by hand) |
 
 ## What is still so
 
@@ -269,7 +271,7 @@ And passing light writes round sooner did not mend the burst on a slow radio, wh
 - With fewer than three shelters and vehicles, a handheld may never drop a summary. Once the log outgrows it, its writes may stay
   *saved*: what they depend on is then on two disks only.
 - If a laptop is lost while no handheld in its camp has room even for summaries, what they write next waits the 7 days.
-- A handheld that edits a record with no hub in range says "unavailable here" for it, and lists its edits, if it may have shown the record and has no loan of it.
+- A handheld that edits a record with no hub in range says "unavailable here" for it, and lists its edits, if it has shown the record and has had no room to keep it, or its hub could not feed it. After a lost disk it says "catching up".
 - A device that has shown the updates of more than 16 writers since its last write can name its past only by places. So where no third device has room, a mark can be withheld that would have been safe.
 - A handheld that has shown an update which is then lost from every log within reach shows only its own pocket, [until a person has it carry on](carrying-on.md). Meanwhile its copies may
   differ from the shelters', and a record that it edited blind stays partial if the lost places may have an edit to it. That breaks `Identical`.

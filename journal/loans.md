@@ -37,14 +37,34 @@ feeding. The member's word can cross a new copy in the same way, so it names the
 **What was just shown stays for 30 seconds whatever its size.** With only the last two kept, a burst of reads of large records
 pushed out a subject before it was opened (seed 47431).
 
+## For as long as there is room
+
+A loan first lasted a day, and there were 256. The second audit's `wanderer` reads 400 records and edits the first, and failed every time.
+
+**Keep only the stamp of each version shown, and answer partial with every other field pending.** Rejected unbuilt. It is small, but it is wrong: whatever the device has shown since may depend on
+a later edit to that record, and the version would lack it. No scheme avoids that. To name a version that is new enough, a device must be told of each edit to each record that it may yet edit. So it must be fed,
+and what is fed has a bound. The only question is where.
+
+**Name older loans to the hub by short fingerprints.** Rejected unbuilt. It would take about 3 bytes a loan in a subscription instead of 8, but it is a second kind of loan, and a false match on a create would bring its subject for good.
+
+**Let room set the bound (chosen).** A loan has no term now. There may be 8,192, in a sixteenth of the disk, each with its own row so that a read writes only what it changed. One that is over a day old is
+still not shown by itself, since a pocket that is stuck would then go on showing others' stale records. A write brings it back. Every record of a long page is lent, where it was the first 128.
+
+The cost falls on the hub, which has each loan in memory, and on the radio when the hub changes and they are all named again. So beyond 131,072 loans in a camp, or 32,768 under a handheld, the hub tells whoever adds more
+to keep an even share. Only the latest 256 are sent as copies when updates will not do, or go with a plea to a vehicle, and a full device keeps no more. `crates/lab/tests/loans.rs` reaches both bounds.
+
+A lost phone now gives away more: [see the threat model](../docs/threat-model.md).
+
 ## Where no copy can be shown
 
-If the loan has ended, or the device has lost its disk and cannot know what it showed, the answer is still "unavailable here". It now
-carries the device's own edits, with no version. After a lost disk the hub says which records it had heard of by the time that the device
-caught up, since no later one can have been shown.
+If the loan has ended, the answer is still "unavailable here". It carries the device's own edits, with no version.
 
-Saying "catching up" after a lost disk would satisfy the audit, and is arguably what the promise says. We did not: it tells the responder less, stops her next
-edit, and invites her to drop the session that protects her. A filter of shown records in the token would be exact, but no longer small.
+A device that has lost its disk cannot know what it showed. Its hub says which records it had heard of by the time that the device caught up, since no later one can have been shown. A filter of shown
+records in the token would be exact, but no longer small, and would not bring back the copies. So for any other record that it edits with no copy, it cannot both show the edit and be sure of not going back.
+
+We first said "unavailable here" for that too, because it tells the responder more. But the promises have just one answer for a device that may be behind its client, and it is "catching up". So it says that, for that record alone, and still takes edits to it.
+This shows her nothing more than before: it tells a program that asking again will help, and it no longer lists her edits meanwhile. We had feared that she would drop her session, but by then the new disk has taken in the token's past.
+After a day no copy may be coming, and it goes back to the first answer.
 
 ## A pocket that its hub cannot serve
 
@@ -59,4 +79,4 @@ a pocket below the floor asks at once, and any other after 12 hours. It replaced
 
 With loans, over seeds 1 to 5, a device read back its own edit in all of 29,437 cases, and showed a sighting's subject just after a fault in all of 6,213.
 The audit can still complain. Four runs on the way here had 11 complaints. In the 10 that it printed, the handheld had lost its disk. Eight of those are mended:
-the record was newer than the loss, or the old sessions had been given up. In two, a record from before the loss was edited with no copy and no answer from a hub, and that is as described above.
+the record was newer than the loss, or the old sessions had been given up. In two, a record from before the loss was edited with no copy and no answer from a hub, and that is now "catching up".

@@ -199,7 +199,7 @@ impl Replica {
             _ if behind => Err(Refusal::CatchingUp),
             Request::Create(create) => self.create(create).map(Reply::Written),
             Request::Edit(record, edit) => self.edit(record, edit).map(Reply::Written),
-            Request::Read(record) | Request::Fetch(record) => Ok(Reply::Reading(self.read(record, answer))),
+            Request::Read(record) | Request::Fetch(record) => self.read(record, answer).map(Reply::Reading),
             Request::Search(search) => Ok(Reply::Found(self.search(&search, answer))),
             Request::List(list) => Ok(Reply::Listing(self.list(&list, answer))),
             Request::Stage(update) => self.stage(update).map(Reply::Stage),

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{Edit, Found, Hit, List, Listing, MAX_RESULTS, Reading, Scope, Search};
+use floodline_api::{Edit, Found, Hit, List, Listing, MAX_RESULTS, Reading, Refusal, Scope, Search};
 use floodline_names::{Mention, NameList};
 use floodline_record::{Body, Digest, Record, RecordId, UpdateId};
 
@@ -43,14 +43,17 @@ impl Replica {
         }
     }
 
-    pub(super) fn read(&mut self, id: RecordId, answer: Answer) -> Reading {
+    pub(super) fn read(&mut self, id: RecordId, answer: Answer) -> Result<Reading, Refusal> {
         let (theirs, mut bodies) = match answer {
             Answer::Copy { record, bodies, .. } => (record.map(|(_, record)| record), bodies),
             _ => (None, BTreeMap::new()),
         };
 
         let Some((record, copy_of)) = self.choose(id, theirs) else {
-            return Reading::UnavailableHere { own_edits: self.own_edits(id) };
+            return match self.is_catching_up_on(id) {
+                true => Err(Refusal::CatchingUp),
+                false => Ok(Reading::UnavailableHere { own_edits: self.own_edits(id) }),
+            };
         };
         let needed = record.bodies();
         bodies.retain(|id, body| needed.get(id) == Some(&body.digest(*id)));
@@ -63,7 +66,7 @@ impl Replica {
             }
         }
         let view = self.view(id, &record, &bodies, copy_of);
-        if view.kind.is_some() && view.pending.is_empty() { Reading::Whole(view) } else { Reading::Partial(view) }
+        Ok(if view.kind.is_some() && view.pending.is_empty() { Reading::Whole(view) } else { Reading::Partial(view) })
     }
 
     /// What a blind copy has, for when it may not be shown as the record.

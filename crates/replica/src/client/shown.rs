@@ -6,15 +6,18 @@ use floodline_disk::{Disk, Table};
 use floodline_record::{DeviceId, RecordId};
 use serde::{Deserialize, Serialize};
 
-use crate::Replica;
 use crate::link::message::{Query, ToHub};
+use crate::member::Grip;
 use crate::room::Use;
 use crate::rows::{Rows, encode, fingerprint};
 use crate::vector::Prefixes;
+use crate::{Millis, Replica};
 
 const SHOWN: &[u8] = b"shown ";
 const SHOWN_COUNT: &[u8] = b"shown";
 const KNOWN: &[u8] = b"known";
+/// A copy that has not come in this long may never come.
+const COPY_DUE: Millis = Millis::hours(24);
 
 /// Every record that a log has heard of, and some others. No later record can have been shown from it.
 #[derive(Debug, Serialize, Deserialize)]
@@ -34,6 +37,8 @@ pub(crate) struct Shown {
     /// The query whose answer will say which those were.
     #[serde(skip)]
     asked: Option<u64>,
+    /// When it last learnt of such a disk, or edited with no copy a record that one may have shown.
+    doubted: Millis,
 }
 
 impl Shown {
@@ -76,11 +81,30 @@ impl Replica {
     /// was shown there, and all that those writes depend on, so the hub's log has too.
     pub(crate) fn note_forgotten_records(&mut self, request: u64) {
         if self.has_pocket() {
-            (self.shown.incomplete, self.shown.asked) = (true, Some(request));
+            (self.shown.incomplete, self.shown.asked, self.shown.doubted) = (true, Some(request), self.now);
             self.disk.save(Table::State, SHOWN_COUNT, &self.shown);
             self.disk.delete(Table::State, KNOWN);
             self.tell_hub(ToHub::Query(request, Query::Known));
         }
+    }
+
+    /// It has no copy of a record that it has edited, and only a disk that it has lost could say what it has shown of it.
+    fn has_forgotten(&self, id: RecordId) -> bool {
+        let disk = &*self.disk;
+        self.pocket.grip(id) == Some(Grip::Blind) && self.shown.may_have(disk, id) && !Shown::has(disk, id)
+    }
+
+    pub(super) fn note_if_forgotten(&mut self, id: RecordId) {
+        if self.has_forgotten(id) {
+            self.shown.doubted = self.now;
+            self.disk.save(Table::State, SHOWN_COUNT, &self.shown);
+        }
+    }
+
+    /// As to that record, it may still be behind its clients.
+    pub(super) fn is_catching_up_on(&self, id: RecordId) -> bool {
+        let has_edits = || self.own_copy(id).is_some_and(|copy| copy.version.updates > 0);
+        self.now - self.shown.doubted < COPY_DUE && self.has_forgotten(id) && has_edits()
     }
 
     pub(super) fn take_known(&mut self, number: u64, known: &Known) {

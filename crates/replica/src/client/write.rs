@@ -100,6 +100,7 @@ impl Replica {
             self.pocket.keep(&mut *self.disk, record, grip, &Record::default());
             self.tell_hub(ToHub::Watch(record));
         }
+        self.note_if_forgotten(record);
 
         let written = Written { record, update: id, replaced: write.update.replaces.clone(), retried: false };
         if let Some(key) = key {
