@@ -16,5 +16,10 @@ wait 3m
 edit h3 r0 status=alive
 edit h3 r1 status=alive
 wait 10s
-expect h3 own-edits r0
+expect h3 catching-up r0
 expect h3 partial r1
+wait 25h
+expect h3 own-edits r0
+move h3 north
+wait 2m
+expect h3 whole r0
