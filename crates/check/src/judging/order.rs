@@ -15,6 +15,9 @@ use crate::{Clause, Verdict};
 const ONE_CLICK: Duration = Duration::from_secs(10);
 /// A handheld keeps a record that it has read for at least this long, and until it has shown this many more.
 const LOAN: (Duration, usize) = (Duration::from_secs(12 * 3600), 32);
+/// However long ago it read one, it can read its own edit of it, unless it has shown as many more as `LOAN` says. Within
+/// that time, and while no disk has been lost, it may have shown this many.
+const MORE_FOR_AN_EDIT: usize = 512;
 /// That is asked only of fleets in which no disk is smaller than this.
 const ROOMY_BYTES: u64 = 32 << 20;
 
@@ -69,11 +72,22 @@ impl<'h> Judge<'h> {
 
     /// Whether its device must still have that record, whatever has become of its neighbours.
     pub(super) fn is_on_loan(&self, sight: &Sight) -> bool {
-        let is_recent =
-            self.now - sight.at <= LOAN.0 && self.sights.screens[index(sight.device)].views - sight.serial <= LOAN.1;
-        is_recent
-            && !sight.withdrawn
-            && !sight.released
+        let is_recent = self.now - sight.at <= LOAN.0 && self.views_since(sight) <= LOAN.1;
+        is_recent && !sight.withdrawn && self.could_keep(sight)
+    }
+
+    /// Whether its device must be able to show that record once it has edited it.
+    pub(super) fn is_kept_for_an_edit(&self, sight: &Sight) -> bool {
+        let is_calm = self.now - sight.at <= LOAN.0 && self.losses.is_empty();
+        self.views_since(sight) <= if is_calm { MORE_FOR_AN_EDIT } else { LOAN.1 } && self.could_keep(sight)
+    }
+
+    fn views_since(&self, sight: &Sight) -> usize {
+        self.sights.screens[index(sight.device)].views - sight.serial
+    }
+
+    fn could_keep(&self, sight: &Sight) -> bool {
+        !sight.released
             && sight.view.extent != Extent::Summary
             && self.standing(sight.device).disk_lost_at.is_none_or(|lost| lost < sight.at)
             && self.has_room(sight.device)

@@ -58,12 +58,12 @@ impl<'h> Judge<'h> {
             self.holders.acknowledged(number);
         }
 
-        let is_on_loan = self.sights.last(device, write.record).is_some_and(|sight| self.is_on_loan(sight));
+        let is_kept = self.sights.last(device, write.record).is_some_and(|sight| self.is_kept_for_an_edit(sight));
         let standing = self.standing_mut(device);
         standing.bytes_written += u64::from(write.bytes);
-        // A device that once showed a record, and has no copy now, can only answer "unavailable here": its edit
+        // A device that once showed a record, and has had no room to keep it, can only answer "unavailable here": its edit
         // alone would be an older version. One that has lost a disk cannot know what it once showed.
-        if write.kind.is_some() || (origin.blind && standing.disk_lost_at.is_none()) || sight.is_some() || is_on_loan {
+        if write.kind.is_some() || (origin.blind && standing.disk_lost_at.is_none()) || sight.is_some() || is_kept {
             standing.keeps.entry(write.record).or_insert(number);
         }
     }
