@@ -223,7 +223,7 @@ impl Replica {
         // A record can outlast its name, so one that is here already is adopted too, as it is here.
         let kept: Vec<_> = records.keys().filter_map(|&id| Some((id, self.index.get(&*self.disk, id)?))).collect();
         kept.iter().for_each(|(id, _)| drop(records.remove(id)));
-        let updates = self.log.since(&*self.disk, &report.vector, |update| records.contains_key(&update.record()));
+        let updates = self.log.since_to(&*self.disk, &report.vector, &records.keys().copied().collect(), |_| true);
         let Some(updates) = updates else { return false };
         updates.iter().for_each(|it| _ = records.entry(it.record()).and_modify(|record| record.apply(it)));
         self.index.fold_all(&mut *self.disk, &self.log, self.now);

@@ -95,9 +95,7 @@ impl Replica {
         match subscribe.vector.covers(floor) {
             false => None,
             true if wanted.is_empty() => Some(Vec::new()),
-            true => {
-                self.log.since(&*self.disk, &subscribe.vector, |it| wanted.contains(&it.record()) && !has.has(it.id))
-            }
+            true => self.log.since_to(&*self.disk, &subscribe.vector, &wanted, |update| !has.has(update.id)),
         }
     }
 

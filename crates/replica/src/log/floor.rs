@@ -91,8 +91,7 @@ impl Log {
         ids.retain(|id| !base.writers.may_have(*id) && !base.early.contains(id));
         let mut records = BTreeMap::<_, Record>::new();
         if !ids.is_empty() {
-            for update in self.since(disk, &base.vector, |update| ids.contains(&update.record())).into_iter().flatten()
-            {
+            for update in self.since_to(disk, &base.vector, &ids, |_| true).into_iter().flatten() {
                 records.entry(update.record()).or_default().apply(&update);
             }
         }
@@ -163,6 +162,7 @@ impl Log {
             disk.delete(Table::Shelf, &position.to_be_bytes());
             disk.delete(Table::Slices, &position.to_be_bytes());
             self.by_end.remove(&Place { stream: item.span.stream, n: item.span.last });
+            self.touched.remove(&position);
         }
         self.close_slice();
     }

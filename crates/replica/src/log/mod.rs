@@ -5,6 +5,7 @@
 mod entry;
 mod floor;
 mod past;
+mod since;
 mod slice;
 mod verifying;
 mod writers;
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::entry::{Chain, Entry, Handed, Proof, Tie, Write};
 pub(crate) use self::floor::Base;
+use self::since::Touched;
 pub(crate) use self::slice::{Sealed, Slice};
 pub(crate) use self::verifying::{Verification, Verifying};
 use self::writers::Writers;
@@ -88,6 +90,8 @@ pub(crate) struct Log {
     version: u64,
     /// The slice opened last, since its parcels tend to come together.
     opened: Option<(Position, Arc<Slice>)>,
+    /// For the slices that have been looked through for some record's updates.
+    touched: BTreeMap<Position, Touched>,
 }
 
 impl Log {
@@ -375,36 +379,6 @@ impl Log {
             next = slice.span.last + 1;
         }
         true
-    }
-
-    /// The updates that the log has and `cut` does not, once each and in causal order.
-    /// `cut` must include the floor. Nothing, if one of them may also be below the floor.
-    pub fn since(&mut self, disk: &dyn Disk, cut: &Vector, wanted: impl Fn(&Update) -> bool) -> Option<Vec<Update>> {
-        let outside = |stream, n| n > cut.get(stream);
-        let unread = self.items.iter().filter(|(_, item)| outside(item.span.stream, item.span.last));
-        let (mut found, mut first_seen_outside) = (Vec::new(), BTreeSet::new());
-        for position in unread.map(|(&position, _)| position).collect::<Vec<_>>() {
-            let Some(slice) = self.contents(disk, position) else { continue };
-            let item = &self.items[&position];
-            for (n, update) in slice.entries() {
-                if n >= item.new_from && outside(item.span.stream, n) && wanted(update) {
-                    if item.repeats.binary_search(&(n, update.id)).is_err() && !self.floor.writers.heads.has(update.id)
-                    {
-                        first_seen_outside.insert(update.id);
-                    }
-                    found.push(update.clone());
-                }
-            }
-        }
-        self.close_slice();
-        // An update with several places is in the cut if any of them is.
-        for item in self.items.values() {
-            for (_, id) in item.repeats.iter().filter(|(n, _)| !outside(item.span.stream, *n)) {
-                first_seen_outside.remove(id);
-            }
-        }
-        found.retain(|update| first_seen_outside.remove(&update.id));
-        found.iter().all(|update| !self.floor.writers.is_unsure_of(update.id)).then_some(found)
     }
 }
 

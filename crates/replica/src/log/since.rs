@@ -1,0 +1,92 @@
+//! Reading back the updates that a log has gained since some vector.
+
+use std::collections::BTreeSet;
+
+use floodline_disk::Disk;
+use floodline_record::{RecordId, Update};
+
+use super::{Log, Position, Slice};
+use crate::vector::Vector;
+
+/// The records that a slice has updates to, as sorted fingerprints. A vehicle is asked about a few records by one
+/// pocket after another, and opening every slice takes it seconds.
+pub(super) struct Touched(Box<[u32]>);
+
+/// Two records that share one cost a wasted read, no more.
+fn fingerprint(RecordId { writer, seq }: RecordId) -> u32 {
+    (writer.incarnation ^ writer.device.0.rotate_left(16)).wrapping_add(seq)
+}
+
+impl Touched {
+    fn by(slice: &Slice) -> Self {
+        let records: BTreeSet<_> = slice.updates.iter().map(|update| fingerprint(update.record())).collect();
+        Self(records.into_iter().collect())
+    }
+
+    fn may_have(&self, record: RecordId) -> bool {
+        self.0.binary_search(&fingerprint(record)).is_ok()
+    }
+}
+
+impl Log {
+    /// The updates that the log has and `cut` does not, once each and in causal order.
+    /// `cut` must include the floor. Nothing, if one of them may also be below the floor.
+    pub fn since(&mut self, disk: &dyn Disk, cut: &Vector, wanted: impl Fn(&Update) -> bool) -> Option<Vec<Update>> {
+        self.read_since(disk, cut, None, wanted)
+    }
+
+    /// As `since`, of the updates to these records alone.
+    pub fn since_to(
+        &mut self,
+        disk: &dyn Disk,
+        cut: &Vector,
+        records: &BTreeSet<RecordId>,
+        wanted: impl Fn(&Update) -> bool,
+    ) -> Option<Vec<Update>> {
+        self.read_since(disk, cut, Some(records), |update| records.contains(&update.record()) && wanted(update))
+    }
+
+    fn may_touch(&self, position: Position, records: &BTreeSet<RecordId>) -> bool {
+        self.touched.get(&position).is_none_or(|touched| records.iter().any(|&record| touched.may_have(record)))
+    }
+
+    fn read_since(
+        &mut self,
+        disk: &dyn Disk,
+        cut: &Vector,
+        records: Option<&BTreeSet<RecordId>>,
+        wanted: impl Fn(&Update) -> bool,
+    ) -> Option<Vec<Update>> {
+        let outside = |stream, n| n > cut.get(stream);
+        let unread = self.items_from(0).filter(|&(position, item)| {
+            outside(item.span.stream, item.span.last) && records.is_none_or(|records| self.may_touch(position, records))
+        });
+        let (mut found, mut first_seen_outside) = (Vec::new(), BTreeSet::new());
+        for position in unread.map(|(position, _)| position).collect::<Vec<_>>() {
+            let Some(slice) = self.contents(disk, position) else { continue };
+            let item = &self.items[&position];
+            // A handheld has no memory to spare, and a short log.
+            if records.is_some() && item.sealed && self.handheld.is_none() {
+                self.touched.entry(position).or_insert_with(|| Touched::by(&slice));
+            }
+            for (n, update) in slice.entries() {
+                if n >= item.new_from && outside(item.span.stream, n) && wanted(update) {
+                    if item.repeats.binary_search(&(n, update.id)).is_err() && !self.floor.writers.heads.has(update.id)
+                    {
+                        first_seen_outside.insert(update.id);
+                    }
+                    found.push(update.clone());
+                }
+            }
+        }
+        self.close_slice();
+        // An update with several places is in the cut if any of them is.
+        for item in self.items.values() {
+            for (_, id) in item.repeats.iter().filter(|(n, _)| !outside(item.span.stream, *n)) {
+                first_seen_outside.remove(id);
+            }
+        }
+        found.retain(|update| first_seen_outside.remove(&update.id));
+        found.iter().all(|update| !self.floor.writers.is_unsure_of(update.id)).then_some(found)
+    }
+}
