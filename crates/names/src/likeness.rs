@@ -27,6 +27,7 @@ pub(crate) fn similarity_to(query: &str) -> impl Fn(&str) -> f32 + use<> {
 pub(crate) struct Sought {
     as_written: Vec<char>,
     words: Vec<Word>,
+    sounds: Vec<u32>,
     /// How much each word says about who is meant.
     weights: Vec<f32>,
     run_together: Word,
@@ -34,7 +35,8 @@ pub(crate) struct Sought {
 
 impl Sought {
     pub fn new(name: &str, words: Vec<Word>, weights: Vec<f32>) -> Self {
-        Self { as_written: as_written(name), run_together: words.concat(), words, weights }
+        let sounds = words.iter().map(|word| sound(word)).collect();
+        Self { as_written: as_written(name), run_together: words.concat(), words, sounds, weights }
     }
 
     pub fn likeness(&self, name: &str) -> f32 {
@@ -52,9 +54,10 @@ impl Sought {
     /// Pairs off the words, the most alike first.
     fn part_by_part(&self, theirs: &[Word]) -> f32 {
         let mut pairs = Vec::new();
-        for (i, ours) in self.words.iter().enumerate() {
+        let sounds: Vec<_> = theirs.iter().map(|word| sound(word)).collect();
+        for (i, (ours, &our_sound)) in self.words.iter().zip(&self.sounds).enumerate() {
             let alike =
-                theirs.iter().enumerate().map(|(j, word)| (resemblance(ours, word, sound(ours) == sound(word)), i, j));
+                theirs.iter().enumerate().map(|(j, word)| (resemblance(ours, word, sounds[j] == our_sound), i, j));
             pairs.extend(alike.filter(|pair| pair.0 > 0.0));
         }
         pairs.sort_by(|a, b| b.0.total_cmp(&a.0));
@@ -84,5 +87,10 @@ impl Sought {
 
 /// Case and spacing do not make a different name.
 fn as_written(name: &str) -> Vec<char> {
-    name.split_whitespace().flat_map(|part| part.chars().flat_map(char::to_lowercase).chain([' '])).collect()
+    let mut written = Vec::with_capacity(name.len() + 1);
+    for part in name.split_whitespace() {
+        part.chars().for_each(|letter| written.extend(letter.to_lowercase()));
+        written.push(' ');
+    }
+    written
 }

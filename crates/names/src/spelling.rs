@@ -17,6 +17,10 @@ pub(crate) fn words(name: &str) -> Vec<Word> {
     let mut word = Word::new();
     let mut unvowelled = false;
     for letter in name.trim().chars().chain([' ']) {
+        if letter.is_ascii_alphanumeric() {
+            word.push(letter as u8);
+            continue;
+        }
         word.extend(any_ascii_char(letter).bytes().filter(u8::is_ascii_alphanumeric));
         unvowelled |= omits_vowels(letter);
         if (parts_words(letter) || std::mem::take(&mut family_first)) && !word.is_empty() {
@@ -84,6 +88,11 @@ pub(crate) fn letters(word: &[u8]) -> u64 {
     })
 }
 
+/// Whether at most `count` bits are set. Quicker than counting them where the processor cannot.
+pub(crate) fn at_most(bits: u64, count: usize) -> bool {
+    (0..count).fold(bits, |bits, _| bits & bits.wrapping_sub(1)) == 0
+}
+
 /// How many slips still leave a word of this length recognisable.
 pub(crate) fn slips_allowed(length: usize) -> usize {
     match length {
@@ -95,6 +104,11 @@ pub(crate) fn slips_allowed(length: usize) -> usize {
 
 /// Letters added, dropped, changed or swapped with a neighbour, if there are at most `limit`.
 pub(crate) fn slips(a: &[u8], b: &[u8], limit: usize) -> Option<usize> {
+    let is_close = |ours: u64, theirs: u64| at_most(ours & !theirs, limit) && at_most(theirs & !ours, limit);
+    (a.len().abs_diff(b.len()) <= limit && is_close(letters(a), letters(b))).then(|| fewest_slips(a, b, limit))?
+}
+
+fn fewest_slips(a: &[u8], b: &[u8], limit: usize) -> Option<usize> {
     if a.len().abs_diff(b.len()) > limit {
         return None;
     }
@@ -107,7 +121,7 @@ pub(crate) fn slips(a: &[u8], b: &[u8], limit: usize) -> Option<usize> {
     let mut best = None;
     for (from_a, from_b) in [(1, 1), (1, 0), (0, 1), (2, 2)].into_iter().take(3 + swapped as usize) {
         let Some(left) = best.map_or(limit, |best: usize| best - 1).checked_sub(1) else { break };
-        best = slips(&a[from_a..], &b[from_b..], left).map(|rest| rest + 1).or(best);
+        best = fewest_slips(&a[from_a..], &b[from_b..], left).map(|rest| rest + 1).or(best);
     }
     best
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::spelling::{hash, letters, resemblance, slips_allowed, sound};
+use crate::spelling::{at_most, hash, letters, resemblance, slips_allowed, sound};
 
 /// Stands for a word in the postings. Two words may share one: that costs a wasted read, no more.
 pub(crate) type Term = u32;
@@ -51,22 +51,17 @@ impl Vocabulary {
 
     /// The words that most resemble this one, best first. The word itself is always among them.
     pub fn resembling(&self, word: &[u8], limit: usize) -> Vec<(Term, f32)> {
-        let (our_letters, our_sound) = (letters(word), sound(word));
-        let allowed = slips_allowed(word.len() + 1);
+        let our_sound = sound(word);
         let mut found = vec![(term(word), 1.0)];
-        for (at, (&theirs, &sound)) in self.letters.iter().zip(&self.sounds).enumerate() {
-            let (lacks, adds) = (our_letters & !theirs, theirs & !our_letters);
-            let close = at_most(lacks, allowed) & at_most(adds, allowed);
-            if close | (sound == our_sound) | (lacks == 0) | (adds == 0) {
-                let other = self.word(at);
-                let near = close && other.len().abs_diff(word.len()) <= allowed;
-                if !near && sound != our_sound && other.first() != word.first() {
-                    continue;
-                }
-                let alike = resemblance(word, other, sound == our_sound);
-                if alike > 0.0 && alike < 1.0 {
-                    found.push((term(other), alike));
-                }
+        let candidates = match slips_allowed(word.len() + 1) {
+            1 => self.candidates::<1>(word),
+            2 => self.candidates::<2>(word),
+            _ => self.candidates::<3>(word),
+        };
+        for at in candidates {
+            let alike = resemblance(word, self.word(at), self.sounds[at] == our_sound);
+            if alike > 0.0 && alike < 1.0 {
+                found.push((term(self.word(at)), alike));
             }
         }
         found.sort_by(|a, b| b.1.total_cmp(&a.1));
@@ -74,13 +69,28 @@ impl Vocabulary {
         found
     }
 
+    /// The words that may be within so many slips of this one, sound like it, or begin it or begin with it.
+    fn candidates<const SLIPS: usize>(&self, word: &[u8]) -> Vec<usize> {
+        let (ours, our_sound) = (letters(word), sound(word));
+        // Few pass this first look, which has no branches, so that the processor takes several words at once.
+        let mut may_pass = vec![false; self.letters.len()];
+        for ((may_pass, &theirs), &sound) in may_pass.iter_mut().zip(&self.letters).zip(&self.sounds) {
+            let (lacks, adds) = (ours & !theirs, theirs & !ours);
+            *may_pass =
+                (at_most(lacks, SLIPS) & at_most(adds, SLIPS)) | (sound == our_sound) | (lacks == 0) | (adds == 0);
+        }
+        let passes = |&at: &usize| {
+            let (other, theirs) = (self.word(at), self.letters[at]);
+            let is_close = at_most(ours & !theirs, SLIPS) && at_most(theirs & !ours, SLIPS);
+            (is_close && other.len().abs_diff(word.len()) <= SLIPS)
+                || self.sounds[at] == our_sound
+                || other.first() == word.first()
+        };
+        (0..may_pass.len()).filter(|&at| may_pass[at]).filter(passes).collect()
+    }
+
     fn word(&self, at: usize) -> &[u8] {
         let start = at.checked_sub(1).map_or(0, |before| self.ends[before] + 1);
         &self.text[start as usize..self.ends[at] as usize]
     }
-}
-
-/// Whether at most `count` bits are set. Quicker than counting them where the processor cannot.
-fn at_most(bits: u64, count: usize) -> bool {
-    (0..count).fold(bits, |bits, _| bits & bits.wrapping_sub(1)) == 0
 }

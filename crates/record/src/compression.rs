@@ -1,8 +1,10 @@
 //! Compressing bodies, and opening whatever has been compressed.
 
-use std::io::Read;
+use std::cell::RefCell;
 
+use zstd::bulk::Decompressor;
 use zstd::stream::raw::CParameter;
+use zstd::zstd_safe::get_frame_content_size;
 
 use crate::Malformed;
 
@@ -18,11 +20,14 @@ pub fn deflate(bytes: &[u8]) -> Vec<u8> {
     packed
 }
 
+thread_local! {
+    /// Only scratch space. Making one asks the processor what it can do, which takes longer than opening a page of names.
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
+
 /// Decompresses bytes that nobody vouches for, in bounded memory.
 pub fn inflate(packed: &[u8], max_bytes: usize) -> Result<Vec<u8>, Malformed> {
-    let mut bytes = Vec::new();
-    let mut decoder = zstd::Decoder::with_buffer(packed).map_err(|_| Malformed)?;
-    decoder.window_log_max(21).map_err(|_| Malformed)?;
-    decoder.take(max_bytes as u64 + 1).read_to_end(&mut bytes).map_err(|_| Malformed)?;
-    if bytes.len() <= max_bytes { Ok(bytes) } else { Err(Malformed) }
+    let declared = get_frame_content_size(packed).map_err(|_| Malformed)?;
+    let room = declared.unwrap_or(u64::MAX).min(max_bytes as u64) as usize;
+    DECOMPRESSOR.with_borrow_mut(|decompressor| decompressor.decompress(packed, room)).map_err(|_| Malformed)
 }
