@@ -1,5 +1,6 @@
 //! The hold: the bodies that this device has pledged to keep.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_disk::{Disk, Table};
@@ -7,6 +8,7 @@ use floodline_record::{Body, DeviceId, UpdateId};
 use serde::{Deserialize, Serialize};
 
 use super::parcel::Parcel;
+use super::unpacked::Unpacked;
 use crate::Millis;
 use crate::fault::Fault;
 use crate::holdings::{Holdings, Lane, Lot};
@@ -66,6 +68,7 @@ pub(crate) struct Hold {
     pub(super) rested: Vec<Lot>,
     /// How often this disk has had word that what was lasting may be so no longer.
     setbacks: u32,
+    unpacked: RefCell<Unpacked>,
 }
 
 impl Hold {
@@ -242,6 +245,7 @@ impl Hold {
         }
         if !lots.is_empty() {
             self.recount(log);
+            self.unpacked.take();
         }
         for id in bodies.into_iter().filter(|&id| !self.has_body(disk, id)).collect::<Vec<_>>() {
             disk.delete(Table::BodyIndex, &id.to_key());
@@ -261,7 +265,8 @@ impl Hold {
         let starting_at = |first, last| Lot { lane, span: Span { stream, first, last } };
         let mut before = self.parcels.range(starting_at(0, 0)..=starting_at(n, u32::MAX)).rev();
         let (lot, _) = before.find(|(lot, _)| lot.span.last >= n)?;
-        let bodies = disk.load::<Parcel>(Table::Parcels, &encode(lot))?.open()?;
-        bodies.into_iter().find(|(found, _)| *found == id).map(|(_, body)| body)
+        // The row is read in any case, since that is how damage to it shows.
+        let row = disk.get(Table::Parcels, &encode(lot))?;
+        self.unpacked.borrow_mut().get_or(id, disk.capacity(), || decode::<Parcel>(&row)?.body(id))
     }
 }

@@ -6,6 +6,7 @@ mod hold;
 mod parcel;
 mod remains;
 mod routing;
+mod unpacked;
 mod wishes;
 
 pub(crate) use self::answers::Answers;

@@ -73,6 +73,13 @@ impl Parcel {
         if self.packed.is_empty() { Some(Vec::new()) } else { decode(&inflate(&self.packed, MAX_BYTES).ok()?) }
     }
 
+    /// One body, without making the others.
+    pub fn body(&self, id: UpdateId) -> Option<Body> {
+        let bytes = inflate(&self.packed, MAX_BYTES).ok()?;
+        let bodies: Vec<(UpdateId, Vec<&[u8]>)> = postcard::from_bytes(&bytes).ok()?;
+        decode(&encode(&bodies.iter().find(|(found, _)| *found == id)?.1))
+    }
+
     /// Checks that it has exactly the bodies that its lot's summaries announce, or some of them on a
     /// shelter's word. Returns those that it has, with their places' numbers.
     pub fn verify(
