@@ -1,5 +1,7 @@
 //! Reads what a disk holds, for those who would not take a device's word for it.
 
+use std::sync::Arc;
+
 use floodline_disk::Table;
 use floodline_record::{Body, Update, UpdateId};
 
@@ -28,7 +30,10 @@ pub fn row(table: Table, value: &[u8]) -> Option<Contents> {
         Table::Outbox => decode::<Handed>(value).map(|handed| whole(handed.write)),
         Table::Waiting => Waiting::decode(value).map(|handed| whole(handed.write)),
         Table::Loose => decode::<Entry>(value).map(|entry| whole(entry.write)),
-        Table::Slices => Some(Contents { summaries: Slice::reopen(value)?.updates, bodies: Vec::new() }),
+        Table::Slices => {
+            let summaries = Slice::reopen(value)?.updates.into_iter().map(Arc::unwrap_or_clone).collect();
+            Some(Contents { summaries, bodies: Vec::new() })
+        }
         Table::Parcels => match decode::<Parcel>(value)? {
             spare if spare.lot.lane == Lane::Remains => Some(Contents::default()),
             parcel => Some(Contents { summaries: Vec::new(), bodies: parcel.open()? }),

@@ -1,5 +1,7 @@
 //! What follows whenever the log grows, on a hub, a keeper or a vehicle alike, and when its loose entries are sealed.
 
+use std::sync::Arc;
+
 use floodline_disk::Table;
 use floodline_record::Update;
 
@@ -30,7 +32,7 @@ impl Replica {
             // Another hub had placed it after all, and its writer may not know.
             self.report_placed(None, id, lane, entry.place);
         }
-        self.log_grew(new.then_some(&entry.write.update).as_slice());
+        self.log_grew(new.as_ref().as_slice());
 
         let limit = MAX_LOOSE_BYTES.min(self.disk.capacity() / 16);
         // A keeper seals when its hub does, unless the hub has far more room than it.
@@ -49,7 +51,7 @@ impl Replica {
     }
 
     /// Everything that follows from the log having gained these updates.
-    pub(crate) fn log_grew(&mut self, new: &[&Update]) {
+    pub(crate) fn log_grew(&mut self, new: &[&Arc<Update>]) {
         self.index.merge(&mut *self.disk, &self.log, new, self.now);
         let doubted = self.log.take_doubted();
         if !doubted.is_empty() {

@@ -5,6 +5,7 @@
 //! keep the difference, in a small share of their disks, at least until the slice is safe elsewhere. No vehicle carries it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
@@ -125,7 +126,8 @@ impl Replica {
         let mut bodies: BTreeMap<_, _> = parcels.flatten().collect();
         let writes = (span.first..=span.last).zip(updates).filter_map(|(n, update)| {
             let ((proof, seen), body) = (pasts.remove(&n)?, bodies.remove(&update.id));
-            let (write, witnesses) = (Write { update, body, proof }, vec![span.stream.0.device]);
+            let (write, witnesses) =
+                (Write { update: Arc::unwrap_or_clone(update), body, proof }, vec![span.stream.0.device]);
             needs.raise(span.stream, n - 1);
             write.verify(&self.roll).is_ok().then(|| Handed {
                 write,

@@ -248,18 +248,17 @@ impl Replica {
         Ok(())
     }
 
-    pub(crate) fn feed_watchers(&mut self, updates: &[&Update]) {
+    pub(crate) fn feed_watchers(&mut self, updates: &[&Arc<Update>]) {
         self.hub.recent_edits.note(updates);
         let share = MAX_GATHERED_FOR_ALL / self.hub.members.len().max(1);
         let limit = if self.index.is_complete() { MAX_GATHERED_WEIGHT } else { MAX_GATHERED_WEIGHT.min(share) };
         let mut overflowing = BTreeSet::new();
         for update in updates {
-            let (record, mut shared) = (update.record(), None);
-            for id in self.hub.watchers.of(record) {
+            for id in self.hub.watchers.of(update.record()) {
                 if let Some(Subscription::Live(feed)) =
                     self.hub.members.get_mut(&id).map(|member| &mut member.subscription)
                 {
-                    feed.gathered.push(shared.get_or_insert_with(|| Arc::new(Update::clone(update))).clone());
+                    feed.gathered.push(Arc::clone(update));
                     feed.weight += update.weight();
                     overflowing.extend((feed.weight >= limit).then_some(id));
                 }

@@ -6,6 +6,7 @@
 mod records;
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use floodline_disk::Disk;
 use floodline_fleet::Role;
@@ -45,7 +46,7 @@ impl Index {
     pub fn open(disk: &dyn Disk, log: &mut Log, role: Role, device: DeviceId) -> Self {
         let (records, recent) = Records::open(disk, log, role, device);
         let mut index = Self { role, records, names: NameIndex::open(disk) };
-        recent.iter().for_each(|update| index.gather(disk, log, update));
+        recent.into_iter().for_each(|update| index.gather(disk, log, &Arc::new(update)));
         index
     }
 
@@ -53,7 +54,7 @@ impl Index {
         self.role == Role::Shelter
     }
 
-    fn gather(&mut self, disk: &dyn Disk, log: &Log, update: &Update) {
+    fn gather(&mut self, disk: &dyn Disk, log: &Log, update: &Arc<Update>) {
         let record = update.record();
         // A guest who moves bed is named again. A handheld has no room for that, and an old guest is not news.
         let is_stale = |field: &str, name: &str| {
@@ -71,7 +72,7 @@ impl Index {
     }
 
     /// `updates` are all that the log has gained since the last call.
-    pub fn merge(&mut self, disk: &mut dyn Disk, log: &Log, updates: &[&Update], now: Millis) {
+    pub fn merge(&mut self, disk: &mut dyn Disk, log: &Log, updates: &[&Arc<Update>], now: Millis) {
         updates.iter().for_each(|update| self.gather(disk, log, update));
         while self.records.backlog() > if self.is_complete() { MAX_BACKLOG.0 } else { MAX_BACKLOG.1 } {
             self.fold_some(disk, log, now);

@@ -4,6 +4,7 @@
 //! rows in steps short enough that no client waits long. What was not folded is read from the log again at a start.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
@@ -28,7 +29,7 @@ const MAX_LIST_SCAN: usize = 20_000;
 
 /// The hour of the last change on this device's steady clock, unless it was adopted with a later, and then the record.
 type Row = (u32, Record);
-type Batch = BTreeMap<RecordId, Vec<Update>>;
+type Batch = BTreeMap<RecordId, Vec<Arc<Update>>>;
 
 /// Rows up to and including `through` are as of `to`, and the rest as of `from`.
 #[derive(Default, Serialize, Deserialize)]
@@ -68,7 +69,7 @@ impl Records {
             let unfolded =
                 |update: &Update| Some(update.record()) > progress.through && !is_recent.contains(&update.id);
             for update in log.since(disk, &progress.from, unfolded).expect(SURE) {
-                folding.entry(update.record()).or_default().push(update);
+                folding.entry(update.record()).or_default().push(Arc::new(update));
             }
         }
         let unknowable = disk.load(Table::State, UNKNOWABLE).unwrap_or_default();
@@ -76,11 +77,10 @@ impl Records {
         (Self { role, device, progress, folding, gathered: Batch::new(), gathered_count: 0, early, unknowable }, recent)
     }
 
-    pub fn gather(&mut self, log: &Log, update: &Update) {
+    pub fn gather(&mut self, log: &Log, update: &Arc<Update>) {
         let id = update.record();
         self.early.extend(log.is_early(id).then_some(id));
-        // Most records have just the one, and a list would start with room for four.
-        self.gathered.entry(id).or_insert_with(|| Vec::with_capacity(1)).push(update.clone());
+        self.gathered.entry(id).or_default().push(update.clone());
         self.gathered_count += 1;
     }
 
@@ -101,7 +101,7 @@ impl Records {
     }
 
     /// Merges `updates` into a record's row. A record whose past is not here stays absent.
-    fn merged(&self, id: RecordId, row: Option<Record>, updates: Option<&Vec<Update>>) -> Option<Record> {
+    fn merged(&self, id: RecordId, row: Option<Record>, updates: Option<&Vec<Arc<Update>>>) -> Option<Record> {
         let Some(updates) = updates else { return row };
         let starts = if self.role == Role::Shelter {
             true

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_disk::{Disk, Table};
-use floodline_record::{Record, RecordId, Update};
+use floodline_record::{Record, RecordId};
 use serde::{Deserialize, Serialize};
 
 use super::{Item, Log, Position, Shelved, Slice, Writers};
@@ -108,7 +108,7 @@ impl Log {
         for position in sinking.map(|(position, _)| position).collect::<Vec<_>>() {
             disk.load(Table::Shelf, &position.to_be_bytes()).into_iter().for_each(|shelved| self.floor.add(shelved));
             let updates = self.contents(disk, position);
-            self.floor.undercut.extend(updates.iter().flat_map(|slice| &slice.updates).map(Update::record));
+            self.floor.undercut.extend(updates.iter().flat_map(|slice| &slice.updates).map(|it| it.record()));
         }
         self.save_floor(disk);
         disk.delete(Table::Shelf, &last.to_be_bytes());

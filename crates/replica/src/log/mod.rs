@@ -203,19 +203,19 @@ impl Log {
         disk: &mut dyn Disk,
         slice: &'a Slice,
         bytes: &[u8],
-    ) -> Result<Vec<&'a Update>, Fault> {
+    ) -> Result<Vec<&'a Arc<Update>>, Fault> {
         let (position, new) = self.shelve(disk, slice, Form::Sealed, bytes.len())?;
         disk.put(Table::Slices, &position.to_be_bytes(), bytes);
         Ok(new)
     }
 
-    /// Adds a verified entry that the vector admits. Returns whether its update is new.
-    pub fn add_entry(&mut self, disk: &mut dyn Disk, entry: &Entry, own: bool) -> Result<bool, Fault> {
+    /// Adds a verified entry that the vector admits. Returns its update, if that is new.
+    pub fn add_entry(&mut self, disk: &mut dyn Disk, entry: &Entry, own: bool) -> Result<Option<Arc<Update>>, Fault> {
         let (bytes, slice) = (encode(entry), Slice::from(entry));
         let (position, new) = self.shelve(disk, &slice, Form::Loose { own }, bytes.len())?;
         disk.put(Table::Loose, &position.to_be_bytes(), &bytes);
         self.loose.insert(entry.write.update.id, entry.place);
-        Ok(!new.is_empty())
+        Ok(new.into_iter().next().cloned())
     }
 
     fn shelve<'a>(
@@ -224,7 +224,7 @@ impl Log {
         &Slice { span, ref needs, ref updates, ref firsts }: &'a Slice,
         form: Form,
         bytes: usize,
-    ) -> Result<(Position, Vec<&'a Update>), Fault> {
+    ) -> Result<(Position, Vec<&'a Arc<Update>>), Fault> {
         let new_from = self.vector.get(span.stream) + 1;
         let (mut heads, mut early, mut repeats, mut new) = (Heads::default(), Vec::new(), Vec::new(), Vec::new());
         let mut doubted = Vec::new();
@@ -242,7 +242,7 @@ impl Log {
             }
             heads.add(id);
         }
-        let written = typical_time(updates);
+        let written = typical_time(updates.iter().map(Arc::as_ref));
         let (sealed, own) = (matches!(form, Form::Sealed), matches!(form, Form::Loose { own: true }));
         let item = Item { span, needs: needs.clone(), sealed, bytes: bytes as u32, new_from, repeats, written, own };
         let (position, shelved) = (self.next, Shelved { item, heads, early });

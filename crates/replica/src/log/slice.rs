@@ -1,6 +1,7 @@
 //! A slice: the summaries of a span of one stream, sealed once and never changed.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use floodline_record::{MAX_PACKED, MAX_PACKED_WEIGHT, Update, UpdateId, Writer, pack, unpack};
 use serde::{Deserialize, Serialize};
@@ -31,7 +32,7 @@ pub(crate) struct Sealed {
 pub(crate) struct Slice {
     pub span: Span,
     pub needs: Vector,
-    pub updates: Vec<Update>,
+    pub updates: Vec<Arc<Update>>,
     /// The updates that are their writers' first.
     pub firsts: BTreeSet<UpdateId>,
 }
@@ -90,7 +91,7 @@ impl Slice {
                 firsts.insert(id);
             }
         }
-        Self { span, needs, updates, firsts }
+        Self { span, needs, updates: updates.into_iter().map(Arc::new).collect(), firsts }
     }
 
     /// Seals the first of `entries`, and says how many. Any device that holds them makes the same bytes.
@@ -132,11 +133,11 @@ impl Slice {
     /// About the most that taking it needs. Only a complete index must have room for all its records.
     pub fn bytes_on_disk(&self, sealed: &[u8], complete: bool) -> u64 {
         let creates = self.updates.iter().filter(|update| complete && update.is_create());
-        (sealed.len() + NAME_BYTES * self.updates.len() + creates.map(Update::weight).sum::<usize>()) as u64
+        (sealed.len() + NAME_BYTES * self.updates.len() + creates.map(|update| update.weight()).sum::<usize>()) as u64
     }
 
     /// Each update with its place's number.
     pub fn entries(&self) -> impl Iterator<Item = (u32, &Update)> {
-        (self.span.first..=self.span.last).zip(&self.updates)
+        (self.span.first..=self.span.last).zip(self.updates.iter().map(Arc::as_ref))
     }
 }

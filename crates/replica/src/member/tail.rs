@@ -4,6 +4,7 @@
 //! lacks them is still good if they hold no edit to it, so a hub lists the edits that it could not get onto three disks.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use floodline_record::{RecordId, Update, UpdateId};
 use serde::{Deserialize, Serialize};
@@ -55,7 +56,7 @@ pub(crate) struct RecentEdits {
 }
 
 impl RecentEdits {
-    pub fn note(&mut self, updates: &[&Update]) {
+    pub fn note(&mut self, updates: &[&Arc<Update>]) {
         for edit in updates.iter().filter(|update| !update.is_create()) {
             if self.last.len() == MAX_EDITS {
                 self.last.pop_front();
