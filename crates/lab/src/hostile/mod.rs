@@ -1,5 +1,6 @@
 //! Small hostile worlds, drawn from seeds, played in the simulator and judged by the checker.
 
+mod crowded;
 mod shrink;
 mod world;
 
