@@ -17,8 +17,8 @@ So the store gives SQLite a virtual file system (`vfs.rs`, `files.rs`). One laye
 - **Power cuts.** In the lab, writes stay in the process until SQLite syncs them, so `kill -9` drops exactly what a power
   cut may. `tests/power.rs` kills a writer 150 times. It fails if `synchronous` is lowered to `NORMAL`, and also if a staged commit is not finished at the next start.
 
-SQLite takes a flipped bit in its log for the end of the log, and quietly opens an older state. A 24-byte mark, written after
-each commit and never synced, tells that from a power cut.
+SQLite takes a flipped bit in its log for the end of the log, and quietly opens an older state. One damaged block is [put back first](mending-in-place.md#the-log).
+A 24-byte mark, written after each commit and never synced, tells worse damage from a power cut.
 
 ## Commits that are larger than the room for them
 

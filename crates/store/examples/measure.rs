@@ -1,10 +1,10 @@
-//! Times the store at a shelter's size: `cargo run --release -p floodline-store --example measure -- EMPTY_FOLDER`.
+//! Times the store at a shelter's size, and a handheld's: `cargo run --release -p floodline-store --example measure -- EMPTY_FOLDER`.
 
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use floodline_disk::{Disk, Table};
-use floodline_store::{Settings, Store};
+use floodline_store::{Settings, Store, erase};
 use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
 
@@ -58,5 +58,12 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("{} MB of rows take {} MB of pages", rows / 1_000_000, pages / 1_000_000);
     drop(store);
     time("open", 1, || drop(Store::open(&folder, settings)));
+
+    erase(&folder)?;
+    let mut handheld = Store::open(&folder, Settings::capped(64_000_000))?;
+    time("save a row of 2 KB on a handheld", 10_000, || {
+        handheld.put(Table::Outbox, &key(), &[1; 2000]);
+        handheld.commit().expect("there is room");
+    });
     Ok(())
 }

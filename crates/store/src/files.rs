@@ -2,13 +2,13 @@
 
 use std::fs::{File, OpenOptions};
 use std::io;
-use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use crate::Syncing;
 use crate::held::Held;
+use crate::log::{self, HEAD_BYTES, Head};
 use crate::pages::{page_is_sound, summed, unflip};
 use crate::stripes::{AREA, Stripes};
 
@@ -27,7 +27,9 @@ pub struct Files {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Purpose {
     Database,
-    /// The write-ahead log or the rollback journal. There is only one at a time.
+    /// The write-ahead log.
+    Log,
+    /// The rollback journal. It and the log are never there at once.
     Journal,
 }
 
@@ -78,18 +80,15 @@ impl Files {
         if purpose == Purpose::Database {
             *self.stripes() = Stripes::read(&file);
         }
+        let head = (purpose == Purpose::Log).then(|| Box::new(Head::new()));
         let held = (self.syncing == Syncing::Simulated).then(|| Held::over(length));
-        let unsynced_name = (length == 0).then(|| path.to_owned());
-        Ok(OpenFile { files: self.shared(), purpose, file, length, held, unsynced_name })
+        let (files, path, is_new) = (self.shared(), path.to_owned(), length == 0);
+        Ok(OpenFile { files, purpose, path, file, length, held, head, is_new, has_unsynced_pages: false })
     }
 
     /// Starts again from parity that is right for the database as it is on the drive.
-    pub fn restripe(&self, database: &File, actual: Stripes) -> io::Result<()> {
-        if Stripes::read(database).as_ref() != Some(&actual) {
-            database.write_all_at(&actual.pages(), AREA.start)?;
-        }
+    pub fn restripe(&self, actual: Stripes) {
         *self.stripes() = Some(actual);
-        Ok(())
     }
 
     /// Only journals are ever removed.
@@ -110,7 +109,7 @@ impl Files {
         let ledger = self.ledger();
         let fits = match purpose {
             Purpose::Database => length + ledger.journal <= ledger.budget,
-            Purpose::Journal => length + ledger.database.max(ledger.promised) <= ledger.budget,
+            Purpose::Log | Purpose::Journal => length + ledger.database.max(ledger.promised) <= ledger.budget,
         };
         drop(ledger);
         if !fits {
@@ -123,7 +122,7 @@ impl Files {
     fn record(&self, purpose: Purpose, length: u64) {
         match purpose {
             Purpose::Database => self.ledger().database = length,
-            Purpose::Journal => self.ledger().journal = length,
+            Purpose::Log | Purpose::Journal => self.ledger().journal = length,
         }
     }
 
@@ -149,20 +148,30 @@ impl Files {
 pub struct OpenFile {
     files: Arc<Files>,
     purpose: Purpose,
+    path: PathBuf,
     file: File,
+    /// With the head, if it has one.
     length: u64,
     held: Option<Held>,
+    head: Option<Box<Head>>,
     /// A new file is not safe until its folder has been synced too.
-    unsynced_name: Option<PathBuf>,
+    is_new: bool,
+    has_unsynced_pages: bool,
 }
 
 impl OpenFile {
     pub fn length(&self) -> u64 {
-        self.length
+        self.length.saturating_sub(self.start())
+    }
+
+    /// Where SQLite's part of the file starts.
+    fn start(&self) -> u64 {
+        if self.head.is_some() { HEAD_BYTES } else { 0 }
     }
 
     /// Fills with zeros what lies past the end, and says whether all of `buffer` lay before it.
     pub fn read(&self, buffer: &mut [u8], offset: u64) -> io::Result<bool> {
+        let offset = self.start() + offset;
         self.read_unchecked(buffer, offset)?;
         if self.is_page(buffer) && !page_is_sound(buffer, offset) {
             if self.files.checks_pages {
@@ -182,14 +191,20 @@ impl OpenFile {
 
     pub fn write(&mut self, bytes: &[u8], offset: u64) -> io::Result<()> {
         let end = offset + bytes.len() as u64;
-        if end > self.length {
-            self.files.grow(self.purpose, end)?;
+        if self.start() + end > self.length {
+            self.files.grow(self.purpose, self.start() + end)?;
         }
         if !self.is_page(bytes) {
-            return self.write_unchecked(bytes, offset);
+            self.write_unchecked(bytes, self.start() + offset)?;
+            self.head.iter_mut().for_each(|head| head.note_write(offset..end));
+            return Ok(());
+        }
+        if !self.has_unsynced_pages {
+            self.prepare_to_fold()?;
+            self.has_unsynced_pages = true;
         }
         let page = summed(bytes, offset);
-        self.unstripe(offset..end);
+        self.files.stripes().iter_mut().for_each(|stripes| self.unstripe(stripes, [offset]));
         self.write_unchecked(&page, offset)?;
         self.files.stripes().iter_mut().for_each(|stripes| _ = stripes.toggle(&page, offset));
         Ok(())
@@ -204,25 +219,46 @@ impl OpenFile {
     }
 
     /// Takes out of the parity the pages that are about to go. One that is damaged leaves its stripe out of step.
-    fn unstripe(&self, offsets: Range<u64>) {
-        if let (Purpose::Database, Some(stripes)) = (self.purpose, &mut *self.files.stripes()) {
-            let mut page = vec![0; self.files.page_size];
-            for offset in (offsets.start..offsets.end.min(self.length)).step_by(page.len()) {
-                if self.read_unchecked(&mut page, offset).is_ok() {
-                    stripes.toggle(&page, offset);
-                }
+    fn unstripe(&self, stripes: &mut Stripes, offsets: impl IntoIterator<Item = u64>) {
+        let mut page = vec![0; self.files.page_size];
+        for offset in offsets.into_iter().filter(|&offset| offset < self.length) {
+            if self.read_unchecked(&mut page, offset).is_ok() {
+                stripes.toggle(&page, offset);
             }
         }
     }
 
+    /// Leaves on the drive the parity of the pages that a folding will not touch.
+    fn prepare_to_fold(&mut self) -> io::Result<()> {
+        let Some(mut unlogged) = self.parity() else { return Ok(()) };
+        let logged = log::pages(&log::path_beside(&self.path), self.files.page_size);
+        if logged.is_empty() {
+            return Ok(());
+        }
+        self.unstripe(&mut unlogged, logged);
+        self.write_unchecked(&unlogged.pages(), AREA.start)?;
+        self.flush()
+    }
+
+    fn parity(&self) -> Option<Stripes> {
+        (self.purpose == Purpose::Database && self.length >= AREA.end).then(|| self.files.stripes().clone())?
+    }
+
     pub fn set_length(&mut self, length: u64) -> io::Result<()> {
+        // An empty log needs no head.
+        let length = if length == 0 { 0 } else { self.start() + length };
         if length == self.length {
             return Ok(());
         }
         if length > self.length {
             self.files.grow(self.purpose, length)?;
         }
-        self.unstripe(length..self.length);
+        if let (Purpose::Database, Some(stripes)) = (self.purpose, &mut *self.files.stripes()) {
+            self.unstripe(stripes, (length..self.length).step_by(self.files.page_size));
+        }
+        if let (0, Some(head)) = (length, &mut self.head) {
+            **head = Head::new();
+        }
         // Even a simulated drive shrinks at once, or the room could not be given to the other file.
         self.file.set_len(length)?;
         self.files.record(self.purpose, length);
@@ -234,15 +270,23 @@ impl OpenFile {
     }
 
     pub fn sync(&mut self) -> io::Result<()> {
-        let is_striped = self.purpose == Purpose::Database && self.length >= AREA.end;
-        let parity = self.files.stripes().as_ref().filter(|_| is_striped).map(Stripes::pages);
-        parity.map_or(Ok(()), |pages| self.write_unchecked(&pages, AREA.start))?;
+        self.parity().map_or(Ok(()), |stripes| self.write_unchecked(&stripes.pages(), AREA.start))?;
+        if let Some(mut head) = self.head.take() {
+            let slots = head.advance(|buffer, offset| self.read_unchecked(buffer, offset));
+            self.head = Some(head);
+            slots?.into_iter().try_for_each(|(offset, slot)| self.write_unchecked(&slot, offset))?;
+        }
+        self.has_unsynced_pages = false;
+        self.flush()
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
         match &mut self.held {
             Some(held) => held.release(&self.file, self.length)?,
             None => self.file.sync_data()?,
         }
         self.files.record_synced(self.purpose, self.length);
-        self.unsynced_name.take().map_or(Ok(()), |path| self.files.sync_name(&path))
+        if std::mem::take(&mut self.is_new) { self.files.sync_name(&self.path) } else { Ok(()) }
     }
 
     fn is_page(&self, bytes: &[u8]) -> bool {

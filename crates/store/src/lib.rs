@@ -12,6 +12,7 @@
 //! | `files`, `vfs` | What lies under SQLite: the cap |
 //! | `pages` | Page checksums, and undoing a flipped bit |
 //! | `stripes` | Parity for a small store's pages |
+//! | `log` | Parity for the write-ahead log |
 //! | `held` | The lab's power cuts |
 //! | `mark` | Noticing that the newest commits have been cut off |
 //! | `scrub` | Reading a large store through in the background |
@@ -22,6 +23,7 @@ mod engine;
 mod files;
 mod folder;
 mod held;
+mod log;
 mod mark;
 mod mend;
 mod pages;

@@ -1,5 +1,6 @@
 //! Undoing damage where it is, when that can be done exactly. It takes no room, and the device forgets nothing.
 
+use std::collections::BTreeSet;
 use std::fs::{File, OpenOptions};
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -10,7 +11,7 @@ use crate::folder::{LIVE, lock};
 use crate::pages::{each_page, page_is_sound, unflip};
 use crate::plan::Plan;
 use crate::stripes::{AREA, STRIPED_PAGE_BYTES, Survey};
-use crate::{OpenError, Settings, drive_error};
+use crate::{OpenError, Settings, drive_error, log};
 
 /// Puts back each page that has one flipped bit, or that parity can rebuild, and returns how many there were.
 ///
@@ -22,11 +23,13 @@ pub fn mend(folder: &Path, settings: Settings) -> Result<usize, OpenError> {
         return Ok(0);
     }
     let page_size = first_page(&path).map_or(Plan::new(settings.cap, 0)?.page_size() as usize, |page| page.len());
+    log::mend(&log::path_beside(&path)).map_err(drive_error)?;
+    let logged = log::pages(&log::path_beside(&path), page_size);
     let database = OpenOptions::new().read(true).write(true).open(path);
-    Ok(database.and_then(|database| mend_pages(&database, page_size)).map_err(drive_error)?)
+    Ok(database.and_then(|database| mend_pages(&database, page_size, &logged)).map_err(drive_error)?)
 }
 
-fn mend_pages(database: &File, page_size: usize) -> io::Result<usize> {
+fn mend_pages(database: &File, page_size: usize, logged: &BTreeSet<u64>) -> io::Result<usize> {
     let (is_striped, mut mended) = (page_size == STRIPED_PAGE_BYTES, 0);
     each_page(database, page_size, |page, offset| {
         if page_is_sound(page, offset) {
@@ -44,7 +47,7 @@ fn mend_pages(database: &File, page_size: usize) -> io::Result<usize> {
         Ok(())
     })?;
     if is_striped {
-        for (offset, page) in Survey::of(database)?.rebuilt {
+        for (offset, page) in Survey::of(database, logged)?.rebuilt {
             database.write_all_at(&page, offset)?;
             mended += 1;
         }

@@ -5,7 +5,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 
 /// The least that a drive loses at once.
-const BLOCK_BYTES: u64 = 4096;
+pub const BLOCK_BYTES: u64 = 4096;
 /// SQLite is told to leave this much free at the end of each page.
 pub const PAGE_SUM_BYTES: usize = 4;
 /// CRC-32's, with its lowest power first.

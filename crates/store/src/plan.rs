@@ -1,6 +1,7 @@
 //! How the cap is shared out between rows, the journal and the folder's other files.
 
 use crate::OpenError;
+use crate::log::HEAD_BYTES;
 
 const KIB: u64 = 1024;
 const MIB: u64 = 1024 * KIB;
@@ -16,8 +17,8 @@ const SMALL_DEVICE: u64 = 256 * MIB;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Plan {
-    /// For the database and its journal together.
-    pub budget: u64,
+    /// For the database and its journal together, as SQLite sees them.
+    budget: u64,
     /// The part of the budget that is never offered to rows. A commit needs its old and its new pages at once.
     reserve: u64,
     small: bool,
@@ -25,13 +26,18 @@ pub struct Plan {
 
 impl Plan {
     pub fn new(cap: u64, other_files: u64) -> Result<Self, OpenError> {
-        let taken = other_files + LOOSE_CHANGE;
+        let taken = other_files + LOOSE_CHANGE + HEAD_BYTES;
         let budget = cap.saturating_sub(taken);
         if budget < MIN_CAP {
             return Err(OpenError::CapTooSmall { cap, needed: MIN_CAP + taken });
         }
         let reserve = (budget / 8).max((budget / 3).min(2 * MIB)).min(1024 * MIB);
         Ok(Self { budget, reserve, small: cap <= SMALL_DEVICE })
+    }
+
+    /// The most that the database's file and its journal's may add up to.
+    pub fn files_limit(self) -> u64 {
+        self.budget + HEAD_BYTES
     }
 
     pub fn capacity(self) -> u64 {

@@ -4,15 +4,19 @@
 //! there are stripes can be rebuilt. The parity has blocks of its own in the database's file, which SQLite takes for
 //! one long value and never reads. It is written before each sync of that file.
 //!
-//! A power cut may leave it out of step with the pages, until the next start. That can cost a rebuilding, but never
-//! gives a wrong one: each stripe also keeps a fingerprint of its pages, which a rebuilt page must complete.
+//! While the log is being folded in, it is the parity of just the pages that the log does not have. Those stay as they
+//! are, wherever a power cut falls, and the log can give the others again.
+//!
+//! Parity that is out of step all the same can cost a rebuilding, but never gives a wrong one: each stripe also keeps
+//! a fingerprint of its pages, which a rebuilt page must complete.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
-use crate::pages::{PAGE_SUM_BYTES, each_page, page_is_summed, page_sum, summed};
+use crate::pages::{PAGE_SUM_BYTES, each_page, page_is_summed, page_sum, summed, unflip};
 use crate::plan::PAGE_SIZES;
 
 /// Only stores with pages of this size have parity. Putting it back in step takes a read of the whole file.
@@ -23,7 +27,7 @@ const AREA_PAGES: usize = (AREA.end - AREA.start) as usize / STRIPED_PAGE_BYTES;
 /// One page's worth goes to the fingerprints and the label.
 const STRIPES: usize = AREA_PAGES - 1;
 const CONTENT_BYTES: usize = STRIPED_PAGE_BYTES - PAGE_SUM_BYTES;
-const FINGERPRINT_BYTES: usize = 16;
+pub const FINGERPRINT_BYTES: usize = 16;
 const STRIPE_BYTES: usize = CONTENT_BYTES + FINGERPRINT_BYTES;
 /// Ends the area. In a file without it, those pages may be rows, and must not be written over.
 const LABEL: &[u8] = b"the end of floodline's stripes, version 1";
@@ -33,7 +37,7 @@ const LABEL: &[u8] = b"the end of floodline's stripes, version 1";
 pub struct Stripes(Vec<u8>);
 
 /// A page's sum will not do by itself: the XOR of any three sound pages has the sum that goes with it.
-fn fingerprint(sum: &[u8]) -> [u8; FINGERPRINT_BYTES] {
+pub fn fingerprint(sum: &[u8]) -> [u8; FINGERPRINT_BYTES] {
     *blake3::hash(sum).as_bytes().first_chunk().expect("a hash is longer")
 }
 
@@ -42,7 +46,7 @@ fn stripe_of(offset: u64) -> Range<usize> {
     start..start + STRIPE_BYTES
 }
 
-fn xor<'a>(sums: &mut [u8], bytes: impl IntoIterator<Item = &'a u8>) {
+pub fn xor(sums: &mut [u8], bytes: &[u8]) {
     sums.iter_mut().zip(bytes).for_each(|(sum, byte)| *sum ^= byte);
 }
 
@@ -91,20 +95,32 @@ impl Stripes {
 pub struct Survey {
     /// The parity of the pages that are sound.
     pub actual: Stripes,
-    /// The pages that are gone, and that the file's own parity gives back, by their offsets.
+    /// The pages that are damaged, and that their sums or the file's own parity give back, by their offsets.
     pub rebuilt: Vec<(u64, Vec<u8>)>,
 }
 
 impl Survey {
-    pub fn of(database: &File) -> io::Result<Self> {
-        let (mut actual, mut absent) = (Stripes::of_nothing(), Vec::new());
+    /// `logged` are the pages that the log has.
+    pub fn of(database: &File, logged: &BTreeSet<u64>) -> io::Result<Self> {
+        let (mut actual, mut of_logged) = (Stripes::of_nothing(), Stripes::of_nothing());
+        let (mut absent, mut rebuilt) = (Vec::new(), Vec::new());
         each_page(database, STRIPED_PAGE_BYTES, |page, offset| {
-            absent.extend((!actual.toggle(page, offset) && !AREA.contains(&offset)).then_some(offset));
+            if !actual.toggle(page, offset) && !AREA.contains(&offset) {
+                unflip(page, offset);
+                if actual.toggle(page, offset) { rebuilt.push((offset, page.to_vec())) } else { absent.push(offset) }
+            }
+            if logged.contains(&offset) {
+                of_logged.toggle(page, offset);
+            }
             Ok(())
         })?;
-        let kept = Stripes::read(database);
-        let rebuilt = absent.into_iter().filter_map(|offset| Some((offset, kept.as_ref()?.rebuild(&actual, offset)?)));
-        Ok(Self { rebuilt: rebuilt.collect(), actual })
+        let mut unlogged = actual.clone();
+        xor(&mut unlogged.0, &of_logged.0);
+        if let Some(kept) = Stripes::read(database) {
+            let rebuild = |offset| kept.rebuild(&actual, offset).or_else(|| kept.rebuild(&unlogged, offset));
+            rebuilt.extend(absent.into_iter().filter_map(|offset| Some((offset, rebuild(offset)?))));
+        }
+        Ok(Self { actual, rebuilt })
     }
 }
 

@@ -138,7 +138,11 @@ unsafe extern "C" fn open(
             return ffi::SQLITE_CANTOPEN;
         }
         let (files, path) = named(vfs, name);
-        let purpose = if flags & ffi::SQLITE_OPEN_MAIN_DB == 0 { Purpose::Journal } else { Purpose::Database };
+        let purpose = match flags & (ffi::SQLITE_OPEN_MAIN_DB | ffi::SQLITE_OPEN_WAL) {
+            ffi::SQLITE_OPEN_MAIN_DB => Purpose::Database,
+            ffi::SQLITE_OPEN_WAL => Purpose::Log,
+            _ => Purpose::Journal,
+        };
         let result = files.open(path, purpose).map(|file| {
             let base = ffi::sqlite3_file { pMethods: &METHODS };
             slot.cast::<Slot>().write(Slot { base, file: Box::into_raw(Box::new(file)) });

@@ -2,7 +2,7 @@
 
 mod commit;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{File, OpenOptions};
 use std::io::{BufReader, Read, Seek, SeekFrom};
 use std::ops::Range;
@@ -18,11 +18,13 @@ use crate::files::Files;
 use crate::pages::page_is_sound;
 use crate::plan::{PAGE_SIZES, Plan};
 use crate::scrub::Scrub;
-use crate::stripes::{AREA, STRIPED_PAGE_BYTES, Survey};
+use crate::stripes::{AREA, STRIPED_PAGE_BYTES, Stripes, Survey};
 use crate::vfs::{Vfs, reserve_page_sums};
-use crate::{OpenError, Syncing, drive_error};
+use crate::{OpenError, Syncing, drive_error, log};
 
-pub const FORMAT: u32 = 6;
+pub const FORMAT: u32 = 7;
+/// Where SQLite's first page has it.
+const USER_VERSION_WORD: usize = 15;
 
 /// A short value sits beside its key, so that finding it walks one tree. A long one would make that tree deep
 /// and every comparison slow, so it goes in `long`, and `value` holds its id.
@@ -101,10 +103,39 @@ pub fn first_page(path: &Path) -> Option<Vec<u8>> {
     })
 }
 
+fn page_size_of(path: &Path, plan: Plan) -> u64 {
+    first_page(path).map_or(plan.page_size(), |page| page.len() as u64)
+}
+
+fn is_striped(page_size: u64) -> bool {
+    page_size == STRIPED_PAGE_BYTES as u64
+}
+
+/// The parity of a database's pages, unless some need mending. Zeros pass their checksum, but not this.
+fn survey(path: &Path, logged: &BTreeSet<u64>) -> Result<Stripes, DiskError> {
+    let Survey { actual, rebuilt } =
+        File::open(path).and_then(|file| Survey::of(&file, logged)).map_err(drive_error)?;
+    match rebuilt.first() {
+        Some((offset, _)) => Err(DiskError::Damaged(format!("the page at byte {offset} is not as it was written"))),
+        None => Ok(actual),
+    }
+}
+
 impl Engine {
     /// Makes the database if there is none.
     pub fn open(path: &Path, plan: Plan, syncing: Syncing) -> Result<Self, OpenError> {
+        // Another format's log may be laid out otherwise, and SQLite discards one that it cannot read.
+        let format = first_page(path).map(|page| u32::from_be_bytes(page.as_chunks().0[USER_VERSION_WORD]));
+        if let Some(found) = format.filter(|found| ![0, FORMAT].contains(found)) {
+            return Err(OpenError::UnknownFormat { found });
+        }
+        let page_size = page_size_of(path, plan);
+        log::mend(&log::path_beside(path)).map_err(drive_error)?;
+        // Damage must be found before anything is written, or the parity that could mend it may be spoilt.
+        let logged = is_striped(page_size).then(|| log::pages(&log::path_beside(path), STRIPED_PAGE_BYTES));
+        let actual = logged.filter(|pages| !pages.is_empty()).map(|pages| survey(path, &pages)).transpose()?;
         let engine = Self::connect(path, plan, syncing, true)?;
+        actual.into_iter().for_each(|actual| engine.vfs.files().restripe(actual));
         match engine.number("PRAGMA user_version")? as u32 {
             0 if engine.number("PRAGMA page_count")? <= 1 => engine.create()?,
             FORMAT => {}
@@ -134,8 +165,8 @@ impl Engine {
     }
 
     fn connect(path: &Path, plan: Plan, syncing: Syncing, checks_pages: bool) -> Result<Self, DiskError> {
-        let page_size = first_page(path).map_or(plan.page_size(), |page| page.len() as u64);
-        let vfs = Vfs::register(Files::new(plan.budget, page_size, syncing, checks_pages));
+        let page_size = page_size_of(path, plan);
+        let vfs = Vfs::register(Files::new(plan.files_limit(), page_size, syncing, checks_pages));
         let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_CREATE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
         let connection = Connection::open_with_flags_and_vfs(path, flags, vfs.name()).map_err(disk_error)?;
         connection.set_prepared_statement_cache_capacity(32);
@@ -151,28 +182,24 @@ impl Engine {
     fn create(&self) -> Result<(), DiskError> {
         // A new database's pages are handed out in order, so this value lies over the area.
         let area = format!("CREATE TABLE stripes (area); INSERT INTO stripes VALUES (zeroblob({AREA_VALUE_BYTES}));");
-        let area = if self.is_striped() { area.as_str() } else { "" };
+        let area = if is_striped(self.page_size) { area.as_str() } else { "" };
         self.run(&format!("BEGIN; {SCHEMA} {area} PRAGMA user_version = {FORMAT}; COMMIT;"))?;
-        assert!(!self.is_striped() || self.length()? == AREA.end, "rows would lie where the parity goes");
+        assert!(!is_striped(self.page_size) || self.length()? == AREA.end, "rows would lie where the parity goes");
         Ok(())
-    }
-
-    fn is_striped(&self) -> bool {
-        self.page_size == STRIPED_PAGE_BYTES as u64
     }
 
     /// Puts the pages' parity back in step, after a power cut or damage. It follows a check of all the pages.
     pub fn restripe(&self) -> Result<(), DiskError> {
-        if !self.is_striped() {
+        if !is_striped(self.page_size) {
             return Ok(());
         }
         let database = OpenOptions::new().read(true).write(true).open(&self.path).map_err(drive_error)?;
-        let Survey { actual, rebuilt } = Survey::of(&database).map_err(drive_error)?;
-        match rebuilt.first() {
-            // Zeros pass for a page that was never written.
-            Some((offset, _)) => Err(DiskError::Damaged(format!("the page at byte {offset} has been wiped"))),
-            None => self.vfs.files().restripe(&database, actual).map_err(drive_error),
+        let actual = survey(&self.path, &BTreeSet::new())?;
+        if Stripes::read(&database).as_ref() != Some(&actual) {
+            database.write_all_at(&actual.pages(), AREA.start).map_err(drive_error)?;
         }
+        self.vfs.files().restripe(actual);
+        Ok(())
     }
 
     pub fn stored(&self, key: &[u8]) -> Result<Option<Stored>, DiskError> {
