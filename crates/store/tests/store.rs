@@ -397,15 +397,74 @@ fn a_truncated_database_is_noticed_and_the_rest_is_rescued() {
     }
 }
 
-#[test]
-fn damage_to_the_log_is_not_taken_for_a_power_cut() {
-    let original = tempdir().unwrap();
-    let mut store = Store::open(original.path(), settings(64 * MB)).unwrap();
+/// A store that is still open, with 20 commits that are only in its log.
+fn logged(cap: u64) -> (TempDir, Store) {
+    let folder = tempdir().unwrap();
+    let mut store = Store::open(folder.path(), settings(cap)).unwrap();
     for key in 0..20 {
         store.put(Table::Outbox, &[key], &[key; 50]);
         store.commit().unwrap();
     }
-    let damages: [fn(&mut Vec<u8>); 2] = [|bytes| bytes.truncate(bytes.len() - 9), |bytes| bytes[9000] ^= 1];
+    (folder, store)
+}
+
+#[test]
+fn any_one_block_or_bit_of_the_log_is_put_back_at_a_start() {
+    for cap in [64 * MB, 1000 * MB] {
+        let ((original, store), mut dice) = (logged(cap), Dice::new(5));
+        let survives = |damage: &mut dyn FnMut(&mut Vec<u8>)| {
+            let folder = copy(original.path());
+            alter(&folder.path().join("store.db-wal"), damage);
+            // It is never synced, so a power cut may take it.
+            fs::remove_file(folder.path().join("store.mark")).unwrap();
+            rows(&Store::open(folder.path(), settings(cap)).unwrap()) == rows(&store)
+        };
+        for at in (0..fs::metadata(original.path().join("store.db-wal")).unwrap().len() as usize).step_by(4096) {
+            for fill in [0, 0xaa] {
+                assert!(survives(&mut |bytes| bytes[at..].iter_mut().take(4096).for_each(|it| *it = fill)), "at {at}");
+            }
+            let mut flip = |bytes: &mut Vec<u8>| {
+                let within = dice.below(4096.min(bytes.len() - at) as u64) as usize;
+                bytes[at + within] ^= 1 << dice.below(8);
+            };
+            assert!(survives(&mut flip), "at {at}");
+        }
+        assert!(survives(&mut |bytes| bytes.truncate(bytes.len() - 9)));
+    }
+}
+
+#[test]
+fn the_logs_parity_follows_it_through_foldings_and_starts() {
+    for cap in [2 * MB, 300 * MB] {
+        let (mut dice, mut folder) = (Dice::new(6), tempdir().unwrap());
+        let mut store = Store::open(folder.path(), settings(cap)).unwrap();
+        for round in 0..150 {
+            for _ in 0..[1, 5, 40][round % 3] {
+                let (table, key) = dice.place(20);
+                store.put(table, &key, &dice.value(40_000));
+            }
+            store.commit().unwrap();
+            let survivor = copy(folder.path());
+            alter(&survivor.path().join("store.db-wal"), |bytes| {
+                let at = dice.below(bytes.len().max(1) as u64) as usize / 4096 * 4096;
+                bytes[at..].iter_mut().take(4096).for_each(|byte| *byte = 0xaa);
+            });
+            let started = Store::open(survivor.path(), settings(cap)).unwrap();
+            assert!(rows(&started) == rows(&store), "round {round}");
+            if round % 7 == 0 {
+                (store, folder) = (started, survivor);
+            }
+        }
+    }
+}
+
+#[test]
+fn heavier_damage_to_the_log_is_not_taken_for_a_power_cut() {
+    let (original, store) = logged(64 * MB);
+    let damages: [fn(&mut Vec<u8>); 2] = [
+        |bytes| bytes.truncate(bytes.len() - 9000),
+        |bytes| [21_000, 26_000].into_iter().for_each(|at| bytes[at] ^= 1),
+    ];
     for damage in damages {
         let folder = copy(original.path());
         alter(&folder.path().join("store.db-wal"), damage);
