@@ -263,6 +263,7 @@ And passing light writes round sooner did not mend the burst on a slow radio, wh
 | A week after one loss, a handheld showed an older version, and the newer one was gone | A hub that gave up on a place started every pocket afresh. [Now a person must ask](carrying-on.md) | `pocket-goes-back-after-a-week` |
 | The same, after that fix | The handheld's last write, placed without its past, was taken to imply that past | Seed 5000436, with tiny disks |
 | The same, when that write was lasting and had left the outbox | What it depended on was forgotten as soon as any hub had the whole pocket. That hub could still be lost | `lasting-write-outlives-its-past` (by hand) |
+| A shelter that was catching up refused `lost` and `revoke` | They were held back with reads and writes, though a ruling shows nothing and depends on nothing | `crates/lab/tests/rulings.rs` |
 
 ## What is still so
 
@@ -283,5 +284,4 @@ And passing light writes round sooner did not mend the burst on a slow radio, wh
 - A shelter that edits another camp's record does not send for the rest of it.
 - When a hub gives up on a place, a write that depended on it is shown, and even marked, without it. The checker objects if that place is still on a revoked device, if the write becomes lasting,
   or if it took fewer than 3 losses and the 7 days.
-- A shelter that is catching up refuses `declare-lost` and `revoke` too, until it has met a vehicle or its client starts a new session.
 - Worlds drawn with only tiny disks and many losses still fail, far more often than ordinary ones. We have not traced all of those.

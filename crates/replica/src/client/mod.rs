@@ -101,7 +101,7 @@ impl Replica {
         let (deadline, doubt) = (pending.deadline, pending.token.as_ref().and_then(|token| self.unproven(token)));
         if !self.has_pocket() {
             let first_word = self.started + FIRST_WORD;
-            let is_local = matches!(pending.request, Request::Status);
+            let is_local = matches!(pending.request, Request::Status | Request::DeclareLost(_) | Request::Revoke(_));
             let doubt = behind || self.is_suspect();
             if !is_local && self.now < deadline && (doubt || self.now < first_word) {
                 return self.timers.set(Timer::Requests, if doubt { deadline } else { first_word });
@@ -196,6 +196,9 @@ impl Replica {
             Request::Status => Ok(Reply::Status(Box::new(self.status(behind)))),
             // A client that made those writes finds the device behind for good.
             Request::Stranded { from } => Ok(Reply::Stranded(self.stranded(from))),
+            // A ruling shows nothing and depends on nothing, and it is after a flood that one is needed.
+            Request::DeclareLost(device) => self.declare(Ruling::Lost(device)),
+            Request::Revoke(device) => self.declare(Ruling::Revoked(device)),
             _ if behind => Err(Refusal::CatchingUp),
             Request::Create(create) => self.create(create).map(Reply::Written),
             Request::Edit(record, edit) => self.edit(record, edit).map(Reply::Written),
@@ -205,8 +208,6 @@ impl Replica {
             Request::Stage(update) => self.stage(update).map(Reply::Stage),
             Request::Release(record) => self.release(record),
             Request::CarryOn => self.carry_on(),
-            Request::DeclareLost(device) => self.declare(Ruling::Lost(device)),
-            Request::Revoke(device) => self.declare(Ruling::Revoked(device)),
         };
         if let Ok(reply) = &result {
             self.note_shown(glimpses, reply);
