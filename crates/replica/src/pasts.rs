@@ -2,7 +2,8 @@
 //!
 //! A slice can be taken only after every place before it. If one of those is lost everywhere, its writes need other
 //! places, and for that they must be as their writers handed them in. So the devices of the camp that sealed a slice
-//! keep the difference, in a small share of their disks, at least until the slice is safe elsewhere. No vehicle carries it.
+//! keep the difference, in a small share of their disks, at least until the slice is safe elsewhere. It crosses
+//! a vehicle's pass only with a slice that is not yet on three disks.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -10,15 +11,16 @@ use std::sync::Arc;
 use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
 
-use crate::Replica;
 use crate::cargo::Parcel;
 use crate::client::Seen;
+use crate::custody::COPIES;
 use crate::fault::Fault;
 use crate::holdings::Lot;
 use crate::log::{Entry, Handed, Position, Proof, Slice, Write};
 use crate::room::Use;
 use crate::rows::{Rows, decode, encode};
 use crate::vector::Span;
+use crate::{LinkId, Replica};
 
 /// Each row is one message.
 const MAX_ROW_WRITES: u32 = 128;
@@ -82,7 +84,17 @@ impl Replica {
         Pasts::of(sealed).for_each(|(span, row)| self.pasts.put(&mut *self.disk, span, &row, limit));
     }
 
-    /// They follow a slice that was sent within the camp.
+    /// Whether a peer that is sent these places should have their pasts too. The first to take a slice from a device with
+    /// too few keepers may be left with the only copy, after one loss. Damage to its own disk could then block it.
+    pub(crate) fn needs_pasts(&self, peer: LinkId, span: Span) -> bool {
+        let keepers = self.hub.keepers.iter().filter_map(|keeper| self.exchanges.get(keeper));
+        let is_scarce = self.is_sequencing()
+            && !self.hub.exported.has(span)
+            && keepers.filter(|keeper| keeper.confirmed.has(span)).count() < COPIES - 1;
+        (self.is_on_foot(peer) || is_scarce) && !self.has_got_out(span)
+    }
+
+    /// They follow a slice.
     pub(crate) fn take_pasts(&mut self, span: Span, row: &Row) -> Result<(), Fault> {
         let places = span.last.checked_sub(span.first).filter(|&gap| gap < MAX_ROW_WRITES).map(|gap| gap as usize + 1);
         if places != Some(row.len()) {

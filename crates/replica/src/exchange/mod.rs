@@ -117,7 +117,7 @@ impl Replica {
     }
 
     /// Whether neither end of a link is a vehicle. Someone who has just walked into a camp may still be a hub.
-    fn is_on_foot(&self, id: LinkId) -> bool {
+    pub(crate) fn is_on_foot(&self, id: LinkId) -> bool {
         !self.me.role.is_vehicle() && self.peer(id).is_some_and(|peer| !peer.role.is_vehicle())
     }
 

@@ -248,10 +248,8 @@ impl Replica {
             return Some(Trade::Entry(entry).into());
         }
         let offset = feeding.partial.iter().find(|(partial, _)| *partial == span).map_or(0, |&(_, offset)| offset);
-        if self.is_on_foot(id) {
-            let rows: Vec<_> = self.pasts.within(span).filter(|&row| !self.has_got_out(row)).collect();
-            self.exchanges.get_mut(&id)?.pasts_due.extend(rows);
-        }
+        let rows: Vec<_> = self.pasts.within(span).filter(|&row| self.needs_pasts(id, row)).collect();
+        self.exchanges.get_mut(&id)?.pasts_due.extend(rows);
         self.start_load(id, Load::Slice(span), self.disk.get(Table::Slices, &key)?, offset)
     }
 

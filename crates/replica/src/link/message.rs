@@ -101,7 +101,7 @@ pub(crate) enum Trade {
     /// The hub has sealed up to here, and its keepers should make the same slices.
     Sealed(Vector),
     Waiting(Box<Handed>),
-    /// What a slice that I have sent you leaves out. No vehicle sends it, or is sent it.
+    /// What a slice that I have sent you leaves out.
     Pasts(Span, pasts::Row),
     /// These writes are in slices that nobody can take.
     Blocked(Vec<UpdateId>),
