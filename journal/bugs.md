@@ -263,6 +263,8 @@ And passing light writes round sooner did not mend the burst on a slow radio, wh
 | A week after one loss, a handheld showed an older version, and the newer one was gone | A hub that gave up on a place started every pocket afresh. [Now a person must ask](carrying-on.md) | `pocket-goes-back-after-a-week` |
 | The same, after that fix | The handheld's last write, placed without its past, was taken to imply that past | Seed 5000436, with tiny disks |
 | The same, when that write was lasting and had left the outbox | What it depended on was forgotten as soon as any hub had the whole pocket. That hub could still be lost | `lasting-write-outlives-its-past` (by hand) |
+| After two losses, a write was whole on a laptop or a truck and never shown | Damage had taken a slice before it, and the only device that [knew its past](blocked-slices.md#which-losses-can-block-a-slice) was the other one lost | `trucks-write-behind-a-damaged-slice`, `lone-laptop-drowns-and-its-truck-is-damaged`, `small-camp-drowns-and-its-truck-is-damaged` |
+| A lasting write was called custodied for good | Its writer's new hub proved it with a shelter's receipt, a moment before the writer told it that this shelter was lost. The hub thought its work done | `hub-hears-of-a-loss-from-the-writer` |
 | A shelter that was catching up refused `lost` and `revoke` | They were held back with reads and writes, though a ruling shows nothing and depends on nothing | `crates/lab/tests/rulings.rs` |
 
 ## What is still so
@@ -276,7 +278,7 @@ And passing light writes round sooner did not mend the burst on a slow radio, wh
 - A device that has shown the updates of more than 16 writers since its last write can name its past only by places. So where no third device has room, a mark can be withheld that would have been safe.
 - A handheld that has shown an update which is then lost from every log within reach shows only its own pocket, [until a person has it carry on](carrying-on.md). Meanwhile its copies may
   differ from the shelters', and a record that it edited blind stays partial if the lost places may have an edit to it. That breaks `Identical`.
-- The writes of a slice behind a lost place stay where they are if only vehicles or other camps have it, or wait 7 days if they name their past by places. [More](blocked-slices.md#what-it-does-not-mend).
+- The writes of a slice behind a lost place stay where they are if three or more losses leave it only on a damaged vehicle or in other camps, or wait 7 days if they name their past by places. [More](blocked-slices.md#what-it-does-not-mend).
 - A sighting depends on its subject if its device had a copy, shown or not. So where no third device has room for the subject, its mark is withheld.
 - A shelter that loses power within 5 seconds of a read or a write takes its whole log as shown. If it is then wiped and some of that is lost, a client with that token finds it "catching up" for good.
 - A drone lets go only when three trucks or shelters have a thing. In a fleet with fewer, and no other carrier, a drone that fills up carries no more.

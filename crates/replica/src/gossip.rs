@@ -152,10 +152,16 @@ impl Replica {
     }
 
     pub(crate) fn compare_rolls(&mut self, id: LinkId, theirs: Versions) {
+        let ours = self.board.versions(true);
+        let lacks_a_ruling = ours.keys().any(|pin| matches!(pin.0, Topic::Ruling(_)) && !theirs.contains_key(pin));
         if let Some(peer) = self.links.get_mut(&id).and_then(|link| link.peer.as_mut()) {
             peer.roll_versions = Some(theirs);
         }
-        self.board.versions(true).into_keys().for_each(|pin| self.tell_of_roll(id, pin));
+        ours.into_keys().for_each(|pin| self.tell_of_roll(id, pin));
+        if lacks_a_ruling && self.upstream == Some(id) {
+            // Until now the hub has counted on a lost device, and may think that it has proved more than it has.
+            self.await_again();
+        }
     }
 
     /// Notices about the roll go at once, ahead of all bulk.
