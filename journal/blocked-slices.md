@@ -32,9 +32,28 @@ always afford it at sealing, since the loose entry that it comes from was larger
   Any blocked device also hands in its own strays.
 - The peer treats them as any write: it places one as soon as it has that write's own past, and otherwise keeps it waiting. So the order is as safe as it was.
 
+## Which losses can block a slice
+
+A device that has a slice has every place before it, with three exceptions. It let go of the place, which takes three firmer holders. It is a full handheld hub that read the place and did not keep it, and then the
+vehicle that brought it still has it. Or **damage that could not be mended** took it. Only the last leaves a slice blocked after two losses, and only if no third disk had the place: a lone laptop and the first truck
+to meet it, with one destroyed and the other damaged. The write is then on two disks, so it was never custodied. But it is whole on the survivor, and did not depend on what was lost.
+
+So the pasts also follow a slice **to the first device outside the camp that takes it, if fewer than two keepers have it** (`needs_pasts`). That goes for a vehicle's own writes too. A camp with a hub and two keepers sends none.
+
+We looked with small random stories, 800 of each kind: three camps with no to three handhelds, a few writes and passes, and then the losses. They came from a throwaway script, so these counts have no command. Three of the stories are kept as tests.
+
+| the losses | stories with a write that reached no shelter, before | after |
+| --- | --- | --- |
+| One device destroyed or wiped, and one damaged | 2 | 0 |
+| A whole camp destroyed | 0 | 0 |
+| A whole camp destroyed, and its truck damaged | 7 | 5 |
+
+Those that are left are camps of three or more. Sending the pasts to the first vehicle from every camp should mend them. We did not build it: at some 100 bytes a write, it is about a byte more for each of the hundred
+devices that an update floods to, and that is at its limit of 20 already. The simulator's damage always costs a row, where a real truck puts back a flipped bit.
+
 ## Numbers
 
-6,000 worlds with tiny disks and many losses, drawn with about three times the usual gluts and losses coming thicker. The two smaller fixes [listed with this one](bugs.md#writes-that-reached-no-shelter) went in too.
+6,000 worlds with tiny disks and many losses, drawn with about three times the usual gluts and losses coming thicker. That change to the drawing was not kept, so **these figures have no command**. The nearest is `floodline-lab hostile --tiny-disks --harm many-losses`. The two smaller fixes [listed with this one](bugs.md#writes-that-reached-no-shelter) went in too.
 
 | worlds that broke | `Remade` | `Arrives` | `WholeAtThree` | `Running` |
 | --- | --- | --- | --- | --- |
@@ -53,9 +72,10 @@ and the times to find, open and custody were the same.
 
 ## What it does not mend
 
-- A slice that only vehicles or other camps have. They never get its pasts.
+- A slice from a camp of three or more, which only vehicles or other camps have. They never get its pasts. That takes the loss of its hub and both keepers, and damage to every other device that has it.
+  So does one whose first contact was cut between the slice and its pasts, with two losses.
 - What a camp seals while its pasts' room is full: a handheld's holds at most some 11,000 writes, and fewer if they name much.
-- A write whose body is lost cannot be placed again, and so neither can its writer's later ones.
+- A write whose body is lost cannot be placed again, and so neither can its writer's later ones. Another's write that depends on it waits the 7 days, as in hostile world 40051722.
 - A write that names its past by places, and so takes in the lost one, waits until a hub [gives up on it](bugs.md#places-that-are-lost-for-good), which takes 7 days. That is so after a device has shown more than 16 writers'
   updates, or if a shelter lost power within 5 seconds of a read or a write.
 - A body whose summary has got out at another place, while that place's body was lost. The peer seems to have the write, and does not ask for it. Asking for bodies too would have every truck place them again.
