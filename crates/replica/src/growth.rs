@@ -25,7 +25,6 @@ impl Replica {
     pub(crate) fn append(&mut self, entry: &Entry) -> Result<(), Fault> {
         let own = entry.place.stream == self.stream && self.outbox.pen.written.has(entry.write.update.id);
         let new = self.log.add_entry(&mut *self.disk, entry, own)?;
-        self.note_arrival(&entry.write.update);
         self.hold.note_loose(&mut *self.disk, entry);
         let (id, lane) = (entry.write.update.id, Lane::of(&entry.write.update));
         if self.waiting.remove(&mut *self.disk, id) && entry.place.stream != self.stream {

@@ -378,6 +378,7 @@ impl Replica {
             Timer::Duty => self.choose_duty(),
             Timer::Lag => self.review_past(),
             Timer::Muster => self.muster(),
+            Timer::Shortfall => self.review_shortfall(),
             Timer::Appoint => self.appoint(true),
             Timer::Requests => self.expire_requests(),
             Timer::Resubscribe => self.resubscribe(),

@@ -19,6 +19,8 @@ pub(crate) enum Timer {
     Appoint,
     /// See whether the keepers are keeping up.
     Muster,
+    /// A fresh write may need passing round.
+    Shortfall,
     /// Requests have waited long enough for a neighbour.
     Requests,
     /// The pocket had no room to follow its hub, and may have now.

@@ -60,6 +60,8 @@ pub(crate) struct Exchange {
     pub sealed: Vector,
     /// What the peer had when it was last asked to rescue the pocket.
     pub pleaded_at: Option<Vector>,
+    /// No bulk is sent until then.
+    pub hushed_until: Millis,
     /// While the peer follows this log.
     feeding: Option<Feeding>,
     /// While this device follows the peer's log.
@@ -73,6 +75,8 @@ pub(crate) struct Exchange {
     pub peer_drained: bool,
     overdue: bool,
     loading: Loading,
+    /// Writes that have no place, and that the peer should hold too.
+    pub waiting_due: VecDeque<UpdateId>,
     /// Known once the summaries are through.
     stuck: Option<VecDeque<Stuck>>,
     unblocking: Unblocking,
@@ -133,6 +137,7 @@ impl Replica {
             is_hollow: false,
             sealed: Vector::default(),
             pleaded_at: None,
+            hushed_until: Millis(0),
             feeding: None,
             following: None,
             paused: None,
@@ -142,6 +147,7 @@ impl Replica {
             peer_drained: false,
             overdue: bond == Bond::Far && self.starved_contacts >= MAX_STARVED_CONTACTS,
             loading: Loading::default(),
+            waiting_due: VecDeque::new(),
             stuck: None,
             unblocking: Unblocking::default(),
             pasts_due: VecDeque::new(),
@@ -239,6 +245,9 @@ impl Replica {
             Trade::Sealed(through) if self.upstream == Some(id) => self.seal(&through),
             Trade::Sealed(_) => return Err(Fault::OutOfTurn),
             Trade::Waiting(handed) => self.take_waiting(id, *handed)?,
+            Trade::Hold(handed) => self.stand_in(id, *handed)?,
+            Trade::Held(write, took) => self.note_held(id, write, took),
+            Trade::Hush => self.take_hush(id),
             Trade::Pasts(span, row) => self.take_pasts(span, &row)?,
             Trade::Blocked(writes) => self.answer_blocked(id, writes),
             Trade::Lacking(writes) => exchange.unblocking.take_want(writes),
@@ -260,7 +269,8 @@ impl Replica {
         self.take_turns();
         for id in self.exchanges.keys().copied().collect::<Vec<_>>() {
             self.confirm(id);
-            let more = self.next_item(id).is_some() || self.due_notice(id).is_some();
+            let has_waiting = !self.exchanges[&id].waiting_due.is_empty();
+            let more = has_waiting || self.next_item(id).is_some() || self.due_notice(id).is_some();
             let Some(exchange) =
                 self.exchanges.get_mut(&id).filter(|exchange| exchange.joined && exchange.their_notices.is_some())
             else {
@@ -279,8 +289,8 @@ impl Replica {
             self.invite_put_off(id);
             self.ask_for_rescue(id);
             let exchange = &self.exchanges[&id];
-            if let Some(until) = self.waits_until(id) {
-                self.timers.set(Timer::Offer, until);
+            if self.now < exchange.hushed_until {
+                self.timers.set(Timer::Offer, exchange.hushed_until);
             } else if more
                 || exchange.outgoing.is_some()
                 || exchange.loading.next_wanted().is_some()
@@ -294,9 +304,13 @@ impl Replica {
 
     /// The next bulk for a link that has room.
     pub(crate) fn next_bulk(&mut self, id: LinkId) -> Option<Message> {
-        let exchange = self.exchanges.get(&id).filter(|exchange| exchange.joined && self.waits_until(id).is_none())?;
+        let exchange =
+            self.exchanges.get(&id).filter(|exchange| exchange.joined && self.now >= exchange.hushed_until)?;
         if exchange.outgoing.is_some() {
             return self.next_piece(id);
+        }
+        if !exchange.waiting_due.is_empty() {
+            return self.next_waiting(id).or_else(|| self.next_bulk(id));
         }
         // Once the backlog is through, what is new is small, and a receipt should not wait behind it.
         let is_long = self.links.get(&id).is_some_and(|link| self.now - link.opened >= NOTICES_AFTER);

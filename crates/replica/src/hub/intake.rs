@@ -6,7 +6,7 @@ use super::waiting::Wait;
 use crate::custody::Standing;
 use crate::fault::Fault;
 use crate::holdings::Lane;
-use crate::link::message::{Awaited, Bond, Fresh, ToMember, Trade};
+use crate::link::message::{Age, Awaited, Bond, Fresh, ToMember, Trade};
 use crate::log::{Entry, Handed};
 use crate::room::Use;
 use crate::timers::Timer;
@@ -14,12 +14,13 @@ use crate::vector::Place;
 use crate::{LinkId, Millis, Replica};
 
 impl Replica {
-    pub(super) fn take_write(&mut self, from: LinkId, handed: Handed, age: Option<Millis>) -> Result<(), Fault> {
+    pub(super) fn take_write(&mut self, from: LinkId, handed: Handed, age: Option<Age>) -> Result<(), Fault> {
         let id = handed.write.update.id;
         if self.hub.members.get(&from).is_none_or(|member| member.device != id.writer.device) {
             return Err(Fault::Forged);
         }
         age.into_iter().for_each(|age| self.watch_fresh(from, Fresh::of(&handed.write, None), age));
+        self.hub.shortfall.keep(from, &handed);
         if !self.take_handed(from, handed)?
             && let Some(member) = self.hub.members.get_mut(&from).filter(|member| !member.refused.contains(&id))
         {
@@ -55,11 +56,9 @@ impl Replica {
             return Ok(true);
         }
         if !known {
-            let others = self.exchanges.keys().copied().filter(|&to| to != from && self.would_hold(to));
-            for to in others.collect::<Vec<_>>() {
-                self.send(to, Trade::Waiting(Box::new(handed.clone())));
-            }
             self.waiting.put(&mut *self.disk, handed, None);
+            let others = self.exchanges.keys().copied().filter(|&to| to != from && self.would_hold(to));
+            others.collect::<Vec<_>>().into_iter().for_each(|to| self.pass_waiting_to(to, vec![id]));
         }
         if self.hub.members.contains_key(&from) {
             self.send(from, ToMember::Taken(id, None));
@@ -119,12 +118,11 @@ impl Replica {
         for peer in self.exchanges.keys().copied().filter(waits_afar).collect::<Vec<_>>() {
             self.send(peer, Trade::Placed(id, place));
         }
-        // A keeper is sent the entry, unless it takes slices only.
+        // A keeper is sent the entry, unless it takes slices only. One that has waited may be sealed before that.
         let gets_entry = |link| self.hub.is_keeper(link) && self.follows_lean(link) == Some(false);
-        let holders = self.hub.neighbours().filter(|&(link, member)| member.laden && !gets_entry(link));
-        let holders = holders.map(|(link, _)| link).filter(|&link| {
-            Some(link) != writer && (from == Some(link) || (from.is_none() && !self.hub.is_keeper(link)))
-        });
+        let holders = self.hub.neighbours().filter(|(_, member)| member.laden).map(|(link, _)| link);
+        let holders =
+            holders.filter(|&link| Some(link) != writer && from.is_none_or(|from| from == link && !gets_entry(link)));
         for holder in holders.collect::<Vec<_>>() {
             self.tell(holder, ToMember::Taken(id, Some(place)));
             if from == Some(holder) {

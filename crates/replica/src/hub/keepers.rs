@@ -7,6 +7,7 @@ use floodline_record::DeviceId;
 
 use super::Member;
 use crate::custody::COPIES;
+use crate::exchange::Exchange;
 use crate::link::Shared;
 use crate::link::message::ToMember;
 use crate::room::Room;
@@ -17,7 +18,7 @@ use crate::{LinkId, Millis, Replica};
 /// Keepers beyond the usual number, chosen because they go where the hub's other carriers do not.
 const MAX_WALKERS: usize = 4;
 /// A keeper that is behind, and gets no further in this long, has stalled. It is found out within twice that.
-const MUSTER_AFTER: Millis = Millis::seconds(15);
+pub(super) const MUSTER_AFTER: Millis = Millis::seconds(15);
 /// A keeper that has stalled or dropped its link is the last choice for this long.
 const DOUBT: Millis = Millis::minutes(10);
 
@@ -53,8 +54,8 @@ impl Replica {
         let (mut progress, mut stalled, mut behind) = (BTreeMap::new(), BTreeSet::new(), false);
         let muster = &self.hub.muster;
         for &id in &self.hub.keepers {
-            let Some(confirmed) = self.exchanges.get(&id).map(|exchange| &exchange.confirmed) else { continue };
-            if self.waits_until(id).is_some() {
+            let Some(Exchange { confirmed, hushed_until, .. }) = self.exchanges.get(&id) else { continue };
+            if self.now < *hushed_until {
                 behind = true;
                 continue;
             }

@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use floodline_fleet::Role;
 use floodline_record::{DeviceId, UpdateId};
 
-use self::congestion::Congestion;
+use self::congestion::Lag;
 use self::evidence::Ledger;
 pub(crate) use self::forsaking::Forsaken;
 use self::keepers::Muster;
@@ -58,7 +58,8 @@ pub(crate) struct Hub {
     pub exported: Vector,
     muster: Muster,
     shortfall: Shortfall,
-    congestion: Congestion,
+    /// Until then, the radio is kept for fresh writes.
+    hushed_until: Millis,
     /// The head of this run's stream.
     chain: Chain,
     /// By then a new hub has heard from its members what they hold.
@@ -74,6 +75,7 @@ struct Member {
     laden: bool,
     room: Room,
     walker: bool,
+    lag: Lag,
     subscription: Subscription,
     /// Messages that rest on parts of the log, each held back until enough keepers have those parts.
     held_back: VecDeque<(Vector, ToMember)>,
@@ -94,6 +96,7 @@ impl Member {
             laden: false,
             room: Room::default(),
             walker: false,
+            lag: Lag::default(),
             subscription: Subscription::None,
             held_back: VecDeque::new(),
 
@@ -175,12 +178,12 @@ impl Replica {
     }
 
     pub(crate) fn dismiss_member(&mut self, id: LinkId) {
+        self.hub.shortfall.forget(id);
         let Some(member) = self.hub.members.remove(&id) else { return };
         self.hub.watchers.forget(id);
         self.hub.holding_back.remove(&id);
         self.hub.parked.remove(&id);
         self.hub.ledger.forget(id, member.device);
-        self.hub.shortfall.forget(id);
         if member.laden {
             // The camp may be a copy short now.
             self.timers.set(Timer::Recount, self.now + evidence::ROUNDUP_DELAY);
@@ -201,7 +204,7 @@ impl Replica {
             ToHub::Await(writes) => self.await_writes(id, writes)?,
             ToHub::Fresh(write, _) if write.id.writer.device != member.device => return Err(Fault::Forged),
             ToHub::Fresh(write, age) => self.watch_fresh(id, write, age),
-            ToHub::Again(handed) => self.pass_round(&handed)?,
+            ToHub::Again(handed) => self.take_again(id, &handed)?,
             ToHub::Subscribe(subscribe) => self.subscribe(id, subscribe)?,
             ToHub::Watch(record) => self.watch(id, record)?,
             ToHub::Return(loans) => self.take_back(id, loans)?,
@@ -210,8 +213,8 @@ impl Replica {
             ToHub::Receipt(receipt) => self.take_receipt(id, receipt)?,
             ToHub::Room(room) => {
                 member.room = room;
-                if member.is_full() {
-                    self.hub.shortfall.note_full(member.device);
+                if !member.is_full() {
+                    self.hub.shortfall.note_room(member.device);
                 }
                 self.timers.set(Timer::Appoint, self.now);
             }

@@ -1,162 +1,276 @@
-//! Getting a fresh write onto three disks when the keepers cannot.
+//! Getting a fresh write onto three disks when the log does not.
 //!
-//! A keeper takes the log in order, and may have megabytes of other camps' news to take first. Or the hub has no room
-//! to place the write at all. So a write that is getting nowhere is passed round whole, ahead of all that, to be held
-//! as one that waits. The hub asks the writer for it, since a sealed write has no signature of its own.
+//! A keeper takes the log in order, and may have megabytes to take first. Or the hub has no room to place the write,
+//! or its writer has older ones to hand in first. So the hub watches every fresh write. One that falls behind is passed
+//! round whole, ahead of all that, to just enough others, who hold it as one that waits.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_record::{DeviceId, UpdateId};
 
+use super::keepers::MUSTER_AFTER;
 use crate::custody::COPIES;
 use crate::fault::Fault;
 use crate::holdings::Lot;
-use crate::link::Shared;
-use crate::link::message::{Bond, Fresh, ToMember, Trade};
+use crate::link::message::{Age, Bond, Fresh, ToMember, Trade};
+use crate::link::{LOCAL, Shared};
 use crate::log::Handed;
 use crate::member::FRESH_FOR;
+use crate::timers::Timer;
 use crate::vector::Place;
 use crate::{LinkId, Millis, Replica};
 
-/// What is passed round crosses the radio again when the keepers come to it. So they are left alone for this long,
-/// and, unless it is light, for as long as they are working through the writes before it.
+/// What is passed round crosses the radio again when the keepers come to it. So the log is given this long.
 const PATIENCE: Millis = Millis::seconds(30);
+/// With this much short of copies, it is given less, since there may be no time to lose.
+const CROWDED_BYTES: u64 = 128 << 10;
+const CROWDED_PATIENCE: Millis = Millis::seconds(10);
+/// A write of up to this size goes as if it were this much older. If there is no time for all, the most are saved.
 const LIGHT_BYTES: u32 = 8 << 10;
-/// About this much is asked for at one muster.
-const MAX_ASKED_BYTES: u64 = 128 << 10;
-const MAX_WATCHED: usize = 1024;
+const HEAD_START: Millis = Millis::seconds(10);
+/// About this much may be on its way to stand-ins, and as much again from writers.
+const WINDOW_BYTES: u64 = 64 << 10;
+/// A peer that has not answered in this long is not counted on.
+const ANSWER_WITHIN: Millis = Millis::seconds(20);
+const MAX_WATCHED: usize = 4096;
+const MAX_KEPT_BYTES: u64 = 4 << 20;
 
-/// The fresh writes that are not known to be on three disks, in the order in which the hub heard of them.
+/// The fresh writes that are not known to be on three disks.
 #[derive(Default)]
-pub(super) struct Shortfall(VecDeque<Short>);
+pub(super) struct Shortfall {
+    writes: BTreeMap<UpdateId, Short>,
+    /// The same, by when they were made.
+    order: BTreeSet<(Millis, UpdateId)>,
+    bytes: u64,
+    kept_bytes: u64,
+    /// What stand-ins have been sent and have not answered for, with when, and its bytes.
+    unanswered: BTreeMap<(LinkId, UpdateId), (Millis, u32)>,
+}
 
 struct Short {
     write: Fresh,
     writer: LinkId,
     made: Millis,
-    /// When the keepers last got further with it, or with one before it.
-    moved: Millis,
-    /// How many of them had its summary then.
-    summaries: usize,
-    /// Its writer has been asked for it, and has not sent it yet.
-    is_asked_for: bool,
-    passed_to: Vec<DeviceId>,
+    /// To this hub or an earlier one. If not, its writer has only mentioned it.
+    is_handed_in: bool,
+    /// As it was handed in, since sealing drops its signature. Failing that, its writer is asked for it.
+    kept: Option<Box<Handed>>,
+    asked: Option<Millis>,
+    /// The stand-ins that have answered, and whether each took it.
+    answers: BTreeMap<DeviceId, bool>,
 }
 
 impl Shortfall {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.writes.is_empty()
     }
 
     pub fn note_placed(&mut self, id: UpdateId, place: Place) {
-        if let Some(short) = self.0.iter_mut().rfind(|short| short.write.id == id) {
-            short.write.place = Some(place);
-        }
+        self.writes.entry(id).and_modify(|short| short.write.place = Some(place));
     }
 
-    /// It may have had no room for what it was passed.
-    pub fn note_full(&mut self, device: DeviceId) {
-        self.0.iter_mut().for_each(|short| short.passed_to.retain(|&other| other != device));
+    /// It may take now what it refused.
+    pub fn note_room(&mut self, device: DeviceId) {
+        self.writes.values_mut().for_each(|short| short.answers.retain(|&other, took| *took || other != device));
     }
 
     /// A writer that comes back says again which of its writes are fresh.
-    pub fn forget(&mut self, writer: LinkId) {
-        self.0.retain(|short| short.writer != writer);
+    pub fn forget(&mut self, link: LinkId) {
+        self.unanswered.retain(|&(to, _), _| to != link);
+        let its_own = self.writes.iter().filter(|(_, short)| short.writer == link).map(|(&id, _)| id);
+        its_own.collect::<Vec<_>>().into_iter().for_each(|id| self.remove(id));
+    }
+
+    /// Keeps a write that is watched, if it was asked for or there is memory to spare. The hub's own are on its disk.
+    pub fn keep(&mut self, from: LinkId, handed: &Handed) {
+        let short = self.writes.get_mut(&handed.write.update.id);
+        let Some(short) = short.filter(|short| short.writer == from && short.kept.is_none()) else { return };
+        short.is_handed_in = true;
+        if short.asked.take().is_some() || (from != LOCAL && self.kept_bytes < MAX_KEPT_BYTES) {
+            self.kept_bytes += handed.write.bytes();
+            short.kept = Some(Box::new(handed.clone()));
+        }
+    }
+
+    fn remove(&mut self, id: UpdateId) {
+        let Some(short) = self.writes.remove(&id) else { return };
+        self.order.remove(&(short.made, id));
+        self.bytes -= u64::from(short.write.bytes);
+        self.kept_bytes -= short.kept.map_or(0, |handed| handed.write.bytes());
+    }
+
+    fn forget_oldest(&mut self, now: Millis) {
+        while let Some(&(made, id)) = self.order.first()
+            && (now - made >= FRESH_FOR || self.order.len() > MAX_WATCHED)
+        {
+            self.remove(id);
+        }
+    }
+
+    /// Reviews are at least this far apart, so that they take little time however many writes are watched.
+    fn pause(&self) -> Millis {
+        Millis(100 + self.writes.len() as u64 / 8)
+    }
+
+    fn silent(&self, now: Millis) -> BTreeSet<LinkId> {
+        let overdue = self.unanswered.iter().filter(|(_, (sent, _))| now - *sent >= ANSWER_WITHIN);
+        overdue.map(|(&(to, _), _)| to).collect()
     }
 }
 
 impl Replica {
-    pub(super) fn watch_fresh(&mut self, writer: LinkId, write: Fresh, age: Millis) {
-        let (watched, made) = (&mut self.hub.shortfall.0, self.now - age);
-        watched
-            .retain(|short| self.now - short.made < FRESH_FOR && (short.writer, short.write.id) != (writer, write.id));
-        if watched.len() == MAX_WATCHED {
-            watched.pop_front();
+    pub(super) fn watch_fresh(&mut self, writer: LinkId, write: Fresh, Age { made, sent }: Age) {
+        let Some(member) = self.hub.members.get_mut(&writer) else { return };
+        let made = self.now - member.lag.delay(sent, self.now) - (sent - made);
+        let shortfall = &mut self.hub.shortfall;
+        let short = shortfall.writes.entry(write.id).or_insert_with(|| {
+            shortfall.order.insert((made, write.id));
+            shortfall.bytes += u64::from(write.bytes);
+            let is_handed_in = write.place.is_some();
+            Short { write, writer, made, is_handed_in, kept: None, asked: None, answers: BTreeMap::new() }
+        });
+        let is_asked_for = short.asked.is_some();
+        shortfall.forget_oldest(self.now);
+        if is_asked_for || self.now - made >= MUSTER_AFTER || self.patience() < PATIENCE {
+            self.review_shortfall_soon();
         }
-        let passed_to = Vec::new();
-        watched.push_back(Short { write, writer, made, moved: made, summaries: 0, is_asked_for: false, passed_to });
         self.muster_soon();
     }
 
-    /// Asks writers for the writes that are getting nowhere, and that somebody else could hold.
-    pub(super) fn review_shortfall(&mut self) {
-        let (mut watched, mut is_moving) = (std::mem::take(&mut self.hub.shortfall.0), false);
-        watched.retain_mut(|short| {
-            let is_done = self.known_holders(&short.write).len() >= COPIES;
-            let summaries = self.keepers_past(short.write.place).count();
-            let had_summaries = std::mem::replace(&mut short.summaries, summaries);
-            is_moving |= is_done || summaries > had_summaries;
-            if is_moving && short.write.bytes > LIGHT_BYTES {
-                short.moved = self.now;
-            }
-            !is_done && self.now - short.made < FRESH_FOR
-        });
-        let is_stuck = |short: &&mut Short| !short.is_asked_for && self.now - short.moved >= PATIENCE;
-        let (mut stuck, mut bytes) = (Vec::from_iter(watched.iter_mut().filter(is_stuck)), 0);
-        // Light ones first, so that the most are saved. Among those of about one size, the oldest.
-        stuck.sort_by_key(|short| short.write.bytes.checked_ilog2());
-        for short in stuck {
-            if bytes < MAX_ASKED_BYTES && !self.stand_ins(short).is_empty() {
-                short.is_asked_for = true;
-                bytes += u64::from(short.write.bytes);
-                self.send(short.writer, ToMember::Short(short.write.id));
-            }
+    /// How long a write is left to the log.
+    fn patience(&self) -> Millis {
+        match self.hub.shortfall.bytes {
+            _ if self.now < self.hub.hushed_until => Millis(0),
+            ..CROWDED_BYTES => PATIENCE,
+            _ => CROWDED_PATIENCE,
         }
-        self.hub.shortfall.0 = watched;
     }
 
-    pub(super) fn pass_round(&mut self, handed: &Handed) -> Result<(), Fault> {
-        // A false one would make the others drop this hub.
-        handed.write.verify(&self.roll)?;
-        let id = handed.write.update.id;
-        let Some(at) = self.hub.shortfall.0.iter().position(|short| short.write.id == id && short.is_asked_for) else {
-            return Ok(());
-        };
-        let stand_ins = self.stand_ins(&self.hub.shortfall.0[at]);
-        let short = &mut self.hub.shortfall.0[at];
-        short.is_asked_for = false;
-        short.passed_to.extend(stand_ins.iter().map(|&(_, device)| device));
-        let place = short.write.place;
-        for (to, _) in stand_ins {
-            // It needs the notices and the write's place, to know when it may let go.
-            self.start_exchange(to, Shared::default());
-            self.hub.members.entry(to).and_modify(|member| member.laden = true);
-            self.send(to, Trade::Waiting(Box::new(handed.clone())));
-            if place.is_some() {
-                self.tell(to, ToMember::Taken(id, place));
+    fn review_shortfall_soon(&mut self) {
+        if !self.links.is_empty() {
+            self.timers.set(Timer::Shortfall, self.now + self.hub.shortfall.pause());
+        }
+    }
+
+    /// Passes round the writes that have fallen behind, the oldest first. If there are more than the radio can take at
+    /// once, it is kept for them.
+    pub(crate) fn review_shortfall(&mut self) {
+        let (behind, silent) = (self.fallen_behind(), self.hub.shortfall.silent(self.now));
+        let shortfall = &self.hub.shortfall;
+        let passed = shortfall.unanswered.iter().filter(|((to, _), _)| !silent.contains(to));
+        let mut passed: u64 = passed.map(|(_, &(_, bytes))| u64::from(bytes)).sum();
+        let is_coming = |short: &&Short| short.asked.is_some_and(|when| self.now - when < ANSWER_WITHIN);
+        let mut asked: u64 = shortfall.writes.values().filter(is_coming).map(|it| u64::from(it.write.bytes)).sum();
+        let mut is_congested = false;
+        for id in behind {
+            let short = &self.hub.shortfall.writes[&id];
+            let (stand_ins, bytes, writer) = (self.stand_ins(short, &silent), short.write.bytes, short.writer);
+            if stand_ins.is_empty() || short.asked.is_some() {
+                continue;
+            }
+            let must_wait = passed >= WINDOW_BYTES || (short.kept.is_none() && asked >= WINDOW_BYTES);
+            is_congested |= must_wait;
+            if passed >= WINDOW_BYTES {
+                break;
+            } else if let Some(handed) = short.kept.clone() {
+                passed += u64::from(bytes) * stand_ins.len() as u64;
+                let write = short.write;
+                stand_ins.into_iter().for_each(|to| self.pass_round(to, write, handed.clone()));
+            } else if !must_wait {
+                asked += u64::from(bytes);
+                self.send(writer, if short.is_handed_in { ToMember::Short(id) } else { ToMember::Hurry(id) });
+                self.hub.shortfall.writes.entry(id).and_modify(|short| short.asked = Some(self.now));
             }
         }
+        if is_congested {
+            self.hush();
+        }
+    }
+
+    /// Stops watching the writes that are on three disks, and says which of the rest cannot be left to the log.
+    fn fallen_behind(&mut self) -> Vec<UpdateId> {
+        self.hub.shortfall.forget_oldest(self.now);
+        let done = self.hub.shortfall.writes.iter().filter(|(_, short)| self.known_holders(short).len() >= COPIES);
+        done.map(|(&id, _)| id).collect::<Vec<_>>().into_iter().for_each(|id| self.hub.shortfall.remove(id));
+        let (Shortfall { writes, order, .. }, patience) = (&self.hub.shortfall, self.patience());
+        let overdue = order.iter().take_while(|&&(made, _)| self.now - made >= patience);
+        let mut behind: Vec<_> = overdue.map(|&(_, id)| id).collect();
+        // Any later one is left to the next muster.
+        let next = order.iter().nth(behind.len()).map(|&(made, _)| made + patience);
+        if let Some(due) = next.filter(|&due| due < self.now + MUSTER_AFTER) {
+            self.timers.set(Timer::Shortfall, due.max(self.now + self.hub.shortfall.pause()));
+        }
+        behind.sort_by_key(|id| match &writes[id] {
+            short if short.write.bytes <= LIGHT_BYTES => short.made,
+            short => short.made + HEAD_START,
+        });
+        behind
+    }
+
+    fn pass_round(&mut self, to: LinkId, write: Fresh, handed: Box<Handed>) {
+        self.hub.shortfall.unanswered.insert((to, write.id), (self.now, write.bytes));
+        // It needs the notices and the write's place, to know when it may let go.
+        self.start_exchange(to, Shared::default());
+        self.send(to, Trade::Hold(handed));
+        if let Some(member) = self.hub.members.get_mut(&to) {
+            member.laden = true;
+            if write.place.is_some() {
+                self.send(to, ToMember::Taken(write.id, write.place));
+            }
+        }
+    }
+
+    pub(super) fn take_again(&mut self, from: LinkId, handed: &Handed) -> Result<(), Fault> {
+        // A false one would make the others drop this hub.
+        handed.write.verify(&self.roll)?;
+        self.hub.shortfall.keep(from, handed);
+        self.review_shortfall_soon();
         Ok(())
     }
 
-    /// Who should be passed it now: members, or failing those, a hub or a vehicle that could not take it in a slice.
-    fn stand_ins(&self, short: &Short) -> Vec<(LinkId, DeviceId)> {
-        let (hub, holders) = (&self.hub, self.known_holders(&short.write));
-        // A keeper that has stalled may be gone, or may only be unable to follow this log.
-        let has_stalled = |id| hub.muster.stalled.contains(&id);
+    /// A stand-in's part.
+    pub(crate) fn stand_in(&mut self, from: LinkId, handed: Handed) -> Result<(), Fault> {
+        let id = handed.write.update.id;
+        self.take_handed(from, handed).map(|took| self.send(from, Trade::Held(id, took)))
+    }
+
+    pub(crate) fn note_held(&mut self, from: LinkId, id: UpdateId, took: bool) {
+        let Some(device) = self.peer(from).map(|peer| peer.device) else { return };
+        if self.hub.shortfall.unanswered.remove(&(from, id)).is_some() {
+            self.hub.shortfall.writes.entry(id).and_modify(|short| _ = short.answers.insert(device, took));
+            self.review_shortfall_soon();
+        }
+    }
+
+    /// Who should be passed it now: members, or failing those, a hub or a vehicle that has stayed.
+    fn stand_ins(&self, short: &Short, silent: &BTreeSet<LinkId>) -> Vec<LinkId> {
+        let (hub, holders) = (&self.hub, self.known_holders(short));
         let mut members: Vec<_> = hub.neighbours().filter(|(_, member)| !member.is_full()).collect();
-        members.sort_by_key(|&(id, member)| (has_stalled(id), !hub.is_keeper(id), !member.laden, member.room));
-        let others = self.exchanges.iter().filter(|&(id, other)| {
-            let has_stayed = self.links.get(id).is_some_and(|link| self.now - link.opened >= PATIENCE);
-            other.bond == Bond::Far && has_stayed && short.write.place.is_none_or(|it| !other.confirmed.has(it.into()))
-        });
+        // A keeper that has stalled may be gone, or may only be unable to follow this log.
+        members.sort_by_key(|&(id, it)| (hub.muster.stalled.contains(&id), !hub.is_keeper(id), !it.laden, it.room));
+        let has_stayed = |id| self.links.get(id).is_some_and(|link| self.now - link.opened >= PATIENCE);
+        let others = self.exchanges.iter().filter(|&(id, other)| other.bond == Bond::Far && has_stayed(id));
         let links = members.into_iter().map(|(id, _)| id).chain(others.map(|(&id, _)| id));
-        let able = links.filter_map(|id| Some((id, self.peer(id)?.device))).filter(|(_, it)| !holders.contains(it));
-        let (passed, mut rest): (Vec<_>, Vec<_>) = able.partition(|(_, device)| short.passed_to.contains(device));
-        let coming = passed.into_iter().filter(|&(id, _)| !has_stalled(id)).count();
-        rest.truncate(COPIES.saturating_sub(holders.len() + coming));
+        let is_new = |device| !holders.contains(&device) && !short.answers.contains_key(&device);
+        let able = links.filter(|id| !silent.contains(id) && self.peer(*id).is_some_and(|peer| is_new(peer.device)));
+        let (coming, mut rest): (Vec<_>, Vec<_>) =
+            able.partition(|&id| hub.shortfall.unanswered.contains_key(&(id, short.write.id)));
+        rest.truncate(COPIES.saturating_sub(holders.len() + coming.len()));
         rest
     }
 
-    fn known_holders(&self, &Fresh { id, lane, place, has_body, .. }: &Fresh) -> BTreeSet<DeviceId> {
+    fn known_holders(&self, short: &Short) -> BTreeSet<DeviceId> {
+        let Fresh { id, lane, place, has_body, .. } = short.write;
         let lot = place.map(|place| Lot { lane, span: place.into() });
         let is_here = self.waiting.has_unplaced(id) || lot.is_some_and(|lot| self.hold.held().covers(lot));
         let members = lot.into_iter().flat_map(|lot| self.members_holding(lot));
         let carriers = place.into_iter().flat_map(|place| self.hold.handed_to(lane, place));
         let by_summary = self.keepers_past(place.filter(|_| !has_body));
+        let stand_ins = short.answers.iter().filter(|(_, took)| **took).map(|(&device, _)| device);
         members
             .chain(carriers)
             .chain(by_summary)
+            .chain(stand_ins)
             .chain([id.writer.device])
             .chain(is_here.then_some(self.me.device))
             .collect()

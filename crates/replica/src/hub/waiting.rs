@@ -11,7 +11,7 @@ use crate::client::Seen;
 use crate::custody::{COPIES, Standing};
 use crate::duty::Duty;
 use crate::holdings::{Lane, Lot};
-use crate::link::message::{Awaited, Trade};
+use crate::link::message::{Awaited, Message, Trade};
 use crate::log::Handed;
 use crate::member::STUCK_AFTER;
 use crate::rows::Rows;
@@ -32,6 +32,7 @@ pub(super) struct Wait {
     pub after: Option<UpdateId>,
     pub is_first: bool,
     lane: Lane,
+    bytes: u64,
     /// Once another hub has placed it, it is only kept until it is safe.
     pub place: Option<Place>,
     /// The first tidying that found it as it is.
@@ -54,6 +55,7 @@ impl Wait {
             after: *after,
             is_first: write.is_first(),
             lane: Lane::of(&write.update),
+            bytes: write.bytes(),
             place: None,
             since: None,
         }
@@ -202,14 +204,22 @@ impl Replica {
         }
     }
 
-    fn pass_waiting_to(&mut self, to: LinkId, writes: Vec<UpdateId>) {
+    pub(super) fn pass_waiting_to(&mut self, to: LinkId, writes: Vec<UpdateId>) {
         let mut bytes = 0;
-        for id in writes {
-            if let Some(handed) = self.waiting.load(&*self.disk, id).filter(|_| bytes < MAX_PASSED_BYTES) {
-                bytes += handed.write.bytes();
-                self.send(to, Trade::Waiting(Box::new(handed)));
-            }
-        }
+        let within_bounds = writes.into_iter().take_while(|id| {
+            let has_room = bytes < MAX_PASSED_BYTES;
+            bytes += self.waiting.0.get(id).map_or(0, |wait| wait.bytes);
+            has_room
+        });
+        self.exchanges.entry(to).and_modify(|exchange| exchange.waiting_due.extend(within_bounds));
+    }
+
+    /// They go as bulk, so that a fresh write is not queued behind them.
+    pub(crate) fn next_waiting(&mut self, to: LinkId) -> Option<Message> {
+        let due = &mut self.exchanges.get_mut(&to)?.waiting_due;
+        let mut unplaced = std::iter::from_fn(|| due.pop_front()).filter(|&id| self.waiting.has_unplaced(id));
+        let handed = unplaced.find_map(|id| self.waiting.load(&*self.disk, id))?;
+        Some(Trade::Waiting(Box::new(handed)).into())
     }
 
     pub(crate) fn drop_relieved_waiting(&mut self) {

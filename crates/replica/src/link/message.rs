@@ -101,6 +101,12 @@ pub(crate) enum Trade {
     /// The hub has sealed up to here, and its keepers should make the same slices.
     Sealed(Vector),
     Waiting(Box<Handed>),
+    /// Hold this fresh write as one that waits, since it is short of copies.
+    Hold(Box<Handed>),
+    /// Whether it is on my disk.
+    Held(UpdateId, bool),
+    /// Send no bulk for a while. Fresh writes need the radio.
+    Hush,
     /// What a slice that I have sent you leaves out.
     Pasts(Span, pasts::Row),
     /// These writes are in slices that nobody can take.
@@ -213,11 +219,11 @@ impl Offer {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum ToHub {
     /// With its age, if it is fresh.
-    Hand(Box<Handed>, Option<Millis>),
+    Hand(Box<Handed>, Option<Age>),
     /// Tell me when these earlier writes get further.
     Await(Vec<Awaited>),
-    /// This write, which another hub placed, is only so old, and may not be on three disks yet.
-    Fresh(Fresh, Millis),
+    /// This write may not be on three disks yet. Another hub placed it, or I have older ones to hand in first.
+    Fresh(Fresh, Age),
     /// The write that you are short of copies of.
     Again(Box<Handed>),
     Subscribe(Subscribe),
@@ -238,6 +244,13 @@ pub(crate) struct Awaited {
     pub place: Place,
     pub lane: Lane,
     pub standing: Standing,
+}
+
+/// Both are by the writer's steady clock. Its hub works out how long the message was on its way.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Age {
+    pub made: Millis,
+    pub sent: Millis,
 }
 
 /// A write that has just been made.
@@ -390,6 +403,8 @@ pub(crate) enum ToMember {
     Resend(Vec<UpdateId>),
     /// Send this write of yours again, if it is fresh, for others to hold until the keepers have it.
     Short(UpdateId),
+    /// Hand in this fresh write now, ahead of its turn, unless it is on its way.
+    Hurry(UpdateId),
     Evidence(Evidence),
     /// The fingerprint of your subscription, as I have it. Refreshes for any other would corrupt your pocket.
     Subscribed([u8; 8]),

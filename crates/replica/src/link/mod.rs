@@ -206,7 +206,7 @@ impl Replica {
                 traffic.handshakes += bytes - scores;
             }
             Message::Notice(_) => traffic.receipts += bytes,
-            Message::Exchange(Trade::Entry(_) | Trade::Waiting(_)) => traffic.bodies += bytes,
+            Message::Exchange(Trade::Entry(_) | Trade::Waiting(_) | Trade::Hold(_)) => traffic.bodies += bytes,
             Message::Exchange(_) | Message::RollVersions(_) => traffic.bookkeeping += bytes,
             Message::ToHub(_) | Message::ToMember(_) => traffic.lookups += bytes,
         }

@@ -22,7 +22,7 @@ pub(crate) use self::tail::{Edits, RecentEdits, Tail};
 use crate::custody::Standing;
 use crate::fault::Fault;
 use crate::link::LOCAL;
-use crate::link::message::{Awaited, Fresh, ToHub, ToMember};
+use crate::link::message::{Age, Awaited, Fresh, ToHub, ToMember};
 use crate::log::Handed;
 use crate::rows::fingerprint;
 use crate::timers::Timer;
@@ -98,11 +98,7 @@ impl Replica {
         }
         self.subscribed = true;
         self.give_receipts(self.hold.held().streams().collect());
-        for write in &placed {
-            if let Some((handed, age)) = self.fresh_write(write.id) {
-                self.send(hub, ToHub::Fresh(Fresh::of(&handed.write, Some(write.place)), age));
-            }
-        }
+        placed.iter().for_each(|write| self.mention_if_fresh(write.id, Some(write.place)));
         // One of its own is awaited already, at the stage that it has really reached.
         placed.extend(self.waiting.awaited().filter(|write| self.outbox.get(write.id).is_none()));
         if !placed.is_empty() {
@@ -133,13 +129,20 @@ impl Replica {
     }
 
     /// A write of this device's is fresh if it may not be on three disks yet, and is not overdue.
-    fn age_if_fresh(&self, id: UpdateId) -> Option<Millis> {
-        let age = self.now - self.outbox.get(id).filter(|own| own.standing() == Standing::Saved)?.made?;
-        (age < FRESH_FOR).then_some(age)
+    fn age_if_fresh(&self, id: UpdateId) -> Option<Age> {
+        let made = self.outbox.get(id).filter(|own| own.standing() == Standing::Saved)?.made?;
+        (self.now - made < FRESH_FOR).then_some(Age { made, sent: self.now })
     }
 
-    fn fresh_write(&self, id: UpdateId) -> Option<(Handed, Millis)> {
+    fn fresh_write(&self, id: UpdateId) -> Option<(Handed, Age)> {
         self.age_if_fresh(id).and_then(|age| Some((self.outbox.handed(&*self.disk, id)?, age)))
+    }
+
+    /// The hub must know of every fresh write, even one that it is not being handed.
+    fn mention_if_fresh(&mut self, id: UpdateId, place: Option<Place>) {
+        if let Some((handed, age)) = self.fresh_write(id) {
+            self.tell_hub(ToHub::Fresh(Fresh::of(&handed.write, place), age));
+        }
     }
 
     /// A ruling may have voided a receipt on its way here, so the hub is told how far the writes have really got.
@@ -156,6 +159,7 @@ impl Replica {
             let age = self.age_if_fresh(handed.write.update.id);
             self.send(hub, ToHub::Hand(Box::new(handed), age));
         }
+        self.outbox.newly_held_up().into_iter().for_each(|id| self.mention_if_fresh(id, None));
     }
 
     /// Whether its hub has long had no room for its writes, or has lacked what they need.
@@ -198,6 +202,11 @@ impl Replica {
             ToMember::Short(id) => {
                 if let Some((handed, _)) = self.fresh_write(id) {
                     self.tell_hub(ToHub::Again(Box::new(handed)));
+                }
+            }
+            ToMember::Hurry(id) => {
+                if let Some(handed) = self.outbox.hand_out_of_turn(&*self.disk, id) {
+                    self.tell_hub(ToHub::Hand(Box::new(handed), self.age_if_fresh(id)));
                 }
             }
             ToMember::Evidence(evidence) => self.weigh(evidence)?,

@@ -20,8 +20,9 @@ use crate::vector::{Heads, Place, Vector};
 const PEN: &[u8] = b"pen";
 const LEFT: &[u8] = b"left";
 const MARK: &[u8] = b"mark ";
-/// Writes handed to the hub and not yet answered.
+/// Writes handed to the hub and not yet answered. Whatever the device says next waits behind them for the radio.
 const WINDOW: usize = 32;
+const WINDOW_BYTES: u64 = 64 << 10;
 /// About the most writers that `Left` names. It goes with every subscription.
 const MAX_LEFT: usize = 48;
 
@@ -86,7 +87,10 @@ pub(crate) struct Outbox {
     salvaged: BTreeMap<UpdateId, Salvaged>,
     /// For the present hub, by number.
     unsent: BTreeMap<u64, UpdateId>,
-    unanswered: BTreeSet<UpdateId>,
+    /// With their bytes.
+    unanswered: BTreeMap<UpdateId, u64>,
+    /// The unsent writes below this number have been found to be held up.
+    held_up: u64,
     /// The numbers of the writes that no hub is known to have placed, or that must be placed again.
     unplaced: BTreeSet<u64>,
     /// Settled, and in the view, so their rows can go.
@@ -262,6 +266,7 @@ impl Outbox {
     /// Starts afresh with another hub. Returns the writes that some hub has placed before.
     pub fn change_hub(&mut self) -> Vec<Awaited> {
         self.unanswered.clear();
+        self.held_up = 0;
         let unplaced =
             self.writes.iter().filter(|(_, own)| own.standing() < Standing::Settled && own.mark.place.is_none());
         self.unsent = unplaced.map(|(&id, own)| (own.number, id)).collect();
@@ -278,14 +283,26 @@ impl Outbox {
     }
 
     pub fn next_to_hand(&mut self, disk: &dyn Disk) -> Option<Handed> {
-        while self.unanswered.len() < WINDOW {
+        while self.unanswered.len() < WINDOW && self.unanswered.values().sum::<u64>() < WINDOW_BYTES {
             let (number, id) = self.unsent.pop_first()?;
             if let Some(handed) = Self::row(disk, number) {
-                self.unanswered.insert(id);
+                self.unanswered.insert(id, handed.write.bytes());
                 return Some(handed);
             }
         }
         None
+    }
+
+    /// The writes that must wait for the hub to answer for earlier ones. Each is returned once for each hub.
+    pub fn newly_held_up(&mut self) -> Vec<UpdateId> {
+        let from = std::mem::replace(&mut self.held_up, self.pen.count);
+        self.unsent.range(from..).map(|(_, &id)| id).collect()
+    }
+
+    /// Nothing, if it has been handed in already.
+    pub fn hand_out_of_turn(&mut self, disk: &dyn Disk, id: UpdateId) -> Option<Handed> {
+        let (number, _) = self.unsent.remove_entry(&self.writes.get(&id)?.number)?;
+        Self::row(disk, number).inspect(|handed| _ = self.unanswered.insert(id, handed.write.bytes()))
     }
 
     pub fn resend(&mut self, id: UpdateId) {
