@@ -40,7 +40,12 @@ impl Seen {
     }
 
     pub fn covers(&self, other: &Self) -> bool {
-        self.base.covers(&other.base) && self.updates.covers(&other.updates)
+        other.is_within(&self.updates, |base| self.base.covers(base))
+    }
+
+    /// Whether `heads` has its updates, and `has_places` accepts its base.
+    pub fn is_within(&self, heads: &Heads, has_places: impl FnOnce(&Vector) -> bool) -> bool {
+        has_places(&self.base) && heads.covers(&self.updates)
     }
 }
 
@@ -153,6 +158,6 @@ impl Replica {
 
     /// Whether the log has all that some device had shown.
     pub(crate) fn has_all(&self, seen: &Seen) -> bool {
-        self.log.vector().covers(&seen.base) && self.log.heads().covers(&seen.updates)
+        seen.is_within(self.log.heads(), |base| self.log.vector().covers(base))
     }
 }

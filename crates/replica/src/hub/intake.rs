@@ -69,9 +69,7 @@ impl Replica {
     fn can_place(&self, id: UpdateId, Wait { needs, seen, after, is_first, .. }: &Wait) -> bool {
         let heads = self.log.heads();
         let in_turn = (*is_first || heads.get(id.writer) >= id.seq - 1) && after.is_none_or(|after| heads.has(after));
-        self.is_sequencing()
-            && in_turn
-            && (self.meets(needs) || (self.meets(&seen.base) && heads.covers(&seen.updates)))
+        self.is_sequencing() && in_turn && (self.meets(needs) || seen.is_within(heads, |base| self.meets(base)))
     }
 
     pub(crate) fn place_waiting(&mut self) {

@@ -90,3 +90,60 @@ impl Log {
         found.iter().all(|update| !self.floor.writers.is_unsure_of(update.id)).then_some(found)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use floodline_disk::MemoryDisk;
+    use floodline_record::{Target, Timestamp, UpdateId, Writer};
+
+    use super::*;
+    use crate::log::{Chain, Entry, Handed, Tie, Write};
+    use crate::vector::{Place, Stream};
+
+    fn record(seq: u32) -> RecordId {
+        RecordId { writer: Writer::default(), seq }
+    }
+
+    /// Adds another writer's first update, which is an edit of this record.
+    fn add_edit(log: &mut Log, disk: &mut dyn Disk, seq: u32) -> Place {
+        let (stream, secret) = (Stream::default(), [0; 32].into());
+        let place = Place { stream, n: log.vector().get(stream) + 1 };
+        let id = UpdateId { writer: Writer { incarnation: place.n, ..Writer::default() }, seq: 1 };
+        let target = Target::Edit(record(seq));
+        let update = Update { id, at: Timestamp(0), target, changes: vec![], replaces: vec![], body: None };
+        let (needs, witnesses, seen, after) = Default::default();
+        let handed =
+            Handed { write: Write::sign(&secret, Tie::default(), update, None), needs, witnesses, seen, after };
+        let mut entry = Entry::sign(&secret, Chain::default(), place, Vector::default(), handed);
+        entry.proof.before =
+            log.entry(disk, Place { n: place.n - 1, ..place }).map_or(Chain::default(), |it| it.head());
+        log.add_entry(disk, &entry, false).unwrap();
+        place
+    }
+
+    fn count(log: &mut Log, disk: &dyn Disk, seq: u32) -> usize {
+        log.since_to(disk, &Vector::default(), &[record(seq)].into(), |_| true).unwrap().len()
+    }
+
+    #[test]
+    fn only_the_slices_that_touch_a_record_are_opened_again() {
+        let (mut log, mut disk) = (Log::default(), MemoryDisk::new(1 << 20));
+        for seq in [1, 2, 1, 3] {
+            let place = add_edit(&mut log, &mut disk, seq);
+            log.seal(&mut disk, place);
+        }
+        assert_eq!([1, 2, 3, 4].map(|seq| count(&mut log, &disk, seq)), [2, 1, 1, 0]);
+        let opened = (0..4).filter(|&position| log.may_touch(position, &[record(1)].into()));
+        assert_eq!(opened.collect::<Vec<_>>(), [0, 2]);
+    }
+
+    #[test]
+    fn a_slice_is_not_mistaken_for_the_loose_entry_whose_position_it_took() {
+        let (mut log, mut disk) = (Log::default(), MemoryDisk::new(1 << 20));
+        add_edit(&mut log, &mut disk, 1);
+        let place = add_edit(&mut log, &mut disk, 2);
+        assert_eq!(count(&mut log, &disk, 2), 1);
+        assert_eq!(log.seal(&mut disk, place).len(), 1);
+        assert_eq!(count(&mut log, &disk, 2), 1);
+    }
+}
