@@ -183,6 +183,7 @@ impl Replica {
         let mut log = Log::open(&*disk);
         let strays = Strays::open(&*disk);
         log.handheld = (me.role == floodline_fleet::Role::Handheld).then_some(me.device);
+        log.checks = roll.checks.clone();
         log.keep_clear_of(strays.end());
         let pocket = Pocket::open(&*disk, me.device);
         let included = if me.role == floodline_fleet::Role::Shelter { log.heads() } else { &pocket.cut.heads };

@@ -131,7 +131,8 @@ impl Log {
     pub fn cleared(disk: &mut dyn Disk, old: &Log) -> Self {
         disk.clear(Table::Shelf, &[]);
         disk.delete(Table::State, KEY);
-        Self { next: old.next, version: old.version + 1, handheld: old.handheld, ..Self::default() }
+        let (handheld, checks) = (old.handheld, old.checks.clone());
+        Self { next: old.next, version: old.version + 1, handheld, checks, ..Self::default() }
     }
 
     /// Keeps a slice from below the floor, which stands for all that it brought. It comes after what needs it.

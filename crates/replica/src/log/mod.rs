@@ -23,6 +23,7 @@ use self::since::Touched;
 pub(crate) use self::slice::{Sealed, Slice};
 pub(crate) use self::verifying::{Verification, Verifying};
 use self::writers::Writers;
+use crate::Checks;
 use crate::fault::Fault;
 use crate::rows::{Rows, encode, number_in};
 use crate::vector::{Heads, Place, Span, Stream, Vector};
@@ -80,6 +81,8 @@ pub(crate) struct Log {
     writers: Writers,
     /// The device, if it is one that forgets old writers.
     pub handheld: Option<DeviceId>,
+    /// Another replica in the process may have opened the same slice.
+    pub checks: Checks,
     /// Records that have had an update which may or may not have been a repeat, since `take_doubted`.
     doubted: BTreeSet<RecordId>,
     /// Records to which an edit came before the create.
@@ -235,7 +238,7 @@ impl Log {
                 repeats.push((n, id));
             } else if firsts.contains(&id) || may_have(UpdateId { seq: id.seq - 1, ..id }) {
                 early.extend((!update.is_create() && !may_have(record)).then_some(record));
-                if may_have(id) { doubted.push(record) } else { new.push(update) }
+                if self.writers.is_unsure_of(id) { doubted.push(record) } else { new.push(update) }
             } else {
                 // No honest hub skips one of a writer's updates.
                 return Err(Fault::Forged);
@@ -320,7 +323,9 @@ impl Log {
             return Some(Arc::new(Slice::from(&disk.load::<Entry>(Table::Loose, &key)?)));
         }
         if self.opened.as_ref().is_none_or(|(opened, _)| *opened != position) {
-            self.opened = Some((position, Arc::new(Slice::reopen(&disk.get(Table::Slices, &key)?)?)));
+            let bytes = disk.get(Table::Slices, &key)?;
+            let slice = Slice::recall(&bytes, &self.checks).or_else(|| Slice::reopen(&bytes).map(Arc::new))?;
+            self.opened = Some((position, slice));
         }
         self.opened.as_ref().map(|(_, slice)| slice.clone())
     }

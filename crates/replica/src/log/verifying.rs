@@ -6,6 +6,7 @@ use floodline_record::{Update, UpdateId, unpack};
 
 use super::entry::Chain;
 use super::slice::{Runs, Sealed, Slice};
+use crate::Checks;
 use crate::fault::Fault;
 use crate::roll::Roll;
 use crate::vector::{Place, Vector};
@@ -33,6 +34,11 @@ pub(crate) enum Verification {
 }
 
 impl Slice {
+    /// The slice with these bytes, if `checks` remembers that it has passed.
+    pub(super) fn recall(bytes: &[u8], checks: &Checks) -> Option<Arc<Self>> {
+        checks.recall(&[b"slice", bytes])
+    }
+
     /// Opens a slice from a peer, all at once.
     pub fn verify(bytes: &[u8], roll: &Roll) -> Result<Arc<Self>, Fault> {
         let mut verification = Verifying::begin(bytes, roll)?;
@@ -47,7 +53,7 @@ impl Slice {
 
 impl Verifying {
     pub fn begin(bytes: &[u8], roll: &Roll) -> Result<Verification, Fault> {
-        if let Some(slice) = roll.checks.recall(&[b"slice", bytes]) {
+        if let Some(slice) = Slice::recall(bytes, &roll.checks) {
             return Ok(Verification::Passed(slice));
         }
         let Ok((sealed, [])) = postcard::take_from_bytes::<Sealed>(bytes) else { return Err(Fault::Garbled) };
