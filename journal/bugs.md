@@ -248,6 +248,7 @@ Found in worlds drawn with only small disks and many losses, where failures are 
 | The same | Each write crossed the radio five times, to three keepers and a parked drone, while later ones waited to cross it once | While writes come in late, [spare copies wait](three-disks-in-two-minutes.md#a-congested-radio) | `spare-copies-crowd-a-slow-radio` |
 | The same | A body that was sealed before the keepers had it was neither offered nor sent while any later entry was due | It goes ahead of loose entries | `sealed-body-behind-later-writes` |
 | At 900,000 updates a day, a small write stayed on two disks beside twenty idle handhelds | After a change of hubs, a member handed in over a thousand old writes. The hub took each for fresh, and stopped watching those that were | A write comes with its age, if it is fresh | `old-writes-crowd-out-a-fresh-one` (by hand) |
+| Under overload, a camp with no laptop found nothing for days, and its writes waited | Vehicles [put its pockets ahead of their hub](overload.md#a-rescue-that-cut-a-camp-off-from-its-hub) | The hub comes first | `rescued-ahead-of-its-hub` |
 | A write stayed on two disks beside a half empty drone | The drone declined it for the sake of parcels that were on their way, which turned out to be repeats. Only keepers asked again | A vehicle asks again too, for what needs custody | `declined-for-repeats` |
 | Small writes were on two disks for over 2 minutes, on real processes, beside an idle handheld | The hub waited for as long as the keepers got further with any earlier write, and under steady writing they always did | A write of under 8 KB waits only 30 seconds | The audit's `backlog` |
 | A lost shelter's copies were not made again, on real processes | A truck had made them lasting and let go, and the first shelter heard of the loss before it heard that. So it saw no fall, and waited its 8 hours. With that wait cut to 20 seconds, the kept disks healed | Word of a lost shelter ends the wait | `lasting-unheard-then-lost` |

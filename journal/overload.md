@@ -23,6 +23,21 @@ summaries. Far custody on `--whole` was 2.11 before the bodies' ranking changed,
 
 **Weighing parcels** asked every holder's receipt about every parcel, at every offer. It now takes one census for each stream, and passes over what the camp already has three copies of.
 
+## A rescue that cut a camp off from its hub
+
+At 900,000 a day, camps with no laptop came to miss 207 of 4,103 probes, having found them all a few commits before. We guessed that a new table took the names' room, or that the rule for a congested radio held
+the answers back. A trace of the hubs showed neither: the names had come, and stayed for a day. The handheld that asked was not being answered at all.
+
+A member that has edited a record blind [asks a vehicle](rescuing-pockets.md) for a copy after 12 hours, which in such a camp is routine. The vehicle brings the whole pocket up to its own log. If the pass is too short for the hub
+to get all of that log, the pocket is then ahead of the hub, which can neither answer it nor place its writes. After 12 hours of that the member asks a vehicle again, and is put ahead again. Its writes wait on the hub and fill it,
+and one keeper after another takes over. Nothing in those commits had made this, so the clean run before them was probably luck in who was served in a pass's last ten seconds.
+
+| | outcome |
+| --- | --- |
+| Rescue the pocket only as far as the hub's vector | The vehicle would have to make records as of a vector that is not its own. Not built |
+| Give a member that its hub cannot serve bare names | It leaves the writes stuck, and a name could be older than what the member has shown. Not built |
+| **A vehicle rescues nobody while it still has summaries for the hub (chosen)** | The copy comes a pass or a few later. `mended/rescued-ahead-of-its-hub.story` |
+
 ## What is still so
 
 - A handheld must keep a slice until it hears that three shelters have it. Once that backlog outgrows its disk, as it does in the tenth-size valley at 90,000 a day, keepers fill all the same. The hub then appoints one member

@@ -27,18 +27,21 @@ impl Replica {
         self.links.get(&id).is_some_and(|link| self.now - link.last_heard < STALLED)
     }
 
+    /// Whether this vehicle and a hub have summaries left to exchange.
+    pub(crate) fn is_busy_with_a_hub(&self) -> bool {
+        let mut dialled = self.links.iter().filter(|&(&id, link)| link.address.is_some() && self.is_heard_lately(id));
+        dialled.any(|(id, _)| self.exchanges.get(id).is_none_or(|hub| !hub.is_drained()))
+    }
+
     /// Joins the exchanges whose turn has come.
     pub(super) fn take_turns(&mut self) {
         while let Some((&id, _)) = self.exchanges.iter().find(|(_, exchange)| !exchange.joined) {
-            let mut dialled =
-                self.links.iter().filter(|&(&id, link)| link.address.is_some() && self.is_heard_lately(id));
-            let is_hub_busy = dialled.any(|(id, _)| self.exchanges.get(id).is_none_or(|hub| !hub.is_drained()));
             let is_served = |&(&id, exchange): &(&LinkId, &Exchange)| {
                 exchange.bond == Bond::Aside && exchange.joined && exchange.is_busy() && self.is_heard_lately(id)
             };
             let has_waited = self.links.get(&id).is_some_and(|link| self.now - link.opened >= LONGEST_WAIT);
             if self.exchanges.iter().filter(is_served).count()
-                >= if is_hub_busy { has_waited.into() } else { MAX_SERVED }
+                >= if self.is_busy_with_a_hub() { has_waited.into() } else { MAX_SERVED }
             {
                 return self.timers.set(Timer::Offer, self.now + LOOK_AGAIN);
             }

@@ -104,6 +104,10 @@ impl Replica {
 
     /// The vehicle's part. It says nothing if it cannot help.
     pub(crate) fn rescue(&mut self, id: LinkId, plea: &Plea) {
+        // It would put the pocket ahead of its hub, which could then neither answer that member nor place its writes.
+        if self.is_busy_with_a_hub() {
+            return;
+        }
         let is_sure = !plea.pocket.beyond.iter().any(|&write| self.log.writers().is_unsure_of(write));
         let Some(device) = self.peer(id).map(|peer| peer.device).filter(|_| is_sure) else { return };
         let recent = self.log.base_before(&*self.disk, self.log.prefix(MAX_READ_BYTES, |_| true, |_| true));
