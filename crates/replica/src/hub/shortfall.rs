@@ -28,7 +28,7 @@ const CROWDED_PATIENCE: Millis = Millis::seconds(10);
 /// A write of up to this size goes as if it were this much older. If there is no time for all, the most are saved.
 const LIGHT_BYTES: u32 = 8 << 10;
 const HEAD_START: Millis = Millis::seconds(10);
-/// About this much may be on its way to stand-ins, and as much again from writers.
+/// About this much may be on its way to stand-ins, and as much again be got ready to follow it.
 const WINDOW_BYTES: u64 = 64 << 10;
 /// A peer that has not answered in this long is not counted on.
 const ANSWER_WITHIN: Millis = Millis::seconds(20);
@@ -160,7 +160,7 @@ impl Replica {
         let passed = shortfall.unanswered.iter().filter(|((to, _), _)| !silent.contains(to));
         let mut passed: u64 = passed.map(|(_, &(_, bytes))| u64::from(bytes)).sum();
         let is_coming = |short: &&Short| short.asked.is_some_and(|when| self.now - when < ANSWER_WITHIN);
-        let mut asked: u64 = shortfall.writes.values().filter(is_coming).map(|it| u64::from(it.write.bytes)).sum();
+        let mut next_up: u64 = shortfall.writes.values().filter(is_coming).map(|it| u64::from(it.write.bytes)).sum();
         let mut is_congested = false;
         for id in behind {
             let short = &self.hub.shortfall.writes[&id];
@@ -168,18 +168,21 @@ impl Replica {
             if stand_ins.is_empty() || short.asked.is_some() {
                 continue;
             }
-            let must_wait = passed >= WINDOW_BYTES || (short.kept.is_none() && asked >= WINDOW_BYTES);
-            is_congested |= must_wait;
-            if passed >= WINDOW_BYTES {
-                break;
-            } else if let Some(handed) = short.kept.clone() {
+            if let Some(handed) = short.kept.as_ref().filter(|_| passed < WINDOW_BYTES).cloned() {
                 passed += u64::from(bytes) * stand_ins.len() as u64;
                 let write = short.write;
                 stand_ins.into_iter().for_each(|to| self.pass_round(to, write, handed.clone()));
-            } else if !must_wait {
-                asked += u64::from(bytes);
+                continue;
+            }
+            if short.kept.is_none() && next_up < WINDOW_BYTES {
                 self.send(writer, if short.is_handed_in { ToMember::Short(id) } else { ToMember::Hurry(id) });
                 self.hub.shortfall.writes.entry(id).and_modify(|short| short.asked = Some(self.now));
+            } else {
+                is_congested = true;
+            }
+            next_up += u64::from(bytes);
+            if is_congested && passed.min(next_up) >= WINDOW_BYTES {
+                break;
             }
         }
         if is_congested {
