@@ -51,6 +51,22 @@ We looked with small random stories, 800 of each kind: three camps with no to th
 Those that are left are camps of three or more. Sending the pasts to the first vehicle from every camp should mend them. We did not build it: at some 100 bytes a write, it is about a byte more for each of the hundred
 devices that an update floods to, and that is at its limit of 20 already. The simulator's damage always costs a row, where a real truck puts back a flipped bit.
 
+## A summary whose body is gone
+
+A hub placed only whole writes. So a blocked summary with no body stayed where it was, though its name and status are what a family looks for, and whatever depended on it waited 7 days. That was hostile world 40051722.
+Two losses are enough, since a handheld takes other camps' summaries without their bodies.
+
+| option | outcome |
+| --- | --- |
+| Loose entries and waiting writes with no body | Rejected, [as before](only-copies.md). Every receipt takes those for whole |
+| **The hub seals it at once, as a slice of one (chosen)** | A slice without its parcel is the commonest thing in the valley, so nothing else has to know (`place_bare`) |
+
+It is placed by the same rule as any write, and only if that can be done there and then. Its holder waits 12 hours longer than for whole writes, so that a device which has it whole goes first.
+If the body does turn up, on a device that is itself blocked, that device makes a parcel for the new place (`cargo/reuniting.rs`). It needs no signature for that: the summary has the body's digest.
+Until then the record reads as partial.
+
+In 2,000 more stories with two losses, now with reads and edits, 4 broke a clause before both changes, and none after.
+
 ## Numbers
 
 6,000 worlds with tiny disks and many losses, drawn with about three times the usual gluts and losses coming thicker. That change to the drawing was not kept, so **these figures have no command**. The nearest is `floodline-lab hostile --tiny-disks --harm many-losses`. The two smaller fixes [listed with this one](bugs.md#writes-that-reached-no-shelter) went in too.
@@ -75,8 +91,8 @@ and the times to find, open and custody were the same.
 - A slice from a camp of three or more, which only vehicles or other camps have. They never get its pasts. That takes the loss of its hub and both keepers, and damage to every other device that has it.
   So does one whose first contact was cut between the slice and its pasts, with two losses.
 - What a camp seals while its pasts' room is full: a handheld's holds at most some 11,000 writes, and fewer if they name much.
-- A write whose body is lost cannot be placed again, and so neither can its writer's later ones. Another's write that depends on it waits the 7 days, as in hostile world 40051722.
+- A write whose summary is gone from every disk is gone, by any design. Its writer's later writes, and others' that depend on it, cannot be shown in order.
 - A write that names its past by places, and so takes in the lost one, waits until a hub [gives up on it](bugs.md#places-that-are-lost-for-good), which takes 7 days. That is so after a device has shown more than 16 writers'
   updates, or if a shelter lost power within 5 seconds of a read or a write.
-- A body whose summary has got out at another place, while that place's body was lost. The peer seems to have the write, and does not ask for it. Asking for bodies too would have every truck place them again.
+- A body whose summary has got out at another place, while that place's body was lost, unless that place is a slice by itself. The peer seems to have the write, and does not ask for it. Asking for bodies too would have every truck place them again.
 - The blocked copies still take room on their keepers.

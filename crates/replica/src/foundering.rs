@@ -99,6 +99,11 @@ impl Replica {
         self.foundering.blockage.is_settled(self.now)
     }
 
+    /// Whether any other device that has those slices' writes whole has had time to hand them over.
+    pub(crate) fn is_long_blocked(&self) -> bool {
+        self.foundering.blockage.is_settled(self.now - PATIENCE)
+    }
+
     pub(crate) fn review_floor(&mut self) {
         self.upstream.into_iter().for_each(|hub| self.sound_blockage(hub));
         if !self.is_sequencing() || !self.foundering.floor.is_settled(self.now) {

@@ -426,6 +426,7 @@ impl Replica {
         self.seal_leftovers();
         self.refresh_members(false);
         self.review_holes();
+        self.reunite_bodies();
         self.publish_holdings();
         self.review_wishes();
         self.review_remains();

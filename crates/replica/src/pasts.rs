@@ -127,7 +127,7 @@ impl Replica {
         Slice::reopen(&self.disk.get(Table::Slices, &position.to_be_bytes())?)
     }
 
-    /// The writes of a slice that are whole here, as if their writers had just handed them in.
+    /// The writes of a slice, as if their writers had just handed them in. Some may lack their bodies.
     pub(crate) fn unseal(&self, Slice { span, mut needs, updates, .. }: Slice) -> Vec<Handed> {
         let rows = self.pasts.within(span).filter_map(|row| Some((row.first..).zip(Pasts::load(&*self.disk, row)?)));
         let mut pasts: BTreeMap<_, _> = rows.flatten().collect();
@@ -141,13 +141,9 @@ impl Replica {
             let (write, witnesses) =
                 (Write { update: Arc::unwrap_or_clone(update), body, proof }, vec![span.stream.0.device]);
             needs.raise(span.stream, n - 1);
-            write.verify(&self.roll).is_ok().then(|| Handed {
-                write,
-                needs: needs.clone(),
-                witnesses,
-                seen,
-                after: None,
-            })
+            let verdict =
+                if write.body.is_some() { write.verify(&self.roll) } else { write.verify_summary(&self.roll) };
+            verdict.is_ok().then(|| Handed { write, needs: needs.clone(), witnesses, seen, after: None })
         });
         writes.collect()
     }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
-use floodline_record::{DeviceId, Record};
+use floodline_record::{DeviceId, Record, UpdateId};
 
 use crate::cargo::{Hold, Parcel, Provenance};
 use crate::client::Sights;
@@ -72,6 +72,8 @@ fn seal_loose(disk: &mut dyn Disk) {
 pub(crate) struct Strays {
     slices: BTreeMap<Position, (Span, Vector)>,
     parcels: BTreeSet<Lot>,
+    /// Bodies that have been looked for in those, in vain.
+    pub lacked: BTreeSet<UpdateId>,
 }
 
 impl Strays {
@@ -167,10 +169,17 @@ impl Replica {
             }
             let mut writes = self.slice_at(position).map(|slice| self.unseal(slice)).unwrap_or_default();
             writes.retain(|handed| !self.log.heads().has(handed.write.update.id));
-            if !writes.into_iter().all(|handed| self.take_handed(LOCAL, handed).is_ok_and(|had_room| had_room)) {
-                return;
+            let mut is_done = true;
+            for handed in writes {
+                let id = handed.write.update.id;
+                if handed.write.lacks_its_body() {
+                    let is_due = self.is_long_blocked() && self.me.role >= Role::Truck;
+                    is_done &= is_due && self.place_bare(handed).is_ok() && self.log.heads().has(id);
+                } else if !self.take_handed(LOCAL, handed).is_ok_and(|had_room| had_room) {
+                    return;
+                }
             }
-            rows.into_iter().for_each(|row| self.pasts.remove(&mut *self.disk, row));
+            rows.into_iter().filter(|_| is_done).for_each(|row| self.pasts.remove(&mut *self.disk, row));
         }
     }
 

@@ -5,6 +5,7 @@ mod gaps;
 mod hold;
 mod parcel;
 mod remains;
+mod reuniting;
 mod routing;
 mod unpacked;
 mod wishes;

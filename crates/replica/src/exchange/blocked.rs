@@ -89,7 +89,10 @@ impl Replica {
             }
             let (position, wanted) = unblocking.wanted.pop_first()?;
             let mut writes = self.slice_at(position).map(|slice| self.unseal(slice)).unwrap_or_default();
-            writes.retain(|handed| wanted.contains(&handed.write.update.id));
+            let is_last_chance = self.is_long_blocked();
+            writes.retain(|Handed { write, .. }| {
+                wanted.contains(&write.update.id) && (is_last_chance || !write.lacks_its_body())
+            });
             self.exchanges.get_mut(&id)?.unblocking.unsealed = writes.into();
         }
     }

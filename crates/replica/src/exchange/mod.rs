@@ -251,6 +251,7 @@ impl Replica {
             Trade::Pasts(span, row) => self.take_pasts(span, &row)?,
             Trade::Blocked(writes) => self.answer_blocked(id, writes),
             Trade::Lacking(writes) => exchange.unblocking.take_want(writes),
+            Trade::Bare(handed) => self.place_bare(*handed)?,
             Trade::Placed(write, place) => self.note_placed_afar(write, place),
             Trade::Piece(piece) => self.take_piece(id, piece)?,
             Trade::Offer { offers, early } => exchange.loading.take_offer(offers, early)?,
@@ -376,7 +377,8 @@ impl Replica {
             Some(Stuck::Waiting(write)) => self.waiting.load(&*self.disk, write),
             None => self.next_blocked(id),
         };
-        handed.map(|handed| Trade::Waiting(Box::new(handed)).into())
+        let handed = Box::new(handed?);
+        Some(if handed.write.lacks_its_body() { Trade::Bare(handed) } else { Trade::Waiting(handed) }.into())
     }
 
     fn due_notice(&mut self, id: LinkId) -> Option<Pin> {

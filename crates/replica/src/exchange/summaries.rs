@@ -284,7 +284,7 @@ impl Replica {
 
     pub(super) fn take_entry(&mut self, id: LinkId, entry: &mut Entry) -> Result<(), Fault> {
         // A keeper is not sent back the body of its own write.
-        if entry.write.body.is_none() && entry.write.update.body.is_some() {
+        if entry.write.lacks_its_body() {
             entry.write.body = self.outbox.body(&*self.disk, entry.write.update.id);
         }
         entry.verify(&self.roll)?;

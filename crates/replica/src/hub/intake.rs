@@ -7,7 +7,7 @@ use crate::custody::Standing;
 use crate::fault::Fault;
 use crate::holdings::Lane;
 use crate::link::message::{Age, Awaited, Bond, Fresh, ToMember, Trade};
-use crate::log::{Entry, Handed};
+use crate::log::{Entry, Handed, Slice};
 use crate::room::Use;
 use crate::timers::Timer;
 use crate::vector::Place;
@@ -86,15 +86,37 @@ impl Replica {
         }
     }
 
-    fn place(&mut self, from: Option<LinkId>, handed: Handed) {
+    /// A summary from a blocked slice still tells a family that someone was seen, and later writes may depend on it.
+    /// It is sealed at once, since a loose entry is always whole. It does not wait either: its holder will bring it again.
+    pub(crate) fn place_bare(&mut self, handed: Handed) -> Result<(), Fault> {
+        let (id, bytes) = (handed.write.update.id, handed.write.bytes());
+        handed.write.verify_summary(&self.roll)?;
+        if self.log.heads().has(id) || !self.can_place(id, &Wait::of(&handed)) || !self.has_room(Use::Carry, bytes) {
+            return Ok(());
+        }
+        let entries = [self.next_entry(handed)];
+        let (slice, (_, sealed)) = (Slice::from(&entries[0]), Slice::seal_next(&entries));
+        let new = self.log.add_slice(&mut *self.disk, &slice, &sealed);
+        self.log_grew(&new.expect("a write that can be placed is next in its writer's order"));
+        self.keep_pasts(&entries);
+        self.place_waiting();
+        Ok(())
+    }
+
+    fn next_entry(&mut self, handed: Handed) -> Entry {
         let stream = self.stream;
         let place = Place { stream, n: self.log.vector().get(stream) + 1 };
         let mut needs = self.log.frontier().clone();
         needs.retain(|other, _| other != stream);
         let entry = Entry::sign(&self.enrolment.secret, self.hub.chain, place, needs, handed);
         self.hub.chain = entry.head();
+        entry
+    }
+
+    fn place(&mut self, from: Option<LinkId>, handed: Handed) {
+        let entry = self.next_entry(handed);
         self.append(&entry).expect("a write that can be placed is next in its writer's order");
-        self.report_placed(from, entry.write.update.id, Lane::of(&entry.write.update), place);
+        self.report_placed(from, entry.write.update.id, Lane::of(&entry.write.update), entry.place);
     }
 
     /// Tells the writer, if it is here, and whoever handed the write in.

@@ -113,6 +113,8 @@ pub(crate) enum Trade {
     Blocked(Vec<UpdateId>),
     /// Of those, send me these whole.
     Lacking(Vec<UpdateId>),
+    /// One of those, whose body I do not have, and which nobody has brought whole.
+    Bare(Box<Handed>),
     /// I have placed that write of yours.
     Placed(UpdateId, Place),
     Piece(Piece),

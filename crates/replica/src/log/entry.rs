@@ -97,6 +97,10 @@ impl Write {
         self.proof.before.is_start()
     }
 
+    pub fn lacks_its_body(&self) -> bool {
+        self.body.is_none() && self.update.body.is_some()
+    }
+
     pub fn head(&self) -> Chain {
         self.proof.before.written(&self.update)
     }
@@ -107,11 +111,16 @@ impl Write {
 
     pub fn verify(&self, roll: &Roll) -> Result<(), Fault> {
         let fits = self.body.as_ref().is_none_or(|body| body.bytes() + body.0.len() <= 2 * MAX_WRITE_BYTES);
-        if !self.update.is_well_formed() || !fits {
+        if !fits {
             return Err(Fault::Garbled);
         }
-        if !self.update.matches(self.body.as_ref()) {
-            return Err(Fault::Forged);
+        self.verify_summary(roll)?;
+        if self.update.matches(self.body.as_ref()) { Ok(()) } else { Err(Fault::Forged) }
+    }
+
+    pub fn verify_summary(&self, roll: &Roll) -> Result<(), Fault> {
+        if !self.update.is_well_formed() {
+            return Err(Fault::Garbled);
         }
         self.proof.verify_writes(roll, self.update.id, self.head())
     }
