@@ -38,7 +38,8 @@ A device that has a slice has every place before it, with three exceptions. It l
 vehicle that brought it still has it. Or **damage that could not be mended** took it. Only the last leaves a slice blocked after two losses, and only if no third disk had the place: a lone laptop and the first truck
 to meet it, with one destroyed and the other damaged. The write is then on two disks, so it was never custodied. But it is whole on the survivor, and did not depend on what was lost.
 
-So the pasts also follow a slice **to the first device outside the camp that takes it, if fewer than two keepers have it** (`needs_pasts`). That goes for a vehicle's own writes too. A camp with a hub and two keepers sends none.
+So the pasts also follow a slice **to the first device outside the camp that takes it, if fewer than two keepers have it** (`needs_pasts`). That goes for a vehicle's own writes too. A camp with a hub and two keepers sends hardly any:
+on `valley-1000 --write-hours 12 --hours 72`, the contacts moved 427.0 MB before and after, and a flooded update cost 15.1 bytes.
 
 We looked with small random stories, 800 of each kind: three camps with no to three handhelds, a few writes and passes, and then the losses. They came from a throwaway script, so these counts have no command. Three of the stories are kept as tests.
 

@@ -72,6 +72,8 @@ A start mends the log before SQLite sees it, in a store of any size, and says no
 
 The last two are from `ROUNDS=786 cargo test --release -p floodline-store --test battering -- --nocapture`, and "before" is that test on `75abf5d`. Its seed does not fix the timing. It kills a process, and cuts no power.
 
+The cost was lost in the noise of a busy machine. In two runs each of [`measure`](storage-engine.md#figures), saving 2 KB on a handheld had a p99 of 8.3 and 8.0 ms before, and 9.5 and 7.0 ms after.
+
 The store's own tests lose each block of a full store in turn, roots and parity included, and a random block after each of 200 power cuts.
 
 ## What it does not

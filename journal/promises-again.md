@@ -163,7 +163,7 @@ The documents allow these, though we would want better. `wanderer` and `hasty` e
 - **A handheld with no hub cannot always read back its own edit** (3.5), of a record that it showed long ago or from a lost disk. It says "unavailable here", and lists the edit apart.
   The edit is safe, and arrives. [Since this audit](loans.md#for-as-long-as-there-is-room), a handheld keeps 8,192 records for as long as it has room, and says "catching up" after a lost disk.
 - **A kill can turn light damage into heavy** (1.18). A start folds the log into the store before it mends. In the case that we traced, it was killed with four pages written and their parity not, and
-  the next start could not rebuild the lost block. The same folder, left alone, was mended exactly. Only copies then rest on the writes' own parity, which a lost block can take too. Mending before folding would avoid that case.
+  the next start could not rebuild the lost block. The same folder, left alone, was mended exactly. Only copies then rest on the writes' own parity, which a lost block can take too. That has [since been mended](mending-in-place.md#a-kill-in-the-middle-of-a-folding).
 - **Two lost pages of one stripe are not mended** (1.17), and a run of more than 14 KB can take two. A write that no other device has may then be lost, and the later ones stranded.
 
 ## What it found that was mended
