@@ -61,7 +61,7 @@ That is stricter, and spares `run` millions of real syncs.
 
 The busiest camp is played on one thread. In `valley-100` it makes a fifth of all writes, at about 15 steps each, so more
 cores do not help, and on a crowded machine each wake-up of a process is slow. Devices in one camp could be stepped side
-by side, but a write's steps mostly wait on each other, so we did not try.
+by side, but a write's steps mostly wait on each other, so we did not try. [Where the time goes](where-the-time-goes.md) has a profile.
 
 ## Real time
 
