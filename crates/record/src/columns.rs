@@ -87,11 +87,11 @@ impl ColumnReader {
         let bytes = inflate(packed, MAX_BYTES)?;
         let mut rest = &*bytes;
         let count = take_varint(&mut rest).filter(|&count| count <= MAX_COLUMNS).ok_or(Malformed)?;
-        let lengths = (0..count).map(|_| take_varint(&mut rest).map(|length| length.min(u32::MAX.into()) as usize));
+        let lengths = (0..count).map(|_| take_varint(&mut rest).map(|length| length.min(u32::MAX.into()) as u32));
         let lengths: Vec<_> = lengths.collect::<Option<_>>().ok_or(Malformed)?;
         let (mut at, mut unread) = (bytes.len() - rest.len(), vec![0..0; lengths.len()]);
         for long in [false, true] {
-            for (range, &length) in unread.iter_mut().zip(&lengths) {
+            for (range, length) in unread.iter_mut().zip(lengths.iter().map(|&length| length as usize)) {
                 if (length >= OWN_TABLES_BYTES) == long {
                     *range = at..at.checked_add(length).ok_or(Malformed)?;
                     at = range.end;

@@ -29,5 +29,8 @@ thread_local! {
 pub fn inflate(packed: &[u8], max_bytes: usize) -> Result<Vec<u8>, Malformed> {
     let declared = get_frame_content_size(packed).map_err(|_| Malformed)?;
     let room = declared.unwrap_or(u64::MAX).min(max_bytes as u64) as usize;
-    DECOMPRESSOR.with_borrow_mut(|decompressor| decompressor.decompress(packed, room)).map_err(|_| Malformed)
+    let mut bytes = DECOMPRESSOR.with_borrow_mut(|it| it.decompress(packed, room)).map_err(|_| Malformed)?;
+    // Bytes that do not declare their size were given all the room.
+    bytes.shrink_to_fit();
+    Ok(bytes)
 }
