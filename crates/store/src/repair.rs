@@ -181,12 +181,14 @@ impl Rescue {
     }
 }
 
-/// The nearest key past `after`, in the same table, at which the tree can be entered.
+/// The nearest key past `after`, in the same table, from which a walk gets to an intact row or to the end. One that
+/// got only to damaged rows would be tried again from just beyond itself, for ever.
 fn foothold(engine: &Engine, after: &[u8]) -> Option<Vec<u8>> {
     let padded = [after, &[0]].concat();
     let mut probes = (1..padded.len()).rev().flat_map(|at| {
         let (before, byte) = (&padded[..at], padded[at]);
         (byte..u8::MAX).map(move |below| [before, &[below + 1]].concat())
     });
-    probes.find(|probe| engine.scan(probe, Direction::Up, &mut |_, _| false).is_ok())
+    probes
+        .find(|probe| engine.scan(probe, Direction::Up, &mut |key, value| value.is_none() || key < &probe[..]).is_ok())
 }

@@ -397,6 +397,26 @@ fn a_truncated_database_is_noticed_and_the_rest_is_rescued() {
     }
 }
 
+/// The log still has some leaves. Their long values have gone with the file's end, and so have the leaves next to them.
+#[test]
+fn the_repair_of_a_store_that_was_cut_short_under_its_log_comes_to_an_end() {
+    let (original, mut dice) = (tempdir().unwrap(), Dice::new(8));
+    let mut store = Store::open(original.path(), settings(64 * MB)).unwrap();
+    (0..600u64).for_each(|key| store.put(Table::Outbox, &key.to_be_bytes(), &dice.bytes(600)));
+    store.close().unwrap();
+    let mut store = Store::open(original.path(), settings(64 * MB)).unwrap();
+    (0..600u64).step_by(200).for_each(|key| store.delete(Table::Outbox, &key.to_be_bytes()));
+    store.put(Table::Desk, b"newest", b"only in the log");
+    store.commit().unwrap();
+
+    let (folder, (report, ended)) = (copy(original.path()), std::sync::mpsc::channel());
+    alter(&folder.path().join("store.db"), |bytes| bytes.truncate(70_000));
+    let before = rows(&store);
+    let count = before.len();
+    std::thread::spawn(move || report.send(lost_in_repair(folder.path(), 64 * MB, &before)));
+    assert!(ended.recv_timeout(Duration::from_secs(60)).expect("the repair ends") < count);
+}
+
 /// A store that is still open, with 20 commits that are only in its log.
 fn logged(cap: u64) -> (TempDir, Store) {
     let folder = tempdir().unwrap();
