@@ -121,6 +121,13 @@ fn hostile_worlds_keep_every_promise() {
 }
 
 #[test]
+fn bursts_on_a_slow_radio_reach_three_disks_in_time() {
+    let trial = hostile::trial(0..100, Draw { crowded_radio: true, ..Draw::default() }, || ()).unwrap();
+    assert!(trial.failures.is_empty(), "{}\nseeds: {:?}", trial.verdict, trial.failures);
+    assert!(trial.verdict.cases(Clause::ThreeDisks) > 0);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let play = || hostile::verdict_on(&hostile::world(7, Draw::default())).unwrap().to_string();
     assert_eq!(play(), play());

@@ -78,6 +78,14 @@ impl Replica {
         matches!(self.duty, Duty::Hub | Duty::Carrier)
     }
 
+    /// How long a peer has been in range. Its beacon may have been heard under an earlier hub.
+    pub(crate) fn stay(&self, id: LinkId) -> Millis {
+        let Some(link) = self.links.get(&id) else { return Millis(0) };
+        let is_its = |heard: &&Neighbour| link.peer.as_ref().is_some_and(|peer| peer.device == heard.beacon.device);
+        self.now
+            - self.hearing.neighbours.values().filter(is_its).map(|heard| heard.since).fold(link.opened, Millis::min)
+    }
+
     pub(crate) fn has_unfit_hub(&self) -> bool {
         let Duty::Member { address, .. } = self.duty else { return false };
         self.hearing.neighbours.get(&address).is_some_and(|hub| !hub.beacon.fit)

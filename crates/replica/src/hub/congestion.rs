@@ -5,6 +5,7 @@
 //! or parcel moves, and `shortfall` has the radio to itself. The keepers catch up afterwards, and until they have,
 //! members are shown nothing new.
 
+use crate::exchange::Exchange;
 use crate::link::message::{Bond, Trade};
 use crate::{LinkId, Millis, Replica};
 
@@ -36,15 +37,13 @@ impl Replica {
     pub(super) fn hush(&mut self) {
         let until = self.now + HUSH;
         self.hub.hushed_until = until;
-        let has_stayed = |id| self.links.get(id).is_some_and(|link| self.now - link.opened >= PARKED_AFTER);
-        let mut told = Vec::new();
-        for (id, exchange) in &mut self.exchanges {
-            if (exchange.bond == Bond::Camp || has_stayed(id)) && (until - exchange.hushed_until).0 >= HUSH.0 / 2 {
-                exchange.hushed_until = until;
-                told.push(*id);
-            }
+        let stays = |id, exchange: &Exchange| exchange.bond == Bond::Camp || self.stay(id) >= PARKED_AFTER;
+        let is_running_out = |exchange: &Exchange| (until - exchange.hushed_until).0 >= HUSH.0 / 2;
+        let due = self.exchanges.iter().filter(|&(&id, exchange)| is_running_out(exchange) && stays(id, exchange));
+        for id in due.map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.exchanges.entry(id).and_modify(|exchange| exchange.hushed_until = until);
+            self.send(id, Trade::Hush);
         }
-        told.into_iter().for_each(|id| self.send(id, Trade::Hush));
     }
 
     /// Only its own hub may hush a device's other links.
