@@ -9,10 +9,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use floodline_record::{DeviceId, UpdateId};
 
 use super::keepers::MUSTER_AFTER;
-use crate::custody::COPIES;
+use crate::custody::{COPIES, Standing};
 use crate::fault::Fault;
 use crate::holdings::Lot;
-use crate::link::message::{Age, Bond, Fresh, ToMember, Trade};
+use crate::link::message::{Age, Awaited, Bond, Fresh, ToMember, Trade};
 use crate::link::{LOCAL, Shared};
 use crate::log::Handed;
 use crate::member::FRESH_FOR;
@@ -215,11 +215,14 @@ impl Replica {
         // It needs the notices and the write's place, to know when it may let go.
         self.start_exchange(to, Shared::default());
         self.send(to, Trade::Hold(handed));
-        if let Some(member) = self.hub.members.get_mut(&to) {
-            member.laden = true;
-            if write.place.is_some() {
-                self.send(to, ToMember::Taken(write.id, write.place));
-            }
+        let Some(member) = self.hub.members.get_mut(&to) else { return };
+        member.laden = true;
+        let Fresh { id, lane, place: Some(place), .. } = write else { return };
+        self.send(to, ToMember::Taken(id, Some(place)));
+        if !self.hold.held().covers(Lot { lane, span: place.into() }) {
+            // An earlier hub placed it. If that one and the writer are lost, this hub must ask for the stand-in's copy.
+            self.hub.ledger.expect(to, Awaited { id, place, lane, standing: Standing::Lasting });
+            self.timers.set(Timer::Roundup, self.now + FRESH_FOR);
         }
     }
 
