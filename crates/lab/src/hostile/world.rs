@@ -38,8 +38,8 @@ pub struct Draw {
     /// Heal for nine days, so that hubs give up on what was lost. Then play another burst, and heal again.
     #[arg(long)]
     pub aftermath: bool,
-    /// Draw worlds of another kind, with no faults: bursts of heavy writes on one camp's slow radio.
-    #[arg(long, conflicts_with_all = ["harm", "tiny_disks", "aftermath"])]
+    /// Draw worlds of another kind: bursts of heavy writes on one camp's slow radio. No harm comes, unless given.
+    #[arg(long, conflicts_with_all = ["tiny_disks", "aftermath"])]
     pub crowded_radio: bool,
 }
 
@@ -70,7 +70,7 @@ macro_rules! tell {
 /// The story of the world that this seed draws.
 pub fn world(seed: u64, Draw { harm, tiny_disks, aftermath, crowded_radio }: Draw) -> String {
     if crowded_radio {
-        return super::crowded::world(seed);
+        return super::crowded::world(seed, harm.unwrap_or(Harm::None));
     }
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let drawn = match rng.gen_range(0..10) {
