@@ -268,6 +268,7 @@ And passing light writes round sooner did not mend the burst on a slow radio, wh
 | A report was never found, though its summary survived. What depended on it waited 7 days | The summary was behind a lost place, and [only whole writes could be placed again](blocked-slices.md#a-summary-whose-body-is-gone) | `only-a-summary-behind-a-damaged-slice`, `depends-on-a-blocked-summary` |
 | Lasting writes were left on one damaged truck | The truck had their bodies and no pasts, and the keepers had their pasts and no bodies | `summaries-and-bodies-blocked-apart` |
 | **A device whose store had been cut short never started again** (the audit's `wreckage`, seed 6773) | The repair looks for a way back into a broken tree. It took one that led only to rows whose values were gone, made no progress, and looked again from there | `the_repair_of_a_store_that_was_cut_short_under_its_log_comes_to_an_end` |
+| After two losses, a writer had the last copy of custodied writes, and kept it | It counted on a drowned laptop and a damaged truck. Only a full hub looked again at each tidying, and it was no longer full | `no-longer-full-and-the-carrier-damaged` |
 | A lasting write was called custodied for good | Its writer's new hub proved it with a shelter's receipt, a moment before the writer told it that this shelter was lost. The hub thought its work done | `hub-hears-of-a-loss-from-the-writer` |
 | A shelter that was catching up refused `lost` and `revoke` | They were held back with reads and writes, though a ruling shows nothing and depends on nothing | `crates/lab/tests/rulings.rs` |
 

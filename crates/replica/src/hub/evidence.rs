@@ -181,6 +181,12 @@ impl Replica {
         }
     }
 
+    /// Whether a handheld hub, which may have been full earlier, has left some write to holders that will not take it on.
+    pub(crate) fn awaits_the_becalmed(&self) -> bool {
+        let mut elsewhere = self.hub.ledger.awaited().filter(|&lot| !self.hold.held().covers(lot));
+        self.me.role == Role::Handheld && elsewhere.any(|lot| self.holders_of(lot).is_becalmed())
+    }
+
     /// Asks writers to hand in again whatever nobody is known to hold, as when a hub was lost just after taking it.
     pub(crate) fn round_up(&mut self) {
         self.await_other_places();
