@@ -388,6 +388,7 @@ impl Replica {
             Timer::Reclaim => self.reclaim_strays(),
             Timer::Review => {
                 self.review_strays();
+                self.stow_waiting();
                 self.place_waiting();
                 self.retry_parked(false);
                 self.note_view_moved();

@@ -242,7 +242,7 @@ impl Replica {
         feeding.sent.raise(span.stream, span.last);
         if !item.sealed {
             let mut entry: Box<Entry> = crate::rows::Rows::load(&*self.disk, Table::Loose, &key)?;
-            if self.is_in_outbox_of(id, &entry) {
+            if self.hub.take_stood_in(id, entry.write.update.id) || self.is_in_outbox_of(id, &entry) {
                 entry.write.body = None;
             }
             return Some(Trade::Entry(entry).into());
@@ -283,9 +283,10 @@ impl Replica {
     }
 
     pub(super) fn take_entry(&mut self, id: LinkId, entry: &mut Entry) -> Result<(), Fault> {
-        // A keeper is not sent back the body of its own write.
+        // A keeper is not sent back the body of its own write, or of one that it was passed.
         if entry.write.lacks_its_body() {
-            entry.write.body = self.outbox.body(&*self.disk, entry.write.update.id);
+            let (disk, write) = (&*self.disk, entry.write.update.id);
+            entry.write.body = self.outbox.body(disk, write).or_else(|| self.waiting.load(disk, write)?.write.body);
         }
         entry.verify(&self.roll)?;
         if self.wants_item(id, entry.place.into(), &entry.needs, Some(entry.write.bytes()), true)? {

@@ -76,6 +76,8 @@ struct Member {
     room: Room,
     walker: bool,
     lag: Lag,
+    /// The writes that it holds as a stand-in, and whose entries it has yet to be sent.
+    stood_in: BTreeSet<UpdateId>,
     subscription: Subscription,
     /// Messages that rest on parts of the log, each held back until enough keepers have those parts.
     held_back: VecDeque<(Vector, ToMember)>,
@@ -97,6 +99,7 @@ impl Member {
             room: Room::default(),
             walker: false,
             lag: Lag::default(),
+            stood_in: BTreeSet::new(),
             subscription: Subscription::None,
             held_back: VecDeque::new(),
 
@@ -121,6 +124,11 @@ impl Hub {
 
     pub fn has_member(&self, id: LinkId) -> bool {
         self.members.contains_key(&id)
+    }
+
+    /// Whether a member that is about to be sent an entry has its body already.
+    pub fn take_stood_in(&mut self, id: LinkId, write: UpdateId) -> bool {
+        self.members.get_mut(&id).is_some_and(|member| member.stood_in.remove(&write))
     }
 
     pub fn is_keeper(&self, id: LinkId) -> bool {

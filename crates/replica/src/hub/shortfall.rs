@@ -161,11 +161,14 @@ impl Replica {
         let mut passed: u64 = passed.map(|(_, &(_, bytes))| u64::from(bytes)).sum();
         let is_coming = |short: &&Short| short.asked.is_some_and(|when| self.now - when < ANSWER_WITHIN);
         let mut next_up: u64 = shortfall.writes.values().filter(is_coming).map(|it| u64::from(it.write.bytes)).sum();
+        // A writer that does not send what it is asked for cannot keep the camp hushed.
+        let is_overdue = |short: &&Short| short.asked.is_some() && !is_coming(short);
+        let mute: BTreeSet<_> = shortfall.writes.values().filter(is_overdue).map(|short| short.writer).collect();
         let mut is_congested = false;
         for id in behind {
             let short = &self.hub.shortfall.writes[&id];
             let (stand_ins, bytes, writer) = (self.stand_ins(short, &silent), short.write.bytes, short.writer);
-            if stand_ins.is_empty() || short.asked.is_some() {
+            if stand_ins.is_empty() || short.asked.is_some() || (short.kept.is_none() && mute.contains(&writer)) {
                 continue;
             }
             if let Some(handed) = short.kept.as_ref().filter(|_| passed < WINDOW_BYTES).cloned() {
@@ -245,6 +248,13 @@ impl Replica {
         if self.hub.shortfall.unanswered.remove(&(from, id)).is_some() {
             self.hub.shortfall.writes.entry(id).and_modify(|short| _ = short.answers.insert(device, took));
             self.review_shortfall_soon();
+            if let Some(member) = self.hub.members.get_mut(&from).filter(|_| took) {
+                // Those that were sealed before it came to them would stay for good.
+                if member.stood_in.len() >= MAX_WATCHED {
+                    member.stood_in.clear();
+                }
+                member.stood_in.insert(id);
+            }
         }
     }
 

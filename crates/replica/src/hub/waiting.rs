@@ -7,6 +7,7 @@ use floodline_fleet::Role;
 use floodline_record::{DeviceId, UpdateId};
 use serde::{Deserialize, Serialize};
 
+use crate::cargo::{Hold, Parcel, Provenance};
 use crate::client::Seen;
 use crate::custody::{COPIES, Standing};
 use crate::duty::Duty;
@@ -14,7 +15,9 @@ use crate::holdings::{Lane, Lot};
 use crate::link::message::{Awaited, Message, Trade};
 use crate::log::Handed;
 use crate::member::STUCK_AFTER;
-use crate::rows::Rows;
+use crate::room::Use;
+use crate::rows::{Rows, encode};
+use crate::timers::Timer;
 use crate::vector::{Place, Vector};
 use crate::{LinkId, Millis, Replica};
 
@@ -220,6 +223,34 @@ impl Replica {
         let mut unplaced = std::iter::from_fn(|| due.pop_front()).filter(|&id| self.waiting.has_unplaced(id));
         let handed = unplaced.find_map(|id| self.waiting.load(&*self.disk, id))?;
         Some(Trade::Waiting(Box::new(handed)).into())
+    }
+
+    /// A keeper makes its own parcels of the writes that it was passed, once it has their summaries. Were they sent
+    /// again, a camp that had once fallen behind on a busy radio would never catch up.
+    pub(crate) fn stow_waiting(&mut self) {
+        let is_due = |&(_, lot): &(_, Lot)| self.keeper && self.log.retains(lot.span) && !self.hold.held().covers(lot);
+        let mut moved = 0;
+        for (id, Lot { lane, span }) in self.waiting.placed().filter(is_due).collect::<Vec<_>>() {
+            if moved >= self.movable_bytes() {
+                return self.timers.set(Timer::Review, self.now + Millis(1));
+            }
+            let handed = self.waiting.load(&*self.disk, id).filter(|it| self.fits(Use::Carry, it.write.bytes()));
+            let Some(Handed { write, .. }) = handed else { continue };
+            let bodies = Vec::from_iter(write.body.iter().map(|body| (span.first, lane, id, body)));
+            for parcel in Parcel::wrap(span, &bodies) {
+                let (lot, bytes) = (parcel.lot, encode(&parcel));
+                if !self.hold.held().covers(lot)
+                    && let Ok(bodies) = Hold::verify(&*self.disk, &mut self.log, &self.roll, lot, &bytes)
+                {
+                    self.hold.stow(&mut *self.disk, lot, &bytes, &bodies, Provenance::Native, self.now);
+                    if !bodies.is_empty() {
+                        self.waiting.remove(&mut *self.disk, id);
+                        moved += write.bytes();
+                    }
+                    self.cargo_changed();
+                }
+            }
+        }
     }
 
     pub(crate) fn drop_relieved_waiting(&mut self) {
