@@ -55,7 +55,8 @@ impl Replica {
         let muster = &self.hub.muster;
         for &id in &self.hub.keepers {
             let Some(Exchange { confirmed, hushed_until, .. }) = self.exchanges.get(&id) else { continue };
-            if self.now < *hushed_until {
+            // One that has been hushed since the last muster has had no chance.
+            if self.now - MUSTER_AFTER < *hushed_until {
                 behind = true;
                 continue;
             }
