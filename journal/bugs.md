@@ -247,6 +247,11 @@ Found in worlds drawn with only small disks and many losses, where failures are 
 | A burst on a slow radio was late to its third disk | Its writer was a keeper, and was sent back every body | It takes the body from its outbox | `keeper-sent-its-own-writes` |
 | The same | Each write crossed the radio five times, to three keepers and a parked drone, while later ones waited to cross it once | While writes come in late, [spare copies wait](three-disks-in-two-minutes.md#a-congested-radio) | `spare-copies-crowd-a-slow-radio` |
 | The same | A body that was sealed before the keepers had it was neither offered nor sent while any later entry was due | It goes ahead of loose entries | `sealed-body-behind-later-writes` |
+| The same | The hub was the writer, so no write came to it late, and it fed three keepers at once | [Two crossings, and no more](three-disks-in-two-minutes.md#two-crossings-and-no-more) | `hub-crowds-its-own-radio` |
+| Small writes stayed on their writer alone | Its first 32 were unanswered while the keepers took news, so the hub never heard of the rest | A writer mentions the fresh writes that it cannot hand in yet | `fresh-writes-behind-unanswered-ones` |
+| A write stayed on two disks beside a parked drone | The drone had its summary and no room for its whole parcel, and only a vehicle without the summary was passed a write | Any that has stayed is | `drone-has-room-for-the-write-alone` |
+| A body stayed on two handhelds for good | They had been passed a write that an earlier hub placed, and its writer was wiped. Their hub never asked for it | The hub awaits it for them | `stand-ins-outlive-the-writer` |
+| After one burst, a busy camp showed and marked nothing new | Keepers were sent again each body that they had been passed, so the log never caught up | They use the copy that they have | `busy-camp-catches-up-after-a-burst` |
 | At 900,000 updates a day, a small write stayed on two disks beside twenty idle handhelds | After a change of hubs, a member handed in over a thousand old writes. The hub took each for fresh, and stopped watching those that were | A write comes with its age, if it is fresh | `old-writes-crowd-out-a-fresh-one` (by hand) |
 | Under overload, a camp with no laptop found nothing for days, and its writes waited | Vehicles [put its pockets ahead of their hub](overload.md#a-rescue-that-cut-a-camp-off-from-its-hub) | The hub comes first | `rescued-ahead-of-its-hub` |
 | A write stayed on two disks beside a half empty drone | The drone declined it for the sake of parcels that were on their way, which turned out to be repeats. Only keepers asked again | A vehicle asks again too, for what needs custody | `declined-for-repeats` |

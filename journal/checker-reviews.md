@@ -229,27 +229,5 @@ No landed story or assertion changed, nor `crates/check`, nor the planted bugs.
 ### A story that was swapped when it failed
 
 A draft of `mended/sealed-body-behind-later-writes.story` began to fail when another change moved its election, and its world was changed. The new one is a sound test: 24 of its 80 writes were late
-before `3896eac`, and none is now. **But it is not as strict, and the draft was not wrong.** That still breaks `ThreeDisks`, with 26 of 80 writes late where there were 38. It is
-[the known shortfall on a slow radio](three-disks-in-two-minutes.md#what-is-still-so), and is kept here until that is mended:
-
-```text
-seed 334
-radio 30KB
-camp c0 h0 h1 h2 h3
-camp c1 h10 h11 h12
-alone d0
-wait 30s
-move h10 c0
-wait 9s
-repeat 39
-create h2 g0.$ sighting status=seen text=~30000
-wait 500ms
-end
-wait 1s
-repeat 41
-create h2 g1.$ sighting status=seen text=~30000
-wait 2000ms
-end
-wait 4s
-wait 5m
-```
+before `3896eac`, and none is now. **But it is not as strict, and the draft was not wrong.** That still broke `ThreeDisks`, with 26 of 80 writes late where there were 38.
+The system has [since been mended](three-disks-in-two-minutes.md#two-crossings-and-no-more). The draft is now `mended/hub-crowds-its-own-radio.story`, with a comment added and nothing else changed, and none of its writes is late.

@@ -1,5 +1,7 @@
 # Three disks in two minutes
 
+The design that stands is under [Two crossings, and no more](#two-crossings-and-no-more). The sections before it tell how we got there, and their details have since changed.
+
 ## The problem
 
 A write gets its second and third copies by way of the log: the hub places it, and the keepers follow. That costs nothing extra, but the log
@@ -69,7 +71,49 @@ At 900,000 updates a day, 4 of 125,449 writes were late, with the radio at its f
 Its camp had just changed hubs, and the new keepers could not follow the log. The hub was about to pass the write round, when a member handed in more than a thousand that had been waiting for hours.
 The hub watches 1,024 writes, and took every one that it was handed for new. Now a writer says a write's age if it is fresh, and the hub watches no others. We have not traced the other three.
 
+## Two crossings, and no more
+
+After all that, 18 of the 403 worlds were still late, and so was [a story that we had set aside](checker-reviews.md#a-story-that-was-swapped-when-it-failed). We counted that story's bytes, link by link.
+Its writer was the hub, so nothing came to the hub late, and it saw no congestion. It sent each write to three keepers, a third of the radio each, and then took one for stalled and began on a fourth.
+
+Sparing the log's copies one case at a time had not worked, because the log goes in order and a deadline does not. So the log no longer makes the copies when time is short:
+
+- **The hub knows of every fresh write.** A writer has at most 64 KB handed in and unanswered. Of the fresh writes behind those it sends a mention, of a few bytes.
+- **A write is left to the log for 30 seconds**, or for 10 if 128 KB are short of copies. Then the hub passes it to just enough stand-ins, oldest first, and each answers when it is on its disk.
+  The hub has kept it as it was handed in, or sends for one that was only mentioned. Either way it crosses twice.
+- **If more is due than fits in 64 KB, the hub hushes the camp** for 10 seconds at a time. No log or parcel moves, except with a vehicle that came less than 45 seconds ago, and every fresh write is due at once.
+- **The keepers catch up afterwards**, and are not sent the bodies that they were passed. Members are still shown only what two keepers have, so until then they are shown nothing new.
+
+The generator of the 403 worlds was never kept. `floodline-lab hostile --crowded-radio` draws new ones: bursts from up to three writers at a time, on a radio of 30 KB a second, with walkers, a drone, and another camp's news.
+The writes are paced so that, at two crossings each, none would queue for over 90 seconds.
+
+| | worlds with a late write, of seeds 0 to 399 | late writes, of 34,183 | worlds, of seeds 1000 to 1999 |
+| --- | --- | --- | --- |
+| As it was | 112 | 3,215 | |
+| Hush, and pass round with answers, when a write comes late or waits 30 seconds | 10 | 179 | |
+| And a writer's window of 128 KB, so that the hub chooses what comes next. Three writers had taken three quarters of the radio for their newest writes | 2 | 10 | |
+| And writes that wait for a place go to the keepers as bulk, which can be hushed | 1 | 1 | |
+| And light writes have 10 seconds' start, and do not always go first | 0 | 0 | 9 |
+| And a window of 64 KB, and no write asked for that is on its way | | | 1 |
+| And the next are fetched while the last are being passed | 0 | 0 | 0 |
+
+Seeds 5000 to 5999 had no part in that. **252 of them were late before, with 7,675 of 86,969 writes, and none is now.**
+On `valley-100 --faults`, at the fifth row, the times to find and the bytes in contacts were as before, and camps moved 3,766.6 MB where they had moved 3,761.2.
+
+At 900,000 updates a day, a late write had stayed on its writer alone. We did not replay that valley, but found a way for it to happen by reading: a hub answers for a write only once its keepers have it,
+and after 32 unanswered writes a writer handed in no more. `fresh-writes-behind-unanswered-ones` shows that, and mentions mend it.
+
+Two things went wrong on the way:
+
+- Faults in mid-burst found that stand-ins could be left with the last copies of a write that an earlier hub had placed, and never be asked for them (`stand-ins-outlive-the-writer`).
+- At first the keepers were sent each body again with the log. A review showed that this fed itself. With a steady load of 83% of the radio at three crossings, one burst left the log behind for good:
+  148 of 150 small sightings by another member were not lasting in 36 seconds, where it had been 10. With no body sent twice it is 48. At 75% it went from 5 to 88, and is now 10.
+
 ## What is still so
 
-A write still crosses the radio three times or more, where two would do, because members are shown only what two keepers have. Other changes have since moved the elections in those worlds, and 18 are late, with 206 writes. In each the radio had time for fewer than four crossings, and for more than two.
-A hub still watches only the latest 1,024 fresh writes. One more world is late because its camp's handhelds were full until 8 seconds before it was due.
+- **A change of hubs in the middle of such a burst can make writes late.** The election takes seconds of a radio that has few to spare, the new hub does not know who was passed what, and two hubs may trade for 45 seconds before they can be hushed.
+  With `--harm passing --from 21000`, 18 of 400 worlds are late, and with `--harm two-losses --from 20000`, 9 of 600. No other clause breaks in them. We have not worked out in how many the radio had time enough.
+- A burst that leaves less than 30 seconds to spare at two crossings may be late, and so may one that shares the radio with a vehicle that has just come.
+- A camp whose radio is nearly full for an hour is slower to show and mark writes after a burst than it was, as above. Keepers that are slow with a parcel are taken for stalled, and their successors need the whole backlog.
+- A hub watches the latest 4,096 fresh writes.
+- An enrolled member can hush its camp by mentioning writes that it never made. The hub stops asking it after 20 seconds without an answer, but starts again when those mentions expire.
