@@ -231,3 +231,38 @@ No landed story or assertion changed, nor `crates/check`, nor the planted bugs.
 A draft of `mended/sealed-body-behind-later-writes.story` began to fail when another change moved its election, and its world was changed. The new one is a sound test: 24 of its 80 writes were late
 before `3896eac`, and none is now. **But it is not as strict, and the draft was not wrong.** That still broke `ThreeDisks`, with 26 of 80 writes late where there were 38.
 The system has [since been mended](three-disks-in-two-minutes.md#two-crossings-and-no-more). The draft is now `mended/hub-crowds-its-own-radio.story`, with a comment added and nothing else changed, and none of its writes is late.
+
+## A ninth review: longer loans, the log's parity, and a crowded radio
+
+No story was deleted, and the usual hostile worlds are drawn as they were. Nothing was built for this review. The stories were played with the program of `75abf5d` and with a later one.
+
+**The story that was swapped is a test again.** But for one line of comment, `mended/hub-crowds-its-own-radio.story` is byte for byte the draft that this page kept. It breaks `ThreeDisks` at `75abf5d`, and passes now.
+
+| change | was the old test wrong? | as strict? |
+| --- | --- | --- |
+| `9702c62`: `OwnWrites` holds a handheld to its edit of a record that it read long ago | It was too lax | Stricter. Every case of the old condition meets the new one. **But no planted bug shows that the new part can fail**, and it asks for 512 records where 8,192 are promised. `loans.rs` holds the rest |
+| `d166210`: `edited-after-the-loan-ended` has a small disk and 400 more reads | Out of date. It demanded "unavailable here", and its old world now reads whole | Yes. Its expectations are the same, and it passes before and after. `edited-long-after-it-was-shown` demands the better answer after a longer wait, and fails at `75abf5d` |
+| `d166210`: `blind-edit-after-a-wipe` expects "catching up" | Out of date. The answer was changed on purpose | Yes. It still allows one answer only, and now also demands the old one a day later, and the whole record back in camp. The responder gains nothing by it: for that day she is not shown her own edits |
+| `8ef55c4`: the log is cut by 9,000 bytes, not 9, and has two bits flipped, not one | Out of date. It demanded a loss from damage that is now mended | Stricter. The old assertions stand for the heavier damage, and the lighter must cost no row, even with the mark gone |
+| `drive.rs` also fills a drive with the log | | Stricter. The old case is unchanged, and a refusal must now say that the drive is full |
+| `one-keeper-too-few` follows a changed argument | | The same bug |
+| `forget-what-was-read` names other code | Yes. Its line is gone | **A milder bug.** A loan used to be thrown away, and is now only not shown. So it still aims at `Availability`, but an edit now brings the record back, and the second checker's `wanderer` may no longer catch it. It was not run for this review |
+| `3e5c59c`, `e0535cc`: `--crowded-radio`, in place of 403 worlds whose generator was not kept | They cannot be compared one by one | Harder on the old program, by their author's count: 112 of 400 were late, against 18 of 403. Their pacing has not changed since before the fix. The suite plays 100 with no faults. **Those with faults still fail, and no test plays them.** [The promises](../docs/promises.md#where-they-do-not-hold-yet) say so |
+| The second checker allows a revoked device's flag from the start of the command | Yes. In `run` 1127 three replies had the flag 2 to 7 ms before the command ended, and it takes effect before that | Yes. Only that device is allowed the flag, and all that is demanded runs from the same moment as before |
+| The second checker's new scenes | | They only add. An edit from more than 8,192 records ago is reported on a line of its own, and is still demanded |
+
+Of the 16 new stories, 13 fail at `75abf5d`. `only-a-summary-behind-a-damaged-slice` and `busy-camp-catches-up-after-a-burst` pass there, and fail with programs from between that and their fixes.
+`stand-ins-outlive-the-writer` passes there too, and was not played with one of those.
+
+### Found on the way
+
+Reading the changes to the replica and the store turned up no way to lose a write or to give a wrong answer. It did find that [the hush fed itself](three-disks-in-two-minutes.md#two-crossings-and-no-more), which no clause notices.
+That is mostly mended, but not near the radio's limit. On a radio of 30 KB a second, one member writes 30 KB fifty times in 50 seconds, and then at a steady rate. Another writes 150 small sightings meanwhile, one for every ten of those.
+These many were not yet lasting when the next was written:
+
+| a heavy write every | at `75abf5d` | with the first hush | at `2664732` |
+| --- | --- | --- | --- |
+| 4.5 s | 2 | 9 | 3 |
+| 4.0 s | 5 | 88 | 10 |
+| 3.6 s | 10 | 148 | 48 |
+| 3.3 s | 20 | 150 | 142 |
