@@ -251,8 +251,8 @@ No story was deleted, and the usual hostile worlds are drawn as they were. Nothi
 | The second checker allows a revoked device's flag from the start of the command | Yes. In `run` 1127 three replies had the flag 2 to 7 ms before the command ended, and it takes effect before that | Yes. Only that device is allowed the flag, and all that is demanded runs from the same moment as before |
 | The second checker's new scenes | | They only add. An edit from more than 8,192 records ago is reported on a line of its own, and is still demanded |
 
-Of the 16 new stories, 13 fail at `75abf5d`. `only-a-summary-behind-a-damaged-slice` and `busy-camp-catches-up-after-a-burst` pass there, and fail with programs from between that and their fixes.
-`stand-ins-outlive-the-writer` passes there too, and was not played with one of those.
+Of the 16 new stories, 13 fail at `75abf5d`. `only-a-summary-behind-a-damaged-slice`, `busy-camp-catches-up-after-a-burst` and `stand-ins-outlive-the-writer` pass there,
+and fail with programs from between that and their fixes.
 
 ### Found on the way
 
