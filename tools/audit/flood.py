@@ -201,6 +201,8 @@ class Flood:
 
     def rule(self, desk, verb, name):
         time.sleep(1)
+        if verb == "revoke":
+            self.devices[name].note("revoking")
         desk.command(verb, name, "--yes")
         if verb == "revoke":
             self.devices[name].note("revoked")

@@ -68,6 +68,8 @@ class Judge:
         self.last_views, self.lasting = collections.defaultdict(dict), collections.defaultdict(dict)
         self.closing, self.released, self.fetched = False, {}, set()
         self.lately, self.flipped_at = collections.defaultdict(dict), {}
+        # A revocation takes effect at some moment between the start of its command and the end.
+        self.revoking = set()
         releases = [event for event in self.events if event["what"] == "release" and not is_refused(event)]
         self.releasing = {(event["device"], event["record"]): event["began"] for event in reversed(releases)}
         for event in (it for it in self.events if it["what"] == "lost its disk"):
@@ -148,6 +150,8 @@ class Judge:
                 self.disks[device] += 1
             case "bit flipped":
                 self.flipped_at[device] = event["at"]
+            case "revoking":
+                self.revoking.add(device)
             case "revoked":
                 self.revoked[device] = event["at"]
             case "new session":
@@ -367,7 +371,7 @@ class Judge:
             self.expect("4 concurrent values have one order", (field, *pair[::-1]) not in self.orders, *details)
         for value in values:
             if value.get("revoked") or (self.closing and value["device"] in self.revoked):
-                flagged = value["device"] in self.revoked and value.get("revoked")
+                flagged = value["device"] in self.revoking and value.get("revoked")
                 if event["device"] not in self.revoked:
                     self.expect("4 a revoked device's values are flagged, and no others", flagged, *details)
 

@@ -197,6 +197,7 @@ class Revocation(Scene):
         desk.device.move(None)
         desk.device.restore_disk()
         self.wait_to_answer(desk)
+        bo.device.note("revoking")
         desk.device.command("--new-session", "revoke", "bo", "--yes")
         bo.device.note("revoked")
         desk.device.move("north")
