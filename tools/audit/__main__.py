@@ -2,10 +2,12 @@
 
     python3 tools/audit run FLOODLINE FOLDER [SEED]    plain processes fail under load; about 5 minutes
     python3 tools/audit SCENE FLOODLINE FOLDER [SEED]  the same for one aimed scene: wanderer, revocation, repair, marks, clocks,
-                                                       parity, blocks, bits, mending, wreckage, hasty, backlog, errand or commands
+                                                       parity, blocks, bits, mending, wreckage, hasty, backlog, errand, commands,
+                                                       hoard, amnesia, logs, folding, gap or burst
     python3 tools/audit judge FOLDER                   holds what was recorded against each promise
 
-It needs Linux, with `ip`, `tc`, `unshare` and `nsenter`, and leave to make network namespaces. `clocks` needs libfaketime.
+It needs Linux, with `ip`, `tc`, `unshare` and `nsenter`, and leave to make network namespaces. `clocks` and `hoard` need libfaketime,
+`folding` needs `strace`, and `burst` the kernel's `ifb`.
 """
 
 import os
@@ -13,14 +15,17 @@ import pathlib
 import sys
 
 from commands import Commands
-from crowding import Backlog, Errand
+from crowding import Backlog, Burst, Errand
 from damage import Bits, Blocks, Parity
 from flood import Flood
+from folding import Folding, Gap, Logs
 from judge import judge
+from loans import Amnesia, Hoard
 from mending import Hasty, Mending, Wreckage
 from scenes import Clocks, Marks, Repair, Revocation, Wanderer
 
 SCENES = Wanderer, Revocation, Repair, Marks, Clocks, Parity, Blocks, Bits, Mending, Wreckage, Hasty, Backlog, Errand, Commands
+SCENES += Hoard, Amnesia, Logs, Folding, Gap, Burst
 PLAYS = {"run": Flood, **{scene.__name__.lower(): scene for scene in SCENES}}
 
 match sys.argv[1:]:

@@ -1,8 +1,11 @@
-"""Scenes in which a flood of news from the south, all written by a clerk, crowds out what matters in another camp."""
+"""Scenes in which a flood of news from a clerk in the south, or a camp's own burst of writes, crowds out what matters."""
 
 import base64
+import concurrent.futures
+import subprocess
 import time
 
+from devices import shell
 from flood import CAMPS, SHELTERED
 from scenes import Scene, is_whole, status
 
@@ -99,3 +102,54 @@ class Errand(Crowding):
     def expect_crowded_out(self, person, records):
         for record in records:
             self.expect("0 the scene crowds out what nobody sent for", "id" not in person.read(record), person, record)
+
+
+class Burst(Scene):
+    """Two camps each share one radio of 250 kbit/s. Two minutes after a burst of 30 KB writes, the writer and its hub are destroyed.
+
+    The north has a laptop and its usual work. The marsh has no laptop, and six handhelds that are otherwise idle.
+    """
+
+    marsh = [f"marsh-{n}" for n in range(1, 7)]
+    scripted = [*Scene.scripted, *marsh]
+    last_route = CAMPS
+
+    def fleet(self):
+        return [(name, role, "marsh" if name in self.marsh else camp) for name, role, camp in super().fleet()]
+
+    def play(self, ana, bo):
+        self.send_truck([])
+        people = [self.person(name) for name in self.marsh]
+        is_hub = lambda person: status(person).get("duty") == "hub"
+        self.wait_for("6 a camp with no laptop chooses one hub", people[0], lambda: sum(map(is_hub, people)) == 1)
+        time.sleep(10)
+        [hub] = filter(is_hub, people)
+        writer = self.random.choice([it for it in people if it is not hub])
+        for person in ana, writer:
+            self.wait_for_hub(person)
+        with concurrent.futures.ThreadPoolExecutor(2) as pool:
+            bursts = list(pool.map(self.burst, (ana, writer), (self.devices["north-desk"], hub.device), (20, 36)))
+        far = self.person("hill-desk")
+        for name in "ana", "north-desk", writer.device.name, hub.device.name:
+            self.rule(far.device, "lost", name)
+        self.send_truck(CAMPS)
+        for records, camp in zip(bursts, ("a busy camp", "a camp with no laptop")):
+            self.wait_for_all(f"1 on a congested radio, a write is on 3 disks in 2 minutes, in {camp}", far, records, is_whole)
+
+    def burst(self, writer, hub, count):
+        camp = hub.camp
+        shell(f"ip link add name air-{camp} up type ifb; tc qdisc add dev air-{camp} root tbf rate 250kbit burst 16k latency 200ms")
+        for device in (it for it in self.living() if it.camp == camp):
+            shell(f"""tc qdisc add dev radio{device.port} ingress
+                nsenter --net=/proc/{device.namespace.pid}/ns/net ip link set wlan0 gso_max_segs 1
+                tc filter add dev radio{device.port} parent ffff: u32 match u32 0 0 action mirred egress redirect dev air-{camp}""")
+        # Base 64 hardly compresses, so each is 22 KB on the air.
+        text = lambda: base64.b64encode(writer.random.randbytes(22_500)).decode()
+        records = [writer.create("sighting", {"text": text()}) for _ in range(count)]
+        time.sleep(120)
+        for device in writer.device, hub:
+            device.destroy()
+        air = subprocess.run(["tc", "-s", "qdisc", "show", "dev", f"air-{camp}"], capture_output=True, text=True)
+        hub.note("radio", carried=air.stdout)
+        shell(f"tc qdisc del dev air-{camp} root")
+        return records

@@ -102,10 +102,15 @@ class Device:
     def copy_disk(self):
         shutil.copytree(self.folder, self.folder.with_suffix(".old"), dirs_exist_ok=True)
 
-    def restore_disk(self):
+    def restore_disk(self, only_the_store=False):
+        """With only the store, the command line still has its session."""
         self.stop()
-        shutil.rmtree(self.folder)
-        shutil.copytree(self.folder.with_suffix(".old"), self.folder)
+        old = self.folder.with_suffix(".old")
+        if only_the_store:
+            shell(f"rm {self.folder}/store.*; find {old} -name 'store.*' -exec cp -p {{}} {self.folder} ';'")
+        else:
+            shutil.rmtree(self.folder)
+            shutil.copytree(old, self.folder)
         self.disks_lost += 1
         self.note("lost its disk")
         self.start()

@@ -70,6 +70,7 @@ class Judge:
         self.lately, self.flipped_at = collections.defaultdict(dict), {}
         # A revocation takes effect at some moment between the start of its command and the end.
         self.revoking = set()
+        self.beyond_loans = {(event["device"], event["record"]) for event in self.events if event.get("beyond_loans")}
         releases = [event for event in self.events if event["what"] == "release" and not is_refused(event)]
         self.releasing = {(event["device"], event["record"]): event["began"] for event in reversed(releases)}
         for event in (it for it in self.events if it["what"] == "lost its disk"):
@@ -239,6 +240,8 @@ class Judge:
             which = "had shown" if event["shown"] & others else "had never shown"
             if event["disk"]:
                 which = "may have shown from a lost disk"
+            elif (device, record) in self.beyond_loans:
+                which = "showed over 8,192 records ago"
             elif event.get("long_ago") and event["shown"] & others:
                 which = "showed over 256 records ago"
             self.expect(f"3 a device can read its own edit, of a record that it {which}", there, event, record)

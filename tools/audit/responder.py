@@ -12,6 +12,8 @@ PATIENCE_S = 30
 
 
 class Responder(Client):
+    retries = True
+
     def __init__(self, flood, device, name):
         super().__init__(device, name)
         self.flood, self.random = flood, random.Random(f"{flood.seed} {name}")
@@ -42,7 +44,7 @@ class Responder(Client):
         request = ("write", "PATCH", f"/records/{record}", body) if record else ("write", "POST", "/records", body)
         disk = self.device.disks_lost
         reply = self.ask(*request, record=record)
-        while reply.get("error") in ("no answer", "unavailable") and not self.flood.quiet.wait(0.5):
+        while self.retries and reply.get("error") in ("no answer", "unavailable") and not self.flood.quiet.wait(0.5):
             if self.device.gone or self.device.disks_lost != disk:
                 break
             reply = self.ask(*request, record=record)

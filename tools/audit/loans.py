@@ -1,0 +1,163 @@
+"""Scenes of what a handheld can still show with no hub, and of what a device may do while it is catching up."""
+
+import concurrent.futures
+import time
+
+from flood import SHELTERED
+from scenes import Scene, is_flagged, is_whole, status
+
+DAY_S = 86400
+LOANS = 8192
+
+
+class Hoard(Scene):
+    """Ana reads 3,000 records, and Bo lists more than he can keep. They lose their hub, and edit the oldest. For her, days pass."""
+
+    # A sixteenth of Bo's disk has room for all his loans.
+    capacities = {"bo": 256_000_000}
+
+    def play(self, ana, bo):
+        desk = self.person("north-desk")
+        for person in ana, bo:
+            self.wait_for_hub(person)
+        subjects = [self.report(desk) for _ in range(20)]
+        about = {self.sighting(desk, subject): subject for subject in subjects}
+        with concurrent.futures.ThreadPoolExecutor(4) as pool:
+            batches = pool.map(self.file_in_bulk, [self.person("north-desk") for _ in range(4)])
+        records = [record for batch in batches for record in batch]
+        hers = [*about, *records[:3000]]
+        for record in hers:
+            self.wait_to_show(ana, record)
+        shown, bulk = self.list_all(bo), set(records)
+        # A few hundred places are left for what he is shown before he parts.
+        his, oldest = [it for it in shown[300 - LOANS :] if it in bulk], [it for it in shown if it in bulk][:3]
+
+        # Both come to depend on these edits, and neither is shown them.
+        for record in *subjects, *hers[20:400:2], *his[:400:2]:
+            desk.write(record, {"set": {"status": "moved"}})
+        news = self.sighting(desk)
+        for person in ana, bo:
+            self.wait_to_show(person, news)
+            person.device.note("parting", duty=status(person).get("duty"))
+            person.device.move(None)
+            self.restart(person)
+        self.wait_for_all("3 with no hub, a handheld shows the last 8,192 records", bo, his[100::7], is_shown)
+        self.edit(bo, his[:100])
+        self.edit(bo, oldest, beyond_loans=True)
+
+        self.let_time_pass(ana, DAY_S - 3600)
+        self.wait_for_all("3 with no hub, a handheld shows the records of the last day", ana, hers[200::7], is_shown)
+        self.let_time_pass(ana, 5 * DAY_S)
+        self.edit(ana, [*hers[20:120], *subjects[:10]])
+        for subject in subjects[10:]:
+            ana.read(own := self.sighting(ana, subject))
+            ana.read(subject, subject_of=own)
+        for person in ana, bo:
+            self.restart(person)
+        for person, edited in (ana, hers[20:120]), (bo, his[:100]):
+            self.wait_for_all("3 an old record that was edited outlives a kill", person, edited, is_shown)
+            person.device.move(self.random.choice(SHELTERED))
+        self.wait_for_all("3 a record that was no longer kept comes back with a hub", bo, oldest, is_shown)
+
+    def file_in_bulk(self, person):
+        return [person.create("sighting", {"status": "alive"}) for _ in range(LOANS // 4 + 100)]
+
+    def list_all(self, person):
+        """Every sighting and its subject, in the order in which each was last shown."""
+        shown, after = {}, ""
+        while page := person.ask("list", "GET", f"/records?kind=sighting&limit=100{after}")["records"]:
+            for record in filter(None, (it for view in page for it in (view["about"], view["id"]))):
+                shown[record] = shown.pop(record, None)
+            after = f"&after={page[-1]['id']}"
+        return list(shown)
+
+    def edit(self, person, records, **details):
+        for record in records:
+            person.write(record, {"set": {"status": "injured"}})
+            person.read(record, long_ago=True, **details)
+
+    def let_time_pass(self, person, seconds):
+        device = person.device
+        device.stop()
+        device.clock_error_s = seconds
+        device.configure(64_000_000)
+        device.start()
+        self.wait_to_answer(person)
+
+
+class Amnesia(Scene):
+    """Bo loses his disk, and edits with no hub what he showed before. Then the laptop loses its own, and rules while it catches up."""
+
+    scripted = [*Scene.scripted, "cy", "di"]
+
+    def play(self, ana, bo):
+        self.edit_blind(bo, self.person("north-desk"))
+        self.rule_blind(ana, self.person("cy"), self.person("di"))
+
+    def edit_blind(self, bo, desk):
+        self.wait_for_hub(bo)
+        records = [self.report(desk) for _ in range(10)]
+        self.wait_for_all("4 news reaches a handheld", bo, records, is_shown)
+        self.wait_for_stage(bo, own := self.sighting(bo), "custodied", "lasting")
+        bo.device.restore_disk()
+        self.wait_to_show(bo, own)
+        bo.device.move(None)
+        for record in records:
+            taken = "update" in bo.write(record, {"add": {"quantity": 1}})
+            self.expect("3 after a lost disk, an edit with no copy is taken", taken, bo, record)
+        for _ in range(2):
+            for record in records:
+                reply = bo.read(record)
+                honest = is_shown(reply) or reply.get("error") == "catching_up"
+                self.expect("3 its record is then shown, or 'catching up'", honest, bo, record, reply)
+            self.expect("3 and its other records are still shown", is_shown(bo.read(own)), bo)
+            self.restart(bo)
+        bo.device.move("north")
+        self.wait_for_all("3 and a hub ends the catching up", bo, records, is_whole)
+
+    def rule_blind(self, ana, cy, di):
+        desk, far = self.person("north-desk"), self.person("hill-desk")
+        before = {person: self.sighting(person) for person in (ana, cy)}
+        # With an odd seed the disk comes back old, and with an even one empty.
+        if self.seed % 2:
+            self.back_up(desk.device)
+        self.wait_for_stage(di, self.sighting(di), "lasting")
+        self.wait_for_stage(desk, own := self.sighting(desk), "lasting")
+        desk.device.command("read", own)
+        di.device.destroy()
+        for person in desk, ana, cy:
+            person.device.move(None)
+        desk.device.restore_disk(only_the_store=True)
+        self.wait_to_answer(desk)
+
+        def expect_catching_up():
+            self.expect("3 a ruling does not end the catching up", desk.read(own).get("error") == "catching_up", desk)
+            self.expect("3 a ruling does not end the catching up", desk.device.attempt("read", own).returncode, desk)
+
+        expect_catching_up()
+        self.rule(desk.device, "revoke", "ana")
+        self.rule(desk.device, "lost", "di")
+        cy.device.note("revoking")
+        reply = desk.ask("rule", "POST", f"/devices/{cy.device.port}/revoke")
+        self.expect("6 a shelter revokes while it is catching up", "error" not in reply, desk, reply)
+        cy.device.note("revoked")
+        expect_catching_up()
+        self.restart(desk)
+        expect_catching_up()
+        desk.device.move("north")
+        for shelter in desk, *(self.person(f"{camp}-desk") for camp in SHELTERED[1:]):
+            both = lambda: all(is_flagged(shelter, record) for record in before.values())
+            self.wait_for("4 rulings made while catching up outlive a kill, and reach every shelter", shelter, both)
+        self.wait_to_show(desk, own)
+        self.wait_to_show(desk, news := self.sighting(far))
+        later = {person: self.sighting(person) for person in before}
+        for person in later:
+            person.device.move("north")
+        time.sleep(20)
+        for person, record in later.items():
+            self.expect("4 a revoked device gets no news", not is_shown(person.read(news)), person)
+            self.expect("4 what a revoked device writes later is refused", not is_shown(desk.read(record)), desk)
+
+
+def is_shown(view):
+    return "id" in view
