@@ -128,7 +128,7 @@ class Burst(Scene):
         for person in ana, writer:
             self.wait_for_hub(person)
         with concurrent.futures.ThreadPoolExecutor(2) as pool:
-            bursts = list(pool.map(self.burst, (ana, writer), (self.devices["north-desk"], hub.device), (20, 36)))
+            bursts = list(pool.map(self.burst, (ana, writer), (self.devices["north-desk"], hub.device), (36, 54)))
         far = self.person("hill-desk")
         for name in "ana", "north-desk", writer.device.name, hub.device.name:
             self.rule(far.device, "lost", name)
