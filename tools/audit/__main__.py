@@ -3,7 +3,7 @@
     python3 tools/audit run FLOODLINE FOLDER [SEED]    plain processes fail under load; about 5 minutes
     python3 tools/audit SCENE FLOODLINE FOLDER [SEED]  the same for one aimed scene: wanderer, revocation, repair, marks, clocks,
                                                        parity, blocks, bits, mending, wreckage, hasty, backlog, errand, commands,
-                                                       hoard, amnesia, logs, folding, gap or burst
+                                                       hoard, amnesia, logs, folding, gap, washout or burst
     python3 tools/audit judge FOLDER                   holds what was recorded against each promise
 
 It needs Linux, with `ip`, `tc`, `unshare` and `nsenter`, and leave to make network namespaces. `clocks` and `hoard` need libfaketime,
@@ -18,14 +18,14 @@ from commands import Commands
 from crowding import Backlog, Burst, Errand
 from damage import Bits, Blocks, Parity
 from flood import Flood
-from folding import Folding, Gap, Logs
+from folding import Folding, Gap, Logs, Washout
 from judge import judge
 from loans import Amnesia, Hoard
 from mending import Hasty, Mending, Wreckage
 from scenes import Clocks, Marks, Repair, Revocation, Wanderer
 
 SCENES = Wanderer, Revocation, Repair, Marks, Clocks, Parity, Blocks, Bits, Mending, Wreckage, Hasty, Backlog, Errand, Commands
-SCENES += Hoard, Amnesia, Logs, Folding, Gap, Burst
+SCENES += Hoard, Amnesia, Logs, Folding, Gap, Washout, Burst
 PLAYS = {"run": Flood, **{scene.__name__.lower(): scene for scene in SCENES}}
 
 match sys.argv[1:]:

@@ -1,4 +1,4 @@
-"""Scenes aimed at the write-ahead log, and at the moment when it is folded into the store."""
+"""Scenes aimed at the write-ahead log, at the moment when it is folded into the store, and at lost places in a camp's log."""
 
 import subprocess
 import time
@@ -121,3 +121,33 @@ class Gap(Battering):
 def lose_blocks(file, dice):
     for _ in range(5):
         lose_a_block(file, dice)
+
+
+class Washout(Battering):
+    """All the north is destroyed. A truck has its clerk's writes, and no other camp has heard of them yet."""
+
+    scripted = ["ana", "bo", "clerk", "north-desk", "north-1", "north-2"]
+
+    def fleet(self):
+        return list({name: (name, role, camp) for name, role, camp in reversed(super().fleet())}.values())
+
+    def play(self, ana, bo):
+        clerk, desk, truck = self.clerk(), self.person("north-desk"), self.person("truck")
+        self.wait_for_hub(clerk)
+        self.wait_for_stage(clerk, clerk.file(), "lasting")
+        self.send_truck([])
+        records = [clerk.file(text=clerk.prose()) for _ in range(300)]
+        self.wait_for_stage(clerk, records[-1], "custodied")
+        self.send_truck(["north"])
+        self.wait_for("4 a truck takes a camp's news", truck, lambda: status(truck)["entries"] >= status(desk)["entries"])
+        time.sleep(5)
+        north = [device for device in self.living("shelter", "handheld") if device.camp == "north"]
+        for device in north:
+            device.destroy()
+        self.restart(truck)
+        for device in north:
+            self.rule(self.devices["hill-desk"], "lost", device.name)
+        self.send_truck(SHELTERED[1:])
+        for camp in SHELTERED[1:]:
+            shelter = self.person(f"{camp}-desk")
+            self.wait_for_all("1 what a truck took outlives its whole camp", shelter, records, is_whole)
