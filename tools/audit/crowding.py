@@ -73,8 +73,13 @@ class Errand(Crowding):
     def play(self, ana, bo):
         south, tour = self.person("south-desk"), ["marsh", "south", "marsh", "east", "hill", "north"]
         searched, fetched, unasked, witness = ([self.sighting(south) for _ in range(3)] for _ in range(4))
-        self.wait_for_stage(south, witness[-1], "lasting")
-        self.bring_news(ana, tour)
+        # A record that is read is kept, so each of these can tell just once whether enough news has come.
+        canaries = [self.sighting(south) for _ in range(3)]
+        self.wait_for_stage(south, canaries[-1], "lasting")
+        for canary in canaries:
+            self.bring_news(ana, tour)
+            if "id" not in bo.read(canary):
+                break
         self.expect_crowded_out(bo, [*searched, *fetched])
         for record in searched:
             body = {"name": dict(self.named)[record], "limit": 1, "send_out": True}
