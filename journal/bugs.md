@@ -276,9 +276,13 @@ And passing light writes round sooner did not mend the burst on a slow radio, wh
 | After two losses, a writer had the last copy of custodied writes, and kept it | It counted on a drowned laptop and a damaged truck. Only a full hub looked again at each tidying, and it was no longer full | `no-longer-full-and-the-carrier-damaged` |
 | A lasting write was called custodied for good | Its writer's new hub proved it with a shelter's receipt, a moment before the writer told it that this shelter was lost. The hub thought its work done | `hub-hears-of-a-loss-from-the-writer` |
 | A shelter that was catching up refused `lost` and `revoke` | They were held back with reads and writes, though a ruling shows nothing and depends on nothing | `crates/lab/tests/rulings.rs` |
+| With one shelter, a write stayed on two disks after one loss | A handheld had pledged the third copy, and was wiped. It came back with no log to a camp with keepers enough, so it had no exchange, and nobody reminded it of its receipt. Now its hub opens one at the next tidying | `wiped-third-holder-is-no-keeper` |
 
 ## What is still so
 
+- A handheld sets aside the room that its own writes will take in its pocket. While many of them wait for a past that the camp lacks, it is full with its disk under half used,
+  and is no third disk for anyone. That breaks `ThreeDisks`: seeds 90007808 and 90041759. Cut down, each has 45% of a disk of under half a megabyte used, and 52% or more set aside. To lend that room could leave its own writes unable to leave the outbox.
+- A wiped handheld's receipt is counted until it joins a hub that has that receipt, and for up to 30 minutes more.
 - A stray slice is taken back by copying it, so on a disk with less room than that slice it stays a stray.
 - Survivors of such a flood wait until somebody declares the witnesses lost.
 - With fewer than three shelters and vehicles, a handheld may never drop a summary. Once the log outgrows it, its writes may stay
@@ -289,6 +293,7 @@ And passing light writes round sooner did not mend the burst on a slow radio, wh
 - A handheld that has shown an update which is then lost from every log within reach shows only its own pocket, [until a person has it carry on](carrying-on.md). Meanwhile its copies may
   differ from the shelters', and a record that it edited blind stays partial if the lost places may have an edit to it. That breaks `Identical`.
 - The writes of a slice behind a lost place stay where they are if three or more losses leave it only on a damaged vehicle or in other camps, or wait 7 days if they name their past by places. [More](blocked-slices.md#what-it-does-not-mend).
+  Seed 90009641 is one: a truck's contact was cut between three slices and their pasts, its disk was damaged, and all three devices of the camp lost theirs.
 - A sighting depends on its subject if its device had a copy, shown or not. So where no third device has room for the subject, its mark is withheld.
 - A shelter that loses power within 5 seconds of a read or a write takes its whole log as shown. If it is then wiped and some of that is lost, a client with that token finds it "catching up" for good.
 - A drone lets go only when three trucks or shelters have a thing. In a fleet with fewer, and no other carrier, a drone that fills up carries no more.

@@ -429,6 +429,7 @@ impl Replica {
         self.review_holes();
         self.reunite_bodies();
         self.publish_holdings();
+        self.question_empty_pledgers();
         self.review_wishes();
         self.review_remains();
         self.review_strays();

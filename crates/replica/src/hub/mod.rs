@@ -185,6 +185,17 @@ impl Replica {
         self.reconsider();
     }
 
+    /// A member that has pledged something, and now has no log, has lost its disk. Others count on that receipt until
+    /// the member takes it back, and only an exchange would remind it to.
+    pub(crate) fn question_empty_pledgers(&mut self) {
+        let has_pledged = |device| self.board.holdings().get(&device).is_some_and(|it| it.streams().next().is_some());
+        let empty = self.hub.neighbours().filter(|(_, member)| !member.laden && has_pledged(member.device));
+        for id in empty.map(|(id, _)| id).collect::<Vec<_>>() {
+            self.hub.members.entry(id).and_modify(|member| member.laden = true);
+            self.start_exchange(id, Shared::default());
+        }
+    }
+
     pub(crate) fn dismiss_member(&mut self, id: LinkId) {
         self.hub.shortfall.forget(id);
         let Some(member) = self.hub.members.remove(&id) else { return };
