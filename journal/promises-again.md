@@ -183,7 +183,7 @@ The 26 runs, added up. "Not tested" means not by this audit: [docs/promises.md](
   The documents allow this, and the requirement does not.
 - **Two lost pages of one stripe are not mended**, and a run of more than 14 KB can take two: at 5dc703b, none of 146 that touched 16 pages was. A write that no other device has may then be lost, and the later ones stranded.
 
-No promise covers it, but a handheld that reads thousands of new records in a row through its hub gets one every 31 ms, after the first few hundred at 2 ms.
+No promise covers it, but a handheld that reads thousands of new records in a row through its hub got one every 31 ms, after the first few hundred at 2 ms. That is [mended](short-contacts.md#a-full-pass).
 
 ## What it found that was mended
 

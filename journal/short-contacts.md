@@ -29,6 +29,9 @@ With 4 devices in the camp, one run each, before the changes to the start. The m
 We had blamed the headers. But the idle air was as large, and two fifths of it was BBR stopping every 10 seconds to measure the round trip. And our figure for a lossy radio
 had been good only because this machine happened to use BBR. So a link now asks for it, and puts off its pauses for the first minute. TCP and IP headers, 3.4%, stay.
 
+**That pacing took a run of answers for a backlog.** A handheld that read records through its hub without a break got the first 300 in 1 to 3 ms each, and the rest in 31. We suspected the disk, since
+each is now kept as a loan, but `strace` showed the link sleeping. A pause now ends when its own side sends something, and they stay at about 1 ms. With 4 devices, acknowledgements went from 0.72 to 0.74% of a pass.
+
 **The start.** The fingerprints moved into the handshake, so the dialler opens the exchange with its last handshake message, and summaries flow half a round trip
 sooner. A hub seals when it first hears a vehicle, not when it is greeted, which had held it up 75 ms. A vehicle that hears nobody announces every 100 ms.
 We did not build Noise IK with the vectors in its second message. It would save another 50 ms, but a replayed first message would draw kilobytes from a hub.

@@ -77,7 +77,7 @@ async fn carry(
     serial: Serial,
     reporter: &Reporter,
 ) -> io::Result<()> {
-    let (dialled, written) = (matches!(end, End::Dial(_)), Notify::new());
+    let (dialled, written, spoken) = (matches!(end, End::Dial(_)), Notify::new(), Notify::new());
     let stream = match end {
         End::Accepted(stream) => stream,
         End::Dial(routes) => timeout(CONNECT_WITHIN, connect(routes)).await??,
@@ -87,8 +87,8 @@ async fn carry(
     #[cfg(any(target_os = "linux", target_os = "android"))]
     SockRef::from(&stream).set_tcp_notsent_lowat(CHUNK as u32)?;
     tokio::select! {
-        ended = read(&stream, serial, reporter) => ended,
-        ended = write(&stream, chunks, &written, serial, reporter) => ended,
+        ended = read(&stream, &spoken, serial, reporter) => ended,
+        ended = write(&stream, chunks, [&written, &spoken], serial, reporter) => ended,
         Err(error) = patience::watch(&stream, dialled, &written, silenced) => Err(error),
         never = pace::keep_sending(&stream) => match never {},
     }
@@ -111,7 +111,7 @@ async fn connect(routes: Vec<SocketAddr>) -> io::Result<TcpStream> {
     outcome
 }
 
-async fn read(stream: &TcpStream, serial: Serial, reporter: &Reporter) -> io::Result<()> {
+async fn read(stream: &TcpStream, spoken: &Notify, serial: Serial, reporter: &Reporter) -> io::Result<()> {
     let mut reading = pace::Reading::begin();
     loop {
         // The buffer is made only when there are bytes for it, so that hundreds of idle links cost nothing.
@@ -124,7 +124,7 @@ async fn read(stream: &TcpStream, serial: Serial, reporter: &Reporter) -> io::Re
                 reporter.report(super::Report::Link(serial, Report::Received(bytes))).await;
                 reading.count(length);
                 if length < CHUNK {
-                    reading.pause().await;
+                    reading.pause(spoken).await;
                 }
             }
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
@@ -136,12 +136,12 @@ async fn read(stream: &TcpStream, serial: Serial, reporter: &Reporter) -> io::Re
 async fn write(
     stream: &TcpStream,
     mut chunks: mpsc::Receiver<Vec<u8>>,
-    written: &Notify,
+    to_tell: [&Notify; 2],
     serial: Serial,
     reporter: &Reporter,
 ) -> io::Result<()> {
     while let Some(chunk) = chunks.recv().await {
-        written.notify_one();
+        to_tell.into_iter().for_each(Notify::notify_one);
         let mut rest = chunk.as_slice();
         while !rest.is_empty() {
             stream.writable().await?;

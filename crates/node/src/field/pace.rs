@@ -5,7 +5,8 @@ use std::future::pending;
 use std::time::Duration;
 
 use tokio::net::TcpStream;
-use tokio::time::{Instant, sleep};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
 
 /// BBR all but stops for a moment every 10 seconds to measure the round trip again, unless it is started afresh.
 const BBR_AFRESH_EVERY: Duration = Duration::from_secs(8);
@@ -58,14 +59,41 @@ impl Reading {
         self.since_emptied += bytes;
     }
 
-    /// The socket is empty.
-    pub async fn pause(&mut self) {
+    /// The socket is empty. Once this side has `spoken`, somebody may be waiting for the answer.
+    pub async fn pause(&mut self, spoken: &Notify) {
         let (took, bytes) = (self.emptied.elapsed(), std::mem::take(&mut self.since_emptied));
         self.emptied += took;
         self.since_lull = if took >= LULL { 0 } else { self.since_lull.saturating_add(bytes) };
         let is_slow = (bytes as f64) < SLOW_BYTES_PER_S * took.as_secs_f64();
         if is_slow && self.since_lull >= STREAM_BYTES {
-            sleep(READ_EVERY).await;
+            let _ = timeout(READ_EVERY, spoken.notified()).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How long a link is left unread after the last of many small arrivals.
+    async fn last_pause(each_was_asked_for: bool) -> Duration {
+        let (mut reading, spoken, mut last) = (Reading::begin(), Notify::new(), Duration::ZERO);
+        for _ in 0..1000 {
+            sleep(Duration::from_millis(2)).await;
+            reading.count(200);
+            if each_was_asked_for {
+                spoken.notify_one();
+            }
+            let began = Instant::now();
+            reading.pause(&spoken).await;
+            last = began.elapsed();
+        }
+        last
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_backlog_is_paced_but_a_run_of_answers_is_not() {
+        assert_eq!(last_pause(false).await, READ_EVERY);
+        assert_eq!(last_pause(true).await, Duration::ZERO);
     }
 }
