@@ -266,3 +266,31 @@ These many were not yet lasting when the next was written:
 | 4.0 s | 5 | 88 | 10 |
 | 3.6 s | 10 | 148 | 48 |
 | 3.3 s | 20 | 150 | 142 |
+
+## A tenth review: three scenes of the second checker
+
+From `299d1e4` to `9e799ea`, no story or Rust test was changed or deleted, and `crates/check` was not touched. **Two scenes were changed after they failed. Both had been wrong, and both came out laxer than they should be.**
+
+| change | was the old test wrong? | as strict? |
+| --- | --- | --- |
+| `e1844ae`: `errand` brings up to three loads of news before anything is sent for | Yes. What failed was its own set-up, and no promise says when a hub must let a record go | **No.** It still brought one load afterwards, and nothing now showed that one is enough. The records that nobody sent for had gone before it came. So "outlasts the news that follows" could pass untested. Now news comes, both times, until a record has gone that is newer than the rest. And an error no longer counts as gone |
+| `b7c88df`: `washout` reads as a clerk, and compares the text itself | Yes. The judge knows a version by its marks, and these records have none | **No.** A clerk is allowed any refusal, so a sound shelter could say "catching up". A wrong value was asked for again until it was right, for up to 2 minutes. Another record's view would have passed, and so would a wrong name. Now every view is held to its id and to all that was sent, and refusals are judged as usual |
+| `963c93d`: `burst` writes 36 and 54 texts, not 20 and 36 | Too lax. It passed on a program from before the fix | Stricter. The assertions, radio and 2 minutes are the same. It was not eased when it then failed, and it was not run for this review |
+| `9e799ea`: the story `wiped-third-holder-is-no-keeper` | | It only adds. With its fix taken out, it breaks `Remade` |
+
+Each stricter scene was run once at `9e799ea`, with the seed that had failed, and all held. `errand` 73563 needed two loads the first time and one the second, so one is indeed not always enough.
+`washout` 22415 compared 900 views. With `store-other-text` planted, it faults all 900.
+
+### The ninth review's loose ends
+
+**The newer part of `OwnWrites` can fail.** It has two halves, and now a planted bug for each. With the clause as it was before `9702c62`, neither bug breaks it.
+
+| planted bug | what the handheld cannot read its edit of | caught in |
+| --- | --- | --- |
+| `edit-leaves-an-old-loan-hidden` | A record that it showed over a day ago | `edited-days-after-it-was-shown`, which is new |
+| `keep-too-few-loans` | One that it showed over 256 records ago | `edited-long-after-it-was-shown` |
+
+**Neither breaks any clause in hostile worlds 0 to 399**, so the script plays those stories instead, and the hostile worlds say little about this promise.
+Nor does the clause ask for a record that is both days and hundreds of records old. Only an `expect` line of the second story does.
+
+**`wanderer` still catches `forget-what-was-read`.** With seed 10072, 444 reads of what was lately read or found fail, and 342 of a subject. Its own edits are all read back. With no bug planted, all held.

@@ -38,7 +38,7 @@ the end only real copies count, and those of devices that nobody has declared lo
 failures came down from about 250 lines to between 6 and 18, which can be read, and kept as tests.
 
 **Bugs are planted in a copy.** Hooks in the replica would clutter it and could reach a release. One patched build
-for each of 28 bugs would be slow. The script puts them all in one scratch copy, each behind a variable.
+for each of 31 bugs would be slow. The script puts them all in one scratch copy, each behind a variable.
 
 **The model uses the real rules.** It explores `Holders::relieve` and `standing` themselves, not a description of
 them: 2.3 million states over six fleets. It does not model ranges, parcels or links.

@@ -219,7 +219,7 @@ a retry key and a write's stage go with the writer's disk; an invitation has no 
 ## Can this judge fail?
 
 It was run on nine of the bugs in `scripts/planted-bugs`, once each. `run` caught `lose-an-amount` and `ignore-the-session`, and missed `deliver-out-of-order`.
-`wanderer` catches that, and `forget-what-was-read`. `marks` caught `custody-with-no-shelter` and `lasting-in-one-camp`, `clocks` caught `trust-every-clock`,
+`wanderer` catches that, and `forget-what-was-read`: now that this only hides a loan, it breaks 3.6 and 3.7, and not 3.5 (seed 10072, at 9e799ea). `marks` caught `custody-with-no-shelter` and `lasting-in-one-camp`, `clocks` caught `trust-every-clock`,
 `revocation` caught `no-flag-on-the-revoked`, and `repair` caught `apply-a-retry-again`.
 
 The newer scenes were run on an earlier program, from before the fixes that they aim at: `bits`, `backlog`, `errand` and `commands` all failed. `parity` and `blocks` fail when
@@ -236,4 +236,4 @@ The fourth audit left the judge alone. It added three scenes, and made `commands
 
 The fifth audit added seven scenes. On a program from before the fixes that they aim at, `hoard`, `amnesia` and `logs` failed, and in `folding` both handhelds lost their own records; each was stopped there. The lighter `burst` passed on it,
 which is why it was made heavier. `gap`, `washout` and the heavier `burst` have not been run to their end on it. The judge now allows a revoked device's flag from the start of the `revoke` command, since one run had seen it 2 to 7 ms before the end.
-It also gives 3.21 a line of its own, and `errand` brings more news if the first was not enough.
+It also gives 3.21 a line of its own, and `errand` brings more news if the first was not enough. [A review](checker-reviews.md#a-tenth-review-three-scenes-of-the-second-checker) then made `errand` and `washout` stricter, and both still hold.

@@ -73,13 +73,7 @@ class Errand(Crowding):
     def play(self, ana, bo):
         south, tour = self.person("south-desk"), ["marsh", "south", "marsh", "east", "hill", "north"]
         searched, fetched, unasked, witness = ([self.sighting(south) for _ in range(3)] for _ in range(4))
-        # A record that is read is kept, so each of these can tell just once whether enough news has come.
-        canaries = [self.sighting(south) for _ in range(3)]
-        self.wait_for_stage(south, canaries[-1], "lasting")
-        for canary in canaries:
-            self.bring_news(ana, tour)
-            if "id" not in bo.read(canary):
-                break
+        self.crowd_out(south, ana, bo, tour)
         self.expect_crowded_out(bo, [*searched, *fetched])
         for record in searched:
             body = {"name": dict(self.named)[record], "limit": 1, "send_out": True}
@@ -88,12 +82,24 @@ class Errand(Crowding):
             bo.ask("read", "POST", f"/records/{record}/fetch", record=record)
         # Bo must not see them yet, or he would keep copies of his own.
         self.wait_for_all("5 what a camp with no laptop sends for arrives", ana, [*witness, *fetched], is_whole)
-        self.bring_news(ana, tour)
+        self.crowd_out(south, ana, bo, tour)
         for record in *searched, *fetched:
             self.expect("5 a record that was sent for outlasts the news that follows", "id" in bo.read(record), bo, record)
         for record in fetched:
             self.expect("5 so does its long text", is_whole(bo.read(record)), bo, record)
         self.expect_crowded_out(bo, unasked)
+
+    def crowd_out(self, south, ana, bo, tour):
+        """Brings news until a record has gone that is newer than all that the camp has now."""
+        self.send_truck(SHELTERED)
+        # A record that is read is kept, so each of these can tell just once whether enough news has come.
+        canaries = [self.sighting(south) for _ in range(3)]
+        self.wait_for_stage(south, canaries[-1], "lasting")
+        for canary in canaries:
+            self.bring_news(ana, tour)
+            if is_unavailable(bo.read(canary)):
+                break
+        self.expect_crowded_out(bo, [canary])
 
     def bring_news(self, person, tour):
         self.send_truck(SHELTERED)
@@ -106,7 +112,11 @@ class Errand(Crowding):
 
     def expect_crowded_out(self, person, records):
         for record in records:
-            self.expect("0 the scene crowds out what nobody sent for", "id" not in person.read(record), person, record)
+            self.expect("0 the scene crowds out what nobody sent for", is_unavailable(person.read(record)), person, record)
+
+
+def is_unavailable(view):
+    return view.get("availability") == "unavailable_here"
 
 
 class Burst(Scene):

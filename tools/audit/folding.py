@@ -5,7 +5,7 @@ import time
 
 from flood import SHELTERED
 from mending import BLOCK, Battering, cut_short, flip_a_bit, lose_a_block, spoil
-from responder import Clerk
+from responder import Proofreader
 from scenes import is_whole, status
 
 
@@ -137,8 +137,8 @@ class Washout(Battering):
         self.wait_for_hub(clerk)
         self.wait_for_stage(clerk, clerk.file(), "lasting")
         self.send_truck([])
-        texts = {clerk.file(text=text): text for text in [clerk.prose() for _ in range(300)]}
-        self.wait_for_stage(clerk, list(texts)[-1], "custodied")
+        records = [clerk.file(text=text) for text in [clerk.prose() for _ in range(300)]]
+        self.wait_for_stage(clerk, records[-1], "custodied")
         self.send_truck(["north"])
         self.wait_for("4 a truck takes a camp's news", truck, lambda: status(truck)["entries"] >= status(desk)["entries"])
         time.sleep(5)
@@ -149,10 +149,6 @@ class Washout(Battering):
         for device in north:
             self.rule(self.devices["hill-desk"], "lost", device.name)
         self.send_truck(SHELTERED[1:])
-
-        def is_as_sent(view):
-            return is_whole(view) and view["version"]["updates"] == 1 and view["fields"]["text"][0]["value"] == texts[view["id"]]
-
         for camp in SHELTERED[1:]:
-            shelter = Clerk(self, self.devices[f"{camp}-desk"], f"{camp}-clerk")
-            self.wait_for_all("1 what a truck took outlives its whole camp", shelter, texts, is_as_sent)
+            shelter = Proofreader(clerk, self.devices[f"{camp}-desk"])
+            self.wait_for_all("1 what a truck took outlives its whole camp", shelter, records, is_whole)

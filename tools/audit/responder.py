@@ -138,9 +138,34 @@ class Responder(Client):
 class Clerk(Responder):
     """Works at the device called `clerk`. Its requests are recorded, and left to its scene to judge."""
 
+    def __init__(self, flood, device, name):
+        super().__init__(flood, device, name)
+        self.filed = {}
+
     def ask(self, verb, *request, **details):
         return Client.ask(self, "clerical", *request, refusal="any", **details)
 
     def file(self, **fields):
         body = {"kind": "sighting", "fields": {"name": self.invent_name(), "status": "alive", **fields}}
-        return self.ask("write", "POST", "/records", body).get("record")
+        record = self.ask("write", "POST", "/records", body).get("record")
+        self.filed[record] = body["fields"]
+        return record
+
+
+class Proofreader(Client):
+    """Holds every view of a clerk's record against what was sent, since the judge cannot. Its refusals are judged as usual."""
+
+    def __init__(self, clerk, device):
+        super().__init__(device, f"{device.name}r")
+        self.clerk = clerk
+
+    def read(self, record):
+        view, expect = self.ask("clerical", "GET", f"/records/{record}", record=record), self.clerk.flood.expect
+        if "id" in view:
+            honest = view["id"] == record and (view["availability"] == "whole") == (not view["pending"])
+            expect("5 whole and partial mean what they say", honest, self, record)
+            shown = {field: [(it["by"], it["value"]) for it in values] for field, values in view["fields"].items() if values}
+            sent = {field: [(record, value)] for field, value in self.clerk.filed[record].items() if field not in view["pending"]}
+            faithful = (view["kind"], view["version"]["updates"], shown) == ("sighting", 1, sent)
+            expect("5 values are those that were sent", faithful, self, record)
+        return view
