@@ -439,7 +439,7 @@ impl Replica {
         self.waiting.note_time(self.now);
         self.offer_afresh();
         self.make_room();
-        if self.is_full() || self.awaits_the_becalmed() {
+        if self.is_full() || self.awaits_the_becalmed() || self.has_trusted_too_long() {
             // It may be counting on one vehicle's receipt, and those shrink too often to be setbacks.
             self.round_up();
         }

@@ -91,7 +91,11 @@ impl Replica {
         let is_scarce = self.is_sequencing()
             && !self.hub.exported.has(span)
             && keepers.filter(|keeper| keeper.confirmed.has(span)).count() < COPIES - 1;
-        (self.is_on_foot(peer) || is_scarce) && !self.has_got_out(span)
+        // The camps that such a vehicle takes it to may be left with the only copies in their turn.
+        let is_entrusted = self.me.role.is_vehicle()
+            && span.stream.0.device != self.me.device
+            && self.peer(peer).is_some_and(|peer| !peer.role.is_vehicle());
+        (self.is_on_foot(peer) || is_scarce || is_entrusted) && !self.has_got_out(span)
     }
 
     /// They follow a slice.

@@ -256,7 +256,10 @@ impl Replica {
             Trade::Piece(piece) => self.take_piece(id, piece)?,
             Trade::Offer { offers, early } => exchange.loading.take_offer(offers, early)?,
             Trade::Want(wanted) => exchange.loading.take_want(&wanted)?,
-            Trade::OfferAfresh => exchange.loading.start_afresh(),
+            Trade::OfferAfresh => {
+                exchange.loading.start_afresh();
+                self.note_room_at(id);
+            }
             Trade::Got(load) => self.note_got(id, load),
             Trade::Stale(plea) => self.rescue(id, &plea),
             Trade::Refresh(refresh) => self.take_rescue(id, *refresh)?,

@@ -29,7 +29,7 @@ type Key = (Lane, Place, LinkId);
 pub(super) struct Ledger {
     /// Members' writes, each with what its writer has been told.
     awaited: BTreeMap<Key, (UpdateId, Standing)>,
-    /// The places that a full hub has left to holders outside the camp, none of them a shelter, and since when.
+    /// The places that are left to holders outside the camp which may be gone, and since when.
     entrusted: BTreeMap<Place, Millis>,
     /// The latest receipt of each member, for each stream.
     receipts: BTreeMap<Stream, BTreeMap<DeviceId, Receipt>>,
@@ -187,6 +187,11 @@ impl Replica {
         self.me.role == Role::Handheld && elsewhere.any(|lot| self.holders_of(lot).is_becalmed())
     }
 
+    /// Whether vehicles have long brought all their news, and some write is still left to holders that may be gone.
+    pub(crate) fn has_trusted_too_long(&self) -> bool {
+        self.hub.ledger.entrusted.values().any(|&since| self.hub.last_news - since >= STUCK_AFTER)
+    }
+
     /// Asks writers to hand in again whatever nobody is known to hold, as when a hub was lost just after taking it.
     pub(crate) fn round_up(&mut self) {
         self.await_other_places();
@@ -206,9 +211,14 @@ impl Replica {
         // A full hub cannot make the camp's three copies, so for it any holder will do. But a vehicle that has long
         // brought a write to no shelter may be gone, with nobody knowing.
         let mut entrusted = BTreeMap::new();
-        let mut is_held = |lane, place: Place, told| {
+        let mut still_trusts = |place: Place| {
+            let since = self.hub.ledger.entrusted.get(&place).copied().unwrap_or(self.now);
+            entrusted.insert(place, since);
+            self.hub.last_news - since < STUCK_AFTER
+        };
+        let mut is_held = |id, lane, place: Place, told| {
             let (lot, (holders, _)) = (Lot { lane, span: place.into() }, self.holders_at(lane, place));
-            let is_safe = if told == Standing::Saved {
+            let mut is_safe = if told == Standing::Saved {
                 holders.is_custodied()
             } else {
                 !holders.sites().is_empty() && holders.count() >= COPIES - 1
@@ -217,16 +227,19 @@ impl Replica {
                 || (self.log.vector().has(lot.span) && self.members_holding(lot).next().is_some());
             let mut will_do = self.is_full() && (self.log.vector().has(lot.span) || holders.has_firm());
             if will_do && !in_camp && told == Standing::Saved && holders.sites().is_empty() {
-                let since = self.hub.ledger.entrusted.get(&place).copied().unwrap_or(self.now);
-                entrusted.insert(place, since);
-                will_do = self.hub.last_news - since < STUCK_AFTER;
+                will_do = still_trusts(place);
+            }
+            // So may all those whose receipts speak of a write whose summary never comes.
+            let has_come = self.log.vector().has(lot.span) || self.log.heads().has(id) || self.waiting.has_unplaced(id);
+            if is_safe && !has_come && !self.is_full() {
+                is_safe = still_trusts(place);
             }
             in_camp || ((is_safe || will_do) && !holders.is_becalmed())
         };
         let awaited = &self.hub.ledger.awaited;
         let mut unheld: BTreeSet<_> = awaited.iter().map(|(&(.., writer), &(id, _))| (id, writer)).collect();
         for (&(lane, place, writer), &(id, told)) in awaited {
-            if is_held(lane, place, told) {
+            if is_held(id, lane, place, told) {
                 unheld.remove(&(id, writer));
             }
         }

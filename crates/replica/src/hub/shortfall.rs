@@ -258,6 +258,15 @@ impl Replica {
         }
     }
 
+    /// A vehicle that has stayed does not say how full it is, but asks for offers afresh when it has made room.
+    pub(crate) fn note_room_at(&mut self, from: LinkId) {
+        let vehicle = self.peer(from).filter(|peer| peer.role.is_vehicle() && !self.hub.shortfall.is_empty());
+        if let Some(device) = vehicle.map(|peer| peer.device) {
+            self.hub.shortfall.note_room(device);
+            self.review_shortfall_soon();
+        }
+    }
+
     /// Who should be passed it now: members, or failing those, a hub or a vehicle that has stayed.
     fn stand_ins(&self, short: &Short, silent: &BTreeSet<LinkId>) -> Vec<LinkId> {
         let (hub, holders) = (&self.hub, self.known_holders(short));
