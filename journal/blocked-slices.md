@@ -42,7 +42,7 @@ So the pasts also follow a slice **to the first device outside the camp that tak
 on `valley-1000 --write-hours 12 --hours 72`, the contacts moved 427.0 MB before and after, and a flooded update cost 15.1 bytes.
 
 A vehicle that has been given them hands them on to each camp that it brings the slice to, until that is on three firm devices. Before, they stopped at the vehicle, and
-hostile world 90082943 left a write on two handhelds of the next camp.
+hostile world 90082943 left a write on two handhelds of the next camp. The same run of `valley-1000` still moves 427.0 MB, at 15.1 bytes.
 
 We looked with small random stories, 800 of each kind: three camps with no to three handhelds, a few writes and passes, and then the losses. They came from a throwaway script, so these counts have no command. Three of the stories are kept as tests.
 
