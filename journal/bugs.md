@@ -280,6 +280,7 @@ And passing light writes round sooner did not mend the burst on a slow radio, wh
 | A writer had the last copy of a custodied write, and kept it for good. Its later writes waited behind it | Its three holders were lost, two with nobody knowing, and it had walked to another camp. The hub there counted their receipts. Now it asks for the write once vehicles have brought all their news for 12 hours, and not its summary | `custodied-by-three-that-are-gone` |
 | A lone laptop's writes were left on the handhelds of another camp, behind a lost place (seed 90082943) | Their pasts had gone only as far as the first truck, which was damaged. Now it [hands them on to the camps that it reaches](blocked-slices.md#which-losses-can-block-a-slice) | `blocked-in-the-next-camp` |
 | A burst stayed on two disks beside a parked drone that had made room (seed 90090623) | It had refused each write while it was full, and only a member's refusal was forgotten when it had room again. Now a vehicle's is, when it asks for offers afresh | `parked-drone-makes-room` |
+| At 900,000 updates a day, a handheld showed a record, and half an hour later called it "unavailable here" | We blamed a change of hubs, but a trace showed that the loan was never ended. Its day was counted from the hub's last answer, and showing it from the loan did not renew it | `shown-again-late-in-its-term` |
 
 ## What is still so
 

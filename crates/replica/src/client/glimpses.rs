@@ -56,9 +56,12 @@ impl Replica {
                 self.pocket.regrip(&mut *self.disk, id, Grip::Blind);
             }
         }
-        for id in shown.into_iter().filter(|&id| self.pocket.grip(id) == Some(Grip::Lent)) {
-            let is_new = glimpses.iter().all(|&(other, _)| other != id);
-            glimpses.extend(is_new.then(|| self.pocket.get(&*self.disk, id)).flatten().map(|record| (id, record)));
+        for id in shown {
+            if self.pocket.grip(id) == Some(Grip::Lent) && glimpses.iter().all(|&(other, _)| other != id) {
+                // It came from the loan, so no answer has renewed that.
+                self.renew_loan(id);
+                glimpses.extend(self.pocket.get(&*self.disk, id).map(|record| (id, record)));
+            }
         }
         for (id, record) in glimpses {
             self.shown.add(&mut *self.disk, id);

@@ -22,8 +22,10 @@ pub(crate) const FIRM_LOANS: usize = 256;
 const FIRM: Allowance = Allowance { count: FIRM_LOANS, share: 64 };
 const USUAL: Allowance = Allowance { count: 8192, share: 16 };
 const JUST_SHOWN: Millis = Millis::seconds(30);
-/// After this long a loan is no longer shown by itself. It is kept in case a write comes to rest on it.
+/// This long after it was last shown, a loan is no longer shown by itself. It is kept in case a write comes to rest on it.
 const TERM: Millis = Millis::hours(24);
+/// A restart may shorten a term by this much, so that showing a loan over and over seldom writes to the disk.
+const SAVE_EVERY: Millis = Millis::hours(1);
 
 #[derive(Clone, Copy)]
 struct Allowance {
@@ -83,12 +85,12 @@ impl Loans {
         self.loans.values_mut().for_each(|loan| loan.answer = 0);
     }
 
-    fn renew(&mut self, id: RecordId, now: Millis) {
+    /// Says whether that is worth a write of its own.
+    fn renew(&mut self, id: RecordId, now: Millis) -> bool {
         self.clock = now.max(self.clock + Millis(1));
-        if let Some(loan) = self.loans.get_mut(&id) {
-            loan.shown = self.clock;
-            self.unsaved.insert(id);
-        }
+        let Some(loan) = self.loans.get_mut(&id) else { return false };
+        self.unsaved.insert(id);
+        std::mem::replace(&mut loan.shown, self.clock).0 / SAVE_EVERY.0 != self.clock.0 / SAVE_EVERY.0
     }
 
     pub fn latest_first(&self) -> Vec<RecordId> {
@@ -156,7 +158,9 @@ impl Replica {
     /// Its subjects last longer than it does, since it may not be shown without them.
     pub(crate) fn renew_loan(&mut self, id: RecordId) {
         for id in self.pocket.with_subjects(&*self.disk, id).0 {
-            self.pocket.loans.renew(id, self.now);
+            if self.pocket.loans.renew(id, self.now) {
+                self.pocket.loans.save(&mut *self.disk);
+            }
         }
     }
 
