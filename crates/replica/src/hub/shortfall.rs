@@ -217,7 +217,7 @@ impl Replica {
         self.hub.shortfall.unanswered.insert((to, write.id), (self.now, write.bytes));
         // It needs the notices and the write's place, to know when it may let go.
         self.start_exchange(to, Shared::default());
-        self.send(to, Trade::Hold(handed));
+        self.send_packed(to, Trade::Hold(handed));
         let Some(member) = self.hub.members.get_mut(&to) else { return };
         member.laden = true;
         let Fresh { id, lane, place: Some(place), .. } = write else { return };

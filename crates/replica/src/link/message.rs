@@ -2,11 +2,12 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use floodline_api::{List, Search};
 use floodline_fleet::Certificate;
-use floodline_record::{Body, DeviceId, Record, RecordId, Timestamp, Update, UpdateId};
+use floodline_record::{Body, DeviceId, Record, RecordId, Timestamp, Update, UpdateId, deflate, inflate};
 use serde::{Deserialize, Serialize};
 
 use crate::board::{Notice, Versions};
@@ -17,6 +18,7 @@ use crate::index::Match;
 use crate::log::{Base, Entry, Handed, Write};
 use crate::member::{Edits, Tail};
 use crate::room::Room;
+use crate::rows::{decode, encode};
 use crate::score::Reach;
 use crate::vector::{Heads, Place, Span, Stream, Vector};
 use crate::{Millis, pasts};
@@ -30,6 +32,28 @@ pub(crate) enum Message {
     Exchange(Trade),
     ToHub(ToHub),
     ToMember(ToMember),
+    /// Another message, compressed.
+    Packed(#[serde(with = "serde_bytes")] Vec<u8>),
+}
+
+/// A shorter message gains too little from packing. A longer one has more than a write in it.
+const PACKABLE_BYTES: RangeInclusive<usize> = 4 << 10..=128 << 10;
+
+impl Message {
+    /// As it is, unless that would be longer.
+    pub fn packed(self) -> Self {
+        let plain = encode(&self);
+        let packed = PACKABLE_BYTES.contains(&plain.len()).then(|| deflate(&plain));
+        packed.filter(|packed| packed.len() < plain.len()).map_or(self, Self::Packed)
+    }
+
+    /// Undoes one packing, and no more.
+    pub fn read(bytes: &[u8]) -> Option<Self> {
+        match decode(bytes)? {
+            Self::Packed(packed) => decode(&inflate(&packed, *PACKABLE_BYTES.end()).ok()?),
+            message => Some(message),
+        }
+    }
 }
 
 /// What a link is for. The device that dials decides.

@@ -16,7 +16,7 @@ pub(crate) use self::greeting::Shared;
 use self::message::{Bond, Hello, Message, Trade};
 use crate::board::Versions;
 use crate::fault::Fault;
-use crate::rows::{decode, encode};
+use crate::rows::encode;
 use crate::score::Reach;
 use crate::timers::Timer;
 use crate::{Action, Address, LinkId, Millis, Replica};
@@ -121,6 +121,12 @@ impl Replica {
         }
     }
 
+    /// Sends a write that has fallen behind. It is worth compressing, which the log's are not until they are sealed.
+    pub(crate) fn send_packed(&mut self, to: LinkId, message: impl Into<Message>) {
+        let message = message.into();
+        self.send(to, if to == LOCAL { message } else { message.packed() });
+    }
+
     pub(crate) fn fill(&mut self, id: LinkId, room: usize) -> Vec<u8> {
         let mut out = Vec::new();
         while out.len() < room && self.links.contains_key(&id) {
@@ -160,7 +166,7 @@ impl Replica {
                 None => return Ok(false),
                 Some(Event::Introduced(introduction, key)) => self.introduce(id, introduction, &key)?,
                 Some(Event::Message(bytes, charge)) => {
-                    let message = decode(&bytes).ok_or(Fault::Garbled)?;
+                    let message = Message::read(&bytes).ok_or(Fault::Garbled)?;
                     self.charge(id, &message, charge as u64);
                     self.dispatch(id, message)?;
                 }
@@ -182,6 +188,7 @@ impl Replica {
             Message::ToHub(message) => self.serve(id, message),
             Message::ToMember(message) if self.upstream == Some(id) => self.heed(message),
             Message::ToMember(_) => Err(Fault::OutOfTurn),
+            Message::Packed(_) => Err(Fault::Garbled),
         }
     }
 
@@ -207,7 +214,7 @@ impl Replica {
             }
             Message::Notice(_) => traffic.receipts += bytes,
             Message::Exchange(Trade::Entry(_) | Trade::Waiting(_) | Trade::Hold(_)) => traffic.bodies += bytes,
-            Message::Exchange(_) | Message::RollVersions(_) => traffic.bookkeeping += bytes,
+            Message::Exchange(_) | Message::RollVersions(_) | Message::Packed(_) => traffic.bookkeeping += bytes,
             Message::ToHub(_) | Message::ToMember(_) => traffic.lookups += bytes,
         }
     }

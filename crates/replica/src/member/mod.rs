@@ -128,6 +128,12 @@ impl Replica {
         }
     }
 
+    fn rush_to_hub(&mut self, write: ToHub) {
+        if let Some(hub) = self.upstream {
+            self.send_packed(hub, write);
+        }
+    }
+
     /// A write of this device's is fresh if it may not be on three disks yet, and is not overdue.
     fn age_if_fresh(&self, id: UpdateId) -> Option<Age> {
         let made = self.outbox.get(id).filter(|own| own.standing() == Standing::Saved)?.made?;
@@ -201,12 +207,12 @@ impl Replica {
             }
             ToMember::Short(id) => {
                 if let Some((handed, _)) = self.fresh_write(id) {
-                    self.tell_hub(ToHub::Again(Box::new(handed)));
+                    self.rush_to_hub(ToHub::Again(Box::new(handed)));
                 }
             }
             ToMember::Hurry(id) => {
                 if let Some(handed) = self.outbox.hand_out_of_turn(&*self.disk, id) {
-                    self.tell_hub(ToHub::Hand(Box::new(handed), self.age_if_fresh(id)));
+                    self.rush_to_hub(ToHub::Hand(Box::new(handed), self.age_if_fresh(id)));
                 }
             }
             ToMember::Evidence(evidence) => self.weigh(evidence)?,
