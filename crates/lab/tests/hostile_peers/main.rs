@@ -1,6 +1,6 @@
 //! A hostile peer gets nothing, crashes nothing, changes nothing, and cannot hold up an honest contact.
 //!
-//! Each test plays the same story with one trick, by a drone (`d9`) and by a handheld in the camp (`h9`).
+//! All but one of the tests play the same story with one trick, by a drone (`d9`) and by a handheld in the camp (`h9`).
 
 mod noise;
 mod rogue;
@@ -48,10 +48,28 @@ const STORY: &str = "
     heal
 ";
 
+/// A write is marked only once the keepers have it, and in a hush they are sent nothing.
+const STEADY_WORK: &str = "
+    camp north s0 h0 h1 h2 h9
+    camp south s1
+    camp east s2
+    wait 1m
+    repeat 50
+      create h2 r$ sighting status=alive text=~900
+      wait 5s
+      expect h2 custodied r$
+      wait 20s
+    end
+";
+
 fn play(trick: Trick, seeds: u64) -> Arc<Haul> {
+    play_in(STORY, trick, seeds)
+}
+
+fn play_in(story: &str, trick: Trick, seeds: u64) -> Arc<Haul> {
     let haul = Arc::new(Haul::default());
     (0..seeds).into_par_iter().for_each(|seed| {
-        let story: Story = format!("seed {seed}\n{STORY}").parse().unwrap();
+        let story: Story = format!("seed {seed}\n{story}").parse().unwrap();
         let ending = story.play(&Rogues { trick, haul: haul.clone() }).unwrap();
         assert!(ending.is_happy(), "{trick:?}, with seed {seed}:\n{ending}");
     });
@@ -84,6 +102,11 @@ fn a_member_that_claims_to_have_what_its_peer_has() {
 #[test]
 fn a_member_that_stalls() {
     play(Trick::Stall, 32);
+}
+
+#[test]
+fn a_member_that_mentions_writes_that_it_never_made() {
+    assert_reached(slice::from_ref(&play_in(STEADY_WORK, Trick::Boast, 4).tries), 4 * 2000, "mentions");
 }
 
 #[test]

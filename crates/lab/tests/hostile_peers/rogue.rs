@@ -9,7 +9,7 @@ use floodline_disk::Disk;
 use floodline_fleet::{Applicant, Authority, Certificate, Enrolment, Role};
 use floodline_lab::device::{Call, Device, DiskUse, Input, Output, Tampering, Trouble, Turn};
 use floodline_lab::{Founding, Host, LabError, Settings, Simulator, Time};
-use floodline_replica::{Heard, LinkId, Now, WIRE_VERSION};
+use floodline_replica::{Heard, LinkId, Millis, Now, WIRE_VERSION};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -17,6 +17,10 @@ use crate::noise::End;
 
 /// The links that a trick dials itself are numbered from here.
 const FIRST_OWN_LINK: u64 = 1 << 40;
+/// How a message to a hub begins, and then one that mentions a fresh write.
+const TO_HUB: u8 = 4;
+const FRESH: u8 = 2;
+const BOAST_EVERY: Millis = Millis::seconds(4);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Trick {
@@ -26,6 +30,8 @@ pub enum Trick {
     Forge,
     /// The same, and on half of the links that it dials, claims to have just what its peer has.
     Mimic,
+    /// Keeps telling its hub of heavy writes that it never made, and that are nearly overdue.
+    Boast,
     /// Goes silent part of the way through each link, and keeps it open.
     Stall,
     /// Opens 300 links to every beacon, and sends the beginning of a frame on each.
@@ -73,6 +79,7 @@ impl Host for Rogues {
                 rng: ChaCha8Rng::seed_from_u64(settings.seed),
                 links: BTreeMap::new(),
                 recorded: Vec::new(),
+                next_boast: Millis(0),
                 outputs: Vec::new(),
             }),
         };
@@ -105,6 +112,7 @@ struct Rogue {
     links: BTreeMap<LinkId, Link>,
     /// The most that it has sent on one link.
     recorded: Vec<u8>,
+    next_boast: Millis,
     outputs: Vec<Output>,
 }
 
@@ -116,6 +124,7 @@ struct Link {
     stalls_after: usize,
     /// An honest device has spoken on it, as none does until it has accepted the handshake.
     welcomed: bool,
+    is_to_hub: bool,
     /// Facing the peer, and facing the device inside.
     outer: Option<End>,
     inner: Option<End>,
@@ -128,7 +137,7 @@ struct Link {
 impl Rogue {
     fn open(&mut self, link: LinkId, dialled: bool) {
         let end = || End::new(&self.enrolment, dialled, link.0.is_multiple_of(2));
-        let mut outer = matches!(self.trick, Trick::Forge | Trick::Mimic | Trick::Impostor).then(end);
+        let mut outer = matches!(self.trick, Trick::Forge | Trick::Mimic | Trick::Boast | Trick::Impostor).then(end);
         outer.iter_mut().for_each(|outer| outer.mimics = self.trick == Trick::Mimic && dialled && link.0 % 4 < 2);
         let most = 64 << self.rng.gen_range(0..8);
         self.links.insert(link, Link { dialled, outer, stalls_after: self.rng.gen_range(0..most), ..Link::default() });
@@ -201,7 +210,7 @@ impl Rogue {
                 let before = link.sent.len();
                 link.sent.extend(&bytes);
                 match self.trick {
-                    Trick::Forge | Trick::Mimic | Trick::Impostor => link.early.append(&mut bytes),
+                    Trick::Forge | Trick::Mimic | Trick::Boast | Trick::Impostor => link.early.append(&mut bytes),
                     Trick::Garble if self.rng.gen_bool(0.3) => self.mutate(&mut bytes),
                     Trick::Stall if link.sent.len() > link.stalls_after => {
                         bytes.truncate(link.stalls_after.saturating_sub(before));
@@ -235,6 +244,21 @@ impl Rogue {
         }
     }
 
+    /// Each mention expires before the hub would give up waiting for it.
+    fn boast(&mut self, now: Millis) {
+        self.next_boast = now + BOAST_EVERY;
+        for outer in self.links.values_mut().filter(|link| link.is_to_hub).filter_map(|link| link.outer.as_mut()) {
+            for _ in 0..8 {
+                let id = (self.enrolment.certificate.claims.device, [9_u8; 4], self.rng.r#gen::<u32>());
+                let (place, lane, has_body, bytes) = (None::<()>, 0_u8, true, 30_000_u32);
+                let (made, sent) = (now, now + Millis::seconds(105));
+                let message = postcard::to_stdvec(&(TO_HUB, FRESH, id, place, lane, has_body, bytes, made, sent));
+                outer.send(&postcard::to_stdvec(&message.unwrap()).unwrap());
+                self.haul.tries.fetch_add(1, Relaxed);
+            }
+        }
+    }
+
     /// Carries plaintext between a link's two ends. Returns bytes for the device inside.
     fn relay(&mut self, id: LinkId) -> Option<Input> {
         let mut link = self.links.remove(&id)?;
@@ -251,6 +275,11 @@ impl Rogue {
             }
             while let Ok((mut message, rest)) = postcard::take_from_bytes::<Vec<u8>>(&link.plain) {
                 link.plain = rest.to_vec();
+                if self.trick == Trick::Boast {
+                    link.is_to_hub |= message.first() == Some(&TO_HUB);
+                    outer.send(&postcard::to_stdvec(&message).unwrap());
+                    continue;
+                }
                 if self.rng.gen_bool(0.15) {
                     self.mutate(&mut message);
                     let is_drone = self.enrolment.certificate.claims.role != Role::Handheld;
@@ -272,6 +301,9 @@ impl Device for Rogue {
     fn step(&mut self, at: Time, now: Now, inputs: Vec<Input>, mut calls: Vec<Call>) -> Result<Turn, Trouble> {
         let mut inputs: Vec<_> = inputs.into_iter().filter_map(|input| self.incoming(input)).collect();
         let mut responses = Vec::new();
+        if self.trick == Trick::Boast && now.steady >= self.next_boast {
+            self.boast(now.steady);
+        }
         loop {
             let turn = self.inner.step(at, now, inputs, take(&mut calls))?;
             responses.extend(turn.responses);
@@ -279,7 +311,8 @@ impl Device for Rogue {
             let ids: Vec<_> = self.links.iter().filter(|(_, link)| link.outer.is_some()).map(|(id, _)| *id).collect();
             inputs.extend(ids.into_iter().filter_map(|id| self.relay(id)));
             if inputs.is_empty() {
-                return Ok(Turn { outputs: take(&mut self.outputs), responses, wake: turn.wake });
+                let wake = turn.wake.into_iter().chain((self.trick == Trick::Boast).then_some(self.next_boast)).min();
+                return Ok(Turn { outputs: take(&mut self.outputs), responses, wake });
             }
         }
     }

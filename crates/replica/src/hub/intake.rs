@@ -19,13 +19,15 @@ impl Replica {
         if self.hub.members.get(&from).is_none_or(|member| member.device != id.writer.device) {
             return Err(Fault::Forged);
         }
-        age.into_iter().for_each(|age| self.watch_fresh(from, Fresh::of(&handed.write, None), age));
+        let write = Fresh::of(&handed.write, None);
+        age.into_iter().for_each(|age| self.watch_fresh(from, write, age));
         self.hub.shortfall.keep(from, &handed);
         if !self.take_handed(from, handed)?
             && let Some(member) = self.hub.members.get_mut(&from).filter(|member| !member.refused.contains(&id))
         {
             member.refused.push(id);
         }
+        self.hub.debts.note_sent(write);
         Ok(())
     }
 

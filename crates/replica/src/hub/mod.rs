@@ -1,6 +1,7 @@
 //! A hub's work for its camp: placing writes, appointing keepers, relaying receipts, and answering questions.
 
 mod congestion;
+mod debts;
 mod evidence;
 mod forsaking;
 mod holding_back;
@@ -18,6 +19,7 @@ use floodline_fleet::Role;
 use floodline_record::{DeviceId, UpdateId};
 
 use self::congestion::Lag;
+use self::debts::Debts;
 use self::evidence::Ledger;
 pub(crate) use self::forsaking::Forsaken;
 use self::keepers::Muster;
@@ -58,6 +60,7 @@ pub(crate) struct Hub {
     pub exported: Vector,
     muster: Muster,
     shortfall: Shortfall,
+    debts: Debts,
     /// Until then, the radio is kept for fresh writes.
     hushed_until: Millis,
     /// The head of this run's stream.

@@ -156,19 +156,28 @@ impl Replica {
     /// once, it is kept for them.
     pub(crate) fn review_shortfall(&mut self) {
         let (behind, silent) = (self.fallen_behind(), self.hub.shortfall.silent(self.now));
+        let defaulters = self.hub.debts.defaulters(ANSWER_WITHIN, self.now);
+        let is_doubted = |short: &Short| short.kept.is_none() && defaulters.contains(&short.write.id.writer.device);
         let shortfall = &self.hub.shortfall;
         let passed = shortfall.unanswered.iter().filter(|((to, _), _)| !silent.contains(to));
         let mut passed: u64 = passed.map(|(_, &(_, bytes))| u64::from(bytes)).sum();
         let is_coming = |short: &&Short| short.asked.is_some_and(|when| self.now - when < ANSWER_WITHIN);
-        let mut next_up: u64 = shortfall.writes.values().filter(is_coming).map(|it| u64::from(it.write.bytes)).sum();
-        // A writer that does not send what it is asked for cannot keep the camp hushed.
-        let is_overdue = |short: &&Short| short.asked.is_some() && !is_coming(short);
-        let mute: BTreeSet<_> = shortfall.writes.values().filter(is_overdue).map(|short| short.writer).collect();
+        let coming = shortfall.writes.values().filter(is_coming).filter(|short| !is_doubted(short));
+        let mut next_up: u64 = coming.map(|short| u64::from(short.write.bytes)).sum();
+        let asked = shortfall.writes.values().filter(|short| short.asked.is_some());
+        let mut owing: BTreeSet<_> = asked.map(|short| short.writer).collect();
         let mut is_congested = false;
         for id in behind {
             let short = &self.hub.shortfall.writes[&id];
             let (stand_ins, bytes, writer) = (self.stand_ins(short, &silent), short.write.bytes, short.writer);
-            if stand_ins.is_empty() || short.asked.is_some() || (short.kept.is_none() && mute.contains(&writer)) {
+            if stand_ins.is_empty() || short.asked.is_some() {
+                continue;
+            }
+            // A writer that does not send what it is asked for is asked for one at a time, and nothing waits for it.
+            if is_doubted(short) {
+                if owing.insert(writer) {
+                    self.send_for(id);
+                }
                 continue;
             }
             if let Some(handed) = short.kept.as_ref().filter(|_| passed < WINDOW_BYTES).cloned() {
@@ -178,8 +187,7 @@ impl Replica {
                 continue;
             }
             if short.kept.is_none() && next_up < WINDOW_BYTES {
-                self.send(writer, if short.is_handed_in { ToMember::Short(id) } else { ToMember::Hurry(id) });
-                self.hub.shortfall.writes.entry(id).and_modify(|short| short.asked = Some(self.now));
+                self.send_for(id);
             } else {
                 is_congested = true;
             }
@@ -213,6 +221,14 @@ impl Replica {
         behind
     }
 
+    fn send_for(&mut self, id: UpdateId) {
+        let Some(short) = self.hub.shortfall.writes.get_mut(&id) else { return };
+        short.asked = Some(self.now);
+        self.hub.debts.note_asked(short.write, self.now);
+        let (writer, ask) = (short.writer, if short.is_handed_in { ToMember::Short(id) } else { ToMember::Hurry(id) });
+        self.send(writer, ask);
+    }
+
     fn pass_round(&mut self, to: LinkId, write: Fresh, handed: Box<Handed>) {
         self.hub.shortfall.unanswered.insert((to, write.id), (self.now, write.bytes));
         // It needs the notices and the write's place, to know when it may let go.
@@ -233,6 +249,7 @@ impl Replica {
         // A false one would make the others drop this hub.
         handed.write.verify(&self.roll)?;
         self.hub.shortfall.keep(from, handed);
+        self.hub.debts.note_sent(Fresh::of(&handed.write, None));
         self.review_shortfall_soon();
         Ok(())
     }
