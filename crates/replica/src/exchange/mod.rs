@@ -83,6 +83,8 @@ pub(crate) struct Exchange {
     /// The rows of pasts for the slices that the peer has been sent.
     pasts_due: VecDeque<Span>,
     outgoing: Option<Outgoing>,
+    /// How many pieces of loads the link has had room for.
+    pub pieces_sent: u64,
     incoming: Option<Incoming>,
     /// A slice that has all come.
     verifying: Option<(Incoming, Box<Verifying>)>,
@@ -152,6 +154,7 @@ impl Replica {
             unblocking: Unblocking::default(),
             pasts_due: VecDeque::new(),
             outgoing: None,
+            pieces_sent: 0,
             incoming: None,
             verifying: None,
             uncharged: 0,

@@ -73,11 +73,12 @@ impl Replica {
     }
 
     fn cut_piece(&mut self, id: LinkId) -> Option<Vec<u8>> {
-        let slot = &mut self.exchanges.get_mut(&id)?.outgoing;
-        let Outgoing { load, bytes, offset } = slot.take()?;
+        let exchange = self.exchanges.get_mut(&id)?;
+        let Outgoing { load, bytes, offset } = exchange.outgoing.take()?;
         let end = bytes.len().min(offset + PIECE_BYTES);
         let piece = bytes[offset..end].to_vec();
-        *slot = (end < bytes.len()).then_some(Outgoing { load, bytes, offset: end });
+        exchange.pieces_sent += 1;
+        exchange.outgoing = (end < bytes.len()).then_some(Outgoing { load, bytes, offset: end });
         Some(piece)
     }
 

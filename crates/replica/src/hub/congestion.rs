@@ -11,6 +11,8 @@ use crate::{LinkId, Millis, Replica};
 
 /// A hush lasts this long, unless it is renewed.
 const HUSH: Millis = Millis::seconds(10);
+/// The radio is taken to be crowded for this long after a hush.
+const CATCHING_UP: Millis = Millis::minutes(10);
 /// A vehicle that has been in range for less may be gone before it could catch up.
 const PARKED_AFTER: Millis = Millis::seconds(45);
 /// A member's queue is short, so it is never taken to be longer than this, or to outlast this much silence.
@@ -44,6 +46,10 @@ impl Replica {
             self.exchanges.entry(id).and_modify(|exchange| exchange.hushed_until = until);
             self.send(id, Trade::Hush);
         }
+    }
+
+    pub(super) fn was_lately_hushed(&self) -> bool {
+        self.hub.hushed_until > Millis(0) && self.now < self.hub.hushed_until + CATCHING_UP
     }
 
     /// Only its own hub may hush a device's other links.

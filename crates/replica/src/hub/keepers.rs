@@ -54,7 +54,7 @@ impl Replica {
         let (mut progress, mut stalled, mut behind) = (BTreeMap::new(), BTreeSet::new(), false);
         let muster = &self.hub.muster;
         for &id in &self.hub.keepers {
-            let Some(Exchange { confirmed, hushed_until, .. }) = self.exchanges.get(&id) else { continue };
+            let Some(Exchange { confirmed, hushed_until, pieces_sent, .. }) = self.exchanges.get(&id) else { continue };
             // One that has been hushed since the last muster has had no chance.
             if self.now - MUSTER_AFTER < *hushed_until {
                 behind = true;
@@ -64,7 +64,9 @@ impl Replica {
             let receipted = self.receipted_by(self.hub.members[&id].device);
             let owes = |n| n > receipted && self.log.is_loose(Place { stream: self.stream, n });
             let has = |frontier: &Vector| confirmed.covers(frontier) && !owes(frontier.get(self.stream));
-            let got = confirmed.total() + u64::from(receipted);
+            // On a crowded radio a parcel can take longer than a muster, and a successor would be slower still.
+            let taking = if self.was_lately_hushed() { *pieces_sent } else { 0 };
+            let got = confirmed.total() + u64::from(receipted) + taking;
             stalled.extend((muster.progress.get(&id) == Some(&got) && !has(&muster.frontier)).then_some(id));
             behind |= !has(self.log.frontier()) && !stalled.contains(&id);
             progress.insert(id, got);
