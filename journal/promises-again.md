@@ -178,7 +178,7 @@ The 26 runs, added up. "Not tested" means not by this audit: [docs/promises.md](
 
 - **A burst that nearly fills a slow radio is late to its third disk, with no change of hub** (1.23). In a camp of six idle handhelds, one wrote 54 texts of 30 KB at once. The last three were on no
   disk but its own and perhaps the hub's after 2 minutes. The radio was full throughout, so the busy machine was not the cause: it carried 3.78 MB, or 74 KB for each write that was in time. Two crossings take 78 seconds
-  if the text is compressed, and 104 if not, before TCP's headers. We did not find out which, so this may be [the known margin of 30 seconds](three-disks-in-two-minutes.md#what-is-still-so).
+  if the text is compressed, and 104 if not, before TCP's headers. We did not find out which, but it has since been [traced and mended](three-disks-in-two-minutes.md#three-things-that-were-left): the text was not compressed.
 - **A handheld with no hub cannot read back its own edit of a record that it showed over 8,192 records ago** (3.21). It says "unavailable here", and lists the edit apart. The edit is safe, and arrives.
   The documents allow this, and the requirement does not.
 - **Two lost pages of one stripe are not mended**, and a run of more than 14 KB can take two: at 5dc703b, none of 146 that touched 16 pages was. A write that no other device has may then be lost, and the later ones stranded.

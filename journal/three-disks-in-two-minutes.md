@@ -109,11 +109,46 @@ Two things went wrong on the way:
 - At first the keepers were sent each body again with the log. A review showed that this fed itself. With a steady load of 83% of the radio at three crossings, one burst left the log behind for good:
   148 of 150 small sightings by another member were not lasting in 36 seconds, where it had been 10. With no body sent twice it is 48. At 75% it went from 5 to 88, and is now 10.
 
+## Three things that were left
+
+**A burst that nearly filled the radio was late.** [The audit's](promises-again.md) `burst` writes 54 texts of 30 KB at once, on a radio of 250 kbit/s, which carries 3.75 MB in two minutes. With seed 60420, 3 were late, and 1 when we traced it.
+We suspected sockets that went on sending after a hush, or idle gaps. There were none to speak of: only four writes took a third crossing, before the hush began.
+But a write crossed as it was typed, since only parcels were compressed. With TCP's headers, two crossings took 2.13 seconds, so 54 took 115, and the four spare copies used up the rest.
+
+Hushing sooner could have won four seconds at most. So a write of over 4 KB is now compressed when the hub sends for it or passes it round. The audit's text loses a quarter, and its last write was on a third disk after about 95 seconds.
+The scene then held with that seed, and with 60421. `burst-with-no-time-to-spare` is the story. The lab's filler loses a little over a quarter too, so `--crowded-radio` now has that much more time in hand than it was drawn to have.
+
+**A member could hush its camp for good**, with mentions of writes that it never made. If they were nearly two minutes old, they expired before the hub gave up on them, and a new link wiped the slate too.
+Beside such a member, 188 of 200 honest writes were not marked in time. Now the hub remembers by device what it has asked for and not been sent (`hub/debts.rs`), for ten minutes.
+One that has owed a write for 20 seconds is asked for one at a time, and its mentions hush nothing. So a liar gets one hush of about 30 seconds, and none of the 200 is late. We did not stop asking it, because an honest writer that restarts may be left owing.
+
+**Keepers that were busy with a parcel were taken for stalled**, and their successors needed the whole backlog. For ten minutes after a hush, the pieces that a keeper's link takes now count as progress.
+We wrote [the review's story](checker-reviews.md#found-on-the-way) again from its description, with three seeds. These many of 150 sightings were late:
+
+| a heavy write every | in the review, before any hush | in the review, with it | our story, before these changes | after |
+| --- | --- | --- | --- | --- |
+| 4.5 s | 2 | 3 | 5 to 6 | 3 |
+| 4.0 s | 5 | 10 | 9 to 10 | 4 to 5 |
+| 3.6 s | 10 | 48 | 15 to 18 | 10 to 11 |
+| 3.3 s | 20 | 142 | 143 to 150 | 13 to 16 |
+
+Both changes have a part. We played 36 more, with bursts of 20 to 65 in the middle of a load of 75 to 90%, and counted those in which over half of the sightings were late:
+17 before, 5 with only this change, 1 with only compression, and none with both. It is not a gain every time: against compression alone, some runs have up to 9 more late sightings. `keeper-busy-with-a-parcel` is the story.
+
+| `--crowded-radio` | worlds with a late write, before | after | late writes, before | after |
+| --- | --- | --- | --- | --- |
+| 400 from 700000 | 0 | 0 | 0 | 0 |
+| The same, `--harm passing` | 12 | 6 | 278 | 137 |
+| 400 from 21000, `--harm passing` | 18 | 9 | 269 | 118 |
+| 600 from 20000, `--harm two-losses` | 9 | 2 | 100 | 32 |
+
+Seeds 21009 and 21217 are late now, and were not.
+
 ## What is still so
 
-- **A change of hubs in the middle of such a burst can make writes late.** The election takes seconds of a radio that has few to spare, the new hub does not know who was passed what, and two hubs may trade for 45 seconds before they can be hushed.
-  With `--harm passing --from 21000`, 18 of 400 worlds are late, and with `--harm two-losses --from 20000`, 9 of 600. No other clause breaks in them. We have not worked out in how many the radio had time enough.
-- A burst that leaves less than 30 seconds to spare at two crossings may be late, and so may one that shares the radio with a vehicle that has just come.
-- A camp whose radio is nearly full for an hour is slower to show and mark writes after a burst than it was, as above. Keepers that are slow with a parcel are taken for stalled, and their successors need the whole backlog.
-- A hub watches the latest 4,096 fresh writes.
-- An enrolled member can hush its camp by mentioning writes that it never made. The hub stops asking it after 20 seconds without an answer, but starts again when those mentions expire.
+- **A change of hubs in the middle of such a burst can make writes late**, as in the last three rows above. The election takes seconds of a radio that has few to spare, the new hub does not know who was passed what,
+  and two hubs may trade for 45 seconds before they can be hushed. No other clause breaks in those worlds. We have not worked out in how many the radio had time enough.
+- A burst that leaves less than 30 seconds to spare at two crossings, once compressed, may be late. So may one that shares the radio with a vehicle that has just come.
+- Nothing is marked during a hush, or until the keepers have caught up. On a radio that stays 90% full, that delays the marks of about ten minutes' writes after a burst.
+- A hub watches the latest 4,096 fresh writes, and false mentions count towards that.
+- A member that lies gets a hush of about 30 seconds from each new hub, and another whenever it has kept quiet for ten minutes. One that keeps sending real heavy writes can hush its camp for as long as it does.
