@@ -294,3 +294,29 @@ Each stricter scene was run once at `9e799ea`, with the seed that had failed, an
 Nor does the clause ask for a record that is both days and hundreds of records old. Only an `expect` line of the second story does.
 
 **`wanderer` still catches `forget-what-was-read`.** With seed 10072, 444 reads of what was lately read or found fail, and 342 of a subject. Its own edits are all read back. With no bug planted, all held.
+
+## An eleventh review: filler that compresses
+
+From `9e799ea` to `e0af497`, no story was changed or deleted, and `crates/check` was not touched. **No test was made less strict, but the bursts have become easier without being changed.**
+
+| change | verdict |
+| --- | --- |
+| `f55f3c7`: `errand` | Stricter. Every old demand stands. A record that is newer than those sent for must now go, and only "unavailable here" counts as gone. It held with seed 52901 |
+| `f55f3c7`: `washout` | Stricter. Every view is held to its id and to all that was sent, and no refusal is excused. It does not judge ages, and did not before. It held with seed 10922 |
+| `f55f3c7`: two planted bugs | Sound. Each story must pass with no bug, and break `OwnWrites` itself with one. Both are still caught at `e0af497`, after loans changed again |
+| `hostile_peers` | It only adds. The old tricks have the same story, seeds and dice. The new one was not run without its fix for this review |
+| Seven new stories, and a unit test of pacing | They only add. Six of the stories fail at `9e799ea`, and the seventh is for a planted bug |
+
+**`~N` was said not to compress, and loses a little over a quarter.** Since `0ff5acb`, a write that has fallen behind crosses the radio compressed. A crowded world's longest queue was drawn to be 90 seconds, and may now be as little as 65.
+We played them with a scratch copy of the lab whose filler is as many bytes of UTF-8 that do not compress, drawn as in the second checker's `noise`:
+
+| worlds that break `ThreeDisks`, with `--crowded-radio` | with the lab's filler | with text that does not compress |
+| --- | --- | --- |
+| The suite's 100, with no faults | 0 | **2** (54 and 90) |
+| 400 from 700000, with no faults | 0 | **16** |
+| 400 from 21000, `--harm passing` | 8 | **40** |
+
+Of 29 stories with heavy writes, 28 of them on a radio that they set, 26 pass with that text too. `burst-with-no-time-to-spare` breaks `ThreeDisks`, as its comment foretells. So does `parked-drone-makes-room`, and `keeper-busy-with-a-parcel` fails its `expect`.
+
+So these tests show that bursts are in time **if their text compresses by a quarter**, as prose does. They do not show it for any write of that size, nor that 30 seconds to spare are enough.
+We did not play the harder text at `9e799ea`, where parcels were compressed already, so we cannot say that anything has got worse. Nor did we trace the late worlds.

@@ -2,7 +2,7 @@
 
 The lab's checker grew up beside the code, and shares its authors' blind spots. So someone who wrote neither listed
 what the README, `docs/` and the original requirements promise, without reading the protocol's source, and wrote a
-second recorder and judge: `tools/audit`, in Python's standard library. Four times since, after the last changes to the protocol,
+second recorder and judge: `tools/audit`, in Python's standard library. Five times since, after the last changes to the protocol,
 another person has made the list afresh in the same way, and added scenes for what had been missed.
 
     python3 tools/audit run target/release/floodline /tmp/audit SEED     # about 5 minutes; or a scene's name for `run`, 1 to 8 minutes
@@ -35,13 +35,16 @@ A scene has 15 to 21 devices, most of them under the same load, and is held to a
 | `backlog` | A camp's handhelds receive at 120 kbit/s, and a truck brings 4 MB of news. Two minutes after a write, its writer and the laptop are destroyed |
 | `errand` | Handhelds of 2 MB with no laptop send for old records, and look again only after more news than fits |
 | `commands` | The guides at the command line, with mistakes. The kiosk, import and export, an eavesdropper, a spoilt drive, a full drive, and stranded writes |
-| `hoard` | One handheld reads 3,000 records, and another lists more than 8,192. Others edit some. With no hub, and after a kill, both edit the oldest. One's clock is set on 23 hours, and then 5 days |
+| `hoard` | One handheld reads 3,000 records, and another lists more than 8,192. Others edit some. With no hub, and after a kill, both edit the oldest. One's clock is set on |
 | `amnesia` | A handheld is wiped, and edits with no hub what it had shown. A laptop loses its store, revokes and declares lost while it is catching up, and is killed |
 | `logs` | Every device's write-ahead log loses a block or a bit 12 times, after a kill or as it runs. Nothing is excused but a delay |
 | `folding` | `strace` kills two lone handhelds 100 times each, at a chosen write or sync of the store or its log. Then one of those files loses a block |
 | `gap` | A laptop is destroyed, and the truck that has just met it is damaged past mending. The camp goes on writing |
 | `washout` | A whole camp is destroyed, and only a truck has its last 300 writes |
 | `burst` | Two camps each share a radio of 250 kbit/s. Two minutes after 36 and 54 writes of 30 KB, their writers and hubs are destroyed |
+| `noise`, `hiss` | The same with text that does not compress. `hiss` has 42 writes for the 54, which leaves 30 seconds to spare |
+| `renewal` | Two handhelds with no hub show the same records again, as their clocks are set on by 23 hours, four times |
+| `lapse` | A handheld fills up alone. Another is wiped, edits with no copy, and has its clock set on. Names are misspelt, and a laptop with a volunteer is revoked |
 
 The judge sees only what clients sent and got back. Each write sets a field of its own, so a view says just which
 updates it has. The seed fixes the dice but not the timing, so a run does not replay exactly.
@@ -56,137 +59,143 @@ updates it has. The seed fixes the dice but not the timing, so a run does not re
 | e73d1f2 | `run` and each scene, twice, with seeds drawn at random | 1.8 and 1.9 in one run; 1.13, 1.14, 3.5, 5.10 and 6.5; 1.15, which the judge then excused |
 | 4a0a1fe | `run` and each scene once, and `backlog` three times | 1.13, 1.14, 1.15, 3.5 and 5.10 |
 | 5dc703b | `run` three times, and each scene once | 3.5; and by hand, 1.17 and 1.18 |
-| **299d1e4** | **`run` three times, each scene once, and two that were wrong once more** | **1.23 and 3.21** |
+| 299d1e4 | `run` three times, each scene once, and two that were wrong once more | 1.23 and 3.21 |
+| **e0af497** | **`run` three times, each scene once, and `burst` with the seed that had failed** | **1.28 and 3.21. Two new scenes failed besides** |
 
-## The outcome, at 299d1e4
+## The outcome, at e0af497
 
-The list was made afresh from the documents, and gained 1.21 to 1.26, 3.19 to 3.22 and 4.10. Every seed was drawn at random, and the machine had two to three times as much work as cores.
-The 26 runs had 106,109 write requests, 527,498 reads and 86,159 searches. None lost a custodied write to two losses, gave a false mark, or showed a wrong value or an older version.
+The list was made afresh from the documents, and gained 1.27, 1.28, 2.5, 3.23, 3.24, 4.11 and 6.11. Every seed but 60420 was drawn at random, nothing was run twice, and the machine had one to three times as much work as cores.
+The 29 runs had 116,568 acknowledged writes, 623,225 reads and 101,915 searches. None lost a custodied write, gave a false mark, or showed a wrong value or an older version.
 
 | runs and seeds | outcome |
 | --- | --- |
-| `run` 92197, 41104 and 12210, `revocation` 73402, `repair` 85697, `marks` 83443, `clocks` 81009, `parity` 98316, `blocks` 89187, `bits` 19521, `mending` 43967, `wreckage` 79243, `backlog` 99465, `commands` 39226 | All held |
-| `wanderer` 10072, `hasty` 92141 | All held. Both broke at 5dc703b |
-| `amnesia` 66967, `logs` 16583, `folding` 10859, `gap` 62683 | All held |
-| `burst` 60420 | 1.23 **broken**: 3 of 54 writes were lost with their writer and its hub |
-| `hoard` 93541 | 3.21 **broken**, for all 3 records |
-| `errand` 73563 | **Failed**, and so tested nothing: a second after the news came, the hub still had the records that it was meant to crowd out |
-| `errand` 73563 again, ready to bring more news until they have gone | All held. This time the first load of news was enough |
-| `washout` 22415 | **Failed**, and the scene was wrong: it gave the judge 914 views of records that have no marks |
-| `washout` 22415 again, comparing those with what was sent | All held |
+| `run` 73665, 69793 and 18035, `wanderer` 30188, `revocation` 52763, `repair` 45591, `marks` 12908, `clocks` 53050, `parity` 99775, `blocks` 71339, `bits` 13663, `mending` 22921, `wreckage` 60774, `hasty` 21561, `backlog` 80682, `errand` 52901, `commands` 73325, `amnesia` 12381, `logs` 21312, `folding` 69226, `gap` 31845, `washout` 10922 | All held |
+| `burst` 60420 and 53222, `hiss` 30360 | All held. The first broke at 299d1e4 |
+| `noise` 81271 | 1.28 **broken**: 9 of 54 writes were lost with their writer and its hub |
+| `hoard` 55859 | 3.21 **broken**, for all 3 records |
+| `renewal` 25874 | **Failed**. It tested no renewal, since all 40 loans that were never shown again were still shown after 92 hours of the clock. It also met 3.24 |
+| `lapse` 15470 | **Failed**. Setting the clock on did not end the day of 3.22, and made the judge fault 95 ages of writes from before that. And 11 writes were not seen to be lasting (1.8) |
 
-While they were being written, six of the new scenes also ran on a program from a little before that commit. `hoard` broke 3.21 twice, and the others held, `burst` with only 20 and 36 writes.
+**Setting a stopped device's clock on passes no day for its loans.** They seem to count only the time for which it runs. So no audit has tested a promise about a day, though the last one counted `hoard` as doing so.
 
-## Each promise, at 299d1e4
+## Each promise, at e0af497
 
-The 26 runs, added up. "Not tested" means not by this audit: [docs/promises.md](../docs/promises.md) names the tests that hold most of those.
+The 29 runs, added up. "Not tested" means not by this audit: [docs/promises.md](../docs/promises.md) names the tests that hold most of those.
 
 | | promise | outcome, and cases |
 | --- | --- | --- |
 | **1** | **Durability and custody** | |
-| 1.1 | An acknowledged write whose writer keeps its disk survives kills and restarts, and reaches the shelters | held, 86,351 |
-| 1.2 | It is synced before it is answered | held by hand, for 100 writes under `strace`. No power was cut |
-| 1.3 | A write that was refused never appears | held, in 681,418 views |
-| 1.4 | With two others in range and no laptop, it is on 3 disks in 2 minutes: it outlives its writer and one more | held, 340 |
-| 1.5 | A custodied write survives the loss of any 2 devices, and stays showable | held, 92,268, for the losses that were drawn |
+| 1.1 | An acknowledged write whose writer keeps its disk survives kills and restarts, and reaches the shelters | held, 103,820 |
+| 1.2 | It is synced before it is answered | not tested again. It held for 100 writes under `strace` |
+| 1.3 | A write that was refused never appears | held, in 810,024 views |
+| 1.4 | With two others in range and no laptop, it is on 3 disks in 2 minutes: it outlives its writer and one more | held, 344 |
+| 1.5 | A custodied write survives the loss of any 2 devices, and stays showable | held, 110,281, for the losses that were drawn |
 | 1.6 | Three handhelds, or two devices and a drive, are not custody. Two shelters are not lasting | held, for 20 seconds each |
-| 1.7 | At the lasting mark, 3 shelters have it whole | held, 2,599 |
-| 1.8 | A writer can be asked any write's stage, and in the end says lasting | held, 86,351. A writer whose disk was lost says that it did not make the write |
-| 1.9 | Lost copies are made again: in the end 3 shelters have each record whole | held, 53,674 |
+| 1.7 | At the lasting mark, 3 shelters have it whole | held, 2,978 |
+| 1.8 | A writer can be asked any write's stage, and in the end says lasting | held for all of 103,820 but 10, in `lapse` |
+| 1.9 | Lost copies are made again: in the end 3 shelters have each record whole | held, 63,418 |
 | 1.10 | A damaged store keeps, and passes on, the writes that are intact | held, 200 |
 | 1.11 | A write is on 3 disks in 2 minutes even while the keepers have minutes of news to take | held, 10 |
-| 1.12 | A write's only copy outlives a flipped bit or a lost page. Stranded writes can be written again, once | held: 25 bits, 173 pages and 1 stranding |
+| 1.12 | A write's only copy outlives a flipped bit or a lost page. Stranded writes can be written again, once | held: 25 bits, 170 pages and 1 stranding |
 | 1.13 | It outlives a lost disk block of 4 KB | held, 42 blocks |
-| 1.14 | A lone handheld reads its own records after a repair | held, 4,996, and 395 on one that is full |
-| 1.15 | A writer still knows its writes' stages after a flipped bit | held, 12,786, counting those after a lost block |
+| 1.14 | A lone handheld reads its own records after a repair | held, 5,037, and 397 on one that is full |
+| 1.15 | A writer still knows its writes' stages after a flipped bit | held, 13,059, counting those after a lost block |
 | 1.16 | Light damage is undone exactly and nothing is forgotten, under load and between kills | held, 180 times |
 | 1.17 | A small store undoes the loss of any run of up to 14 KB | held, for the runs that `mending` drew |
 | 1.18 | A kill in a sync or a folding, with a lost block, costs only time | held, 200 kills, each aimed at a write or a sync |
 | 1.19 | After heavier damage, a device starts again from what is intact, and every other promise holds | held, 11 times |
 | 1.20 | If it is alone, it then shows its own records within about 15 seconds | not timed again. At 5dc703b it took 11 to 13 seconds |
 | 1.21 | Any device undoes a flipped bit or a lost block in its write-ahead log | held, 180 times |
-| 1.22 | On a congested radio, a write is on 3 disks in 2 minutes in a busy camp with a laptop | held, 36 |
-| 1.23 | And in one with no laptop, where the radio has time for about three crossings | **broken**, 3 of 54 |
+| 1.22 | On a congested radio, a write is on 3 disks in 2 minutes in a busy camp with a laptop | held, 144 |
+| 1.23 | And in one with no laptop, where the radio has time for about three crossings | held, 108 |
 | 1.24 | Two losses leave no custodied write behind a lost place | held, 100 at each of 3 shelters. The run may have lost no place |
 | 1.25 | What a truck has taken outlives the loss of its whole camp | held, 300 at each of 3 shelters |
 | 1.26 | Writes that are behind a lost place are placed again | not tested: it takes 12 hours |
+| 1.27 | 1.23 with text that does not compress, and 30 seconds to spare at two crossings | held, 42 |
+| 1.28 | And with about 5 seconds to spare | **broken**, 9 of 54 |
 | **2** | **Eviction** | |
 | 2.1 | Nothing is dropped without custody elsewhere, or for its age | not tested, but through 1.1, 1.5 and 1.9 |
 | 2.2 | A handheld's folder never exceeds its capacity | held, weighed 20 times a second |
-| 2.3 | Room is kept for own writes, and then they fail with a clear error | held, 1,360 |
+| 2.3 | Room is kept for own writes, and then they fail with a clear error | held, 1,435 |
 | 2.4 | A full device touches nothing that it acknowledged, and goes on answering | held, also on a drive that something else had filled |
+| 2.5 | A full device refuses new carry work | not tested |
 | **3** | **Order** | |
-| 3.1 | A view has the device's own writes, and is never older than one before, across restarts, moves and lost disks | held, 361,503. A write that went from every disk excuses a device that lost its own |
-| 3.2 | Nothing is shown without what it depends on, across records, in reads, searches and lists | held, 312,608 |
-| 3.3 | A record that a device made stays readable there, and so does one that it edited unseen | held, 96,529 |
-| 3.4 | So does one that it had lately shown, and then edited | held, 79,937 |
-| 3.5 | So does one that it showed over 256 records ago, or may have shown from a lost disk, and edits with no hub | held, 204 and 2,604. See 3.20 and 3.21 |
-| 3.6 | A handheld keeps what it lately read, found or listed, through restarts and moves and with no hub | held, 87,666, for the last 224 records |
-| 3.7 | A sighting's subject is visible with it, even just after a fault or a move | held, 22,852 |
-| 3.8 | A shelter shows every record in its past | held, 239,545 |
-| 3.9 | No id is used twice, even from an old or empty disk | held, 97,348 |
-| 3.10 | A used key gets the first write back, whatever is sent with it, after a kill or a repair too | held, 6,313 |
-| 3.11 | A device behind its client's token says "catching up" (3.1), and only one that lost a disk does | held, 203 |
+| 3.1 | A view has the device's own writes, and is never older than one before, across restarts, moves and lost disks | held, 439,120. A write that went from every disk excuses a device that lost its own |
+| 3.2 | Nothing is shown without what it depends on, across records, in reads, searches and lists | held, 367,006 |
+| 3.3 | A record that a device made stays readable there, and so does one that it edited unseen | held, 114,668 |
+| 3.4 | So does one that it had lately shown, and then edited | held, 98,842 |
+| 3.5 | So does one that it showed over 256 records ago, or may have shown from a lost disk, and edits with no hub | held, 204 and 2,660. See 3.20 and 3.21 |
+| 3.6 | A handheld keeps what it lately read, found or listed, through restarts and moves and with no hub | held, 104,149 reads of the last 224 records |
+| 3.7 | A sighting's subject is visible with it, even just after a fault or a move | held, 27,549 |
+| 3.8 | A shelter shows every record in its past | held, 283,674 |
+| 3.9 | No id is used twice, even from an old or empty disk | held, 116,568 |
+| 3.10 | A used key gets the first write back, whatever is sent with it, after a kill or a repair too | held, 7,677 |
+| 3.11 | A device behind its client's token says "catching up" (3.1), and only one that lost a disk does | held, 488 |
 | 3.12 | With no token, it is held to what its peers remember, once it has met one | held, after 2 rollbacks |
-| 3.13 | Only a custodied record can be released | held, 2,807 |
-| 3.14 | An unavailable record that the device edited comes with `own_edits` | held, 106 |
-| 3.15 | Each reply has its session, in its body and its header | held, 914,121 |
+| 3.13 | Only a custodied record can be released | held, 3,597 |
+| 3.14 | An unavailable record that the device edited comes with `own_edits` | held, 149 |
+| 3.15 | Each reply has its session, in its body and its header | held, 1,074,999 |
 | 3.16 | Carrying on does no harm when nothing is lost, and `has_shown_lost` is then false | held, 19 |
 | 3.17 | A handheld that has shown what is given up for lost says so, and does not go back until its person tells it to | not tested: it takes a day or a week |
 | 3.18 | Carrying on writes again the values that only it has, but not amounts | not tested, for the same reason |
-| 3.19 | With no hub, a handheld shows the last 8,192 records, and those of the last day. It shows any of them once it edits or writes about it | held: 957 on a disk of 256 MB, 403 after 23 hours, and 120 after 5 days. The clock was set on, and no day passed |
+| 3.19 | With no hub, a handheld shows the last 8,192 records, and those of the last day. It shows any of them once it edits or writes about it | held, 1,072 on a disk of 256 MB, and 403 on one of 64. No day passed |
 | 3.20 | After a lost disk, a record that it edits with no copy is shown or "catching up" until a copy comes, and its own records are still shown | held, 10 |
 | 3.21 | It reads its own edit of a record that it showed before the last 8,192 | **broken**, for all 3, until it met a hub |
-| 3.22 | A day after a lost disk, such a record is "unavailable here". A full handheld keeps 256 | not tested |
+| 3.22 | A day after a lost disk, such a record is "unavailable here". A full handheld keeps 256 | the day was not tested. The 256 held, twice |
+| 3.23 | Showing a record with no hub renews its day | not tested: `renewal` passed no day |
+| 3.24 | With no hub, it "shows" those records in searches and lists too | **not so**, in all 280 cases. Only reads show them |
 | **4** | **Convergence** | |
-| 4.1 | In the end every shelter, and any other device with a copy, has the same version and values | held, 288,184 |
-| 4.2 | Every shelter finds every custodied name | held, 33,597, a fifth of them |
-| 4.3 | Every amount counts, once | held, 165,827 |
-| 4.4 | Fields merge, and no value goes unless an edit replaced it, whatever the clocks say | held, 1,640,349 |
-| 4.5 | Concurrent values have one order everywhere | held, 262,890 |
-| 4.6 | An edit replaces the values that it saw, and no others | held, 213,932 |
-| 4.7 | Once its revocation has spread, a device gets no news or receipts, and its writes are refused | held, 153 |
-| 4.8 | What it had passed on is kept and flagged, and nobody else's is | held, 7,357 |
+| 4.1 | In the end every shelter, and any other device with a copy, has the same version and values | held, 333,538 |
+| 4.2 | Every shelter finds every custodied name | held, 43,587, a fifth of them |
+| 4.3 | Every amount counts, once | held, 198,625 |
+| 4.4 | Fields merge, and no value goes unless an edit replaced it, whatever the clocks say | held, 1,933,650 |
+| 4.5 | Concurrent values have one order everywhere | held, 301,655 |
+| 4.6 | An edit replaces the values that it saw, and no others | held, 235,878 |
+| 4.7 | Once its revocation has spread, a device gets no news or receipts, and its writes are refused | held, 151 |
+| 4.8 | What it had passed on is kept and flagged, and nobody else's is | held, 11,583 |
 | 4.9 | A revocation outlives a kill, and a rollback or wipe of the shelter that made it | held, 1 run |
 | 4.10 | `lost` and `revoke` work while a shelter is catching up, do not end that, outlive a kill and spread | held, 1 run |
+| 4.11 | Revoking a shelter revokes its volunteers | held, 1 |
 | **5** | **Honest reads** | |
-| 5.1 | A version is a set of real updates, and its values are those that were sent | held, in 681,418 views |
-| 5.2 | Whole and partial mean what they say, and a pending field shows no stale value | held, 697,679 |
-| 5.3 | An age is right to 5 seconds. With a wrong clock it is flagged, and never negative | held, 674,434 and 6,984 |
-| 5.4 | A search finds what it says that it covered, and a lone handheld does not claim all | held, 56,599 |
-| 5.5 | What a shelter sends for arrives | held, 47 |
+| 5.1 | A version is a set of real updates, and its values are those that were sent | held, in 810,024 views |
+| 5.2 | Whole and partial mean what they say, and a pending field shows no stale value | held, 844,446 |
+| 5.3 | An age is right to 5 seconds. With a wrong clock it is flagged, and never negative | held, 798,965 and 10,964, besides the 95 in `lapse` |
+| 5.4 | A search finds what it says that it covered, and a lone handheld does not claim all | held, 66,137 |
+| 5.5 | What a shelter sends for arrives | held, 108 |
 | 5.6 | An unknown record is "unavailable here", and never a 404 | held, 1 |
 | 5.7 | A cut-off camp's news is not called fresher than it is | held, 2: too few to say much |
-| 5.8 | A search with no laptop covers about four days; misspelt names are found | not tested |
+| 5.8 | A search with no laptop covers about four days; misspelt names are found | the days were not tested. 100 misspellings were found |
 | 5.9 | What a camp with no laptop sends for arrives, and outlasts the news that follows | held, 6 and 6 |
 | 5.10 | So does its long text | held, 3, for minutes. The three days were not tested |
 | **6** | **The guide, the desk and the threat model** | |
-| 6.1 | No device stops by itself, and `verify` passes on every folder afterwards | held, 2,370 and 419 |
-| 6.2 | Logs hold nothing from any record. Each failure has a message | held, 454 and 3,884 |
-| 6.3 | `join`, `lost`, `revoke` and `drive` work as written, and only a shelter revokes. A volunteer and a late laptop take part like any other | held, 47 |
+| 6.1 | No device stops by itself, and `verify` passes on every folder afterwards | held, 2,446 and 473 |
+| 6.2 | Logs hold nothing from any record. Each failure has a message | held, 515 and 4,374 |
+| 6.3 | `join`, `lost`, `revoke` and `drive` work as written, and only a shelter revokes. A volunteer and a late laptop take part like any other | held, 54 |
 | 6.4 | A mistaken command is refused, and writes nothing. `lost` and `revoke` ask first. A bad line enrols nobody | held, 21 |
 | 6.5 | The API needs its token. A code works once. A drive has nothing in the clear. Each start makes the secrets' files private | held, 7 |
 | 6.6 | The kiosk needs most of a name, hides contacts, notes, children, the dead and the withheld, escapes text, and limits searches | held, 7 |
 | 6.7 | An import names its bad rows, and adds nothing twice. An export has nobody withheld, and no cell that would run | held, 6. Supplies were imported, and not PFIF |
 | 6.8 | No name or text crosses the radio in the clear | held, 1 |
-| 6.9 | Links cannot be altered or replayed, and nobody can forge an update. Standing searches, linking, printing, translation, systemd, a revoked shelter's volunteers | not tested |
+| 6.9 | Links cannot be altered or replayed, and nobody can forge an update. Standing searches, linking, printing, translation, systemd | not tested |
 | 6.10 | The README's figures: time to find, bytes an update, the full valley | not tested |
+| 6.11 | A member that mentions writes that it never made breaks no promise | not tested |
 
 ## What is still broken
 
-`burst` exits with 1 on account of the first, and `hoard` of the second.
+`noise` exits with 1 on account of the first, and `hoard` of the second. `renewal` and `lapse` fail too, and need a way to pass a day.
 
-- **A burst that nearly fills a slow radio is late to its third disk, with no change of hub** (1.23). In a camp of six idle handhelds, one wrote 54 texts of 30 KB at once. The last three were on no
-  disk but its own and perhaps the hub's after 2 minutes. The radio was full throughout, so the busy machine was not the cause: it carried 3.78 MB, or 74 KB for each write that was in time. Two crossings take 78 seconds
-  if the text is compressed, and 104 if not, before TCP's headers. We did not find out which, but it has since been [traced and mended](three-disks-in-two-minutes.md#three-things-that-were-left): the text was not compressed.
+- **A burst that does not compress, and nearly fills a slow radio, is late to its third disk** (1.28), with no change of hub. The last 9 of 54 writes, none of them custodied, went with their writer and its hub
+  after 2 minutes. The radio was full throughout, and carried 3.84 MB, where two crossings of all 54 take about 3.6. The lab's crowded worlds [fail with such text too](checker-reviews.md#an-eleventh-review-filler-that-compresses).
 - **A handheld with no hub cannot read back its own edit of a record that it showed over 8,192 records ago** (3.21). It says "unavailable here", and lists the edit apart. The edit is safe, and arrives.
   The documents allow this, and the requirement does not.
 - **Two lost pages of one stripe are not mended**, and a run of more than 14 KB can take two: at 5dc703b, none of 146 that touched 16 pages was. A write that no other device has may then be lost, and the later ones stranded.
 
-No promise covers it, but a handheld that reads thousands of new records in a row through its hub got one every 31 ms, after the first few hundred at 2 ms. That is [mended](short-contacts.md#a-full-pass).
+A search or a list with no hub covers only a handheld's own records, and says so (3.24). In `lapse`, a full handheld's writes had to leave by a truck of 2 Mbps. Ten of its 865 were still only custodied at the end,
+and a volunteer's write was for the 2 minutes that we waited. The first count was still falling, so we suspect the backlog, but did not trace it.
 
 ## What it found that was mended
 
+**A burst was late to its third disk** (1.23), for 3 of 54 writes. Such writes now [cross compressed](three-disks-in-two-minutes.md#three-things-that-were-left).
 **An edit could not be read back** (3.5) after 256 other records, or a lost disk. Handhelds now [keep 8,192](loans.md#for-as-long-as-there-is-room).
 **A kill could turn light damage into heavy** (1.18), for 4 of 786 lost blocks at 5dc703b. [The parity is now synced before a folding](mending-in-place.md#a-kill-in-the-middle-of-a-folding).
 
@@ -194,9 +203,8 @@ No promise covers it, but a handheld that reads thousands of new records in a ro
 1,375 stages. Stores are now [mended in place](mending-in-place.md). **The text of a record that was sent for was crowded out** (5.10), and now stays three days.
 
 **A lost shelter's copies were not made again** (1.8, 1.9), in `backlog` with seed 7282 at e73d1f2: 65 writes stayed *custodied*, and 29 records were whole at only two shelters.
-Their first shelter heard of the loss before it heard that they had been lasting, and so waited 8 hours to send them out again. That is 8 hours of running, which is why setting the clocks on changed nothing.
-Since 4a0a1fe, word of a lost shelter ends the wait. A seed does not fix the timing, and only one of four earlier runs met this, so three clean runs prove little. The story `lasting-unheard-then-lost` does: it fails
-before the fix, and passes with it. At first the word was not saved, so a shelter that restarted before the next vehicle still waited its 8 hours. It is now (`restart-after-word-of-a-loss`).
+Their first shelter heard of the loss before it heard that they had been lasting, and so waited 8 hours of running to send them out again. Now word of a lost shelter ends the wait.
+Only one of four runs met this, so clean runs prove little. The stories `lasting-unheard-then-lost` and `restart-after-word-of-a-loss` do.
 
 **Writes were still on two disks after two minutes** (1.11), and all 10 went with their writer and its laptop. The hub passed a write round only if its keepers were getting nowhere, and while
 the camp went on writing they always got a little further. With nobody else writing, it held. Since e73d1f2 a light write is [passed round by its own age](three-disks-in-two-minutes.md).
@@ -204,17 +212,12 @@ the camp went on writing they always got a little further. With nobody else writ
 **One damaged write stranded the intact ones after it** (1.10): 152 of 597. Now [parity](only-copies.md) rebuilds it.
 
 **A full handheld could stop answering for good** (2.4). When many of its own writes became lasting together, it moved
-them all out of its outbox in one commit. The store needs a commit's old and new pages at once, and a full disk has
-no room for that. The commit was tried again at every start, so every request, even a read, failed with `disk_full`.
-The simulator's disk does not count old and new pages together, so no hostile world could show it. Mended in bff6a7b, with the test
-`a_full_handheld_whose_writes_all_settle_at_once_goes_on_answering`.
+them all out of its outbox in one commit. A full disk has no room for a commit's old and new pages at once, so every request failed with `disk_full`.
+The simulator's disk does not count them together, so no hostile world could show it. Mended in bff6a7b.
 
 **Much-edited records were whole at only two shelters** (1.9): 2 to 15 a run, unchanged after 90 more seconds of passes. Not seen since 6fb226a.
 
 **A full handheld kept stale copies** (4.1), and **a subject was once "unavailable here"** just after a laptop was cut off (3.7). Neither has recurred.
-
-Statements in `docs/` that were corrected: `lost` and `revoke` need `--yes` in a script; `/metrics` needs the token;
-a retry key and a write's stage go with the writer's disk; an invitation has no session; a damaged store may need something done; what parity outlives, what a repair forgets, and that text which was sent for may go again.
 
 ## Can this judge fail?
 
@@ -226,14 +229,10 @@ The newer scenes were run on an earlier program, from before the fixes that they
 4 KB is overwritten in place of a page. And when we spoilt the set-up of `commands` (no token needed, a child of 39, an eavesdropper on the plain HTTP wire, and so on), 16 more of its checks failed.
 On a program from before mending, `mending` (seed 5475) broke 18 of the judge's lines. `wreckage` and `hasty` have not been tried against a planted bug.
 
-The second audit changed the first one's judge in two ways besides adding to it. A release that is refused no longer excuses a device from showing the record.
-And the one line for reading back an edit is now three, with none excused. `repair` at first let a fifth of the writes go, which hid 1.10 in its first run.
+The second and third audits made the judge and `repair` stricter. The records that a scene writes in bulk or at the command line have no marks, so only that scene judges them. The third also excused
+forgotten stages after a flipped bit, and [a review](checker-reviews.md#a-seventh-review-an-excuse-in-the-second-checker) took the excuse out. The fourth left the judge alone.
 
-The third audit made `repair` stricter: not even the damaged write may be lost. The records that a scene writes in bulk or at the command line have no marks, so only that scene judges them.
-Of the bulk news in `backlog` and `errand`, it asks only that it become custodied. That audit also excused forgotten stages after a flipped bit, and [a review](checker-reviews.md#a-seventh-review-an-excuse-in-the-second-checker) took the excuse out.
+The fifth added seven scenes. On a program from before the fixes that they aim at, `hoard`, `amnesia`, `logs` and `folding` failed. `gap` and `washout` have not been run to their end on it.
+The judge now allows a revoked device's flag from the start of the command. [A review](checker-reviews.md#a-tenth-review-three-scenes-of-the-second-checker) made `errand` and `washout` stricter.
 
-The fourth audit left the judge alone. It added three scenes, and made `commands` do more damage to strand its writes, with the same assertions.
-
-The fifth audit added seven scenes. On a program from before the fixes that they aim at, `hoard`, `amnesia` and `logs` failed, and in `folding` both handhelds lost their own records; each was stopped there. The lighter `burst` passed on it,
-which is why it was made heavier. `gap`, `washout` and the heavier `burst` have not been run to their end on it. The judge now allows a revoked device's flag from the start of the `revoke` command, since one run had seen it 2 to 7 ms before the end.
-It also gives 3.21 a line of its own, and `errand` brings more news if the first was not enough. [A review](checker-reviews.md#a-tenth-review-three-scenes-of-the-second-checker) then made `errand` and `washout` stricter, and both still hold.
+The sixth added four scenes, and left the judge alone. `burst` now also demands that all its writes be taken. The checks of 3.22, 4.11 and 5.8 have not been tried against a bug.

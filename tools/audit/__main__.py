@@ -3,11 +3,11 @@
     python3 tools/audit run FLOODLINE FOLDER [SEED]    plain processes fail under load; about 5 minutes
     python3 tools/audit SCENE FLOODLINE FOLDER [SEED]  the same for one aimed scene: wanderer, revocation, repair, marks, clocks,
                                                        parity, blocks, bits, mending, wreckage, hasty, backlog, errand, commands,
-                                                       hoard, amnesia, logs, folding, gap, washout or burst
+                                                       hoard, amnesia, logs, folding, gap, washout, burst, noise, hiss, renewal or lapse
     python3 tools/audit judge FOLDER                   holds what was recorded against each promise
 
-It needs Linux, with `ip`, `tc`, `unshare` and `nsenter`, and leave to make network namespaces. `clocks` and `hoard` need libfaketime,
-`folding` needs `strace`, and `burst` the kernel's `ifb`.
+It needs Linux, with `ip`, `tc`, `unshare` and `nsenter`, and leave to make network namespaces. `clocks`, `hoard`, `renewal` and `lapse`
+need libfaketime, `folding` needs `strace`, and `burst`, `noise` and `hiss` the kernel's `ifb`.
 """
 
 import os
@@ -15,17 +15,17 @@ import pathlib
 import sys
 
 from commands import Commands
-from crowding import Backlog, Burst, Errand
+from crowding import Backlog, Burst, Errand, Hiss, Noise
 from damage import Bits, Blocks, Parity
 from flood import Flood
 from folding import Folding, Gap, Logs, Washout
 from judge import judge
-from loans import Amnesia, Hoard
+from loans import Amnesia, Hoard, Lapse, Renewal
 from mending import Hasty, Mending, Wreckage
 from scenes import Clocks, Marks, Repair, Revocation, Wanderer
 
 SCENES = Wanderer, Revocation, Repair, Marks, Clocks, Parity, Blocks, Bits, Mending, Wreckage, Hasty, Backlog, Errand, Commands
-SCENES += Hoard, Amnesia, Logs, Folding, Gap, Washout, Burst
+SCENES += Hoard, Amnesia, Logs, Folding, Gap, Washout, Burst, Noise, Hiss, Renewal, Lapse
 PLAYS = {"run": Flood, **{scene.__name__.lower(): scene for scene in SCENES}}
 
 match sys.argv[1:]:

@@ -17,7 +17,7 @@ class Crowding(Scene):
         return [(name, role, "south" if name == "clerk" else camp) for name, role, camp in super().fleet()]
 
     def make_news(self, records, details):
-        """Short values travel with a summary, and these do not compress."""
+        """Short values travel with a summary, and these compress by only a quarter."""
         clerk, south = self.clerk(), self.person("south-desk")
         self.wait_for_hub(clerk)
         for _ in range(records):
@@ -128,6 +128,7 @@ class Burst(Scene):
     marsh = [f"marsh-{n}" for n in range(1, 7)]
     scripted = [*Scene.scripted, *marsh]
     last_route = CAMPS
+    counts = 36, 54
 
     def fleet(self):
         return [(name, role, "marsh" if name in self.marsh else camp) for name, role, camp in super().fleet()]
@@ -143,7 +144,7 @@ class Burst(Scene):
         for person in ana, writer:
             self.wait_for_hub(person)
         with concurrent.futures.ThreadPoolExecutor(2) as pool:
-            bursts = list(pool.map(self.burst, (ana, writer), (self.devices["north-desk"], hub.device), (36, 54)))
+            bursts = list(pool.map(self.burst, (ana, writer), (self.devices["north-desk"], hub.device), self.counts))
         far = self.person("hill-desk")
         for name in "ana", "north-desk", writer.device.name, hub.device.name:
             self.rule(far.device, "lost", name)
@@ -158,9 +159,8 @@ class Burst(Scene):
             shell(f"""tc qdisc add dev radio{device.port} ingress
                 nsenter --net=/proc/{device.namespace.pid}/ns/net ip link set wlan0 gso_max_segs 1
                 tc filter add dev radio{device.port} parent ffff: u32 match u32 0 0 action mirred egress redirect dev air-{camp}""")
-        # Base 64 hardly compresses, so each is 22 KB on the air.
-        text = lambda: base64.b64encode(writer.random.randbytes(22_500)).decode()
-        records = [writer.create("sighting", {"text": text()}) for _ in range(count)]
+        records = [writer.create("sighting", {"text": self.text(writer.random)}) for _ in range(count)]
+        self.expect("0 every write of the burst is taken", all(records), writer)
         time.sleep(120)
         for device in writer.device, hub:
             device.destroy()
@@ -168,3 +168,23 @@ class Burst(Scene):
         hub.note("radio", carried=air.stdout)
         shell(f"tc qdisc del dev air-{camp} root")
         return records
+
+    def text(self, dice):
+        """30,000 bytes, which compress to three quarters."""
+        return base64.b64encode(dice.randbytes(22_500)).decode()
+
+
+class Noise(Burst):
+    """The same, with text that does not compress. Two crossings of the marsh's writes take 115 of the 120 seconds."""
+
+    def text(self, dice):
+        """30,000 bytes of UTF-8, in which every byte that it allows is about as common as any other."""
+        ranges = range(0x80), range(0x80, 0x800), [*range(0x800, 0xD800), *range(0xE000, 0x10000)], range(0x10000, 0x110000)
+        text = "".join(chr(dice.choice(it)) for it in dice.choices(ranges, [128, 30, 16, 5], k=30_000))
+        return text.encode()[:30_000].decode(errors="ignore")
+
+
+class Hiss(Noise):
+    """The same, with only as many in the marsh as leave 30 seconds to spare."""
+
+    counts = 36, 42

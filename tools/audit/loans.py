@@ -10,8 +10,19 @@ DAY_S = 86400
 LOANS = 8192
 
 
-class Hoard(Scene):
-    """Ana reads 3,000 records, and Bo lists more than he can keep. They lose their hub, and edit the oldest. For her, days pass."""
+class Lending(Scene):
+    def let_time_pass(self, person, seconds):
+        """Kills the device, and starts it with its clock this far ahead of the others'."""
+        device = person.device
+        device.stop()
+        device.clock_error_s = seconds
+        device.configure(64_000_000)
+        device.start()
+        self.wait_to_answer(person)
+
+
+class Hoard(Lending):
+    """Ana reads 3,000 records, and Bo lists more than he can keep. They lose their hub, and edit the oldest. Her clock is set on."""
 
     # A sixteenth of Bo's disk has room for all his loans.
     capacities = {"bo": 256_000_000}
@@ -76,13 +87,130 @@ class Hoard(Scene):
             person.write(record, {"set": {"status": "injured"}})
             person.read(record, long_ago=True, **details)
 
-    def let_time_pass(self, person, seconds):
-        device = person.device
-        device.stop()
-        device.clock_error_s = seconds
-        device.configure(64_000_000)
-        device.start()
-        self.wait_to_answer(person)
+
+class Renewal(Lending):
+    """Ana and Bo are shown the same records every 23 hours for four days, with no hub. Bo still has one on the first day.
+
+    It fails, and cannot yet test a renewal: setting a stopped device's clock on does not make its loans older.
+    """
+
+    def play(self, ana, bo):
+        desk = self.person("north-desk")
+        # They come late, so that the camp has its keepers, and they have only loans.
+        for person in ana, bo:
+            person.device.move(None)
+        time.sleep(60)
+        forgotten, read, found, subjects = ([self.report(desk) for _ in range(20)] for _ in range(4))
+        listed = [desk.create("supply", {"text": desk.prose()}) for _ in range(20)]
+        read += [self.sighting(desk, subject) for subject in subjects] + [self.sighting(desk) for _ in range(300)]
+        for person in ana, bo:
+            person.device.move("north")
+            self.wait_for_hub(person)
+            self.wait_for_all("4 news reaches a handheld", person, [*forgotten, *found, *listed, *read], is_shown)
+        ana.device.move(None)
+        for day in 1, 2, 3, 4:
+            for person in ana, bo:
+                self.let_time_pass(person, day * (DAY_S - 3600))
+                if person.device.camp:
+                    self.wait_for_hub(person)
+                self.show_again(person, read, found, listed)
+                person.device.note("parting", duty=status(person).get("duty"))
+                person.device.move(None)
+        for person in ana, bo:
+            for record in subjects:
+                self.expect("3 showing a sighting renews its subject's day", is_shown(person.read(record)), person, record)
+            for record in forgotten:
+                self.expect("0 the days pass for what is not shown", not is_shown(person.read(record)), person, record)
+            person.device.move("north")
+
+    def show_again(self, person, read, found, listed):
+        for record in read:
+            self.expect("3 a read renews a loan's day", is_shown(person.read(record)), person, record)
+        for record in found:
+            reply = person.ask("search", "POST", "/search", {"name": dict(self.named)[record], "limit": 1}, record=record)
+            shown = [hit["record"] for hit in reply.get("hits", []) if hit["summary"]]
+            self.expect("3 a search renews a loan's day", shown == [record], person, record)
+        page = {view["id"] for view in person.ask("list", "GET", "/records?kind=supply&limit=100").get("records", [])}
+        for record in listed:
+            self.expect("3 a list renews a loan's day", record in page, person, record)
+
+
+class Lapse(Lending):
+    """Ana fills her disk alone. Bo loses his, edits with no copy, and sees no hub for a day. Then a laptop with a volunteer is revoked.
+
+    It fails: setting Bo's clock on does not end his day, and the judge takes his earlier writes as stamped by the later clock.
+    """
+
+    capacities = {"ana": 16_000_000}
+
+    def play(self, ana, bo):
+        desk = self.person("north-desk")
+        self.fill_up(ana, desk)
+        self.wait_a_day(bo, desk)
+        self.misspell(desk)
+        self.revoke_a_laptop(self.person("east-desk"), desk)
+
+    def fill_up(self, ana, desk):
+        self.wait_for_hub(ana)
+        records = [self.sighting(desk) for _ in range(600)]
+        self.wait_for_all("4 news reaches a handheld", ana, records, is_shown)
+        ana.device.move(None)
+        while ana.create("sighting", {"text": ana.prose(15_000)}):
+            pass
+        self.expect("0 the handheld is full", status(ana).get("refused_writes"), ana)
+        for _ in range(2):
+            for record in records[-256:]:
+                self.expect("3 a full handheld keeps the last 256 records", is_shown(ana.read(record)), ana, record)
+            self.restart(ana)
+        ana.device.move("north")
+
+    def wait_a_day(self, bo, desk):
+        self.wait_for_hub(bo)
+        records = [self.report(desk) for _ in range(10)]
+        self.wait_for_all("4 news reaches a handheld", bo, records, is_shown)
+        self.wait_for_stage(bo, own := self.sighting(bo), "custodied", "lasting")
+        bo.device.restore_disk()
+        self.wait_to_show(bo, own)
+        bo.device.move(None)
+        for record in records:
+            bo.write(record, {"add": {"quantity": 1}})
+        self.let_time_pass(bo, DAY_S - 3600)
+        waiting = [record for record in records if bo.read(record).get("error") == "catching_up"]
+        self.expect("0 after a lost disk, some edits have no copy for 23 hours", waiting, bo)
+        self.let_time_pass(bo, DAY_S + 3600)
+        for record in waiting:
+            reply = bo.read(record)
+            lapsed = reply.get("availability") == "unavailable_here" and reply.get("own_edits")
+            self.expect("3 after a day, such a record is 'unavailable here'", lapsed, bo, record, reply)
+        bo.device.move("north")
+        self.wait_for_all("3 and a hub ends the catching up", bo, records, is_whole)
+
+    def misspell(self, desk):
+        for record in [self.sighting(desk) for _ in range(50)]:
+            first, last = dict(self.named)[record].split()
+            at = self.random.randrange(1, len(last))
+            for name in f"{first} {last[:at]}{last[at + 1 :]}", f"{last[:at]}x{last[at + 1 :]} {first}":
+                hits = desk.ask("search", "POST", "/search", {"name": name, "limit": 10}, record=record)["hits"]
+                self.expect("5 a shelter finds a misspelt name", record in [hit["record"] for hit in hits], desk, name)
+
+    def revoke_a_laptop(self, east, desk):
+        self.take_on_a_volunteer(east.device)
+        volunteer = self.person("volunteer")
+        self.wait_for_hub(volunteer)
+        self.wait_for_stage(volunteer, before := self.sighting(volunteer), "lasting")
+        for person in east, volunteer:
+            person.device.move(None)
+        east.device.destroy()
+        volunteer.device.note("revoking")
+        self.rule(desk.device, "revoke", "east-desk")
+        volunteer.device.note("revoked")
+        self.wait_for("4 a revoked shelter's volunteers are flagged", desk, lambda: is_flagged(desk, before))
+        time.sleep(5)
+        later, news = self.sighting(volunteer), self.sighting(desk)
+        volunteer.device.move("north")
+        time.sleep(20)
+        self.expect("4 a revoked device gets no news", not is_shown(volunteer.read(news)), volunteer)
+        self.expect("4 what a revoked device writes later is refused", not is_shown(desk.read(later)), desk)
 
 
 class Amnesia(Scene):

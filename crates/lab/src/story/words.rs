@@ -75,7 +75,7 @@ pub fn changes(words: &[&str], line: &str) -> Result<Changes, String> {
     Ok(Changes { set: set.into_iter().collect(), ..changes })
 }
 
-/// `~900` is that many characters that do not compress, the same whenever the line is.
+/// `~900` is that many random characters, the same whenever the line is. They compress by about a quarter.
 fn value(field: &str, text: &str, line: &str) -> Value {
     if let Some(length) = text.strip_prefix('~').and_then(|length| length.parse::<u16>().ok()) {
         let mut noise = vec![0; length.into()];
