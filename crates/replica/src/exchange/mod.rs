@@ -332,13 +332,19 @@ impl Replica {
         let jumps_the_queue = loading.is_early() || (is_due && !self.has_slices_due(id));
         let first = if jumps_the_queue { self.next_load(id) } else { None };
         let backlog = first.or_else(|| self.next_summaries(id)).or_else(|| self.next_notice(id));
-        let backlog = backlog.or_else(|| self.say_drained(id)).or_else(|| self.next_pasts(id));
-        backlog.or_else(|| self.next_load(id)).or_else(|| self.next_leftover(id))
+        // The pasts that a vehicle hands on guard against a third loss, so they wait for the bodies.
+        let (device, is_vehicle) = (self.me.device, self.me.role.is_vehicle());
+        let is_pressing = |row: &Span| !is_vehicle || row.stream.0.device == device;
+        let backlog = backlog.or_else(|| self.say_drained(id)).or_else(|| self.next_pasts(id, is_pressing));
+        backlog
+            .or_else(|| self.next_load(id))
+            .or_else(|| self.next_leftover(id))
+            .or_else(|| self.next_pasts(id, |_| true))
     }
 
-    fn next_pasts(&mut self, id: LinkId) -> Option<Message> {
+    fn next_pasts(&mut self, id: LinkId, is_wanted: impl Fn(&Span) -> bool) -> Option<Message> {
         let due = &mut self.exchanges.get_mut(&id)?.pasts_due;
-        std::iter::from_fn(|| due.pop_front())
+        std::iter::from_fn(|| due.remove(due.iter().position(&is_wanted)?))
             .find_map(|span| Some(Trade::Pasts(span, Pasts::load(&*self.disk, span)?).into()))
     }
 
