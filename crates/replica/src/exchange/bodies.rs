@@ -106,6 +106,11 @@ impl Loading {
         self.has_offered && self.unanswered.is_none() && self.wanted.is_empty() && !self.more
     }
 
+    /// No load is left to cross in either direction.
+    pub fn is_through(&self) -> bool {
+        self.has_nothing_to_send() && self.has_answered && self.expected.is_empty()
+    }
+
     pub fn is_early(&self) -> bool {
         !self.has_offered
     }

@@ -82,6 +82,8 @@ pub(crate) struct Exchange {
     unblocking: Unblocking,
     /// The rows of pasts for the slices that the peer has been sent.
     pasts_due: VecDeque<Span>,
+    /// Those that a vehicle only hands on. They guard against a third loss, so they wait until no body is left to cross.
+    pasts_spare: VecDeque<Span>,
     outgoing: Option<Outgoing>,
     /// How many pieces of loads the link has had room for.
     pub pieces_sent: u64,
@@ -100,6 +102,14 @@ impl Exchange {
     /// Whether the peer has brought all its summaries, or contacts have lately been too short to wait for that.
     pub fn has_had_its_chance(&self) -> bool {
         self.peer_drained || self.overdue
+    }
+
+    fn has_pasts_due(&self) -> bool {
+        !self.pasts_due.is_empty() || (!self.pasts_spare.is_empty() && self.loading.is_through())
+    }
+
+    fn take_due_pasts(&mut self) -> Option<Span> {
+        self.pasts_due.pop_front().or_else(|| self.pasts_spare.pop_front_if(|_| self.loading.is_through()))
     }
 
     fn has_leftovers_due(&self) -> bool {
@@ -153,6 +163,7 @@ impl Replica {
             stuck: None,
             unblocking: Unblocking::default(),
             pasts_due: VecDeque::new(),
+            pasts_spare: VecDeque::new(),
             outgoing: None,
             pieces_sent: 0,
             incoming: None,
@@ -301,7 +312,7 @@ impl Replica {
             } else if more
                 || exchange.outgoing.is_some()
                 || exchange.loading.next_wanted().is_some()
-                || !exchange.pasts_due.is_empty()
+                || exchange.has_pasts_due()
                 || exchange.has_leftovers_due()
             {
                 self.sendable.insert(id);
@@ -332,19 +343,13 @@ impl Replica {
         let jumps_the_queue = loading.is_early() || (is_due && !self.has_slices_due(id));
         let first = if jumps_the_queue { self.next_load(id) } else { None };
         let backlog = first.or_else(|| self.next_summaries(id)).or_else(|| self.next_notice(id));
-        // The pasts that a vehicle hands on guard against a third loss, so they wait for the bodies.
-        let (device, is_vehicle) = (self.me.device, self.me.role.is_vehicle());
-        let is_pressing = |row: &Span| !is_vehicle || row.stream.0.device == device;
-        let backlog = backlog.or_else(|| self.say_drained(id)).or_else(|| self.next_pasts(id, is_pressing));
-        backlog
-            .or_else(|| self.next_load(id))
-            .or_else(|| self.next_leftover(id))
-            .or_else(|| self.next_pasts(id, |_| true))
+        let backlog = backlog.or_else(|| self.say_drained(id)).or_else(|| self.next_pasts(id));
+        backlog.or_else(|| self.next_load(id)).or_else(|| self.next_leftover(id))
     }
 
-    fn next_pasts(&mut self, id: LinkId, is_wanted: impl Fn(&Span) -> bool) -> Option<Message> {
-        let due = &mut self.exchanges.get_mut(&id)?.pasts_due;
-        std::iter::from_fn(|| due.remove(due.iter().position(&is_wanted)?))
+    fn next_pasts(&mut self, id: LinkId) -> Option<Message> {
+        let exchange = self.exchanges.get_mut(&id)?;
+        std::iter::from_fn(|| exchange.take_due_pasts())
             .find_map(|span| Some(Trade::Pasts(span, Pasts::load(&*self.disk, span)?).into()))
     }
 

@@ -249,7 +249,9 @@ impl Replica {
         }
         let offset = feeding.partial.iter().find(|(partial, _)| *partial == span).map_or(0, |&(_, offset)| offset);
         let rows: Vec<_> = self.pasts.within(span).filter(|&row| self.needs_pasts(id, row)).collect();
-        self.exchanges.get_mut(&id)?.pasts_due.extend(rows);
+        let is_handed_on = self.me.role.is_vehicle() && span.stream.0.device != self.me.device;
+        let exchange = self.exchanges.get_mut(&id)?;
+        if is_handed_on { &mut exchange.pasts_spare } else { &mut exchange.pasts_due }.extend(rows);
         self.start_load(id, Load::Slice(span), self.disk.get(Table::Slices, &key)?, offset)
     }
 
