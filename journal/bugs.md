@@ -279,6 +279,8 @@ And passing light writes round sooner did not mend the burst on a slow radio, wh
 | With one shelter, a write stayed on two disks after one loss | A handheld had pledged the third copy, and was wiped. It came back with no log to a camp with keepers enough, so it had no exchange, and nobody reminded it of its receipt. Now its hub opens one at the next tidying | `wiped-third-holder-is-no-keeper` |
 | A writer had the last copy of a custodied write, and kept it for good. Its later writes waited behind it | Its three holders were lost, two with nobody knowing, and it had walked to another camp. The hub there counted their receipts. Now it asks for the write once vehicles have brought all their news for 12 hours, and not its summary | `custodied-by-three-that-are-gone` |
 | A lone laptop's writes were left on the handhelds of another camp, behind a lost place (seed 90082943) | Their pasts had gone only as far as the first truck, which was damaged. Now it [hands them on to the camps that it reaches](blocked-slices.md#which-losses-can-block-a-slice) | `blocked-in-the-next-camp` |
+| A handheld's blind edit stayed partial for good, after one loss that did not touch its record (seed 93052823) | It had subscribed from a little behind, and so [was not told which edits the lost places held](rescuing-pockets.md) | `subscribed-from-behind` |
+| A handheld that met nobody and was restarted daily never came to the end of a day | Its running time was saved only at a meeting. Now it is saved every 15 minutes in which it wakes | `a-day-with-a-restart-in-it` |
 | A burst stayed on two disks beside a parked drone that had made room (seed 90090623) | It had refused each write while it was full, and only a member's refusal was forgotten when it had room again. Now a vehicle's is, when it asks for offers afresh | `parked-drone-makes-room` |
 | At 900,000 updates a day, a handheld showed a record, and half an hour later called it "unavailable here" | We blamed a change of hubs, but a trace showed that the loan was never ended. Its day was counted from the hub's last answer, and showing it from the loan did not renew it | `shown-again-late-in-its-term` |
 
@@ -296,11 +298,11 @@ And passing light writes round sooner did not mend the burst on a slow radio, wh
 - A device that has shown the updates of more than 16 writers since its last write can name its past only by places. So where no third device has room, a mark can be withheld that would have been safe.
 - A handheld that has shown an update which is then lost from every log within reach shows only its own pocket, [until a person has it carry on](carrying-on.md). Meanwhile its copies may
   differ from the shelters', and a record that it edited blind stays partial if the lost places may have an edit to it. That breaks `Identical`.
-  Seed 90084093 is one: a laptop and two trucks were lost, and the only log that still has the record's create is a revoked drone's.
+  Seed 90084093 is one: a laptop and two trucks were lost, and the only log that still has the record's create is a revoked drone's. In 93023010, after five losses, a handheld shows one update more than the shelter.
 - The writes of a slice behind a lost place stay where they are if three or more losses leave it only on a damaged vehicle or in other camps, or wait 7 days if they name their past by places. [More](blocked-slices.md#what-it-does-not-mend).
   Seed 90009641 is one: a truck's contact was cut between three slices and their pasts, its disk was damaged, and all three devices of the camp lost theirs.
 - A wiped laptop's next write depends on all that it wrote before, and it has forgotten which of those were marked. With fewer than three shelters and full handhelds, one of them may be on no third disk, or only
-  after a hole in its log. Then the new writes stay *saved*, though they are whole on three disks. That breaks `Running`, and loses nothing: seed 90078516. Only the lost outbox could show that a mark would be safe.
+  after a hole in its log. Then the new writes stay *saved*, though they are whole on three disks. That breaks `Running`, and loses nothing: seeds 90078516 and 93037591. Only the lost outbox could show that a mark would be safe.
 - A sighting depends on its subject if its device had a copy, shown or not. So where no third device has room for the subject, its mark is withheld.
 - A shelter that loses power within 5 seconds of a read or a write takes its whole log as shown. If it is then wiped and some of that is lost, a client with that token finds it "catching up" for good.
 - A drone lets go only when three trucks or shelters have a thing. In a fleet with fewer, and no other carrier, a drone that fills up carries no more.

@@ -59,6 +59,9 @@ so a copy that lacks one of them may be older than its past.
 
 The pocket keeps up to 64 such edits as its **tail** (`member/tail.rs`). A vehicle that has all before the tail sends a copy of any record whose edits in the tail it has too.
 
+At first a hub listed edits only for a pocket that had subscribed level with its log. One that restarted a minute behind got its next places with no list, and was stuck if those were lost (seed 93052823, with one loss).
+The hub now remembers its vector at two points within its last 64 edits, and lists from the later one that the pocket has reached. To list too many is harmless.
+
 ## What it does not mend
 
 The third way needs every record in the pocket to have had 32 editors or fewer. It brings no copy of a record that has a lost edit, or if the lost places had three witnesses or

@@ -79,6 +79,9 @@ use crate::vector::Stream;
 
 /// The row with the scores, and the steady clock when they were saved.
 const SCORES: &[u8] = b"scores";
+const CLOCK: &[u8] = b"clock";
+/// A device that is awake anyway saves its running time this often. A restart forgets the rest.
+const SAVE_CLOCK_EVERY: Millis = Millis::minutes(15);
 const TIDY_EVERY: Millis = Millis::minutes(30);
 /// The most timers in one poll. The rest stay due, so that no chain of them can keep the host waiting.
 const MAX_RINGS: usize = 4096;
@@ -100,6 +103,7 @@ pub struct Replica {
     /// `now`, and the host's steady clock, at this start.
     started: Millis,
     host_started: Millis,
+    clock_saved: Millis,
     timers: Timers,
 
     // What it knows and holds.
@@ -178,7 +182,8 @@ impl Replica {
         now: Now,
     ) -> Result<Self, DiskError> {
         let (me, mut rng) = (enrolment.certificate.claims.clone(), ChaCha20Rng::from_seed(seed));
-        let (started, scores): (Millis, Scores) = disk.load(Table::State, SCORES).unwrap_or_default();
+        let (scored, scores): (Millis, Scores) = disk.load(Table::State, SCORES).unwrap_or_default();
+        let started = scored.max(disk.load(Table::State, CLOCK).unwrap_or_default());
         let mut roll = Roll::new(&enrolment, options.checks);
         let mut log = Log::open(&*disk);
         let strays = Strays::open(&*disk);
@@ -197,6 +202,7 @@ impl Replica {
             now: started,
             started,
             host_started: now.steady,
+            clock_saved: started,
             timers: Timers::default(),
             outbox: Outbox::open(&*disk, included),
             board: Board::open(&*disk, &mut roll),
@@ -352,6 +358,10 @@ impl Replica {
             if self.loopback.is_empty() && (rung == MAX_RINGS || self.timers.next().is_none_or(|due| due > self.now)) {
                 break;
             }
+        }
+        if self.now - self.clock_saved >= SAVE_CLOCK_EVERY {
+            self.clock_saved = self.now;
+            self.disk.save(Table::State, CLOCK, &self.now);
         }
         self.disk.commit()?;
         self.placed_from_waiting = 0;

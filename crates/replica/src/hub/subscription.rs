@@ -131,7 +131,9 @@ impl Replica {
             feed.lent = lent.into_iter().map(|record| (record, 0)).collect();
             self.hub.watchers.extend(all.iter().chain(feed.lent.keys()).map(|&record| (record, id)));
             self.hub.parked.remove(&id);
-            feed.edits_noted = (!afresh && vector.covers(self.log.vector())).then_some(self.hub.recent_edits.count);
+            let edits = &self.hub.recent_edits;
+            let noted = if vector.covers(self.log.vector()) { Some(edits.count) } else { edits.count_before(&vector) };
+            feed.edits_noted = noted.filter(|_| !afresh);
             Subscription::Live(Feed { vector: if afresh { Vector::default() } else { vector }, afresh, ..feed })
         } else {
             let due = *self.hub.parked.entry(id).or_insert(self.now) + AFRESH_AFTER;
@@ -218,6 +220,7 @@ impl Replica {
 
     /// The log has gained updates that it cannot give to feeds: it skipped them, or they may be repeats.
     pub(crate) fn restart_subscriptions(&mut self) {
+        self.hub.recent_edits.note_gap();
         let live = self.hub.neighbours().filter(|(_, member)| matches!(member.subscription, Subscription::Live(_)));
         live.map(|(id, _)| id).collect::<Vec<_>>().into_iter().for_each(|id| self.hang_up(id));
         if self.upstream == Some(LOCAL) {
@@ -249,7 +252,7 @@ impl Replica {
     }
 
     pub(crate) fn feed_watchers(&mut self, updates: &[&Arc<Update>]) {
-        self.hub.recent_edits.note(updates);
+        self.hub.recent_edits.note(updates, self.log.vector());
         let share = MAX_GATHERED_FOR_ALL / self.hub.members.len().max(1);
         let limit = if self.index.is_complete() { MAX_GATHERED_WEIGHT } else { MAX_GATHERED_WEIGHT.min(share) };
         let mut overflowing = BTreeSet::new();

@@ -53,10 +53,12 @@ impl Tail {
 pub(crate) struct RecentEdits {
     last: VecDeque<(UpdateId, RecordId)>,
     pub count: u64,
+    /// The log's vector and the count at two moments, for a pocket that subscribes from a little behind.
+    marks: VecDeque<(Vector, u64)>,
 }
 
 impl RecentEdits {
-    pub fn note(&mut self, updates: &[&Arc<Update>]) {
+    pub fn note(&mut self, updates: &[&Arc<Update>], log: &Vector) {
         for edit in updates.iter().filter(|update| !update.is_create()) {
             if self.last.len() == MAX_EDITS {
                 self.last.pop_front();
@@ -64,6 +66,20 @@ impl RecentEdits {
             self.last.push_back((edit.id, edit.record()));
             self.count += 1;
         }
+        if self.marks.back().is_none_or(|&(_, then)| self.count - then >= MAX_EDITS as u64 / 2) {
+            self.marks.drain(..self.marks.len().saturating_sub(1));
+            self.marks.push_back((log.clone(), self.count));
+        }
+    }
+
+    /// A count since which are all the edits that `vector` lacks.
+    pub fn count_before(&self, vector: &Vector) -> Option<u64> {
+        self.marks.iter().rfind(|(mark, _)| vector.covers(mark)).map(|&(_, count)| count)
+    }
+
+    /// The log has gained edits that were not noted.
+    pub fn note_gap(&mut self) {
+        self.marks.clear();
     }
 
     /// Those since there were `count`, unless some are forgotten.
