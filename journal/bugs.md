@@ -281,6 +281,7 @@ And passing light writes round sooner did not mend the burst on a slow radio, wh
 | A lone laptop's writes were left on the handhelds of another camp, behind a lost place (seed 90082943) | Their pasts had gone only as far as the first truck, which was damaged. Now it [hands them on to the camps that it reaches](blocked-slices.md#which-losses-can-block-a-slice) | `blocked-in-the-next-camp` |
 | A handheld's blind edit stayed partial for good, after one loss that did not touch its record (seed 93052823) | It had subscribed from a little behind, and so [was not told which edits the lost places held](rescuing-pockets.md) | `subscribed-from-behind` |
 | A handheld that met nobody and was restarted daily never came to the end of a day | Its running time was saved only at a meeting. Now it is saved every 15 minutes in which it wakes | `a-day-with-a-restart-in-it` |
+| A handheld showed a sighting, and then called the person that it is about "unavailable here" (seed 96010440) | Its writer had shown that person only on a disk that it then lost, and so wrote that it had not. Now it asks what a lost disk may have shown too | `subject-shown-on-a-lost-disk` |
 | A burst stayed on two disks beside a parked drone that had made room (seed 90090623) | It had refused each write while it was full, and only a member's refusal was forgotten when it had room again. Now a vehicle's is, when it asks for offers afresh | `parked-drone-makes-room` |
 | At 900,000 updates a day, a handheld showed a record, and half an hour later called it "unavailable here" | We blamed a change of hubs, but a trace showed that the loan was never ended. Its day was counted from the hub's last answer, and showing it from the loan did not renew it | `shown-again-late-in-its-term` |
 

@@ -4,8 +4,8 @@ use floodline_api::{Create, Edit, Refusal, Written};
 use floodline_record::{About, BadWrite, Draft, Record, RecordId, Target, Update, UpdateId, Writer};
 use rand_chacha::rand_core::RngCore;
 
+use super::Seen;
 use super::retries::Retries;
-use super::{Seen, Shown};
 use crate::Replica;
 use crate::link::message::ToHub;
 use crate::log::{Handed, Tie, Write};
@@ -21,7 +21,7 @@ impl Replica {
     pub(super) fn create(&mut self, Create { kind, about, fields, key }: Create) -> Result<Written, Refusal> {
         let about = about.map(|record| {
             let has_it = self.own_copy(record).is_some_and(|copy| copy.origin.is_some());
-            About { record, seen: has_it || Shown::has(&*self.disk, record) }
+            About { record, seen: has_it || self.shown.may_have(&*self.disk, record) }
         });
         self.write(Target::Create { kind, about }, Draft { set: fields, ..Draft::default() }, key)
     }
