@@ -37,6 +37,7 @@ class Device:
         self.address = f"10.1.{self.port}.2"
         self.process, self.gone, self.disks_lost, self.heaviest = None, False, 0, 0
         self.clock_error_s = flood.clock_errors_s.get(name, 0)
+        self.clock_file = flood.folder / f"{name}.clock"
         self.busy = threading.Lock()
         hold_open = ["unshare", "--net", "sh", "-c", "echo; exec sleep inf"]
         self.namespace = subprocess.Popen(hold_open, stdout=subprocess.PIPE)
@@ -76,11 +77,22 @@ class Device:
         shell(f"ip link set radio{self.port} " + (f"master {camp}" if camp else "nomaster"))
         self.note("moved", camp=camp)
 
-    def start(self):
+    def set_clock(self, error_s):
+        """If it was started with movable clocks, its steady clock moves too, as if it had run for that long."""
+        self.clock_error_s = error_s
+        (draft := self.clock_file.with_suffix(".draft")).write_text(f"{error_s:+}")
+        draft.replace(self.clock_file)
+        self.note("clock set", clock_error_s=error_s)
+
+    def start(self, movable_clocks=False):
         environment = dict(os.environ)
-        if self.clock_error_s:
-            [library] = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
-            environment |= {"LD_PRELOAD": library, "FAKETIME": f"{self.clock_error_s:+}", "DONT_FAKE_MONOTONIC": "1"}
+        if movable_clocks:
+            self.set_clock(self.clock_error_s)
+            environment |= {"FAKETIME_TIMESTAMP_FILE": str(self.clock_file), "FAKETIME_NO_CACHE": "1", "DONT_FAKE_MONOTONIC": "0"}
+        elif self.clock_error_s:
+            environment |= {"FAKETIME": f"{self.clock_error_s:+}", "DONT_FAKE_MONOTONIC": "1"}
+        if movable_clocks or self.clock_error_s:
+            [environment["LD_PRELOAD"]] = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
         self.process = subprocess.Popen([*self.floodline, "serve"], stdout=self.log, stderr=self.log, env=environment)
         self.note("up")
 

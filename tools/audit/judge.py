@@ -30,6 +30,7 @@ class Write:
     stage: str = "saved"
     shown: int = 0
     refused: bool = True
+    clock_error_s: int = 0
 
     @property
     def values(self):
@@ -126,6 +127,7 @@ class Judge:
         if event["what"] == "write" and (write := self.writes[event["sent"]["key"]]).began == event["began"]:
             write.past = event["past"]
             write.shown = event["shown"]
+            write.clock_error_s = self.fleet[write.device]["clock_error_s"]
 
     def remember(self, event, writes):
         for key in event["client"], (event["device"], event["disk"]):
@@ -143,6 +145,8 @@ class Judge:
                 self.check_refusal(event, reply["error"])
             case "enrolled":
                 self.fleet[device] = event
+            case "clock set":
+                self.fleet[device]["clock_error_s"] = event["clock_error_s"]
             case "moved" | "down" | "up":
                 if self.fleet.get(device, {}).get("role") != "truck":
                     self.upsets += [(event["at"], camp) for camp in (self.camps.get(device), event.get("camp"))]
@@ -382,7 +386,7 @@ class Judge:
         earliest = max(write.began for write in included)
         latest = max(write.answered or event["at"] for write in included)
         age = view["age"]
-        errors = [self.fleet[write.device]["clock_error_s"] for write in included]
+        errors = [write.clock_error_s for write in included]
         if self.fleet[event["device"]]["clock_error_s"] or any(errors):
             evident = not self.fleet[event["device"]]["clock_error_s"] and (max(errors) > HOUR_S or max(errors) < -YEAR_S)
             honest = age["seconds"] >= 0 and (age["clock_suspect"] or not evident)

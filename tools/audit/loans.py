@@ -4,25 +4,38 @@ import concurrent.futures
 import time
 
 from flood import SHELTERED
-from scenes import Scene, is_flagged, is_whole, status
+from scenes import PATIENCE_S, Scene, is_flagged, is_whole, status
 
-DAY_S = 86400
+HOUR_S, DAY_S = 3600, 86400
 LOANS = 8192
 
 
 class Lending(Scene):
-    def let_time_pass(self, person, seconds):
-        """Kills the device, and starts it with its clock this far ahead of the others'."""
-        device = person.device
-        device.stop()
-        device.clock_error_s = seconds
-        device.configure(64_000_000)
-        device.start()
+    """A day is one of running. A device with no hub forgets its hours when it stops, so it is killed only before and after them."""
+
+    def free_the_clocks(self, person):
+        """Until its next start. The kernel knows nothing of it, so timed waits oversleep, and it takes a request to wake the device."""
+        person.device.stop()
+        person.device.start(movable_clocks=True)
         self.wait_to_answer(person)
+
+    def let_time_pass(self, person, seconds):
+        """The device runs, an hour at a step, until its clock is this far ahead of the others'."""
+        device = person.device
+        while device.clock_error_s < seconds:
+            device.set_clock(device.clock_error_s + HOUR_S)
+            for _ in range(2):
+                time.sleep(0.05)
+                self.expect("6 a device answers as the hours pass", "error" not in status(person), person)
+
+    def expect_days_passed(self, person, unshown):
+        for record in unshown:
+            lapsed = person.read(record).get("availability") == "unavailable_here"
+            self.expect("0 the days pass for what is not shown", lapsed, person, record)
 
 
 class Hoard(Lending):
-    """Ana reads 3,000 records, and Bo lists more than he can keep. They lose their hub, and edit the oldest. Her clock is set on."""
+    """Ana reads 3,000 records, and Bo lists more than he can keep. They lose their hub, and edit the oldest. For her, days pass."""
 
     # A sixteenth of Bo's disk has room for all his loans.
     capacities = {"bo": 256_000_000}
@@ -56,9 +69,11 @@ class Hoard(Lending):
         self.edit(bo, his[:100])
         self.edit(bo, oldest, beyond_loans=True)
 
-        self.let_time_pass(ana, DAY_S - 3600)
+        self.free_the_clocks(ana)
+        self.let_time_pass(ana, DAY_S - HOUR_S)
         self.wait_for_all("3 with no hub, a handheld shows the records of the last day", ana, hers[200::7], is_shown)
         self.let_time_pass(ana, 5 * DAY_S)
+        self.expect_days_passed(ana, hers[500:520])
         self.edit(ana, [*hers[20:120], *subjects[:10]])
         for subject in subjects[10:]:
             ana.read(own := self.sighting(ana, subject))
@@ -89,10 +104,7 @@ class Hoard(Lending):
 
 
 class Renewal(Lending):
-    """Ana and Bo are shown the same records every 23 hours for four days, with no hub. Bo still has one on the first day.
-
-    It fails, and cannot yet test a renewal: setting a stopped device's clock on does not make its loans older.
-    """
+    """Ana and Bo are shown the same records every 23 hours for four days, with no hub. Bo still has one on the first day."""
 
     def play(self, ana, bo):
         desk = self.person("north-desk")
@@ -108,19 +120,27 @@ class Renewal(Lending):
             self.wait_for_hub(person)
             self.wait_for_all("4 news reaches a handheld", person, [*forgotten, *found, *listed, *read], is_shown)
         ana.device.move(None)
+        for person in ana, bo:
+            self.free_the_clocks(person)
         for day in 1, 2, 3, 4:
             for person in ana, bo:
-                self.let_time_pass(person, day * (DAY_S - 3600))
+                self.let_time_pass(person, day * (DAY_S - HOUR_S))
                 if person.device.camp:
                     self.wait_for_hub(person)
                 self.show_again(person, read, found, listed)
+                if (person, day) == (bo, 2):
+                    # He last read these 46 hours ago. Only the first day's searches and list can have kept them.
+                    for how, records in ("search", found), ("list", listed):
+                        for record in records:
+                            self.expect(f"3 a {how} with a hub renews a loan's day", is_shown(bo.read(record)), bo, record)
                 person.device.note("parting", duty=status(person).get("duty"))
                 person.device.move(None)
         for person in ana, bo:
             for record in subjects:
                 self.expect("3 showing a sighting renews its subject's day", is_shown(person.read(record)), person, record)
-            for record in forgotten:
-                self.expect("0 the days pass for what is not shown", not is_shown(person.read(record)), person, record)
+            self.expect_days_passed(person, forgotten)
+            self.restart(person)
+            self.show_again(person, read, found, listed)
             person.device.move("north")
 
     def show_again(self, person, read, found, listed):
@@ -128,18 +148,22 @@ class Renewal(Lending):
             self.expect("3 a read renews a loan's day", is_shown(person.read(record)), person, record)
         for record in found:
             reply = person.ask("search", "POST", "/search", {"name": dict(self.named)[record], "limit": 1}, record=record)
-            shown = [hit["record"] for hit in reply.get("hits", []) if hit["summary"]]
-            self.expect("3 a search renews a loan's day", shown == [record], person, record)
-        page = {view["id"] for view in person.ask("list", "GET", "/records?kind=supply&limit=100").get("records", [])}
-        for record in listed:
-            self.expect("3 a list renews a loan's day", record in page, person, record)
+            self.expect_cover(person, reply, [hit["record"] for hit in reply.get("hits", []) if hit["summary"]], [record])
+        reply = person.ask("list", "GET", "/records?kind=supply&limit=100")
+        self.expect_cover(person, reply, [view["id"] for view in reply.get("records", [])], listed)
+
+    def expect_cover(self, person, reply, shown, wanted):
+        """Neither of them has written anything."""
+        if person.device.camp:
+            self.expect("3 with a hub, a search or a list shows what was lent", sorted(shown) == sorted(wanted), person, shown)
+        else:
+            coverage = reply.get("coverage", {})
+            honest = coverage.get("scope") == "own_records" and not coverage["copy_of"] and not shown
+            self.expect("5 with no hub, a search or a list covers own records, and says so", honest, person, coverage, shown)
 
 
 class Lapse(Lending):
-    """Ana fills her disk alone. Bo loses his, edits with no copy, and sees no hub for a day. Then a laptop with a volunteer is revoked.
-
-    It fails: setting Bo's clock on does not end his day, and the judge takes his earlier writes as stamped by the later clock.
-    """
+    """Ana fills her disk alone. Bo loses his, edits with no copy, and sees no hub for a day. Then a laptop with a volunteer is revoked."""
 
     capacities = {"ana": 16_000_000}
 
@@ -148,7 +172,17 @@ class Lapse(Lending):
         self.fill_up(ana, desk)
         self.wait_a_day(bo, desk)
         self.misspell(desk)
-        self.revoke_a_laptop(self.person("east-desk"), desk)
+        self.revoke_a_laptop(self.person("east-desk"), desk, ana)
+        self.wait_behind(ana, "1 a full handheld's writes all become lasting", ana, lambda: status(ana).get("not_lasting") == 0)
+
+    def wait_behind(self, ana, promise, person, condition):
+        """Ana's writes fill the truck's passes for minutes, and the oldest go first. Patience counts from when hers last got fewer."""
+        fewest, deadline = float("inf"), time.time() + PATIENCE_S
+        while not (held := condition()) and time.time() < deadline:
+            if (left := status(ana).get("not_lasting", fewest)) < fewest:
+                fewest, deadline = left, time.time() + PATIENCE_S
+            time.sleep(0.1)
+        self.expect(promise, held, person)
 
     def fill_up(self, ana, desk):
         self.wait_for_hub(ana)
@@ -174,14 +208,16 @@ class Lapse(Lending):
         bo.device.move(None)
         for record in records:
             bo.write(record, {"add": {"quantity": 1}})
-        self.let_time_pass(bo, DAY_S - 3600)
+        self.free_the_clocks(bo)
+        self.let_time_pass(bo, DAY_S - HOUR_S)
         waiting = [record for record in records if bo.read(record).get("error") == "catching_up"]
         self.expect("0 after a lost disk, some edits have no copy for 23 hours", waiting, bo)
-        self.let_time_pass(bo, DAY_S + 3600)
+        self.let_time_pass(bo, DAY_S + HOUR_S)
         for record in waiting:
             reply = bo.read(record)
             lapsed = reply.get("availability") == "unavailable_here" and reply.get("own_edits")
             self.expect("3 after a day, such a record is 'unavailable here'", lapsed, bo, record, reply)
+        self.restart(bo)
         bo.device.move("north")
         self.wait_for_all("3 and a hub ends the catching up", bo, records, is_whole)
 
@@ -193,11 +229,12 @@ class Lapse(Lending):
                 hits = desk.ask("search", "POST", "/search", {"name": name, "limit": 10}, record=record)["hits"]
                 self.expect("5 a shelter finds a misspelt name", record in [hit["record"] for hit in hits], desk, name)
 
-    def revoke_a_laptop(self, east, desk):
+    def revoke_a_laptop(self, east, desk, ana):
         self.take_on_a_volunteer(east.device)
         volunteer = self.person("volunteer")
         self.wait_for_hub(volunteer)
-        self.wait_for_stage(volunteer, before := self.sighting(volunteer), "lasting")
+        before = self.sighting(volunteer)
+        self.wait_behind(ana, "1 a write becomes lasting", volunteer, lambda: volunteer.stage(before).get("stage") == "lasting")
         for person in east, volunteer:
             person.device.move(None)
         east.device.destroy()
