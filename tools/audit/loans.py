@@ -8,10 +8,11 @@ from scenes import PATIENCE_S, Scene, is_flagged, is_whole, status
 
 HOUR_S, DAY_S = 3600, 86400
 LOANS = 8192
+TRUCK_BYTES_A_SECOND = 2_000_000 // 8
 
 
 class Lending(Scene):
-    """A day is one of running. A device with no hub forgets its hours when it stops, so it is killed only before and after them."""
+    """A day is one of running: a stopped device cannot tell a day from a clock that was set on."""
 
     def free_the_clocks(self, person):
         """Until its next start. The kernel knows nothing of it, so timed waits oversleep, and it takes a request to wake the device."""
@@ -28,10 +29,10 @@ class Lending(Scene):
                 time.sleep(0.05)
                 self.expect("6 a device answers as the hours pass", "error" not in status(person), person)
 
-    def expect_days_passed(self, person, unshown):
+    def expect_days_passed(self, person, unshown, promise="0 the days pass for what is not shown"):
         for record in unshown:
             lapsed = person.read(record).get("availability") == "unavailable_here"
-            self.expect("0 the days pass for what is not shown", lapsed, person, record)
+            self.expect(promise, lapsed, person, record)
 
 
 class Hoard(Lending):
@@ -104,7 +105,7 @@ class Hoard(Lending):
 
 
 class Renewal(Lending):
-    """Ana and Bo are shown the same records every 23 hours for four days, with no hub. Bo still has one on the first day."""
+    """Ana and Bo are shown the same records every 23 hours, with no hub but Bo's on the first day. After four days, they are killed daily."""
 
     def play(self, ana, bo):
         desk = self.person("north-desk")
@@ -139,6 +140,12 @@ class Renewal(Lending):
             for record in subjects:
                 self.expect("3 showing a sighting renews its subject's day", is_shown(person.read(record)), person, record)
             self.expect_days_passed(person, forgotten)
+            for day in 5, 6, 7, 8:
+                self.free_the_clocks(person)
+                self.let_time_pass(person, day * (DAY_S - HOUR_S))
+                self.show_again(person, read, found, listed)
+            # Otherwise those reads say nothing of renewal.
+            self.expect_days_passed(person, forgotten, "0 the days pass through kills too")
             self.restart(person)
             self.show_again(person, read, found, listed)
             person.device.move("north")
@@ -163,7 +170,7 @@ class Renewal(Lending):
 
 
 class Lapse(Lending):
-    """Ana fills her disk alone. Bo loses his, edits with no copy, and sees no hub for a day. Then a laptop with a volunteer is revoked."""
+    """Ana fills her disk alone. Bo loses his, edits with no copy, and sees no hub for two days. Then a laptop with a volunteer is revoked."""
 
     capacities = {"ana": 16_000_000}
 
@@ -173,12 +180,11 @@ class Lapse(Lending):
         self.wait_a_day(bo, desk)
         self.misspell(desk)
         self.revoke_a_laptop(self.person("east-desk"), desk, ana)
-        self.wait_behind(ana, "1 a full handheld's writes all become lasting", ana, lambda: status(ana).get("not_lasting") == 0)
 
     def wait_behind(self, ana, promise, person, condition):
-        """Ana's writes fill the truck's passes for minutes, and the oldest go first. Patience counts from when hers last got fewer."""
+        """Ana's writes fill the truck's passes for minutes. They must keep getting fewer, and be gone when due."""
         fewest, deadline = float("inf"), time.time() + PATIENCE_S
-        while not (held := condition()) and time.time() < deadline:
+        while not (held := condition()) and time.time() < min(deadline, self.backlog_due):
             if (left := status(ana).get("not_lasting", fewest)) < fewest:
                 fewest, deadline = left, time.time() + PATIENCE_S
             time.sleep(0.1)
@@ -196,30 +202,46 @@ class Lapse(Lending):
             for record in records[-256:]:
                 self.expect("3 a full handheld keeps the last 256 records", is_shown(ana.read(record)), ana, record)
             self.restart(ana)
+        # The truck is at each camp for its share of the time.
+        crossing_s = status(ana)["not_lasting"] * 15_000 / TRUCK_BYTES_A_SECOND * len(SHELTERED)
+        self.backlog_due = time.time() + crossing_s + PATIENCE_S
         ana.device.move("north")
 
     def wait_a_day(self, bo, desk):
         self.wait_for_hub(bo)
-        records = [self.report(desk) for _ in range(10)]
+        records = [self.report(desk) for _ in range(20)]
         self.wait_for_all("4 news reaches a handheld", bo, records, is_shown)
         self.wait_for_stage(bo, own := self.sighting(bo), "custodied", "lasting")
         bo.device.restore_disk()
         self.wait_to_show(bo, own)
         bo.device.move(None)
-        for record in records:
-            bo.write(record, {"add": {"quantity": 1}})
+        waiting = self.edit_and_wait_23_hours(bo, records[:10])
+        self.let_time_pass(bo, bo.device.clock_error_s + 2 * HOUR_S)
+        self.expect_lapsed("3 after a day, such a record is 'unavailable here'", bo, waiting)
+        self.restart(bo)
+        self.expect_lapsed("3 and it still is after a kill", bo, waiting)
+
+        waiting = self.edit_and_wait_23_hours(bo, records[10:])
         self.free_the_clocks(bo)
-        self.let_time_pass(bo, DAY_S - HOUR_S)
-        waiting = [record for record in records if bo.read(record).get("error") == "catching_up"]
-        self.expect("0 after a lost disk, some edits have no copy for 23 hours", waiting, bo)
-        self.let_time_pass(bo, DAY_S + HOUR_S)
-        for record in waiting:
-            reply = bo.read(record)
-            lapsed = reply.get("availability") == "unavailable_here" and reply.get("own_edits")
-            self.expect("3 after a day, such a record is 'unavailable here'", lapsed, bo, record, reply)
+        self.let_time_pass(bo, bo.device.clock_error_s + 2 * HOUR_S)
+        self.expect_lapsed("3 and after a day with a kill in it", bo, waiting)
         self.restart(bo)
         bo.device.move("north")
         self.wait_for_all("3 and a hub ends the catching up", bo, records, is_whole)
+
+    def edit_and_wait_23_hours(self, bo, records):
+        for record in records:
+            bo.write(record, {"add": {"quantity": 1}})
+        self.free_the_clocks(bo)
+        self.let_time_pass(bo, bo.device.clock_error_s + DAY_S - HOUR_S)
+        waiting = [record for record in records if bo.read(record).get("error") == "catching_up"]
+        self.expect("0 after a lost disk, some edits have no copy for 23 hours", waiting, bo)
+        return waiting
+
+    def expect_lapsed(self, promise, bo, records):
+        for record in records:
+            reply = bo.read(record)
+            self.expect(promise, reply.get("availability") == "unavailable_here" and reply.get("own_edits"), bo, record, reply)
 
     def misspell(self, desk):
         for record in [self.sighting(desk) for _ in range(50)]:
@@ -234,7 +256,10 @@ class Lapse(Lending):
         volunteer = self.person("volunteer")
         self.wait_for_hub(volunteer)
         before = self.sighting(volunteer)
-        self.wait_behind(ana, "1 a write becomes lasting", volunteer, lambda: volunteer.stage(before).get("stage") == "lasting")
+        is_lasting = lambda: volunteer.stage(before).get("stage") == "lasting"
+        self.wait_for("1 a write behind a backlog is lasting in 2 minutes", volunteer, is_lasting)
+        self.wait_behind(ana, "1 or at least in the end", volunteer, is_lasting)
+        self.wait_behind(ana, "1 a full handheld's writes all become lasting", ana, lambda: status(ana).get("not_lasting") == 0)
         for person in east, volunteer:
             person.device.move(None)
         east.device.destroy()
