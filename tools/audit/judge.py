@@ -40,6 +40,7 @@ class Write:
 class Verdict:
     def __init__(self):
         self.cases, self.breaches = collections.Counter(), collections.defaultdict(list)
+        self.observations = collections.defaultdict(list)
 
     def expect(self, promise, held, event, *details):
         self.cases[promise] += 1
@@ -52,6 +53,8 @@ class Verdict:
             print(f"{promise:82} {cases:7} {f'BROKEN {len(breaches)}' if breaches else 'held'}")
             for breach in breaches[:4]:
                 print("     ", breach[:240])
+        for hope, cases in sorted(self.observations.items()):
+            print(f"{'not promised: ' + hope:82} {len(cases):7} {'so' if all(cases) else f'NOT SO {cases.count(False)}'}")
         return int(bool(self.breaches))
 
 
@@ -163,6 +166,8 @@ class Judge:
                 self.shown[event["client"]] = self.past[event["client"]] = 0
             case "expected":
                 self.expect(event["promise"], event["held"], event, event["details"])
+            case "observed":
+                self.verdict.observations[event["hope"]].append(event["held"])
             case "closing":
                 self.closing = True
             case "stopped by itself":

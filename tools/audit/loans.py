@@ -4,7 +4,7 @@ import concurrent.futures
 import time
 
 from flood import SHELTERED
-from scenes import PATIENCE_S, Scene, is_flagged, is_whole, status
+from scenes import PATIENCE_S, Scene, comes_true, is_flagged, is_whole, status
 
 HOUR_S, DAY_S = 3600, 86400
 LOANS = 8192
@@ -12,7 +12,13 @@ TRUCK_BYTES_A_SECOND = 2_000_000 // 8
 
 
 class Lending(Scene):
-    """A day is one of running: a stopped device cannot tell a day from a clock that was set on."""
+    """A device counts only the hours that it runs. The documents do not say so, so days pass both ways."""
+
+    def switch_off(self, person, seconds):
+        person.device.stop()
+        person.device.set_clock(person.device.clock_error_s + seconds)
+        person.device.start()
+        self.wait_to_answer(person)
 
     def free_the_clocks(self, person):
         """Until its next start. The kernel knows nothing of it, so timed waits oversleep, and it takes a request to wake the device."""
@@ -29,10 +35,10 @@ class Lending(Scene):
                 time.sleep(0.05)
                 self.expect("6 a device answers as the hours pass", "error" not in status(person), person)
 
-    def expect_days_passed(self, person, unshown, promise="0 the days pass for what is not shown"):
+    def expect_days_passed(self, person, unshown):
+        """No loan is promised to end. But unless one does, the scene has not tested what it means to."""
         for record in unshown:
-            lapsed = person.read(record).get("availability") == "unavailable_here"
-            self.expect(promise, lapsed, person, record)
+            self.expect("0 the days pass for what is not shown", is_unavailable(person.read(record)), person, record)
 
 
 class Hoard(Lending):
@@ -73,15 +79,19 @@ class Hoard(Lending):
         self.free_the_clocks(ana)
         self.let_time_pass(ana, DAY_S - HOUR_S)
         self.wait_for_all("3 with no hub, a handheld shows the records of the last day", ana, hers[200::7], is_shown)
-        self.let_time_pass(ana, 5 * DAY_S)
+        self.switch_off(ana, DAY_S - HOUR_S)
+        self.wait_for_all("3 and it does after 23 hours switched off", ana, hers[200::7], is_shown)
+        self.free_the_clocks(ana)
+        self.let_time_pass(ana, 6 * DAY_S)
         self.expect_days_passed(ana, hers[500:520])
         self.edit(ana, [*hers[20:120], *subjects[:10]])
-        for subject in subjects[10:]:
-            ana.read(own := self.sighting(ana, subject))
-            ana.read(subject, subject_of=own)
+        self.write_about(ana, subjects[10:])
+        self.switch_off(ana, 4 * DAY_S)
+        self.edit(ana, hers[120:190])
+        self.write_about(ana, hers[190:200])
         for person in ana, bo:
             self.restart(person)
-        for person, edited in (ana, hers[20:120]), (bo, his[:100]):
+        for person, edited in (ana, hers[20:190]), (bo, his[:100]):
             self.wait_for_all("3 an old record that was edited outlives a kill", person, edited, is_shown)
             person.device.move(self.random.choice(SHELTERED))
         self.wait_for_all("3 a record that was no longer kept comes back with a hub", bo, oldest, is_shown)
@@ -103,9 +113,14 @@ class Hoard(Lending):
             person.write(record, {"set": {"status": "injured"}})
             person.read(record, long_ago=True, **details)
 
+    def write_about(self, person, subjects):
+        for subject in subjects:
+            person.read(own := self.sighting(person, subject))
+            person.read(subject, subject_of=own)
+
 
 class Renewal(Lending):
-    """Ana and Bo are shown the same records every 23 hours, with no hub but Bo's on the first day. After four days, they are killed daily."""
+    """Ana and Bo are shown the same records every 23 hours, with no hub but Bo's on the first day. They run for four days, are killed daily for four, and are off for four."""
 
     def play(self, ana, bo):
         desk = self.person("north-desk")
@@ -137,18 +152,29 @@ class Renewal(Lending):
                 person.device.note("parting", duty=status(person).get("duty"))
                 person.device.move(None)
         for person in ana, bo:
-            for record in subjects:
-                self.expect("3 showing a sighting renews its subject's day", is_shown(person.read(record)), person, record)
+            self.expect_subjects(person, subjects)
             self.expect_days_passed(person, forgotten)
             for day in 5, 6, 7, 8:
                 self.free_the_clocks(person)
                 self.let_time_pass(person, day * (DAY_S - HOUR_S))
                 self.show_again(person, read, found, listed)
-            # Otherwise those reads say nothing of renewal.
-            self.expect_days_passed(person, forgotten, "0 the days pass through kills too")
+            self.expect_subjects(person, subjects)
+            # Unless they do, those reads say nothing of renewal.
+            for record in forgotten:
+                self.observe("a loan's days pass through kills too", is_unavailable(person.read(record)), person, record)
             self.restart(person)
             self.show_again(person, read, found, listed)
+            for _ in range(4):
+                self.switch_off(person, DAY_S - HOUR_S)
+                self.show_again(person, read, found, listed)
+            self.expect_subjects(person, subjects)
+            for record in forgotten:
+                self.observe("a loan's days pass while it is switched off", is_unavailable(person.read(record)), person, record)
             person.device.move("north")
+
+    def expect_subjects(self, person, subjects):
+        for record in subjects:
+            self.expect("3 showing a sighting renews its subject's day", is_shown(person.read(record)), person, record)
 
     def show_again(self, person, read, found, listed):
         for record in read:
@@ -167,10 +193,11 @@ class Renewal(Lending):
             coverage = reply.get("coverage", {})
             honest = coverage.get("scope") == "own_records" and not coverage["copy_of"] and not shown
             self.expect("5 with no hub, a search or a list covers own records, and says so", honest, person, coverage, shown)
+            self.observe("with no hub, a search or a list shows what was lent", sorted(shown) == sorted(wanted), person, shown)
 
 
 class Lapse(Lending):
-    """Ana fills her disk alone. Bo loses his, edits with no copy, and sees no hub for two days. Then a laptop with a volunteer is revoked."""
+    """Ana fills her disk alone. Bo loses his, edits with no copy, and sees no hub for three days. Then a laptop with a volunteer is revoked."""
 
     capacities = {"ana": 16_000_000}
 
@@ -209,7 +236,7 @@ class Lapse(Lending):
 
     def wait_a_day(self, bo, desk):
         self.wait_for_hub(bo)
-        records = [self.report(desk) for _ in range(20)]
+        records = [self.report(desk) for _ in range(30)]
         self.wait_for_all("4 news reaches a handheld", bo, records, is_shown)
         self.wait_for_stage(bo, own := self.sighting(bo), "custodied", "lasting")
         bo.device.restore_disk()
@@ -221,11 +248,17 @@ class Lapse(Lending):
         self.restart(bo)
         self.expect_lapsed("3 and it still is after a kill", bo, waiting)
 
-        waiting = self.edit_and_wait_23_hours(bo, records[10:])
+        waiting = self.edit_and_wait_23_hours(bo, records[10:20])
         self.free_the_clocks(bo)
         self.let_time_pass(bo, bo.device.clock_error_s + 2 * HOUR_S)
         self.expect_lapsed("3 and after a day with a kill in it", bo, waiting)
-        self.restart(bo)
+
+        for record in records[20:]:
+            bo.write(record, {"add": {"quantity": 1}})
+        self.switch_off(bo, DAY_S - HOUR_S)
+        waiting = self.still_waiting(bo, records[20:])
+        self.switch_off(bo, 2 * HOUR_S)
+        self.expect_lapsed("3 and after a day switched off", bo, waiting)
         bo.device.move("north")
         self.wait_for_all("3 and a hub ends the catching up", bo, records, is_whole)
 
@@ -234,6 +267,9 @@ class Lapse(Lending):
             bo.write(record, {"add": {"quantity": 1}})
         self.free_the_clocks(bo)
         self.let_time_pass(bo, bo.device.clock_error_s + DAY_S - HOUR_S)
+        return self.still_waiting(bo, records)
+
+    def still_waiting(self, bo, records):
         waiting = [record for record in records if bo.read(record).get("error") == "catching_up"]
         self.expect("0 after a lost disk, some edits have no copy for 23 hours", waiting, bo)
         return waiting
@@ -241,7 +277,7 @@ class Lapse(Lending):
     def expect_lapsed(self, promise, bo, records):
         for record in records:
             reply = bo.read(record)
-            self.expect(promise, reply.get("availability") == "unavailable_here" and reply.get("own_edits"), bo, record, reply)
+            self.expect(promise, is_unavailable(reply) and reply.get("own_edits"), bo, record, reply)
 
     def misspell(self, desk):
         for record in [self.sighting(desk) for _ in range(50)]:
@@ -257,9 +293,10 @@ class Lapse(Lending):
         self.wait_for_hub(volunteer)
         before = self.sighting(volunteer)
         is_lasting = lambda: volunteer.stage(before).get("stage") == "lasting"
-        self.wait_for("1 a write behind a backlog is lasting in 2 minutes", volunteer, is_lasting)
-        self.wait_behind(ana, "1 or at least in the end", volunteer, is_lasting)
+        self.observe("a write behind a backlog is lasting in 2 minutes", comes_true(is_lasting), volunteer)
+        self.wait_behind(ana, "1 a write behind a backlog becomes lasting", volunteer, is_lasting)
         self.wait_behind(ana, "1 a full handheld's writes all become lasting", ana, lambda: status(ana).get("not_lasting") == 0)
+        self.wait_for_stage(volunteer, self.sighting(volunteer), "lasting")
         for person in east, volunteer:
             person.device.move(None)
         east.device.destroy()
@@ -351,3 +388,7 @@ class Amnesia(Scene):
 
 def is_shown(view):
     return "id" in view
+
+
+def is_unavailable(view):
+    return view.get("availability") == "unavailable_here"

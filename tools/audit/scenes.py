@@ -57,11 +57,12 @@ class Scene(Flood):
     def expect(self, promise, held, person, *details):
         person.device.note("expected", promise=promise, held=bool(held), details=details)
 
+    def observe(self, hope, held, person, *details):
+        """For what no document promises. It is counted and printed, but fails no run."""
+        person.device.note("observed", hope=hope, held=bool(held), details=details)
+
     def wait_for(self, promise, person, condition):
-        deadline = time.time() + PATIENCE_S
-        while not (held := condition()) and time.time() < deadline:
-            time.sleep(0.1)
-        self.expect(promise, held, person)
+        self.expect(promise, comes_true(condition), person)
 
     def wait_for_all(self, promise, person, records, condition):
         deadline = time.time() + PATIENCE_S
@@ -94,6 +95,13 @@ class Scene(Flood):
 
     def report(self, person):
         return person.create("person", {"status": "missing", "text": person.prose(), "quantity": 1000})
+
+
+def comes_true(condition):
+    deadline = time.time() + PATIENCE_S
+    while not (held := condition()) and time.time() < deadline:
+        time.sleep(0.1)
+    return held
 
 
 def status(client):
