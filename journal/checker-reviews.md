@@ -320,3 +320,28 @@ Of 29 stories with heavy writes, 28 of them on a radio that they set, 26 pass wi
 
 So these tests show that bursts are in time **if their text compresses by a quarter**, as prose does. They do not show it for any write of that size, nor that 30 seconds to spare are enough.
 We did not play the harder text at `9e799ea`, where parcels were compressed already, so we cannot say that anything has got worse. Nor did we trace the late worlds.
+
+## A twelfth review: days that pass
+
+`renewal`, `lapse` and `hoard` were changed twice after they failed, in `05bf8a4` and `53959ad`. **They were right to let a device run through its days, but had dropped the days that it spends switched off.** Those are back.
+
+| change | was the old test wrong? | as strict? |
+| --- | --- | --- |
+| Days pass as the device runs, and not while it is stopped | In part. No loan grew older, so `renewal` and `hoard` tested less than they said | **No.** Setting a stopped device's clock on is just what a day switched off looks like, and the documents say "a day", not a day of running. Each scene now has such days too. `lapse` again demands that they end "catching up", and fails |
+| Kills within the days | | Stricter, but `renewal` no longer read the subjects after its kills. Now it does |
+| `renewal` no longer demands that a search or a list with no hub show loans | Yes. A search need only list the device's own records, and say what it covered | The old demand is now an observation. The new one is a little more than is promised: it would fault a device that did show loans there |
+| `renewal` demands that loans end through kills | Yes. A device *may* stop showing a loan after a day | Now an observation. That loans end in unbroken running is still demanded, as proof that the days passed |
+| `lapse` waits behind a backlog for as long as it shrinks, up to its crossing time and 2 minutes | Yes. Only the third disk is promised in 2 minutes, and the backlog takes longer than that to cross | Yes, now. The 2 minutes are an observation behind the backlog, and are demanded of a second write once it has gone |
+| The judge takes an age by the clock that the writer had then | Yes | Stricter. Writes from before a clock was moved are held to 5 seconds |
+
+An *observation* is what no document promises. The judge counts and prints it, and it fails no run.
+
+**The scenes can fail.** No bug was planted, but their set-up was spoilt, once each, at `441845b`:
+
+| spoilt | what broke, that otherwise holds |
+| --- | --- |
+| Days of 25 hours, not 23 | `renewal`: reads, subjects, the search and the list. `hoard`: all 403 records of the last day |
+| The steady clock stays where it is | `renewal`: all 40 loans are still shown. `lapse`: all 10 records are still "catching up" |
+| The truck stops | `lapse`: all three waits for *lasting* |
+
+That loans are still shown after days switched off held even with 25 hours, since no such hour is counted. So those lines show only that a kill and a jump of the clock lose no loan.

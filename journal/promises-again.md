@@ -35,7 +35,7 @@ A scene has 15 to 21 devices, most of them under the same load, and is held to a
 | `backlog` | A camp's handhelds receive at 120 kbit/s, and a truck brings 4 MB of news. Two minutes after a write, its writer and the laptop are destroyed |
 | `errand` | Handhelds of 2 MB with no laptop send for old records, and look again only after more news than fits |
 | `commands` | The guides at the command line, with mistakes. The kiosk, import and export, an eavesdropper, a spoilt drive, a full drive, and stranded writes |
-| `hoard` | One handheld reads 3,000 records, and another lists more than 8,192. Others edit some. With no hub, and after a kill, both edit the oldest. For one, five days pass |
+| `hoard` | One handheld reads 3,000 records, and another lists more than 8,192. Others edit some. With no hub, and after a kill, both edit the oldest. For one, ten days pass, running and switched off |
 | `amnesia` | A handheld is wiped, and edits with no hub what it had shown. A laptop loses its store, revokes and declares lost while it is catching up, and is killed |
 | `logs` | Every device's write-ahead log loses a block or a bit 12 times, after a kill or as it runs. Nothing is excused but a delay |
 | `folding` | `strace` kills two lone handhelds 100 times each, at a chosen write or sync of the store or its log. Then one of those files loses a block |
@@ -43,8 +43,8 @@ A scene has 15 to 21 devices, most of them under the same load, and is held to a
 | `washout` | A whole camp is destroyed, and only a truck has its last 300 writes |
 | `burst` | Two camps each share a radio of 250 kbit/s. Two minutes after 36 and 54 writes of 30 KB, their writers and hubs are destroyed |
 | `noise`, `hiss` | The same with text that does not compress. `hiss` has 42 writes for the 54, which leaves 30 seconds to spare |
-| `renewal` | Two handhelds with no hub show the same records again, every 23 hours for four days. One has a hub on the first |
-| `lapse` | A handheld fills up alone. Another is wiped, edits with no copy, and runs for a day. Names are misspelt, and a laptop with a volunteer is revoked |
+| `renewal` | Two handhelds with no hub show the same records again, every 23 hours: for four days running, four with kills, and four switched off. One has a hub on the first |
+| `lapse` | A handheld fills up alone. Another is wiped, edits with no copy, and waits a day: running, with a kill, and switched off. Names are misspelt, and a laptop with a volunteer is revoked |
 
 The judge sees only what clients sent and got back. Each write sets a field of its own, so a view says just which
 updates it has. The seed fixes the dice but not the timing, so a run does not replay exactly.
@@ -60,7 +60,30 @@ updates it has. The seed fixes the dice but not the timing, so a run does not re
 | 4a0a1fe | `run` and each scene once, and `backlog` three times | 1.13, 1.14, 1.15, 3.5 and 5.10 |
 | 5dc703b | `run` three times, and each scene once | 3.5; and by hand, 1.17 and 1.18 |
 | 299d1e4 | `run` three times, each scene once, and two that were wrong once more | 1.23 and 3.21 |
-| **e0af497** | **`run` three times, each scene once, and `burst` with the seed that had failed** | **1.28 and 3.21. Two new scenes were wrong, and one then broke 3.25** |
+| e0af497 | `run` three times, each scene once, and `burst` with the seed that had failed | 1.28 and 3.21. Two new scenes were wrong, and one then broke 3.25 |
+| **441845b** | **`run` three times, and each scene once** | **1.28, 3.21, 3.25 and 3.26** |
+
+## The outcome, at 441845b
+
+Every seed was drawn at random, and nothing was run twice. The 28 runs had 113,390 acknowledged writes, 615,832 reads and 99,509 searches. None lost a custodied write, gave a false mark, or showed a wrong value or an older version.
+They took 98 minutes one after another, and 25 with four to seven at a time on six cores of a busy machine. `renewal`, `lapse` and `hoard` are as [the twelfth review](checker-reviews.md#a-twelfth-review-days-that-pass) left them.
+
+    mkdir /tmp/audit
+    echo run 17477 noise 46932 burst 35776 mending 27577 run 72530 logs 21094 folding 83956 backlog 70323 errand 81433 \
+        wreckage 68126 run 31174 commands 24099 amnesia 29548 gap 73493 washout 78216 wanderer 44779 revocation 99716 \
+        repair 17299 marks 39898 clocks 81231 parity 68926 blocks 53447 bits 68859 hasty 31770 hiss 44532 \
+        renewal 85792 lapse 73862 hoard 91851 |
+        xargs -n 2 -P 5 sh -c 'python3 tools/audit $0 target/release/floodline /tmp/audit/$0-$1 $1 > /tmp/audit/$0-$1.txt 2>&1; echo $0 $1 exits $?'
+    grep -E 'BROKEN|NOT SO' /tmp/audit/*.txt
+
+| runs | outcome |
+| --- | --- |
+| All but these three | All held |
+| `noise` 46932 | 1.28 **broken**: 6 of 54 writes were lost with their writer and its hub |
+| `hoard` 91851 | 3.21 **broken**, for all 3 records |
+| `lapse` 73862 | 3.25 **broken**, for 10 records. 3.26 is new: "catching up" lasts for no more than a day, through kills and while switched off. It is **broken** for all 30 |
+
+Of what is not promised: with no hub, none of 525 searches and lists showed a loan. The handheld that had had no hub since its loans began forgot their age at each kill. A write behind the backlog was lasting in 105 seconds.
 
 ## The outcome, at e0af497
 
@@ -83,7 +106,7 @@ The judge takes a write's age by the clock that its device had then. It had faul
 **The 11 writes that `lapse` did not see become lasting were late, and not stuck.** All were whole at three shelters in the end. A full handheld had 12.5 MB of text to send, by a truck that moves about 0.8 MB a pass, oldest first.
 A volunteer's write queued behind that for more than our 2 minutes. The other 10 were asked about before their receipts were back, since the audit stops waiting after one round with no change. A receipt is published 4 seconds after a delivery,
 when the truck has left, so it can take two. We ran the old scene twice more, only watching for longer. One run had nothing left over. The other had 25 writes, and none 7 seconds later.
-`lapse` now counts its 2 minutes from when the backlog last shrank, and also demands that all of it become lasting.
+`lapse` now counts its 2 minutes from when the backlog last shrank, up to a limit, and also demands that all of it become lasting.
 
 | runs and seeds, with the same program | outcome |
 | --- | --- |
@@ -199,17 +222,15 @@ The 29 runs, added up. 3.22 to 3.25 count the corrected scenes. "Not tested" mea
 
 ## What is still broken
 
-`noise` exits with 1 on account of the first, and `hoard` and `lapse` of the second.
+`noise` exits with 1 on account of the first, `hoard` of the second, and `lapse` of the second and third.
 
 - **A burst that does not compress, and nearly fills a slow radio, is late to its third disk** (1.28), with no change of hub. The last 9 of 54 writes, none of them custodied, went with their writer and its hub
   after 2 minutes. The radio was full throughout, and carried 3.84 MB, where two crossings of all 54 take about 3.6. The lab's crowded worlds [fail with such text too](checker-reviews.md#an-eleventh-review-filler-that-compresses).
 - **A handheld with no hub cannot read back its own edit of a record that it showed over 8,192 records ago** (3.21). It says "unavailable here", and lists the edit apart. The edit is safe, and arrives.
   It says the same a day after a lost disk, of a record that it edited with no copy (3.25). The documents allow both, and the requirement does not.
+- **"Catching up" can outlast its day** (3.26). A handheld counts only the hours that it runs, and saves them only when it meets a hub or a device from outside its camp. So with no hub, a restart starts its day again:
+  it shows loans for longer, and a record that had become "unavailable here" (3.22) is "catching up" once more, without the list of its own edits.
 - **Two lost pages of one stripe are not mended**, and a run of more than 14 KB can take two: at 5dc703b, none of 146 that touched 16 pages was. A write that no other device has may then be lost, and the later ones stranded.
-
-A handheld saves how long it has run only when it meets a hub or a device from outside its camp. So with no hub, a restart starts its day again: it shows loans for longer,
-and a record that had become "unavailable here" (3.22) is "catching up" once more.
-and a volunteer's write was for the 2 minutes that we waited. The first count was still falling, so we suspect the backlog, but did not trace it.
 
 ## What it found that was mended
 
