@@ -61,29 +61,33 @@ updates it has. The seed fixes the dice but not the timing, so a run does not re
 | 5dc703b | `run` three times, and each scene once | 3.5; and by hand, 1.17 and 1.18 |
 | 299d1e4 | `run` three times, each scene once, and two that were wrong once more | 1.23 and 3.21 |
 | e0af497 | `run` three times, each scene once, and `burst` with the seed that had failed | 1.28 and 3.21. Two new scenes were wrong, and one then broke 3.25 |
-| **441845b** | **`run` three times, and each scene once** | **1.28, 3.21, 3.25 and 3.26** |
+| 441845b | `run` three times, and each scene once | 1.28, 3.21, 3.25 and 3.26 |
+| **8c26674** | **The same runs and seeds** | **The same, but 3.26 only for a day switched off** |
 
-## The outcome, at 441845b
+## The outcome, at 441845b and 8c26674
 
-Every seed was drawn at random, and nothing was run twice. The 28 runs had 113,390 acknowledged writes, 615,832 reads and 99,509 searches. None lost a custodied write, gave a false mark, or showed a wrong value or an older version.
-They took 98 minutes one after another, and 25 with four to seven at a time on six cores of a busy machine. `renewal`, `lapse` and `hoard` are as [the twelfth review](checker-reviews.md#a-twelfth-review-days-that-pass) left them.
+Every seed was drawn at random, and run once on each program. The 28 runs had 113,390 acknowledged writes at 441845b, and 114,912 at 8c26674. None lost a custodied write, gave a false mark, or showed a wrong value or an older version.
+They take 13 minutes, eight at a time on six cores of a busy machine. `renewal`, `lapse` and `hoard` are as [the twelfth review](checker-reviews.md#a-twelfth-review-days-that-pass) left them.
 
     mkdir /tmp/audit
     echo run 17477 noise 46932 burst 35776 mending 27577 run 72530 logs 21094 folding 83956 backlog 70323 errand 81433 \
         wreckage 68126 run 31174 commands 24099 amnesia 29548 gap 73493 washout 78216 wanderer 44779 revocation 99716 \
         repair 17299 marks 39898 clocks 81231 parity 68926 blocks 53447 bits 68859 hasty 31770 hiss 44532 \
         renewal 85792 lapse 73862 hoard 91851 |
-        xargs -n 2 -P 5 sh -c 'python3 tools/audit $0 target/release/floodline /tmp/audit/$0-$1 $1 > /tmp/audit/$0-$1.txt 2>&1; echo $0 $1 exits $?'
+        xargs -n 2 -P 8 sh -c 'python3 tools/audit $0 target/release/floodline /tmp/audit/$0-$1 $1 > /tmp/audit/$0-$1.txt 2>&1; echo $0 $1 exits $?'
     grep -E 'BROKEN|NOT SO' /tmp/audit/*.txt
 
-| runs | outcome |
-| --- | --- |
-| All but these three | All held |
-| `noise` 46932 | 1.28 **broken**: 6 of 54 writes were lost with their writer and its hub |
-| `hoard` 91851 | 3.21 **broken**, for all 3 records |
-| `lapse` 73862 | 3.25 **broken**, for 10 records. 3.26 is new: "catching up" lasts for no more than a day, through kills and while switched off. It is **broken** for all 30 |
+The other 25 runs held, both times. 3.26 is new: "catching up" lasts for no more than a day, through kills and while switched off.
 
-Of what is not promised: with no hub, none of 525 searches and lists showed a loan. The handheld that had had no hub since its loans began forgot their age at each kill. A write behind the backlog was lasting in 105 seconds.
+| run | **broken** | at 441845b | at 8c26674 |
+| --- | --- | --- | --- |
+| `noise` 46932 | 1.28: writes were lost with their writer and its hub | 6 of 54 | 4 of 54 |
+| `hoard` 91851 | 3.21 | all 3 records | all 3 |
+| `lapse` 73862 | 3.25 | 10 records | 20, since more have reached the end of their day |
+| | 3.26, through kills | all 20 | held |
+| | 3.26, switched off | all 10 | all 10 |
+
+Of what is not promised: with no hub, none of 525 searches and lists showed a loan. A write behind the backlog was lasting within 2 minutes. Loans grow older through kills at 8c26674, and with no hub did not before.
 
 ## The outcome, at e0af497
 
@@ -228,8 +232,7 @@ The 29 runs, added up. 3.22 to 3.25 count the corrected scenes. "Not tested" mea
   after 2 minutes. The radio was full throughout, and carried 3.84 MB, where two crossings of all 54 take about 3.6. The lab's crowded worlds [fail with such text too](checker-reviews.md#an-eleventh-review-filler-that-compresses).
 - **A handheld with no hub cannot read back its own edit of a record that it showed over 8,192 records ago** (3.21). It says "unavailable here", and lists the edit apart. The edit is safe, and arrives.
   It says the same a day after a lost disk, of a record that it edited with no copy (3.25). The documents allow both, and the requirement does not.
-- **"Catching up" can outlast its day** (3.26). A handheld counts only the hours that it runs, and saves them only when it meets a hub or a device from outside its camp. So with no hub, a restart starts its day again:
-  it shows loans for longer, and a record that had become "unavailable here" (3.22) is "catching up" once more, without the list of its own edits.
+- **"Catching up" can outlast its day** (3.26), since a handheld counts only the hours that it runs. The documents say "a day". Until 8c26674, one with no hub also forgot those hours when it stopped.
 - **Two lost pages of one stripe are not mended**, and a run of more than 14 KB can take two: at 5dc703b, none of 146 that touched 16 pages was. A write that no other device has may then be lost, and the later ones stranded.
 
 ## What it found that was mended

@@ -169,7 +169,7 @@ class Renewal(Lending):
                 self.show_again(person, read, found, listed)
             self.expect_subjects(person, subjects)
             for record in forgotten:
-                self.observe("a loan's days pass while it is switched off", is_unavailable(person.read(record)), person, record)
+                self.observe("an ended loan stays so when switched off", is_unavailable(person.read(record)), person, record)
             person.device.move("north")
 
     def expect_subjects(self, person, subjects):
