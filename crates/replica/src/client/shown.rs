@@ -63,8 +63,13 @@ impl Shown {
     }
 
     pub fn may_have(&self, disk: &dyn Disk, id: RecordId) -> bool {
+        Self::has(disk, id) || self.may_have_lost(disk, id)
+    }
+
+    /// Whether an earlier disk may have had it.
+    pub fn may_have_lost(&self, disk: &dyn Disk, id: RecordId) -> bool {
         let has_it = |known: Known| id.seq <= known.highest.get(id.writer.device) || known.early.contains(&id);
-        Self::has(disk, id) || (self.incomplete && disk.load(Table::State, KNOWN).is_none_or(has_it))
+        self.incomplete && disk.load(Table::State, KNOWN).is_none_or(has_it)
     }
 
     pub fn add(&mut self, disk: &mut dyn Disk, id: RecordId) {
@@ -84,6 +89,9 @@ impl Replica {
             (self.shown.incomplete, self.shown.asked, self.shown.doubted) = (true, Some(request), self.now);
             self.disk.save(Table::State, SHOWN_COUNT, &self.shown);
             self.disk.delete(Table::State, KNOWN);
+            // That disk may have shown these with their creates.
+            let early = self.pocket.blind().filter(|&id| self.pocket.grip(id) == Some(Grip::Early));
+            early.collect::<Vec<_>>().into_iter().for_each(|id| self.pocket.regrip(&mut *self.disk, id, Grip::Blind));
             self.tell_hub(ToHub::Query(request, Query::Known));
         }
     }

@@ -251,13 +251,21 @@ impl Replica {
         Ok(())
     }
 
+    /// An edit can get here before its record's create, and so before the creator has asked for that to be watched.
+    fn unwatching_creator(&self, record: RecordId) -> Option<LinkId> {
+        let mut members = self.log.is_early(record).then(|| self.hub.members.iter())?;
+        let (&id, _) = members.find(|(_, member)| member.device == record.writer.device)?;
+        (!self.hub.watchers.contains(&(record, id))).then_some(id)
+    }
+
     pub(crate) fn feed_watchers(&mut self, updates: &[&Arc<Update>]) {
         self.hub.recent_edits.note(updates, self.log.vector());
         let share = MAX_GATHERED_FOR_ALL / self.hub.members.len().max(1);
         let limit = if self.index.is_complete() { MAX_GATHERED_WEIGHT } else { MAX_GATHERED_WEIGHT.min(share) };
         let mut overflowing = BTreeSet::new();
         for update in updates {
-            for id in self.hub.watchers.of(update.record()) {
+            let creator = self.unwatching_creator(update.record());
+            for id in self.hub.watchers.of(update.record()).chain(creator) {
                 if let Some(Subscription::Live(feed)) =
                     self.hub.members.get_mut(&id).map(|member| &mut member.subscription)
                 {

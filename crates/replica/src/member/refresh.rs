@@ -82,7 +82,8 @@ impl Replica {
                     || self.pocket.with_subjects(&*self.disk, subject).1
             };
             if self.keeps(id) && !is_here() {
-                let grip = if id.writer.device == self.me.device { Grip::Blind } else { Grip::Early };
+                let may_have_shown = id.writer.device == self.me.device || self.shown.may_have_lost(&*self.disk, id);
+                let grip = if may_have_shown { Grip::Blind } else { Grip::Early };
                 self.pocket.regrip(&mut *self.disk, id, grip);
                 self.tell_hub(ToHub::Watch(id));
             }
