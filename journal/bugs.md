@@ -282,6 +282,8 @@ And passing light writes round sooner did not mend the burst on a slow radio, wh
 | A handheld's blind edit stayed partial for good, after one loss that did not touch its record (seed 93052823) | It had subscribed from a little behind, and so [was not told which edits the lost places held](rescuing-pockets.md) | `subscribed-from-behind` |
 | A handheld that met nobody and was restarted daily never came to the end of a day | Its running time was saved only at a meeting. Now it is saved every 15 minutes in which it wakes | `a-day-with-a-restart-in-it` |
 | A handheld showed a sighting, and then called the person that it is about "unavailable here" (seed 96010440) | Its writer had shown that person only on a disk that it then lost, and so wrote that it had not. Now it asks what a lost disk may have shown too | `subject-shown-on-a-lost-disk` |
+| With no fault, a handheld showed one of a laptop's edits, and then its own new record without the edit before it (seed 97067917) | The laptop had edited that record within one round trip of its making, before it had been asked to watch it. Now an edit that comes before its create is fed to the creator anyway | `edited-before-it-is-watched` |
+| A repaired handheld showed its own edit alone, having shown the whole record (seed 97092350) | Its log gave back the create without the subject, so the copy was held as it was before the create. That is safe only if no lost disk has shown more | `early-copy-after-a-repair` |
 | A burst stayed on two disks beside a parked drone that had made room (seed 90090623) | It had refused each write while it was full, and only a member's refusal was forgotten when it had room again. Now a vehicle's is, when it asks for offers afresh | `parked-drone-makes-room` |
 | At 900,000 updates a day, a handheld showed a record, and half an hour later called it "unavailable here" | We blamed a change of hubs, but a trace showed that the loan was never ended. Its day was counted from the hub's last answer, and showing it from the loan did not renew it | `shown-again-late-in-its-term` |
 
@@ -299,11 +301,12 @@ And passing light writes round sooner did not mend the burst on a slow radio, wh
 - A device that has shown the updates of more than 16 writers since its last write can name its past only by places. So where no third device has room, a mark can be withheld that would have been safe.
 - A handheld that has shown an update which is then lost from every log within reach shows only its own pocket, [until a person has it carry on](carrying-on.md). Meanwhile its copies may
   differ from the shelters', and a record that it edited blind stays partial if the lost places may have an edit to it. That breaks `Identical`.
-  Seed 90084093 is one: a laptop and two trucks were lost, and the only log that still has the record's create is a revoked drone's. In 93023010, after five losses, a handheld shows one update more than the shelter.
+  Seed 90084093 is one: a laptop and two trucks were lost, and the only log that still has the record's create is a revoked drone's. In 93023010, after five losses, a handheld shows one update more than the shelter. In 97072557 it shows one fewer, and has caught up eight days later.
 - The writes of a slice behind a lost place stay where they are if three or more losses leave it only on a damaged vehicle or in other camps, or wait 7 days if they name their past by places. [More](blocked-slices.md#what-it-does-not-mend).
-  Seed 90009641 is one: a truck's contact was cut between three slices and their pasts, its disk was damaged, and all three devices of the camp lost theirs.
+  Seed 97078010 waits those 7 days, after a laptop crashed just after a write, its only keeper was destroyed, and its store was cut short. Seed 90009641 is one too: a truck's contact was cut between three slices and their pasts, its disk was damaged, and all three devices of the camp lost theirs.
 - A wiped laptop's next write depends on all that it wrote before, and it has forgotten which of those were marked. With fewer than three shelters and full handhelds, one of them may be on no third disk, or only
   after a hole in its log. Then the new writes stay *saved*, though they are whole on three disks. That breaks `Running`, and loses nothing: seeds 90078516 and 93037591. Only the lost outbox could show that a mark would be safe.
+- With one laptop and full handhelds, a write can take days to find a third disk, and hours more to be marked. Seed 97044874 ends in between, and passes with a second healing.
 - A sighting depends on its subject if its device had a copy, shown or not. So where no third device has room for the subject, its mark is withheld.
 - A shelter that loses power within 5 seconds of a read or a write takes its whole log as shown. If it is then wiped and some of that is lost, a client with that token finds it "catching up" for good.
 - A drone lets go only when three trucks or shelters have a thing. In a fleet with fewer, and no other carrier, a drone that fills up carries no more.
