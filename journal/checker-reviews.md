@@ -345,3 +345,18 @@ An *observation* is what no document promises. The judge counts and prints it, a
 | The truck stops | `lapse`: all three waits for *lasting* |
 
 That loans are still shown after days switched off held even with 25 hours, since no such hour is counted. So those lines show only that a kill and a jump of the clock lose no loan.
+
+## A thirteenth review: observations, and a day of running
+
+The twelfth review changed the audit itself (`git diff 53959ad 3486f60 -- tools/audit`), so someone else read that. **It is sound. Whatever a document promises, and the audit demanded before, it still demands.**
+
+| change | verdict |
+| --- | --- |
+| That loans end through kills is now an observation | Fair. No document says that a loan ends. Where a day through a kill is promised, for "catching up", `lapse` still demands it. The observation is weaker than its name: those loans had ended before the kills, so it shows only that they do not come back |
+| That a write behind a backlog is lasting in 2 minutes is now an observation | Fair. No document gives *lasting* a time. It must still become lasting by the same deadline, and a later write must within 2 minutes |
+| Days switched off, more subjects and edits, and two more observations | They only add. An observation cannot hide a breach: the judge keeps them apart |
+
+**3.26, for a day switched off, was met by narrowing the documents, and not by a fix.** It failed at `441845b` and `8c26674`. Then `docs/api.md` and `docs/promises.md` were changed from "a day" to "a day of running" (`f4066e0`, `aaab2bc`),
+and the system was left as it was. The requirements set no such time, so none of them was weakened. `lapse` still makes the old demand, and still fails it. The comment on `Lending`, that the documents do not say so, is out of date.
+
+**The narrower sentence is not quite true either.** `lapse` kills once in the day, and moves the clock an hour at a step. With more kills, [much of a day of running goes uncounted](promises-again.md#what-is-still-broken).
