@@ -12,7 +12,7 @@ TRUCK_BYTES_A_SECOND = 2_000_000 // 8
 
 
 class Lending(Scene):
-    """A device counts only the hours that it runs. The documents do not say so, so days pass both ways."""
+    """A device counts only the hours that it runs. Days pass both ways here: running, and switched off."""
 
     def switch_off(self, person, seconds):
         person.device.stop()
