@@ -290,7 +290,7 @@ And passing light writes round sooner did not mend the burst on a slow radio, wh
 ## What is still so
 
 - A handheld sets aside the room that its own writes will take in its pocket. While many of them wait for a past that the camp lacks, it is full with its disk under half used,
-  and is no third disk for anyone. That breaks `ThreeDisks`: seeds 90007808 and 90041759. Cut down, each has 45% of a disk of under half a megabyte used, and 52% or more set aside. To lend that room could leave its own writes unable to leave the outbox.
+  and is no third disk for anyone. That breaks `ThreeDisks`: seeds 90007808 and 90041759, and by their stories 98014080 and 98019529. Cut down, each of the first two has 45% of a disk of under half a megabyte used, and 52% or more set aside. To lend that room could leave its own writes unable to leave the outbox.
 - A wiped handheld's receipt is counted until it joins a hub that has that receipt, and for up to 30 minutes more.
 - A stray slice is taken back by copying it, so on a disk with less room than that slice it stays a stray.
 - Survivors of such a flood wait until somebody declares the witnesses lost.
@@ -306,7 +306,7 @@ And passing light writes round sooner did not mend the burst on a slow radio, wh
   Seed 97078010 waits those 7 days, after a laptop crashed just after a write, its only keeper was destroyed, and its store was cut short. Seed 90009641 is one too: a truck's contact was cut between three slices and their pasts, its disk was damaged, and all three devices of the camp lost theirs.
 - A wiped laptop's next write depends on all that it wrote before, and it has forgotten which of those were marked. With fewer than three shelters and full handhelds, one of them may be on no third disk, or only
   after a hole in its log. Then the new writes stay *saved*, though they are whole on three disks. That breaks `Running`, and loses nothing: seeds 90078516 and 93037591. Only the lost outbox could show that a mark would be safe.
-- With one laptop and full handhelds, a write can take days to find a third disk, and hours more to be marked. Seed 97044874 ends in between, and passes with a second healing.
+- With one laptop and full handhelds, a write can take days to find a third disk, and hours more to be marked. Seed 97044874 ends in between, and passes with a second healing. In 98016734, after a handheld is wiped, one stays *saved* through that too. We have not traced it.
 - A sighting depends on its subject if its device had a copy, shown or not. So where no third device has room for the subject, its mark is withheld.
 - A shelter that loses power within 5 seconds of a read or a write takes its whole log as shown. If it is then wiped and some of that is lost, a client with that token finds it "catching up" for good.
 - A drone lets go only when three trucks or shelters have a thing. In a fleet with fewer, and no other carrier, a drone that fills up carries no more.
