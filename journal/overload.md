@@ -38,6 +38,8 @@ and one keeper after another takes over. Nothing in those commits had made this,
 | Give a member that its hub cannot serve bare names | It leaves the writes stuck, and a name could be older than what the member has shown. Not built |
 | **A vehicle rescues nobody while it still has summaries for the hub (chosen)** | The copy comes a pass or a few later. `mended/rescued-ahead-of-its-hub.story` |
 
+At `8c26674`, those camps find all 4,103 probes at 900,000 a day, at a p95 ratio of 1.11, and the run passes `check`. They find all at 1,500,000 and with short passes too.
+
 ## What is still so
 
 - A handheld must keep a slice until it hears that three shelters have it. Once that backlog outgrows its disk, as it does in the tenth-size valley at 90,000 a day, keepers fill all the same. The hub then appoints one member

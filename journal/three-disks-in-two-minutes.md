@@ -149,6 +149,8 @@ Seeds 21009 and 21217 are late now, and were not.
 - **A change of hubs in the middle of such a burst can make writes late**, as in the last three rows above. The election takes seconds of a radio that has few to spare, the new hub does not know who was passed what,
   and two hubs may trade for 45 seconds before they can be hushed. No other clause breaks in those worlds. We have not worked out in how many the radio had time enough.
 - A burst that leaves less than 30 seconds to spare at two crossings, once compressed, may be late. So may one that shares the radio with a vehicle that has just come.
+- Text that does not compress leaves less time than it seems to. Values are kept as JSON, so the audit's 30 KB of noise is 47 KB, and 33.7 KB compressed. Two crossings of 54 such writes, with TCP's headers, need about 3.78 MB,
+  and in 2 minutes the radio carries 3.75. Four to nine of them are late in each run.
 - Nothing is marked during a hush, or until the keepers have caught up. On a radio that stays 90% full, that delays the marks of about ten minutes' writes after a burst.
 - A hub watches the latest 4,096 fresh writes, and false mentions count towards that.
 - A member that lies gets a hush of about 30 seconds from each new hub, and another whenever it has kept quiet for ten minutes. One that keeps sending real heavy writes can hush its camp for as long as it does.
