@@ -14,6 +14,17 @@ TRUCK_BYTES_A_SECOND = 2_000_000 // 8
 class Lending(Scene):
     """A device counts only the hours that it runs. Days pass both ways here: running, and switched off."""
 
+    def show_and_forget(self, bo, desk, count):
+        """He is shown that many records and writes one, loses his disk, catches up, and walks off."""
+        self.wait_for_hub(bo)
+        records = [self.report(desk) for _ in range(count)]
+        self.wait_for_all("4 news reaches a handheld", bo, records, is_shown)
+        self.wait_for_stage(bo, own := self.sighting(bo), "custodied", "lasting")
+        bo.device.restore_disk()
+        self.wait_to_show(bo, own)
+        bo.device.move(None)
+        return records, own
+
     def switch_off(self, person, seconds):
         person.device.stop()
         person.device.set_clock(person.device.clock_error_s + seconds)
@@ -235,13 +246,7 @@ class Lapse(Lending):
         ana.device.move("north")
 
     def wait_a_day(self, bo, desk):
-        self.wait_for_hub(bo)
-        records = [self.report(desk) for _ in range(30)]
-        self.wait_for_all("4 news reaches a handheld", bo, records, is_shown)
-        self.wait_for_stage(bo, own := self.sighting(bo), "custodied", "lasting")
-        bo.device.restore_disk()
-        self.wait_to_show(bo, own)
-        bo.device.move(None)
+        records, _ = self.show_and_forget(bo, desk, 30)
         waiting = self.edit_and_wait_23_hours(bo, records[:10])
         self.let_time_pass(bo, bo.device.clock_error_s + 2 * HOUR_S)
         self.expect_lapsed("3 after a day, such a record is 'unavailable here'", bo, waiting)
@@ -312,7 +317,7 @@ class Lapse(Lending):
         self.expect("4 what a revoked device writes later is refused", not is_shown(desk.read(later)), desk)
 
 
-class Amnesia(Scene):
+class Amnesia(Lending):
     """Bo loses his disk, and edits with no hub what he showed before. Then the laptop loses its own, and rules while it catches up."""
 
     scripted = [*Scene.scripted, "cy", "di"]
@@ -322,13 +327,7 @@ class Amnesia(Scene):
         self.rule_blind(ana, self.person("cy"), self.person("di"))
 
     def edit_blind(self, bo, desk):
-        self.wait_for_hub(bo)
-        records = [self.report(desk) for _ in range(10)]
-        self.wait_for_all("4 news reaches a handheld", bo, records, is_shown)
-        self.wait_for_stage(bo, own := self.sighting(bo), "custodied", "lasting")
-        bo.device.restore_disk()
-        self.wait_to_show(bo, own)
-        bo.device.move(None)
+        records, own = self.show_and_forget(bo, desk, 10)
         for record in records:
             taken = "update" in bo.write(record, {"add": {"quantity": 1}})
             self.expect("3 after a lost disk, an edit with no copy is taken", taken, bo, record)
