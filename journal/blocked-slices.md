@@ -45,7 +45,7 @@ A vehicle that has been given them hands them on to each camp that it brings the
 hostile world 90082943 left a write on two handhelds of the next camp. The same run of `valley-1000` still moves 427.0 MB, at 15.1 bytes.
 
 That run hid what it cost. In `floodline-lab pass`, where the truck has all its news from small camps, it sent 373 KB of pasts, and the useful share fell from 93.1% to 88.7%. Sending them last did not help (88.0%):
-the link has room whenever a load waits for an offer or for its turn, and they took it. They now wait until no load is left to cross in either direction (92.5%). So a full pass hands on none.
+the link has room whenever a load waits for an offer or for its turn, and they took it. They now wait until no load is left to cross in either direction (92.5%, with `pass --devices 20`). So a full pass hands on none.
 
 We looked with small random stories, 800 of each kind: three camps with no to three handhelds, a few writes and passes, and then the losses. They came from a throwaway script, so these counts have no command. Three of the stories are kept as tests.
 

@@ -303,7 +303,7 @@ And passing light writes round sooner did not mend the burst on a slow radio, wh
   differ from the shelters', and a record that it edited blind stays partial if the lost places may have an edit to it. That breaks `Identical`.
   Seed 90084093 is one: a laptop and two trucks were lost, and the only log that still has the record's create is a revoked drone's. In 93023010, after five losses, a handheld shows one update more than the shelter. In 97072557 it shows one fewer, and has caught up eight days later.
 - The writes of a slice behind a lost place stay where they are if three or more losses leave it only on a damaged vehicle or in other camps, or wait 7 days if they name their past by places. [More](blocked-slices.md#what-it-does-not-mend).
-  Seed 97078010 waits those 7 days, after a laptop crashed just after a write, its only keeper was destroyed, and its store was cut short. Seed 90009641 is one too: a truck's contact was cut between three slices and their pasts, its disk was damaged, and all three devices of the camp lost theirs.
+  Seed 97078010 waits those 7 days, after a laptop crashed just after a write, its only keeper was destroyed, and its store was cut short. Played eight days longer, its write is marked without the lost one, which breaks `Survives`. Seed 90009641 is one too: a truck's contact was cut between three slices and their pasts, its disk was damaged, and all three devices of the camp lost theirs.
 - A wiped laptop's next write depends on all that it wrote before, and it has forgotten which of those were marked. With fewer than three shelters and full handhelds, one of them may be on no third disk, or only
   after a hole in its log. Then the new writes stay *saved*, though they are whole on three disks. That breaks `Running`, and loses nothing: seeds 90078516 and 93037591. Only the lost outbox could show that a mark would be safe.
 - With one laptop and full handhelds, a write can take days to find a third disk, and hours more to be marked. Seed 97044874 ends in between, and passes with a second healing. In 98016734, after a handheld is wiped, one stays *saved* through that too. We have not traced it.

@@ -82,3 +82,13 @@ a pocket below the floor asks at once, and any other after 12 hours. It replaced
 With loans, over seeds 1 to 5, a device read back its own edit in all of 29,437 cases, and showed a sighting's subject just after a fault in all of 6,213.
 The audit can still complain. Four runs on the way here had 11 complaints. In the 10 that it printed, the handheld had lost its disk. Eight of those are mended:
 the record was newer than the loss, or the old sessions had been given up. In two, a record from before the loss was edited with no copy and no answer from a hub, and that is now "catching up".
+
+## Counting a day
+
+A loan's day, and the day of "catching up" after a lost disk, are counted on a device's running time. We had taken that to outlive a restart. It was saved only at a meeting, so a handheld that met nobody never got to the end of a day.
+
+| | outcome |
+| --- | --- |
+| Count on the wall clock | Not built. Clocks may be years off, and one that is set on would end the day at once |
+| Wake to save the running time | Not built. An idle handheld would sync its disk for nothing else |
+| **Save it every 15 minutes, if awake anyway (chosen)** | Time switched off does not count. [The second checker](promises-again.md) saw the day last 24 hours with a kill every 2 hours, 40 with one every 25 minutes, and over 48 with one every 10 |
