@@ -1,6 +1,6 @@
 //! The promises, held against fault stories, in the simulator and on real processes, and against hostile worlds.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use floodline_check::Clause;
 use floodline_lab::hostile::Draw;
@@ -57,11 +57,29 @@ stories! {
     wrong_clocks
 }
 
-/// Each of these once broke a promise. `journal/bugs.md` tells how.
+fn stories_in(folder: &str) -> Vec<PathBuf> {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stories").join(folder);
+    let files = std::fs::read_dir(folder).unwrap().map(|file| file.unwrap().path());
+    files.filter(|file| file.extension().is_some_and(|extension| extension == "story")).collect()
+}
+
+/// Each of these shows a known issue, and must fail in the way that its first line states.
+#[test]
+fn known_bugs_fail_as_stated() {
+    stories_in("open").par_iter().for_each(|file| {
+        let story = std::fs::read_to_string(file).unwrap();
+        let reason = story.lines().next().and_then(|line| line.strip_prefix("# fails: "));
+        let reason = reason.unwrap_or_else(|| panic!("{file:?} must start with `# fails: REASON`"));
+        let ending = story.parse::<Story>().unwrap().play(&Simulator).unwrap();
+        assert!(!ending.is_happy(), "{file:?} now passes: move it to `mended`, and take it out of the known issues");
+        assert!(ending.to_string().contains(reason), "{file:?} fails, but not with {reason:?}:\n{ending}");
+    });
+}
+
+/// Each of these once broke a promise. The journal tells how.
 #[test]
 fn mended_bugs_stay_mended() {
-    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stories/mended");
-    let files: Vec<_> = std::fs::read_dir(folder).unwrap().map(|file| file.unwrap().path()).collect();
+    let files = stories_in("mended");
     assert!(!files.is_empty());
     files.par_iter().for_each(|file| assert_ends_well(&std::fs::read_to_string(file).unwrap(), &Simulator));
 }
