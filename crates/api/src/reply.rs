@@ -139,6 +139,10 @@ pub struct RecordView {
     pub fields: BTreeMap<String, Vec<ValueView>>,
     /// Fields with a value still on its way. They are left out of `fields`.
     pub pending: Vec<String>,
+    /// A neighbour has a later version, for which this device has no room until some record is released.
+    /// The fields that have changed are `pending`, unless this device wrote their values.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub outdated: bool,
 }
 
 impl RecordView {
@@ -226,7 +230,7 @@ pub enum Scope {
     AllArrived,
     /// Recent records, and this camp's own.
     Recent,
-    /// Only records that this device wrote.
+    /// Only records that this device wrote, or has shown in the last day and still keeps.
     OwnRecords,
 }
 

@@ -149,6 +149,9 @@ pub struct View {
     pub copy_of: Option<DeviceId>,
     pub fields: Vec<(Box<str>, Vec<Shown>)>,
     pub pending: Vec<Box<str>>,
+    /// The device says that it has no room for a later version.
+    #[serde(default)]
+    pub outdated: bool,
 }
 
 /// How much of its record a view claims to be.

@@ -97,6 +97,7 @@ impl Tale {
             copy_of: None,
             fields: vec![("status".into(), values.iter().map(shown).collect())],
             pending: Vec::new(),
+            outdated: false,
         };
         self.tell(device, What::Read { record: view.record, view: Some(Box::new(view)) });
     }

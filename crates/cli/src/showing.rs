@@ -70,7 +70,9 @@ pub fn reading(reading: &Reading, sent_for: bool) -> String {
     if view.fields.values().any(|values| values.len() > 1) {
         text += "Writers disagreed, and every value is shown. `floodline edit` settles it.\n";
     }
-    if matches!(reading, Reading::Partial(_)) {
+    if view.outdated {
+        text += "This device has no room for a later version. `floodline release` makes room.\n";
+    } else if matches!(reading, Reading::Partial(_)) {
         text += &format!("Part of this record has not arrived. {advice}\n");
     }
     text.extend(view.copy_of.iter().map(|neighbour| format!("This is {neighbour}'s copy.\n")));
@@ -120,7 +122,7 @@ fn coverage(coverage: &Coverage) -> String {
     let scope = match coverage.scope {
         Scope::AllArrived => "every record that has reached this camp",
         Scope::Recent => "only recent records, and this camp's own",
-        Scope::OwnRecords => "only the records that this device wrote",
+        Scope::OwnRecords => "only the records that this device wrote, or has shown lately",
     };
     let by = coverage.copy_of.as_ref().map(|neighbour| format!(", as {neighbour} has them")).unwrap_or_default();
     let mut text = format!("This covers {scope}{by}.");

@@ -3,12 +3,14 @@
 use std::collections::BTreeSet;
 
 use floodline_disk::{Disk, Table};
+use floodline_record::RecordId;
 
 use crate::likeness::{Sought, THRESHOLD};
 use crate::pages::Pages;
 use crate::postings::{Block, Tail};
 use crate::query::{Best, Reading, SAME_WORDS};
 use crate::spelling::words;
+use crate::superseded::{EVERY_FIELD, Superseded};
 use crate::vocabulary::{Vocabulary, term};
 use crate::{Mention, Row, is_small};
 
@@ -21,6 +23,7 @@ const BLOCK_MENTIONS: (usize, usize) = (1 << 14, 1 << 16);
 /// Keeps all its rows in `Table::Names`: about 35 bytes a mention, of which 9 are in memory too.
 pub struct NameIndex {
     pages: Pages,
+    superseded: Superseded,
     vocabulary: Vocabulary,
     blocks: Vec<Block>,
     tail: Tail,
@@ -40,8 +43,17 @@ impl NameIndex {
         let (saved_blocks, saved_text) = (blocks.len(), vocabulary.text().len());
         let tail = Tail::starting_at(start);
         let block_mentions = if is_small(disk) { BLOCK_MENTIONS.0 } else { BLOCK_MENTIONS.1 };
-        let mut index =
-            Self { pages: Pages::default(), vocabulary, blocks, tail, block_mentions, saved_blocks, saved_text };
+        let superseded = Superseded::default();
+        let mut index = Self {
+            pages: Pages::default(),
+            superseded,
+            vocabulary,
+            blocks,
+            tail,
+            block_mentions,
+            saved_blocks,
+            saved_text,
+        };
         pages.names_from(disk, start, |name| index.post(name));
         Self { pages, ..index }
     }
@@ -50,6 +62,21 @@ impl NameIndex {
     pub fn add(&mut self, mention: Mention) {
         self.post(&mention.name);
         self.pages.push(mention);
+    }
+
+    /// The field now holds `name`, or no name, in place of what it held before.
+    pub fn supersede(&mut self, record: RecordId, field: &str, name: Option<&str>) {
+        self.superseded.add(record, field, name);
+    }
+
+    /// Any of the record's names may have been replaced.
+    pub fn supersede_all(&mut self, record: RecordId) {
+        self.superseded.add(record, EVERY_FIELD, None);
+    }
+
+    /// For each mention, whether its field has since been given another name, or none.
+    pub fn are_superseded(&self, disk: &dyn Disk, mentions: &[&Mention]) -> Vec<bool> {
+        self.superseded.hides(disk, mentions)
     }
 
     fn post(&mut self, name: &str) {
@@ -66,6 +93,7 @@ impl NameIndex {
 
     pub fn flush(&mut self, disk: &mut dyn Disk) {
         self.pages.flush(disk);
+        self.superseded.flush(disk, self.pages.end());
         if self.saved_blocks < self.blocks.len() {
             for block in &self.blocks[self.saved_blocks..] {
                 let row = postcard::to_stdvec(block).expect("a Vec takes anything");
@@ -87,8 +115,10 @@ impl NameIndex {
     /// Forgets the oldest mentions until the table holds at most `bytes`, or none is left. It flushes first.
     pub fn trim(&mut self, disk: &mut dyn Disk, bytes: u64) {
         self.flush(disk);
+        Superseded::drop_before(disk, self.pages.first());
         while disk.bytes(Table::Names) > bytes && self.pages.drop_oldest(disk) {
             let first = self.pages.first();
+            Superseded::drop_before(disk, first);
             if first >= self.tail.end() {
                 self.tail = Tail::starting_at(self.pages.end());
             }

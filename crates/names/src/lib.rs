@@ -12,6 +12,7 @@ mod pages;
 mod postings;
 mod query;
 mod spelling;
+mod superseded;
 mod vocabulary;
 
 use floodline_record::RecordId;
@@ -36,6 +37,7 @@ enum Row {
     Words = 1,
     Block = 2,
     Page = 3,
+    Superseded = 4,
 }
 
 impl Row {

@@ -11,7 +11,8 @@ use crate::update::name_in;
 use crate::{About, Action, Digest, Json, Kind, RecordId, Target, Timestamp, Update, UpdateId};
 
 const MAX_VALUELESS: usize = 12;
-const MAX_EDITORS: usize = 32;
+/// Each start of a device is a writer, and takes about 8 bytes in every record that it edits.
+const MAX_EDITORS: usize = 1024;
 
 /// Which updates a record includes, in constant space.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -163,7 +164,7 @@ impl Record {
 
     /// The updates that, with the create, imply all the others in it. Nothing if it cannot name them all.
     pub fn newest(&self) -> Option<impl Iterator<Item = UpdateId>> {
-        let valueless = if self.version.updates == 0 { &[][..] } else { self.valueless.as_deref()? };
+        let valueless = self.valueless.as_deref().or_else(|| self.last_edits())?;
         Some(
             self.fields.values().flat_map(|field| &field.values).map(|value| value.by).chain(valueless.iter().copied()),
         )

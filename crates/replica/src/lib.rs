@@ -52,7 +52,7 @@ use rand_chacha::rand_core::{RngCore, SeedableRng};
 use crate::board::Board;
 use crate::cargo::{Answers, Hold, Wishes};
 pub use crate::checks::Checks;
-use crate::client::{Clients, Loss, Moment, Past, Shown, Sights, Tally};
+use crate::client::{Clients, Horizon, Loss, Moment, Past, Shown, Sights, Tally};
 use crate::duty::{Duty, Hearing};
 use crate::exchange::{Exchange, Partials};
 use crate::fault::Fault;
@@ -65,7 +65,7 @@ pub use crate::link::WIRE_VERSION;
 use crate::link::message::Message;
 use crate::link::{LOCAL, Link};
 use crate::log::Log;
-use crate::member::{Outbox, Pocket, Rescue};
+use crate::member::{Outbox, Outdated, Pocket, Recovery, Rescue};
 use crate::pasts::Pasts;
 pub use crate::port::*;
 use crate::roll::Roll;
@@ -137,6 +137,7 @@ pub struct Replica {
     unplaced_since: Millis,
     pocket: Pocket,
     shown: Shown,
+    horizon: Horizon,
     sights: Sights,
     clients: Clients,
     past: Past,
@@ -150,7 +151,11 @@ pub struct Replica {
     subscribed_at: Option<Moment>,
     /// When a refresh came that it had no room for, and the room that it needed, until a hub has made that good.
     refused_refresh: Option<(Millis, u64)>,
+    outdated: Outdated,
+    /// The parts that have come of a long message from its hub.
+    incoming: Vec<u8>,
     rescue: Rescue,
+    recovery: Recovery,
 
     // Its neighbours.
     duty: Duty,
@@ -224,6 +229,7 @@ impl Replica {
             last_slice: started,
             unplaced_since: started,
             shown: Shown::open(&*disk),
+            horizon: Horizon::open(&*disk),
             clients: Clients::default(),
             past: Past::default(),
             upstream: None,
@@ -231,7 +237,10 @@ impl Replica {
             subscribed: true,
             subscribed_at: None,
             refused_refresh: None,
+            outdated: Outdated::default(),
+            incoming: Vec::new(),
             rescue: Rescue::default(),
+            recovery: Recovery::open(&*disk),
             duty: Duty::Carrier,
             keeper: false,
             hearing: Hearing::default(),
@@ -393,6 +402,9 @@ impl Replica {
             Timer::Appoint => self.appoint(true),
             Timer::Requests => self.expire_requests(),
             Timer::Resubscribe => self.resubscribe(),
+            Timer::Horizon => self.ask_for_horizon(),
+            Timer::Recover => self.recover(),
+            Timer::RecoveryRound => self.start_recovery_round(),
             Timer::ClearOutbox => self.clear_outbox(),
             Timer::Parked => self.retry_parked(true),
             Timer::Reclaim => self.reclaim_strays(),
@@ -410,7 +422,6 @@ impl Replica {
             }
             Timer::Remains => self.review_remains(),
             Timer::Thin => self.thin_next(),
-            Timer::SaveSights => self.save_sights(),
             Timer::Seal => self.seal_all(),
             Timer::PublishHoldings => self.publish_holdings(),
             Timer::PublishAsks => self.publish_asks(),

@@ -25,6 +25,12 @@ pub(crate) enum Timer {
     Requests,
     /// The pocket had no room to follow its hub, and may have now.
     Resubscribe,
+    /// Ask the hub which records the past may now include.
+    Horizon,
+    /// Take back a few more of the records that were written on a lost disk.
+    Recover,
+    /// Ask again for the bodies that those still lack.
+    RecoveryRound,
     /// The log has grown, so things that were waiting for it may go ahead.
     Review,
     /// A pocket has been ahead of the log for a while.
@@ -39,7 +45,6 @@ pub(crate) enum Timer {
     Remains,
     /// Make the remains of one more parcel.
     Thin,
-    SaveSights,
     Seal,
     PublishHoldings,
     PublishAsks,
@@ -69,10 +74,6 @@ impl Timers {
             self.due.insert(timer, at);
             self.order.insert((at, timer));
         }
-    }
-
-    pub fn is_set(&self, timer: Timer) -> bool {
-        self.due.contains_key(&timer)
     }
 
     pub fn cancel(&mut self, timer: Timer) {

@@ -71,7 +71,7 @@ impl<'h> Judge<'h> {
         Closing { groups, answers: BTreeMap::new() }
     }
 
-    fn are_connected(&self, a: DeviceId, b: DeviceId) -> bool {
+    pub(super) fn are_connected(&self, a: DeviceId, b: DeviceId) -> bool {
         self.closing.as_ref().is_some_and(|closing| {
             closing.groups[index(a)].is_some_and(|group| closing.groups[index(b)] == Some(group))
         })

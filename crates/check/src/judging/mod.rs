@@ -12,7 +12,7 @@ mod values;
 mod versions;
 mod writes;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use floodline_api::{DeviceId, RecordId, UpdateId};
@@ -87,6 +87,8 @@ struct Standing<'h> {
     keys: HashMap<u64, UpdateId>,
     /// The records that it must keep readable, each with its first write since it last released them.
     keeps: HashMap<RecordId, WriteNo>,
+    /// Those of them that it edited without having been shown them, and has not shown from its own disk since.
+    uncopied: HashSet<RecordId>,
 }
 
 struct Ruling {

@@ -23,11 +23,18 @@ const ROOMY_BYTES: u64 = 32 << 20;
 
 impl<'h> Judge<'h> {
     pub(super) fn read(&mut self, device: DeviceId, record: RecordId, view: &'h View, verdict: &mut Verdict) {
-        let complete = view.kind.is_some() && view.pending.is_empty();
+        let complete = view.kind.is_some() && view.pending.is_empty() && !view.outdated;
         let honest = view.record == record && (view.extent == Extent::Whole) == complete;
         let complaint =
             || format!(" when asked for {record}, with kind {:?} and {:?} pending", view.kind, view.pending);
         verdict.expect(Clause::Availability, honest, || vec![self.tell_view(self.now, device, view, complaint())]);
+        if view.outdated {
+            let is_later = |number: &WriteNo| self.is_made(*number) && self.ledger.entries[*number].device != device;
+            let writes = self.ledger.records.get(&record).map_or(&[][..], |record| &record.writes);
+            verdict.expect(Clause::Availability, writes.iter().any(is_later), || {
+                vec![self.tell_view(self.now, device, view, " as outdated, though nobody else has written to it")]
+            });
+        }
         if self.expected_subject(device, record).is_some() {
             verdict.held(Clause::About);
         }
@@ -39,7 +46,9 @@ impl<'h> Judge<'h> {
 
     pub(super) fn unavailable(&mut self, device: DeviceId, record: RecordId, verdict: &mut Verdict) {
         let ending = |judge: &Self| judge.line(judge.now, device, format!("says that {record} is unavailable here"));
-        if let Some(&own) = self.standing(device).keeps.get(&record).filter(|own| !self.is_excused(**own)) {
+        if let Some(&own) = self.standing(device).keeps.get(&record).filter(|own| !self.is_excused(**own))
+            && !self.awaits_a_copy(device, record)
+        {
             verdict.broken(Clause::OwnWrites, || self.tell_past(device, own, ending(self)));
         }
         if let Some((at, view)) = self.expected_subject(device, record) {
@@ -61,6 +70,18 @@ impl<'h> Judge<'h> {
         if let Some(closing) = &mut self.closing {
             closing.answer(record, device, None);
         }
+    }
+
+    /// The one exception to reading one's own writes: the device edited a record that it had no copy of, and its past
+    /// may include others' updates to it. That ends with the run, if a shelter within reach has the record.
+    fn awaits_a_copy(&self, device: DeviceId, record: RecordId) -> bool {
+        let standing = self.standing(device);
+        let mut past = self.ledger.by_writer.iter().filter_map(|writes| Some(&self.ledger.entries[*writes.first()?]));
+        let has_others = self.history.one_record_in > 1
+            || past.any(|first| first.device != device && self.pasts.includes(device, first));
+        let is_overdue = self.shelters.iter().any(|shelter| self.are_connected(device, *shelter))
+            && self.ledger.by_id.get(&record).is_some_and(|create| !self.pasts.stranded[*create]);
+        standing.uncopied.contains(&record) && has_others && !is_overdue
     }
 
     fn expected_subject(&self, device: DeviceId, record: RecordId) -> Option<(Duration, &'h View)> {
@@ -148,6 +169,9 @@ impl<'h> Judge<'h> {
         self.check_values(device, record, view, &bounds, verdict);
         self.check_age(device, record, view, &bounds, verdict);
 
+        if view.kind.is_some() && view.copy_of.is_none() {
+            self.standing_mut(device).uncopied.remove(&view.record);
+        }
         let screen = &mut self.sights.screens[index(device)];
         screen.creates.extend(view.kind.map(|_| view.record));
         // A writer must show its own record, even if it had already let go of the subject when it wrote.
@@ -227,16 +251,12 @@ impl<'h> Judge<'h> {
         verdict: &mut Verdict,
     ) {
         let entries = || self.ledger.entries_of(record);
-        // Edits by writers who were never shown the record do not depend on it, and may be shown without it.
-        let only_blind = view.kind.is_none()
-            && entries().all(|(number, entry)| !bounds.surely[entry.slot] || self.origins[number].blind);
         let last = self.sights.last(device, view.record);
         let mut owed = [(Clause::OwnWrites, None), (Clause::NeverBackward, None), (Clause::Dependencies, None)];
         for (number, entry) in entries().filter(|(number, _)| self.is_owed(device, *number)) {
             let kind = match last {
                 _ if entry.device == device => 0,
                 Some(last) if last.bounds.surely[entry.slot] => 1,
-                _ if only_blind => continue,
                 _ => 2,
             };
             let missing: &mut Option<WriteNo> = owed[kind].1.get_or_insert(None);

@@ -119,7 +119,8 @@ impl<'h> Judge<'h> {
             case.values().filter(|touch| touch.change != Change::Unset && case.may_stand(touch)).collect();
         // A count's start is in its record's create.
         let awaits_start = case.is_count() && case.view.kind.is_none();
-        let honest = values.is_empty() && (awaits_start || !awaited.is_empty());
+        let awaits_news = case.view.outdated && case.touches.iter().any(|touch| !case.bounds.surely[touch.slot]);
+        let honest = values.is_empty() && (awaits_start || awaits_news || !awaited.is_empty());
         let story = |complaint: &str| self.tell_field(case, awaited.iter().map(|touch| touch.slot), complaint.into());
         verdict.expect(Clause::Availability, honest, || story("is pending, yet has a value or awaits none"));
 
@@ -127,7 +128,8 @@ impl<'h> Judge<'h> {
             let number = case.record.writes[touch.slot];
             self.ledger.entries[number].device == case.device && self.must_keep(number)
         };
-        if honest && !awaits_start && case.view.extent != Extent::Summary && awaited.iter().all(is_own) {
+        let has_only_own = !awaited.is_empty() && awaited.iter().all(is_own);
+        if honest && !awaits_start && case.view.extent != Extent::Summary && has_only_own {
             verdict.broken(Clause::OwnWrites, || story("is pending, though this device wrote it"));
         }
     }

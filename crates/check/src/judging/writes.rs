@@ -61,6 +61,7 @@ impl<'h> Judge<'h> {
         let is_kept = self.sights.last(device, write.record).is_some_and(|sight| self.is_kept_for_an_edit(sight));
         let standing = self.standing_mut(device);
         standing.bytes_written += u64::from(write.bytes);
+        standing.uncopied.extend(origin.blind.then_some(write.record));
         // A device that once showed a record, and has had no room to keep it, can only answer "unavailable here": its edit
         // alone would be an older version. One that has lost a disk cannot know what it once showed.
         if write.kind.is_some() || (origin.blind && standing.disk_lost_at.is_none()) || sight.is_some() || is_kept {

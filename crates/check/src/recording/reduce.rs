@@ -81,6 +81,7 @@ pub fn view(view: &RecordView, extent: Extent, copy_of: Option<DeviceId>) -> Vie
         news_age_s: view.news_age_s,
         copy_of,
         fields: fields.collect(),
+        outdated: view.outdated,
         pending: view.pending.iter().map(|field| field.as_str().into()).collect(),
     }
 }

@@ -15,6 +15,10 @@ pub struct Expectation {
 
 enum Claim {
     Finds(String),
+    /// No hit has that name, not even a lead.
+    Misses(String),
+    /// A record, a field, and its one value as JSON or plain text.
+    Shows(String, String, String),
     Whole(String),
     Partial(String),
     Unavailable(String),
@@ -33,6 +37,8 @@ impl Expectation {
     pub fn new(at: Time, devices: Vec<DeviceId>, claim: &[&str], line: &str) -> Result<Self, String> {
         let claim = match *claim {
             ["finds", ref name @ ..] => Claim::Finds(name.join(" ")),
+            ["misses", ref name @ ..] => Claim::Misses(name.join(" ")),
+            ["shows", record, field, value] => Claim::Shows(record.into(), field.into(), value.replace('_', " ")),
             ["whole", record] => Claim::Whole(record.into()),
             ["partial", record] => Claim::Partial(record.into()),
             ["unavailable", record] => Claim::Unavailable(record.into()),
@@ -58,8 +64,11 @@ impl Expectation {
     fn surprise_at(&self, device: DeviceId, valley: &mut Valley) -> Result<Option<String>, LabError> {
         let id = |label: &str| valley.record(label).unwrap_or_default();
         let request = match &self.claim {
-            Claim::Finds(name) => Request::Search(Search { name: name.clone(), limit: 20, send_out: false }),
+            Claim::Finds(name) | Claim::Misses(name) => {
+                Request::Search(Search { name: name.clone(), limit: 20, send_out: false })
+            }
             Claim::Whole(label)
+            | Claim::Shows(label, ..)
             | Claim::Partial(label)
             | Claim::Unavailable(label)
             | Claim::OwnEdits(label)
@@ -71,6 +80,12 @@ impl Expectation {
         let is_so = match (&self.claim, &answer) {
             (Claim::Finds(name), Some(Ok(Reply::Found(found)))) => {
                 found.hits.iter().any(|hit| hit.name == *name && hit.summary.is_some())
+            }
+            (Claim::Misses(name), Some(Ok(Reply::Found(found)))) => found.hits.iter().all(|hit| hit.name != *name),
+            (Claim::Shows(_, field, text), Some(Ok(Reply::Reading(reading)))) => {
+                let expected = serde_json::from_str(text).unwrap_or_else(|_| serde_json::Value::from(&**text));
+                let values = reading.view().and_then(|view| view.fields.get(field));
+                values.is_some_and(|values| matches!(&values[..], [only] if only.value == expected))
             }
             (Claim::Whole(_), Some(Ok(Reply::Reading(Reading::Whole(_)))))
             | (Claim::Partial(_), Some(Ok(Reply::Reading(Reading::Partial(_)))))

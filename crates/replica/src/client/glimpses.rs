@@ -50,12 +50,6 @@ impl Replica {
             _ => return,
         };
         glimpses.retain(|(id, _)| shown.contains(id));
-        for &(id, _) in &glimpses {
-            if self.pocket.grip(id) == Some(Grip::Early) {
-                // It has now shown a later version than the pocket's.
-                self.pocket.regrip(&mut *self.disk, id, Grip::Blind);
-            }
-        }
         for id in shown {
             if self.pocket.grip(id) == Some(Grip::Lent) && glimpses.iter().all(|&(other, _)| other != id) {
                 // It came from the loan, so no answer has renewed that.

@@ -2,6 +2,7 @@
 
 mod carrying_on;
 mod glimpses;
+mod horizon;
 mod read;
 mod retries;
 mod seen;
@@ -20,6 +21,7 @@ use floodline_record::{RecordId, UpdateId};
 
 pub(crate) use self::carrying_on::Loss;
 use self::glimpses::Glimpses;
+pub(crate) use self::horizon::{Horizon, HorizonChanges, HorizonSource};
 pub(crate) use self::seen::{Moment, Seen, Sights};
 pub(crate) use self::session::Past;
 use self::session::Token;
@@ -167,6 +169,9 @@ impl Replica {
         if let Answer::Known(known) = &answer {
             return self.take_known(number, known);
         }
+        if let Answer::Horizon(changes) = answer {
+            return self.take_horizon(changes);
+        }
         if let Answer::Vouched = answer {
             let token = self.clients.pending.get_mut(&number).and_then(|pending| pending.token.as_mut());
             return token.filter(|_| self.subscribed).into_iter().for_each(Token::vouch);
@@ -193,7 +198,7 @@ impl Replica {
         let glimpses = self.glimpses_in(&answer);
         token.iter().filter(|_| !behind).for_each(|token| self.inherit(token, number));
         let result = match request {
-            Request::Status => Ok(Reply::Status(Box::new(self.status(behind)))),
+            Request::Status => Ok(Reply::Status(Box::new(self.status(behind || self.is_listing_own_records())))),
             // A client that made those writes finds the device behind for good.
             Request::Stranded { from } => Ok(Reply::Stranded(self.stranded(from))),
             // A ruling shows nothing and depends on nothing, and it is after a flood that one is needed.

@@ -32,15 +32,21 @@ impl Replica {
                 .own_copy(id)
                 .filter(|record| record.version.updates > 0 && self.has_loan_of(id))
                 .map(|record| (record, None)),
-            // Its own edits alone would be an older version than one that it has shown.
-            None if self.has_pocket()
-                && self.pocket.grip(id).is_none_or(|grip| grip == Grip::Blind)
-                && self.shown.may_have(&*self.disk, id) =>
-            {
-                None
+            _ => {
+                let record = self.own_copy(id).filter(|record| record.version.updates > 0)?;
+                (!self.may_lack_its_past(id)).then_some((record, None))
             }
-            _ => self.own_copy(id).filter(|record| record.version.updates > 0).map(|record| (record, None)),
         }
+    }
+
+    /// Whether the pocket has only this device's edits to a record, while its past may include other updates to it.
+    /// Anything that another device wrote may depend on those, so the edits alone could be an older version.
+    fn may_lack_its_past(&self, id: RecordId) -> bool {
+        let disk = &*self.disk;
+        let is_beyond_past = || self.horizon.excludes(disk, id) || self.whole_past().is_only_of(self.me.device);
+        self.has_pocket()
+            && !self.pocket.grip(id).is_some_and(Grip::follows)
+            && (self.shown.may_have(disk, id) || !is_beyond_past())
     }
 
     pub(super) fn read(&mut self, id: RecordId, answer: Answer) -> Result<Reading, Refusal> {
@@ -49,6 +55,7 @@ impl Replica {
             _ => (None, BTreeMap::new()),
         };
 
+        self.take_back_if_own(id);
         let Some((record, copy_of)) = self.choose(id, theirs) else {
             return match self.is_catching_up_on(id) {
                 true => Err(Refusal::CatchingUp),
@@ -66,13 +73,21 @@ impl Replica {
             }
         }
         let view = self.view(id, &record, &bodies, copy_of);
-        Ok(if view.kind.is_some() && view.pending.is_empty() { Reading::Whole(view) } else { Reading::Partial(view) })
+        let is_whole = view.kind.is_some() && view.pending.is_empty() && !view.outdated;
+        Ok(if is_whole { Reading::Whole(view) } else { Reading::Partial(view) })
     }
 
     /// What a blind copy has, for when it may not be shown as the record.
     fn own_edits(&mut self, id: RecordId) -> Option<Edit> {
-        let is_blind = self.pocket.grip(id) == Some(Grip::Blind);
-        let record = self.own_copy(id).filter(|record| is_blind && record.version.updates > 0)?;
+        let is_blind = self.pocket.grip(id).is_some_and(|grip| !grip.follows());
+        let mut record = self.own_copy(id).filter(|record| is_blind && record.version.updates > 0)?;
+        // A copy that has stopped following the log may have others' edits from before then.
+        let is_own = |update: &UpdateId| update.writer.device == self.me.device;
+        let has_only_own_amounts = record.last_edits().is_some_and(|edits| edits.iter().all(is_own));
+        record.fields.retain(|_, field| {
+            field.values.retain(|value| is_own(&value.by));
+            !field.values.is_empty() || (has_only_own_amounts && field.added != 0)
+        });
         let bodies = record.bodies().into_iter().filter_map(|(by, digest)| Some((by, self.own_body(id, by, digest)?)));
         let edits = self.as_edit(&record, &bodies.collect());
         self.note_record_seen(id, &record);
@@ -87,8 +102,14 @@ impl Replica {
     /// The records that this device must add to an answer: those with writes that the hub does not have
     /// yet, and, if the hub does not have every record, all that it keeps.
     fn own_records(&self, scope: Scope) -> BTreeSet<RecordId> {
-        let kept = self.pocket.records().filter(|_| scope != Scope::AllArrived);
+        let kept = self.pocket.with_loans().filter(|_| scope != Scope::AllArrived);
         self.outbox.beyond().map(|update| update.record()).chain(kept).collect()
+    }
+
+    /// Whether a copy that cannot be shown, such as a blind edit or an expired loan, has another name in that field.
+    fn contradicts(&self, id: RecordId, field: &str, name: &str) -> bool {
+        let copy = self.own_copy(id).filter(|copy| copy.fields.contains_key(field));
+        copy.is_some_and(|copy| copy.names_in(field).all(|held| held != name))
     }
 
     pub(super) fn search(&mut self, search: &Search, answer: Answer) -> Found {
@@ -107,7 +128,7 @@ impl Replica {
         let theirs: BTreeSet<_> = matches.iter().map(|found| (found.record, &found.field, &found.name)).collect();
         own.retain(|(own, _)| {
             !theirs.contains(&(own.record, &own.field, &own.name))
-                && (self.pocket.owns(own.record) || !self.has_pocket())
+                && (self.pocket.owns(own.record) || !self.has_pocket() || self.has_loan_of(own.record))
                 && self.own_copy(own.record).is_some()
         });
         let own = own.into_iter().map(|(Mention { record, field, name }, score)| Match {
@@ -124,7 +145,10 @@ impl Replica {
         let mut listed = BTreeSet::new();
         let hits = matches.into_iter().filter_map(|Match { record, field, name, score, copy, .. }| {
             let chosen = self.choose(record, copy);
-            let current = chosen.as_ref().is_none_or(|(copy, _)| copy.names_in(&field).any(|held| held == name));
+            let current = match &chosen {
+                Some((copy, _)) => copy.names_in(&field).any(|held| held == name),
+                None => !self.contradicts(record, &field, &name),
+            };
             let summary = chosen
                 .filter(|_| current)
                 .map(|(copy, of)| self.view(record, &headline(copy, &field), &BTreeMap::new(), of));

@@ -6,20 +6,20 @@
 use std::collections::VecDeque;
 
 use floodline_disk::{Disk, Table};
-use floodline_record::{Record, RecordId, UpdateId, Writer};
+use floodline_record::{DeviceId, Record, RecordId, UpdateId, Writer};
 use serde::{Deserialize, Serialize};
 
+use crate::Replica;
 use crate::log::Log;
 use crate::rows::Rows;
-use crate::timers::Timer;
 use crate::vector::{Heads, Vector};
-use crate::{Millis, Replica};
 
 const KEY: &[u8] = b"seen";
-/// Beyond this many writers it is not worth the bytes, in each write that is handed in and each session token.
-const MAX_WRITERS: usize = 16;
+/// Beyond this many writers it is not worth the bytes, about 8 for each, in a write that is handed in.
+const MAX_WRITERS: usize = 256;
+/// After a repair, a shelter names the end of its log by the updates of this many writers.
+const WRITERS_AFTER_REPAIR: usize = 8;
 const MAX_RUNS: usize = 8;
-const SAVE_AFTER: Millis = Millis::seconds(5);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Seen {
@@ -41,6 +41,11 @@ impl Seen {
 
     pub fn covers(&self, other: &Self) -> bool {
         other.is_within(&self.updates, |base| self.base.covers(base))
+    }
+
+    /// Whether it is certain to have no update by any other device.
+    pub fn is_only_of(&self, device: DeviceId) -> bool {
+        self.base.is_empty() && self.updates.lasts().all(|last| last.writer.device == device)
     }
 
     /// Whether `heads` has its updates, and `has_places` accepts its base.
@@ -67,7 +72,8 @@ impl Sights {
     pub fn open(disk: &dyn Disk, shelters_log: Option<&Log>) -> Self {
         let Some(row) = disk.load::<Option<Self>>(Table::State, KEY) else { return Self::default() };
         row.unwrap_or_else(|| {
-            let (base, updates) = shelters_log.map(|log| log.split_basis(disk, MAX_WRITERS / 2)).unwrap_or_default();
+            let (base, updates) =
+                shelters_log.map(|log| log.split_basis(disk, WRITERS_AFTER_REPAIR)).unwrap_or_default();
             Self { seen: Seen { base, updates }, ..Self::default() }
         })
     }
@@ -116,13 +122,10 @@ impl Replica {
         runs.push_front((self.writer, count + 1));
         runs.truncate(MAX_RUNS);
         let before = std::mem::replace(&mut self.sights.seen, seen);
-        if self.has_pocket() {
-            self.save_sights();
-        } else if !self.timers.is_set(Timer::SaveSights) {
-            // A shelter does not slow each read with a sync. It only voids the row that is no longer true.
-            Sights::void(&mut *self.disk);
-            self.timers.set(Timer::SaveSights, self.now + SAVE_AFTER);
+        if self.sights.seen != before && !self.sights.seen.is_only_of(self.me.device) {
+            self.note_past_grew();
         }
+        self.save_sights();
         before
     }
 

@@ -19,6 +19,8 @@ use crate::{LinkId, Millis, Replica};
 const SUSPECT_AFTER_START: Millis = Millis::minutes(5);
 /// A hub that takes longer than this to catch up lets a keeper take over meanwhile.
 const LAGGING_AFTER: Millis = Millis::seconds(5);
+/// A token must fit in a cookie, so beyond this many writers it names the whole view instead.
+const MAX_TOKEN_WRITERS: usize = 48;
 
 /// What a client has been shown and has written at one device.
 #[derive(Clone, Serialize, Deserialize)]
@@ -62,10 +64,11 @@ pub(crate) struct Past {
 
 impl Replica {
     pub(super) fn token(&self) -> Token {
+        let (seen, frontier) = (&self.sights.seen, self.view_frontier());
         Token {
             device: self.me.device,
-            frontier: self.view_frontier().clone(),
-            seen: self.sights.seen.clone(),
+            frontier: frontier.clone(),
+            seen: if seen.updates.len() <= MAX_TOKEN_WRITERS { seen.clone() } else { Seen::everything_in(frontier) },
             moment: self.sights.moment(),
             last_write: self.outbox.pen.last,
             shown: self.shown.count,
@@ -103,10 +106,17 @@ impl Replica {
         self.outbox.pen.written.has(write) || self.view_heads().has(write)
     }
 
+    /// Whether a write from a lost disk is back in the view, and the device knows which records it wrote there.
+    fn has_recovered(&self, write: UpdateId) -> bool {
+        self.view_heads().has(write) && !self.is_listing_own_records()
+    }
+
     /// Whether this device's view is behind what it is known to have had.
     pub(super) fn is_behind(&self, token: Option<&Token>) -> bool {
         let behind = |token: &Token| {
-            let forgot_write = token.device == self.me.device && token.last_write.is_some_and(|id| !self.remembers(id));
+            let is_forgotten = |id| !self.outbox.pen.written.has(id);
+            let forgot_write = token.device == self.me.device
+                && token.last_write.is_some_and(|id| is_forgotten(id) && !self.has_recovered(id));
             forgot_write || self.unproven(token).is_some()
         };
         let forgotten = self.past.heads.lasts().any(|write| !self.remembers(write));

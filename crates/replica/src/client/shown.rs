@@ -20,11 +20,17 @@ const KNOWN: &[u8] = b"known";
 const COPY_DUE: Millis = Millis::hours(24);
 
 /// Every record that a log has heard of, and some others. No later record can have been shown from it.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Known {
     pub highest: Prefixes<DeviceId>,
     /// Records to which an edit came before the create.
     pub early: BTreeSet<RecordId>,
+}
+
+impl Known {
+    pub fn may_have(&self, id: RecordId) -> bool {
+        id.seq <= self.highest.get(id.writer.device) || self.early.contains(&id)
+    }
 }
 
 /// Every record that this device has ever shown without keeping it, as fingerprints in 256 rows.
@@ -67,9 +73,8 @@ impl Shown {
     }
 
     /// Whether an earlier disk may have had it.
-    pub fn may_have_lost(&self, disk: &dyn Disk, id: RecordId) -> bool {
-        let has_it = |known: Known| id.seq <= known.highest.get(id.writer.device) || known.early.contains(&id);
-        self.incomplete && disk.load(Table::State, KNOWN).is_none_or(has_it)
+    fn may_have_lost(&self, disk: &dyn Disk, id: RecordId) -> bool {
+        self.incomplete && disk.load::<Known>(Table::State, KNOWN).is_none_or(|known| known.may_have(id))
     }
 
     pub fn add(&mut self, disk: &mut dyn Disk, id: RecordId) {
@@ -89,9 +94,6 @@ impl Replica {
             (self.shown.incomplete, self.shown.asked, self.shown.doubted) = (true, Some(request), self.now);
             self.disk.save(Table::State, SHOWN_COUNT, &self.shown);
             self.disk.delete(Table::State, KNOWN);
-            // That disk may have shown these with their creates.
-            let early = self.pocket.blind().filter(|&id| self.pocket.grip(id) == Some(Grip::Early));
-            early.collect::<Vec<_>>().into_iter().for_each(|id| self.pocket.regrip(&mut *self.disk, id, Grip::Blind));
             self.tell_hub(ToHub::Query(request, Query::Known));
         }
     }
@@ -102,7 +104,7 @@ impl Replica {
         self.pocket.grip(id) == Some(Grip::Blind) && self.shown.may_have(disk, id) && !Shown::has(disk, id)
     }
 
-    pub(super) fn note_if_forgotten(&mut self, id: RecordId) {
+    pub(crate) fn note_if_forgotten(&mut self, id: RecordId) {
         if self.has_forgotten(id) {
             self.shown.doubted = self.now;
             self.disk.save(Table::State, SHOWN_COUNT, &self.shown);
@@ -112,7 +114,7 @@ impl Replica {
     /// As to that record, it may still be behind its clients.
     pub(super) fn is_catching_up_on(&self, id: RecordId) -> bool {
         let has_edits = || self.own_copy(id).is_some_and(|copy| copy.version.updates > 0);
-        self.now - self.shown.doubted < COPY_DUE && self.has_forgotten(id) && has_edits()
+        self.now - self.shown.doubted < COPY_DUE && self.has_forgotten(id) && (self.recovery.awaits(id) || has_edits())
     }
 
     pub(super) fn take_known(&mut self, number: u64, known: &Known) {

@@ -21,8 +21,12 @@ impl Replica {
     ) -> RecordView {
         self.note_record_seen(id, record);
         let (mut fields, mut pending) = (BTreeMap::new(), Vec::new());
+        let outdated = self.outdated.fields(id);
         for (name, field) in record.fields.iter().filter(|(_, field)| !field.is_gone()) {
-            match self.values(record, field, bodies) {
+            // What this device wrote itself stays readable, however old it is.
+            let is_stale = outdated.is_some_and(|fields| fields.contains(name))
+                && !field.values.iter().any(|value| value.by.writer.device == self.me.device);
+            match self.values(record, field, bodies).filter(|_| !is_stale) {
                 Some(values) => _ = fields.insert(name.to_string(), values),
                 None => pending.push(name.to_string()),
             }
@@ -43,6 +47,7 @@ impl Replica {
             copy_of,
             fields,
             pending,
+            outdated: outdated.is_some(),
         }
     }
 

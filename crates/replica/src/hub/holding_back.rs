@@ -72,6 +72,6 @@ impl Replica {
             member.held_back = kept;
             !member.held_back.is_empty()
         });
-        released.into_iter().for_each(|(id, message)| self.send(id, message));
+        released.into_iter().for_each(|(id, message)| self.deliver(id, message));
     }
 }

@@ -7,6 +7,7 @@ mod forsaking;
 mod holding_back;
 mod intake;
 mod keepers;
+mod parts;
 mod questions;
 mod shortfall;
 mod subscription;
@@ -23,10 +24,12 @@ use self::debts::Debts;
 use self::evidence::Ledger;
 pub(crate) use self::forsaking::Forsaken;
 use self::keepers::Muster;
+use self::parts::Outgoing;
 use self::shortfall::Shortfall;
 use self::subscription::Subscription;
 pub(crate) use self::waiting::Waiting;
 use self::watchers::Watchers;
+use crate::client::HorizonSource;
 use crate::fault::Fault;
 use crate::holdings::Lot;
 use crate::link::message::{ToHub, ToMember};
@@ -49,6 +52,7 @@ pub(crate) struct Hub {
     pub keepers: BTreeSet<LinkId>,
     watchers: Watchers,
     recent_edits: RecentEdits,
+    horizon: HorizonSource,
     /// Members with messages held back.
     holding_back: BTreeSet<LinkId>,
     /// Members whose subscription waits for this log to catch up with their pocket, and since when.
@@ -84,7 +88,7 @@ struct Member {
     subscription: Subscription,
     /// Messages that rest on parts of the log, each held back until enough keepers have those parts.
     held_back: VecDeque<(Vector, ToMember)>,
-
+    outgoing: Outgoing,
     /// Its writes that were refused for lack of room.
     refused: Vec<UpdateId>,
 }
@@ -105,7 +109,7 @@ impl Member {
             stood_in: BTreeSet::new(),
             subscription: Subscription::None,
             held_back: VecDeque::new(),
-
+            outgoing: Outgoing::default(),
             refused: Vec::new(),
         }
     }
@@ -232,6 +236,9 @@ impl Replica {
             ToHub::Return(loans) => self.take_back(id, loans)?,
             ToHub::Fetch(record) => self.wish_for(record),
             ToHub::Query(number, query) => self.query(id, number, &query)?,
+            ToHub::NextPart { wants_the_rest } => self.send_next_part(id, wants_the_rest),
+            ToHub::ListWritten(listed) => self.list_written(id, &listed),
+            ToHub::SendBodies(wanted) => self.send_bodies(id, &wanted)?,
             ToHub::Receipt(receipt) => self.take_receipt(id, receipt)?,
             ToHub::Room(room) => {
                 member.room = room;

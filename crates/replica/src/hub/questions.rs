@@ -71,6 +71,7 @@ impl Replica {
             Query::Known => {
                 Answer::Known(Known { highest: self.log.writers().highest(), early: self.log.early().clone() })
             }
+            Query::Horizon(generation) => Answer::Horizon(self.hub.horizon.changes_since(&self.log, *generation)),
             Query::Read { record: id, kept_with, fetch } => {
                 let record = self.index.showable(disk, *id);
                 let except = kept_with.as_deref().unwrap_or_default();

@@ -16,6 +16,8 @@ use crate::{LinkId, Millis, Replica};
 
 /// A pocket that lacks more updates than this is sent copies instead.
 const MAX_REPLAYED: usize = 8192;
+/// A pocket that can only be sent copies of everything keeps this many of its loans.
+const MAX_RESENT_LOANS: usize = 1024;
 /// An idle member is refreshed when this much has gathered for it, or at the hub's next tidying.
 const MAX_GATHERED_WEIGHT: usize = 128 << 10;
 /// A handheld hub has no memory for more than this, for all its members together.
@@ -121,12 +123,14 @@ impl Replica {
             lent.retain(|record| !all.contains(record));
             let mut feed = Feed { owed: inexact.into_iter().collect(), ..Feed::default() };
             feed.gathered = updates.into_iter().flatten().map(Arc::new).collect();
-            // Copies are the only way up from below the floor, and the shorter way from far behind.
-            if !has_updates || (feed.gathered.len() > MAX_REPLAYED && self.index.is_complete()) {
-                feed.gathered.retain(|update| all.contains(&update.record()) && self.copy(update.record()).is_none());
-                feed.lapsed = lent.split_off(lent.len().min(FIRM_LOANS));
+            if !has_updates {
+                // Copies are the only way up from below the floor.
+                feed.lapsed = lent.split_off(lent.len().min(MAX_RESENT_LOANS));
                 feed.lapsed.extend(lent.extract_if(.., |record| self.copy(*record).is_none()));
                 feed.owed = all.iter().chain(&lent).copied().collect();
+            } else if feed.gathered.len() > MAX_REPLAYED && self.index.is_complete() {
+                // From far behind, copies of the records that have changed are the shorter way.
+                feed.owed.extend(feed.gathered.drain(..).map(|update| update.record()));
             }
             feed.lent = lent.into_iter().map(|record| (record, 0)).collect();
             self.hub.watchers.extend(all.iter().chain(feed.lent.keys()).map(|&record| (record, id)));

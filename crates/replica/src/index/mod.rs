@@ -5,7 +5,7 @@
 
 mod records;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use floodline_disk::Disk;
@@ -68,7 +68,20 @@ impl Index {
                 self.names.add(Mention { record, field: field.into(), name });
             }
         }
+        self.note_replaced_names(update);
         self.records.gather(log, update);
+    }
+
+    /// An index that is not complete may list a name without its record, so it must remember which were replaced.
+    fn note_replaced_names(&mut self, update: &Update) {
+        if self.is_complete() || update.replaces.is_empty() {
+            return;
+        }
+        let names: BTreeMap<_, _> = update.names().collect();
+        let fields = update.changes.iter().map(|change| &*change.field);
+        for field in fields.filter(|field| *field == "name" || field.starts_with(GUEST)) {
+            self.names.supersede(update.record(), field, names.get(field).map(String::as_str));
+        }
     }
 
     /// `updates` are all that the log has gained since the last call.
@@ -101,6 +114,11 @@ impl Index {
 
     pub fn get(&self, disk: &dyn Disk, id: RecordId) -> Option<Record> {
         self.records.get(disk, id)
+    }
+
+    /// Those of a device's records that have rows here.
+    pub fn created_by(&self, disk: &dyn Disk, device: DeviceId) -> Vec<RecordId> {
+        Records::created_by(disk, device)
     }
 
     /// The record, if it may be shown: that takes the record that it is about as well.
@@ -140,13 +158,17 @@ impl Index {
     /// These records have had an update that may have been a repeat, so their rows can no longer be kept exact.
     pub fn forget(&mut self, disk: &mut dyn Disk, log: &Log, records: &BTreeSet<RecordId>, now: Millis) {
         self.fold_all(disk, log, now);
-        records.iter().for_each(|&id| self.records.forget(disk, id, log.is_early(id)));
+        for &id in records {
+            self.records.forget(disk, id, log.is_early(id));
+            self.names.supersede_all(id);
+        }
+        self.names.flush(disk);
     }
 
-    /// The log has skipped ahead, so no record is exact any more. The names stay, as leads.
+    /// The log has skipped ahead, so no record is exact any more, and any name may have been corrected.
     pub fn start_over(&mut self, disk: &mut dyn Disk, log: &Log) {
         self.records.clear(disk, log);
-        self.names.flush(disk);
+        self.names.trim(disk, 0);
     }
 
     /// Returns whether it has finished. If not, call it again after a commit.
@@ -172,11 +194,13 @@ impl Index {
             let mentions = self.names.search(disk, query, asked);
             let exhausted = mentions.len() < asked || asked > 16 * limit + 256;
             let mut seen = BTreeSet::new();
-            let current = mentions.into_iter().filter_map(|(Mention { record, field, name }, score)| {
+            let superseded = self.names.are_superseded(disk, &Vec::from_iter(mentions.iter().map(|(it, _)| it)));
+            let current = mentions.into_iter().zip(superseded).filter_map(|((mention, score), is_superseded)| {
+                let Mention { record, field, name } = mention;
                 let whole = self.showable(disk, record);
                 let abridged = whole.as_ref().is_some_and(|whole| whole.fields.len() > MAX_UNABRIDGED_FIELDS);
                 let copy = whole.map(|whole| if abridged { headline(whole, &field) } else { whole });
-                let holds = copy.as_ref().is_none_or(|copy| copy.names_in(&field).any(|held| held == name));
+                let holds = copy.as_ref().map_or(!is_superseded, |copy| copy.names_in(&field).any(|held| held == name));
                 (holds && seen.insert((record, field.clone()))).then_some(Match {
                     record,
                     field,

@@ -49,7 +49,7 @@ pub(super) struct Records {
     gathered_count: usize,
     /// Records to which an edit came before the create. Their first row is started by an edit.
     early: BTreeSet<RecordId>,
-    /// Those with such an edit in a part of the log that was skipped.
+    /// Those whose row has been dropped, or with such an edit in a part of the log that was skipped.
     unknowable: BTreeSet<RecordId>,
 }
 
@@ -126,6 +126,10 @@ impl Records {
         self.merged(id, self.merged(id, folded, self.folding.get(&id)), self.gathered.get(&id))
     }
 
+    pub fn created_by(disk: &dyn Disk, device: DeviceId) -> Vec<RecordId> {
+        disk.keys(Table::Records, &device.0.to_be_bytes()).iter().filter_map(|key| RecordId::from_key(key)).collect()
+    }
+
     /// Starts on what has gathered. `vector` is the log's.
     pub fn begin_batch(&mut self, disk: &mut dyn Disk, vector: &Vector) {
         assert!(self.is_between_batches() && self.folding.is_empty());
@@ -192,10 +196,7 @@ impl Records {
     pub fn trim(&mut self, disk: &mut dyn Disk, bytes: u64, local: impl Fn(RecordId) -> bool) -> bool {
         let mut rows = Vec::new();
         disk.scan(Table::Records, &[], &mut |key, value| {
-            // An early record that was forgotten would be started afresh by its next update.
-            if let (Some(id), Some(hour)) = (RecordId::from_key(key), decode::<u32>(value))
-                && !self.early.contains(&id)
-            {
+            if let (Some(id), Some(hour)) = (RecordId::from_key(key), decode::<u32>(value)) {
                 rows.push((hour, id, (key.len() + value.len()) as u32));
             }
             true
@@ -209,7 +210,15 @@ impl Records {
         };
         rows.retain(|&(_, id, size)| !(local(id) && fits(size, bytes / 2)));
         rows.retain(|&(_, _, size)| !fits(size, bytes));
-        rows.iter().rev().take(ROWS_A_TRIM).for_each(|(_, id, _)| disk.delete(Table::Records, &id.to_key()));
+        let unknowable = self.unknowable.len();
+        for &(_, id, _) in rows.iter().rev().take(ROWS_A_TRIM) {
+            disk.delete(Table::Records, &id.to_key());
+            // An early record would otherwise be started afresh by its next update.
+            self.unknowable.extend(self.early.get(&id));
+        }
+        if self.unknowable.len() > unknowable {
+            disk.save(Table::State, UNKNOWABLE, &self.unknowable);
+        }
         rows.len() <= ROWS_A_TRIM
     }
 
@@ -239,5 +248,34 @@ impl Records {
             next = ids.iter().nth(limit - 1).copied();
         }
         (ids.into_iter().take(limit).collect(), next)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_disk::MemoryDisk;
+    use floodline_record::{Timestamp, UpdateId};
+
+    use super::*;
+
+    #[test]
+    fn an_edit_to_a_record_that_never_comes_is_trimmed_and_not_started_again() {
+        let (mut disk, mut log) = (MemoryDisk::new(1 << 20), Log::default());
+        let (mut records, _) = Records::open(&disk, &mut log, Role::Handheld, DeviceId(1));
+        let id = RecordId { seq: 9, ..RecordId::default() };
+        let edit = |seq| {
+            let (id, target) = (UpdateId { seq, ..id }, Target::Edit(id));
+            Arc::new(Update { id, at: Timestamp(0), target, changes: vec![], replaces: vec![], body: None })
+        };
+        records.early.insert(id);
+        records.gather(&log, &edit(1));
+        records.begin_batch(&mut disk, log.vector());
+        records.step(&mut disk, Millis(0));
+        assert!(records.get(&disk, id).is_some());
+
+        records.trim(&mut disk, 0, |_| true);
+        assert_eq!(disk.bytes(Table::Records), 0);
+        records.gather(&log, &edit(2));
+        assert_eq!(records.get(&disk, id), None);
     }
 }

@@ -7,11 +7,11 @@ use std::sync::Arc;
 
 use floodline_api::{List, Search};
 use floodline_fleet::Certificate;
-use floodline_record::{Body, DeviceId, Record, RecordId, Timestamp, Update, UpdateId, deflate, inflate};
+use floodline_record::{Body, DeviceId, Digest, Record, RecordId, Timestamp, Update, UpdateId, deflate, inflate};
 use serde::{Deserialize, Serialize};
 
 use crate::board::{Notice, Versions};
-use crate::client::{Known, Seen};
+use crate::client::{HorizonChanges, Known, Seen};
 use crate::custody::{Receipt, Standing};
 use crate::holdings::{Lane, Lot};
 use crate::index::Match;
@@ -262,6 +262,14 @@ pub(crate) enum ToHub {
     Query(u64, Query),
     Receipt(Receipt),
     Room(Room),
+    /// I have that part. Send the next, of the same message unless it is too long for me.
+    NextPart {
+        wants_the_rest: bool,
+    },
+    /// I have lost a disk. Which records did I write to, in writes beyond these?
+    ListWritten(Heads),
+    /// Send me these bodies, which I wrote, or send for them.
+    SendBodies(Vec<(RecordId, UpdateId, Digest)>),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -360,6 +368,8 @@ pub(crate) enum Query {
     },
     /// Which records have you heard of?
     Known,
+    /// The same, but only the changes since this one of your answers.
+    Horizon(u64),
     Search(Search),
     List(List),
 }
@@ -370,6 +380,7 @@ pub(crate) enum Answer {
     Nothing,
     Vouched,
     Known(Known),
+    Horizon(HorizonChanges),
     Copy {
         record: Option<(RecordId, Record)>,
         bodies: BTreeMap<UpdateId, Body>,
@@ -394,7 +405,7 @@ impl Answer {
                 matches.iter().filter_map(|found| Some((found.record, found.copy.as_ref()?, !found.abridged))).collect()
             }
             Self::Page { records, .. } => records.iter().map(|(id, record)| (*id, record, true)).collect(),
-            Self::Nothing | Self::Vouched | Self::Known(_) => Vec::new(),
+            Self::Nothing | Self::Vouched | Self::Known(_) | Self::Horizon(_) => Vec::new(),
         }
     }
 }
@@ -443,6 +454,31 @@ pub(crate) enum ToMember {
     Forsaken(Vec<Span>),
     /// The camp has too many loans. Keep only this many of yours.
     Recall(usize),
+    Part(Part),
+    Written(WrittenPage),
+    /// Those that I have of the bodies that you asked for.
+    Bodies(Vec<(RecordId, UpdateId, Body)>),
+}
+
+/// The next bytes of an encoded refresh or answer.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Part {
+    #[serde(with = "serde_bytes")]
+    pub bytes: Vec<u8>,
+    /// The length of the whole message.
+    pub total: u64,
+    pub is_refresh: bool,
+}
+
+/// Some of the records that a member has written to.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct WrittenPage {
+    /// Each with about the room that a copy takes.
+    pub records: Vec<(RecordId, u64)>,
+    /// The member's writes that the listing has now passed.
+    pub through: Heads,
+    /// Some of those are below the hub's floor, so it cannot tell which records they were to.
+    pub has_gap: bool,
 }
 
 /// Signed proof of who holds these writes.

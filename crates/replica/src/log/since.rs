@@ -2,11 +2,16 @@
 
 use std::collections::BTreeSet;
 
-use floodline_disk::Disk;
-use floodline_record::{RecordId, Update};
+use floodline_disk::{Disk, Table};
+use floodline_record::{DeviceId, RecordId, Update};
 
-use super::{Log, Position, Slice};
-use crate::vector::Vector;
+use super::{Log, Position, Shelved, Slice};
+use crate::rows::{decode, number_in};
+use crate::vector::{Heads, Vector};
+
+/// One step of listing a device's writes stops after about this many items or records, or after reading this many updates.
+const MAX_LISTED_ITEMS: usize = 256;
+const MAX_LISTED_UPDATES: usize = 20_000;
 
 /// The records that a slice has updates to, as sorted fingerprints. A vehicle is asked about a few records by one
 /// pocket after another, and opening every slice takes it seconds.
@@ -44,6 +49,35 @@ impl Log {
         wanted: impl Fn(&Update) -> bool,
     ) -> Option<Vec<Update>> {
         self.read_since(disk, cut, Some(records), |update| records.contains(&update.record()) && wanted(update))
+    }
+
+    /// The records of a device's next writes beyond `known`, from a few slices, and how far through its writes those go.
+    pub fn written_by(&mut self, disk: &dyn Disk, device: DeviceId, known: &Heads) -> (BTreeSet<RecordId>, Heads) {
+        let mut positions = Vec::new();
+        disk.scan(Table::Shelf, &[], &mut |key, row| {
+            let has_more = decode::<Shelved>(row).is_some_and(|shelved| !known.covers(&shelved.heads.of(device)));
+            positions.extend(has_more.then(|| number_in(key)));
+            positions.len() < MAX_LISTED_ITEMS
+        });
+        let (mut records, mut through, mut read) = (BTreeSet::new(), Heads::default(), 0);
+        for position in positions {
+            let Some(slice) = self.contents(disk, position) else { break };
+            for update in slice.updates.iter().filter(|it| it.id.writer.device == device && !known.has(it.id)) {
+                records.insert(update.record());
+                through.add(update.id);
+            }
+            read += slice.updates.len();
+            if read >= MAX_LISTED_UPDATES || records.len() >= MAX_LISTED_ITEMS {
+                break;
+            }
+        }
+        self.close_slice();
+        (records, through)
+    }
+
+    /// The updates that the log has had, and may no longer be able to read back.
+    pub fn heads_below_floor(&self) -> &Heads {
+        &self.floor.writers.heads
     }
 
     fn may_touch(&self, position: Position, records: &BTreeSet<RecordId>) -> bool {

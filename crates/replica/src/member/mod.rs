@@ -2,8 +2,10 @@
 
 mod loans;
 mod outbox;
+mod outdated;
 mod parity;
 mod pocket;
+mod recovery;
 mod refresh;
 mod rescue;
 mod settled;
@@ -15,7 +17,9 @@ use floodline_record::{Record, RecordId, UpdateId};
 
 pub(crate) use self::loans::FIRM_LOANS;
 pub(crate) use self::outbox::Outbox;
+pub(crate) use self::outdated::Outdated;
 pub(crate) use self::pocket::{Cut, Grip, Pocket, list, pocket_bytes};
+pub(crate) use self::recovery::Recovery;
 pub(crate) use self::rescue::Rescue;
 pub(crate) use self::settled::Settled;
 pub(crate) use self::tail::{Edits, RecentEdits, Tail};
@@ -75,6 +79,10 @@ impl Replica {
         self.loopback.clear();
         self.upstream = upstream;
         self.rescue.is_wanted = false;
+        (self.incoming, self.outdated) = Default::default();
+        self.recovery.change_hub();
+        self.horizon.change_hub();
+        self.review_horizon();
         // Only the hub that remembered those writes can be counted on to bring them.
         self.past.heads = Heads::default();
         let mut placed = self.outbox.change_hub();
@@ -105,6 +113,7 @@ impl Replica {
             self.send(hub, ToHub::Await(placed));
         }
         self.hand_in();
+        self.recover();
         self.ask_again();
     }
 
@@ -225,6 +234,9 @@ impl Replica {
             ToMember::Unserved(lack) => self.note_unserved(lack),
             ToMember::Forsaken(places) => self.loss.places = places,
             ToMember::Recall(count) => self.take_recall(count),
+            ToMember::Part(part) => self.take_part(part)?,
+            ToMember::Written(page) => self.take_written(page),
+            ToMember::Bodies(bodies) => self.take_own_bodies(bodies),
             ToMember::Answer(answered) => {
                 self.borrow(answered.number, answered.loans());
                 self.take_reply(answered.number, answered.answer);

@@ -28,11 +28,12 @@ pub(crate) enum Grip {
     Exact,
     /// All that this device knows of, but a hub has yet to confirm that there is no more.
     Unconfirmed,
-    /// It was edited without being seen. Only this device's own values are in it.
+    /// It has this device's own edits and awaits a copy. It was edited without being seen, or written on a lost disk,
+    /// or its create came without the record that it is about.
     Blind,
     /// Exact, but only here because it was shown.
     Lent,
-    /// As it was before its create, which came without the record that it is about and so may not be shown.
+    /// Only on disks from earlier releases, and treated as `Blind`.
     Early,
 }
 
@@ -141,6 +142,10 @@ impl Pocket {
         self.kept.get(&id).copied()
     }
 
+    pub(super) fn is_own(&self, update: UpdateId) -> bool {
+        update.writer.device == self.device
+    }
+
     /// Whether it is here for good: this device wrote to it, or about it.
     pub fn owns(&self, id: RecordId) -> bool {
         self.grip(id).is_some_and(|grip| grip != Grip::Lent)
@@ -149,6 +154,10 @@ impl Pocket {
     /// All but the loans.
     pub fn records(&self) -> impl Iterator<Item = RecordId> + '_ {
         self.held_with(|grip| grip != Grip::Lent)
+    }
+
+    pub fn with_loans(&self) -> impl Iterator<Item = RecordId> + '_ {
+        self.kept.keys().copied()
     }
 
     fn held_with(&self, wanted: fn(Grip) -> bool) -> impl Iterator<Item = RecordId> + '_ {
@@ -186,7 +195,7 @@ impl Pocket {
     }
 
     fn list_names<'a>(&mut self, id: RecordId, names: impl Iterator<Item = (&'a str, String)>) {
-        if let (true, Some((known, _))) = (self.owns(id), &mut self.names) {
+        if let Some((known, _)) = self.names.as_mut().filter(|_| self.kept.contains_key(&id)) {
             list(known, id, names);
         }
     }
@@ -273,11 +282,12 @@ impl Pocket {
         Some(record)
     }
 
-    /// Mentions in kept records. Some may have gone stale.
+    /// Mentions in kept records, loans included. Some may have gone stale.
     pub fn search(&mut self, disk: &dyn Disk, query: &str) -> Vec<(Mention, f32)> {
+        self.names.take_if(|(names, built_with)| names.count() > 2 * *built_with + MAX_STALE_NAMES);
         let names = self.names.take().unwrap_or_else(|| {
             let mut names = NameList::default();
-            for (id, record) in self.records().filter_map(|id| Some((id, self.get(disk, id)?))) {
+            for (id, record) in self.with_loans().filter_map(|id| Some((id, self.get(disk, id)?))) {
                 list(&mut names, id, record.names());
             }
             let count = names.count();

@@ -8,8 +8,9 @@ use super::{Grip, Pocket, pocket_bytes};
 use crate::client::NO_REQUEST;
 use crate::fault::Fault;
 use crate::link::LOCAL;
-use crate::link::message::{Refresh, ToHub};
+use crate::link::message::{Part, Refresh, ToHub, ToMember};
 use crate::room::Use;
+use crate::rows::decode;
 use crate::timers::Timer;
 use crate::vector::Heads;
 use crate::{Millis, Replica};
@@ -17,6 +18,8 @@ use crate::{Millis, Replica};
 /// A pocket that had no room for a refresh looks this often for room. In the end it asks anyway: copies may take less.
 const LOOK_FOR_ROOM: Millis = Millis::seconds(15);
 const TRY_COPIES_AFTER: Millis = Millis::minutes(10);
+/// However small its disk is, a member takes a message of this length, since it need not keep all that is in it.
+const LONG_MESSAGE_BYTES: u64 = 8 << 20;
 
 impl Replica {
     pub(super) fn take_refresh(&mut self, mut refresh: Refresh) -> Result<(), Fault> {
@@ -57,7 +60,10 @@ impl Replica {
                     self.pin_record(id);
                 }
             }
-            begun.into_iter().for_each(|id| self.keep_subjects(id));
+            for id in begun {
+                self.keep_subjects(id);
+                self.recovery.note_copy(id);
+            }
             self.return_overdue_loans();
             self.note_view_moved();
             // The hub has brought all that it remembers now, which may be less than it did.
@@ -67,9 +73,32 @@ impl Replica {
             self.pocket.tidy(&mut *self.disk, |id| id.writer.device == device && !included.has(id));
             parting.into_iter().for_each(|parting| self.part_with_lost(parting));
         } else {
+            self.outdated.note(&self.pocket, &*self.disk, &refresh);
             self.timers.set(Timer::Resubscribe, self.now + LOOK_FOR_ROOM);
         }
         Ok(())
+    }
+
+    /// Puts together a long refresh or answer, unless it is longer than this device could keep.
+    pub(super) fn take_part(&mut self, Part { bytes, total, is_refresh }: Part) -> Result<(), Fault> {
+        let wants_the_rest = total <= self.disk.capacity().max(LONG_MESSAGE_BYTES);
+        self.tell_hub(ToHub::NextPart { wants_the_rest });
+        if !wants_the_rest {
+            if is_refresh {
+                (self.subscribed, self.refused_refresh) = (false, Some((self.now, total)));
+                self.timers.set(Timer::Resubscribe, self.now + LOOK_FOR_ROOM);
+            }
+            return Ok(());
+        }
+        self.incoming.extend(bytes);
+        if (self.incoming.len() as u64) < total {
+            return Ok(());
+        }
+        let message = decode(&std::mem::take(&mut self.incoming));
+        match message {
+            Some(message @ (ToMember::Refresh(_) | ToMember::Answer(_))) => self.heed(message),
+            _ => Err(Fault::Garbled),
+        }
     }
 
     /// A record that was kept before its create came stays as it is, until a copy comes with what it is about.
@@ -82,9 +111,7 @@ impl Replica {
                     || self.pocket.with_subjects(&*self.disk, subject).1
             };
             if self.keeps(id) && !is_here() {
-                let may_have_shown = id.writer.device == self.me.device || self.shown.may_have_lost(&*self.disk, id);
-                let grip = if may_have_shown { Grip::Blind } else { Grip::Early };
-                self.pocket.regrip(&mut *self.disk, id, grip);
+                self.pocket.regrip(&mut *self.disk, id, Grip::Blind);
                 self.tell_hub(ToHub::Watch(id));
             }
         }
@@ -107,12 +134,27 @@ impl Replica {
     /// Takes out of a refresh what the pocket does not need, and says whether there is room for the rest.
     fn can_take(&mut self, refresh: &mut Refresh) -> bool {
         refresh.updates.retain(|update| self.pocket.grip(update.record()).is_some());
+        if !self.fits(Use::Refresh, self.room_for(refresh)) {
+            self.condense(refresh);
+        }
         let bytes = self.room_for(refresh);
         let fits = self.has_room(Use::Refresh, bytes);
         if !fits || !self.is_between_hubs() {
             self.refused_refresh = (!fits).then_some((self.now, bytes));
         }
         fits
+    }
+
+    /// Turns edits into the copies that they lead to. Many edits to one count then take no more room than one.
+    fn condense(&self, refresh: &mut Refresh) {
+        let mut copies = BTreeMap::new();
+        for id in refresh.updates.iter().map(|update| update.record()).collect::<BTreeSet<_>>() {
+            let is_exact = matches!(self.pocket.grip(id), Some(Grip::Exact | Grip::Lent));
+            let copy = self.pocket.get(&*self.disk, id).filter(|copy| is_exact && copy.origin.is_some());
+            copies.extend(copy.map(|copy| (id, copy)));
+        }
+        refresh.updates.retain(|update| copies.get_mut(&update.record()).map(|copy| copy.apply(update)).is_none());
+        refresh.copies.extend(copies);
     }
 
     pub(crate) fn room_for(&self, refresh: &Refresh) -> u64 {

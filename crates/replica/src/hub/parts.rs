@@ -1,0 +1,72 @@
+//! Sending a member a refresh or an answer that is too long to queue on its link.
+//!
+//! Both grow with the records in them, which others can make as large as they like. The member asks for one part at a
+//! time, so receipts are not held up behind them, and it can decline what it could not keep.
+
+use std::collections::VecDeque;
+
+use crate::fault::Fault;
+use crate::link::message::{Part, ToMember};
+use crate::rows::encode;
+use crate::{LinkId, Replica};
+
+/// A longer message goes in parts.
+const MAX_WHOLE_BYTES: usize = 1 << 20;
+/// About a second of a camp's radio.
+const PART_BYTES: usize = 256 << 10;
+/// A member that lets more than this gather behind the message that it is being sent is dropped.
+const MAX_BACKLOG_BYTES: usize = 16 << 20;
+
+/// The encoded messages that a member has yet to be sent the end of. A part of the first is always on its way.
+#[derive(Default)]
+pub(super) struct Outgoing {
+    /// Each with whether it is a refresh.
+    messages: VecDeque<(Vec<u8>, bool)>,
+    /// How much of the first has been sent.
+    sent: usize,
+}
+
+impl Outgoing {
+    fn next_part(&mut self) -> Option<Part> {
+        let (message, is_refresh) = self.messages.front()?;
+        let bytes = message[self.sent..message.len().min(self.sent + PART_BYTES)].to_vec();
+        self.sent += bytes.len();
+        Some(Part { bytes, total: message.len() as u64, is_refresh: *is_refresh })
+    }
+
+    fn backlog(&self) -> usize {
+        self.messages.iter().skip(1).map(|(message, _)| message.len()).sum()
+    }
+}
+
+impl Replica {
+    /// Refreshes and answers keep their order. Other messages may overtake them.
+    pub(super) fn deliver(&mut self, id: LinkId, message: ToMember) {
+        let Some(outgoing) = self.hub.members.get_mut(&id).map(|member| &mut member.outgoing) else { return };
+        if !matches!(message, ToMember::Refresh(_) | ToMember::Answer(_)) {
+            return self.send(id, message);
+        }
+        let (bytes, is_idle) = (encode(&message), outgoing.messages.is_empty());
+        if is_idle && bytes.len() <= MAX_WHOLE_BYTES {
+            return self.send(id, message);
+        }
+        outgoing.messages.push_back((bytes, matches!(message, ToMember::Refresh(_))));
+        if outgoing.backlog() > MAX_BACKLOG_BYTES {
+            self.drop_link(id, Fault::Overloaded);
+        } else if is_idle && let Some(part) = outgoing.next_part() {
+            self.send(id, ToMember::Part(part));
+        }
+    }
+
+    /// The member has the last part that it was sent. It may have no use for the rest of that message.
+    pub(super) fn send_next_part(&mut self, id: LinkId, wants_the_rest: bool) {
+        let Some(outgoing) = self.hub.members.get_mut(&id).map(|member| &mut member.outgoing) else { return };
+        let sent = outgoing.sent;
+        if outgoing.messages.pop_front_if(|(message, _)| !wants_the_rest || sent == message.len()).is_some() {
+            outgoing.sent = 0;
+        }
+        if let Some(part) = outgoing.next_part() {
+            self.send(id, ToMember::Part(part));
+        }
+    }
+}
