@@ -100,7 +100,8 @@ async fn change(device: &Device, id: String, change: impl FnOnce(&mut Option<Wat
     work.await
 }
 
-/// Runs until the device stops. With no standing searches it sleeps until there is one.
+/// Runs until the device stops. With no standing searches it sleeps until there is one, or news that a restore may
+/// have brought some.
 pub async fn stand(desk: Arc<Desk>) {
     loop {
         // A session would outlive a repair of the disk, and nobody is here to give up one that is left ahead of it.
@@ -123,7 +124,7 @@ pub async fn stand(desk: Arc<Desk>) {
             biased;
             () = desk.handle.stopped() => return,
             () = desk.watches_changed.notified() => {}
-            () = news, if !idle => {}
+            () = news => {}
             () = sleep(ASK_ANYWAY + rest), if !idle => {}
         }
     }

@@ -2,7 +2,7 @@
 
 use floodline_disk::{Disk, DiskError, Table};
 
-/// The rows of [`Table::Desk`], which never leave this device.
+/// The rows of [`Table::Desk`], which leave this device only in a [`crate::DeskBackup`].
 pub struct DeskRows<'a>(pub(crate) &'a mut dyn Disk);
 
 impl DeskRows<'_> {
@@ -20,6 +20,15 @@ impl DeskRows<'_> {
         let growth = (key.len() + value.len()).saturating_sub(self.get(key).map_or(0, |old| key.len() + old.len()));
         let allowed = (self.0.capacity() / 16).saturating_sub(self.0.bytes(Table::Desk)).min(self.0.room());
         if growth as u64 > allowed {
+            return Err(DiskError::Full);
+        }
+        self.0.put(Table::Desk, key, value);
+        Ok(())
+    }
+
+    /// For a small row that a desk which has used up its share must still be able to write.
+    pub(crate) fn put_reserved(&mut self, key: &[u8], value: &[u8]) -> Result<(), DiskError> {
+        if (key.len() + value.len()) as u64 > self.0.room() {
             return Err(DiskError::Full);
         }
         self.0.put(Table::Desk, key, value);

@@ -6,6 +6,7 @@
 //! [`Handle`], as the HTTP API does, and other devices reach it through its [`Surroundings`].
 
 mod config;
+mod desk_backup;
 mod desk_rows;
 mod device;
 pub mod driven;
@@ -20,8 +21,9 @@ pub mod stamped;
 mod surroundings;
 
 pub use config::Config;
+pub use desk_backup::DeskBackup;
 pub use desk_rows::DeskRows;
-pub use floodline_replica::{Bookmark, Freight, Loaded, Unloaded};
+pub use floodline_replica::{Bookmark, Consignment, Enrolled, Freight, Loaded, Source, Unloaded};
 pub use floodline_store::Syncing;
 pub use folder::{Addresses, Folder, FolderError};
 pub use handle::{Event, Handle, Unavailable};

@@ -31,14 +31,23 @@ impl FileError {
 }
 
 pub fn write(path: &Path, kind: &'static str, value: &impl Serialize) -> Result<(), FileError> {
+    replace(path, &encode(kind, value))
+}
+
+/// The contents of such a file.
+pub fn encode(kind: &'static str, value: &impl Serialize) -> Vec<u8> {
     let heading = format!("floodline {kind} {VERSION}\n").into_bytes();
     let mut bytes = postcard::to_extend(value, heading).expect("values always encode");
     bytes.extend(blake3::hash(&bytes).as_bytes());
-    replace(path, &bytes)
+    bytes
 }
 
 pub fn read<T: DeserializeOwned>(path: &Path, kind: &'static str) -> Result<T, FileError> {
-    let bytes = fs::read(path).map_err(FileError::at(path))?;
+    decode(&fs::read(path).map_err(FileError::at(path))?, path, kind)
+}
+
+/// `path` is where the bytes came from.
+pub fn decode<T: DeserializeOwned>(bytes: &[u8], path: &Path, kind: &'static str) -> Result<T, FileError> {
     let damaged = || FileError::Damaged { path: path.to_owned(), kind };
     let (summed, _) =
         bytes.split_last_chunk().filter(|(summed, sum)| blake3::hash(summed) == **sum).ok_or_else(damaged)?;
@@ -51,7 +60,10 @@ pub fn read<T: DeserializeOwned>(path: &Path, kind: &'static str) -> Result<T, F
 pub fn replace(path: &Path, bytes: &[u8]) -> Result<(), FileError> {
     let draft = path.with_extension("draft");
     let attempt = || {
-        let mut file = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+        // Whatever has the draft's name may be a link to another file, and must not be written through.
+        fs::remove_file(&draft)
+            .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })?;
+        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&draft)?;
         file.write_all(bytes)?;
         file.sync_all()?;
         fs::rename(&draft, path)?;

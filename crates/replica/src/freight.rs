@@ -8,21 +8,25 @@ use std::sync::Arc;
 
 use floodline_disk::Table;
 use floodline_fleet::Role;
+use floodline_record::{DeviceId, UpdateId};
 use serde::{Deserialize, Serialize};
 
 use crate::board::Notice;
 use crate::cargo::{Hold, Provenance};
 use crate::fault::Fault;
 use crate::holdings::Lot;
+use crate::hub::Waiting;
 use crate::link::LOCAL;
 use crate::link::message::{Load, Offer, Urgency};
-use crate::log::{Position, Slice};
+use crate::log::{Handed, Position, Slice};
 use crate::room::Use;
 use crate::rows::{decode, encode};
 use crate::timers::Timer;
-use crate::vector::Span;
+use crate::vector::{Span, Vector};
 use crate::{Millis, Replica};
 
+/// The row that exists from the first piece of a restore until its end.
+const RESTORING: &[u8] = b"restoring";
 /// About how much one call loads.
 const LOAD_BYTES: usize = 512 << 10;
 
@@ -34,13 +38,35 @@ impl Freight {
     pub fn bytes(&self) -> &[u8] {
         &self.0
     }
+
+    /// Whether it has any part of a write, or says who is in the fleet. Other pieces are soon out of date.
+    pub fn is_durable(&self) -> bool {
+        !matches!(decode(&self.0), Some(Piece::Notice(notice)) if !notice.pin.0.is_about_the_roll())
+    }
 }
 
+/// Drives hold this encoding, so new kinds go at the end.
 #[derive(Serialize, Deserialize)]
 enum Piece {
     Notice(Arc<Notice>),
     Slice(Span, #[serde(with = "serde_bytes")] Vec<u8>),
     Parcel(Lot, #[serde(with = "serde_bytes")] Vec<u8>),
+    /// A whole write that the log may lack.
+    Write(Box<Handed>),
+    /// A body that was fetched on its own.
+    Body(UpdateId, #[serde(with = "serde_bytes")] Vec<u8>),
+}
+
+impl Piece {
+    /// The device whose signature is on the outside of it.
+    fn signer(&self) -> Option<DeviceId> {
+        match self {
+            Self::Notice(notice) => Some(notice.pin.1),
+            Self::Slice(span, _) | Self::Parcel(Lot { span, .. }, _) => Some(span.stream.0.device),
+            Self::Write(handed) => Some(handed.write.update.id.writer.device),
+            Self::Body(..) => None,
+        }
+    }
 }
 
 impl From<Piece> for Freight {
@@ -50,17 +76,46 @@ impl From<Piece> for Freight {
 }
 
 /// How far loading has got. The default is the start.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Bookmark(Next);
 
-/// In the order in which they can be taken in.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+/// The device goes on working between calls. Whatever holds a write on its way into the log comes before the log, so
+/// that a write which moves meanwhile is loaded twice rather than missed.
+#[derive(Clone, Default, Serialize, Deserialize)]
 enum Next {
     #[default]
-    Roll,
+    Start,
+    /// From this key on.
+    Outbox(Vec<u8>),
+    Waiting(Vec<u8>),
+    StraySliceFrom(Position),
+    StrayParcelAfter(Option<Lot>),
     SliceFrom(Position),
-    ParcelAfter(Option<Lot>),
+    /// Only the parcels whose summaries have been loaded, which are those within the vector.
+    ParcelAfter(Option<Lot>, Vector),
+    Bodies(Vec<u8>),
     Receipts,
+}
+
+/// Who stands behind some pieces.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Source {
+    /// This device loaded them, so they fitted on its disk once.
+    Own,
+    /// A device that is not revoked had accepted them, or a person vouches for them.
+    Trusted,
+    /// Anybody may have loaded them, so whatever a revoked device has signed is left out.
+    Unknown,
+}
+
+/// Some pieces to take in.
+#[derive(Serialize, Deserialize)]
+pub struct Consignment {
+    pub freight: Vec<Freight>,
+    pub source: Source,
+    /// Whether the drive's slices have all been tried. Until then, a write that one of them may have counts as early,
+    /// so that it is not placed a second time.
+    pub after_slices: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -78,6 +133,8 @@ pub struct Unloaded {
     pub no_room: u64,
     /// They were garbled, or falsely signed.
     pub refused: u64,
+    /// A revoked device signed them, and nobody else vouches for them.
+    pub revoked: u64,
 }
 
 impl AddAssign for Unloaded {
@@ -86,6 +143,7 @@ impl AddAssign for Unloaded {
         self.early += more.early;
         self.no_room += more.no_room;
         self.refused += more.refused;
+        self.revoked += more.revoked;
     }
 }
 
@@ -100,7 +158,7 @@ impl Replica {
     /// Some of what this device holds. Use it only after the next `poll` has succeeded.
     pub fn load(&mut self, from: Bookmark) -> Loaded {
         let (mut freight, mut bytes, mut next) = (Vec::new(), 0, Some(from.0));
-        while let Some(at) = next.filter(|_| bytes < LOAD_BYTES) {
+        while let Some(at) = next.take_if(|_| bytes < LOAD_BYTES) {
             let before = freight.len();
             next = self.load_next(at, &mut freight);
             bytes += freight[before..].iter().map(|piece| piece.0.len()).sum::<usize>();
@@ -109,33 +167,104 @@ impl Replica {
     }
 
     fn load_next(&mut self, at: Next, freight: &mut Vec<Freight>) -> Option<Next> {
-        match at {
-            Next::Roll => {
-                self.seal_all();
-                self.publish_holdings();
+        let after = |last: Option<Lot>| (last.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
+        Some(match at {
+            Next::Start => {
                 freight.extend(self.notices(true));
-                Some(Next::SliceFrom(0))
+                Next::Outbox(Vec::new())
+            }
+            Next::Outbox(from) => {
+                let Some((key, row)) = self.row_from(Table::Outbox, &from) else {
+                    return Some(Next::Waiting(Vec::new()));
+                };
+                freight.extend(decode(&row).and_then(|handed| self.load_write(handed)));
+                Next::Outbox(successor(key))
+            }
+            Next::Waiting(from) => {
+                let Some((key, row)) = self.row_from(Table::Waiting, &from) else {
+                    return Some(Next::StraySliceFrom(0));
+                };
+                freight.extend(Waiting::decode(&row).and_then(|handed| self.load_write(handed)));
+                Next::Waiting(successor(key))
+            }
+            Next::StraySliceFrom(from) => {
+                let Some((position, span)) = self.strays.slices().find(|&(position, _)| position >= from) else {
+                    return Some(Next::StrayParcelAfter(None));
+                };
+                freight.extend(self.load_slice(position, span));
+                // The gap before the slice may never be filled.
+                let writes = self.slice_at(position).map(|slice| self.unseal(slice)).unwrap_or_default();
+                let whole = writes.into_iter().filter(|handed| !handed.write.lacks_its_body());
+                freight.extend(whole.filter_map(|handed| self.load_write(handed)));
+                Next::StraySliceFrom(position + 1)
+            }
+            Next::StrayParcelAfter(last) => {
+                let Some(&lot) = self.strays.parcels().find(|&&lot| Some(lot) > last) else {
+                    return Some(Next::SliceFrom(0));
+                };
+                freight.extend(self.load_parcel(lot));
+                Next::StrayParcelAfter(Some(lot))
             }
             Next::SliceFrom(from) => {
-                let Some((position, item)) = self.log.items_from(from).find(|(_, item)| item.sealed) else {
-                    return Some(Next::ParcelAfter(None));
+                if self.log.items_from(from).next().is_some_and(|(_, item)| !item.sealed) {
+                    self.seal_all();
+                }
+                let Some((position, item)) = self.log.items_from(from).next() else {
+                    return Some(Next::ParcelAfter(None, self.log.vector().clone()));
                 };
-                let bytes = self.disk.get(Table::Slices, &position.to_be_bytes());
-                freight.extend(bytes.map(|bytes| Piece::Slice(item.span, bytes).into()));
-                Some(Next::SliceFrom(position + 1))
+                freight.extend(self.load_slice(position, item.span));
+                Next::SliceFrom(position + 1)
             }
-            Next::ParcelAfter(last) => {
-                let rest = (last.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
-                let Some((&lot, _)) = self.hold.parcels.range(rest).next() else { return Some(Next::Receipts) };
-                freight
-                    .extend(self.disk.get(Table::Parcels, &encode(&lot)).map(|bytes| Piece::Parcel(lot, bytes).into()));
-                Some(Next::ParcelAfter(Some(lot)))
+            Next::ParcelAfter(last, loaded) => {
+                let mut lots = self.hold.parcels.range(after(last)).map(|(&lot, _)| lot);
+                let Some(lot) = lots.find(|lot| loaded.has(lot.span)) else { return Some(Next::Bodies(Vec::new())) };
+                freight.extend(self.load_parcel(lot));
+                Next::ParcelAfter(Some(lot), loaded)
+            }
+            Next::Bodies(from) => {
+                let Some((key, row)) = self.row_from(Table::Answers, &from) else { return Some(Next::Receipts) };
+                if let Some(Load::Body(id)) = decode(&key) {
+                    freight.push(Piece::Body(id, row).into());
+                }
+                Next::Bodies(successor(key))
             }
             Next::Receipts => {
-                freight.extend(self.notices(false));
-                None
+                self.publish_holdings();
+                // Devices may have joined since the start, and signed some of what has been loaded.
+                freight.extend(self.notices(true).chain(self.notices(false)));
+                return None;
             }
-        }
+        })
+    }
+
+    /// The first row whose key is not less than `from`.
+    fn row_from(&self, table: Table, from: &[u8]) -> Option<(Vec<u8>, Vec<u8>)> {
+        let mut row = None;
+        self.disk.scan(table, from, &mut |key, value| {
+            row = Some((key.to_vec(), value.to_vec()));
+            false
+        });
+        row
+    }
+
+    /// Nothing, if its slice and its parcel will be loaded. Only a shelter is sure to keep both until then, with
+    /// every slice that they depend on.
+    fn load_write(&self, handed: Handed) -> Option<Freight> {
+        let is_logged = self.me.role == Role::Shelter && self.has_logged(&handed);
+        (!is_logged).then(|| Piece::Write(Box::new(handed)).into())
+    }
+
+    fn has_logged(&self, handed: &Handed) -> bool {
+        let update = &handed.write.update;
+        self.log.heads().has(update.id) && (update.body.is_none() || self.hold.has_body(&*self.disk, update.id))
+    }
+
+    fn load_slice(&self, position: Position, span: Span) -> Option<Freight> {
+        self.disk.get(Table::Slices, &position.to_be_bytes()).map(|bytes| Piece::Slice(span, bytes).into())
+    }
+
+    fn load_parcel(&self, lot: Lot) -> Option<Freight> {
+        self.disk.get(Table::Parcels, &encode(&lot)).map(|bytes| Piece::Parcel(lot, bytes).into())
     }
 
     fn notices(&self, about_the_roll: bool) -> impl Iterator<Item = Freight> {
@@ -144,16 +273,21 @@ impl Replica {
     }
 
     /// Takes in what it lacks and has room for. Nothing, if this is a handheld that keeps no log.
-    pub fn unload(&mut self, freight: &[Freight]) -> Option<Unloaded> {
+    pub fn unload(&mut self, consignment: &Consignment) -> Option<Unloaded> {
         if self.me.role == Role::Handheld && !self.keeper {
             return None;
         }
-        let mut unloaded = Unloaded::default();
-        for piece in freight {
-            let outcome = match decode(&piece.0) {
+        let (mut unloaded, source) = (Unloaded::default(), consignment.source);
+        for piece in &consignment.freight {
+            let outcome = match decode::<Piece>(&piece.0) {
+                Some(piece) if self.has_piece(&piece) => Ok(Outcome::Had),
+                Some(piece) if source == Source::Unknown && self.is_from_revoked(&piece) => Err(Fault::Revoked),
                 Some(Piece::Notice(notice)) => self.unload_notice(notice),
-                Some(Piece::Slice(span, bytes)) => self.unload_slice(span, &bytes),
-                Some(Piece::Parcel(lot, bytes)) => self.unload_parcel(lot, &bytes),
+                Some(Piece::Slice(span, bytes)) => self.unload_slice(span, &bytes, source),
+                Some(Piece::Parcel(lot, bytes)) => self.unload_parcel(lot, &bytes, source),
+                Some(Piece::Write(_)) if !consignment.after_slices => Ok(Outcome::Early),
+                Some(Piece::Write(handed)) => self.unload_write(*handed),
+                Some(Piece::Body(id, bytes)) => self.unload_body(id, &bytes, source),
                 None => Err(Fault::Garbled),
             };
             match outcome {
@@ -161,10 +295,14 @@ impl Replica {
                 Ok(Outcome::New) => unloaded.new += 1,
                 Ok(Outcome::Early) | Err(Fault::UnknownSigner) => unloaded.early += 1,
                 Ok(Outcome::NoRoom) => unloaded.no_room += 1,
+                Err(Fault::Revoked) => unloaded.revoked += 1,
                 Err(_) => unloaded.refused += 1,
             }
         }
         if unloaded.new > 0 {
+            if source == Source::Own {
+                self.disk.put(Table::State, RESTORING, &[0]);
+            }
             self.cargo_changed();
             self.review_wishes();
             self.timers.set(Timer::PublishHoldings, self.now + Millis::seconds(1));
@@ -172,11 +310,46 @@ impl Replica {
         Some(unloaded)
     }
 
+    /// All of the drive has been tried.
+    pub fn finish_unloading(&mut self) {
+        self.disk.delete(Table::State, RESTORING);
+    }
+
+    /// Whether this device has taken back part of its own backup, and not yet the rest.
+    pub(crate) fn is_restoring(&self) -> bool {
+        self.disk.get(Table::State, RESTORING).is_some()
+    }
+
+    /// Whether the piece would add nothing.
+    fn has_piece(&self, piece: &Piece) -> bool {
+        match piece {
+            Piece::Notice(notice) => {
+                let (topic, author) = notice.pin;
+                // A receipt of its own would have the device wait for what the drive lacks, with nobody to bring it.
+                let is_void = !topic.is_about_the_roll() && (author == self.me.device || self.roll.is_revoked(author));
+                is_void || notice.version <= self.board.version(notice.pin)
+            }
+            Piece::Slice(span, _) => self.log.vector().has(*span),
+            &Piece::Parcel(lot, _) => {
+                self.log.vector().has(lot.span) && (!self.log.retains(lot.span) || self.hold.held().covers(lot))
+            }
+            Piece::Write(handed) => self.has_logged(handed) || self.waiting.has_unplaced(handed.write.update.id),
+            &Piece::Body(id, _) => {
+                self.hold.has_body(&*self.disk, id) || self.disk.get(Table::Answers, &encode(&Load::Body(id))).is_some()
+            }
+        }
+    }
+
+    fn is_from_revoked(&self, piece: &Piece) -> bool {
+        match piece {
+            // Summaries that have been accepted vouch for their bodies.
+            Piece::Parcel(lot, _) if self.log.vector().has(lot.span) => false,
+            _ => piece.signer().is_some_and(|signer| self.roll.is_revoked(signer)),
+        }
+    }
+
     fn unload_notice(&mut self, notice: Arc<Notice>) -> Result<Outcome, Fault> {
         let (pin, version) = (notice.pin, notice.version);
-        if version <= self.board.version(pin) {
-            return Ok(Outcome::Had);
-        }
         self.take_notice(LOCAL, notice)?;
         Ok(match self.roll.get(pin.1) {
             None => Outcome::Early,
@@ -185,10 +358,7 @@ impl Replica {
         })
     }
 
-    fn unload_slice(&mut self, span: Span, bytes: &[u8]) -> Result<Outcome, Fault> {
-        if self.log.vector().has(span) {
-            return Ok(Outcome::Had);
-        }
+    fn unload_slice(&mut self, span: Span, bytes: &[u8], source: Source) -> Result<Outcome, Fault> {
         let slice = Slice::verify(bytes, &self.roll)?;
         if slice.span != span {
             return Err(Fault::Garbled);
@@ -196,7 +366,7 @@ impl Replica {
         if !self.log.vector().admits(span, &slice.needs) {
             return Ok(Outcome::Early);
         }
-        if !self.has_room(Use::Summaries, slice.bytes_on_disk(bytes, self.index.is_complete())) {
+        if !self.has_room(source.allows(Use::Summaries), slice.bytes_on_disk(bytes, self.index.is_complete())) {
             return Ok(Outcome::NoRoom);
         }
         let new = self.log.add_slice(&mut *self.disk, &slice, bytes)?;
@@ -205,18 +375,47 @@ impl Replica {
         Ok(Outcome::New)
     }
 
-    fn unload_parcel(&mut self, lot: Lot, bytes: &[u8]) -> Result<Outcome, Fault> {
+    fn unload_parcel(&mut self, lot: Lot, bytes: &[u8], source: Source) -> Result<Outcome, Fault> {
         if !self.log.vector().has(lot.span) {
             return Ok(Outcome::Early);
         }
-        if !self.log.retains(lot.span) || self.hold.held().covers(lot) {
-            return Ok(Outcome::Had);
-        }
-        if !self.has_room_for(Offer::new(Urgency::Spare, Load::Parcel(lot), bytes.len() as u32), 0) {
+        let has_room = match source {
+            Source::Own => self.has_room(source.allows(Use::Carry), bytes.len() as u64),
+            _ => self.has_room_for(Offer::new(Urgency::Delivery, Load::Parcel(lot), bytes.len() as u32), 0),
+        };
+        // Making room may have let go of its summaries.
+        if !has_room || !self.log.retains(lot.span) {
             return Ok(Outcome::NoRoom);
         }
         let bodies = Hold::verify(&*self.disk, &mut self.log, &self.roll, lot, bytes)?;
-        self.hold.stow(&mut *self.disk, lot, bytes, &bodies, Provenance::Spare, self.now);
+        // Every other holder may be gone, so this device sees to its copies as if it had been written here.
+        self.hold.stow(&mut *self.disk, lot, bytes, &bodies, Provenance::Native, self.now);
         Ok(Outcome::New)
     }
+
+    fn unload_write(&mut self, handed: Handed) -> Result<Outcome, Fault> {
+        handed.write.verify(&self.roll)?;
+        Ok(if self.take_handed(LOCAL, handed)? { Outcome::New } else { Outcome::NoRoom })
+    }
+
+    /// A read checks a body against its summary's digest, so a false one is never shown.
+    fn unload_body(&mut self, id: UpdateId, bytes: &[u8], source: Source) -> Result<Outcome, Fault> {
+        if !self.has_room(source.allows(Use::Carry), bytes.len() as u64) {
+            return Ok(Outcome::NoRoom);
+        }
+        self.take_answer(Load::Body(id), bytes).map(|()| Outcome::New)
+    }
+}
+
+impl Source {
+    /// A device's own backup may fill it as far as its own writes may.
+    fn allows(self, usual: Use) -> Use {
+        if self == Self::Own { Use::OwnWrite } else { usual }
+    }
+}
+
+/// The least key that is greater than `key`.
+fn successor(mut key: Vec<u8>) -> Vec<u8> {
+    key.push(0);
+    key
 }

@@ -7,8 +7,8 @@ use floodline_fleet::{CampId, Certificate, Claims, Enrolment, Fleet, Role, Signa
 use floodline_record::DeviceId;
 use serde::{Deserialize, Serialize};
 
-use crate::Checks;
 use crate::fault::Fault;
+use crate::{Checks, Replica};
 
 /// A shelter's word on a device. It is never taken back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -137,5 +137,40 @@ impl Roll {
         } else {
             Err(Fault::Forged)
         }
+    }
+}
+
+/// A device, as this one knows of it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Enrolled {
+    pub device: DeviceId,
+    pub name: String,
+    pub role: Role,
+    /// The shelter that enrolled it, if it is a volunteer's.
+    pub sponsor: Option<DeviceId>,
+    pub lost: bool,
+    pub revoked: bool,
+}
+
+impl Roll {
+    fn describe(&self, certificate: &Certificate) -> Enrolled {
+        let Claims { device, role, .. } = certificate.claims;
+        let (name, sponsor) = (certificate.claims.name.clone(), certificate.sponsor());
+        let revoked =
+            self.is_revoked(device) || (self.get(device).is_none() && sponsor.is_some_and(|it| self.is_revoked(it)));
+        Enrolled { device, name, role, sponsor, lost: revoked || self.is_lost(device), revoked }
+    }
+}
+
+impl Replica {
+    /// Every device that this one knows of.
+    pub fn devices(&self) -> Vec<Enrolled> {
+        let everyone = self.roll.fleet.members.values().chain(self.roll.later.values());
+        everyone.map(|certificate| self.roll.describe(certificate)).collect()
+    }
+
+    /// What is known of the holder of a genuine certificate, whether or not it has been met.
+    pub fn standing_of(&self, certificate: &Certificate) -> Enrolled {
+        self.roll.describe(certificate)
     }
 }

@@ -1,87 +1,292 @@
-//! What is on a drive: a folder of numbered boxes, each a few megabytes of freight under the fleet's key.
+//! What is on a drive: numbered boxes, each a few megabytes of freight under the fleet's key, and signed by the device
+//! that filled it.
 //!
-//! A sound box is never changed or removed. So filling can be interrupted, and a device that has lost its own
-//! store cannot harm its backup.
+//! No box is ever changed or removed, not even a damaged one. So filling can be interrupted, two devices can fill at
+//! once, and none can harm another's backup. Beside each box is a list of its pieces, which tells whether other boxes
+//! make up for it if it is damaged.
 
-use std::fs;
-use std::path::{Path, PathBuf};
+use std::collections::{BTreeSet, HashSet};
+use std::io::{self, ErrorKind};
+use std::path::Path;
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Result, anyhow, bail, ensure};
 use chacha20poly1305::aead::Aead;
 use chacha20poly1305::{KeyInit, XChaCha20Poly1305};
-use floodline_fleet::Fleet;
+use floodline_fleet::{Certificate, Enrolment, Signature};
 use floodline_node::stamped::{self, FileError};
-use floodline_node::{Freight, random};
+use floodline_node::{DeskBackup, Freight, random};
 use serde::{Deserialize, Serialize};
 
-const FOLDER: &str = "floodline-drive";
-const KIND: &str = "box";
+use super::folder::DriveFolder;
+
 /// At a few megabytes each, more than any drive holds. It keeps a stray file's name from being taken for a number.
 const MAX_BOXES: u32 = 999_999;
+/// Well above the largest box that is written.
+const MAX_FILE_BYTES: u64 = 96 << 20;
+/// The purpose of a filler's signature.
+const FILLED: &str = "drive box";
+
+pub type PieceId = [u8; 16];
+
+pub fn id_of(bytes: &[u8]) -> PieceId {
+    let hash = blake3::hash(bytes);
+    std::array::from_fn(|at| hash.as_bytes()[at])
+}
+
+#[derive(Clone, Copy)]
+enum Kind {
+    Box,
+    List,
+}
+
+impl Kind {
+    const BOTH: [Self; 2] = [Self::Box, Self::List];
+
+    fn label(self) -> &'static str {
+        match self {
+            Self::Box => "box",
+            Self::List => "list",
+        }
+    }
+
+    fn name(self, number: u32) -> String {
+        match self {
+            Self::Box => format!("{number:06}.box"),
+            Self::List => format!("{number:06}-list"),
+        }
+    }
+}
 
 #[derive(Serialize, Deserialize)]
-struct Sealed {
-    /// Tells another fleet's box from one that has been tampered with.
-    fleet: [u8; 32],
+struct Encrypted {
     nonce: [u8; 24],
     #[serde(with = "serde_bytes")]
     contents: Vec<u8>,
 }
 
-pub struct Boxes {
-    folder: PathBuf,
+impl Encrypted {
+    fn new(cipher: &XChaCha20Poly1305, plain: &[u8]) -> Self {
+        let nonce: [u8; 24] = random();
+        Self { nonce, contents: cipher.encrypt(&nonce.into(), plain).expect("a box is far below the cipher's limit") }
+    }
+
+    fn open(&self, cipher: &XChaCha20Poly1305) -> Option<Vec<u8>> {
+        cipher.decrypt(&self.nonce.into(), &self.contents[..]).ok()
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Sealed {
+    /// Tells another fleet's box from one that has been tampered with.
     fleet: [u8; 32],
+    encrypted: Encrypted,
+}
+
+/// A desk's backup as a box has it. Its private rows are apart, under a key that only its own device has.
+type PackedDesk = (DeskBackup, Encrypted);
+
+/// A box's plain text is its freight and then, unless it is from before boxes were signed, its desk and a signature
+/// on both.
+#[derive(Default)]
+pub struct Contents {
+    pub freight: Vec<Freight>,
+    /// It has its private rows only if this device filled the box.
+    pub desk: Option<DeskBackup>,
+    /// The device that has signed it.
+    pub filler: Option<Certificate>,
+}
+
+pub struct Boxes {
+    pub folder: DriveFolder,
+    device: Enrolment,
+    label: [u8; 32],
     cipher: XChaCha20Poly1305,
+    own_cipher: XChaCha20Poly1305,
+    /// Those that have a box or a list, sound or not.
+    numbers: BTreeSet<u32>,
 }
 
 impl Boxes {
-    pub fn on(drive: &Path, fleet: &Fleet) -> Result<Self> {
+    pub fn on(drive: &Path, device: Enrolment, create: bool) -> Result<Self> {
         if !drive.is_dir() {
             bail!("there is no folder {}: plug the drive in, and name the folder at which it appears", drive.display());
         }
-        let cipher = XChaCha20Poly1305::new(&blake3::derive_key("floodline 1 drive key", &fleet.password).into());
-        let fleet = blake3::derive_key("floodline 1 drive label", &fleet.password);
-        Ok(Self { folder: drive.join(FOLDER), fleet, cipher })
-    }
-
-    /// Boxes are numbered from 1 to this.
-    pub fn last(&self) -> u32 {
-        let names = fs::read_dir(&self.folder).into_iter().flatten().flatten().map(|entry| entry.file_name());
-        let numbers = names.filter_map(|name| name.to_str()?.strip_suffix(".box")?.parse().ok());
-        numbers.filter(|number| *number <= MAX_BOXES).max().unwrap_or(0)
-    }
-
-    /// None if the box is damaged or missing.
-    pub fn read(&self, number: u32) -> Result<Option<Vec<Freight>>> {
-        let sealed: Sealed = match stamped::read(&self.path(number), KIND) {
-            Ok(sealed) => sealed,
-            Err(error @ FileError::UnknownVersion { .. }) => return Err(error.into()),
-            Err(FileError::Io { cause, .. }) if cause.kind() == std::io::ErrorKind::PermissionDenied => {
-                bail!("this user may not read {}: run the command as the one who filled it", self.folder.display())
-            }
-            Err(_) => return Ok(None),
+        let empty = || anyhow!("there is nothing of Floodline's on that drive: fill it with `floodline drive fill`");
+        let unusable = |error| anyhow!("cannot use the drive at {}: {error}", drive.display());
+        let folder = match DriveFolder::open(drive, create) {
+            Err(error) if error.kind() == ErrorKind::NotFound && !create => return Err(empty()),
+            folder => folder.map_err(unusable)?,
         };
-        if sealed.fleet != self.fleet {
-            bail!(
-                "this drive was filled by another fleet, and was left alone: use another drive, or another folder on it"
-            );
-        }
-        let contents = self.cipher.decrypt(&sealed.nonce.into(), &sealed.contents[..]).ok();
-        Ok(contents.and_then(|contents| postcard::from_bytes(&contents).ok()))
-    }
-
-    pub fn write(&self, number: u32, freight: &[Freight]) -> Result<()> {
-        fs::create_dir_all(&self.folder).map_err(FileError::at(&self.folder))?;
-        let (nonce, plain): ([u8; 24], _) = (random(), postcard::to_stdvec(freight)?);
-        let contents = self.cipher.encrypt(&nonce.into(), &plain[..]).expect("a box is far below the cipher's limit");
-        stamped::write(&self.path(number), KIND, &Sealed { fleet: self.fleet, nonce, contents }).map_err(|error| {
-            anyhow!(
-                "{error}. What was copied so far is good: make room or plug the drive in again, and repeat the command"
-            )
+        let numbers = folder.list(|name| {
+            let number = name.get(..6)?.parse().ok().filter(|number| (1..=MAX_BOXES).contains(number))?;
+            Kind::BOTH.iter().any(|kind| kind.name(number) == name).then_some(number)
+        });
+        let numbers = BTreeSet::from_iter(numbers.map_err(unusable)?);
+        ensure!(create || !numbers.is_empty(), empty());
+        let cipher = |purpose, secret: &[u8]| XChaCha20Poly1305::new(&blake3::derive_key(purpose, secret).into());
+        Ok(Self {
+            label: blake3::derive_key("floodline 1 drive label", &device.fleet.password),
+            cipher: cipher("floodline 1 drive key", &device.fleet.password),
+            own_cipher: cipher("floodline 1 own backup key", &device.secret.link_secret()),
+            folder,
+            device,
+            numbers,
         })
     }
 
-    fn path(&self, number: u32) -> PathBuf {
-        self.folder.join(format!("{number:06}.box"))
+    pub fn numbers(&self) -> Vec<u32> {
+        self.numbers.iter().copied().collect()
+    }
+
+    /// Nothing if the box is damaged or missing. The error is an [`io::Error`] if the drive failed to read it.
+    pub fn read(&self, number: u32) -> Result<Option<Contents>> {
+        Ok(self.read_file(Kind::Box, number)?.and_then(|plain| self.unpack(&plain)))
+    }
+
+    fn read_file(&self, kind: Kind, number: u32) -> Result<Option<Vec<u8>>> {
+        let (name, path) = (kind.name(number), self.folder.path.join(kind.name(number)));
+        let bytes = match self.folder.read(&name, MAX_FILE_BYTES) {
+            Ok(Some(bytes)) => bytes,
+            Ok(None) => return Ok(None),
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+                bail!("this user may not read {}: run the command as the one who filled it", path.display())
+            }
+            Err(error) => {
+                let advice = "plug the drive in again and repeat the command, or use another drive";
+                return Err(io::Error::other(format!("cannot read {}: {error}: {advice}", path.display())).into());
+            }
+        };
+        let sealed: Sealed = match stamped::decode(&bytes, &path, kind.label()) {
+            Ok(sealed) => sealed,
+            Err(error @ FileError::UnknownVersion { .. }) => return Err(error.into()),
+            Err(_) => return Ok(None),
+        };
+        ensure!(
+            sealed.fleet == self.label,
+            "this drive was filled by another fleet, and was left alone: use another drive, or another folder on it"
+        );
+        Ok(sealed.encrypted.open(&self.cipher))
+    }
+
+    fn unpack(&self, plain: &[u8]) -> Option<Contents> {
+        let (freight, rest) = postcard::take_from_bytes(plain).ok()?;
+        if rest.is_empty() {
+            return Some(Contents { freight, ..Contents::default() });
+        }
+        let (desk, rest): (Option<PackedDesk>, _) = postcard::take_from_bytes(rest).ok()?;
+        let (filler, signature): (Certificate, Signature) = postcard::from_bytes(rest).ok()?;
+        let is_genuine = filler.is_issued_by(&self.device.fleet.root)
+            && filler.claims.signing_key.verifies(FILLED, &plain[..plain.len() - rest.len()], &signature);
+        let desk = desk.map(|(mut desk, private)| {
+            let private = private.open(&self.own_cipher).and_then(|rows| postcard::from_bytes(&rows).ok());
+            desk.private = private.unwrap_or_default();
+            desk
+        });
+        is_genuine.then_some(Contents { freight, desk, filler: Some(filler) })
+    }
+
+    /// Adds a box under the lowest number that is free.
+    pub fn add(&mut self, freight: &[Freight], desk: Option<DeskBackup>) -> Result<()> {
+        let mut pieces: Vec<_> = freight.iter().filter(|it| it.is_durable()).map(|it| id_of(it.bytes())).collect();
+        pieces.extend(desk.is_some().then(|| desk_id(&self.device.certificate)));
+        let desk = desk.map(|mut desk| {
+            let private = Encrypted::new(&self.own_cipher, &encode(&std::mem::take(&mut desk.private)));
+            (desk, private)
+        });
+        let mut plain = encode(&(freight, desk));
+        plain.extend(encode(&(&self.device.certificate, self.device.secret.sign(FILLED, &plain))));
+
+        let advice = "What was copied so far is good: make room or plug the drive in again, and repeat the command";
+        let failed = |error| anyhow!("cannot write to {}: {error}. {advice}", self.folder.path.display());
+        let mut free = (self.next_number()?..=MAX_BOXES).filter(|number| !self.numbers.contains(number));
+        let names = free.clone().map(|number| Kind::Box.name(number));
+        let position = self.folder.add(names, &self.seal(Kind::Box, &plain)).map_err(failed)?;
+        let number = free.nth(position).expect("it is the position of a name");
+        let list = self.seal(Kind::List, &encode(&pieces));
+        self.folder.add([Kind::List.name(number)].into_iter(), &list).map_err(failed)?;
+        self.numbers.insert(number);
+        Ok(())
+    }
+
+    /// The number after the last sound box. A lower one that is free belonged to a box that has gone missing.
+    fn next_number(&self) -> Result<u32> {
+        for &number in self.numbers.iter().rev() {
+            if self.read_file(Kind::List, number)?.is_some() || self.read_file(Kind::Box, number)?.is_some() {
+                return Ok(number + 1);
+            }
+        }
+        Ok(1)
+    }
+
+    fn seal(&self, kind: Kind, plain: &[u8]) -> Vec<u8> {
+        stamped::encode(kind.label(), &Sealed { fleet: self.label, encrypted: Encrypted::new(&self.cipher, plain) })
+    }
+
+    /// How many boxes are damaged or missing, and not known to be made up for by the `sound` ones and their `pieces`.
+    pub fn count_lost(&self, sound: &BTreeSet<u32>, pieces: &HashSet<PieceId>) -> u64 {
+        let is_made_up_for = |&number: &u32| {
+            let list = self.read_file(Kind::List, number).ok().flatten();
+            let list = list.and_then(|list| postcard::from_bytes::<Vec<PieceId>>(&list).ok());
+            list.is_some_and(|list| list.iter().all(|id| pieces.contains(id)))
+        };
+        let missing = (1..sound.last().copied().unwrap_or(0)).filter(|number| !self.numbers.contains(number));
+        (self.numbers.difference(sound).filter(|number| !is_made_up_for(number)).count() + missing.count()) as u64
+    }
+}
+
+/// Stands for any backup of that device's desk.
+pub fn desk_id(device: &Certificate) -> PieceId {
+    id_of(&encode(device))
+}
+
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("freight always encodes")
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_fleet::{Applicant, Authority, Role};
+
+    use super::*;
+
+    fn shelter() -> Enrolment {
+        let applicant = Applicant { name: "north".into(), role: Role::Shelter, camp: None, seed: [2; 32] };
+        Authority::found("valley", floodline_node::wall_clock(), [1; 32]).enrol([applicant]).remove(0)
+    }
+
+    fn piece(byte: u8) -> Freight {
+        postcard::from_bytes(&[1, byte]).unwrap()
+    }
+
+    fn pieces_on(drive: &Path) -> Vec<u8> {
+        let boxes = Boxes::on(drive, shelter(), false).unwrap();
+        let freight = boxes.numbers().into_iter().flat_map(|number| boxes.read(number).unwrap().unwrap().freight);
+        freight.map(|piece| piece.bytes()[0]).collect()
+    }
+
+    #[test]
+    fn two_fills_at_once_keep_each_others_boxes() {
+        let drive = tempfile::tempdir().unwrap();
+        let mut fills = [(); 2].map(|()| Boxes::on(drive.path(), shelter(), true).unwrap());
+        for byte in 0..4 {
+            fills[usize::from(byte % 2)].add(&[piece(byte)], None).unwrap();
+        }
+        assert_eq!(pieces_on(drive.path()), [0, 1, 2, 3]);
+    }
+
+    #[test]
+    fn a_fill_stays_with_its_drive_and_notices_that_it_has_gone() {
+        let disk = tempfile::tempdir().unwrap();
+        let (mount_point, elsewhere) = (disk.path().join("usb"), disk.path().join("elsewhere"));
+        std::fs::create_dir(&mount_point).unwrap();
+        let mut boxes = Boxes::on(&mount_point, shelter(), true).unwrap();
+        boxes.folder.check_in_place().unwrap();
+
+        std::fs::rename(&mount_point, &elsewhere).unwrap();
+        std::fs::create_dir(&mount_point).unwrap();
+        boxes.add(&[piece(7)], None).unwrap();
+        assert!(boxes.folder.check_in_place().is_err());
+        assert_eq!(std::fs::read_dir(&mount_point).unwrap().count(), 0);
+        assert_eq!(pieces_on(&elsewhere), [7]);
     }
 }

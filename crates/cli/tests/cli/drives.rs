@@ -3,7 +3,7 @@
 use std::fs;
 
 use floodline_client::Client;
-use floodline_node::{Bookmark, Loaded, Unloaded};
+use floodline_node::{Bookmark, Consignment, Loaded, Source, Unloaded};
 
 use crate::site::{Site, until};
 
@@ -90,7 +90,11 @@ fn freight_that_has_been_altered_is_refused() {
     let record = site.write("north", &format!("sighting 'Ana Ruiz' --text '{PROSE}'"));
     until("it has its place in the log", || site.json("north", "status")["entries"] == 1);
     let Loaded { freight, .. } = north.post_packed("/v1/freight/load", &Bookmark::default()).unwrap();
-    let unload = |pieces: &[Vec<u8>]| south.post_packed::<Unloaded>("/v1/freight/unload", &pieces).unwrap();
+    let unload = |pieces: &[Vec<u8>]| {
+        let freight = postcard::from_bytes(&postcard::to_stdvec(pieces).unwrap()).unwrap();
+        let consignment = Consignment { freight, source: Source::Trusted, after_slices: true };
+        south.post_packed::<Unloaded>("/v1/freight/unload", &consignment).unwrap()
+    };
     let flipped = |piece: &[u8], at: usize| [&piece[..at], &[piece[at] ^ 0x10], &piece[at + 1..]].concat();
     for piece in freight.iter().map(|piece| piece.bytes()) {
         // From the end, because a flip in a compression header may leave the contents as they were. It is then

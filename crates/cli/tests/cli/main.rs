@@ -1,5 +1,6 @@
 //! The `floodline` program, run as a person would run it.
 
+mod backups;
 mod bad_input;
 mod drives;
 mod enrolment;

@@ -7,18 +7,26 @@ use axum::extract::{DefaultBodyLimit, State};
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::post;
-use floodline_replica::{Bookmark, Freight};
+use floodline_fleet::Certificate;
+use floodline_replica::{Bookmark, Consignment};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::reply::{Outcome, Problem};
-use crate::Handle;
+use crate::{DeskBackup, Event, Handle, Unavailable};
 
 /// Room for the largest single piece, after a helping of small ones.
 const MAX_BODY_BYTES: usize = 2 << 20;
 
 pub fn routes() -> Router<Handle> {
-    Router::new().route("/load", post(load)).route("/unload", post(unload)).layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+    Router::new()
+        .route("/load", post(load))
+        .route("/unload", post(unload))
+        .route("/finish", post(finish))
+        .route("/standing", post(standing))
+        .route("/desk/load", post(load_desk))
+        .route("/desk/unload", post(unload_desk).layer(DefaultBodyLimit::max(2 * DeskBackup::MAX_BYTES)))
+        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
 }
 
 fn unpack<T: DeserializeOwned>(body: &[u8]) -> Result<T, Problem> {
@@ -37,9 +45,30 @@ async fn load(State(handle): State<Handle>, body: Bytes) -> Outcome {
 }
 
 async fn unload(State(handle): State<Handle>, body: Bytes) -> Outcome {
-    let freight: Vec<Freight> = unpack(&body)?;
+    let consignment: Consignment = unpack(&body)?;
     let advice =
         "this handheld keeps no copies for its camp: take the drive in at a shelter, a vehicle or the camp's hub";
-    let unloaded = handle.with_replica(move |replica| replica.unload(&freight)).await?;
+    let unloaded = handle.with_replica(move |replica| replica.unload(&consignment)).await?;
     pack(unloaded.ok_or(Problem::new(StatusCode::FORBIDDEN, "keeps_no_log", advice))?)
+}
+
+async fn finish(State(handle): State<Handle>) -> Outcome {
+    pack(handle.with_replica(|replica| replica.finish_unloading()).await?)
+}
+
+async fn standing(State(handle): State<Handle>, body: Bytes) -> Outcome {
+    let certificate: Certificate = unpack(&body)?;
+    pack(handle.with_replica(move |replica| replica.standing_of(&certificate)).await?)
+}
+
+async fn load_desk(State(handle): State<Handle>) -> Outcome {
+    pack(handle.desk(DeskBackup::make).await?.map_err(Unavailable::Disk)?)
+}
+
+async fn unload_desk(State(handle): State<Handle>, body: Bytes) -> Outcome {
+    let backup: DeskBackup = unpack(&body)?;
+    let added = handle.desk(move |rows| backup.restore(rows)).await?.map_err(Unavailable::Disk)?;
+    // This starts the standing searches. Nobody listens on a device that has no desk.
+    let _ = handle.events.send(Event::News);
+    pack(added)
 }

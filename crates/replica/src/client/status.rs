@@ -68,7 +68,7 @@ impl Replica {
             role: self.me.role.name().into(),
             camp: self.me.camp.map(|camp| self.roll.camp_name(camp)),
             duty: duty.into(),
-            catching_up,
+            catching_up: catching_up || self.is_restoring(),
             has_shown_lost: !self.loss.places.is_empty() && !self.loss.is_accepted(),
             entries: self.log.vector().total(),
             neighbours: neighbours.collect(),

@@ -1,0 +1,103 @@
+//! `floodline drive fill`.
+
+use std::collections::HashSet;
+
+use anyhow::{Result, anyhow, ensure};
+use floodline_client::Client;
+use floodline_fleet::Certificate;
+use floodline_node::{Bookmark, DeskBackup, Loaded};
+use indicatif::{ProgressBar, ProgressIterator, ProgressStyle};
+use serde_json::json;
+
+use super::boxes::{Boxes, PieceId, encode, id_of};
+use super::standing;
+use crate::Global;
+use crate::output::{count, size};
+
+const BOX_BYTES: usize = 4 << 20;
+
+/// What is on a drive already.
+#[derive(Default)]
+struct Survey {
+    pieces: HashSet<PieceId>,
+    /// The latest backup of this device's desk.
+    desk: Option<PieceId>,
+    damaged: u64,
+}
+
+fn survey(boxes: &Boxes, device: &Client, me: &Certificate) -> Result<Survey> {
+    let mut survey = Survey::default();
+    for number in boxes.numbers().into_iter().progress() {
+        let Some(contents) = boxes.read(number)? else {
+            survey.damaged += 1;
+            continue;
+        };
+        // Whoever takes the drive may refuse what a revoked device has filled, so that is added again.
+        let is_revoked = match &contents.filler {
+            Some(filler) if filler != me => standing(device, filler)?.revoked,
+            _ => false,
+        };
+        if !is_revoked {
+            survey.pieces.extend(contents.freight.iter().map(|piece| id_of(piece.bytes())));
+        }
+        if let Some(desk) = contents.desk.filter(|_| contents.filler.as_ref() == Some(me)) {
+            survey.desk = Some(id_of(&encode(&desk)));
+        }
+    }
+    Ok(survey)
+}
+
+pub fn run(boxes: &mut Boxes, device: &Client, me: &Certificate, global: &Global) -> Result<()> {
+    let Survey { mut pieces, desk: last_desk, damaged } = survey(boxes, device, me)?;
+    let progress =
+        ProgressBar::no_length().with_style(ProgressStyle::with_template("{spinner} {decimal_bytes} added")?);
+    let (mut bookmark, mut open_box, mut open_bytes) = (Some(Bookmark::default()), Vec::new(), 0);
+    while let Some(from) = bookmark {
+        let Loaded { freight, next } = device.post_packed("/v1/freight/load", &from)?;
+        for piece in freight.into_iter().filter(|piece| pieces.insert(id_of(piece.bytes()))) {
+            open_bytes += piece.bytes().len();
+            open_box.push(piece);
+            if open_bytes >= BOX_BYTES {
+                boxes.add(&std::mem::take(&mut open_box), None)?;
+                progress.inc(std::mem::take(&mut open_bytes) as u64);
+            }
+        }
+        bookmark = next;
+    }
+    if !open_box.is_empty() {
+        boxes.add(&open_box, None)?;
+        progress.inc(open_bytes as u64);
+    }
+
+    if let Some(desk) = device.post_packed::<Option<DeskBackup>>("/v1/freight/desk/load", &())? {
+        let bytes = encode(&desk);
+        ensure!(
+            bytes.len() <= DeskBackup::MAX_BYTES,
+            "the drive has every record, but the desk's standing searches take more than {}, and were left out: \
+             stop those that are no longer needed, and repeat the command",
+            size(DeskBackup::MAX_BYTES as u64)
+        );
+        if last_desk != Some(id_of(&bytes)) {
+            boxes.add(&[], Some(desk))?;
+            progress.inc(bytes.len() as u64);
+        }
+    }
+    progress.finish_and_clear();
+    boxes.folder.check_in_place().map_err(|error| {
+        anyhow!("cannot finish with {}: {error}. Plug it in again, and repeat the command", boxes.folder.path.display())
+    })?;
+
+    let is_same_disk = boxes.folder.shares_a_disk_with(&global.data());
+    let added = progress.position();
+    global.output().show(&json!({"added_bytes": added, "damaged_files": damaged, "same_disk": is_same_disk}), || {
+        let mut text = format!("Added {}. The drive has all that this device has, and can be unplugged.", size(added));
+        if damaged > 0 {
+            let files = count(damaged, "damaged file");
+            text += &format!("\nIt has {files}, so other devices' backups on it may not be whole. Replace the drive.");
+        }
+        if is_same_disk {
+            text += "\nThat folder is on the same disk as this device's own data. Is the drive plugged in?";
+        }
+        text
+    })
+}
