@@ -80,12 +80,32 @@ impl Parity {
             xor(&mut rebuilt, &difference.contents);
             [found, rebuilt].iter().for_each(|block| rest.toggle(block, offset));
             if rest == Self::OF_NOTHING {
+                // The log has been folded and started again since this slot was written. Its old header would have
+                // SQLite replay some of the old commits over a database that already has them all.
+                if offset == 0 && restarts(&found) > restarts(&rebuilt) {
+                    return Ok(false);
+                }
                 log.write_all_at(&rebuilt[..length], HEAD_BYTES + offset)?;
                 return log.sync_data().map(|()| true);
             }
         }
         Ok(false)
     }
+}
+
+/// SQLite's checksum of a log, which runs on from the header through each frame.
+fn checksum(so_far: [u32; 2], bytes: &[u8], is_big_endian: bool) -> [u32; 2] {
+    let word = if is_big_endian { u32::from_be_bytes } else { u32::from_le_bytes };
+    bytes.as_chunks().0.chunks_exact(2).fold(so_far, |[first, second], pair| {
+        let first = first.wrapping_add(word(pair[0])).wrapping_add(second);
+        [first, second.wrapping_add(word(pair[1])).wrapping_add(first)]
+    })
+}
+
+/// How often SQLite has started this log again, if its header is sound.
+fn restarts(log: &[u8]) -> Option<u32> {
+    let word = |number: usize| u32::from_be_bytes(log.as_chunks().0[number]);
+    (word(0) != 0 && checksum([0, 0], &log[..24], word(0) & 1 == 1) == [word(6), word(7)]).then(|| word(3))
 }
 
 /// Puts back a block that has been damaged. What a power cut interrupted may be finished too, or undone.

@@ -16,7 +16,7 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
-use crate::pages::{PAGE_SUM_BYTES, each_page, page_is_summed, page_sum, summed, unflip};
+use crate::pages::{BLOCK_BYTES, PAGE_SUM_BYTES, each_page, page_is_summed, page_sum, summed, unflip};
 use crate::plan::PAGE_SIZES;
 
 /// Only stores with pages of this size have parity. Putting it back in step takes a read of the whole file.
@@ -27,6 +27,8 @@ const AREA_PAGES: usize = (AREA.end - AREA.start) as usize / STRIPED_PAGE_BYTES;
 /// One page's worth goes to the fingerprints and the label.
 const STRIPES: usize = AREA_PAGES - 1;
 const CONTENT_BYTES: usize = STRIPED_PAGE_BYTES - PAGE_SUM_BYTES;
+/// How much of the parity one block of the drive holds.
+const BLOCK_CONTENT_BYTES: usize = BLOCK_BYTES as usize / STRIPED_PAGE_BYTES * CONTENT_BYTES;
 pub const FINGERPRINT_BYTES: usize = 16;
 const STRIPE_BYTES: usize = CONTENT_BYTES + FINGERPRINT_BYTES;
 /// Ends the area. In a file without it, those pages may be rows, and must not be written over.
@@ -82,12 +84,20 @@ impl Stripes {
         counts
     }
 
-    /// The page that belongs at `offset`, if that is all that `actual` lacks of its stripe.
-    fn rebuild(&self, actual: &Self, offset: u64) -> Option<Vec<u8>> {
-        let mut rest = self.0[stripe_of(offset)].to_vec();
-        xor(&mut rest, &actual.0[stripe_of(offset)]);
-        let page = &rest[..STRIPED_PAGE_BYTES];
-        rest.ends_with(&fingerprint(&page_sum(page, offset))).then(|| summed(page, offset))
+    /// The page that belongs at `offset`, if that is all that one of `versions` lacks of its stripe.
+    ///
+    /// A write of the parity may be torn between two blocks. A stripe that lies across the tear then has its start
+    /// from one version and its end from another, so each pair is tried.
+    fn rebuild(&self, versions: &[&Self], offset: u64) -> Option<Vec<u8>> {
+        let stripe = stripe_of(offset);
+        let tear = (stripe.start + 1).next_multiple_of(BLOCK_CONTENT_BYTES).min(stripe.end);
+        let mut pairs = versions.iter().flat_map(|start| versions.iter().map(move |end| (start, end)));
+        pairs.find_map(|(start, end)| {
+            let mut rest = [&start.0[stripe.start..tear], &end.0[tear..stripe.end]].concat();
+            xor(&mut rest, &self.0[stripe.clone()]);
+            let page = &rest[..STRIPED_PAGE_BYTES];
+            rest.ends_with(&fingerprint(&page_sum(page, offset))).then(|| summed(page, offset))
+        })
     }
 }
 
@@ -117,7 +127,7 @@ impl Survey {
         let mut unlogged = actual.clone();
         xor(&mut unlogged.0, &of_logged.0);
         if let Some(kept) = Stripes::read(database) {
-            let rebuild = |offset| kept.rebuild(&actual, offset).or_else(|| kept.rebuild(&unlogged, offset));
+            let rebuild = |offset| kept.rebuild(&[&actual, &unlogged], offset);
             rebuilt.extend(absent.into_iter().filter_map(|offset| Some((offset, rebuild(offset)?))));
         }
         Ok(Self { actual, rebuilt })
@@ -138,8 +148,31 @@ mod tests {
             stripes
         };
         let kept = of(&[(1, lost), (2, changed)]);
-        assert_eq!(kept.rebuild(&of(&[(2, changed)]), lost), Some(page(1, lost)));
-        assert_eq!(kept.rebuild(&of(&[(7, changed)]), lost), None);
-        assert_eq!(kept.rebuild(&of(&[]), lost), None);
+        assert_eq!(kept.rebuild(&[&of(&[(2, changed)])], lost), Some(page(1, lost)));
+        assert_eq!(kept.rebuild(&[&of(&[(7, changed)])], lost), None);
+        assert_eq!(kept.rebuild(&[&of(&[])], lost), None);
+    }
+
+    #[test]
+    fn a_lost_page_is_rebuilt_wherever_the_write_of_the_parity_was_torn() {
+        let offsets: Vec<_> = (AREA.end..).step_by(STRIPED_PAGE_BYTES).take(2 * STRIPES).collect();
+        let (unlogged, logged) = offsets.split_at(STRIPES);
+        let page = |offset: u64| summed(&[(offset / 1024) as u8; STRIPED_PAGE_BYTES], offset);
+        let parity = |offsets: &[u64]| {
+            let mut stripes = Stripes::of_nothing();
+            offsets.iter().for_each(|&offset| assert!(stripes.toggle(&page(offset), offset)));
+            stripes.pages()
+        };
+        let versions = [parity(unlogged), parity(&offsets)];
+        // Each of the area's four blocks is from either version.
+        for (mixture, &lost) in (0..16).flat_map(|mixture| unlogged.iter().map(move |lost| (mixture, lost))) {
+            let mut bytes = vec![0; AREA.start as usize];
+            (0..4).for_each(|block| bytes.extend(&versions[mixture >> block & 1][block * 4096..][..4096]));
+            bytes.extend(offsets.iter().flat_map(|&at| if at == lost { vec![0xaa; 1024] } else { page(at) }));
+            let database = tempfile::tempfile().unwrap();
+            database.write_all_at(&bytes, 0).unwrap();
+            let survey = Survey::of(&database, &logged.iter().copied().collect()).unwrap();
+            assert!(survey.rebuilt == [(lost, page(lost))], "page {lost}, blocks {mixture:04b}");
+        }
     }
 }

@@ -478,6 +478,35 @@ fn the_logs_parity_follows_it_through_foldings_and_starts() {
     }
 }
 
+/// SQLite starts a folded log again by writing a new header over the old. The kill falls just after that write.
+#[test]
+fn a_log_that_was_being_started_again_is_not_brought_back() {
+    const HEADER: std::ops::Range<usize> = 12_288..12_320;
+    let (original, mut dice) = (tempdir().unwrap(), Dice::new(9));
+    let mut store = Store::open(original.path(), settings(2 * MB)).unwrap();
+    let log = || fs::read(original.path().join("store.db-wal")).unwrap();
+    let mut commit = |store: &mut Store| {
+        (0..100).for_each(|key| store.put(Table::Outbox, &[key], &dice.bytes(150)));
+        store.commit().unwrap();
+    };
+    commit(&mut store);
+    let (mut old_log, acknowledged) = loop {
+        let before = (log(), rows(&store));
+        commit(&mut store);
+        if log()[HEADER] != before.0[HEADER] {
+            break before;
+        }
+    };
+    old_log[HEADER].copy_from_slice(&log()[HEADER]);
+    for at in (0..old_log.len()).step_by(4096) {
+        let (folder, mut damaged) = (copy(original.path()), old_log.clone());
+        damaged[at..].iter_mut().take(4096).for_each(|byte| *byte = 0xaa);
+        fs::write(folder.path().join("store.db-wal"), damaged).unwrap();
+        fs::remove_file(folder.path().join("store.mark")).unwrap();
+        assert!(rows(&Store::open(folder.path(), settings(2 * MB)).unwrap()) == acknowledged, "at {at}");
+    }
+}
+
 #[test]
 fn heavier_damage_to_the_log_is_not_taken_for_a_power_cut() {
     let (original, store) = logged(64 * MB);
