@@ -8,11 +8,13 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::update::name_in;
-use crate::{About, Action, Digest, Json, Kind, RecordId, Target, Timestamp, Update, UpdateId};
+use crate::{About, Action, DeviceId, Digest, Json, Kind, RecordId, Target, Timestamp, Update, UpdateId};
 
 const MAX_VALUELESS: usize = 12;
-/// Each start of a device is a writer, and takes about 8 bytes in every record that it edits.
+/// Each takes about 8 bytes.
 const MAX_EDITORS: usize = 1024;
+/// Each start of a device is a writer, so a record names only a device's latest few, and does not grow with restarts.
+const EDITORS_A_DEVICE: usize = 4;
 
 /// Which updates a record includes, in constant space.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,7 +76,8 @@ pub struct Record {
     /// Of the updates that left no value with their id on it, such as amounts, each writer's last.
     /// Nothing once there have been too many writers.
     pub valueless: Option<Vec<UpdateId>>,
-    /// Each writer's last edit, which says exactly which edits are in it. Nothing once there have been too many writers.
+    /// The last edit of each of a device's latest writers, which says which edits are in it. Nothing once there have
+    /// been too many devices.
     pub editors: Option<Vec<UpdateId>>,
     #[serde(with = "crate::compact")]
     pub fields: BTreeMap<Box<str>, Field>,
@@ -88,6 +91,22 @@ fn note_last(list: &mut Option<Vec<UpdateId>>, id: UpdateId, most: usize) {
         Err(_) if lasts.len() == most => *list = None,
         Err(at) => lasts.insert(at, id),
     }
+}
+
+/// The earliest of one device's editors, if there are so many that earlier ones may have been dropped.
+fn horizon(editors: &[UpdateId], device: DeviceId) -> Option<UpdateId> {
+    let of_device = || editors.iter().filter(|last| last.writer.device == device);
+    of_device().min_by_key(|last| (last.seq, last.writer)).copied().filter(|_| of_device().count() >= EDITORS_A_DEVICE)
+}
+
+fn note_editor(list: &mut Option<Vec<UpdateId>>, id: UpdateId) {
+    note_last(list, id, MAX_EDITORS + 1);
+    let Some(editors) = list else { return };
+    if editors.iter().filter(|last| last.writer.device == id.writer.device).count() > EDITORS_A_DEVICE {
+        let earliest = horizon(editors, id.writer.device);
+        editors.retain(|&last| Some(last) != earliest);
+    }
+    list.take_if(|editors| editors.len() > MAX_EDITORS);
 }
 
 impl Record {
@@ -106,7 +125,7 @@ impl Record {
             (self.valueless, self.editors) = (Some(Vec::new()), Some(Vec::new()));
         }
         if !update.is_create() {
-            note_last(&mut self.editors, update.id, MAX_EDITORS);
+            note_editor(&mut self.editors, update.id);
             if update.changes.iter().all(|change| matches!(change.action, Action::Add(_))) {
                 note_last(&mut self.valueless, update.id, MAX_VALUELESS);
             }
@@ -149,9 +168,15 @@ impl Record {
         }
     }
 
-    /// Each writer's last edit. Nothing if it cannot name them all.
+    /// Each writer's last edit, but for those below the `horizons`. Nothing if it has too many editors to name.
     pub fn last_edits(&self) -> Option<&[UpdateId]> {
         if self.version.updates == 0 { Some(&[]) } else { self.editors.as_deref() }
+    }
+
+    /// For each device with many writers, the edit below whose number it can no longer tell which edits it has.
+    pub fn horizons(&self) -> impl Iterator<Item = UpdateId> + '_ {
+        let devices = self.last_edits().unwrap_or_default().chunk_by(|a, b| a.writer.device == b.writer.device);
+        devices.filter_map(|editors| horizon(editors, editors[0].writer.device))
     }
 
     /// Whether it has that update, which is to the record `id`. Nothing if it cannot tell.
@@ -159,7 +184,11 @@ impl Record {
         if update == id {
             return Some(self.origin.is_some());
         }
-        Some(self.last_edits()?.iter().any(|last| last.writer == update.writer && last.seq >= update.seq))
+        let editors = self.last_edits()?;
+        match editors.iter().find(|last| last.writer == update.writer) {
+            Some(last) => Some(last.seq >= update.seq),
+            None => horizon(editors, update.writer.device).is_none_or(|it| it.seq < update.seq).then_some(false),
+        }
     }
 
     /// The updates that, with the create, imply all the others in it. Nothing if it cannot name them all.

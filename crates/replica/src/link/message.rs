@@ -20,7 +20,7 @@ use crate::member::{Edits, Tail};
 use crate::room::Room;
 use crate::rows::{decode, encode};
 use crate::score::Reach;
-use crate::vector::{Heads, Place, Span, Stream, Vector};
+use crate::vector::{Heads, Place, Prefixes, Span, Stream, Vector};
 use crate::{Millis, pasts};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -336,9 +336,17 @@ impl Subscribe {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Plea {
     pub pocket: Subscribe,
-    /// Each writer's last update in the pocket's records, if they can all tell, and you lack some of my places.
-    pub contents: Option<Heads>,
+    /// What is in the pocket's records, if they can all tell, and you lack some of my places.
+    pub contents: Option<Contents>,
     pub tail: Option<Tail>,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Contents {
+    /// Each writer's last update.
+    pub heads: Heads,
+    /// For each device, the number up to which there may be updates by writers that `heads` leaves out.
+    pub horizons: Prefixes<DeviceId>,
 }
 
 /// What keeps a hub from serving a pocket.

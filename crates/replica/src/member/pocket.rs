@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::Tail;
 use super::loans::Loans;
 use crate::index::MAX_ABOUT_DEPTH;
-use crate::link::message::{Refresh, Subscribe};
+use crate::link::message::{Contents, Refresh, Subscribe};
 use crate::rows::{Rows, encode, number_in};
 use crate::vector::{Heads, Stream, Vector};
 
@@ -184,14 +184,16 @@ impl Pocket {
         }
     }
 
-    /// Each writer's last update in the records that are exact. Nothing if one of them cannot tell.
-    pub fn contents(&self, disk: &dyn Disk) -> Option<Heads> {
-        let mut heads = Heads::default();
+    /// Which updates are in the records that are exact. Nothing if one of them cannot tell.
+    pub fn contents(&self, disk: &dyn Disk) -> Option<Contents> {
+        let mut contents = Contents::default();
         for id in self.held_with(Grip::follows) {
             let record = self.get(disk, id)?;
-            record.last_edits()?.iter().copied().chain(record.origin.map(|_| id)).for_each(|last| heads.add(last));
+            let lasts = record.last_edits()?.iter().copied().chain(record.origin.map(|_| id));
+            lasts.for_each(|last| contents.heads.add(last));
+            record.horizons().for_each(|last| contents.horizons.raise(last.writer.device, last.seq));
         }
-        Some(heads)
+        Some(contents)
     }
 
     fn list_names<'a>(&mut self, id: RecordId, names: impl Iterator<Item = (&'a str, String)>) {

@@ -146,12 +146,17 @@ impl Replica {
     /// The device has shown what the log lacks, and may never have. The pocket keeps that, and gets all that the log
     /// has besides.
     fn go_on_alongside(&mut self, device: DeviceId, plea: &Plea, recent: &Base) -> Option<Refresh> {
-        let (pocket, mut has) = (&plea.pocket, plea.contents.clone()?);
+        let (pocket, contents) = (&plea.pocket, plea.contents.as_ref()?);
+        let mut has = contents.heads.clone();
         has.merge(&pocket.own);
         let copies = self.copies_alongside(plea, recent);
         let is_news = !pocket.vector.covers(self.log.vector()) || !copies.is_empty();
         let mut updates = is_news.then(|| self.missed(pocket, &has, &recent.vector))??;
         updates.retain(|update| !copies.contains_key(&update.record()));
+        // The pocket may have such an edit from another place, and would then apply it twice.
+        if updates.iter().any(|it| !it.is_create() && it.id.seq <= contents.horizons.get(it.id.writer.device)) {
+            return None;
+        }
         let mut refresh = self.refresh_from(&pocket.vector, self.log.heads().of(device));
         refresh.frontier.merge(&pocket.frontier);
         // Only they can bring what the log lacks.
