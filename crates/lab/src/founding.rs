@@ -1,9 +1,10 @@
 //! The fleet as it stands at time zero: enrolled, with the records that already exist.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use floodline_api::{Create, DeviceId, RecordId};
-use floodline_fleet::{Applicant, Authority, Enrolment};
+use floodline_fleet::{Applicant, Authority, Enrolment, Fleet};
 use floodline_record::Timestamp;
 use floodline_replica::staging::{Batch, Numbering, Numbers, Staging};
 
@@ -38,12 +39,20 @@ impl<'a> Founder<'a> {
     pub fn new(scenario: &'a Scenario, settings: &'a Settings) -> Self {
         let founded = Timestamp(scenario.heading.start.as_second() - FOUNDED_BEFORE_S);
         let mut authority = Authority::found(&scenario.heading.name, founded, settings.draw("fleet", 0));
-        let members = authority.enrol(scenario.devices.iter().enumerate().map(|(index, spec)| Applicant {
+        let mut members = authority.enrol(scenario.devices.iter().enumerate().map(|(index, spec)| Applicant {
             name: spec.device.clone(),
             role: spec.role,
             camp: spec.camp.clone(),
             seed: settings.draw("keys", index),
         }));
+        if let Some(first) = members.first().filter(|_| !settings.latecomers.is_empty()) {
+            let mut fleet = Fleet::clone(&first.fleet);
+            for &index in &settings.latecomers {
+                fleet.members.remove(&members[index].certificate.claims.device);
+            }
+            let fleet = Arc::new(fleet);
+            members.iter_mut().for_each(|member| member.fleet = fleet.clone());
+        }
         let (piles, full, numbering, batches, records) = Default::default();
         Self { scenario, settings, members, piles, full, numbering, batches, records }
     }

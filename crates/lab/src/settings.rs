@@ -1,5 +1,6 @@
 //! How a scenario is played.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed};
 
@@ -22,6 +23,10 @@ pub struct Settings {
     pub ragged: bool,
     /// An edit names the values that its person read, and replaces only those.
     pub careful_edits: bool,
+    /// The devices, by index, that were enrolled after the fleet set out, so that no other knows of them at first.
+    pub latecomers: BTreeSet<usize>,
+    /// Pairs of devices, by index, of which the first never hears the second, even in one camp or contact.
+    pub deaf: BTreeSet<(usize, usize)>,
     /// How many writes of each sort to time on their way to every shelter, besides the probes.
     pub samples: usize,
     /// Devices are asked for their counters as each pass of under 2 seconds begins and ends.
@@ -41,6 +46,8 @@ impl Default for Settings {
             latency: Time::ZERO,
             ragged: false,
             careful_edits: false,
+            latecomers: BTreeSet::new(),
+            deaf: BTreeSet::new(),
             samples: 0,
             meters_short_passes: false,
             observer: None,

@@ -106,7 +106,7 @@ impl Witness {
         self.damaged[device.0 as usize - 1].fetch_or(matches!(kind, FaultKind::Flip | FaultKind::Truncate), Relaxed);
         match kind {
             FaultKind::Skew => vec![Fate::Skew(span.as_seconds() as i64)],
-            FaultKind::Crash | FaultKind::Power | FaultKind::Pause => vec![Fate::Down],
+            FaultKind::Crash | FaultKind::Power | FaultKind::Pause | FaultKind::Hang => vec![Fate::Down],
             FaultKind::Wipe | FaultKind::Rollback | FaultKind::Flip | FaultKind::Truncate => {
                 vec![Fate::Down, Fate::DiskLost]
             }

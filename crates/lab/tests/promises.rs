@@ -2,9 +2,10 @@
 
 use std::path::{Path, PathBuf};
 
+use floodline_api::{DeviceId, Reply, Request, Stage};
 use floodline_check::Clause;
 use floodline_lab::hostile::Draw;
-use floodline_lab::{Host, Processes, Simulator, Story, find_program, hostile};
+use floodline_lab::{Host, Processes, Simulator, Story, Time, find_program, hostile};
 use rayon::prelude::*;
 
 fn assert_ends_well(story: &str, host: &dyn Host) {
@@ -82,6 +83,30 @@ fn mended_bugs_stay_mended() {
     let files = stories_in("mended");
     assert!(!files.is_empty());
     files.par_iter().for_each(|file| assert_ends_well(&std::fs::read_to_string(file).unwrap(), &Simulator));
+}
+
+/// Naming all its unsettled writes to the hub once took one message, which was over the limit.
+#[test]
+fn a_second_laptop_rejoins_with_a_very_long_outbox() {
+    let burst = |round| format!("repeat 1000\ncreate s1 r{round}.$ sighting status=seen\nwait 2ms\nend\nwait 5s\n");
+    let story = format!(
+        "radio 100MB
+         camp north s0 s1 h0
+         camp south s2
+         wait 1m
+         {}
+         crash s1 1s
+         wait 10s
+         create s1 last sighting name=Ana_Ruiz
+         wait 30s",
+        (0..70).map(burst).collect::<String>()
+    );
+    // Judging so many writes would take minutes, so the laptop is only asked.
+    let mut valley = story.parse::<Story>().unwrap().begin(&Simulator).unwrap();
+    valley.run_until(Time::seconds(60 + 70 * 7 + 40)).unwrap();
+    let last = valley.record("last").unwrap();
+    let stage = valley.ask(DeviceId(2), Request::Stage(last)).unwrap().unwrap().result;
+    assert_eq!(stage, Ok(Reply::Stage(Stage::Custodied)));
 }
 
 #[test]

@@ -15,10 +15,20 @@ pub(crate) enum Fault {
     Forged,
     #[error("it sent something signed by a device that this one has not heard of yet")]
     UnknownSigner,
+    #[error("it sent a slice that skips one of a writer's updates")]
+    Disordered,
     #[error("it sent something out of turn")]
     OutOfTurn,
     #[error("it is not keeping up, or is asking for too much")]
     Overloaded,
+}
+
+impl Fault {
+    /// Whether an honest peer may have passed the item on. Dropping that peer would mend nothing: it would send the
+    /// same item at every contact, and nothing else would ever cross.
+    pub fn spoils_only_the_item(self) -> bool {
+        matches!(self, Self::UnknownSigner | Self::Disordered)
+    }
 }
 
 impl From<floodline_record::Malformed> for Fault {

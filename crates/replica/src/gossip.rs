@@ -140,8 +140,12 @@ impl Replica {
         } else {
             self.exchanges.values_mut().for_each(|exchange| _ = exchange.notices_due.insert(pin));
         }
+        if pin.0 == Topic::Enrolled {
+            self.retry_skipped();
+        }
         if let Topic::Ruling(_) = pin.0 {
             self.await_again();
+            self.replace_lost_keepers();
         }
         self.cargo_changed();
         if pin.0 != Topic::Asks {

@@ -97,13 +97,11 @@ impl Replica {
     }
 
     /// With room again, and few shelters to leave them to, it fills its holes, and fetches the summaries of bodies
-    /// that need another holder.
+    /// that need another holder. A vehicle also fetches those that a shelter on its route lacks.
     pub(crate) fn wants_again(&self, span: Span) -> bool {
-        self.room == Room::Ample
-            && self.roll.has_few_shelters()
-            && self.log.vector().has(span)
-            && !self.log.retains(span)
-            && !self.is_safe_elsewhere(span, self.me.role)
+        let is_short =
+            || self.room == Room::Ample && self.roll.has_few_shelters() && !self.is_safe_elsewhere(span, self.me.role);
+        self.log.vector().has(span) && !self.log.retains(span) && (is_short() || self.would_backfill(span))
     }
 
     /// Returns whether there was room.

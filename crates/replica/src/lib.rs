@@ -54,7 +54,7 @@ use crate::cargo::{Answers, Hold, Wishes};
 pub use crate::checks::Checks;
 use crate::client::{Clients, Loss, Moment, Past, Shown, Sights, Tally};
 use crate::duty::{Duty, Hearing};
-use crate::exchange::{Exchange, Partials};
+use crate::exchange::{Backfill, Exchange, Partials};
 use crate::fault::Fault;
 use crate::foundering::Foundering;
 pub use crate::freight::{Bookmark, Freight, Loaded, Unloaded};
@@ -135,6 +135,8 @@ pub struct Replica {
     outbox: Outbox,
     /// Since when some write of its has been without a place.
     unplaced_since: Millis,
+    /// Its hub has been told of only some of the writes that it awaits.
+    has_long_outbox: bool,
     pocket: Pocket,
     shown: Shown,
     sights: Sights,
@@ -162,6 +164,7 @@ pub struct Replica {
     inbox: Option<link::Inbox>,
     exchanges: BTreeMap<LinkId, Exchange>,
     partials: Partials,
+    backfill: Backfill,
     /// Contacts in a row that ended before their summaries did.
     starved_contacts: u32,
     tally: Tally,
@@ -216,6 +219,7 @@ impl Replica {
             loss: Loss::default(),
             answers: Answers::open(&*disk),
             wishes: Wishes::open(&*disk),
+            backfill: Backfill::open(&*disk),
             hollow: disk.load(Table::State, hollow::KEY),
             room: Room::default(),
             sheltered: None,
@@ -223,6 +227,7 @@ impl Replica {
             last_seal: started,
             last_slice: started,
             unplaced_since: started,
+            has_long_outbox: false,
             shown: Shown::open(&*disk),
             clients: Clients::default(),
             past: Past::default(),
@@ -389,6 +394,7 @@ impl Replica {
             Timer::Duty => self.choose_duty(),
             Timer::Lag => self.review_past(),
             Timer::Muster => self.muster(),
+            Timer::RollCall => self.end_roll_call(),
             Timer::Shortfall => self.review_shortfall(),
             Timer::Appoint => self.appoint(true),
             Timer::Requests => self.expire_requests(),
@@ -445,6 +451,8 @@ impl Replica {
         self.review_strays();
         self.hand_in_strays();
         self.list_blocked_afresh();
+        self.list_unplaced_afresh();
+        self.await_the_rest();
         self.review_pasts();
         self.waiting.note_time(self.now);
         self.offer_afresh();

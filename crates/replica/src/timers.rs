@@ -19,6 +19,8 @@ pub(crate) enum Timer {
     Appoint,
     /// See whether the keepers are keeping up.
     Muster,
+    /// Members have had time to answer a ping.
+    RollCall,
     /// A fresh write may need passing round.
     Shortfall,
     /// Requests have waited long enough for a neighbour.

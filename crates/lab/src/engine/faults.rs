@@ -15,7 +15,7 @@ const RESTART: Time = Time::seconds(5);
 
 impl Island<'_> {
     pub fn strike(&mut self, slot: Slot, kind: FaultKind, span: Time, image: u32) -> Result<(), LabError> {
-        if !matches!(kind, FaultKind::Skew | FaultKind::Pause) && self.stations[slot].is_up() {
+        if !matches!(kind, FaultKind::Skew | FaultKind::Pause | FaultKind::Hang) && self.stations[slot].is_up() {
             // A device's counters die with it.
             self.ask_status(slot);
             self.step(slot)?;
@@ -26,6 +26,13 @@ impl Island<'_> {
         let tampering = match kind {
             FaultKind::Skew => {
                 station.skew = span;
+                return Ok(());
+            }
+            FaultKind::Hang => {
+                station.outages += 1;
+                station.hangs += 1;
+                self.signal(Signal::Down);
+                self.schedule(self.now + span, slot, Due::Unhang);
                 return Ok(());
             }
             FaultKind::Crash | FaultKind::Power | FaultKind::Pause => None,

@@ -153,6 +153,10 @@ impl<'a> Island<'a> {
             Due::Fault { kind, span, image } => self.strike(slot, kind, span, image)?,
             Due::KeepImage(image) => self.keep_image(slot, image)?,
             Due::ComeBack => self.come_back(slot)?,
+            Due::Unhang => {
+                self.stations[slot].hangs -= 1;
+                self.come_back(slot)?;
+            }
             Due::Hourly => {
                 let station = &mut self.stations[slot];
                 station.tally.note_disk(station.device.disk_use());

@@ -89,7 +89,8 @@ impl Island<'_> {
                 |reach| matches!(reach, Reach::Meeting(m, _) if geography.meetings[m].start == self.spell.from);
             self.air_beacon(slot, |reach| moved || is_new(reach));
             for wire in self.wires(slot) {
-                let route = self.route(slot, wire.peer);
+                let caller = self.stations[slot].index;
+                let route = self.route(slot, wire.peer).filter(|_| !self.is_deaf(wire.peer, caller));
                 let end = self.end_of(slot, wire).expect("it was just listed");
                 (end.route, end.has_turn) = (route, false);
                 match route {
@@ -152,7 +153,10 @@ impl Island<'_> {
         });
         let beacons: Vec<Heard> = beaconing.collect();
         for slot in 0..self.stations.len() {
-            let heard = beacons.iter().filter(|heard| self.route(slot, heard.address.0 as usize).is_some());
+            let heard = beacons.iter().filter(|heard| {
+                let speaker = heard.address.0 as usize;
+                self.route(slot, speaker).is_some() && !self.is_deaf(self.stations[slot].index, speaker)
+            });
             if self.stations[slot].is_up() && !heard.clone().eq(&self.stations[slot].heard) {
                 let heard: Vec<Heard> = heard.cloned().collect();
                 self.stations[slot].heard = heard.clone();
@@ -161,7 +165,11 @@ impl Island<'_> {
         }
     }
 
-    /// The medium that joins two devices, if both are up and in range, and the peer's slot.
+    fn is_deaf(&self, listener: usize, speaker: usize) -> bool {
+        self.shared.settings.deaf.contains(&(listener, speaker))
+    }
+
+    /// The medium that joins two devices, if both are on the air and in range, and the peer's slot.
     fn route(&self, slot: Slot, peer: usize) -> Option<(usize, Slot)> {
         let peer_slot = self.slot_of(peer).filter(|&peer_slot| peer_slot != slot)?;
         let (one, other) = (&self.stations[slot], &self.stations[peer_slot]);
@@ -171,12 +179,12 @@ impl Island<'_> {
                 [(a, b), (b, a)].iter().any(|(x, y)| x.holds(one.index, one.camp) && y.holds(other.index, other.camp))
             }
         })?;
-        (one.is_up() && other.is_up()).then_some((medium, peer_slot))
+        (one.is_on_air() && other.is_on_air()).then_some((medium, peer_slot))
     }
 
     pub fn dial(&mut self, slot: Slot, link: LinkId, address: Address) {
         let (peer, latency) = (address.0 as usize, self.shared.settings.latency);
-        let route = self.route(slot, peer);
+        let route = self.route(slot, peer).filter(|_| !self.is_deaf(peer, self.stations[slot].index));
         let mut wire = Wire { link, peer, peer_link: link };
         if let Some((medium, peer_slot)) = route {
             let caller = self.stations[slot].index;

@@ -46,6 +46,8 @@ pub enum Due {
     KeepImage(u32),
     /// One of its outages ends.
     ComeBack,
+    /// The same, for an outage that was a hang.
+    Unhang,
     Hourly,
     /// A short pass that it may have a part in begins, or has ended.
     ShortPass {
@@ -67,6 +69,8 @@ pub struct Station {
     pub started: bool,
     /// How many faults keep it down now.
     pub outages: u32,
+    /// How many of those leave its radio on.
+    pub hangs: u32,
     /// How often its disk has stopped it.
     pub failures: u32,
     pub skew: Time,
@@ -103,6 +107,7 @@ impl Station {
             camp,
             started: false,
             outages: 1,
+            hangs: 0,
             failures: 0,
             skew: Time::ZERO,
             wake: None,
@@ -133,6 +138,10 @@ impl Station {
         self.calls.clear();
         self.heard.clear();
         self.beacon = None;
+    }
+
+    pub fn is_on_air(&self) -> bool {
+        self.started && self.outages == self.hangs
     }
 
     pub fn is_up(&self) -> bool {

@@ -135,6 +135,8 @@ pub enum FaultKind {
     Flip,
     /// Killed, and started after the span with the end of its data cut off.
     Truncate,
+    /// Frozen for the span, with its beacon still on and its links still open.
+    Hang,
 }
 
 /// A sighting that is timed.

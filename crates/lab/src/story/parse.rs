@@ -80,8 +80,20 @@ impl Teller {
             ["alone", ref devices @ ..] => self.enrol(devices, None)?,
             ["capacity", size, ref devices @ ..] => {
                 for device in devices {
-                    let number = self.device(device)?.0 as usize;
-                    self.scenario.devices[number - 1].capacity_bytes = words::size(size)?;
+                    let index = self.index(device)?;
+                    self.scenario.devices[index].capacity_bytes = words::size(size)?;
+                }
+            }
+            ["late", ref devices @ ..] => {
+                for device in devices {
+                    self.settings.latecomers.insert(self.index(device)?);
+                }
+            }
+            [verb @ ("deaf" | "apart"), one, ref others @ ..] => {
+                for other in others {
+                    let (one, other) = (self.index(one)?, self.index(other)?);
+                    self.settings.deaf.insert((one, other));
+                    self.settings.deaf.extend((verb == "apart").then_some((other, one)));
                 }
             }
             ["wait", span] => self.now = self.now + words::span(span)?.max(Time::ZERO),
@@ -152,8 +164,12 @@ impl Teller {
     }
 
     fn device(&self, name: &str) -> Result<DeviceId, String> {
+        self.index(name).map(|index| DeviceId(index as u32 + 1))
+    }
+
+    fn index(&self, name: &str) -> Result<usize, String> {
         let index = self.scenario.devices.iter().position(|spec| spec.device == name);
-        index.map(|index| DeviceId(index as u32 + 1)).ok_or_else(|| format!("no `camp` or `alone` line has {name}"))
+        index.ok_or_else(|| format!("no `camp` or `alone` line has {name}"))
     }
 
     fn enrol(&mut self, devices: &[&str], camp: Option<&str>) -> Result<(), String> {

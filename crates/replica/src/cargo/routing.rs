@@ -115,6 +115,7 @@ impl Replica {
         let (native, homeless) = (manifest.provenance == Provenance::Native, sites.is_empty());
         // A member counts only itself: its hub declines what the camp has enough of.
         let in_camp = 1 + self.members_holding(case.lot).count();
+        let seeks_holders = self.duty == Duty::Hub || (self.duty == Duty::Carrier && peer.bond == Bond::Far);
         if peer.bond == Bond::Camp {
             // The camp keeps three copies of what it wrote, until firmer holders have taken over.
             let keeps = self.upstream == Some(id) || self.hub.is_keeper(id);
@@ -126,7 +127,7 @@ impl Replica {
             if is_ours && !case.holders.relieve(Role::Handheld) && (in_camp < COPIES || peer.role == Role::Shelter) {
                 return Some(Urgency::Custody);
             }
-        } else if native && self.duty == Duty::Hub && in_camp + manifest.handed_to.len() < COPIES {
+        } else if native && seeks_holders && in_camp + manifest.handed_to.len() < COPIES {
             // Whoever else is in range makes up the number.
             return Some(Urgency::Custody);
         }

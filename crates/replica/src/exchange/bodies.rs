@@ -384,7 +384,7 @@ impl Replica {
             let bodies = Hold::verify(&*self.disk, &mut self.log, &self.roll, lot, bytes)?;
             let provenance = match offer.urgency {
                 // It may have been written on the way in.
-                Urgency::Custody if self.is_on_foot(id) => Provenance::Native,
+                Urgency::Custody if self.is_on_foot(id) || self.is_from_crew(id, lot) => Provenance::Native,
                 Urgency::Race | Urgency::Spare | Urgency::Spread => Provenance::Spare,
                 _ => Provenance::Charge,
             };
@@ -409,6 +409,12 @@ impl Replica {
     pub(super) fn note_got(&mut self, id: LinkId, load: Load) {
         if let Load::Parcel(lot) = load {
             self.note_handed(id, lot);
+            self.ask_for_receipts_soon(id);
         }
+    }
+
+    /// Whether a vehicle has brought a camp something that it placed itself. It has no keepers but the camp's.
+    fn is_from_crew(&self, id: LinkId, lot: Lot) -> bool {
+        !self.me.role.is_vehicle() && self.peer(id).is_some_and(|peer| peer.device == lot.span.stream.0.device)
     }
 }

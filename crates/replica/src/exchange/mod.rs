@@ -3,8 +3,10 @@
 //! A contact can end at any byte. Asks and their answers are small, and go first. Then summaries, then receipts,
 //! then bodies. `next_bulk` has that order, and the little that may jump it in an overloaded valley.
 
+mod backfill;
 mod blocked;
 mod bodies;
+mod carrying;
 mod pieces;
 mod summaries;
 mod turns;
@@ -14,6 +16,7 @@ use std::collections::{BTreeSet, VecDeque};
 use floodline_fleet::Role;
 use floodline_record::UpdateId;
 
+pub(crate) use self::backfill::Backfill;
 use self::blocked::Unblocking;
 use self::bodies::Loading;
 pub(crate) use self::pieces::Partials;
@@ -27,7 +30,7 @@ use crate::log::Verifying;
 use crate::member::{Outbox, STUCK_AFTER};
 use crate::pasts::Pasts;
 use crate::timers::Timer;
-use crate::vector::{Place, Span, Vector};
+use crate::vector::{Place, Span, Stream, Vector};
 use crate::{LinkId, Millis, Replica};
 
 /// After this many contacts in a row have ended before their summaries did, the next lets notices and
@@ -77,6 +80,16 @@ pub(crate) struct Exchange {
     loading: Loading,
     /// Writes that have no place, and that the peer should hold too.
     pub waiting_due: VecDeque<UpdateId>,
+    /// How many waiting writes had been taken in when the peer was last told of them, and those that it will carry.
+    unplaced_listed: u64,
+    carried_due: BTreeSet<UpdateId>,
+    /// The streams for which this device has asked for the receipts of the peer's camp, and the other way round.
+    pub receipts_asked: BTreeSet<Stream>,
+    pub receipts_wanted: BTreeSet<Stream>,
+    /// Something that the peer sent could not be used.
+    has_skipped: bool,
+    /// The peer is sending slices again, for a shelter that lacks them.
+    is_backfilling: bool,
     /// Known once the summaries are through.
     stuck: Option<VecDeque<Stuck>>,
     unblocking: Unblocking,
@@ -160,6 +173,12 @@ impl Replica {
             overdue: bond == Bond::Far && self.starved_contacts >= MAX_STARVED_CONTACTS,
             loading: Loading::default(),
             waiting_due: VecDeque::new(),
+            unplaced_listed: 0,
+            carried_due: BTreeSet::new(),
+            receipts_asked: BTreeSet::new(),
+            receipts_wanted: BTreeSet::new(),
+            has_skipped: false,
+            is_backfilling: false,
             stuck: None,
             unblocking: Unblocking::default(),
             pasts_due: VecDeque::new(),
@@ -209,6 +228,7 @@ impl Replica {
     pub(crate) fn end_exchange(&mut self, id: LinkId) -> bool {
         self.keep_partial(id);
         self.sound_blockage(id);
+        self.hub.forget_far_receipts(id);
         let Some(exchange) = self.exchanges.remove(&id) else { return false };
         if exchange.bond == Bond::Far {
             if exchange.peer_drained {
@@ -247,11 +267,15 @@ impl Replica {
             }
             Trade::Follow(follow) => self.start_feeding(id, follow)?,
             Trade::Unfollow => exchange.feeding = None,
-            Trade::Have(grown) => self.note_confirmed(id, &grown)?,
+            Trade::Have(grown) => {
+                self.note_confirmed(id, &grown)?;
+                self.note_shelter_progress(id);
+            }
             Trade::Drained => {
                 exchange.peer_drained = true;
                 exchange.loading.look_again();
                 self.settle_past(id);
+                self.ask_for_receipts_soon(id);
                 self.reconsider();
             }
             Trade::Base(base, holes) => self.take_base(id, base, &holes)?,
@@ -266,7 +290,10 @@ impl Replica {
             Trade::Blocked(writes) => self.answer_blocked(id, writes),
             Trade::Lacking(writes) => exchange.unblocking.take_want(writes),
             Trade::Bare(handed) => self.place_bare(*handed)?,
-            Trade::Placed(write, place) => self.note_placed_afar(write, place),
+            Trade::Placed(write, place) => {
+                self.note_placed_afar(write, place);
+                self.ask_for_receipts_soon(id);
+            }
             Trade::Piece(piece) => self.take_piece(id, piece)?,
             Trade::Offer { offers, early } => exchange.loading.take_offer(offers, early)?,
             Trade::Want(wanted) => exchange.loading.take_want(&wanted)?,
@@ -277,6 +304,11 @@ impl Replica {
             Trade::Got(load) => self.note_got(id, load),
             Trade::Stale(plea) => self.rescue(id, &plea),
             Trade::Refresh(refresh) => self.take_rescue(id, *refresh)?,
+            Trade::Unplaced(writes) => self.answer_unplaced(id, writes),
+            Trade::WillCarry(writes) => self.queue_carried(id, writes),
+            Trade::Carried(handed) => self.take_carried(id, *handed)?,
+            Trade::WantReceipts(streams) => self.share_receipts(id, streams)?,
+            Trade::Receipt(receipt) => self.take_far_receipt(id, receipt)?,
             Trade::Withdrawn(load) => exchange.loading.stop_expecting(load),
         }
         Ok(())
@@ -302,6 +334,7 @@ impl Replica {
                 self.list_blocked(id);
             }
             self.find_stuck(id);
+            self.list_unplaced(id);
             self.offer(id);
             self.answer_offer(id);
             self.invite_put_off(id);
@@ -312,6 +345,7 @@ impl Replica {
             } else if more
                 || exchange.outgoing.is_some()
                 || exchange.loading.next_wanted().is_some()
+                || !exchange.carried_due.is_empty()
                 || exchange.has_pasts_due()
                 || exchange.has_leftovers_due()
             {
@@ -322,13 +356,18 @@ impl Replica {
 
     /// The next bulk for a link that has room.
     pub(crate) fn next_bulk(&mut self, id: LinkId) -> Option<Message> {
-        let exchange =
-            self.exchanges.get(&id).filter(|exchange| exchange.joined && self.now >= exchange.hushed_until)?;
+        let exchange = self.exchanges.get(&id).filter(|exchange| exchange.joined && self.has_compared_rolls(id))?;
+        if self.now < exchange.hushed_until {
+            return None;
+        }
         if exchange.outgoing.is_some() {
             return self.next_piece(id);
         }
         if !exchange.waiting_due.is_empty() {
             return self.next_waiting(id).or_else(|| self.next_bulk(id));
+        }
+        if !exchange.carried_due.is_empty() {
+            return self.next_carried(id).or_else(|| self.next_bulk(id));
         }
         // Once the backlog is through, what is new is small, and a receipt should not wait behind it.
         let is_long = self.links.get(&id).is_some_and(|link| self.now - link.opened >= NOTICES_AFTER);

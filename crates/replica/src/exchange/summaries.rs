@@ -49,8 +49,11 @@ pub(super) struct Following {
 
 impl Replica {
     pub(super) fn follow(&mut self, id: LinkId) -> Follow {
-        let (full, again, vector) = (self.is_full(), self.wanted_again(), self.log.vector().clone());
+        let (full, mut again, vector) = (self.is_full(), self.wanted_again(), self.log.vector().clone());
+        let backfill = self.backfill_from(id);
         let exchange = self.exchanges.get_mut(&id).expect("only an exchange is followed");
+        exchange.is_backfilling = !backfill.is_empty();
+        again.extend(backfill);
         let at_most = match self.me.role {
             Role::Shelter | Role::Truck => None,
             _ if self.upstream == Some(id) || self.log.vector().is_empty() => Some(
@@ -89,6 +92,26 @@ impl Replica {
         }
     }
 
+    /// Goes on without an item that an honest peer may have sent. Any other fault is the peer's.
+    pub(crate) fn skip_item(&mut self, id: LinkId, fault: Fault) -> Result<(), Fault> {
+        let exchange = self.exchanges.get_mut(&id).filter(|_| fault.spoils_only_the_item()).ok_or(fault)?;
+        if !std::mem::replace(&mut exchange.has_skipped, true) {
+            tracing::warn!(link = id.0, "skipped part of a peer's log: {fault}");
+        }
+        Ok(())
+    }
+
+    /// A certificate has come, so what was skipped may now be verified.
+    pub(crate) fn retry_skipped(&mut self) {
+        let skipped = self.exchanges.iter_mut().filter_map(|(&id, exchange)| {
+            (std::mem::take(&mut exchange.has_skipped) && exchange.following.is_some()).then_some(id)
+        });
+        for id in skipped.collect::<Vec<_>>() {
+            let follow = self.follow(id);
+            self.send(id, Trade::Follow(follow));
+        }
+    }
+
     /// A device can stay full for good, and yet find room for the slice that it refused.
     pub(crate) fn may_resume(&self, id: LinkId) -> bool {
         let refused = self.exchanges.get(&id).and_then(|exchange| exchange.paused);
@@ -113,6 +136,7 @@ impl Replica {
             exchange.loading.start_afresh();
         }
         self.note_confirmed(id, &sent)?;
+        self.note_shelter_progress(id);
         self.suspect_past(id, &sent);
         if follow.lean && self.exchanges[&id].bond == Bond::Camp {
             self.timers.set(Timer::Seal, self.now + LEAN_SEAL);
@@ -300,7 +324,13 @@ impl Replica {
     /// Returns whether it brought anything.
     pub(super) fn take_slice(&mut self, id: LinkId, slice: &Slice, bytes: &[u8]) -> Result<bool, Fault> {
         if self.log.vector().has(slice.span) {
-            return Ok(self.wants_again(slice.span) && self.keep_again(slice, bytes));
+            let is_wanted = self.wants_again(slice.span);
+            let is_kept = is_wanted && self.keep_again(slice, bytes);
+            if is_wanted && !is_kept && self.exchanges[&id].is_backfilling {
+                self.refuse_carry();
+            }
+            self.review_backfill(id);
+            return Ok(is_kept);
         }
         let on_disk = slice.bytes_on_disk(bytes, self.index.is_complete());
         // What follows a hole cannot be pledged, so it is not worth the last of the room.

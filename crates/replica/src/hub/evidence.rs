@@ -21,7 +21,7 @@ use crate::{LinkId, Millis, Replica};
 /// A new hub hears from its keepers before it concludes that nobody holds a write.
 pub(super) const ROUNDUP_DELAY: Millis = Millis::seconds(10);
 const MAX_AWAITED: usize = 1 << 18;
-const MAX_RECEIPTS: usize = 1 << 12;
+pub(super) const MAX_RECEIPTS: usize = 1 << 12;
 
 type Key = (Lane, Place, LinkId);
 
@@ -47,7 +47,16 @@ impl Ledger {
         self.awaited.keys().map(|&(lane, place, _)| Lot { lane, span: place.into() })
     }
 
-    fn review_from(&mut self, place: Place) {
+    /// The places of the writes that have no mark yet.
+    pub fn unmarked(&self) -> impl Iterator<Item = Place> {
+        self.awaited.iter().filter(|(_, (_, told))| *told == Standing::Saved).map(|(&(_, place, _), _)| place)
+    }
+
+    pub fn receipts_for(&self, stream: Stream) -> impl Iterator<Item = &Receipt> {
+        self.receipts.get(&stream).into_iter().flat_map(BTreeMap::values)
+    }
+
+    pub fn review_from(&mut self, place: Place) {
         let from = self.unreviewed.entry(place.stream).or_insert(place.n);
         *from = place.n.min(*from);
     }
@@ -68,6 +77,7 @@ impl Ledger {
 impl Replica {
     /// A member's part: a receipt for each stream of which it now holds more.
     pub(crate) fn give_receipts(&mut self, streams: BTreeSet<Stream>) {
+        self.pass_on_own_receipts(&streams);
         if let Some(hub) = self.upstream.filter(|&hub| hub != LOCAL) {
             for stream in streams {
                 self.send(hub, ToHub::Receipt(self.own_receipt(stream)));
@@ -75,7 +85,7 @@ impl Replica {
         }
     }
 
-    fn own_receipt(&self, stream: Stream) -> Receipt {
+    pub(super) fn own_receipt(&self, stream: Stream) -> Receipt {
         Receipt::sign(&self.enrolment.secret, self.me.device, self.pledgeable(&self.hold.held().within(stream)))
     }
 
@@ -92,6 +102,8 @@ impl Replica {
         }
         // A false one would make the writer drop this hub.
         receipt.verify(&self.roll)?;
+        self.pass_on_receipt(stream, &receipt);
+        let ledger = &mut self.hub.ledger;
         let receipts = ledger.receipts.entry(stream).or_default();
         let before = receipts.remove(&receipt.holder).map(|old| old.holdings).unwrap_or_default();
         let first_new = |lot: Lot| {
@@ -104,9 +116,11 @@ impl Replica {
         Ok(())
     }
 
+    /// No mark can rest on a member that has been declared lost, so it is left out.
     pub(crate) fn members_holding(&self, lot: Lot) -> impl Iterator<Item = DeviceId> {
-        let receipts = self.hub.ledger.receipts.get(&lot.span.stream).into_iter().flatten();
-        receipts.filter(move |(_, receipt)| receipt.holdings.covers(lot)).map(|(&holder, _)| holder)
+        let receipts =
+            self.hub.ledger.receipts_for(lot.span.stream).filter(move |receipt| receipt.holdings.covers(lot));
+        receipts.map(|receipt| receipt.holder).filter(|&holder| !self.roll.is_lost(holder))
     }
 
     /// Whether a member wrote this entry, and must still have it, since it is waiting to hear that it is lasting.
@@ -129,13 +143,15 @@ impl Replica {
         receipt.and_then(|receipt| receipt.holdings.lots().map(|lot| lot.span.last).max()).unwrap_or(0)
     }
 
-    pub(super) fn await_writes(&mut self, from: LinkId, writes: Vec<Awaited>) -> Result<(), Fault> {
-        if self.hub.ledger.awaited.len() + writes.len() > MAX_AWAITED {
-            return Err(Fault::Overloaded);
+    /// A writer with a long outbox names its writes again from time to time, so any that do not fit are only put off.
+    pub(super) fn await_writes(&mut self, from: LinkId, writes: Vec<Awaited>) {
+        for write in writes {
+            let most = if write.standing == Standing::Saved { 2 * MAX_AWAITED } else { MAX_AWAITED };
+            if self.hub.ledger.awaited.len() < most {
+                self.hub.ledger.expect(from, write);
+            }
         }
-        writes.iter().for_each(|&write| self.hub.ledger.expect(from, write));
         self.timers.set(Timer::Roundup, self.now + ROUNDUP_DELAY);
-        Ok(())
     }
 
     /// Everything that speaks of a stream: this device's own hold, its keepers' receipts, and the board.
@@ -148,7 +164,9 @@ impl Replica {
         let notices = self.board.holdings().iter().filter(move |&(&device, _)| !is_here(device));
         let here =
             receipts.map(|(&device, receipt)| (device, &receipt.holdings)).chain([(self.me.device, self.hold.held())]);
+        let afar = self.hub.far_receipts.of(stream).filter(move |receipt| !is_here(receipt.holder));
         here.chain(notices.map(|(&device, holdings)| (device, holdings)))
+            .chain(afar.map(|receipt| (receipt.holder, &receipt.holdings)))
     }
 
     /// Who holds a place, and the last place up to which it is the same devices.
@@ -253,6 +271,7 @@ impl Replica {
     pub(crate) fn review_all_awaited(&mut self) {
         let streams: BTreeSet<_> = self.hub.ledger.awaited.keys().map(|(_, place, _)| place.stream).collect();
         self.hub.ledger.unreviewed.extend(streams.into_iter().map(|stream| (stream, 0)));
+        self.ask_for_receipts();
     }
 
     pub(crate) fn send_evidence(&mut self) {
@@ -303,6 +322,7 @@ impl Replica {
                     Some(receipt) => evidence.receipts.push(receipt.clone()),
                     None => _ = by_notice.insert(witness),
                 }
+                evidence.receipts.extend(self.hub.far_receipts.of(stream).find(|it| it.holder == witness).cloned());
             }
             let lots = || evidence.writes.iter().flat_map(|&(_, place)| Lot::both(place));
             let volumes = by_notice.into_iter().flat_map(|holder| self.board.volumes_of(holder));

@@ -8,8 +8,8 @@ use floodline_record::DeviceId;
 use super::Member;
 use crate::custody::COPIES;
 use crate::exchange::Exchange;
-use crate::link::Shared;
 use crate::link::message::ToMember;
+use crate::link::{PONG_WITHIN, Shared};
 use crate::room::Room;
 use crate::timers::Timer;
 use crate::vector::{Place, Vector};
@@ -21,6 +21,7 @@ const MAX_WALKERS: usize = 4;
 pub(super) const MUSTER_AFTER: Millis = Millis::seconds(15);
 /// A keeper that has stalled or dropped its link is the last choice for this long.
 const DOUBT: Millis = Millis::minutes(10);
+const ROLL_CALL_EVERY: Millis = Millis::seconds(30);
 
 #[derive(Default)]
 pub(super) struct Muster {
@@ -29,6 +30,8 @@ pub(super) struct Muster {
     progress: BTreeMap<LinkId, u64>,
     pub stalled: BTreeSet<LinkId>,
     doubted: BTreeMap<DeviceId, Millis>,
+    /// When the members may next be pinged.
+    next_roll_call: Millis,
 }
 
 impl Muster {
@@ -74,6 +77,9 @@ impl Replica {
         for id in &stalled {
             self.hub.muster.doubt(self.hub.members[id].device, self.now);
         }
+        if !stalled.is_empty() {
+            self.call_the_roll();
+        }
         let muster = &mut self.hub.muster;
         (muster.frontier, muster.progress) = (self.log.frontier().clone(), progress);
         if std::mem::replace(&mut muster.stalled, stalled) != muster.stalled {
@@ -85,6 +91,38 @@ impl Replica {
         }
     }
 
+    /// A member has stalled, and so may any number of others have. Trying them in turn could take many minutes.
+    pub(super) fn call_the_roll(&mut self) {
+        if self.now < self.hub.muster.next_roll_call {
+            return;
+        }
+        self.hub.muster.next_roll_call = self.now + ROLL_CALL_EVERY;
+        let others = self.hub.neighbours().map(|(id, _)| id).filter(|&id| !self.hub.is_keeper(id));
+        others.collect::<Vec<_>>().into_iter().for_each(|id| self.ping(id));
+        self.timers.set(Timer::RollCall, self.now + PONG_WITHIN);
+    }
+
+    /// The members that are running have had time to answer.
+    pub(crate) fn end_roll_call(&mut self) {
+        if self.hub.keepers.iter().any(|&id| self.is_silent(id, PONG_WITHIN)) {
+            self.appoint(true);
+        }
+        self.review_shortfall();
+    }
+
+    /// A member that had not answered has spoken, and may be of more use than those that were chosen meanwhile.
+    pub(crate) fn note_member_awake(&mut self, id: LinkId) {
+        if self.hub.has_member(id) {
+            self.timers.set(Timer::RollCall, self.now);
+        }
+    }
+
+    pub(crate) fn replace_lost_keepers(&mut self) {
+        if self.hub.keepers.iter().any(|id| self.roll.is_lost(self.hub.members[id].device)) {
+            self.timers.set(Timer::Appoint, self.now);
+        }
+    }
+
     /// Chooses the keepers: every shelter, enough others to make three with the hub, and a few walkers.
     /// Devices with no log are passed over unless `anyone`, since filling one takes the radio for a while.
     pub(crate) fn appoint(&mut self, anyone: bool) {
@@ -93,9 +131,11 @@ impl Replica {
         candidates.retain(|(_, member)| member.laden || member.walker || member.role == Role::Shelter || anyone);
         candidates.sort_by_key(|&(id, member)| {
             let doubted = hub.muster.doubts(member.device, self.now);
-            (member.is_full(), doubted, !hub.is_keeper(id), !member.laden, member.walker, member.device)
+            let is_absent = self.roll.is_lost(member.device) || self.is_silent(id, PONG_WITHIN);
+            (is_absent, member.is_full(), doubted, !hub.is_keeper(id), !member.laden, member.walker, member.device)
         });
-        let (mut chosen, mut steady, mut walkers) = (BTreeSet::new(), 1, 0);
+        let (mut chosen, mut steady, mut walkers) =
+            (BTreeSet::new(), usize::from(!self.roll.is_lost(self.me.device)), 0);
         for (id, member) in candidates {
             // A shelter that is catching up may be days from being of any use.
             let counts = member.role != Role::Shelter
@@ -103,7 +143,7 @@ impl Replica {
             let walks = member.walker && !member.is_full() && walkers < MAX_WALKERS;
             if member.role == Role::Shelter || steady < COPIES || walks {
                 chosen.insert(id);
-                steady += usize::from(counts && !hub.muster.stalled.contains(&id));
+                steady += usize::from(counts && !self.roll.is_lost(member.device) && !hub.muster.stalled.contains(&id));
                 walkers += usize::from(walks);
             }
         }

@@ -3,6 +3,7 @@
 mod congestion;
 mod debts;
 mod evidence;
+mod far_receipts;
 mod forsaking;
 mod holding_back;
 mod intake;
@@ -21,6 +22,7 @@ use floodline_record::{DeviceId, UpdateId};
 use self::congestion::Lag;
 use self::debts::Debts;
 use self::evidence::Ledger;
+use self::far_receipts::FarReceipts;
 pub(crate) use self::forsaking::Forsaken;
 use self::keepers::Muster;
 use self::shortfall::Shortfall;
@@ -56,6 +58,7 @@ pub(crate) struct Hub {
     /// The peers that have been given the waiting writes.
     holding_waiting: BTreeSet<LinkId>,
     ledger: Ledger,
+    far_receipts: FarReceipts,
     /// What devices outside the camp have said that they have.
     pub exported: Vector,
     muster: Muster,
@@ -223,7 +226,7 @@ impl Replica {
         }
         match message {
             ToHub::Hand(handed, age) => self.take_write(id, *handed, age)?,
-            ToHub::Await(writes) => self.await_writes(id, writes)?,
+            ToHub::Await(writes) => self.await_writes(id, writes),
             ToHub::Fresh(write, _) if write.id.writer.device != member.device => return Err(Fault::Forged),
             ToHub::Fresh(write, age) => self.watch_fresh(id, write, age),
             ToHub::Again(handed) => self.take_again(id, &handed)?,

@@ -13,7 +13,7 @@ use crate::custody::{COPIES, Standing};
 use crate::fault::Fault;
 use crate::holdings::Lot;
 use crate::link::message::{Age, Awaited, Bond, Fresh, ToMember, Trade};
-use crate::link::{LOCAL, Shared};
+use crate::link::{LOCAL, PONG_WITHIN, Shared};
 use crate::log::Handed;
 use crate::member::FRESH_FOR;
 use crate::timers::Timer;
@@ -156,6 +156,9 @@ impl Replica {
     /// once, it is kept for them.
     pub(crate) fn review_shortfall(&mut self) {
         let (behind, silent) = (self.fallen_behind(), self.hub.shortfall.silent(self.now));
+        if !behind.is_empty() && !silent.is_empty() {
+            self.call_the_roll();
+        }
         let defaulters = self.hub.debts.defaulters(ANSWER_WITHIN, self.now);
         let is_doubted = |short: &Short| short.kept.is_none() && defaulters.contains(&short.write.id.writer.device);
         let shortfall = &self.hub.shortfall;
@@ -289,12 +292,17 @@ impl Replica {
         let (hub, holders) = (&self.hub, self.known_holders(short));
         let mut members: Vec<_> = hub.neighbours().filter(|(_, member)| !member.is_full()).collect();
         // A keeper that has stalled may be gone, or may only be unable to follow this log.
-        members.sort_by_key(|&(id, it)| (hub.muster.stalled.contains(&id), !hub.is_keeper(id), !it.laden, it.room));
+        members.sort_by_key(|&(id, it)| {
+            let is_absent = self.roll.is_lost(it.device) || self.is_silent(id, PONG_WITHIN);
+            (is_absent, hub.muster.stalled.contains(&id), !hub.is_keeper(id), !it.laden, it.room)
+        });
         let has_stayed = |id| self.links.get(id).is_some_and(|link| self.now - link.opened >= PATIENCE);
         let others = self.exchanges.iter().filter(|&(id, other)| other.bond == Bond::Far && has_stayed(id));
         let links = members.into_iter().map(|(id, _)| id).chain(others.map(|(&id, _)| id));
         let is_new = |device| !holders.contains(&device) && !short.answers.contains_key(&device);
-        let able = links.filter(|id| !silent.contains(id) && self.peer(*id).is_some_and(|peer| is_new(peer.device)));
+        let able = links
+            .filter(|&id| self.has_compared_rolls(id))
+            .filter(|id| !silent.contains(id) && self.peer(*id).is_some_and(|peer| is_new(peer.device)));
         let (coming, mut rest): (Vec<_>, Vec<_>) =
             able.partition(|&id| hub.shortfall.unanswered.contains_key(&(id, short.write.id)));
         rest.truncate(COPIES.saturating_sub(holders.len() + coming.len()));

@@ -23,10 +23,16 @@ use crate::{LinkId, Millis, Replica};
 
 /// The most waiting writes that are passed on when a link opens.
 const MAX_PASSED_BYTES: u64 = 2 << 20;
+/// A write that has waited this long may wait for good, so it spreads to every shelter and vehicle.
+const SPREAD_AFTER: Millis = Millis::hours(24);
 
 /// Whole writes that cannot be placed yet, because their writer has seen things that this log has not.
 #[derive(Default)]
-pub(crate) struct Waiting(BTreeMap<UpdateId, Wait>);
+pub(crate) struct Waiting {
+    writes: BTreeMap<UpdateId, Wait>,
+    /// How many have been taken in since this start.
+    taken: u64,
+}
 
 pub(super) struct Wait {
     pub needs: Vector,
@@ -40,6 +46,10 @@ pub(super) struct Wait {
     pub place: Option<Place>,
     /// The first tidying that found it as it is.
     since: Option<Millis>,
+    /// How many had been taken in before it.
+    number: u64,
+    /// If it was carried here from another camp: how often it has been passed on since.
+    deliveries: Option<usize>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -61,6 +71,8 @@ impl Wait {
             bytes: write.bytes(),
             place: None,
             since: None,
+            number: 0,
+            deliveries: None,
         }
     }
 }
@@ -73,15 +85,16 @@ impl Waiting {
     }
 
     pub fn has_unplaced(&self, id: UpdateId) -> bool {
-        self.0.get(&id).is_some_and(|wait| wait.place.is_none())
+        self.writes.get(&id).is_some_and(|wait| wait.place.is_none())
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.writes.is_empty()
     }
 
     fn remember(&mut self, Row { handed, place }: Row) {
-        self.0.insert(handed.write.update.id, Wait { place, ..Wait::of(&handed) });
+        self.writes.insert(handed.write.update.id, Wait { place, number: self.taken, ..Wait::of(&handed) });
+        self.taken += 1;
     }
 
     pub fn put(&mut self, disk: &mut dyn Disk, handed: Handed, place: Option<Place>) {
@@ -95,25 +108,61 @@ impl Waiting {
     }
 
     pub fn load(&self, disk: &dyn Disk, id: UpdateId) -> Option<Handed> {
-        self.0.get(&id).and_then(|_| Self::decode(&disk.get(Table::Waiting, &id.to_key())?))
+        self.writes.get(&id).and_then(|_| Self::decode(&disk.get(Table::Waiting, &id.to_key())?))
     }
 
     /// Returns whether it was here.
     pub fn remove(&mut self, disk: &mut dyn Disk, id: UpdateId) -> bool {
-        self.0.remove(&id).inspect(|_| disk.delete(Table::Waiting, &id.to_key())).is_some()
+        self.writes.remove(&id).inspect(|_| disk.delete(Table::Waiting, &id.to_key())).is_some()
     }
 
     pub(super) fn unplaced(&self) -> impl Iterator<Item = (UpdateId, &Wait)> {
-        self.0.iter().filter(|(_, wait)| wait.place.is_none()).map(|(&id, wait)| (id, wait))
+        self.writes.iter().filter(|(_, wait)| wait.place.is_none()).map(|(&id, wait)| (id, wait))
     }
 
     pub fn note_time(&mut self, now: Millis) {
-        self.0.values_mut().for_each(|wait| _ = wait.since.get_or_insert(now));
+        self.writes.values_mut().for_each(|wait| _ = wait.since.get_or_insert(now));
+    }
+
+    pub fn count_taken(&self) -> u64 {
+        self.taken
+    }
+
+    /// The writes that another carrier should have, from this count on. `delivers` is for a vehicle at a shelter.
+    pub fn to_be_carried(&self, from: u64, delivers: bool, now: Millis) -> impl Iterator<Item = UpdateId> {
+        let is_due = move |wait: &Wait| {
+            let is_old = wait.since.is_some_and(|since| now - since >= SPREAD_AFTER);
+            wait.deliveries.is_none_or(|deliveries| is_old || (delivers && deliveries < COPIES - 1))
+        };
+        self.unplaced().filter(move |(_, wait)| wait.number >= from && is_due(wait)).map(|(id, _)| id)
+    }
+
+    pub fn note_carried(&mut self, id: UpdateId) {
+        self.writes.entry(id).and_modify(|wait| wait.deliveries = Some(0));
+    }
+
+    pub fn note_delivered(&mut self, id: UpdateId) {
+        self.writes.entry(id).and_modify(|wait| wait.deliveries = wait.deliveries.map(|deliveries| deliveries + 1));
+    }
+
+    fn is_carried(&self, id: UpdateId) -> bool {
+        self.writes.get(&id).is_some_and(|wait| wait.deliveries.is_some())
+    }
+
+    /// As many of these as one contact can spare the time for.
+    pub fn first_few(&self, mut writes: Vec<UpdateId>) -> Vec<UpdateId> {
+        let mut bytes = 0;
+        writes.retain(|id| {
+            let Some(wait) = self.writes.get(id).filter(|_| bytes < MAX_PASSED_BYTES) else { return false };
+            bytes += wait.bytes;
+            true
+        });
+        writes
     }
 
     /// The writes that some hub has placed since.
     pub fn placed(&self) -> impl Iterator<Item = (UpdateId, Lot)> {
-        self.0.iter().filter_map(|(&id, wait)| Some((id, Lot { lane: wait.lane, span: wait.place?.into() })))
+        self.writes.iter().filter_map(|(&id, wait)| Some((id, Lot { lane: wait.lane, span: wait.place?.into() })))
     }
 
     /// The same, for a hub to look after. It will ask for any that nobody else holds, and has no stage to report.
@@ -158,7 +207,13 @@ impl Replica {
     /// It can still hold a write as one that waits.
     pub(super) fn pass_to_stragglers(&mut self, handed: &Handed) {
         if self.is_short_of_keepers() {
-            for to in self.exchanges.keys().copied().filter(|&to| self.is_straggler(to)).collect::<Vec<_>>() {
+            for to in self
+                .exchanges
+                .keys()
+                .copied()
+                .filter(|&to| self.is_straggler(to) && self.has_compared_rolls(to))
+                .collect::<Vec<_>>()
+            {
                 self.send(to, Trade::Waiting(Box::new(handed.clone())));
             }
         }
@@ -208,19 +263,16 @@ impl Replica {
     }
 
     pub(super) fn pass_waiting_to(&mut self, to: LinkId, writes: Vec<UpdateId>) {
-        let mut bytes = 0;
-        let within_bounds = writes.into_iter().take_while(|id| {
-            let has_room = bytes < MAX_PASSED_BYTES;
-            bytes += self.waiting.0.get(id).map_or(0, |wait| wait.bytes);
-            has_room
-        });
-        self.exchanges.entry(to).and_modify(|exchange| exchange.waiting_due.extend(within_bounds));
+        let writes = self.waiting.first_few(writes);
+        self.exchanges.entry(to).and_modify(|exchange| exchange.waiting_due.extend(writes));
     }
 
     /// They go as bulk, so that a fresh write is not queued behind them.
     pub(crate) fn next_waiting(&mut self, to: LinkId) -> Option<Message> {
         let due = &mut self.exchanges.get_mut(&to)?.waiting_due;
-        let mut unplaced = std::iter::from_fn(|| due.pop_front()).filter(|&id| self.waiting.has_unplaced(id));
+        // A write from another camp has its copies already, and would only fill this camp's handhelds.
+        let is_due = |id| self.waiting.has_unplaced(id) && !(self.duty == Duty::Hub && self.waiting.is_carried(id));
+        let mut unplaced = std::iter::from_fn(|| due.pop_front()).filter(|&id| is_due(id));
         let handed = unplaced.find_map(|id| self.waiting.load(&*self.disk, id))?;
         Some(Trade::Waiting(Box::new(handed)).into())
     }

@@ -9,7 +9,7 @@
 
 use super::message::{Bond, Credential, Fingerprints, Hello, Introduction, Message};
 use super::{Link, Peer};
-use crate::board::Versions;
+use crate::board::{Topic, Versions};
 use crate::fault::Fault;
 use crate::rows::fingerprint;
 use crate::score::Reach;
@@ -105,9 +105,20 @@ impl Replica {
         link.peer = Some(Peer { device, role, bond, reach: Reach::default(), roll_versions: None });
         match shared.roll.take() {
             Some(roll) => self.compare_rolls(id, roll),
-            None => self.send(id, Message::RollVersions(self.board.versions(true))),
+            None => {
+                self.send(id, Message::RollVersions(self.board.versions(true)));
+                // A member hands in its writes at once. The link may be cut at any byte, and whoever keeps a write
+                // must be able to pass its writer's certificate on with it.
+                if let Some(own) = self.board.get((Topic::Enrolled, self.me.device)).filter(|_| self.is_joining(id)) {
+                    self.send(id, Message::Notice(own.clone()));
+                }
+            }
         }
         Ok(shared)
+    }
+
+    fn is_joining(&self, id: LinkId) -> bool {
+        self.links.get(&id).is_some_and(|link| link.bond == Some(Bond::Camp))
     }
 
     /// An aside has an exchange only if one of the two is a vehicle.

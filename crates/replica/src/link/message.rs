@@ -34,6 +34,9 @@ pub(crate) enum Message {
     ToMember(ToMember),
     /// Another message, compressed.
     Packed(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// Say something, so that I know that you are running.
+    Ping,
+    Pong,
 }
 
 /// A shorter message gains too little from packing. A longer one has more than a write in it.
@@ -158,6 +161,15 @@ pub(crate) enum Trade {
     /// My hub cannot bring my pocket up to date. Do it once, if you can.
     Stale(Box<Plea>),
     Refresh(Box<Refresh>),
+    /// I hold these writes, and lack what they depend on.
+    Unplaced(Vec<UpdateId>),
+    /// Of those, I will carry these.
+    WillCarry(Vec<UpdateId>),
+    /// One of those.
+    Carried(Box<Handed>),
+    /// Send me your camp's receipts for these streams, now and as they grow.
+    WantReceipts(Vec<Stream>),
+    Receipt(Receipt),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -2,6 +2,7 @@
 
 mod channel;
 mod greeting;
+mod liveness;
 pub(crate) mod message;
 
 use floodline_api::{Contact, Traffic};
@@ -13,6 +14,7 @@ pub(crate) use self::channel::FRAME_BYTES;
 pub use self::channel::WIRE_VERSION;
 use self::channel::{Channel, Event};
 pub(crate) use self::greeting::Shared;
+pub(crate) use self::liveness::PONG_WITHIN;
 use self::message::{Bond, Hello, Message, Trade};
 use crate::board::Versions;
 use crate::fault::Fault;
@@ -46,6 +48,8 @@ pub(crate) struct Link {
     pub peer: Option<Peer>,
     pub opened: Millis,
     pub last_heard: Millis,
+    /// When the peer was pinged, if nothing has come since.
+    pinged: Option<Millis>,
     pub received: u64,
     pub sent: u64,
 }
@@ -88,6 +92,7 @@ impl Replica {
             peer: None,
             opened: self.now,
             last_heard: self.now,
+            pinged: None,
             received: 0,
             sent: 0,
         };
@@ -107,6 +112,11 @@ impl Replica {
 
     pub(crate) fn peer(&self, link: LinkId) -> Option<&Peer> {
         self.links.get(&link)?.peer.as_ref()
+    }
+
+    /// Whether the peer has been sent every certificate that it lacked. Nothing that others have signed goes before.
+    pub(crate) fn has_compared_rolls(&self, link: LinkId) -> bool {
+        self.peer(link).is_some_and(|peer| peer.roll_versions.is_some())
     }
 
     pub(crate) fn send(&mut self, to: LinkId, message: impl Into<Message>) {
@@ -148,9 +158,9 @@ impl Replica {
     }
 
     pub(crate) fn take_bytes(&mut self, id: LinkId, bytes: &[u8]) -> Result<(), Fault> {
+        self.note_heard(id);
         let Some(link) = self.links.get_mut(&id) else { return Ok(()) };
         link.received += bytes.len() as u64;
-        link.last_heard = self.now;
         let events = link.channel.receive(bytes)?;
         self.sendable.extend((link.peer.is_none() && link.channel.queued() > 0).then_some(id));
         self.inbox = Some(Inbox { link: id, events: events.into_iter() });
@@ -160,7 +170,7 @@ impl Replica {
     /// Acts on what is in the inbox, as far as the next slice that takes a while. Returns whether anything is left.
     pub(crate) fn read_inbox(&mut self, inbox: &mut Inbox) -> Result<bool, Fault> {
         let id = inbox.link;
-        self.verify_some(id)?;
+        self.verify_some(id).or_else(|fault| self.skip_item(id, fault))?;
         while !self.is_verifying(id) {
             match inbox.events.next().filter(|_| self.links.contains_key(&id)) {
                 None => return Ok(false),
@@ -184,11 +194,16 @@ impl Replica {
                 Ok(())
             }
             Message::Notice(notice) => self.take_notice(id, notice),
-            Message::Exchange(message) => self.trade(id, message),
+            Message::Exchange(message) => self.trade(id, message).or_else(|fault| self.skip_item(id, fault)),
             Message::ToHub(message) => self.serve(id, message),
             Message::ToMember(message) if self.upstream == Some(id) => self.heed(message),
             Message::ToMember(_) => Err(Fault::OutOfTurn),
             Message::Packed(_) => Err(Fault::Garbled),
+            Message::Ping => {
+                self.send(id, Message::Pong);
+                Ok(())
+            }
+            Message::Pong => Ok(()),
         }
     }
 
@@ -213,7 +228,10 @@ impl Replica {
                 traffic.handshakes += bytes - scores;
             }
             Message::Notice(_) => traffic.receipts += bytes,
-            Message::Exchange(Trade::Entry(_) | Trade::Waiting(_) | Trade::Hold(_)) => traffic.bodies += bytes,
+            Message::Exchange(Trade::Entry(_) | Trade::Waiting(_) | Trade::Hold(_) | Trade::Carried(_)) => {
+                traffic.bodies += bytes
+            }
+            Message::Ping | Message::Pong => traffic.bookkeeping += bytes,
             Message::Exchange(_) | Message::RollVersions(_) | Message::Packed(_) => traffic.bookkeeping += bytes,
             Message::ToHub(_) | Message::ToMember(_) => traffic.lookups += bytes,
         }

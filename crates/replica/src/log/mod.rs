@@ -51,6 +51,13 @@ pub(crate) struct Item {
     own: bool,
 }
 
+impl Item {
+    /// Whether it is a slice from below the floor that was fetched again.
+    pub fn is_put_back(&self) -> bool {
+        self.new_from > self.span.last
+    }
+}
+
 enum Form {
     Sealed,
     Loose { own: bool },
@@ -241,7 +248,7 @@ impl Log {
                 if self.writers.is_unsure_of(id) { doubted.push(record) } else { new.push(update) }
             } else {
                 // No honest hub skips one of a writer's updates.
-                return Err(Fault::Forged);
+                return Err(Fault::Disordered);
             }
             heads.add(id);
         }

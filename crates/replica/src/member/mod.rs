@@ -33,6 +33,9 @@ use crate::{LinkId, Millis, Replica};
 pub(crate) const STUCK_AFTER: Millis = Millis::hours(12);
 /// A write is due on three disks in this long. Until then, that matters more than sparing the radio.
 pub(crate) const FRESH_FOR: Millis = Millis::minutes(2);
+/// The most writes that are named to a hub at a time, and in one message.
+const MAX_AWAITED: usize = 1 << 16;
+const AWAITED_A_MESSAGE: usize = 1 << 13;
 
 impl Replica {
     /// A shelter's index has every record, so it needs no pocket.
@@ -101,9 +104,7 @@ impl Replica {
         placed.iter().for_each(|write| self.mention_if_fresh(write.id, Some(write.place)));
         // One of its own is awaited already, at the stage that it has really reached.
         placed.extend(self.waiting.awaited().filter(|write| self.outbox.get(write.id).is_none()));
-        if !placed.is_empty() {
-            self.send(hub, ToHub::Await(placed));
-        }
+        self.send_awaited(placed);
         self.hand_in();
         self.ask_again();
     }
@@ -153,9 +154,20 @@ impl Replica {
 
     /// A ruling may have voided a receipt on its way here, so the hub is told how far the writes have really got.
     pub(crate) fn await_again(&mut self) {
-        let awaited = self.outbox.awaited();
-        if !awaited.is_empty() {
-            self.tell_hub(ToHub::Await(awaited));
+        self.send_awaited(self.outbox.awaited());
+    }
+
+    /// The writes that have got least far go first. Any that are left over have their turn as the others get further.
+    fn send_awaited(&mut self, mut writes: Vec<Awaited>) {
+        writes.sort_by_key(|write| write.standing);
+        writes.truncate(MAX_AWAITED);
+        writes.chunks(AWAITED_A_MESSAGE).for_each(|part| self.tell_hub(ToHub::Await(part.to_vec())));
+        self.has_long_outbox = writes.len() == MAX_AWAITED;
+    }
+
+    pub(crate) fn await_the_rest(&mut self) {
+        if self.has_long_outbox {
+            self.await_again();
         }
     }
 
