@@ -5,7 +5,7 @@ mod reply;
 mod request;
 mod status;
 
-pub use floodline_record::{DeviceId, GUEST, Kind, RecordId, UpdateId};
+pub use floodline_record::{DeviceId, GUEST, Kind, RecordId, UpdateId, check_exact};
 pub use reply::*;
 pub use request::*;
 pub use status::*;

@@ -46,6 +46,8 @@ pub enum Refusal {
     NotAShelter,
     #[error("this device has too many requests under way: try again shortly")]
     Busy,
+    #[error("that key was used for a different write, and nothing was written: give each write a key of its own")]
+    KeyReused,
 }
 
 impl Refusal {
@@ -60,13 +62,21 @@ impl Refusal {
             Self::NotCustodied => "not_custodied",
             Self::NotAShelter => "not_a_shelter",
             Self::Busy => "busy",
+            Self::KeyReused => "key_reused",
         }
     }
 
     pub fn from_code(code: &str, message: &str) -> Option<Self> {
         let worded = [Self::Invalid(message.into()), Self::TooLarge(message.into())];
-        let fixed =
-            [Self::Full, Self::CatchingUp, Self::NotWrittenHere, Self::NotCustodied, Self::NotAShelter, Self::Busy];
+        let fixed = [
+            Self::Full,
+            Self::CatchingUp,
+            Self::NotWrittenHere,
+            Self::NotCustodied,
+            Self::NotAShelter,
+            Self::Busy,
+            Self::KeyReused,
+        ];
         worded.into_iter().chain(fixed).find(|refusal| refusal.code() == code)
     }
 }
@@ -89,10 +99,11 @@ pub struct Written {
     pub record: RecordId,
     #[schema(value_type = String)]
     pub update: UpdateId,
-    /// The updates whose values this one took the place of.
+    /// The updates whose values this one took the place of. Where the device has no copy of those values, these are
+    /// the updates in `seen` that it knows itself to have shown.
     #[schema(value_type = Vec<String>)]
     pub replaced: Vec<UpdateId>,
-    /// The key had been used: this is the earlier write, and nothing new was written.
+    /// The key had been used for the same write: this is the earlier write, and nothing new was written.
     pub retried: bool,
 }
 
@@ -177,7 +188,8 @@ pub struct ValueView {
     /// The field was unset, concurrently with its other values.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub removed: bool,
-    /// The update that set it. Missing for a count that has only been added to.
+    /// The update that set it. Null for a sum of amounts that has no number to be added to: the field has only been
+    /// added to, or its other values are not whole numbers.
     #[schema(value_type = Option<String>)]
     pub by: Option<UpdateId>,
     /// The name of that update's device.
@@ -193,6 +205,13 @@ pub struct ValueView {
 pub struct Found {
     /// Best first, and newest first among equals.
     pub hits: Vec<Hit>,
+    /// The search stopped short, so other names may match as well as the last hit does. Ask with a higher `limit`.
+    #[serde(default)]
+    pub more: bool,
+    /// `send_out` was asked for, and the search will ride to a shelter. If it was asked for, this is false, and the
+    /// scope is not `all_arrived`, the device could not send it out just now: ask again later.
+    #[serde(default)]
+    pub sent_out: bool,
     pub coverage: Coverage,
 }
 
@@ -233,8 +252,11 @@ pub enum Scope {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct CampNews {
     pub camp: String,
-    /// Seconds since the latest news from it was written. Missing if none has arrived.
+    /// Seconds since the latest news from it was written. Null if none has arrived, or none can be dated.
     pub age_s: Option<u64>,
+    /// News has arrived from it with a date in the future, so that camp's clock or this device's is wrong.
+    #[serde(default)]
+    pub clock_suspect: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

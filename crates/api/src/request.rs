@@ -71,6 +71,7 @@ pub struct Edit {
     pub unset: Vec<String>,
     pub add: BTreeMap<String, i64>,
     /// The `by` of each value that the person saw. Any other value stays beside the new one.
+    /// So does a value that this device has never shown or received. The reply lists what was replaced.
     /// Without it, the edit replaces the values that the device has now, and the reply lists them.
     #[schema(value_type = Option<Vec<String>>)]
     pub seen: Option<Vec<UpdateId>>,

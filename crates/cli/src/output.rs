@@ -22,13 +22,21 @@ impl Output {
         if !self.json {
             return eprintln!("error: {}", harmless(&error.to_string()));
         }
-        let code = match (error.downcast_ref::<Refusal>(), error.downcast_ref()) {
+        let (cause, key) = match error.downcast_ref() {
+            Some(ClientError::InDoubt { key, cause }) => (Some(&**cause), Some(key)),
+            other => (other, None),
+        };
+        let code = match (error.downcast_ref::<Refusal>(), cause) {
             (Some(refusal), _) => refusal.code(),
             (_, Some(ClientError::Failed { code, .. })) => code,
             (_, Some(ClientError::Unreachable { .. })) => "unreachable",
             _ => "failed",
         };
-        eprintln!("{}", json!({"error": code, "message": error.to_string()}));
+        let mut problem = json!({"error": code, "message": error.to_string()});
+        if let Some(key) = key {
+            problem["key"] = json!(key);
+        }
+        eprintln!("{problem}");
     }
 }
 

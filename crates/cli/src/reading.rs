@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use clap::Subcommand;
-use floodline_api::{Kind, List, Listing, Reading, RecordId, Reply, Request, Search, Stage, UpdateId};
+use floodline_api::{Kind, List, Listing, Reading, RecordId, Reply, Request, Scope, Search, Stage, UpdateId};
 use serde::de::DeserializeOwned;
 use serde_json::json;
 
@@ -106,6 +106,12 @@ impl Command {
             Reply::Stage(stage) => output.show(&json!({"stage": stage}), || showing::stage(*stage).into()),
             _ => unexpected(),
         }?;
+        if let (Self::Search { send_out: true, .. }, Reply::Found(found)) = (&self, &reply)
+            && !found.sent_out
+            && found.coverage.scope != Scope::AllArrived
+        {
+            bail!("the search could not be sent out just now: try again in a minute, or after the next vehicle");
+        }
         if !reached {
             bail!("the time to wait ran out: try again after the next vehicle has passed");
         }

@@ -1,6 +1,10 @@
 //! Records, search results and stages, in words for people.
 
-use floodline_api::{Coverage, Edit, Found, Hit, Kind, Listing, Reading, RecordView, Scope, Stage, ValueView};
+use std::collections::BTreeSet;
+
+use floodline_api::{
+    Coverage, Edit, Found, Hit, Kind, Listing, Reading, RecordView, Scope, Stage, UpdateId, ValueView,
+};
 use floodline_names::LIKELY;
 
 use crate::output::{count, plain, span, table};
@@ -34,6 +38,9 @@ fn value(value: &ValueView) -> String {
 
 /// Every value of a field on one line.
 fn brief(view: &RecordView, field: &str) -> String {
+    if view.pending.iter().any(|pending| pending == field) {
+        return "(read the record for this)".into();
+    }
     view.fields.get(field).into_iter().flatten().map(value).collect::<Vec<_>>().join(" or ")
 }
 
@@ -42,6 +49,31 @@ pub fn changes(edit: &Edit) -> String {
     let unset = edit.unset.iter().map(|field| [field.clone(), "(removed)".into()]);
     let added = edit.add.iter().map(|(field, amount)| [field.clone(), format!("{amount:+}")]);
     table(set.chain(unset).chain(added))
+}
+
+/// What an edit took the place of, given the record as it was just before, and what it left standing.
+pub fn replaced(edit: &Edit, replaced: &[UpdateId], before: Option<&RecordView>) -> String {
+    let (mut gone, mut kept, mut unread) = (Vec::new(), Vec::new(), BTreeSet::from_iter(replaced));
+    for field in edit.set.keys().chain(&edit.unset) {
+        let Some(before) = before else { break };
+        for one in before.fields.get(field).into_iter().flatten() {
+            let Some(by) = &one.by else { continue };
+            let row = [field.clone(), format!("{}  [{}, {by}]", value(one), one.device.as_deref().unwrap_or("?"))];
+            if replaced.contains(by) {
+                gone.push(row)
+            } else {
+                kept.push(row)
+            }
+            unread.remove(by);
+        }
+    }
+    gone.extend(unread.into_iter().map(|by| ["what was last written by".into(), by.to_string()]));
+    let lists = [("It replaced:", gone), ("These stay beside it, until an edit settles them:", kept)];
+    lists
+        .into_iter()
+        .filter(|(_, rows)| !rows.is_empty())
+        .map(|(title, rows)| format!("{title}\n{}", table(rows)))
+        .collect()
 }
 
 pub fn reading(reading: &Reading, sent_for: bool) -> String {
@@ -62,6 +94,7 @@ pub fn reading(reading: &Reading, sent_for: bool) -> String {
             (2.., Some(by)) => {
                 [field.clone(), format!("{}  [{}, {by}]", value(one), one.device.as_deref().unwrap_or("?"))]
             }
+            (2.., None) => [field.clone(), format!("{}  [amounts, with no number to add them to]", value(one))],
             _ => [field.clone(), value(one)],
         }));
     }
@@ -85,7 +118,12 @@ pub fn found(found: &Found) -> String {
             return [name, "a lead: fetch it".into(), String::new(), String::new(), String::new(), record];
         };
         let (status, years) = match view.value(&hit.field).filter(|_| view.kind == Some(Kind::Roster)) {
-            Some(guest) => ("on a roster".into(), guest.get("age").map(plain).unwrap_or_default()),
+            Some(guest) => {
+                let is_disputed = view.fields[&hit.field].iter().any(|one| one.removed);
+                let status = if is_disputed { "on a roster or checked out" } else { "on a roster" };
+                (status.into(), guest.get("age").map(plain).unwrap_or_default())
+            }
+            None if view.kind == Some(Kind::Roster) => ("on a roster".into(), String::new()),
             None => (brief(view, "status"), brief(view, "age")),
         };
         [name, status, format!("{years} {}", brief(view, "sex")).trim().into(), brief(view, "place"), age(view), record]
@@ -97,6 +135,12 @@ pub fn found(found: &Found) -> String {
     };
     if !unlike.is_empty() {
         text += &format!("Names that are less alike:\n{}", table(unlike.into_iter().map(row)));
+    }
+    if found.more {
+        text += &format!("There may be more than these {}: raise --limit to see them.\n", found.hits.len());
+    }
+    if found.sent_out {
+        text += "The search is on its way to a shelter. Search again after a vehicle has been there and back.\n";
     }
     text + &coverage(&found.coverage)
 }
@@ -127,7 +171,16 @@ fn coverage(coverage: &Coverage) -> String {
     if let Some((age, camp)) = coverage.news.iter().filter_map(|news| Some((news.age_s?, &news.camp))).max() {
         text += &format!(" The oldest news, from {camp}, is {} old.", span(age));
     }
-    match coverage.news.iter().filter(|news| news.age_s.is_none()).map(|news| &*news.camp).collect::<Vec<_>>()[..] {
+    for news in coverage.news.iter().filter(|news| news.clock_suspect) {
+        text += &format!(" Some news from {} cannot be dated, since a clock is wrong.", news.camp);
+    }
+    match coverage
+        .news
+        .iter()
+        .filter(|news| news.age_s.is_none() && !news.clock_suspect)
+        .map(|news| &*news.camp)
+        .collect::<Vec<_>>()[..]
+    {
         [] => text,
         ref camps @ ([_] | [_, _] | [_, _, _]) => format!("{text} Nothing has come from {}.", camps.join(", ")),
         ref camps => format!("{text} Nothing has come from {} camps.", camps.len()),

@@ -4,7 +4,11 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, bail};
 use clap::{Args, Subcommand};
-use floodline_api::{Create, Edit, GUEST, Kind, Reading, RecordId, Reply, Request, UpdateId};
+use floodline_api::{
+    Create, Edit, GUEST, Kind, MAX_RESULTS, Reading, RecordId, Reply, Request, Scope, Search, UpdateId, ValueView,
+    check_exact,
+};
+use floodline_client::fresh_key;
 use serde_json::{Value, json};
 
 use crate::connection::{Connection, unexpected};
@@ -156,7 +160,10 @@ pub struct Retry {
 fn assignment(text: &str) -> Result<(String, Value), String> {
     let (field, value) = text.split_once('=').ok_or("write it as FIELD=TEXT, or FIELD:=JSON")?;
     match field.strip_suffix(':') {
-        Some(field) => Ok((field.into(), serde_json::from_str(value).map_err(|error| format!("not JSON: {error}"))?)),
+        Some(field) => {
+            check_exact(value).map_err(|error| error.to_string())?;
+            Ok((field.into(), serde_json::from_str(value).map_err(|error| format!("not JSON: {error}"))?))
+        }
         None => Ok((field.into(), value.into())),
     }
 }
@@ -166,6 +173,17 @@ fn amount(text: &str) -> Result<(String, i64), &'static str> {
     parts.ok_or("write it as FIELD=AMOUNT, as in quantity=-5")
 }
 
+/// Refuses a field that is given twice, since only one of its values could be written.
+fn once_each<T>(given: impl IntoIterator<Item = (String, T)>) -> Result<BTreeMap<String, T>> {
+    let mut fields = BTreeMap::new();
+    for (field, value) in given {
+        if fields.insert(field.clone(), value).is_some() {
+            bail!("field {field:?} is given twice, and nothing was written: give it once");
+        }
+    }
+    Ok(fields)
+}
+
 /// The members of a JSON object that were given.
 fn given(object: Value) -> BTreeMap<String, Value> {
     let Value::Object(members) = object else { return BTreeMap::new() };
@@ -173,9 +191,10 @@ fn given(object: Value) -> BTreeMap<String, Value> {
 }
 
 impl More {
-    fn create(self, kind: Kind, about: Option<RecordId>, parts: impl IntoIterator<Item = Value>) -> Request {
-        let fields = parts.into_iter().flat_map(given).chain(self.set).collect();
-        Request::Create(Create { kind, about, fields, key: self.retry.key })
+    fn create(self, kind: Kind, about: Option<RecordId>, parts: impl IntoIterator<Item = Value>) -> Result<Request> {
+        // `--set` takes the place of a default, such as a report's status.
+        let fields = parts.into_iter().flat_map(given).chain(once_each(self.set)?).collect();
+        Ok(Request::Create(Create { kind, about, fields, key: self.retry.key }))
     }
 }
 
@@ -211,12 +230,12 @@ impl Command {
         }
         let done =
             if request == Request::CarryOn { "It will carry on, once its hub has answered." } else { "Released." };
-        let written = match device.ask(request)? {
+        let written = match device.ask(request.clone())? {
             Reply::Written(written) => written,
             Reply::Done => return output.show(&json!({}), || done.into()),
             _ => return unexpected(),
         };
-        if let Some((record, Reply::Reading(Reading::UnavailableHere { .. }))) = looked {
+        if let Some((record, Reply::Reading(Reading::UnavailableHere { .. }))) = &looked {
             eprintln!(
                 "warning: {record} is unavailable here, so check that the id is right; the write was made anyway"
             );
@@ -225,10 +244,16 @@ impl Command {
             let (record, update) = (written.record, written.update);
             let what =
                 if record == update { format!("record {record}") } else { format!("update {update} to {record}") };
-            match written.retried {
-                true => format!("Already saved with that key, as {what}. Nothing new was written."),
-                false => format!("Saved on this device as {what}.\nTo see how safe it is: floodline stage {update}"),
+            if written.retried {
+                return format!("Already saved with that key, as {what}. Nothing new was written.");
             }
+            let replaced = match (&request, &looked) {
+                (Request::Edit(_, edit), Some((_, Reply::Reading(before)))) => {
+                    showing::replaced(edit, &written.replaced, before.view())
+                }
+                _ => String::new(),
+            };
+            format!("Saved on this device as {what}.\n{replaced}To see how safe it is: floodline stage {update}")
         })
     }
 
@@ -245,29 +270,35 @@ impl Command {
         Ok(match self {
             Self::Report { person, description, contact, more } => {
                 let report = json!({"status": "missing", "description": description, "contact": contact});
-                more.create(Kind::Person, None, [person.fields(), report])
+                more.create(Kind::Person, None, [person.fields(), report])?
             }
             Self::Sighting { person, status, about, text, more } => {
-                more.create(Kind::Sighting, about, [person.fields(), json!({"status": status, "text": text})])
+                more.create(Kind::Sighting, about, [person.fields(), json!({"status": status, "text": text})])?
             }
-            Self::Roster(Roster::Create { place, more }) => more.create(Kind::Roster, None, [json!({"place": place})]),
+            Self::Roster(Roster::Create { place, more }) => {
+                more.create(Kind::Roster, None, [json!({"place": place})])?
+            }
             Self::Roster(Roster::CheckIn { roster, name, age, bed, retry }) => {
-                // Two desks may check guests in at once, so the field's name cannot be a count.
-                let field = format!("{GUEST}{:08x}", u32::from_le_bytes(floodline_node::random()));
+                // Two desks may check guests in at once, so the field's name cannot be a count. A retry must name the
+                // same field, so it comes from the key, which is this device's alone.
+                let Reply::Status(status) = device.ask(Request::Status)? else { return unexpected() };
+                let key = retry.key.unwrap_or_else(fresh_key);
+                let source = json!([status.device, key, name, age, bed]).to_string();
+                let field = format!("{GUEST}{:.12}", blake3::hash(source.as_bytes()).to_hex());
                 let set = [(field, json!(given(json!({"name": name, "age": age, "bed": bed}))))].into();
-                Request::Edit(roster, Edit { set, key: retry.key, ..Edit::default() })
+                Request::Edit(roster, Edit { set, key: Some(key), ..Edit::default() })
             }
             Self::Roster(Roster::CheckOut { roster, guest, retry }) => {
                 let unset = vec![guest_field(device, roster, guest)?];
                 Request::Edit(roster, Edit { unset, key: retry.key, ..Edit::default() })
             }
             Self::Supply(Supply::Create { item, quantity, place, more }) => {
-                more.create(Kind::Supply, None, [json!({"item": item, "quantity": quantity, "place": place})])
+                more.create(Kind::Supply, None, [json!({"item": item, "quantity": quantity, "place": place})])?
             }
             Self::Supply(Supply::Receive(movement)) => movement.edit(1),
             Self::Supply(Supply::HandOut(movement)) => movement.edit(-1),
             Self::Edit { record, unset, add, seen, more } => {
-                let (set, add) = (more.set.into_iter().collect(), add.into_iter().collect());
+                let (set, add) = (once_each(more.set)?, once_each(add)?);
                 let seen = (!seen.is_empty()).then_some(seen);
                 Request::Edit(record, Edit { set, unset, add, seen, key: more.retry.key })
             }
@@ -277,21 +308,39 @@ impl Command {
     }
 }
 
+/// The field of the one guest who is meant.
 fn guest_field(device: &mut Connection, roster: RecordId, guest: String) -> Result<String> {
-    if guest.starts_with(GUEST) {
-        return Ok(guest);
-    }
     let Reply::Reading(reading) = device.ask(Request::Read(roster))? else { return unexpected() };
     let Some(view) = reading.view() else {
+        if guest.starts_with(GUEST) {
+            return Ok(guest);
+        }
         bail!("that roster is unavailable here: send for it with `floodline fetch {roster}`")
     };
-    let is_named = |field: &&str| {
-        let name = view.value(field).and_then(|value| value["name"].as_str());
-        field.starts_with(GUEST) && name.is_some_and(|name| name.to_lowercase() == guest.to_lowercase())
-    };
-    match view.fields.keys().map(String::as_str).filter(is_named).collect::<Vec<_>>()[..] {
-        [field] => Ok(field.into()),
+    let is_meant = |name: &str| name.to_lowercase() == guest.to_lowercase();
+    let is_named = |one: &ValueView| one.value.get("name").unwrap_or(&one.value).as_str().is_some_and(is_meant);
+    let guests = view.fields.iter().filter(|(field, _)| field.starts_with(GUEST));
+    let named = guests.filter(|(field, values)| **field == guest || values.iter().any(is_named));
+    let mut fields: Vec<_> = named.map(|(field, _)| field.clone()).collect();
+
+    // A guest whose details are still on their way has a name that only a search shows.
+    let pending: Vec<_> = view.pending.iter().filter(|field| field.starts_with(GUEST)).collect();
+    if pending.contains(&&guest) {
+        return Ok(guest);
+    }
+    if !pending.is_empty() && !guest.starts_with(GUEST) {
+        let search = Search { name: guest.clone(), limit: MAX_RESULTS, send_out: false };
+        let Reply::Found(found) = device.ask(Request::Search(search))? else { return unexpected() };
+        if found.more || found.coverage.scope != Scope::AllArrived {
+            let known = if fields.is_empty() { String::new() } else { format!(", such as {}", fields.join(" or ")) };
+            bail!("some guests' details have not arrived, so one of them may have that name: give the field{known}");
+        }
+        let hits = found.hits.into_iter().filter(|hit| hit.record == roster && is_meant(&hit.name));
+        fields.extend(hits.map(|hit| hit.field).filter(|field| pending.contains(&field)));
+    }
+    match &fields[..] {
+        [field] => Ok(field.clone()),
         [] => bail!("nobody of that name is on this device's copy of the roster: see `floodline read {roster}`"),
-        ref fields => bail!("several guests have that name: say which of {}", fields.join(", ")),
+        _ => bail!("several guests have that name: say which of {}", fields.join(", ")),
     }
 }

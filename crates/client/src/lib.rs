@@ -4,10 +4,11 @@
 
 mod mapping;
 
-use std::io::Read;
+use std::hash::{BuildHasher, RandomState};
+use std::io::{ErrorKind, Read};
 use std::time::Duration;
 
-use floodline_api::{Request, Response, SESSION_HEADER, Session};
+use floodline_api::{Create, Edit, Request, Response, SESSION_HEADER, Session};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -15,6 +16,7 @@ use self::mapping::failure_in;
 pub use self::mapping::{Call, decode};
 
 const MAX_REPLY_BYTES: u64 = 256 << 20;
+const RETRY_AFTER: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(1)];
 
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
@@ -25,6 +27,31 @@ pub enum ClientError {
     Failed { code: String, message: String },
     #[error("that address answers, but not as a Floodline device of this version does ({0}): check it")]
     Garbled(#[from] serde_json::Error),
+    #[error(
+        "the write may or may not have been made: send it again with `--key {key}`, and it will count once. The cause was: {cause}"
+    )]
+    InDoubt { key: String, cause: Box<ClientError> },
+}
+
+impl ClientError {
+    /// Whether a write that failed in this way may have been made all the same.
+    fn leaves_doubt(&self) -> bool {
+        match self {
+            Self::Unreachable { cause: ureq::Error::Io(error), .. } => error.kind() != ErrorKind::ConnectionRefused,
+            Self::Unreachable { cause, .. } => {
+                !matches!(cause, ureq::Error::HostNotFound | ureq::Error::BadUri(_) | ureq::Error::Http(_))
+            }
+            Self::Failed { code, .. } => code == "unavailable" || code == "disk_full",
+            Self::Garbled(_) | Self::InDoubt { .. } => true,
+        }
+    }
+}
+
+/// A key that no other write has.
+pub fn fresh_key() -> String {
+    // Each `RandomState` has its own keys, which start from the operating system's randomness.
+    let [high, low] = [0, 1].map(|half| RandomState::new().hash_one(half));
+    format!("{high:016x}{low:016x}")
 }
 
 /// One client of one device. It sends back the latest session that it was given.
@@ -43,7 +70,31 @@ impl Client {
         Self { agent, url: url.trim_end_matches('/').into(), token: token.into(), session: None }
     }
 
+    /// A write is given a key if it has none, and is sent again with that key if its answer is lost.
     pub fn ask(&mut self, request: &Request) -> Result<Response, ClientError> {
+        let mut request = request.clone();
+        let key = match &mut request {
+            Request::Create(Create { key, .. }) | Request::Edit(_, Edit { key, .. }) => {
+                key.get_or_insert_with(fresh_key).clone()
+            }
+            _ => return self.ask_once(&request),
+        };
+        let cause = match self.ask_once(&request) {
+            Err(cause) if cause.leaves_doubt() => Box::new(cause),
+            settled => return settled,
+        };
+        for pause in RETRY_AFTER {
+            std::thread::sleep(pause);
+            // A refusal such as `catching_up` does not say whether the first try was written.
+            if let Ok(response @ Response { result: Ok(_), .. }) = self.ask_once(&request) {
+                return Ok(response);
+            }
+        }
+        Err(ClientError::InDoubt { key, cause })
+    }
+
+    /// Sends the request once, as it is.
+    pub fn ask_once(&mut self, request: &Request) -> Result<Response, ClientError> {
         let response = decode(request, &self.call(Call::of(request))?)?;
         if !response.session.0.is_empty() {
             self.session = Some(response.session.clone());

@@ -2,16 +2,21 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::json::{MAX_DEPTH, is_storable};
 use crate::update::{MAX_FIELD_NAME_BYTES, MAX_REPLACED, is_field_name, name_in};
-use crate::{Action, Body, Change, Json, MAX_FIELDS, MAX_WRITE_BYTES, Record, Target, Timestamp, Update, UpdateId};
+use crate::{
+    Action, Body, Change, Field, Json, MAX_FIELDS, MAX_WRITE_BYTES, Record, Target, Timestamp, Update, UpdateId,
+};
 
 /// Text up to this many characters is a short value. More is prose, and travels in the body.
 const SHORT_TEXT_CHARS: usize = 40;
 /// The same for objects and lists, such as a roster's guest, as JSON.
 const SHORT_OBJECT_CHARS: usize = 160;
 /// What a search result shows must be in the summary, so these fields may be longer.
-const HEADLINE_FIELDS: [&str; 3] = ["name", "status", "place"];
+pub const HEADLINE_FIELDS: [&str; 3] = ["name", "status", "place"];
 const HEADLINE_CHARS: usize = 256;
+/// The largest amount. Nine million of these would have to be added together to overflow a count.
+const MAX_AMOUNT: i64 = 1_000_000_000_000;
 
 /// What a person wants changed.
 #[derive(Clone, Debug, Default)]
@@ -21,6 +26,8 @@ pub struct Draft {
     pub add: BTreeMap<String, i64>,
     /// If given, only values written by these updates are replaced.
     pub seen: Option<Vec<UpdateId>>,
+    /// Those of `seen` whose values the writer's copy may lack, though the updates are certainly in the writer's past.
+    pub seen_elsewhere: Vec<UpdateId>,
 }
 
 #[derive(Debug, thiserror::Error, PartialEq, Eq)]
@@ -37,6 +44,10 @@ pub enum BadWrite {
     Twice(String),
     #[error("field {0:?} does not hold a whole number, so nothing can be added to it: set it instead")]
     NotACount(String),
+    #[error("the amount for field {0:?} is out of range: the most is {MAX_AMOUNT}, and the count must fit in 64 bits")]
+    Amount(String),
+    #[error("field {0:?} is nested more than {MAX_DEPTH} deep, or has a key that starts with `$serde_json::`")]
+    Unstorable(String),
 }
 
 impl Draft {
@@ -48,6 +59,9 @@ impl Draft {
         target: Target,
         current: &Record,
     ) -> Result<(Update, Option<Body>), BadWrite> {
+        if let Some((field, _)) = self.set.iter().find(|(_, value)| !is_storable(value)) {
+            return Err(BadWrite::Unstorable(field.clone()));
+        }
         let sets = self.set.into_iter().map(|(field, value)| (field, Action::Set(Json::new(&value))));
         let unsets = self.unset.into_iter().map(|field| (field, Action::Unset));
         let adds = self.add.into_iter().map(|(field, amount)| (field, Action::Add(amount)));
@@ -55,16 +69,17 @@ impl Draft {
         actions.sort_by(|a, b| a.0.cmp(&b.0));
         check(&actions, current)?;
 
-        let (mut changes, mut long, mut replaces) = (Vec::new(), Vec::new(), BTreeSet::new());
+        let rewritten: Vec<_> = actions.iter().filter(|(_, action)| !matches!(action, Action::Add(_))).collect();
+        let old_fields: Vec<_> = rewritten.iter().filter_map(|(field, _)| current.fields.get(&**field)).collect();
+        let mut replaces = replaced(&old_fields, self.seen.as_deref(), current);
+        if !rewritten.is_empty() {
+            replaces.extend(self.seen_elsewhere);
+        }
+
+        let (mut changes, mut long) = (Vec::new(), Vec::new());
         for (field, mut action) in actions {
-            let mut absorbed = 0;
-            if let Some(old) = current.fields.get(&*field).filter(|_| !matches!(action, Action::Add(_))) {
-                let writers = old.values.iter().map(|value| value.by);
-                // A removal that stands alone is not shown as a value, so nobody can name it as seen.
-                replaces
-                    .extend(writers.filter(|by| old.is_gone() || self.seen.as_ref().is_none_or(|s| s.contains(by))));
-                absorbed = old.added;
-            }
+            let old = current.fields.get(&*field).filter(|_| !matches!(action, Action::Add(_)));
+            let absorbed = old.map_or(0, |old| old.added);
             if let Action::Set(json) = &action
                 && is_long(&field, json)
             {
@@ -81,6 +96,24 @@ impl Draft {
     }
 }
 
+/// The updates whose values an edit takes the place of, given the fields that it sets or unsets.
+///
+/// An update that is named loses its value in every one of those fields. So one may be named only if the writer saw it,
+/// or if all that it would lose are removals, which are not shown when they stand alone and so cannot be in `seen`.
+fn replaced(fields: &[&Field], seen: Option<&[UpdateId]>, current: &Record) -> BTreeSet<UpdateId> {
+    fn writers<'a>(fields: impl Iterator<Item = &'a Field>) -> BTreeSet<UpdateId> {
+        fields.flat_map(|field| &field.values).map(|value| value.by).collect()
+    }
+    let mut replaced = writers(fields.iter().copied());
+    let Some(seen) = seen else { return replaced };
+    let seen: BTreeSet<_> = seen.iter().copied().collect();
+    let shown = writers(fields.iter().copied().filter(|field| !field.is_gone()));
+    // If a value that the writer saw has gone since, a removal may be what took it, and the two then disagree.
+    let is_up_to_date = seen.is_subset(&writers(current.fields.values()));
+    replaced.retain(|by| seen.contains(by) || (is_up_to_date && !shown.contains(by)));
+    replaced
+}
+
 fn check(actions: &[(String, Action)], current: &Record) -> Result<(), BadWrite> {
     let mut bytes = 0;
     for (field, action) in actions {
@@ -90,8 +123,12 @@ fn check(actions: &[(String, Action)], current: &Record) -> Result<(), BadWrite>
         bytes += field.len();
         match action {
             Action::Set(json) => bytes += json.0.len(),
-            Action::Add(_) if current.fields.get(&**field).is_some_and(|old| !old.takes_amounts()) => {
-                return Err(BadWrite::NotACount(field.clone()));
+            Action::Add(amount) => {
+                let total = current.fields.get(&**field).map_or(Some(0), Field::total);
+                let total = total.ok_or_else(|| BadWrite::NotACount(field.clone()))?;
+                if !(-MAX_AMOUNT..=MAX_AMOUNT).contains(amount) || total.checked_add(*amount).is_none() {
+                    return Err(BadWrite::Amount(field.clone()));
+                }
             }
             _ => {}
         }

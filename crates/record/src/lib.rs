@@ -7,14 +7,16 @@ mod compact;
 mod compression;
 mod draft;
 mod id;
+mod json;
 mod merge;
 mod pack;
 mod template;
 mod update;
 
 pub use compression::{deflate, inflate};
-pub use draft::{BadWrite, Draft};
+pub use draft::{BadWrite, Draft, HEADLINE_FIELDS};
 pub use id::{BadId, DeviceId, RecordId, Timestamp, UpdateId, Writer};
+pub use json::{Inexact, check_exact};
 pub use merge::{Field, Origin, Record, Slot, Value, Version};
 pub use pack::{MAX_PACKED, MAX_PACKED_WEIGHT, Malformed, pack, unpack};
 pub use update::{About, Action, Body, Change, Digest, GUEST, Json, Kind, MAX_FIELDS, MAX_WRITE_BYTES, Target, Update};

@@ -3,7 +3,7 @@
 //! Each update must be applied once, and after the updates that it replaces. Given that, any order
 //! gives the same state, and the state keeps no history.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -161,6 +161,12 @@ impl Record {
         Some(self.last_edits()?.iter().any(|last| last.writer == update.writer && last.seq >= update.seq))
     }
 
+    /// Whether it names that update, as a writer's last edit or as the source of a value.
+    pub fn mentions(&self, update: UpdateId) -> bool {
+        let mut values = self.fields.values().flat_map(|field| &field.values);
+        self.last_edits().is_some_and(|lasts| lasts.contains(&update)) || values.any(|value| value.by == update)
+    }
+
     /// The updates that, with the create, imply all the others in it. Nothing if it cannot name them all.
     pub fn newest(&self) -> Option<impl Iterator<Item = UpdateId>> {
         let valueless = if self.version.updates == 0 { &[][..] } else { self.valueless.as_deref()? };
@@ -205,7 +211,7 @@ impl Field {
     pub fn count(&self, value: &Value) -> Option<i64> {
         let since = self.added.wrapping_sub(value.absorbed);
         match &value.slot {
-            Slot::Short(json) => json.as_integer().map(|base| base.wrapping_add(since)),
+            Slot::Short(json) => json.as_integer().and_then(|base| base.checked_add(since)),
             Slot::Removed if since != 0 => Some(since),
             _ => None,
         }
@@ -216,7 +222,20 @@ impl Field {
         !self.values.is_empty() && self.values.iter().all(|v| v.slot == Slot::Removed && v.absorbed == self.added)
     }
 
-    pub(crate) fn takes_amounts(&self) -> bool {
-        self.values.first().is_none_or(|value| value.slot == Slot::Removed || self.count(value).is_some())
+    /// What a new amount would be added to. Nothing if the field is not a count.
+    pub(crate) fn total(&self) -> Option<i64> {
+        match self.values.first() {
+            None => Some(self.added),
+            Some(value) if value.slot == Slot::Removed => Some(self.count(value).unwrap_or(0)),
+            Some(value) => self.count(value),
+        }
+    }
+
+    /// The sums of amounts that no value can show, because no value is a count. Each is shown as a value of its own.
+    pub fn uncounted(&self) -> BTreeSet<i64> {
+        if self.values.iter().any(|value| self.count(value).is_some()) {
+            return BTreeSet::new();
+        }
+        self.values.iter().map(|value| self.added.wrapping_sub(value.absorbed)).filter(|&sum| sum != 0).collect()
     }
 }

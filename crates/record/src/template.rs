@@ -44,7 +44,7 @@ pub(crate) fn cut<'a>(text: &'a str, template: &mut String, fillings: &mut Vec<F
 }
 
 /// The length of the quoted string at the start of `text`, quotes included.
-fn string_length(text: &str) -> Option<usize> {
+pub(crate) fn string_length(text: &str) -> Option<usize> {
     let mut escaped = true;
     let end = text.bytes().position(|byte| {
         let closes = byte == b'"' && !escaped;

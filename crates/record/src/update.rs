@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::json::{has_reserved_key, is_storable};
 use crate::{RecordId, Timestamp, UpdateId};
 
 /// The most that one write may hold, names and values together.
@@ -33,9 +34,12 @@ impl Json {
         Self(value.to_string().into())
     }
 
-    /// Text that is not JSON can only come from a faulty writer, and reads as null everywhere.
+    /// A value that a write would now be refused for can only come from a faulty or older writer. It reads everywhere
+    /// as a string of its JSON text, so that it loses nothing and every client can still decode the reply.
     pub fn parse(&self) -> serde_json::Value {
-        serde_json::from_str(&self.0).unwrap_or_default()
+        let is_plain = !self.0.starts_with(['{', '[']) || !has_reserved_key(&self.0);
+        let value = serde_json::from_str(&self.0).ok().filter(|value| is_plain && is_storable(value));
+        value.unwrap_or_else(|| self.0.to_string().into())
     }
 
     pub fn as_integer(&self) -> Option<i64> {

@@ -73,6 +73,85 @@ fn a_removal_does_not_hide_a_concurrent_value() {
 }
 
 #[test]
+fn a_removal_in_one_field_does_not_let_an_edit_replace_an_unseen_value_in_another() {
+    let fields = |status: &str, contact: &str| [("status".into(), json!(status)), ("contact".into(), json!(contact))];
+    let start = created(Draft { set: fields("missing", "tent 4").into(), ..Draft::default() });
+    let alive = edit(id(1, 1), Draft { unset: vec!["contact".into()], ..set("status", json!("alive")) }, &start);
+    let record = merged(start, [&alive]);
+    for seen in [vec![RECORD], vec![]] {
+        let dead = Draft { set: fields("dead", "tent 9").into(), seen: Some(seen), ..Draft::default() };
+        let after = merged(record.clone(), [&edit(id(1, 2), dead, &record)]);
+        assert_eq!(after.fields["status"].values.iter().map(|it| it.by).collect::<Vec<_>>(), [alive.id, id(1, 2)]);
+    }
+}
+
+#[test]
+fn a_stale_edit_disagrees_with_a_removal_that_it_missed() {
+    let start = created(set("place", json!("Hall")));
+    let came = edit(id(1, 1), set("guest/1", json!({"name": "Ana", "bed": 1})), &start);
+    let left = edit(id(1, 2), unset("guest/1"), &merged(start.clone(), [&came]));
+    let record = merged(start, [&came, &left]);
+    let moved = |seen| Draft { seen: Some(seen), ..set("guest/1", json!({"name": "Ana", "bed": 2})) };
+    assert_eq!(edit(id(2, 1), moved(vec![RECORD, came.id]), &record).replaces, []);
+    assert_eq!(edit(id(2, 1), moved(vec![RECORD]), &record).replaces, [left.id]);
+}
+
+#[test]
+fn amounts_show_even_where_the_field_is_no_longer_a_count() {
+    for value in [json!("150"), json!(1.5), json!(i64::MIN), json!("long ".repeat(20))] {
+        let start = created(set("quantity", json!(200)));
+        let (out, recount) =
+            (edit(id(1, 1), add("quantity", -37), &start), edit(id(2, 1), set("quantity", value), &start));
+        let record = merged(start, [&out, &recount]);
+        assert_eq!(record.fields["quantity"].uncounted(), [-37].into());
+        let settled = merged(record.clone(), [&edit(id(2, 2), set("quantity", json!("some")), &record)]);
+        assert!(settled.fields["quantity"].uncounted().is_empty());
+    }
+}
+
+#[test]
+#[should_panic(expected = "the count has vanished")]
+fn known_bug_amounts_that_cancel_after_an_unset_show_as_zero() {
+    let mut record = created(set("quantity", json!(100)));
+    for (draft, seq) in [unset("quantity"), add("quantity", 5), add("quantity", -5)].into_iter().zip(1..) {
+        record.apply(&edit(id(1, seq), draft, &record));
+    }
+    assert!(!record.fields["quantity"].is_gone(), "the count has vanished");
+}
+
+#[test]
+fn json_that_a_parser_would_change_is_refused() {
+    assert_eq!(check_exact(r#"{"a": {"q": -5, "\u0071" : -3}}"#), Err(Inexact::RepeatedKey("q".into())));
+    assert_eq!(check_exact(r#"[89441000301234567891]"#), Err(Inexact::LongInteger));
+    assert_eq!(check_exact(r#"[-9223372036854775809]"#), Err(Inexact::LongInteger));
+    assert_eq!(check_exact(r#"{"$serde_json::private::RawValue": "1"}"#), Err(Inexact::ReservedKey));
+    let fine =
+        r#"{"q": {"q": 18446744073709551615}, "r": [{"q": 1e30}, {"q": "89441000301234567891\": {"}], "s": true}"#;
+    assert_eq!(check_exact(fine), Ok(()));
+}
+
+#[test]
+fn a_value_that_is_too_deep_is_refused_and_one_from_another_device_reads_as_text() {
+    let nested = |depth| (0..depth).fold(json!(1), |inner, _| json!([inner]));
+    assert_eq!(Json::new(&nested(32)).parse(), nested(32));
+    for value in [nested(33), nested(200), json!([{"$serde_json::private::RawValue": "1"}])] {
+        let made =
+            set("a", value.clone()).into_update(id(1, 1), Timestamp(0), Target::Edit(RECORD), &Record::default());
+        assert_eq!(made.unwrap_err(), BadWrite::Unstorable("a".into()));
+        assert_eq!(Json::new(&value).parse(), json!(value.to_string()));
+    }
+}
+
+#[test]
+fn an_amount_that_would_wrap_a_count_is_refused() {
+    for (start, amount) in [(100, i64::MAX), (100, i64::MIN), (i64::MAX, 1)] {
+        let record = created(set("quantity", json!(start)));
+        let made = add("quantity", amount).into_update(id(1, 1), Timestamp(0), Target::Edit(RECORD), &record);
+        assert_eq!(made.unwrap_err(), BadWrite::Amount("quantity".into()));
+    }
+}
+
+#[test]
 fn a_record_does_not_grow_with_its_edits() {
     let mut record = created(set("status", json!("missing")));
     for device in 1..=100_000 {
@@ -123,10 +202,12 @@ fn any_value() -> impl Strategy<Value = Value> {
 }
 
 fn any_draft(fields: &'static str) -> impl Strategy<Value = Draft> {
-    (fields, any_value(), any::<i64>(), 0..3).prop_map(|(field, value, amount, which)| match which {
-        0 => set(&field, value),
-        1 => add(&field, amount),
-        _ => unset(&field),
+    (fields, any_value(), -1_000_000_000_000..=1_000_000_000_000_i64, 0..3).prop_map(|(field, value, amount, which)| {
+        match which {
+            0 => set(&field, value),
+            1 => add(&field, amount),
+            _ => unset(&field),
+        }
     })
 }
 

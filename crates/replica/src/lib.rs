@@ -187,6 +187,7 @@ impl Replica {
         let mut roll = Roll::new(&enrolment, options.checks);
         let mut log = Log::open(&*disk);
         let strays = Strays::open(&*disk);
+        log.wall = Some(now.wall);
         log.handheld = (me.role == floodline_fleet::Role::Handheld).then_some(me.device);
         log.checks = roll.checks.clone();
         log.keep_clear_of(strays.end());
@@ -282,7 +283,7 @@ impl Replica {
 
     /// Sets the clock. Call it before any other input, and at `next_wake`. Then `poll`.
     pub fn tick(&mut self, now: Now) {
-        self.wall = now.wall;
+        (self.wall, self.log.wall) = (now.wall, Some(now.wall));
         self.now = self.now.max(self.started + (now.steady - self.host_started));
     }
 

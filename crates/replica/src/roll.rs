@@ -125,6 +125,12 @@ impl Roll {
         self.get(device)?.camp
     }
 
+    /// Every camp that this device knows of, including those that were added after it was enrolled.
+    pub fn camps(&self) -> BTreeSet<CampId> {
+        let later = self.later.values().filter_map(|certificate| certificate.claims.camp);
+        self.fleet.camps.iter().zip(0..).map(|(_, camp)| CampId(camp)).chain(later).collect()
+    }
+
     pub fn camp_name(&self, camp: CampId) -> String {
         self.fleet.camps.get(camp.0 as usize).cloned().unwrap_or_else(|| format!("camp {}", camp.0))
     }

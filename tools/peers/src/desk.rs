@@ -40,8 +40,10 @@ impl Desk {
             let summary = Some(view(record, &self.creates[&record]));
             Hit { record, field: "name".into(), name: name.into(), score, summary }
         };
+        let more = scored.len() > search.limit as usize;
         let hits = scored.into_iter().take(search.limit as usize).map(hit).collect();
-        Found { hits, coverage: Coverage { scope: Scope::AllArrived, copy_of: None, news: Vec::new() } }
+        let coverage = Coverage { scope: Scope::AllArrived, copy_of: None, news: Vec::new() };
+        Found { hits, more, sent_out: false, coverage }
     }
 }
 

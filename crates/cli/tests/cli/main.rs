@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod drives;
+mod edits;
 mod enrolment;
 mod records;
 mod site;

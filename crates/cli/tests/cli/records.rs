@@ -8,8 +8,10 @@ use crate::site::{Site, radio, until};
 fn a_shelter_keeps_people_rosters_and_supplies_across_a_kill() {
     let mut site = Site::with(&["desk,shelter,North"]);
     site.serve("desk");
-    let report = site.write("desk", "report 'Ana Ruiz' --age 34 --place 'Mill road' --contact 'tent 4' --key first");
-    site.shows("desk", "report 'Ana Ruiz' --key first", &["Already saved", &report]);
+    let first = "report 'Ana Ruiz' --age 34 --place 'Mill road' --contact 'tent 4' --key first";
+    let report = site.write("desk", first);
+    site.shows("desk", first, &["Already saved", &report]);
+    site.refuses("desk", "report 'Ana Ruiz' --key first", "a different write");
     site.write("desk", &format!("sighting 'Anna Ruis' --about {report} --status injured"));
     site.write("desk", &format!("edit {report} --set status=alive --set height:=162 --unset contact"));
     let roster = site.write("desk", "roster create 'School hall'");

@@ -58,7 +58,7 @@ impl Person<'_> {
         let (drill, session) = (self.drill, self.client.session.clone());
         self.tickets += 1;
         drill.recorder.asked(drill.now(), self.device, self.tickets, request, session.is_some());
-        let response = self.client.ask(request);
+        let response = self.client.ask_once(request);
         if std::mem::replace(&mut self.reachable, response.is_ok()) != response.is_ok() {
             drill.recorder.befell(drill.now(), self.device, if response.is_ok() { Fate::Up } else { Fate::Down });
         }

@@ -48,7 +48,7 @@ pub fn measure(device: &Plain, requests: &Requests, round: usize, span: Duration
                         sleep(early);
                         Instant::now()
                     });
-                    let response = client.ask(&without_key(request)).map_err(LabError::setup)?;
+                    let response = client.ask_once(&without_key(request)).map_err(LabError::setup)?;
                     waits.push(asked.elapsed());
                     refused += usize::from(response.result.is_err());
                 }

@@ -2,19 +2,32 @@
 
 use axum::Json;
 use axum::extract::{FromRequest, FromRequestParts};
+use axum::http::StatusCode;
 use axum::http::request::Parts;
 use floodline_api::{Reply, Request, SESSION_HEADER, Session};
+use floodline_record::check_exact;
+use serde::de::DeserializeOwned;
+use serde_json::value::RawValue;
 
 use super::reply::{Done, Outcome, Problem, StageNow, answer};
 use crate::Handle;
 use crate::driven::CALL_HEADER;
 use crate::handle::Errand;
 
-/// Axum's extractors, but failing in JSON.
-#[derive(FromRequest)]
-#[from_request(via(Json), rejection(Problem))]
+/// A JSON body. It is refused if parsing would change what it says.
 pub struct Body<T>(pub T);
 
+impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
+    type Rejection = Problem;
+
+    async fn from_request(request: axum::extract::Request, state: &S) -> Result<Self, Problem> {
+        let Json(text) = Json::<Box<RawValue>>::from_request(request, state).await?;
+        check_exact(text.get()).map_err(|error| Problem::new(StatusCode::BAD_REQUEST, "invalid", error))?;
+        Ok(Self(Json::from_bytes(text.get().as_bytes())?.0))
+    }
+}
+
+/// Axum's extractors, but failing in JSON.
 #[derive(FromRequestParts)]
 #[from_request(via(axum::extract::Path), rejection(Problem))]
 pub struct Path<T>(pub T);

@@ -33,6 +33,8 @@ const TYPICAL_BODY_BYTES: u32 = 1500;
 struct Report {
     vector: Vector,
     records: Vec<(RecordId, Record)>,
+    /// The names whose best match did not fit. The asker sends those out again.
+    unanswered: Vec<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -126,22 +128,37 @@ impl Replica {
         }
         let mut named = Vec::new();
         for name in inquiry.names.iter().take(MAX_INQUIRY_NAMES) {
-            let ranked = self.index.search(disk, name, MATCHES_PER_NAME.1).into_iter().enumerate();
+            let ranked = self.index.search(disk, name, MATCHES_PER_NAME.1).0.into_iter().enumerate();
             let kept = ranked.filter(|(rank, found)| *rank < MATCHES_PER_NAME.0 || found.score == 1.0);
-            named.extend(kept.map(|(rank, found)| (rank, found.record)));
+            named.extend(kept.map(|(rank, found)| (rank, found.record, Some(name))));
         }
         // If the report fills, it is the commonest names that are cut short.
         named.sort();
         let (mut records, mut bytes) = (BTreeMap::new(), 0);
-        for id in asked().chain(named.into_iter().map(|(_, id)| id)) {
-            if let Some(record) = self.index.get(disk, id) {
+        let (mut too_large, mut unanswered) = (BTreeSet::new(), Vec::new());
+        for (rank, id, name) in asked().map(|id| (0, id, None)).chain(named) {
+            if !records.contains_key(&id)
+                && !too_large.contains(&id)
+                && let Some(record) = self.index.get(disk, id)
+            {
                 let mut group = self.index.subjects(disk, &record).unwrap_or_default();
+                group.retain(|(id, _)| !records.contains_key(id));
                 group.push((id, record));
-                bytes += encode(&group).len();
-                records.extend(group.into_iter().filter(|_| bytes < MAX_REPORT_BYTES / 2));
+                match bytes + encode(&group).len() {
+                    total if total < MAX_REPORT_BYTES / 2 => {
+                        bytes = total;
+                        records.extend(group);
+                    }
+                    _ => _ = too_large.insert(id),
+                }
+            }
+            // A record that does not fit an empty report is not asked for again, or the asking would never end.
+            if rank == 0 && too_large.contains(&id) && !records.is_empty() {
+                unanswered.extend(name.cloned());
             }
         }
-        let packed = compress(&Report { vector: self.log.vector().clone(), records: records.into_iter().collect() });
+        let (vector, records) = (self.log.vector().clone(), records.into_iter().collect());
+        let packed = compress(&Report { vector, records, unanswered });
         let signature = self.enrolment.secret.sign(REPORT, &encode(&(load, &packed)));
         let signed = encode(&SignedReport { shelter: self.me.device, packed, signature });
         self.has_room(Use::Carry, signed.len() as u64).then(|| {
@@ -204,11 +221,14 @@ impl Replica {
             if report.as_ref().is_some_and(|report| !self.log.vector().covers(&report.vector)) {
                 continue;
             }
+            let unanswered = report.as_ref().map(|report| report.unanswered.clone()).unwrap_or_default();
             let adopted = report.is_some_and(|report| self.adopt_report(report));
             self.answers.remove(&mut *self.disk, load);
             // Whatever record is still lacking is asked for again in any case.
-            if let Some((inquiry, _)) = self.wishes.inquiries.remove(&number).filter(|_| !adopted) {
-                inquiry.names.iter().for_each(|name| self.inquire_after_name(name));
+            if let Some((inquiry, _)) = self.wishes.inquiries.remove(&number) {
+                for name in inquiry.names.iter().filter(|name| !adopted || unanswered.contains(name)) {
+                    self.inquire_after_name(name);
+                }
             }
         }
     }

@@ -62,9 +62,10 @@ impl Replica {
         self.timers.set(Timer::PublishAsks, self.now);
     }
 
-    pub(crate) fn inquire_after_name(&mut self, name: &str) {
+    /// Returns whether the search will go out. It will not if too many are out already.
+    pub(crate) fn inquire_after_name(&mut self, name: &str) -> bool {
         if self.wishes.inquiries.values().any(|(inquiry, _)| inquiry.names.contains(name)) {
-            return;
+            return true;
         }
         if self.wishes.draft.names.len() >= MAX_INQUIRY_NAMES {
             self.close_draft();
@@ -74,6 +75,7 @@ impl Replica {
         }
         // The family has gone away, so the search must outlast a restart.
         self.timers.set(Timer::PublishAsks, self.now);
+        self.wishes.draft.names.contains(name)
     }
 
     /// More has arrived, so some wishes may have come true, or become more exact.

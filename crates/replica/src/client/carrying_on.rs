@@ -11,6 +11,7 @@ use rand_chacha::rand_core::RngCore;
 
 use super::Seen;
 use crate::Replica;
+use crate::link::message::Answer;
 use crate::link::message::Refresh;
 use crate::member::Outbox;
 use crate::room::Use;
@@ -102,7 +103,7 @@ impl Replica {
             for by in last.writes() {
                 // A count absorbs every amount in the copy that it is written on, so it must be worked out from that.
                 let edit = self.edit_restoring(&last, by, &self.own_copy(last.id).unwrap_or_default());
-                if let Some(Err(refusal)) = edit.map(|edit| self.edit(last.id, edit)) {
+                if let Some(Err(refusal)) = edit.map(|edit| self.edit(last.id, edit, &Answer::Nothing)) {
                     tracing::warn!(record = %last.id, %refusal, "could not write a lost value again");
                 }
             }

@@ -3,35 +3,56 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use floodline_api::Reply;
-use floodline_record::{Record, RecordId};
+use floodline_record::{Record, RecordId, UpdateId};
 
 use crate::Replica;
 use crate::link::message::Answer;
 use crate::member::Grip;
+use crate::vector::Heads;
 
 /// The most fields in all glimpses together. The latest is kept whatever its size.
 const MAX_FIELDS: usize = 512;
+/// The most writers that are remembered to have been shown, which takes about 200 KB.
+const MAX_WRITERS: usize = 8192;
 
-type Glimpse = (RecordId, Record);
+pub(super) struct Glimpse {
+    id: RecordId,
+    pub record: Record,
+    /// No guests were left out of it.
+    pub is_whole: bool,
+}
 
 /// The copies shown last, the latest first. They say what an edit replaces, if the pocket has no loan of its record.
 #[derive(Default)]
-pub(super) struct Glimpses(VecDeque<Glimpse>);
+pub(super) struct Glimpses {
+    copies: VecDeque<Glimpse>,
+    /// Each writer's last update that had a value in any copy, including the copies that are no longer kept.
+    writers: Heads,
+}
 
 impl Glimpses {
     fn add(&mut self, glimpse: Glimpse) {
-        self.take(glimpse.0);
-        self.0.push_front(glimpse);
+        if self.writers.len() > MAX_WRITERS {
+            self.writers = Heads::default();
+        }
+        glimpse.record.fields.values().flat_map(|field| &field.values).for_each(|value| self.writers.add(value.by));
+        self.take(glimpse.id);
+        self.copies.push_front(glimpse);
         let mut fields = 0;
-        self.0.retain(|(_, record)| {
+        self.copies.retain(|Glimpse { record, .. }| {
             let fits = fields < MAX_FIELDS;
             fields += 1 + record.fields.len();
             fits
         });
     }
 
-    pub fn take(&mut self, id: RecordId) -> Option<Record> {
-        self.0.remove(self.0.iter().position(|(other, _)| *other == id)?).map(|(_, record)| record)
+    pub fn take(&mut self, id: RecordId) -> Option<Glimpse> {
+        self.copies.remove(self.copies.iter().position(|glimpse| glimpse.id == id)?)
+    }
+
+    /// Whether that update is in the past of a copy that was shown.
+    pub fn have_shown(&self, update: UpdateId) -> bool {
+        self.writers.has(update)
     }
 }
 
@@ -39,7 +60,7 @@ impl Replica {
     /// The copies in a hub's answer, of records that the pocket does not keep.
     pub(super) fn glimpses_in(&self, answer: &Answer) -> Vec<Glimpse> {
         let unkept = answer.copies().into_iter().filter(|(id, ..)| self.has_pocket() && !self.keeps(*id));
-        unkept.map(|(id, record, _)| (id, record.clone())).collect()
+        unkept.map(|(id, record, is_whole)| Glimpse { id, record: record.clone(), is_whole }).collect()
     }
 
     pub(super) fn note_shown(&mut self, mut glimpses: Vec<Glimpse>, reply: &Reply) {
@@ -49,23 +70,23 @@ impl Replica {
             Reply::Listing(listing) => listing.records.iter().map(|view| view.id).collect(),
             _ => return,
         };
-        glimpses.retain(|(id, _)| shown.contains(id));
-        for &(id, _) in &glimpses {
+        glimpses.retain(|glimpse| shown.contains(&glimpse.id));
+        for &Glimpse { id, .. } in &glimpses {
             if self.pocket.grip(id) == Some(Grip::Early) {
                 // It has now shown a later version than the pocket's.
                 self.pocket.regrip(&mut *self.disk, id, Grip::Blind);
             }
         }
         for id in shown {
-            if self.pocket.grip(id) == Some(Grip::Lent) && glimpses.iter().all(|&(other, _)| other != id) {
+            if self.pocket.grip(id) == Some(Grip::Lent) && glimpses.iter().all(|glimpse| glimpse.id != id) {
                 // It came from the loan, so no answer has renewed that.
                 self.renew_loan(id);
-                glimpses.extend(self.pocket.get(&*self.disk, id).map(|record| (id, record)));
+                glimpses.extend(self.pocket.get(&*self.disk, id).map(|record| Glimpse { id, record, is_whole: true }));
             }
         }
-        for (id, record) in glimpses {
-            self.shown.add(&mut *self.disk, id);
-            self.clients.glimpses.add((id, record));
+        for glimpse in glimpses {
+            self.shown.add(&mut *self.disk, glimpse.id);
+            self.clients.glimpses.add(glimpse);
         }
     }
 }

@@ -200,8 +200,8 @@ impl Replica {
             Request::DeclareLost(device) => self.declare(Ruling::Lost(device)),
             Request::Revoke(device) => self.declare(Ruling::Revoked(device)),
             _ if behind => Err(Refusal::CatchingUp),
-            Request::Create(create) => self.create(create).map(Reply::Written),
-            Request::Edit(record, edit) => self.edit(record, edit).map(Reply::Written),
+            Request::Create(create) => self.create(create, &answer).map(Reply::Written),
+            Request::Edit(record, edit) => self.edit(record, edit, &answer).map(Reply::Written),
             Request::Read(record) | Request::Fetch(record) => self.read(record, answer).map(Reply::Reading),
             Request::Search(search) => Ok(Reply::Found(self.search(&search, answer))),
             Request::List(list) => Ok(Reply::Listing(self.list(&list, answer))),
@@ -247,8 +247,15 @@ impl Replica {
         } else if self.pocket.owns(record) {
             self.shown.add(&mut *self.disk, record);
             self.give_up(record);
+        } else if self.own_copy(record).is_none() && !self.has_known(record) {
+            return Err(Refusal::Invalid(format!("this device keeps no record {record}: check the id")));
         }
         Ok(Reply::Done)
+    }
+
+    /// Whether this device made or has shown the record, so that releasing it a second time is no mistake.
+    fn has_known(&self, record: RecordId) -> bool {
+        self.outbox.pen.written.has(record) || self.shown.may_have(&*self.disk, record)
     }
 
     fn declare(&mut self, ruling: Ruling) -> Result<Reply, Refusal> {

@@ -92,11 +92,18 @@ impl Replica {
     }
 
     pub(super) fn search(&mut self, search: &Search, answer: Answer) -> Found {
-        let (mut matches, scope) = match answer {
-            Answer::Matches { matches, complete } => {
-                (matches, if complete { Scope::AllArrived } else { Scope::Recent })
+        let (mut matches, scope, mut more, sent_out) = match answer {
+            Answer::Matches { matches, scope, more, sent_out } => (matches, scope, more, sent_out),
+            // A hub that cannot yet answer its own pocket can still send a search out.
+            _ => {
+                let is_hub = self.upstream == Some(LOCAL);
+                (
+                    Vec::new(),
+                    Scope::OwnRecords,
+                    false,
+                    search.send_out && is_hub && self.inquire_after_name(&search.name),
+                )
             }
-            _ => (Vec::new(), Scope::OwnRecords),
         };
         let mut newest = NameList::default();
         self.outbox.beyond().for_each(|update| list(&mut newest, update.record(), update.names()));
@@ -121,24 +128,26 @@ impl Replica {
         matches.splice(0..0, own);
         matches.sort_by(|a, b| b.score.total_cmp(&a.score));
 
-        let mut listed = BTreeSet::new();
-        let hits = matches.into_iter().filter_map(|Match { record, field, name, score, copy, .. }| {
+        let (mut hits, mut listed) = (Vec::new(), BTreeSet::new());
+        for Match { record, field, name, score, copy, .. } in matches {
             let chosen = self.choose(record, copy);
-            let current = chosen.as_ref().is_none_or(|(copy, _)| copy.names_in(&field).any(|held| held == name));
-            let summary = chosen
-                .filter(|_| current)
-                .map(|(copy, of)| self.view(record, &headline(copy, &field), &BTreeMap::new(), of));
-            (current && listed.insert((record, field.clone()))).then_some(Hit { record, field, name, score, summary })
-        });
-        let hits = hits.take(search.limit.clamp(1, MAX_RESULTS) as usize).collect();
-        Found { hits, coverage: self.coverage(scope, self.source()) }
+            let is_current = chosen.as_ref().is_none_or(|(copy, _)| copy.names_in(&field).any(|held| held == name));
+            if !is_current || !listed.insert((record, field.clone())) {
+                continue;
+            }
+            if hits.len() == search.limit.clamp(1, MAX_RESULTS) as usize {
+                more = true;
+                break;
+            }
+            let summary = chosen.map(|(copy, of)| self.view(record, &headline(copy, &field), &BTreeMap::new(), of));
+            hits.push(Hit { record, field, name, score, summary });
+        }
+        Found { hits, more, sent_out, coverage: self.coverage(scope, self.source()) }
     }
 
     pub(super) fn list(&mut self, list: &List, answer: Answer) -> Listing {
         let (theirs, mut next, scope) = match answer {
-            Answer::Page { records, next, complete } => {
-                (records, next, if complete { Scope::AllArrived } else { Scope::Recent })
-            }
+            Answer::Page { records, next, scope } => (records, next, scope),
             _ => (Vec::new(), None, Scope::OwnRecords),
         };
         let own = self

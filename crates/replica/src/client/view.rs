@@ -3,13 +3,12 @@
 use std::collections::BTreeMap;
 
 use floodline_api::{Age, CampNews, Coverage, Edit, RecordView, Scope, ValueView, VersionView};
-use floodline_fleet::CampId;
+use floodline_fleet::{CampId, Role};
 use floodline_record::{Body, DeviceId, Field, Record, RecordId, Slot, Timestamp, UpdateId, Value};
 
 use crate::Replica;
-
-/// Clocks that differ by less than this are not called wrong.
-const CLOCK_SLACK_S: i64 = 600;
+use crate::log::{CLOCK_SLACK_S, UNDATED, is_in_the_future};
+use crate::roll::Site;
 
 impl Replica {
     pub(super) fn view(
@@ -29,17 +28,15 @@ impl Replica {
         }
         let (written, by) = record.latest;
         let not_before = record.origin.map_or(self.roll.fleet.founded, |origin| origin.at.max(self.roll.fleet.founded));
-        let clock_suspect = written.0 > self.wall.0.saturating_add(CLOCK_SLACK_S)
-            || record.earliest.0 < not_before.0.saturating_sub(CLOCK_SLACK_S);
-        let camp = self.roll.camp_of(by.writer.device);
+        let clock_suspect =
+            is_in_the_future(written, self.wall) || record.earliest.0 < not_before.0.saturating_sub(CLOCK_SLACK_S);
         RecordView {
             id,
             kind: record.origin.map(|origin| origin.kind),
             about: record.origin.and_then(|origin| origin.about).map(|about| about.record),
             version: VersionView { updates: record.version.updates, digest: record.version.digest },
             age: Age { seconds: self.age_of(written), clock_suspect },
-            news_age_s: self
-                .news_age(|hub| hub == by.writer.device || (camp.is_some() && self.roll.camp_of(hub) == camp)),
+            news_age_s: self.news_age(by.writer.device),
             copy_of,
             fields,
             pending,
@@ -51,7 +48,10 @@ impl Replica {
         let mut edit = Edit::default();
         for (name, field) in &record.fields {
             let values = self.values(record, field, bodies).into_iter().flatten();
-            match values.max_by_key(|value| (value.at, value.by)) {
+            match values
+                .filter(|value| value.by.is_some() || field.values.is_empty())
+                .max_by_key(|value| (value.at, value.by))
+            {
                 Some(latest) if !latest.removed => _ = edit.set.insert(name.to_string(), latest.value),
                 _ if field.values.is_empty() => _ = edit.add.insert(name.to_string(), field.added),
                 _ => edit.unset.push(name.to_string()),
@@ -71,16 +71,11 @@ impl Replica {
         if record.origin.is_none() && field.values.is_empty() {
             return None;
         }
+        let at = record.latest.0.0;
+        let amounts =
+            |sum: i64| ValueView { value: sum.into(), removed: false, by: None, device: None, at, revoked: false };
         if field.values.is_empty() {
-            let at = record.latest.0.0;
-            return Some(vec![ValueView {
-                value: field.added.into(),
-                removed: false,
-                by: None,
-                device: None,
-                at,
-                revoked: false,
-            }]);
+            return Some(vec![amounts(field.added)]);
         }
         let view = |value: &Value| {
             let shown = match (field.count(value), &value.slot) {
@@ -101,7 +96,7 @@ impl Replica {
                 revoked: self.roll.is_revoked(device),
             })
         };
-        field.values.iter().map(view).collect()
+        field.values.iter().map(view).chain(field.uncounted().into_iter().map(amounts).map(Some)).collect()
     }
 
     pub(super) fn age_of(&self, time: Timestamp) -> u64 {
@@ -111,20 +106,39 @@ impl Replica {
     /// When each hub's stream was last written to, as of this device's view.
     fn news(&self) -> impl Iterator<Item = (DeviceId, Timestamp)> + '_ {
         let written = if self.has_pocket() { &self.pocket.cut.written } else { self.log.written() };
-        written.iter().filter(|(_, at)| **at > Timestamp::default()).map(|(stream, &at)| (stream.0.device, at))
+        written.iter().filter(|(_, at)| **at != Timestamp::default()).map(|(stream, &at)| (stream.0.device, at))
     }
 
-    fn news_age(&self, is_from: impl Fn(DeviceId) -> bool) -> Option<u64> {
-        self.news().filter(|&(hub, _)| is_from(hub)).map(|(_, at)| self.age_of(at)).min()
+    /// Nothing if the clock that dated the news is evidently wrong.
+    fn age_of_news(&self, at: Timestamp) -> Option<u64> {
+        (at != UNDATED && !is_in_the_future(at, self.wall)).then(|| self.age_of(at))
+    }
+
+    /// The camp that a hub's stream is news from. Where a camp has a shelter, a handheld that numbers its own stream is
+    /// out of the shelter's range, and may be anywhere.
+    fn camp_served_by(&self, hub: DeviceId) -> Option<CampId> {
+        let hub = self.roll.get(hub)?;
+        hub.camp.filter(|&camp| hub.role == Role::Shelter || !self.roll.shelter_sites().contains(&Site::Camp(camp)))
+    }
+
+    /// The age of the latest news from that device, or from its camp.
+    fn news_age(&self, writer: DeviceId) -> Option<u64> {
+        let camp = self.roll.camp_of(writer);
+        let is_from = |hub| hub == writer || (camp.is_some() && self.camp_served_by(hub) == camp);
+        self.news().filter(|&(hub, _)| is_from(hub)).filter_map(|(_, at)| self.age_of_news(at)).min()
     }
 
     pub(super) fn camp_news(&self) -> Vec<CampNews> {
-        let mut ages = BTreeMap::new();
-        for (camp, age) in self.news().filter_map(|(hub, at)| Some((self.roll.camp_of(hub)?, self.age_of(at)))) {
-            ages.entry(camp).and_modify(|least: &mut u64| *least = age.min(*least)).or_insert(age);
+        let silent = |camp| (camp, CampNews { camp: self.roll.camp_name(camp), age_s: None, clock_suspect: false });
+        let mut camps: BTreeMap<_, _> = self.roll.camps().into_iter().map(silent).collect();
+        for (hub, at) in self.news() {
+            let Some(news) = self.camp_served_by(hub).and_then(|camp| camps.get_mut(&camp)) else { continue };
+            match self.age_of_news(at) {
+                Some(age) => news.age_s = Some(news.age_s.map_or(age, |least| least.min(age))),
+                None => news.clock_suspect = true,
+            }
         }
-        let camps = self.roll.fleet.camps.iter().zip(0..);
-        camps.map(|(name, camp)| CampNews { camp: name.clone(), age_s: ages.get(&CampId(camp)).copied() }).collect()
+        camps.into_values().collect()
     }
 
     pub(super) fn coverage(&self, scope: Scope, source: Option<String>) -> Coverage {

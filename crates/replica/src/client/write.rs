@@ -5,9 +5,9 @@ use floodline_record::{About, BadWrite, Draft, Record, RecordId, Target, Update,
 use rand_chacha::rand_core::RngCore;
 
 use super::Seen;
-use super::retries::Retries;
+use super::retries::{Retries, digest_of};
 use crate::Replica;
-use crate::link::message::ToHub;
+use crate::link::message::{Answer, ToHub};
 use crate::log::{Handed, Tie, Write};
 use crate::member::{Grip, Outbox, pocket_bytes};
 use crate::room::Use;
@@ -18,20 +18,25 @@ use crate::vector::Vector;
 const MAX_LEARNT_SEQ: u32 = 1 << 31;
 
 impl Replica {
-    pub(super) fn create(&mut self, Create { kind, about, fields, key }: Create) -> Result<Written, Refusal> {
+    pub(super) fn create(
+        &mut self,
+        Create { kind, about, fields, key }: Create,
+        answer: &Answer,
+    ) -> Result<Written, Refusal> {
         let about = about.map(|record| {
             let has_it = self.own_copy(record).is_some_and(|copy| copy.origin.is_some());
             About { record, seen: has_it || self.shown.may_have(&*self.disk, record) }
         });
-        self.write(Target::Create { kind, about }, Draft { set: fields, ..Draft::default() }, key)
+        self.write(Target::Create { kind, about }, Draft { set: fields, ..Draft::default() }, key, answer)
     }
 
     pub(super) fn edit(
         &mut self,
         record: RecordId,
         Edit { set, unset, add, seen, key }: Edit,
+        answer: &Answer,
     ) -> Result<Written, Refusal> {
-        self.write(Target::Edit(record), Draft { set, unset, add, seen }, key)
+        self.write(Target::Edit(record), Draft { set, unset, add, seen, ..Draft::default() }, key, answer)
     }
 
     /// The next write's id, and the chain that it goes on from. It is numbered above all that this device is known
@@ -48,13 +53,38 @@ impl Replica {
     }
 
     /// A copy that is too old to show again is still what the writer means to change.
-    fn copy_to_edit(&mut self, id: RecordId) -> Record {
-        let has_no_copy = self.pocket.grip(id).is_none_or(|grip| grip == Grip::Blind);
-        let copy = match self.clients.glimpses.take(id).filter(|_| has_no_copy) {
-            Some(glimpse) => self.with_own_writes(id, Some(glimpse)),
-            None => self.own_copy(id),
-        };
-        copy.unwrap_or_default()
+    /// Also returns those of `seen` whose values the copy may lack.
+    fn copy_to_edit(&mut self, id: RecordId, seen: &[UpdateId]) -> (Record, Vec<UpdateId>) {
+        let has_no_copy = self.has_pocket() && self.pocket.grip(id).is_none_or(|grip| grip == Grip::Blind);
+        if let Some(glimpse) = self.clients.glimpses.take(id).filter(|_| has_no_copy) {
+            let lacking = if glimpse.is_whole { Vec::new() } else { seen.to_vec() };
+            return (self.with_own_writes(id, Some(glimpse.record)).unwrap_or_default(), lacking);
+        }
+        let copy = self.own_copy(id).unwrap_or_default();
+        let lacking = seen.iter().copied().filter(|&by| has_no_copy && !copy.mentions(by)).collect();
+        (copy, lacking)
+    }
+
+    /// Those of `seen` that are certainly in this device's past. An edit must be applied after all that it replaces,
+    /// or replicas would differ, so any other value has to stay beside the new one.
+    fn surely_shown(&self, seen: &[UpdateId]) -> Vec<UpdateId> {
+        let past = self.whole_past().updates;
+        seen.iter().copied().filter(|&id| past.has(id) || self.clients.glimpses.have_shown(id)).collect()
+    }
+
+    /// Whether an id is known to be that of an edit. Such an id looks like a record's, but never becomes one.
+    pub(crate) fn is_an_edit(&self, id: UpdateId) -> bool {
+        if let Some(own) = self.outbox.get(id) {
+            return own.record != id;
+        }
+        if self.own_copy(id).is_some_and(|copy| copy.origin.is_some()) {
+            return false;
+        }
+        if self.index.is_complete() {
+            return self.log.heads().has(id);
+        }
+        let is_edited_by_it = |record| self.own_copy(record).is_some_and(|copy| record != id && copy.mentions(id));
+        self.outbox.pen.written.has(id) && self.pocket.records().any(is_edited_by_it)
     }
 
     /// An edit depends on what it takes the place of, and not on the rest of a copy that may never have been shown.
@@ -65,19 +95,44 @@ impl Replica {
         self.note_seen(&Vector::default(), Some(update.replaces.iter().copied()));
     }
 
-    fn write(&mut self, target: Target, draft: Draft, key: Option<String>) -> Result<Written, Refusal> {
-        if let Some(earlier) = key.as_ref().and_then(|key| Retries::earlier(&*self.disk, key)) {
+    /// `answer` is the hub's, about the record that is edited or that a new one is about.
+    fn write(
+        &mut self,
+        target: Target,
+        mut draft: Draft,
+        key: Option<String>,
+        answer: &Answer,
+    ) -> Result<Written, Refusal> {
+        let key = key.map(|key| (key, digest_of(target, &draft)));
+        if let Some((key, digest)) = &key
+            && let Some(earlier) = Retries::recall(&*self.disk, key, *digest)?
+        {
             return Ok(earlier);
         }
         let (id, chain) = self.next_write();
-        let (current, rests_on) = match target {
-            Target::Edit(record) if record.writer == id.writer && record.seq >= id.seq => {
+        let rests_on = match target {
+            Target::Edit(record) => Some(record),
+            Target::Create { about, .. } => about.map(|about| about.record),
+        };
+        if let Some(record) = rests_on {
+            if record.writer == id.writer && record.seq >= id.seq {
                 return Err(Refusal::Invalid(format!("this device never made a record {record}: check the id")));
             }
-            Target::Edit(record) => (self.copy_to_edit(record), Some(record)),
+            if matches!(answer, Answer::IsAnEdit) || self.is_an_edit(record) {
+                return Err(Refusal::Invalid(format!("{record} is the id of an edit: give the id of its record")));
+            }
+        }
+        let current = match target {
+            Target::Edit(record) => {
+                let (copy, lacking) = self.copy_to_edit(record, draft.seen.as_deref().unwrap_or_default());
+                if !lacking.is_empty() {
+                    draft.seen_elsewhere = self.surely_shown(&lacking);
+                }
+                copy
+            }
             Target::Create { about, .. } => {
                 self.note_seen(&Vector::default(), Some(about.filter(|it| it.seen).map(|it| it.record)));
-                (Record::default(), about.map(|about| about.record))
+                Record::default()
             }
         };
         let (update, body) = draft.into_update(id, self.wall, target, &current).map_err(|error| match error {
@@ -103,8 +158,8 @@ impl Replica {
         self.note_if_forgotten(record);
 
         let written = Written { record, update: id, replaced: write.update.replaces.clone(), retried: false };
-        if let Some(key) = key {
-            Retries::note(&mut *self.disk, &key, &written);
+        if let Some((key, digest)) = key {
+            Retries::note(&mut *self.disk, &key, digest, &written);
         }
         let witnesses = if self.has_pocket() { self.pocket.cut.witnesses.clone() } else { vec![self.me.device] };
         // It may have written things that only its view remembers.

@@ -11,13 +11,12 @@ use floodline_record::{Record, RecordId};
 use super::subscription::{MAX_WATCHED, Subscription};
 use crate::client::Known;
 use crate::fault::Fault;
+use crate::index::MAX_ANSWER_BYTES;
 use crate::link::message::{Answer, Answered, Query, ToMember};
 use crate::{LinkId, Replica};
 
 /// An answer brings about this much of what its records are about. The rest must be asked for.
 const MAX_SUBJECT_BYTES: usize = 64 << 10;
-/// A page or a search's results stop short of this many bytes, so that they fit in a message.
-const MAX_ANSWER_BYTES: usize = 4 << 20;
 
 impl Replica {
     pub(super) fn query(&mut self, id: LinkId, number: u64, query: &Query) -> Result<(), Fault> {
@@ -27,7 +26,7 @@ impl Replica {
             return Ok(());
         }
         match query {
-            Query::Keep(record) => self.watch(id, *record)?,
+            Query::Keep(record) if !self.is_an_edit(*record) => self.watch(id, *record)?,
             Query::Vouch(seen) if !self.has_all(seen) => return Ok(()),
             _ => {}
         }
@@ -63,9 +62,10 @@ impl Replica {
 
     /// Answers from this device's own index.
     pub(crate) fn answer(&mut self, query: &Query) -> Answer {
-        let (disk, complete) = (&*self.disk, self.index.is_complete());
+        let (disk, scope) = (&*self.disk, self.index.scope());
         let limit = |asked: u32| asked.clamp(1, MAX_RESULTS) as usize;
         match query {
+            Query::Keep(record) if self.is_an_edit(*record) => Answer::IsAnEdit,
             Query::Nothing | Query::Keep(_) => Answer::Nothing,
             Query::Vouch(_) => Answer::Vouched,
             Query::Known => {
@@ -83,11 +83,9 @@ impl Replica {
                 Answer::Copy { record: record.filter(|_| kept_with.is_none()).map(|record| (*id, record)), bodies }
             }
             Query::Search(search) => {
-                let matches = self.index.search(disk, &search.name, limit(search.limit));
-                if search.send_out && !complete {
-                    self.inquire_after_name(&search.name);
-                }
-                Answer::Matches { matches, complete }
+                let (matches, more) = self.index.search(disk, &search.name, limit(search.limit));
+                let sent_out = search.send_out && !self.index.is_complete() && self.inquire_after_name(&search.name);
+                Answer::Matches { matches, scope, more, sent_out }
             }
             Query::List(list) => {
                 let (mut records, mut next) = self.index.list(disk, list.kind, list.after, limit(list.limit));
@@ -103,7 +101,7 @@ impl Replica {
                     records.truncate(fit);
                     next = records.last().map(|&(id, _)| id);
                 }
-                Answer::Page { records, next, complete }
+                Answer::Page { records, next, scope }
             }
         }
     }

@@ -8,20 +8,28 @@ mod records;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use floodline_api::Scope;
 use floodline_disk::Disk;
 use floodline_fleet::Role;
 use floodline_names::{Mention, NameIndex};
-use floodline_record::{DeviceId, GUEST, Kind, Record, RecordId, Update};
+use floodline_record::{DeviceId, GUEST, HEADLINE_FIELDS, Kind, Record, RecordId, Update};
 use serde::{Deserialize, Serialize};
 
 use self::records::Records;
 use crate::Millis;
 use crate::log::Log;
+use crate::rows::encode;
 
 /// With more updates than this in memory, on a shelter and on anything else, a device folds as many as it takes in.
 const MAX_BACKLOG: (usize, usize) = (100_000, 1_000);
 pub(crate) const MAX_ABOUT_DEPTH: usize = 8;
 const MAX_UNABRIDGED_FIELDS: usize = 24;
+/// A roster with more fields than this, besides its guests, shows only its headline fields with each of them.
+const MAX_HEADLINE_FIELDS: usize = 256;
+/// A search gives up, and says so, after this many names that it cannot list.
+const MAX_CANDIDATES: usize = 1 << 16;
+/// A page or a search's results stop short of this many bytes, so that they fit in a message.
+pub(crate) const MAX_ANSWER_BYTES: usize = 4 << 20;
 
 /// A search result. Without its record it is only a lead.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -52,6 +60,15 @@ impl Index {
 
     pub fn is_complete(&self) -> bool {
         self.role == Role::Shelter
+    }
+
+    /// What its searches and lists cover.
+    pub fn scope(&self) -> Scope {
+        match self.role {
+            Role::Shelter => Scope::AllArrived,
+            Role::Handheld => Scope::Recent,
+            _ => Scope::OwnRecords,
+        }
     }
 
     fn gather(&mut self, disk: &dyn Disk, log: &Log, update: &Arc<Update>) {
@@ -166,32 +183,43 @@ impl Index {
         self.names.trim(disk, bytes);
     }
 
-    pub fn search(&self, disk: &dyn Disk, query: &str, limit: usize) -> Vec<Match> {
+    /// The best matches, and whether the search stopped short of others.
+    pub fn search(&self, disk: &dyn Disk, query: &str, limit: usize) -> (Vec<Match>, bool) {
+        let (mut matches, mut bytes) = (Vec::new(), 0);
+        let (mut judged, mut listed) = (BTreeSet::new(), BTreeSet::new());
+        // A roster is read once for each run of its guests.
+        let mut last: Option<(RecordId, Option<Record>)> = None;
+        // The index keeps the names of guests who have left, and names that have been corrected, so it may take several
+        // rounds to get past those.
         let mut asked = limit + limit / 2 + 8;
-        loop {
+        let more = 'rounds: loop {
             let mentions = self.names.search(disk, query, asked);
-            let exhausted = mentions.len() < asked || asked > 16 * limit + 256;
-            let mut seen = BTreeSet::new();
-            let current = mentions.into_iter().filter_map(|(Mention { record, field, name }, score)| {
-                let whole = self.showable(disk, record);
+            let is_exhausted = mentions.len() < asked;
+            for (Mention { record, field, name }, score) in mentions {
+                if !judged.insert((record, field.clone(), name.clone())) {
+                    continue;
+                }
+                last.take_if(|(id, _)| *id != record);
+                let (_, whole) = last.get_or_insert_with(|| (record, self.showable(disk, record)));
+                let is_current = whole.as_ref().is_none_or(|whole| whole.names_in(&field).any(|held| held == name));
+                if !is_current || !listed.insert((record, field.clone())) {
+                    continue;
+                }
+                if matches.len() == limit || bytes >= MAX_ANSWER_BYTES {
+                    break 'rounds true;
+                }
                 let abridged = whole.as_ref().is_some_and(|whole| whole.fields.len() > MAX_UNABRIDGED_FIELDS);
-                let copy = whole.map(|whole| if abridged { headline(whole, &field) } else { whole });
-                let holds = copy.as_ref().is_none_or(|copy| copy.names_in(&field).any(|held| held == name));
-                (holds && seen.insert((record, field.clone()))).then_some(Match {
-                    record,
-                    field,
-                    name,
-                    score,
-                    copy,
-                    abridged,
-                })
-            });
-            let matches: Vec<_> = current.take(limit).collect();
-            if exhausted || matches.len() == limit {
-                return matches;
+                let copy = whole.clone().map(|whole| if abridged { headline(whole, &field) } else { whole });
+                bytes += encode(&copy).len();
+                matches.push(Match { record, field, name, score, copy, abridged });
             }
-            asked *= 4;
-        }
+            if is_exhausted || asked >= MAX_CANDIDATES {
+                break !is_exhausted;
+            }
+            asked = MAX_CANDIDATES.min(4 * asked);
+        };
+        matches.sort_by(|a, b| b.score.total_cmp(&a.score));
+        (matches, more)
     }
 
     /// A page of records, and where the next one starts.
@@ -210,5 +238,10 @@ impl Index {
 /// The record without the guests other than the one in `field`.
 pub(crate) fn headline(mut record: Record, field: &str) -> Record {
     record.abridge(|name| name == field || !name.starts_with(GUEST));
+    // Each guest's hit has a copy of the other fields, so those must be bounded. The ones that name this guest stay.
+    if let Some(guest) = field.strip_prefix(GUEST).filter(|_| record.fields.len() > MAX_HEADLINE_FIELDS) {
+        let of_guest = format!("/{guest}/");
+        record.abridge(|name| name == field || HEADLINE_FIELDS.contains(&name) || name.contains(&of_guest));
+    }
     record
 }

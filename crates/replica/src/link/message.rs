@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use floodline_api::{List, Search};
+use floodline_api::{List, Scope, Search};
 use floodline_fleet::Certificate;
 use floodline_record::{Body, DeviceId, Record, RecordId, Timestamp, Update, UpdateId, deflate, inflate};
 use serde::{Deserialize, Serialize};
@@ -376,13 +376,18 @@ pub(crate) enum Answer {
     },
     Matches {
         matches: Vec<Match>,
-        complete: bool,
+        scope: Scope,
+        /// The search stopped short.
+        more: bool,
+        sent_out: bool,
     },
     Page {
         records: Vec<(RecordId, Record)>,
         next: Option<RecordId>,
-        complete: bool,
+        scope: Scope,
     },
+    /// What you asked me to keep is the id of an edit, and so of no record.
+    IsAnEdit,
 }
 
 impl Answer {
@@ -394,7 +399,7 @@ impl Answer {
                 matches.iter().filter_map(|found| Some((found.record, found.copy.as_ref()?, !found.abridged))).collect()
             }
             Self::Page { records, .. } => records.iter().map(|(id, record)| (*id, record, true)).collect(),
-            Self::Nothing | Self::Vouched | Self::Known(_) => Vec::new(),
+            Self::Nothing | Self::Vouched | Self::Known(_) | Self::IsAnEdit => Vec::new(),
         }
     }
 }

@@ -34,6 +34,16 @@ pub(crate) type Position = u64;
 /// The basis keeps entries that only `own` items imply, up to this many.
 const MAX_BASIS_EXCESS: usize = 8;
 
+/// Clocks that differ by less than this are not called wrong.
+pub(crate) const CLOCK_SLACK_S: i64 = 600;
+/// Stands for the time of entries that arrived with a date in the future. That date must not be believed once it has
+/// passed, or a camp with a fast clock would seem to have sent news while it was silent.
+pub(crate) const UNDATED: Timestamp = Timestamp(-1);
+
+pub(crate) fn is_in_the_future(at: Timestamp, now: Timestamp) -> bool {
+    at.0 > now.0.saturating_add(CLOCK_SLACK_S)
+}
+
 /// A slice or a loose entry.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Item {
@@ -89,6 +99,8 @@ pub(crate) struct Log {
     early: BTreeSet<RecordId>,
     /// When each stream was last written to.
     written: BTreeMap<Stream, Timestamp>,
+    /// The time by this device's clock, if the log is a running device's.
+    pub wall: Option<Timestamp>,
     /// Grows with every change, so that others can tell when to look again.
     version: u64,
     /// The slice opened last, since its parcels tend to come together.
@@ -125,7 +137,9 @@ impl Log {
         self.vector.raise(stream, last);
         self.writers.heads.merge(&heads);
         self.early.extend(early);
-        self.written.insert(stream, item.written);
+        if item.written != UNDATED || !self.written.contains_key(&stream) {
+            self.written.insert(stream, item.written);
+        }
         self.by_end.insert(Place { stream, n: last }, position);
         self.items.insert(position, item);
         self.next = self.next.max(position + 1);
@@ -246,6 +260,7 @@ impl Log {
             heads.add(id);
         }
         let written = typical_time(updates.iter().map(Arc::as_ref));
+        let written = if self.wall.is_some_and(|now| is_in_the_future(written, now)) { UNDATED } else { written };
         let (sealed, own) = (matches!(form, Form::Sealed), matches!(form, Form::Loose { own: true }));
         let item = Item { span, needs: needs.clone(), sealed, bytes: bytes as u32, new_from, repeats, written, own };
         let (position, shelved) = (self.next, Shelved { item, heads, early });
@@ -296,6 +311,9 @@ impl Log {
                 None => merged = Some(shelved),
                 Some(merged) => {
                     merged.item.span.last = entry.place.n;
+                    if shelved.item.written != UNDATED {
+                        merged.item.written = shelved.item.written;
+                    }
                     merged.item.own &= shelved.item.own;
                     merged.item.repeats.extend(shelved.item.repeats);
                     merged.heads.merge(&shelved.heads);
@@ -304,8 +322,7 @@ impl Log {
             }
         }
         let Some(mut shelved) = merged else { return };
-        let written = typical_time(entries.iter().map(|entry| &entry.write.update));
-        shelved.item = Item { sealed: true, bytes: bytes.len() as u32, written, ..shelved.item };
+        shelved.item = Item { sealed: true, bytes: bytes.len() as u32, ..shelved.item };
         disk.put(Table::Slices, &positions[0].to_be_bytes(), bytes);
         disk.save(Table::Shelf, &positions[0].to_be_bytes(), &shelved);
         self.by_end.insert(Place { stream: shelved.item.span.stream, n: shelved.item.span.last }, positions[0]);

@@ -1,0 +1,247 @@
+//! No edit is silently discarded, and no search claims more than it did.
+
+use floodline_api::{CampNews, Create, Edit, Found, Kind, RecordId, Refusal, Reply, Request, Scope, Search, Written};
+use floodline_lab::{Simulator, Story, Time, Valley};
+use serde_json::{Value, json};
+
+struct Played(Valley);
+
+impl Played {
+    /// Plays the story's first minutes.
+    fn until(minute: i64, story: &str) -> Self {
+        let mut played = Self(story.parse::<Story>().unwrap().begin(&Simulator).unwrap());
+        played.wait(minute);
+        played
+    }
+
+    fn wait(&mut self, minutes: i64) {
+        self.0.run_until(self.0.now() + Time::minutes(minutes)).unwrap();
+    }
+
+    fn ask(&mut self, device: &str, request: Request) -> Result<Reply, Refusal> {
+        self.0.ask(self.0.device(device).unwrap(), request).unwrap().unwrap().result
+    }
+
+    fn edit(&mut self, device: &str, record: RecordId, edit: Value) -> Result<Written, Refusal> {
+        let edit: Edit = serde_json::from_value(edit).unwrap();
+        let Reply::Written(written) = self.ask(device, Request::Edit(record, edit))? else { panic!("not a write") };
+        Ok(written)
+    }
+
+    fn values(&mut self, device: &str, record: RecordId, field: &str) -> Value {
+        let Ok(Reply::Reading(reading)) = self.ask(device, Request::Read(record)) else { panic!("no reading") };
+        reading.view().unwrap().fields.get(field).into_iter().flatten().map(|one| one.value.clone()).collect()
+    }
+
+    fn search_with(&mut self, device: &str, name: &str, limit: u32, send_out: bool) -> Found {
+        match self.ask(device, Request::Search(Search { name: name.into(), limit, send_out })) {
+            Ok(Reply::Found(found)) => found,
+            other => panic!("{device} answers {other:?}"),
+        }
+    }
+
+    fn search(&mut self, device: &str, name: &str) -> Found {
+        self.search_with(device, name, 20, false)
+    }
+
+    fn finds(&mut self, device: &str, name: &str) -> bool {
+        self.search(device, name).hits.iter().any(|hit| hit.name == name && hit.summary.is_some())
+    }
+
+    fn news(&mut self, device: &str, camp: &str) -> CampNews {
+        self.search(device, "Nobody").coverage.news.into_iter().find(|news| news.camp == camp).unwrap()
+    }
+}
+
+const CAMP: &str = "camp north s0 h0 h1 h2 h3\nwait 1m";
+
+fn guests(batch: usize, count: usize, guest: impl Fn(usize) -> Value) -> serde_json::Map<String, Value> {
+    (0..count).map(|n| (format!("guest/{batch}-{n}"), guest(batch * count + n))).collect()
+}
+
+#[test]
+fn a_hand_out_shows_beside_a_count_that_has_become_text() {
+    let story = format!(
+        "{CAMP}\ncreate s0 water supply quantity=200\nwait 1m\nread h3 water\nwait 1m\nmove h3\nwait 1m
+         edit h3 water quantity+=-37\nedit s0 water quantity=plenty\nwait 1m\nmove h3 north\nwait 1h"
+    );
+    let mut valley = Played::until(30, &story);
+    assert_eq!(valley.values("s0", valley.0.record("water").unwrap(), "quantity"), json!(["plenty", -37]));
+}
+
+#[test]
+fn the_id_of_an_edit_is_refused_where_a_records_is_wanted() {
+    let mut valley = Played::until(5, &format!("{CAMP}\ncreate h3 ana person name=Ana\nwait 1h\nmove h3\nwait 1h"));
+    let edit = valley.edit("h3", valley.0.record("ana").unwrap(), json!({"set": {"place": "Mill"}})).unwrap().update;
+    // The writer knows at once. Then a shelter knows and tells its camp, and the writer still knows when it is alone.
+    for (minutes, device) in [(0, "h3"), (10, "s0"), (0, "h2"), (60, "h3")] {
+        valley.wait(minutes);
+        let refusal = valley.edit(device, edit, json!({"set": {"status": "alive"}})).unwrap_err();
+        assert!(refusal.to_string().contains("the id of an edit"), "{device}: {refusal}");
+        let fields = [("name".into(), json!("Ana"))].into();
+        let sighting = Create { kind: Kind::Sighting, about: Some(edit), fields, key: None };
+        assert_eq!(valley.ask(device, Request::Create(sighting)), Err(refusal));
+    }
+}
+
+#[test]
+fn an_edit_replaces_a_value_that_was_shown_though_the_device_has_no_copy_of_it() {
+    let story =
+        format!("{CAMP}\ncreate s0 hall roster place=Hall\nwait 20m\nmove h3\nwait 20m\nmove h3 north\nwait 1h");
+    let mut valley = Played::until(5, &story);
+    let hall = valley.0.record("hall").unwrap();
+    valley.edit("s0", hall, json!({"set": guests(0, 30, |n| json!({"name": format!("Guest {n}")}))})).unwrap();
+    let mut shown = Vec::new();
+    for (field, name) in [("guest/ana", "Ana Ruiz"), ("guest/bo", "Bo Chen")] {
+        let update = valley.edit("s0", hall, json!({"set": {field: {"name": name}}})).unwrap().update;
+        valley.wait(1);
+        assert!(valley.finds("h3", name));
+        shown.push((field, update));
+    }
+    valley.wait(20);
+    for (field, update) in shown.into_iter().rev() {
+        // The second id is one that nobody made, which must not hold the write back.
+        let edit = json!({"unset": [field], "seen": [update, "1-00000000-9"]});
+        assert_eq!(valley.edit("h3", hall, edit).unwrap().replaced, [update]);
+    }
+    valley.wait(30);
+    assert!(!valley.finds("s0", "Ana Ruiz") && !valley.finds("s0", "Bo Chen"));
+}
+
+#[test]
+fn a_search_gets_past_namesakes_who_have_left_and_says_when_it_stops_short() {
+    let story =
+        format!("{CAMP}\ncreate s0 maria sighting name=Maria_Garcia\ncreate s0 hall roster place=Hall\nwait 1h");
+    let mut valley = Played::until(5, &story);
+    let (maria, hall) = (valley.0.record("maria").unwrap(), valley.0.record("hall").unwrap());
+    for batch in 0..4 {
+        let guests = guests(batch, 400, |_| json!({"name": "Maria Garcia"}));
+        valley.edit("s0", hall, json!({"set": guests})).unwrap();
+        valley.wait(1);
+        assert!(valley.search("s0", "Maria Garcia").more && valley.search("h3", "Maria Garcia").more);
+        valley.edit("s0", hall, json!({"unset": guests.keys().collect::<Vec<_>>()})).unwrap();
+    }
+    let found = valley.search("s0", "Maria Garcia");
+    assert_eq!((found.hits.iter().map(|hit| hit.record).collect(), found.more), (vec![maria], false));
+}
+
+#[test]
+fn a_swollen_roster_is_not_copied_into_every_hit() {
+    let mut valley = Played::until(5, &format!("{CAMP}\ncreate s0 hall roster place=Hall\nwait 1h"));
+    let hall = valley.0.record("hall").unwrap();
+    valley.edit("s0", hall, json!({"set": guests(0, 100, |_| json!({"name": "Maria Garcia"}))})).unwrap();
+    valley.edit("s0", hall, json!({"set": {"of/0-7/withheld": true}})).unwrap();
+    for batch in 0..4 {
+        let padding: serde_json::Map<_, _> = (0..512).map(|n| (format!("{batch}-{n}"), json!(0))).collect();
+        valley.edit("s0", hall, json!({"set": padding})).unwrap();
+    }
+    let hits = valley.search_with("s0", "Maria Garcia", 200, false).hits;
+    assert_eq!(hits.len(), 100);
+    for hit in hits {
+        let mark = (hit.field == "guest/0-7").then_some("of/0-7/withheld");
+        let expected: Vec<_> = [&*hit.field].into_iter().chain(mark).chain(["place"]).collect();
+        assert_eq!(hit.summary.unwrap().fields.into_keys().collect::<Vec<_>>(), expected);
+    }
+}
+
+#[test]
+fn a_truck_does_not_claim_to_search_what_it_carries() {
+    let story = format!("{CAMP}\nalone t0\ncreate s0 ana sighting name=Ana_Ruiz\nwait 1m\npass t0 north\nwait 1h");
+    let found = Played::until(10, &story).search("t0", "Ana Ruiz");
+    assert_eq!((found.hits.len(), found.coverage.scope), (0, Scope::OwnRecords));
+}
+
+/// A handheld of the north writes on the road and walks into the south. Nothing else leaves the north.
+fn news_after_a_stray_phone(north: &str) -> CampNews {
+    let story = format!(
+        "camp north {north} h9\ncamp south s1\nwait 1m\ncreate h0 ana sighting name=Ana_Ruiz\nmove h9\nwait 1h
+         create h9 bo sighting name=Bo_Chen\nwait 1m\nmove h9 south\nwait 1h"
+    );
+    let mut valley = Played::until(70, &story);
+    assert!(valley.finds("s1", "Bo Chen") && !valley.finds("s1", "Ana Ruiz"));
+    valley.news("s1", "north")
+}
+
+#[test]
+fn a_stray_phone_brings_no_news_from_a_camp_with_a_shelter() {
+    assert_eq!(news_after_a_stray_phone("s0 h0").age_s, None);
+}
+
+#[test]
+#[should_panic(expected = "the news is said to be fresh")]
+fn known_bug_a_stray_phone_brings_no_news_from_a_camp_with_no_shelter() {
+    assert!(news_after_a_stray_phone("h0 h1").age_s.is_none_or(|age| age > 3600), "the news is said to be fresh");
+}
+
+#[test]
+fn a_fast_clock_does_not_freshen_a_silent_camp() {
+    let story = "camp north s0\ncamp south s1\nalone t0\nskew s1 12h\nwait 1m\ncreate s1 ana sighting name=Ana_Ruiz
+         wait 1m\npass t0 south\npass t0 north\nwait 1d";
+    let mut valley = Played::until(10, story);
+    assert!(valley.finds("s0", "Ana Ruiz"));
+    // The second look is just after the time that the fast clock gave the sighting.
+    for minutes in [60, 11 * 60] {
+        valley.wait(minutes);
+        let news = valley.news("s0", "south");
+        assert_eq!((news.age_s, news.clock_suspect), (None, true));
+    }
+}
+
+/// A name of random letters, unlike any other.
+fn odd_name(n: usize) -> String {
+    let mut state = n as u64 + 1;
+    let mut letter = |at| {
+        state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407);
+        if at == 8 { ' ' } else { char::from(b'a' + ((state >> 33) % 26) as u8) }
+    };
+    (0..17).map(&mut letter).collect()
+}
+
+/// The shelter has a long roster, a sighting of Ana Ruiz, and then more names than a phone keeps. The story goes on at minute 30.
+fn shelter_of_many_names(camps: &str, rest: &str) -> Played {
+    let rosters = "repeat 60\ncreate s0 hall.$ roster place=Hall\nend";
+    let mut valley =
+        Played::until(5, &format!("{camps}\nalone t0\ncapacity 8MB h9\nwait 1m\n{rosters}\nwait 29m\n{rest}"));
+    for batch in 0..610 {
+        let hall = valley.0.record(&format!("hall.{}", (batch / 10).max(1) - 1)).unwrap();
+        let guests = guests(batch, 100, |n| json!({"name": odd_name(n), "age": 30, "bed": format!("B{n}")}));
+        valley.edit("s0", hall, json!({"set": guests})).unwrap();
+        if batch == 19 {
+            let fields = [("name".into(), json!("Ana Ruiz"))].into();
+            valley.ask("s0", Request::Create(Create { kind: Kind::Sighting, about: None, fields, key: None })).unwrap();
+        }
+    }
+    valley.0.run_until(Time::minutes(29)).unwrap();
+    valley
+}
+
+const ROUND_TRIPS: &str = "repeat 4\npass t0 north\npass t0 h9\nend";
+
+#[test]
+fn a_search_that_is_sent_out_is_not_crowded_out_by_one_roster() {
+    let mut valley = shelter_of_many_names(
+        "camp north s0\ncamp east h9",
+        &format!("{ROUND_TRIPS}\nwait 1h\n{ROUND_TRIPS}\nwait 1h"),
+    );
+    valley.wait(40);
+    assert!(!valley.finds("h9", "Ana Ruiz"));
+    for name in (0..10).map(odd_name).chain(["Ana Ruiz".into()]) {
+        assert!(valley.search_with("h9", &name, 10, true).sent_out);
+    }
+    valley.wait(70);
+    dbg!(valley.search("h9", &odd_name(0)).hits.len(), valley.search("h9", "Ana Ruiz"), valley.0.now());
+    assert!(valley.finds("h9", &odd_name(0)) && valley.finds("h9", "Ana Ruiz"));
+}
+
+#[test]
+fn a_phone_that_has_just_left_its_laptop_sends_a_search_out() {
+    let mut valley = shelter_of_many_names(
+        "camp north s0 h0 h1 h2 h9",
+        &format!("wait 10m\nmove h9\nwait 10m\n{ROUND_TRIPS}\nwait 1h"),
+    );
+    assert!(valley.finds("h9", &odd_name(60_000)));
+    valley.wait(16);
+    assert!(valley.search_with("h9", "Ana Ruiz", 10, true).sent_out);
+    valley.wait(40);
+    assert!(valley.finds("h9", "Ana Ruiz"));
+}

@@ -1,0 +1,131 @@
+//! The merge, held against a plain model that keeps every write's whole history.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use floodline_record::{DeviceId, Draft, Field, Record, Slot, Target, Timestamp, Update, UpdateId, Writer};
+use proptest::prelude::*;
+use serde_json::{Value, json};
+
+const FIELDS: [&str; 3] = ["a", "b", "c"];
+
+#[derive(Clone, Debug)]
+enum Change {
+    Set(Value),
+    Unset,
+    Add(i64),
+}
+
+/// Writes are named by their place in the history.
+struct Write {
+    update: Update,
+    changes: BTreeMap<&'static str, Change>,
+    /// The writes that its device had.
+    past: BTreeSet<usize>,
+    /// The writes whose values its client had been shown.
+    seen: BTreeSet<usize>,
+}
+
+impl Write {
+    fn rewrites(&self, field: &str) -> bool {
+        matches!(self.changes.get(field), Some(Change::Set(_) | Change::Unset))
+    }
+}
+
+fn id(number: usize) -> UpdateId {
+    UpdateId { writer: Writer { device: DeviceId(number as u32), incarnation: 0 }, seq: 1 }
+}
+
+fn merged(history: &[Write], order: impl IntoIterator<Item = usize>) -> Record {
+    let mut record = Record::default();
+    order.into_iter().for_each(|number| record.apply(&history[number].update));
+    record
+}
+
+/// The writes that `picks` has bits for, with all their pasts.
+fn closure(history: &[Write], picks: u8) -> BTreeSet<usize> {
+    let picked = (0..history.len()).filter(|number| picks >> number & 1 == 1);
+    picked.flat_map(|number| history[number].past.iter().copied().chain([number])).collect()
+}
+
+fn causal_orders(history: &[Write], so_far: Vec<usize>) -> Vec<Vec<usize>> {
+    if so_far.len() == history.len() {
+        return vec![so_far];
+    }
+    let is_ready = |next: &usize| !so_far.contains(next) && history[*next].past.iter().all(|it| so_far.contains(it));
+    (0..history.len())
+        .filter(is_ready)
+        .flat_map(|next| causal_orders(history, [&so_far[..], &[next]].concat()))
+        .collect()
+}
+
+/// The sum of the amounts for a field that a write had not had.
+fn amounts_beyond(history: &[Write], field: &str, past: &BTreeSet<usize>) -> i64 {
+    let amount = |(number, write): (usize, &Write)| match write.changes.get(field) {
+        Some(Change::Add(amount)) if !past.contains(&number) => *amount,
+        _ => 0,
+    };
+    history.iter().enumerate().map(amount).sum()
+}
+
+fn check_field(history: &[Write], name: &str, field: &Field) {
+    assert_eq!(field.added, amounts_beyond(history, name, &BTreeSet::new()));
+    let has_count = field.values.iter().any(|value| field.count(value).is_some());
+    for (number, write) in history.iter().enumerate().filter(|(_, write)| write.rewrites(name)) {
+        let is_replaced = history.iter().any(|later| later.rewrites(name) && later.seen.contains(&number));
+        let standing = field.values.iter().find(|value| value.by == id(number));
+        let Change::Set(set) = &write.changes[name] else {
+            // A removal that stands alone cannot be named, so it may also go unnamed.
+            assert!(standing.is_none_or(|value| !is_replaced && value.slot == Slot::Removed));
+            continue;
+        };
+        assert_eq!(standing.is_none(), is_replaced, "write {number} in field {name}");
+        let (Some(value), since) = (standing, amounts_beyond(history, name, &write.past)) else { continue };
+        assert_eq!(field.count(value), set.as_i64().map(|start| start + since));
+        assert!(since == 0 || has_count || field.uncounted().contains(&since), "an amount in {name} shows nowhere");
+    }
+}
+
+fn any_changes() -> impl Strategy<Value = BTreeMap<&'static str, Change>> {
+    let change = prop_oneof![
+        (0..100).prop_map(|count| Change::Set(json!(count))),
+        "[a-z]{3}".prop_map(|text| Change::Set(json!(text))),
+        Just(Change::Unset),
+        (-9..9_i64).prop_map(Change::Add),
+    ];
+    prop::collection::btree_map(prop::sample::select(&FIELDS[..]), change, 1..=3)
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(2000))]
+
+    #[test]
+    fn every_causal_order_gives_what_the_model_does(steps in prop::collection::vec((any_changes(), any::<[u8; 2]>()), 1..=6)) {
+        let mut history = Vec::new();
+        for (changes, [had, shown]) in steps {
+            // The client may have read the record before its device had all that it has now.
+            let (past, read) = (closure(&history, had), merged(&history, closure(&history, had & shown)));
+            let values = read.fields.values().filter(|field| !field.is_gone()).flat_map(|field| &field.values);
+            let seen: BTreeSet<_> = values.map(|value| value.by.writer.device.0 as usize).collect();
+            let mut draft = Draft { seen: Some(seen.iter().copied().map(id).collect()), ..Draft::default() };
+            for (&field, change) in &changes {
+                match change {
+                    Change::Set(value) => drop(draft.set.insert(field.into(), value.clone())),
+                    Change::Unset => draft.unset.push(field.into()),
+                    Change::Add(amount) => drop(draft.add.insert(field.into(), *amount)),
+                }
+            }
+            let current = merged(&history, past.iter().copied());
+            // An amount for a field that holds text is refused.
+            if let Ok((update, _)) = draft.into_update(id(history.len()), Timestamp(0), Target::Edit(id(99)), &current) {
+                history.push(Write { update, changes, past, seen });
+            }
+        }
+        let record = merged(&history, 0..history.len());
+        for name in FIELDS {
+            check_field(&history, name, &record.fields.get(name).cloned().unwrap_or_default());
+        }
+        for order in causal_orders(&history, Vec::new()) {
+            prop_assert_eq!(&merged(&history, order), &record);
+        }
+    }
+}
