@@ -54,10 +54,10 @@ use crate::cargo::{Answers, Hold, Wishes};
 pub use crate::checks::Checks;
 use crate::client::{Clients, Loss, Moment, Past, Shown, Sights, Tally};
 use crate::duty::{Duty, Hearing};
-use crate::exchange::{Exchange, Partials};
+use crate::exchange::{Backfill, Exchange, Partials};
 use crate::fault::Fault;
 use crate::foundering::Foundering;
-pub use crate::freight::{Bookmark, Freight, Loaded, Unloaded};
+pub use crate::freight::{Bookmark, Consignment, Freight, Loaded, Source, Unloaded};
 use crate::hollow::Hollow;
 use crate::hub::{Forsaken, Hub, Waiting};
 use crate::index::Index;
@@ -68,6 +68,7 @@ use crate::log::Log;
 use crate::member::{Outbox, Pocket, Rescue};
 use crate::pasts::Pasts;
 pub use crate::port::*;
+pub use crate::roll::Enrolled;
 use crate::roll::Roll;
 use crate::room::Room;
 use crate::rows::Rows;
@@ -135,6 +136,8 @@ pub struct Replica {
     outbox: Outbox,
     /// Since when some write of its has been without a place.
     unplaced_since: Millis,
+    /// Its hub has been told of only some of the writes that it awaits.
+    has_long_outbox: bool,
     pocket: Pocket,
     shown: Shown,
     sights: Sights,
@@ -162,6 +165,7 @@ pub struct Replica {
     inbox: Option<link::Inbox>,
     exchanges: BTreeMap<LinkId, Exchange>,
     partials: Partials,
+    backfill: Backfill,
     /// Contacts in a row that ended before their summaries did.
     starved_contacts: u32,
     tally: Tally,
@@ -217,6 +221,7 @@ impl Replica {
             loss: Loss::default(),
             answers: Answers::open(&*disk),
             wishes: Wishes::open(&*disk),
+            backfill: Backfill::open(&*disk),
             hollow: disk.load(Table::State, hollow::KEY),
             room: Room::default(),
             sheltered: None,
@@ -224,6 +229,7 @@ impl Replica {
             last_seal: started,
             last_slice: started,
             unplaced_since: started,
+            has_long_outbox: false,
             shown: Shown::open(&*disk),
             clients: Clients::default(),
             past: Past::default(),
@@ -390,6 +396,7 @@ impl Replica {
             Timer::Duty => self.choose_duty(),
             Timer::Lag => self.review_past(),
             Timer::Muster => self.muster(),
+            Timer::RollCall => self.end_roll_call(),
             Timer::Shortfall => self.review_shortfall(),
             Timer::Appoint => self.appoint(true),
             Timer::Requests => self.expire_requests(),
@@ -446,6 +453,8 @@ impl Replica {
         self.review_strays();
         self.hand_in_strays();
         self.list_blocked_afresh();
+        self.list_unplaced_afresh();
+        self.await_the_rest();
         self.review_pasts();
         self.waiting.note_time(self.now);
         self.offer_afresh();
