@@ -289,7 +289,17 @@ impl Command {
                 Request::Edit(roster, Edit { set, key: Some(key), ..Edit::default() })
             }
             Self::Roster(Roster::CheckOut { roster, guest, retry }) => {
-                let unset = vec![guest_field(device, roster, guest)?];
+                // Once the guest has gone, their name leads to no field. An edit with only the key finds the first try.
+                let inquiry = Request::Edit(roster, Edit { key: retry.key.clone(), ..Edit::default() });
+                let unset = match guest_field(device, roster, guest) {
+                    Ok(field) => vec![field],
+                    Err(error)
+                        if error.is::<NoSuchGuest>() && retry.key.is_some() && device.ask(inquiry.clone()).is_ok() =>
+                    {
+                        return Ok(inquiry);
+                    }
+                    Err(error) => return Err(error),
+                };
                 Request::Edit(roster, Edit { unset, key: retry.key, ..Edit::default() })
             }
             Self::Supply(Supply::Create { item, quantity, place, more }) => {
@@ -307,6 +317,10 @@ impl Command {
         })
     }
 }
+
+#[derive(Debug, thiserror::Error)]
+#[error("nobody of that name is on this device's copy of the roster: see `floodline read {0}`")]
+struct NoSuchGuest(RecordId);
 
 /// The field of the one guest who is meant.
 fn guest_field(device: &mut Connection, roster: RecordId, guest: String) -> Result<String> {
@@ -340,7 +354,7 @@ fn guest_field(device: &mut Connection, roster: RecordId, guest: String) -> Resu
     }
     match &fields[..] {
         [field] => Ok(field.clone()),
-        [] => bail!("nobody of that name is on this device's copy of the roster: see `floodline read {roster}`"),
+        [] => Err(NoSuchGuest(roster).into()),
         _ => bail!("several guests have that name: say which of {}", fields.join(", ")),
     }
 }

@@ -229,7 +229,6 @@ fn a_search_that_is_sent_out_is_not_crowded_out_by_one_roster() {
         assert!(valley.search_with("h9", &name, 10, true).sent_out);
     }
     valley.wait(70);
-    dbg!(valley.search("h9", &odd_name(0)).hits.len(), valley.search("h9", "Ana Ruiz"), valley.0.now());
     assert!(valley.finds("h9", &odd_name(0)) && valley.finds("h9", "Ana Ruiz"));
 }
 

@@ -180,3 +180,14 @@ fn a_check_out_by_name_counts_the_guests_whose_details_have_not_arrived() {
     ["desk", "a", "b"].into_iter().for_each(|device| _ = site.signal(device, "KILL"));
     site.refuses("c", &format!("roster check-out {roster} 'Li Na'"), "guest/young");
 }
+
+#[test]
+fn a_camp_that_was_added_later_is_listed() {
+    let mut site = shelter();
+    site.run("", "enrol east --role shelter --camp East");
+    site.configure("east", &format!("discovery = false\npeers = ['{}']", site.addresses("desk").links.unwrap()));
+    site.serve("east");
+    site.write("east", "sighting 'Ana Ruiz'");
+    crate::site::until("the sighting arrives", || site.finds("desk", "Ana Ruiz"));
+    assert!(site.json("desk", "status")["news"][1]["age_s"].is_u64());
+}

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_disk::{Disk, Table};
 use floodline_fleet::{Role, Signature};
+use floodline_names::LIKELY;
 use floodline_record::{Body, DeviceId, MAX_WRITE_BYTES, Record, RecordId, UpdateId, deflate, inflate};
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +20,8 @@ use crate::{LinkId, Millis, Replica};
 
 const REPORT: &str = "report";
 const MAX_REPORT_BYTES: usize = 2 << 20;
+/// Names that are less alike fill a report only this far. Their rosters could push the likely ones off a small disk.
+const MAX_UNLIKELY_BYTES: usize = 128 << 10;
 /// A report has this many matches for a name, and more only if they are its namesakes: any of those may be the one.
 const MATCHES_PER_NAME: (usize, usize) = (20, 250);
 /// One pass can bring more records than a handheld has room for, and a family may not be back for a day or two.
@@ -130,13 +133,13 @@ impl Replica {
         for name in inquiry.names.iter().take(MAX_INQUIRY_NAMES) {
             let ranked = self.index.search(disk, name, MATCHES_PER_NAME.1).0.into_iter().enumerate();
             let kept = ranked.filter(|(rank, found)| *rank < MATCHES_PER_NAME.0 || found.score == 1.0);
-            named.extend(kept.map(|(rank, found)| (rank, found.record, Some(name))));
+            named.extend(kept.map(|(rank, found)| (found.score < LIKELY, rank, found.record, Some(name))));
         }
         // If the report fills, it is the commonest names that are cut short.
         named.sort();
         let (mut records, mut bytes) = (BTreeMap::new(), 0);
         let (mut too_large, mut unanswered) = (BTreeSet::new(), Vec::new());
-        for (rank, id, name) in asked().map(|id| (0, id, None)).chain(named) {
+        for (is_unlikely, rank, id, name) in asked().map(|id| (false, 0, id, None)).chain(named) {
             if !records.contains_key(&id)
                 && !too_large.contains(&id)
                 && let Some(record) = self.index.get(disk, id)
@@ -145,7 +148,7 @@ impl Replica {
                 group.retain(|(id, _)| !records.contains_key(id));
                 group.push((id, record));
                 match bytes + encode(&group).len() {
-                    total if total < MAX_REPORT_BYTES / 2 => {
+                    total if total < if is_unlikely { MAX_UNLIKELY_BYTES } else { MAX_REPORT_BYTES / 2 } => {
                         bytes = total;
                         records.extend(group);
                     }
@@ -153,7 +156,7 @@ impl Replica {
                 }
             }
             // A record that does not fit an empty report is not asked for again, or the asking would never end.
-            if rank == 0 && too_large.contains(&id) && !records.is_empty() {
+            if rank == 0 && !is_unlikely && too_large.contains(&id) && !records.is_empty() {
                 unanswered.extend(name.cloned());
             }
         }

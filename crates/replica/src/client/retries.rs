@@ -36,7 +36,12 @@ impl Retries {
     /// The first answer to this write, if the key has been used. A row from before digests were kept matches any write.
     pub fn recall(disk: &dyn Disk, key: &str, digest: WriteDigest) -> Result<Option<Written>, Refusal> {
         match disk.load::<(RecordId, UpdateId, Vec<UpdateId>, WriteDigest)>(Table::Retries, &Self::row(key)) {
-            Some((.., first)) if first != digest => Err(Refusal::KeyReused),
+            // An edit that changes nothing only asks what became of the key.
+            Some((record, .., first))
+                if first != digest && digest != digest_of(Target::Edit(record), &Draft::default()) =>
+            {
+                Err(Refusal::KeyReused)
+            }
             _ => Ok(Self::earlier(disk, key)),
         }
     }
