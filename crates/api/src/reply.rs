@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use utoipa::ToSchema;
 
-use crate::{Edit, GUEST, Kind, RecordId, Session, Status, UpdateId};
+use crate::{Create, Edit, GUEST, Kind, RecordId, Request, Session, Status, UpdateId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Response {
@@ -240,6 +240,17 @@ pub struct Coverage {
     /// The neighbour that answered, if one did.
     pub copy_of: Option<String>,
     pub news: Vec<CampNews>,
+    /// Missing when nothing is held back. It does not depend on what was asked.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub held_back: Option<HeldBack>,
+}
+
+/// Writes that have arrived and are not shown, because something that they depend on has not.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct HeldBack {
+    pub writes: u64,
+    /// The devices whose news they wait for, or the first few.
+    pub waits_for: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -273,7 +284,7 @@ pub struct Listing {
     pub coverage: Coverage,
 }
 
-/// Writes that outlived damage to this device's disk, and cannot be placed because one before them did not.
+/// Writes that nobody shows, because something that they depend on is missing.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Stranded {
     /// Oldest first.
@@ -293,11 +304,29 @@ pub struct StrandedWrite {
     pub kind: Option<Kind>,
     #[schema(value_type = Option<String>)]
     pub about: Option<RecordId>,
-    /// Seconds since 1970, by this device's clock.
+    /// Seconds since 1970, by its writer's clock.
     pub at: i64,
-    /// All that it did, long values included. `seen` is what it replaced, and `key` is for writing it again.
+    /// All that it did, long values included. `seen` is what it replaced.
     pub changes: Edit,
-    /// The write that has been made with that key, for as long as the device remembers the key.
+    /// What to send, to write it again. It has `again/` fields that name this write, in place of its amounts, so that
+    /// those count once if this write is ever shown.
+    pub again: Edit,
+    /// The write that stands in for it, if this device knows of one.
     #[schema(value_type = Option<String>)]
     pub written_again: Option<UpdateId>,
+}
+
+impl StrandedWrite {
+    /// The request that writes it again. `renamed` has the new ids of the writes that were written again before it.
+    pub fn into_request(self, renamed: &BTreeMap<UpdateId, UpdateId>) -> Request {
+        let Self { record, kind, about, again, .. } = self;
+        let rename = |id| renamed.get(&id).copied().unwrap_or(id);
+        match kind {
+            Some(kind) => Request::Create(Create { kind, about: about.map(rename), fields: again.set, key: again.key }),
+            None => {
+                let seen = again.seen.map(|seen| seen.into_iter().map(rename).collect());
+                Request::Edit(rename(record), Edit { seen, ..again })
+            }
+        }
+    }
 }

@@ -44,6 +44,8 @@ pub enum Request {
     Revoke(DeviceId),
     /// A page of this device's stranded writes. `from` is 0, or the `next` of the page before. Answered by `Stranded`.
     Stranded { from: u64 },
+    /// At a shelter: a page of the writes that it holds back, for a person to rule on.
+    HeldBack { from: u64 },
     /// Answered by `Status`.
     Status,
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::CampNews;
+use crate::{CampNews, HeldBack};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
@@ -33,6 +33,9 @@ pub struct Status {
     pub not_lasting: u64,
     /// Those of them that follow a write lost to disk damage, whether or not they have been written again.
     pub stranded: u64,
+    /// Writes that this device holds, and does not show until what they depend on arrives.
+    #[serde(default)]
+    pub held_back: Option<HeldBack>,
     /// Since this start: own writes, and others' updates, refused for lack of room.
     pub refused_writes: u64,
     pub refused_carries: u64,

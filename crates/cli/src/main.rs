@@ -107,6 +107,8 @@ enum Command {
     Drive(drive::Command),
     /// List this device's writes that follow one lost to disk damage, or write them again
     Stranded(stranded::Stranded),
+    /// At a shelter: list the writes that wait for news that has not arrived, or write them again
+    HeldBack(stranded::Stranded),
     /// Check every file in the data folder of a device that is not running
     Verify(verify::Verify),
     /// Print the API's OpenAPI description
@@ -127,7 +129,8 @@ fn run(command: Command, global: &Global) -> Result<()> {
         Command::Volunteers(command) => command.run(global),
         Command::Rulings(command) => command.run(global),
         Command::Drive(command) => command.run(global),
-        Command::Stranded(stranded) => stranded.run(&mut device()?, output),
+        Command::Stranded(writes) => writes.run(stranded::Whose::Own, &mut device()?, output),
+        Command::HeldBack(writes) => writes.run(stranded::Whose::HeldBack, &mut device()?, output),
         Command::Verify(verify) => verify.run(&global.data(), output),
         Command::Openapi => output::print(&floodline_node::openapi().to_pretty_json()?),
         Command::Completions { shell } => {

@@ -170,6 +170,10 @@ fn coverage(coverage: &Coverage) -> String {
     };
     let by = coverage.copy_of.as_ref().map(|neighbour| format!(", as {neighbour} has them")).unwrap_or_default();
     let mut text = format!("This covers {scope}{by}.");
+    if let Some(held) = &coverage.held_back {
+        let awaited = held.waits_for.join(", ");
+        text += &format!(" It leaves out news that is held back until earlier news from {awaited} arrives.");
+    }
     if let Some((age, camp)) = coverage.news.iter().filter_map(|news| Some((news.age_s?, &news.camp))).max() {
         text += &format!(" The oldest news, from {camp}, is {} old.", span(age));
     }

@@ -55,6 +55,10 @@ fn writes(status: &Status) -> String {
     if status.stranded > 0 {
         rows.push(["STRANDED by disk damage".into(), format!("{}: see `floodline stranded`", status.stranded)]);
     }
+    if let Some(held) = &status.held_back {
+        let awaited = held.waits_for.join(", ");
+        rows.push(["HELD BACK".into(), format!("{}, for news from {awaited}: see `floodline held-back`", held.writes)]);
+    }
     titled("Writes", table(rows))
 }
 

@@ -1,19 +1,18 @@
-//! `floodline stranded`: the writes that follow one lost to disk damage, and making new writes of them.
+//! `floodline stranded` and `floodline held-back`: writes that wait for something lost, and making new writes of them.
 
 use std::collections::BTreeMap;
 
 use anyhow::{Result, anyhow, bail};
 use clap::Args;
-use floodline_api::{Create, Edit, Refusal, Reply, Request, StrandedWrite, UpdateId};
+use floodline_api::{Refusal, Reply, Request, StrandedWrite};
 use serde_json::json;
 
 use crate::connection::{Connection, unexpected};
 use crate::output::{Output, count};
 use crate::showing;
 
-const NONE: &str = "No write is stranded here.";
-const WARNING: &str = "If the lost write turns up on some carrier, the old writes will appear as well as the new, and \
-    amounts will count twice. So write them again only after this device has been back in its camp for a few passes.";
+const WARNING: &str = "If what they wait for turns up on some carrier, the old writes will appear as well as the new. \
+    Amounts will count once, but a new record will be there twice. So write them again only after a few passes.";
 
 #[derive(Args)]
 pub struct Stranded {
@@ -22,22 +21,57 @@ pub struct Stranded {
     write_again: bool,
 }
 
-impl Stranded {
-    pub fn run(self, device: &mut Connection, output: Output) -> Result<()> {
-        let (mut writes, mut next) = (Vec::new(), Some(0));
-        while let Some(from) = next {
-            let Reply::Stranded(page) = device.ask(Request::Stranded { from })? else { return unexpected() };
-            writes.extend(page.writes);
-            next = page.next;
+/// Which writes are listed.
+#[derive(Clone, Copy)]
+pub enum Whose {
+    /// This device's own, after damage to its disk or after it has carried on.
+    Own,
+    /// Those that a shelter holds back.
+    HeldBack,
+}
+
+impl Whose {
+    fn page(self, from: u64) -> Request {
+        match self {
+            Self::Own => Request::Stranded { from },
+            Self::HeldBack => Request::HeldBack { from },
         }
-        match self.write_again {
-            true => write_again(writes, device, output),
-            false => output.show(&writes, || listing(&writes)),
+    }
+
+    fn none(self) -> &'static str {
+        match self {
+            Self::Own => "No write is stranded here.",
+            Self::HeldBack => "No write is held back here.",
+        }
+    }
+
+    fn advice(self) -> &'static str {
+        match self {
+            Self::Own => "an earlier one was lost to disk damage or a flood. `floodline stranded --write-again`",
+            Self::HeldBack => {
+                "what came before has not arrived. If it is gone for good, `floodline held-back --write-again`"
+            }
         }
     }
 }
 
-fn listing(writes: &[StrandedWrite]) -> String {
+impl Stranded {
+    pub fn run(self, whose: Whose, device: &mut Connection, output: Output) -> Result<()> {
+        let (mut writes, mut next) = (Vec::new(), Some(0));
+        while let Some(from) = next {
+            let Reply::Stranded(page) = device.ask(whose.page(from))? else { return unexpected() };
+            writes.extend(page.writes);
+            next = page.next;
+        }
+        if !self.write_again {
+            return output.show(&writes, || listing(whose, &writes));
+        }
+        eprintln!("{}", if writes.is_empty() { whose.none().into() } else { format!("warning: {WARNING}") });
+        write_again(writes, device, output)
+    }
+}
+
+fn listing(whose: Whose, writes: &[StrandedWrite]) -> String {
     let entry = |write: &StrandedWrite| {
         let what = write.kind.map_or(format!("edit to {}", write.record), |kind| showing::kind(Some(kind)).into());
         let about = write.about.map(|about| format!(" about {about}")).unwrap_or_default();
@@ -45,12 +79,12 @@ fn listing(writes: &[StrandedWrite]) -> String {
         format!("{}: {what}{about}{again}\n{}", write.update, showing::changes(&write.changes))
     };
     let advice = match writes.iter().filter(|write| write.written_again.is_none()).count() {
-        _ if writes.is_empty() => NONE.into(),
+        _ if writes.is_empty() => whose.none().into(),
         0 => "They have all been written again.".into(),
         left => format!(
-            "Nobody can read {}, because an earlier one was lost to disk damage. \
-            `floodline stranded --write-again` makes new writes of them.\n{WARNING}",
-            count(left as u64, "write")
+            "Nobody can read {}, because {} makes new writes of them.\n{WARNING}",
+            count(left as u64, "write"),
+            whose.advice()
         ),
     };
     writes.iter().map(entry).chain([advice]).collect()
@@ -58,22 +92,26 @@ fn listing(writes: &[StrandedWrite]) -> String {
 
 /// Says what it has done as it goes, since the device may fill up on the way.
 fn write_again(writes: Vec<StrandedWrite>, device: &mut Connection, output: Output) -> Result<()> {
-    eprintln!("{}", if writes.is_empty() { NONE.into() } else { format!("warning: {WARNING}") });
     let (mut renamed, mut refused) = (BTreeMap::new(), 0);
     for write in writes {
         let old = write.update;
-        match device.ask(request(write, &renamed)) {
-            Ok(Reply::Written(written)) => {
-                let (new, retried) = (written.update, written.retried);
+        let outcome = match write.written_again {
+            Some(new) => Ok((new, true)),
+            None => device.ask(write.into_request(&renamed)).and_then(|reply| match reply {
+                Reply::Written(written) => Ok((written.update, written.retried)),
+                _ => unexpected(),
+            }),
+        };
+        match outcome {
+            Ok((new, retried)) => {
                 renamed.insert(old, new);
                 let note = if retried { " (done before)" } else { "" };
                 output
                     .show(&json!({"old": old, "new": new, "retried": retried}), || format!("{old} -> {new}{note}"))?;
             }
-            Ok(_) => return unexpected(),
             Err(error) => match error.downcast_ref() {
-                // Such as an amount for a field that only the lost write made a count. It need not hold up the rest.
-                Some(Refusal::Invalid(_)) => {
+                // It need not hold up the rest.
+                Some(Refusal::Invalid(_) | Refusal::TooLarge(_)) => {
                     output.fail(&anyhow!("{old} was not written again: {error}"));
                     refused += 1;
                 }
@@ -85,20 +123,7 @@ fn write_again(writes: Vec<StrandedWrite>, device: &mut Connection, output: Outp
         }
     }
     if refused > 0 {
-        bail!("{} could not be written again: see `floodline stranded`", count(refused, "write"));
+        bail!("{} could not be written again: run this without --write-again to see them", count(refused, "write"));
     }
     Ok(())
-}
-
-/// The same write, naming the new ids of those that have been written again before it.
-fn request(write: StrandedWrite, renamed: &BTreeMap<UpdateId, UpdateId>) -> Request {
-    let StrandedWrite { record, kind, about, changes, .. } = write;
-    let rename = |id| renamed.get(&id).copied().unwrap_or(id);
-    match kind {
-        Some(kind) => Request::Create(Create { kind, about: about.map(rename), fields: changes.set, key: changes.key }),
-        None => {
-            let seen = changes.seen.map(|seen| seen.into_iter().map(rename).collect());
-            Request::Edit(rename(record), Edit { seen, ..changes })
-        }
-    }
 }

@@ -34,6 +34,7 @@ impl Call {
             Request::CarryOn => ("POST", "carry-on".into(), Vec::new()),
             Request::DeclareLost(device) => ("POST", format!("devices/{device}/lost"), Vec::new()),
             Request::Revoke(device) => ("POST", format!("devices/{device}/revoke"), Vec::new()),
+            Request::HeldBack { from } => ("GET", format!("held-back?from={from}"), Vec::new()),
             Request::Stranded { from } => ("GET", format!("stranded?from={from}"), Vec::new()),
             Request::Status => ("GET", "status".into(), Vec::new()),
         };
@@ -64,7 +65,7 @@ pub fn decode(request: &Request, body: &[u8]) -> Result<Response, ClientError> {
             Request::Stage(_) => {
                 Reply::Stage(stage.ok_or(<serde_json::Error as serde::de::Error>::missing_field("stage"))?)
             }
-            Request::Stranded { .. } => Reply::Stranded(from_slice(body)?),
+            Request::Stranded { .. } | Request::HeldBack { .. } => Reply::Stranded(from_slice(body)?),
             Request::Status => Reply::Status(from_slice(body)?),
             Request::Release(_) | Request::CarryOn | Request::DeclareLost(_) | Request::Revoke(_) => Reply::Done,
         }),

@@ -2,7 +2,7 @@
 //! person tells it to carry on, what it alone still had reaches the shelters.
 
 use floodline_api::{Create, Edit, Kind, Reading, RecordView, Refusal, Reply, Request, Search, Status};
-use floodline_lab::scenario::{Fault, FaultKind};
+use floodline_lab::scenario::{Event, Fault, FaultKind, Op};
 use floodline_lab::{Host, Processes, Simulator, Story, Time, Valley, find_program};
 use serde_json::{Value, json};
 
@@ -285,4 +285,121 @@ fn a_writer_goes_on_writing_when_a_lost_report_had_overtaken_an_edit_in_its_outb
     valley.ask("h4", Request::Create(Create { kind: Kind::Sighting, about: None, fields, key: None })).unwrap();
     valley.wait(Time::minutes(24 * 60));
     assert!(valley.finds("s0", "Mei Lin") && valley.finds("s0", "Omar Haddad"));
+}
+
+/// As `TWO_SURVIVORS`, with amounts. `h3` has shown only the first that is lost, and `h4` both.
+const LOST_AMOUNTS: &str = "
+    camp north s0 h0 h1 h2 h3 h4
+    camp south s1
+    camp east s2
+    camp west s3
+    alone t0
+    wait 1m
+    create h4 rice supply quantity=100
+    wait 1m
+    edit h3 rice unit=kg
+    wait 1m
+    read h4 rice
+    pass t0 north
+    pass t0 south
+    edit s0 rice quantity+=-30
+    wait 5s
+    read h3 rice
+    wait 5s
+    move h3
+    edit s0 rice quantity+=-7
+    edit s1 rice quantity+=500
+    wait 5s
+    read h4 rice
+    wait 5s
+    lose s0
+    lose h0
+    lose h1
+    move h3 north
+    declare-lost s1 s0
+    declare-lost s1 h0
+    declare-lost s1 h1
+    repeat 4
+    heal
+    end";
+
+#[test]
+fn lost_amounts_are_written_again_and_count_once_whoever_carries_on_first() {
+    for (devices, minutes_between) in [(["h3", "h4"], 0), (["h3", "h4"], 600), (["h4", "h3"], 600)] {
+        let mut valley = Played::until(72, LOST_AMOUNTS);
+        assert_eq!(valley.values("s2", "rice", "quantity"), json!([600]));
+        for device in devices {
+            assert_eq!(valley.ask(device, Request::CarryOn), Ok(Reply::Done));
+            valley.wait(Time::minutes(minutes_between));
+        }
+        valley.wait(Time::minutes(40 * 60));
+        for device in ["s2", "h3", "h4"] {
+            assert_eq!(valley.values(device, "rice", "quantity"), json!([563]), "at {device}, after {devices:?}");
+        }
+    }
+}
+
+#[test]
+fn two_survivors_that_carry_on_at_once_show_a_value_once() {
+    let mut valley = Played::until(72, TWO_SURVIVORS);
+    for device in ["h3", "h4"] {
+        valley
+            .0
+            .add_event(Event {
+                t: valley.0.now() + Time(1),
+                device: device.into(),
+                op: Op::Ask(Box::new(Request::CarryOn)),
+            })
+            .unwrap();
+    }
+    valley.wait(Time::minutes(30 * 60));
+    assert_eq!(valley.values("s2", "ana", "status"), json!(["found"]));
+
+    let seen = valley.read("s2", "ana").fields["status"].iter().filter_map(|value| value.by).collect();
+    let set = [("status".into(), json!("reunited"))].into();
+    valley.edit("s2", "ana", Edit { set, seen: Some(seen), ..Edit::default() });
+    assert_eq!(valley.values("s2", "ana", "status"), json!(["reunited"]));
+}
+
+#[test]
+fn a_shelters_ruling_shows_a_held_back_amount_and_it_counts_once_when_its_past_turns_up() {
+    let mut valley = Played::until(
+        1,
+        "camp north s0 h0 h1 h2
+         camp south s1
+         alone t0
+         wait 1m
+         create s0 rice supply quantity=100
+         wait 1m
+         pass t0 north
+         pass t0 south
+         edit s0 rice place=Hall
+         wait 5s
+         read h2 rice
+         wait 5s
+         move h2 south
+         wait 2m
+         edit h2 rice quantity+=-30 unit=kg
+         wait 2h
+         heal",
+    );
+    let held = valley.status("s1").held_back.expect("the edit waits for the laptop's");
+    assert_eq!((held.writes, held.waits_for), (1, vec!["s0".to_string()]));
+    assert_eq!(valley.values("s1", "rice", "quantity"), json!([100]));
+    assert_eq!(valley.ask("h2", Request::HeldBack { from: 0 }), Err(Refusal::NotAShelter));
+
+    let Ok(Reply::Stranded(page)) = valley.ask("s1", Request::HeldBack { from: 0 }) else { panic!("no list") };
+    for write in page.writes {
+        valley.ask("s1", write.into_request(&Default::default())).unwrap();
+    }
+    valley.wait(Time::minutes(1));
+    assert_eq!(valley.values("s1", "rice", "quantity"), json!([70]));
+    assert_eq!(valley.status("s1").held_back, None);
+
+    valley.wait(Time::minutes(36 * 60));
+    for device in ["s0", "s1", "h2"] {
+        assert_eq!(valley.read(device, "rice").version.updates, 4, "at {device}");
+        assert_eq!(valley.values(device, "rice", "quantity"), json!([70]), "at {device}");
+        assert_eq!(valley.values(device, "rice", "unit"), json!(["kg"]), "at {device}");
+    }
 }

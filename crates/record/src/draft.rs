@@ -92,7 +92,9 @@ impl Draft {
         let body = (!long.is_empty()).then_some(Body(long));
         let digest = body.as_ref().map(|body| body.digest(id));
         let replaces = replaces.into_iter().take(MAX_REPLACED).collect();
-        Ok((Update { id, at, target, changes, replaces, body: digest }, body))
+        let mut update = Update { id, at, target, changes, replaces, body: digest };
+        crate::again::restate(&mut update);
+        Ok((update, body))
     }
 }
 
@@ -146,7 +148,7 @@ fn check(actions: &[(String, Action)], current: &Record) -> Result<(), BadWrite>
 
 fn is_long(field: &str, json: &Json) -> bool {
     let limit = match json.0.as_bytes().first() {
-        _ if HEADLINE_FIELDS.contains(&field) => HEADLINE_CHARS,
+        _ if HEADLINE_FIELDS.contains(&field) || field.starts_with(crate::AGAIN) => HEADLINE_CHARS,
         Some(b'"') => SHORT_TEXT_CHARS + 2,
         _ => SHORT_OBJECT_CHARS,
     };

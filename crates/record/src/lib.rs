@@ -2,6 +2,7 @@
 //!
 //! Nothing here knows of devices meeting, disks or clocks.
 
+mod again;
 mod columns;
 mod compact;
 mod compression;
@@ -13,6 +14,7 @@ mod pack;
 mod template;
 mod update;
 
+pub use again::{AGAIN, Original};
 pub use compression::{deflate, inflate};
 pub use draft::{BadWrite, Draft, HEADLINE_FIELDS};
 pub use id::{BadId, DeviceId, RecordId, Timestamp, UpdateId, Writer};

@@ -111,6 +111,16 @@ fn note_editor(list: &mut Option<Vec<UpdateId>>, id: UpdateId) {
 
 impl Record {
     pub fn apply(&mut self, update: &Update) {
+        let originals = self.originals_affected_by(update);
+        let is_lacking = |&original: &UpdateId| self.includes(update.record(), original) != Some(true);
+        let mut lacking: BTreeSet<_> = originals.into_iter().filter(is_lacking).collect();
+        self.count_markers(&lacking, -1);
+        self.merge(update);
+        lacking.remove(&update.id);
+        self.count_markers(&lacking, 1);
+    }
+
+    fn merge(&mut self, update: &Update) {
         if let Target::Create { kind, about } = update.target {
             self.origin = Some(Origin { kind, about, at: update.at });
         }

@@ -59,7 +59,7 @@ use crate::fault::Fault;
 use crate::foundering::Foundering;
 pub use crate::freight::{Bookmark, Consignment, Freight, Loaded, Source, Unloaded};
 use crate::hollow::Hollow;
-use crate::hub::{Forsaken, Hub, Waiting};
+use crate::hub::{Forsaken, Hub, StandIns, Waiting};
 use crate::index::Index;
 pub use crate::link::WIRE_VERSION;
 use crate::link::message::Message;
@@ -121,6 +121,7 @@ pub struct Replica {
     placed_from_waiting: u64,
     strays: Strays,
     pasts: Pasts,
+    stand_ins: StandIns,
     forsaken: Forsaken,
     loss: Loss,
     foundering: Foundering,
@@ -222,6 +223,7 @@ impl Replica {
             waiting: Waiting::open(&*disk),
             placed_from_waiting: 0,
             pasts: Pasts::open(&*disk),
+            stand_ins: StandIns::open(&*disk),
             forsaken: Forsaken::open(&*disk),
             loss: Loss::default(),
             answers: Answers::open(&*disk),

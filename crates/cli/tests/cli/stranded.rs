@@ -66,7 +66,7 @@ fn writes_after_a_lost_one_are_listed_and_written_again_once() {
     assert!(site.log("phone").contains("the store is repaired"));
     // The two writes before the lost one only wait for a hub.
     assert_eq!(column(site.json("phone", "stranded").as_array().unwrap(), "update"), old);
-    site.shows("phone", "stranded", &[TEXT, "(removed)", "+1", "count twice"]);
+    site.shows("phone", "stranded", &[TEXT, "(removed)", "+1", "Amounts will count once"]);
     site.shows("phone", "status", &["19: see `floodline stranded`"]);
 
     site.serve("desk");
@@ -79,7 +79,12 @@ fn writes_after_a_lost_one_are_listed_and_written_again_once() {
     let new = column(&first, "new");
     until("the new writes arrive", || fields(&site, &rice)["quantity"] == json!([75]));
     until("the text arrives", || fields(&site, &new[1])["text"] == json!([TEXT]));
-    assert_eq!(fields(&site, &new[0]), json!({"name": ["Ana Ruiz"], "status": ["alive"], "contact": ["Bo"]}));
+    let mut report = fields(&site, &new[0]);
+    for original in [&old[0], &old[2]] {
+        let marker = report.as_object_mut().unwrap().remove(&format!("again/{original}"));
+        assert!(marker.is_some(), "{original} is not flagged as written again in {report}");
+    }
+    assert_eq!(report, json!({"name": ["Ana Ruiz"], "status": ["alive"], "contact": ["Bo"]}));
     assert_eq!(site.json("desk", &format!("read {}", new[1]))["about"], new[0]);
     assert!(site.finds("desk", "Ana Ruis") && !site.finds("desk", "Lost Forever"));
 

@@ -1,6 +1,6 @@
 //! How much a search or a list covered, and how fresh the news from each camp is.
 
-use floodline_api::{CampNews, Coverage, Scope};
+use floodline_api::{CampNews, Coverage, HeldBack, Scope};
 use maud::{Markup, html};
 
 use crate::words::ago;
@@ -15,7 +15,14 @@ pub fn show(coverage: &Coverage) -> Markup {
             (scope(coverage.scope))
             @if let Some(neighbour) = &coverage.copy_of { " " (say!("coverage.copy_of", device = neighbour)) }
         }
+        (held_back(coverage.held_back.as_ref()))
         (camps(&coverage.news))
+    }
+}
+
+pub fn held_back(held: Option<&HeldBack>) -> Markup {
+    html! {
+        @if let Some(held) = held { p.notice { (say!("coverage.held_back", devices = held.waits_for.join(", "))) } }
     }
 }
 

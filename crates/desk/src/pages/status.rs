@@ -29,6 +29,7 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
             p.lead { bdi { (status.name) } " · " (term("role", &status.role)) " · " (term("duty", &status.duty)) }
             @if status.catching_up { (held_up(&say!("device.catching_up"), "/status/new-session")) }
             @if status.has_shown_lost { (held_up(&say!("device.has_shown_lost"), "/status/carry-on")) }
+            (super::coverage::held_back(status.held_back.as_ref()))
             @if status.stranded > 0 { p.notice.danger { (icon("warning")) (say!("device.stranded", n = status.stranded)) } }
             @if is_vehicle { (driver_advice(&status)) }
             dl.figures.card {

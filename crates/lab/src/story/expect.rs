@@ -27,6 +27,8 @@ enum Claim {
     CatchingUp(String),
     /// The stage of a record's create.
     Stage(String, Stage),
+    /// Whether its searches say that something is held back.
+    HoldsBack(bool),
     RefusedWrites,
     RefusedCarries,
     /// None of its writes is only saved.
@@ -44,6 +46,8 @@ impl Expectation {
             ["unavailable", record] => Claim::Unavailable(record.into()),
             ["own-edits", record] => Claim::OwnEdits(record.into()),
             ["catching-up", record] => Claim::CatchingUp(record.into()),
+            ["holds-back"] => Claim::HoldsBack(true),
+            ["holds-nothing-back"] => Claim::HoldsBack(false),
             ["refused-writes"] => Claim::RefusedWrites,
             ["refused-carries"] => Claim::RefusedCarries,
             ["drained"] => Claim::Drained,
@@ -73,6 +77,7 @@ impl Expectation {
             | Claim::Unavailable(label)
             | Claim::OwnEdits(label)
             | Claim::CatchingUp(label) => Request::Read(id(label)),
+            Claim::HoldsBack(_) => Request::Search(Search { name: "Nobody".into(), limit: 1, send_out: false }),
             Claim::Stage(label, _) => Request::Stage(id(label)),
             Claim::RefusedWrites | Claim::RefusedCarries | Claim::Drained => Request::Status,
         };
@@ -93,6 +98,9 @@ impl Expectation {
             | (Claim::OwnEdits(_), Some(Ok(Reply::Reading(Reading::UnavailableHere { own_edits: Some(_) }))))
             | (Claim::CatchingUp(_), Some(Err(Refusal::CatchingUp))) => true,
             (Claim::Stage(_, expected), Some(Ok(Reply::Stage(stage)))) => stage == expected,
+            (Claim::HoldsBack(expected), Some(Ok(Reply::Found(found)))) => {
+                found.coverage.held_back.is_some() == *expected
+            }
             (Claim::RefusedWrites, Some(Ok(Reply::Status(status)))) => status.refused_writes > 0,
             (Claim::RefusedCarries, Some(Ok(Reply::Status(status)))) => status.refused_carries > 0,
             (Claim::Drained, Some(Ok(Reply::Status(status)))) => status.uncustodied == 0,

@@ -30,6 +30,7 @@ pub fn v1() -> Router<Handle> {
         .route("/search", post(search))
         .route("/updates/{id}/stage", get(stage))
         .route("/stranded", get(stranded))
+        .route("/held-back", get(held_back))
         .route("/carry-on", post(carry_on))
         .route("/devices/{number}/lost", post(lost))
         .route("/devices/{number}/revoke", post(revoke))
@@ -43,7 +44,7 @@ pub fn v1() -> Router<Handle> {
 #[derive(OpenApi)]
 #[openapi(
     info(title = "Floodline", description = "One device's view of the valley's records."),
-    paths(create, list, read, edit, fetch, release, search, stage, stranded, carry_on, lost, revoke, invite, status),
+    paths(create, list, read, edit, fetch, release, search, stage, stranded, held_back, carry_on, lost, revoke, invite, status),
     components(schemas(Problem)),
     security(("token" = []))
 )]
@@ -160,9 +161,17 @@ async fn stranded(client: Client, Query(Start { from }): Query<Start>) -> Outcom
     client.ask(Request::Stranded { from: from.unwrap_or_default() }).await
 }
 
+/// At a shelter: list the writes that it holds back, because something that they depend on has not arrived
+///
+/// Each comes with all that is needed to write it again, if a person rules that what it waits for is gone.
+#[utoipa::path(get, path = "/v1/held-back", params(Start), responses((status = OK, body = Answer<Stranded>)))]
+async fn held_back(client: Client, Query(Start { from }): Query<Start>) -> Outcome {
+    client.ask(Request::HeldBack { from: from.unwrap_or_default() }).await
+}
+
 /// Go on without the updates that this device has shown, and that have been given up for lost
 ///
-/// Records may then be older than it has shown them. Values that only it still has are written again.
+/// Records may then be older than it has shown them. Values and amounts that only it still has are written again.
 #[utoipa::path(post, path = "/v1/carry-on", responses((status = OK, body = Answer<Done>)))]
 async fn carry_on(client: Client) -> Outcome {
     client.ask(Request::CarryOn).await

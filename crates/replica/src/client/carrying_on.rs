@@ -1,19 +1,21 @@
 //! Carrying on without updates that this device has shown, and that no log has any more.
 //!
 //! A hub could then only show it older versions, so it does not, and the device keeps to its pocket. Only a person
-//! can end that. What the pocket alone still had is then written again.
+//! can end that. What the pocket alone still had is then written again, and so are the device's own writes that
+//! depend on what was lost. Each new write names the one that it stands in for.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{Edit, Refusal, Reply};
-use floodline_record::{Body, Record, RecordId, UpdateId};
+use floodline_api::{Edit, Refusal, Reply, Request};
+use floodline_record::{Body, Field, Original, Record, RecordId, UpdateId};
 use rand_chacha::rand_core::RngCore;
 
 use super::Seen;
 use crate::Replica;
 use crate::link::message::Answer;
 use crate::link::message::Refresh;
-use crate::member::Outbox;
+use crate::log::Handed;
+use crate::member::{LostEdits, Outbox};
 use crate::room::Use;
 use crate::rows::encode;
 use crate::vector::{Heads, Span};
@@ -42,12 +44,33 @@ struct LastCopy {
     id: RecordId,
     record: Record,
     bodies: BTreeMap<UpdateId, Body>,
+    lost: LostEdits,
 }
 
 impl LastCopy {
     /// The updates whose values it has.
     fn writes(&self) -> BTreeSet<UpdateId> {
         self.record.fields.values().flat_map(|field| &field.values).map(|value| value.by).collect()
+    }
+
+    /// Stand-ins for the lost amounts, but for those that another device has written again.
+    fn edits_restoring_amounts(&self, theirs: &Record) -> Vec<Edit> {
+        let due = self.lost.edits.iter().filter(|edit| !edit.amounts.is_empty() && !theirs.has_amounts_of(edit.id));
+        due.map(|edit| Edit { set: edit.original().markers(), ..Edit::default() }).collect()
+    }
+
+    /// If it cannot tell which amounts were lost, it sets each count that it last showed beside the one that survives.
+    /// A person then sees that they disagree.
+    fn edit_disputing_counts(&self, theirs: &Record) -> Option<Edit> {
+        let counts = |field: &Field| Vec::from_iter(field.values.iter().filter_map(|value| field.count(value)));
+        let disputed = self.record.fields.iter().filter(|_| !self.lost.are_all).filter_map(|(name, ours)| {
+            let surviving = theirs.fields.get(name).cloned().unwrap_or_default();
+            let count = if ours.values.is_empty() { ours.added } else { *counts(ours).first()? };
+            let differs = ours.added != surviving.added && !counts(&surviving).contains(&count);
+            differs.then(|| (name.to_string(), count.into()))
+        });
+        let set: BTreeMap<_, _> = disputed.collect();
+        (!set.is_empty()).then(|| Edit { set, seen: Some(Vec::new()), ..Edit::default() })
     }
 }
 
@@ -72,17 +95,22 @@ impl Replica {
 
     /// Nothing if there is no room to write the last values again. The person is then asked again.
     pub(crate) fn prepare_to_part(&mut self, refresh: &Refresh) -> Option<Parting> {
+        let (device, included) = (self.me.device, self.pocket.cut.heads.clone());
+        self.pocket.fold(&mut *self.disk, |id| id.writer.device == device && !included.has(id));
         let (mut last_copies, mut bytes) = (Vec::new(), 0);
-        for (id, copy) in refresh.copies.iter().filter(|(id, _)| self.pocket.owns(*id)) {
-            let (last, mut next) = (self.last_copy(*id), copy.clone());
+        for (id, copy) in refresh.copies.iter().filter(|(id, _)| self.pocket.grip(*id).is_some()) {
+            let (last, mut next) = (self.last_copy(*id, copy), copy.clone());
             let unplaced = self.outbox.beyond().filter(|own| own.record() == *id && !refresh.heads.has(own.id));
             unplaced.for_each(|own| next.apply(own));
-            let edits = last.writes().into_iter().filter_map(|by| self.edit_restoring(&last, by, &next));
+            let values = last.writes().into_iter().filter_map(|by| self.edit_restoring(&last, by, &next));
+            let edits = values.chain(last.edits_restoring_amounts(&next)).chain(last.edit_disputing_counts(&next));
             // Each takes room in the outbox and in the pocket.
             let more: usize = edits.map(|edit| 2 * encode(&edit.set).len() + 1024).sum();
             last_copies.extend((more > 0).then_some(last));
-            bytes += more;
+            // What it has only borrowed is written again if there is room left.
+            bytes += if self.pocket.owns(*id) { more } else { 0 };
         }
+        last_copies.sort_by_key(|last| !self.pocket.owns(last.id));
         // The refresh takes its room first.
         self.loss.is_accepted = bytes == 0 || self.has_room(Use::OwnWrite, bytes as u64 + self.room_for(refresh));
         self.loss.is_accepted.then(|| Parting { own: refresh.heads.clone(), last_copies })
@@ -92,53 +120,90 @@ impl Replica {
         self.loss = Loss::default();
         self.clients.glimpses = Default::default();
         self.rest_past_on_view();
-        // Its own writes may be among the lost. Those that the outbox still has are laid on top again.
+        // Its own writes may be among the lost.
         self.pocket.cut.heads = own.clone();
         let device = self.me.device;
         self.pocket.fold(&mut *self.disk, |id| id.writer.device == device && !own.has(id));
-        self.outbox.write_off_lost(&mut *self.disk, &own);
+        self.outbox.write_off(&mut *self.disk, &own);
         self.outbox = Outbox::open(&*self.disk, &own);
         self.writer.incarnation = self.rng.next_u32();
-        for last in last_copies {
+        // A count absorbs every amount in the copy that it is written on, so amounts come first, and each edit is
+        // worked out from the copy as it is by then.
+        for last in &last_copies {
+            let edits = last.edits_restoring_amounts(&self.own_copy(last.id).unwrap_or_default());
+            edits.into_iter().for_each(|edit| self.restore(last.id, Some(edit)));
+        }
+        self.write_own_again();
+        for last in &last_copies {
             for by in last.writes() {
-                // A count absorbs every amount in the copy that it is written on, so it must be worked out from that.
-                let edit = self.edit_restoring(&last, by, &self.own_copy(last.id).unwrap_or_default());
-                if let Some(Err(refusal)) = edit.map(|edit| self.edit(last.id, edit, &Answer::Nothing)) {
-                    tracing::warn!(record = %last.id, %refusal, "could not write a lost value again");
-                }
+                self.restore(last.id, self.edit_restoring(last, by, &self.own_copy(last.id).unwrap_or_default()));
             }
+            self.restore(last.id, last.edit_disputing_counts(&self.own_copy(last.id).unwrap_or_default()));
         }
         self.subscribe_afresh();
     }
 
-    fn last_copy(&self, id: RecordId) -> LastCopy {
-        let record = self.own_copy(id).unwrap_or_default();
+    fn restore(&mut self, id: RecordId, edit: Option<Edit>) {
+        if let Some(Err(refusal)) = edit.map(|edit| self.edit(id, edit, &Answer::Nothing)) {
+            tracing::warn!(record = %id, %refusal, "could not write a lost value again");
+        }
+    }
+
+    /// Its own writes that depend on what was lost would otherwise be held back for good. It leaves room for new
+    /// writes, and lists as stranded those that it does not get to.
+    fn write_own_again(&mut self) {
+        let (mut renamed, written_off) = (BTreeMap::new(), self.outbox.written_off().map(|(_, number)| number));
+        for number in written_off.collect::<BTreeSet<_>>() {
+            let Some(Handed { write, .. }) = Outbox::row(&*self.disk, number) else { continue };
+            if !self.has_room(Use::Notice, 2 * write.bytes()) {
+                return;
+            }
+            let (original, stranded) = (write.update.id, self.describe(write));
+            let written = match (stranded.written_again, stranded.into_request(&renamed)) {
+                (Some(stand_in), _) => Ok(stand_in),
+                (None, Request::Create(create)) => self.create(create, &Answer::Nothing).map(|written| written.update),
+                (None, Request::Edit(id, edit)) => self.edit(id, edit, &Answer::Nothing).map(|written| written.update),
+                (None, _) => continue,
+            };
+            renamed.extend(written.ok().map(|stand_in| (original, stand_in)));
+        }
+    }
+
+    fn last_copy(&self, id: RecordId, theirs: &Record) -> LastCopy {
+        let (record, placed) = (self.own_copy(id).unwrap_or_default(), self.pocket.get(&*self.disk, id));
+        let mut lost = LostEdits::between(&*self.disk, id, &placed.unwrap_or_default(), theirs);
+        lost.edits.retain(|edit| self.outbox.get(edit.id).is_none());
         let bodies = record.bodies().into_iter().filter_map(|(by, digest)| Some((by, self.own_body(id, by, digest)?)));
-        LastCopy { id, bodies: bodies.collect(), record }
+        LastCopy { id, bodies: bodies.collect(), record, lost }
     }
 
     /// Writes an update's values again if it was lost, or if what they replaced was, so that older ones have come back.
     /// It replaces only what the last copy had seen replaced, so a value that was written meanwhile stays beside it.
     fn edit_restoring(&self, last: &LastCopy, by: UpdateId, theirs: &Record) -> Option<Edit> {
-        let LastCopy { id, record: ours, bodies } = last;
-        // The outbox sees to its own.
-        let is_lost = theirs.includes(*id, by) == Some(false) && self.outbox.get(by).is_none();
-        let (mut restored, mut replaced) = (ours.clone(), vec![by]);
+        let LastCopy { id, record: ours, bodies, lost } = last;
+        // Those in the outbox are written again from there.
+        let is_lost = theirs.includes(*id, by) != Some(true) && self.outbox.get(by).is_none();
+        let (mut restored, mut replaced) = (ours.clone(), Vec::new());
         restored.fields.retain(|name, field| {
             let surviving = theirs.fields.get(name).cloned().unwrap_or_default();
-            let standing: Vec<_> = surviving.values.iter().map(|value| value.by).collect();
-            let mut older = standing.clone();
+            let writes = surviving.values.iter().map(|value| value.by);
+            // Another device may have written it again already.
+            let (same, mut older): (Vec<_>, Vec<_>) = writes.partition(|&it| theirs.original(it) == ours.original(by));
             older.retain(|&old| ours.includes(*id, old) == Some(true) && field.values.iter().all(|it| it.by != old));
-            // Another device may have written it again already. A stocktake may have absorbed lost amounts.
             field.values.retain(|value| {
-                let is_missing = is_lost && surviving.values.iter().all(|other| other.slot != value.slot);
-                value.by == by && value.absorbed == 0 && (is_missing || (standing.contains(&by) && !older.is_empty()))
+                let is_missing = is_lost && same.is_empty() && surviving.values.iter().all(|it| it.slot != value.slot);
+                // A stocktake may have absorbed amounts that have not been written again.
+                let is_sound = value.absorbed == 0 || lost.are_all;
+                value.by == by && is_sound && (is_missing || (!same.is_empty() && !older.is_empty()))
             });
             field.added = surviving.added;
             let is_restored = !field.values.is_empty() && self.values(ours, field, bodies).is_some();
-            replaced.extend(older.into_iter().filter(|_| is_restored));
+            replaced.extend(older.into_iter().chain(same).filter(|_| is_restored));
             is_restored
         });
-        (!restored.fields.is_empty()).then(|| Edit { seen: Some(replaced), ..self.as_edit(&restored, bodies) })
+        let mut edit = (!restored.fields.is_empty()).then(|| self.as_edit(&restored, bodies))?;
+        let at = restored.fields.values().flat_map(|field| &field.values).map(|value| value.at).next()?;
+        edit.set.extend(Original { id: ours.original(by), at, amounts: Vec::new(), absorbed: Vec::new() }.markers());
+        Some(Edit { seen: Some(replaced), ..edit })
     }
 }

@@ -15,7 +15,7 @@ mod write;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use floodline_api::{Reading, Refusal, Reply, Request, Response, Session, Stage};
+use floodline_api::{HeldBack, Reading, Refusal, Reply, Request, Response, Session, Stage};
 use floodline_fleet::Role;
 use floodline_record::{RecordId, UpdateId};
 
@@ -54,6 +54,8 @@ pub(crate) struct Clients {
     /// A hub has answered since this start, so an old disk would have been noticed.
     vouched_for: bool,
     glimpses: Glimpses,
+    /// What came with the hub's answer that is being dealt with.
+    pub held_back_at_hub: Option<HeldBack>,
     /// Records that have been sent for, and not yet read whole. Each new hub is asked for them.
     fetching: VecDeque<RecordId>,
 }
@@ -201,6 +203,7 @@ impl Replica {
             Request::Status => Ok(Reply::Status(Box::new(self.status(behind || self.is_listing_own_records())))),
             // A client that made those writes finds the device behind for good.
             Request::Stranded { from } => Ok(Reply::Stranded(self.stranded(from))),
+            Request::HeldBack { from } => self.list_held_back(from).map(Reply::Stranded),
             // A ruling shows nothing and depends on nothing, and it is after a flood that one is needed.
             Request::DeclareLost(device) => self.declare(Ruling::Lost(device)),
             Request::Revoke(device) => self.declare(Ruling::Revoked(device)),

@@ -20,6 +20,9 @@ const MAX_WRITERS: usize = 256;
 /// After a repair, a shelter names the end of its log by the updates of this many writers.
 const WRITERS_AFTER_REPAIR: usize = 8;
 const MAX_RUNS: usize = 8;
+/// Older runs have a row of their own, which is written once in each run. A client may keep a token for years.
+const OLD_RUNS: &[u8] = b"old runs";
+const MAX_OLD_RUNS: usize = 1024;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Seen {
@@ -81,6 +84,7 @@ impl Sights {
     /// What the device has shown is no longer known.
     pub fn void(disk: &mut dyn Disk) {
         disk.save(Table::State, KEY, &None::<Self>);
+        disk.delete(Table::State, OLD_RUNS);
     }
 
     pub fn moment(&self) -> Option<Moment> {
@@ -88,8 +92,24 @@ impl Sights {
     }
 
     /// Whether this disk has lived through that moment, and so has all that was shown by then.
-    pub fn includes(&self, (run, count): Moment) -> bool {
-        self.runs.iter().any(|&(known, reached)| known == run && reached >= count)
+    pub fn includes(&self, disk: &dyn Disk, (run, count): Moment) -> bool {
+        let reaches = |&(known, reached): &Moment| known == run && reached >= count;
+        self.runs.iter().any(reaches) || Self::old_runs(disk).iter().any(reaches)
+    }
+
+    fn old_runs(disk: &dyn Disk) -> VecDeque<Moment> {
+        disk.load(Table::State, OLD_RUNS).unwrap_or_default()
+    }
+
+    fn count_a_moment(&mut self, disk: &mut dyn Disk, run: Writer) {
+        let count = self.runs.pop_front_if(|(latest, _)| *latest == run).map_or(0, |(_, count)| count);
+        self.runs.push_front((run, count + 1));
+        if self.runs.len() > MAX_RUNS {
+            let mut old = self.runs.split_off(MAX_RUNS);
+            old.append(&mut Self::old_runs(disk));
+            old.truncate(MAX_OLD_RUNS);
+            disk.save(Table::State, OLD_RUNS, &old);
+        }
     }
 }
 
@@ -117,10 +137,7 @@ impl Replica {
     }
 
     pub(super) fn replace_seen(&mut self, seen: Seen) -> Seen {
-        let runs = &mut self.sights.runs;
-        let count = runs.pop_front_if(|(run, _)| *run == self.writer).map_or(0, |(_, count)| count);
-        runs.push_front((self.writer, count + 1));
-        runs.truncate(MAX_RUNS);
+        self.sights.count_a_moment(&mut *self.disk, self.writer);
         let before = std::mem::replace(&mut self.sights.seen, seen);
         if self.sights.seen != before && !self.sights.seen.is_only_of(self.me.device) {
             self.note_past_grew();
@@ -162,5 +179,21 @@ impl Replica {
     /// Whether the log has all that some device had shown.
     pub(crate) fn has_all(&self, seen: &Seen) -> bool {
         seen.is_within(self.log.heads(), |base| self.log.vector().covers(base))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_disk::MemoryDisk;
+
+    use super::*;
+
+    #[test]
+    fn a_moment_from_many_restarts_ago_is_not_taken_for_one_of_a_lost_disk() {
+        let (mut disk, mut sights) = (MemoryDisk::new(1 << 20), Sights::default());
+        let run = |incarnation| Writer { incarnation, ..Writer::default() };
+        (0..100).for_each(|start| sights.count_a_moment(&mut disk, run(start)));
+        assert!(sights.includes(&disk, (run(0), 1)));
+        assert!(!sights.includes(&disk, (run(0), 2)) && !sights.includes(&disk, (run(100), 1)));
     }
 }

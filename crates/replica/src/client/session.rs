@@ -77,13 +77,13 @@ impl Replica {
 
     /// Another device's token says nothing.
     fn has_lived_through(&self, token: &Token) -> bool {
-        token.device != self.me.device || token.moment.is_some_and(|moment| self.sights.includes(moment))
+        token.device != self.me.device || token.moment.is_some_and(|moment| self.sights.includes(&*self.disk, moment))
     }
 
     /// What a client saw before the device lost its disk, the device has shown too, and its next write depends on.
     pub(super) fn inherit(&mut self, token: &Token, request: u64) {
         let forgot_write = token.last_write.is_some_and(|id| !self.outbox.pen.written.has(id));
-        let forgot_moment = token.moment.is_some_and(|moment| !self.sights.includes(moment));
+        let forgot_moment = token.moment.is_some_and(|moment| !self.sights.includes(&*self.disk, moment));
         if token.device == self.me.device && (forgot_write || forgot_moment || token.shown > self.shown.count) {
             self.note_forgotten_records(request);
         }

@@ -1,9 +1,11 @@
-//! Listing the salvaged writes that follow a lost one, so that a person can have them written again.
+//! Listing the writes that follow something lost, so that a person can have them written again.
 //!
 //! They do not count as shown, or the device's next write would wait for them too.
 
-use floodline_api::{Edit, Stranded, StrandedWrite};
-use floodline_record::Record;
+use std::collections::{BTreeMap, BTreeSet};
+
+use floodline_api::{Edit, Refusal, Stranded, StrandedWrite};
+use floodline_record::{Original, Record, UpdateId};
 
 use super::retries::Retries;
 use crate::Replica;
@@ -13,28 +15,59 @@ use crate::member::Outbox;
 /// A megabyte, if each is as large as a write may be.
 const PAGE: usize = 16;
 
+fn retry_key(original: UpdateId) -> String {
+    format!("stranded {original}")
+}
+
 impl Replica {
+    /// Its own writes that follow one lost to damage, and those that carrying on had no room to write again.
+    pub(super) fn stranded_numbers(&self) -> BTreeSet<u64> {
+        let left_over = self.outbox.written_off().filter(|&(id, _)| self.stand_in_for(id).is_none());
+        left_over.map(|(_, number)| number).chain(self.outbox.stranded(self.view_heads())).collect()
+    }
+
     pub(super) fn stranded(&self, from: u64) -> Stranded {
-        let mut numbers = self.outbox.stranded(self.view_heads()).split_off(&from).into_iter();
+        let mut numbers = self.stranded_numbers().split_off(&from).into_iter();
         let rows = numbers.by_ref().take(PAGE).filter_map(|number| Outbox::row(&*self.disk, number));
         Stranded { writes: rows.map(|handed| self.describe(handed.write)).collect(), next: numbers.next() }
     }
 
-    fn describe(&self, Write { mut update, body, .. }: Write) -> StrandedWrite {
+    /// Creates come first, since one device's edit may be to another's record.
+    pub(super) fn list_held_back(&self, from: u64) -> Result<Stranded, Refusal> {
+        if self.has_pocket() {
+            return Err(Refusal::NotAShelter);
+        }
+        let mut ids: Vec<_> = self.held_back_writes().collect();
+        ids.sort_by_key(|&id| (!self.waiting.is_create(id), id.writer.device, id.seq));
+        let page = ids.iter().skip(from as usize).take(PAGE).filter_map(|&id| self.waiting.load(&*self.disk, id));
+        let next = Some(from.saturating_add(PAGE as u64)).filter(|&next| next < ids.len() as u64);
+        Ok(Stranded { writes: page.map(|handed| self.describe(handed.write)).collect(), next })
+    }
+
+    fn stand_in_for(&self, original: UpdateId) -> Option<UpdateId> {
+        let own = Retries::earlier(&*self.disk, &retry_key(original)).map(|written| written.update);
+        own.or_else(|| self.stand_ins.get(original))
+    }
+
+    pub(super) fn describe(&self, Write { mut update, body, .. }: Write) -> StrandedWrite {
+        let markers = Original::of(&update).markers();
         // Taken alone, it has no earlier amounts to absorb.
         update.changes.iter_mut().for_each(|change| change.absorbed = 0);
         let mut alone = Record::default();
         alone.apply(&update);
         let changes = self.as_edit(&alone, &body.map(|body| (update.id, body)).into_iter().collect());
-        let key = format!("stranded {}", update.id);
+        let changes = Edit { seen: Some(update.replaces.clone()), key: Some(retry_key(update.id)), ..changes };
+        let mut again = Edit { add: BTreeMap::new(), ..changes.clone() };
+        again.set.extend(markers);
         StrandedWrite {
             update: update.id,
             record: update.record(),
             kind: alone.origin.map(|origin| origin.kind),
             about: alone.origin.and_then(|origin| origin.about).map(|about| about.record),
             at: update.at.0,
-            written_again: Retries::earlier(&*self.disk, &key).map(|written| written.update),
-            changes: Edit { seen: Some(update.replaces), key: Some(key), ..changes },
+            written_again: self.stand_in_for(update.id),
+            changes,
+            again,
         }
     }
 }

@@ -1,6 +1,6 @@
 //! A record as a client sees it, with its version, its age, and what is missing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::{Age, CampNews, Coverage, Edit, RecordView, Scope, ValueView, VersionView};
 use floodline_fleet::{CampId, Role};
@@ -9,6 +9,27 @@ use floodline_record::{Body, DeviceId, Field, Record, RecordId, Slot, Timestamp,
 use crate::Replica;
 use crate::log::{CLOCK_SLACK_S, UNDATED, is_in_the_future};
 use crate::roll::Site;
+
+/// A value that has been written again is shown once, however many stand-ins it has, and even if the original is here.
+fn without_twins(record: &Record, values: Vec<ValueView>) -> Vec<ValueView> {
+    let original = |value: &ValueView| value.by.map(|by| record.original(by));
+    let mut kept: Vec<ValueView> = Vec::new();
+    for value in values {
+        let is_twin = |other: &ValueView| other.value == value.value && original(other) == original(&value);
+        if !kept.iter().any(is_twin) {
+            kept.push(value);
+        }
+    }
+    kept
+}
+
+/// A client that has seen a value has seen its twins, which were not shown apart from it.
+pub(super) fn add_twins(record: &Record, seen: &mut Vec<UpdateId>) {
+    let originals: BTreeSet<_> = seen.iter().map(|&id| record.original(id)).collect();
+    let writes: BTreeSet<_> = record.fields.values().flat_map(|field| &field.values).map(|value| value.by).collect();
+    let twins = writes.into_iter().filter(|&by| originals.contains(&record.original(by)) && !seen.contains(&by));
+    seen.extend(twins.collect::<Vec<_>>());
+}
 
 impl Replica {
     pub(super) fn view(
@@ -26,7 +47,7 @@ impl Replica {
             let is_stale = outdated.is_some_and(|fields| fields.contains(name))
                 && !field.values.iter().any(|value| value.by.writer.device == self.me.device);
             match self.values(record, field, bodies).filter(|_| !is_stale) {
-                Some(values) => _ = fields.insert(name.to_string(), values),
+                Some(values) => _ = fields.insert(name.to_string(), without_twins(record, values)),
                 None => pending.push(name.to_string()),
             }
         }
@@ -147,6 +168,7 @@ impl Replica {
     }
 
     pub(super) fn coverage(&self, scope: Scope, source: Option<String>) -> Coverage {
-        Coverage { scope, copy_of: source.filter(|_| scope != Scope::OwnRecords), news: self.camp_news() }
+        let held_back = self.clients.held_back_at_hub.clone().or_else(|| self.held_back());
+        Coverage { scope, copy_of: source.filter(|_| scope != Scope::OwnRecords), held_back, news: self.camp_news() }
     }
 }

@@ -6,6 +6,7 @@ use rand_chacha::rand_core::RngCore;
 
 use super::Seen;
 use super::retries::{Retries, digest_of};
+use super::view::add_twins;
 use crate::Replica;
 use crate::link::message::{Answer, ToHub};
 use crate::log::{Handed, Tie, Write};
@@ -135,6 +136,9 @@ impl Replica {
                 Record::default()
             }
         };
+        if let Some(seen) = &mut draft.seen {
+            add_twins(&current, seen);
+        }
         let (update, body) = draft.into_update(id, self.wall, target, &current).map_err(|error| match error {
             BadWrite::TooLarge(_) | BadWrite::TooManyFields(_) => Refusal::TooLarge(error.to_string()),
             _ => Refusal::Invalid(error.to_string()),

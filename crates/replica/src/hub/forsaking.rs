@@ -1,8 +1,8 @@
-//! Giving up on a part of the log that was lost with every disk that had it.
+//! Telling a member that a part of the log which it has shown seems lost with every disk that had it.
 //!
-//! Members are shown only what is on three disks, so this takes more losses than the promises cover. But a flood
-//! can do it, and the survivors' writes and pockets would then wait for ever for places that no log has.
-//! Nobody can prove that no carrier has them, so it takes the absence of all their witnesses, and a long wait.
+//! Its pocket would otherwise wait for ever for places that no log has. Nobody can prove that no carrier has them, so
+//! it takes the absence of all their witnesses, and a long wait. Even then nothing is shown out of order: the member
+//! only offers its person the choice of carrying on.
 
 use std::collections::BTreeMap;
 
@@ -19,7 +19,7 @@ use crate::{LinkId, Millis, Replica};
 
 const KEY: &[u8] = b"forsaken";
 const GRACE: Millis = Millis::hours(24);
-/// With fewer than three witnesses, one or two losses are enough, and the promise of order is at stake.
+/// With fewer than three witnesses, one or two absences are enough, so they prove less.
 const LONG_GRACE: Millis = Millis::hours(7 * 24);
 /// A camp that is cut off cannot tell what the carriers have.
 const LEAST_CONTACTS: u32 = 4;
@@ -49,16 +49,11 @@ impl Forsaken {
             disk.save(Table::State, KEY, self);
         }
     }
-
-    /// Writes that needed less of what was lost may be among what others needed, so they go first.
-    pub fn depth(&self, needs: &Vector) -> u64 {
-        self.vector.iter().map(|(stream, _)| u64::from(needs.get(stream))).sum()
-    }
 }
 
 impl Replica {
     /// Whether the log has all of `needs` that is still worth waiting for.
-    pub(crate) fn meets(&self, needs: &Vector) -> bool {
+    pub(super) fn meets(&self, needs: &Vector) -> bool {
         needs.iter().all(|(stream, n)| n <= self.log.vector().get(stream).max(self.forsaken.vector.get(stream)))
     }
 
@@ -89,7 +84,7 @@ impl Replica {
             _ => None,
         });
         let (mut absent, mut lost) = (BTreeMap::new(), Vector::default());
-        for (needs, witnesses) in self.waiting.needs().chain(parked).filter(|_| self.is_sequencing()) {
+        for (needs, witnesses) in parked.filter(|_| self.is_sequencing()) {
             if self.meets(needs) || witnesses.iter().any(|&witness| self.may_yet_bring(witness)) {
                 continue;
             }
@@ -109,8 +104,7 @@ impl Replica {
             self.disk.save(Table::State, KEY, &self.forsaken);
         }
         if !lost.is_empty() {
-            tracing::warn!(streams = lost.len(), "gave up on updates that were lost with all their holders");
-            self.place_waiting();
+            tracing::warn!(streams = lost.len(), "updates that a member has shown seem lost with all their holders");
             self.retry_parked(true);
         }
     }

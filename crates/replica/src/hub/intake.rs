@@ -68,10 +68,15 @@ impl Replica {
         Ok(true)
     }
 
-    fn can_place(&self, id: UpdateId, Wait { needs, seen, after, is_first, .. }: &Wait) -> bool {
+    fn can_place(&self, id: UpdateId, wait: &Wait) -> bool {
+        self.is_sequencing() && self.has_past_of(id, wait)
+    }
+
+    /// Whether the log has all that a write depends on. No lapse of time makes up for that.
+    pub(super) fn has_past_of(&self, id: UpdateId, Wait { needs, seen, after, is_first, .. }: &Wait) -> bool {
         let heads = self.log.heads();
         let in_turn = (*is_first || heads.get(id.writer) >= id.seq - 1) && after.is_none_or(|after| heads.has(after));
-        self.is_sequencing() && in_turn && (self.meets(needs) || seen.is_within(heads, |base| self.meets(base)))
+        in_turn && (self.log.vector().covers(needs) || self.has_all(seen))
     }
 
     pub(crate) fn place_waiting(&mut self) {
@@ -80,8 +85,7 @@ impl Replica {
             if self.placed_from_waiting >= self.movable_bytes() {
                 return self.timers.set(Timer::Review, self.now + Millis(1));
             }
-            let ready = self.waiting.unplaced().filter(|(id, wait)| self.can_place(*id, wait));
-            let ready = ready.min_by_key(|(_, wait)| self.forsaken.depth(&wait.needs));
+            let ready = self.waiting.unplaced().find(|(id, wait)| self.can_place(*id, wait));
             let Some(handed) = ready.and_then(|(id, _)| self.waiting.load(&*self.disk, id)) else { return };
             self.placed_from_waiting += handed.write.bytes();
             self.place(None, handed);

@@ -12,6 +12,7 @@ mod parts;
 mod questions;
 mod shortfall;
 mod subscription;
+mod unshown;
 mod waiting;
 mod watchers;
 
@@ -29,6 +30,7 @@ use self::keepers::Muster;
 use self::parts::Outgoing;
 use self::shortfall::Shortfall;
 use self::subscription::Subscription;
+pub(crate) use self::unshown::StandIns;
 pub(crate) use self::waiting::Waiting;
 use self::watchers::Watchers;
 use crate::client::HorizonSource;

@@ -21,8 +21,9 @@ const MAX_SUBJECT_BYTES: usize = 64 << 10;
 impl Replica {
     pub(super) fn query(&mut self, id: LinkId, number: u64, query: &Query) -> Result<(), Fault> {
         let live = matches!(self.subscription(id)?, Subscription::Live(_));
+        let held_back = matches!(query, Query::Search(_) | Query::List(_)).then(|| self.held_back()).flatten();
         if !live || self.is_catching_up() {
-            self.send(id, ToMember::Answer(Answered { number, ..Answered::default() }));
+            self.send(id, ToMember::Answer(Answered { number, held_back, ..Answered::default() }));
             return Ok(());
         }
         match query {
@@ -32,7 +33,7 @@ impl Replica {
         }
         self.refresh(id);
         let answer = self.answer(query);
-        self.lend(id, Answered { number, answer, subjects: Vec::new() })
+        self.lend(id, Answered { number, answer, subjects: Vec::new(), held_back })
     }
 
     fn lend(&mut self, id: LinkId, mut answered: Answered) -> Result<(), Fault> {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
-use floodline_record::{DeviceId, UpdateId};
+use floodline_record::UpdateId;
 use serde::{Deserialize, Serialize};
 
 use crate::cargo::{Hold, Parcel, Provenance};
@@ -36,7 +36,6 @@ pub(crate) struct Waiting {
 
 pub(super) struct Wait {
     pub needs: Vector,
-    pub witnesses: Vec<DeviceId>,
     pub seen: Seen,
     pub after: Option<UpdateId>,
     pub is_first: bool,
@@ -59,11 +58,10 @@ pub(crate) struct Row {
 }
 
 impl Wait {
-    pub(super) fn of(Handed { write, needs, witnesses, seen, after }: &Handed) -> Self {
-        let (needs, witnesses, seen) = (needs.clone(), witnesses.clone(), seen.clone());
+    pub(super) fn of(Handed { write, needs, seen, after, .. }: &Handed) -> Self {
+        let (needs, seen) = (needs.clone(), seen.clone());
         Self {
             needs,
-            witnesses,
             seen,
             after: *after,
             is_first: write.is_first(),
@@ -82,6 +80,10 @@ impl Waiting {
         let mut waiting = Self::default();
         disk.each(Table::Waiting, &[], |_, row: Row| waiting.remember(row));
         waiting
+    }
+
+    pub fn is_create(&self, id: UpdateId) -> bool {
+        self.writes.get(&id).is_some_and(|wait| wait.lane == Lane::Creates)
     }
 
     pub fn has_unplaced(&self, id: UpdateId) -> bool {
@@ -173,11 +175,6 @@ impl Waiting {
             lane,
             standing: Standing::Lasting,
         })
-    }
-
-    /// What each unplaced write needs, and who had that.
-    pub(super) fn needs(&self) -> impl Iterator<Item = (&Vector, &[DeviceId])> {
-        self.unplaced().map(|(_, wait)| (&wait.needs, &wait.witnesses[..]))
     }
 
     /// The hub has placed a write that this device was holding for it, or must do so again.

@@ -22,7 +22,8 @@ use crate::rows::encode;
 
 /// With more updates than this in memory, on a shelter and on anything else, a device folds as many as it takes in.
 const MAX_BACKLOG: (usize, usize) = (100_000, 1_000);
-pub(crate) const MAX_ABOUT_DEPTH: usize = 8;
+/// A record is sent with what it is about, and so on, this far back. A handheld that is alone shows no longer trail.
+pub(crate) const MAX_ABOUT_DEPTH: usize = 64;
 const MAX_UNABRIDGED_FIELDS: usize = 24;
 /// A roster with more fields than this, besides its guests, shows only its headline fields with each of them.
 const MAX_HEADLINE_FIELDS: usize = 256;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use floodline_api::{List, Scope, Search};
+use floodline_api::{HeldBack, List, Scope, Search};
 use floodline_fleet::Certificate;
 use floodline_record::{Body, DeviceId, Digest, Record, RecordId, Timestamp, Update, UpdateId, deflate, inflate};
 use serde::{Deserialize, Serialize};
@@ -442,6 +442,8 @@ pub(crate) struct Answered {
     pub answer: Answer,
     /// What its records are about, and so on. The reader may well open those next.
     pub subjects: Vec<(RecordId, Record)>,
+    /// With a search or a list.
+    pub held_back: Option<HeldBack>,
 }
 
 impl Answered {

@@ -1,5 +1,6 @@
 //! A device's own side: its writes, the records that it keeps, and its dealings with its hub.
 
+mod amounts;
 mod loans;
 mod outbox;
 mod outdated;
@@ -15,6 +16,7 @@ mod tail;
 use floodline_fleet::Role;
 use floodline_record::{Record, RecordId, UpdateId};
 
+pub(crate) use self::amounts::LostEdits;
 pub(crate) use self::loans::FIRM_LOANS;
 pub(crate) use self::outbox::Outbox;
 pub(crate) use self::outdated::Outdated;
@@ -251,7 +253,9 @@ impl Replica {
             ToMember::Bodies(bodies) => self.take_own_bodies(bodies),
             ToMember::Answer(answered) => {
                 self.borrow(answered.number, answered.loans());
+                self.clients.held_back_at_hub = answered.held_back;
                 self.take_reply(answered.number, answered.answer);
+                self.clients.held_back_at_hub = None;
             }
         }
         Ok(())

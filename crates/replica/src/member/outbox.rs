@@ -172,15 +172,18 @@ impl Outbox {
         records
     }
 
-    /// If a write that has left the outbox is not `included`, those after it are stranded, and new ones must not follow them.
-    pub fn write_off_lost(&mut self, disk: &mut dyn Disk, included: &Heads) {
-        let is_due = |(id, own): &(&UpdateId, &Own)| own.number >= self.pen.salvaged && !included.has(**id);
-        // Writes do not settle in order, so the gap may come after any of them.
-        let followed = self.writes.iter().filter(is_due).filter_map(|(_, own)| Self::row(disk, own.number)?.after);
-        if followed.chain(self.pen.last).any(|id| !included.has(id) && self.get(id).is_none()) {
+    /// The writes that are not `included` may wait for good, so they are no longer shown, and new ones do not follow them.
+    pub fn write_off(&mut self, disk: &mut dyn Disk, included: &Heads) {
+        if self.pen.last.is_some_and(|last| !included.has(last)) {
             (self.pen.last, self.pen.salvaged) = (None, self.pen.count);
             disk.save(Table::State, PEN, &self.pen);
         }
+    }
+
+    /// The writes from before the device last carried on that its view still lacks, with their numbers.
+    pub fn written_off(&self) -> impl Iterator<Item = (UpdateId, u64)> {
+        let numbered = self.salvaged.keys().filter_map(|&id| Some((id, self.get(id)?.number)));
+        numbered.filter(|&(_, number)| number < self.left.from)
     }
 
     pub fn get(&self, id: UpdateId) -> Option<&Own> {
@@ -406,13 +409,14 @@ mod tests {
             let (needs, witnesses, seen) = Default::default();
             outbox.add(&mut disk, Handed { write, needs, witnesses, seen, after: outbox.pen.last }, Millis(0));
         }
-        outbox.write_off_lost(&mut disk, &nothing);
-        let second = outbox.pen.last.expect("both can still be handed in");
+        let second = outbox.pen.last.unwrap();
+        outbox.write_off(&mut disk, &outbox.pen.written.clone());
+        assert_eq!(outbox.pen.last, Some(second), "the log has both");
 
         let written = outbox.pen.written.clone();
         outbox.advance(&mut disk, second, Standing::Settled, &written);
         outbox.take_settled(&mut disk).unwrap();
-        outbox.write_off_lost(&mut disk, &nothing);
+        outbox.write_off(&mut disk, &nothing);
         assert_eq!(outbox.pen.last, None);
     }
 }

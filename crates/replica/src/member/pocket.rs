@@ -10,8 +10,8 @@ use floodline_names::{Mention, NameList};
 use floodline_record::{Body, DeviceId, Record, RecordId, Timestamp, Update, UpdateId};
 use serde::{Deserialize, Serialize};
 
-use super::Tail;
 use super::loans::Loans;
+use super::{Tail, amounts};
 use crate::index::MAX_ABOUT_DEPTH;
 use crate::link::message::{Contents, Refresh, Subscribe};
 use crate::rows::{Rows, encode, number_in};
@@ -254,8 +254,9 @@ impl Pocket {
     /// The record, what it is about, and so on, as far as there are copies here. Also says whether that is all of them.
     pub fn with_subjects(&self, disk: &dyn Disk, id: RecordId) -> (Vec<RecordId>, bool) {
         let (mut records, mut next) = (Vec::new(), Some(id));
-        while let Some(id) = next.filter(|id| !records.contains(id) && records.len() <= MAX_ABOUT_DEPTH) {
-            let Some(record) = self.get(disk, id).filter(|_| self.grip(id).is_some_and(Grip::follows)) else {
+        while let Some(id) = next.filter(|id| !records.contains(id)) {
+            let is_here = records.len() <= MAX_ABOUT_DEPTH && self.grip(id).is_some_and(Grip::follows);
+            let Some(record) = self.get(disk, id).filter(|_| is_here) else {
                 return (records, false);
             };
             next = record.subject();
@@ -308,8 +309,14 @@ impl Pocket {
     pub fn fold(&mut self, disk: &mut dyn Disk, is_beyond: impl Fn(UpdateId) -> bool) {
         let touched: BTreeSet<_> = self.unfolded.keys().chain(&self.unswept).copied().collect();
         for id in touched {
-            let (Some(record), Some(grip)) = (self.get(disk, id), self.grip(id)) else { continue };
             let updates = self.unfolded.remove(&id).unwrap_or_default();
+            let (Some(mut record), Some(grip)) = (self.get(disk, id), self.grip(id)) else { continue };
+            let mut noted = Vec::new();
+            for update in updates.iter().filter(|update| grip.follows() || self.is_own(update.id)) {
+                noted.extend(amounts::noted(&record, update).filter(|_| grip != Grip::Lent));
+                record.apply(update);
+            }
+            amounts::save(disk, id, noted);
             if !updates.is_empty() {
                 self.save(disk, id, grip, &record);
             }

@@ -1,5 +1,5 @@
-# A handheld shows an edit and then writes, in another camp, which gives the edit up for lost. The write becomes lasting
-# without it. A visit home made the handheld forget what that write depended on, and it went back when home was lost.
+# A handheld shows an edit and then writes, in another camp, which lacks the edit. The write is held back, and
+# never marked. A visit home once made the handheld forget what it had shown, and it went back when home was lost.
 camp north s0 h0 h1 h2 h3 h4
 camp south s1 h5 h6 h7 h8 h9 h10 h11 h12 h13 h14
 camp east s2
@@ -28,7 +28,9 @@ pass t0 east
 pass t0 west
 wait 3h
 end
-expect h4 lasting omar
+expect h4 saved omar
+expect s1 misses Omar Haddad
+expect s1 holds-back
 pass t1 south
 pass t1 north
 lose t1

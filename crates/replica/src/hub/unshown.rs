@@ -1,0 +1,74 @@
+//! Writes that are held back for want of something that they depend on: saying so, and noting rulings on them.
+//!
+//! They are kept and carried like any others, for as long as it takes. Only a person can have them written again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use floodline_api::HeldBack;
+use floodline_disk::{Disk, Table};
+use floodline_record::{DeviceId, Update, UpdateId};
+
+use super::waiting::Wait;
+use crate::Replica;
+use crate::rows::Rows;
+
+const KEY: &[u8] = b"stand-in ";
+/// A notice names this many devices at most.
+const MAX_NAMED: usize = 8;
+
+/// For each write that has been written again, the first stand-in that this device's log had.
+#[derive(Default)]
+pub(crate) struct StandIns(BTreeMap<UpdateId, UpdateId>);
+
+impl StandIns {
+    pub fn open(disk: &dyn Disk) -> Self {
+        let mut stand_ins = BTreeMap::new();
+        disk.each(Table::State, KEY, |key, id: UpdateId| stand_ins.extend(UpdateId::from_key(key).zip(Some(id))));
+        Self(stand_ins)
+    }
+
+    pub fn get(&self, original: UpdateId) -> Option<UpdateId> {
+        self.0.get(&original).copied()
+    }
+
+    pub fn note(&mut self, disk: &mut dyn Disk, updates: &[&Arc<Update>]) {
+        for update in updates {
+            if let Some(original) = update.stands_for().max().filter(|original| !self.0.contains_key(original)) {
+                self.0.insert(original, update.id);
+                disk.save(Table::State, &[KEY, &original.to_key()].concat(), &update.id);
+            }
+        }
+    }
+}
+
+impl Replica {
+    fn held_back_waits(&self) -> impl Iterator<Item = (UpdateId, &Wait)> {
+        self.waiting.unplaced().filter(|&(id, wait)| !self.log.heads().has(id) && !self.has_past_of(id, wait))
+    }
+
+    /// In the order of their writers, and then their own.
+    pub(crate) fn held_back_writes(&self) -> impl Iterator<Item = UpdateId> {
+        self.held_back_waits().map(|(id, _)| id)
+    }
+
+    /// It leaves out the writes that have been written again, since what they said is now shown.
+    pub(crate) fn held_back(&self) -> Option<HeldBack> {
+        let (mut writes, mut awaited) = (0, BTreeSet::new());
+        for (id, wait) in self.held_back_waits() {
+            writes += u64::from(self.stand_ins.get(id).is_none());
+            awaited.extend(self.awaited_by(id, wait));
+        }
+        let waits_for = awaited.into_iter().take(MAX_NAMED).map(|device| self.roll.name(device));
+        (writes > 0).then(|| HeldBack { writes, waits_for: waits_for.collect() })
+    }
+
+    /// The devices that wrote or placed what a write lacks, apart from other writes that are held back here.
+    fn awaited_by(&self, id: UpdateId, wait: &Wait) -> impl Iterator<Item = DeviceId> {
+        let previous = (!wait.is_first).then(|| UpdateId { seq: id.seq - 1, ..id });
+        let updates = wait.seen.updates.lasts().chain(wait.after).chain(previous);
+        let missing = updates.filter(|&id| !self.log.heads().has(id) && !self.waiting.has_unplaced(id));
+        let streams = wait.seen.base.iter().filter(|&(stream, n)| self.log.vector().get(stream) < n);
+        missing.map(|id| id.writer.device).chain(streams.map(|(stream, _)| stream.0.device))
+    }
+}
