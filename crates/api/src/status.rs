@@ -18,6 +18,9 @@ pub struct Status {
     pub catching_up: bool,
     /// It has shown updates that its hub has given up for lost. It shows only its own records until told to carry on.
     pub has_shown_lost: bool,
+    /// Device numbers that an old copy of the fleet's key has given to two devices, each with their names.
+    #[serde(default)]
+    pub shared_numbers: BTreeMap<String, String>,
     /// How many entries of the valley's log this device has been through. It grows whenever news arrives.
     pub entries: u64,
     /// Devices with an open link to this one.

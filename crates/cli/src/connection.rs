@@ -1,13 +1,16 @@
 //! Finding the running device, and keeping this user's session with it from one command to the next.
 
-use std::fs;
+use std::fs::{self, DirBuilder};
+use std::io::{ErrorKind, Write};
 use std::net::{Ipv4Addr, SocketAddr};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::PathBuf;
 
 use anyhow::{Result, bail};
 use floodline_api::{Reply, Request, Session};
 use floodline_client::Client;
 use floodline_node::Folder;
+use rustix::fs::Access;
 
 use crate::{Global, user_folder};
 
@@ -30,19 +33,32 @@ impl Connection {
             }
         };
         let device = blake3::hash(if token.is_empty() { &url } else { &token }.as_bytes());
-        let session_file =
-            user_folder("XDG_STATE_HOME", ".local/state").join(format!("session-{:.16}", device.to_hex()));
+        let session_file = session_folder().join(format!("session-{:.16}", device.to_hex()));
         let mut client = Client::new(&url, &token);
-        client.session = fs::read_to_string(&session_file).ok().filter(|_| !global.new_session).map(Session);
+        client.session = match fs::read_to_string(&session_file) {
+            _ if global.new_session => None,
+            Ok(session) => Some(Session(session)),
+            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => None,
+            Err(error) => bail!(
+                "cannot read {} ({error}), which says what this device has shown you: add --new-session to do without",
+                session_file.display()
+            ),
+        };
         Ok(Self { client, session_file })
     }
 
     pub fn ask(&mut self, request: Request) -> Result<Reply> {
         let before = self.client.session.clone();
         let response = self.client.ask(&request)?;
-        // A user with no home to keep it in still gets every answer, only without the check.
-        if self.client.session != before {
-            let _ = self.keep(&response.session);
+        // The request has been carried out, so this must not look like a failure that calls for a second try.
+        if self.client.session != before
+            && let Err(error) = self.keep(&response.session)
+        {
+            eprintln!(
+                "warning: cannot write {} ({error}), so after a restore this device could show you older records \
+                 without saying so: set XDG_STATE_HOME to a folder that you can write to",
+                self.session_file.display()
+            );
         }
         Ok(response.result?)
     }
@@ -50,9 +66,25 @@ impl Connection {
     fn keep(&self, session: &Session) -> std::io::Result<()> {
         let draft = self.session_file.with_extension(std::process::id().to_string());
         self.session_file.parent().map_or(Ok(()), fs::create_dir_all)?;
-        fs::write(&draft, &session.0)?;
+        let mut file = fs::File::create(&draft)?;
+        file.write_all(session.0.as_bytes())?;
+        file.sync_all()?;
         fs::rename(draft, &self.session_file)
     }
+}
+
+/// A service's user may have no home, and then gets a private folder in `/var/tmp`.
+fn session_folder() -> PathBuf {
+    let usual = user_folder("XDG_STATE_HOME", ".local/state");
+    if fs::create_dir_all(&usual).is_ok() && rustix::fs::access(&usual, Access::WRITE_OK).is_ok() {
+        return usual;
+    }
+    let user = rustix::process::geteuid().as_raw();
+    let spare = PathBuf::from(format!("/var/tmp/floodline-{user}"));
+    // If it exists already, all that matters is whose it is.
+    let _ = DirBuilder::new().mode(0o700).create(&spare);
+    let is_private = |it: fs::Metadata| it.is_dir() && it.uid() == user && it.mode() & 0o077 == 0;
+    if fs::symlink_metadata(&spare).is_ok_and(is_private) { spare } else { usual }
 }
 
 fn from_here(address: SocketAddr) -> SocketAddr {

@@ -1,13 +1,15 @@
 //! `floodline enrol`: a data folder for each new device, once all of them have been vetted.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use bytesize::ByteSize;
 use clap::Args;
-use floodline_fleet::{Applicant, Role, is_good_name};
+use floodline_api::DeviceId;
+use floodline_fleet::{Applicant, Enrolment, Fleet, Role, is_good_name};
+use floodline_node::stamped::FileError;
 use floodline_node::{Config, Folder, random};
 use indicatif::ProgressIterator;
 use serde::Deserialize;
@@ -38,6 +40,10 @@ pub struct Enrol {
     /// Where to make the data folders, each named after its device
     #[arg(long, default_value = "devices", value_name = "FOLDER")]
     out: PathBuf,
+    /// Use a copy of a new fleet's key for its first devices. Do so only if no other copy has enrolled any: the
+    /// same numbers would be given out twice
+    #[arg(long)]
+    first: bool,
     #[command(flatten)]
     key: KeyFile,
 }
@@ -72,11 +78,16 @@ struct Vetting<'a> {
     /// In lower case, because some file systems do not tell cases apart.
     names: BTreeSet<String>,
     camps: Vec<String>,
+    /// The devices that an interrupted run has enrolled, and whose folders are now in place.
+    done: BTreeMap<String, DeviceId>,
 }
 
 impl Vetting<'_> {
     fn pass(&mut self, newcomer: Newcomer) -> Result<Newcomer> {
         let Newcomer { name, role, camp, capacity } = &newcomer;
+        if self.done.contains_key(name) {
+            return Ok(newcomer);
+        }
         ensure!(
             is_good_name(name) && !name.starts_with('.') && !name.contains(['/', '\\']),
             "{name:?} cannot be a device's name: use 1 to 64 bytes, with no slash, and no dot at the start"
@@ -128,40 +139,110 @@ impl Vetting<'_> {
     }
 }
 
-impl Enrol {
-    pub fn run(self, output: Output) -> Result<()> {
-        let Self { name, role, camp, capacity, csv, out, key } = self;
-        let (mut authority, _lock) = key.load()?;
-        let names = authority.fleet.members.values().map(|member| member.claims.name.to_lowercase()).collect();
-        let mut vetting = Vetting { out: &out, names, camps: authority.fleet.camps.clone() };
-        let newcomers = match csv {
-            Some(path) => vetting.pass_file(&path)?,
-            None => vec![vetting.pass(Newcomer { name: name.unwrap_or_default(), role, camp, capacity })?],
-        };
-        fs::create_dir_all(&out).map_err(|error| anyhow!("cannot make {}: {error}", out.display()))?;
+/// Where folders are made before the key records their devices. A run that fails before that has used up nothing, and
+/// one that fails after it has only folders left to move.
+struct Staging<'a> {
+    path: PathBuf,
+    out: &'a Path,
+}
 
-        let enrolments = authority.enrol(newcomers.iter().map(|Newcomer { name, role, camp, .. }| Applicant {
-            name: name.clone(),
-            role: *role,
-            camp: camp.clone(),
-            seed: random(),
-        }));
-        // Before any folder, so that an interruption can never lead to a number being given out twice.
-        key.save(&authority)?;
-        let (mut previous, mut made) = (None::<Folder>, Vec::new());
-        for (newcomer, enrolment) in newcomers.iter().zip(&enrolments).progress() {
+impl<'a> Staging<'a> {
+    fn new(out: &'a Path, fleet: &Fleet) -> Self {
+        Self { path: out.join(format!(".enrolling-{:.8}", blake3::hash(&fleet.root.0).to_hex())), out }
+    }
+
+    fn fill(&self, newcomers: &[&Newcomer], enrolments: &[Enrolment]) -> Result<()> {
+        let mut previous = None::<Folder>;
+        for (newcomer, enrolment) in newcomers.iter().zip(enrolments).progress() {
             let capacity = Config { capacity: newcomer.capacity, ..Config::default() }.capacity_for(newcomer.role);
-            let path = out.join(&newcomer.name);
+            let path = self.path.join(&newcomer.name);
             previous = Some(match previous {
                 Some(sibling) => sibling.create_sibling(&path, enrolment, capacity)?,
                 None => Folder::create(&path, enrolment, capacity)?,
             });
-            made.push(json!({"device": enrolment.certificate.claims.device, "name": newcomer.name, "data": path}));
         }
+        self.sync()
+    }
+
+    /// Moves out the folders of the fleet's members, and removes the rest.
+    fn clear(&self, fleet: &Fleet) -> Result<()> {
+        let entries = fs::read_dir(&self.path).map_err(FileError::at(&self.path))?;
+        for entry in entries.collect::<Result<Vec<_>, _>>()? {
+            let name = entry.file_name();
+            if name.to_str().is_some_and(|name| fleet.member_named(name).is_some()) {
+                fs::rename(entry.path(), self.out.join(&name)).map_err(FileError::at(&self.out.join(&name)))?;
+            }
+        }
+        self.sync()?;
+        Ok(fs::remove_dir_all(&self.path).map_err(FileError::at(&self.path))?)
+    }
+
+    fn sync(&self) -> Result<()> {
+        for folder in [&self.path, self.out] {
+            fs::File::open(folder).and_then(|folder| folder.sync_all()).map_err(FileError::at(folder))?;
+        }
+        Ok(())
+    }
+
+    /// Finishes the work of an interrupted run, if there was one. Returns the members whose folders are then in place.
+    fn resume(&self, fleet: &Fleet) -> Result<BTreeMap<String, DeviceId>> {
+        if !self.path.exists() {
+            return Ok(BTreeMap::new());
+        }
+        self.clear(fleet)?;
+        let members = fleet.members.values().map(|member| (member.claims.name.clone(), member.claims.device));
+        Ok(members.filter(|(name, _)| Folder::open(self.out.join(name)).is_ok()).collect())
+    }
+}
+
+impl Enrol {
+    pub fn run(self, output: Output) -> Result<()> {
+        let Self { name, role, camp, capacity, csv, out, first, key } = self;
+        let (mut authority, _lock) = key.load()?;
+        ensure!(
+            !authority.fleet.members.is_empty() || first || key.is_original(),
+            "this copy of the key was made before any device was enrolled. If the fleet has devices, bring it up to \
+             date with `floodline fleet catch-up FOLDER`, from any device's data folder. If it has none, add --first"
+        );
+        let staging = Staging::new(&out, &authority.fleet);
+        let done = staging.resume(&authority.fleet)?;
+        let names = authority.fleet.members.values().map(|member| member.claims.name.to_lowercase()).collect();
+        let mut vetting = Vetting { out: &out, names, camps: authority.fleet.camps.clone(), done };
+        let listed = match csv {
+            Some(path) => vetting.pass_file(&path)?,
+            None => vec![vetting.pass(Newcomer { name: name.unwrap_or_default(), role, camp, capacity })?],
+        };
+        let newcomers: Vec<_> = listed.iter().filter(|newcomer| !vetting.done.contains_key(&newcomer.name)).collect();
+        let mut numbers = vetting.done;
+        if !newcomers.is_empty() {
+            fs::create_dir_all(&staging.path).map_err(|error| anyhow!("cannot make {}: {error}", out.display()))?;
+            let enrolments = authority.enrol(newcomers.iter().map(|Newcomer { name, role, camp, .. }| Applicant {
+                name: name.clone(),
+                role: *role,
+                camp: camp.clone(),
+                seed: random(),
+            }));
+            if let Err(error) = staging.fill(&newcomers, &enrolments) {
+                // If this fails too, the next run removes it.
+                let _ = fs::remove_dir_all(&staging.path);
+                bail!("{error}. Nobody was enrolled: put that right, and repeat the command");
+            }
+            key.save(&authority)
+                .and_then(|()| staging.clear(&authority.fleet))
+                .map_err(|error| anyhow!("{error}. Put that right, and repeat the command to finish"))?;
+            let claims = enrolments.iter().map(|enrolment| &enrolment.certificate.claims);
+            numbers.extend(claims.map(|claims| (claims.name.clone(), claims.device)));
+        }
+        let row =
+            |Newcomer { name, .. }: &Newcomer| json!({"device": numbers[name], "name": name, "data": out.join(name)});
+        let made: Vec<_> = listed.iter().map(row).collect();
         output.show(&made, || {
             format!(
                 "Enrolled {}. Move each folder in {} to its device, and there run:\n  floodline serve --data FOLDER",
-                count(made.len() as u64, "device"),
+                match &listed[..] {
+                    [only] => format!("{} as device {}", only.name, numbers[&only.name]),
+                    _ => count(made.len() as u64, "device"),
+                },
                 out.display()
             )
         })

@@ -1,12 +1,16 @@
 //! The coordinator's commands. None of them needs a network.
 
-use std::fs::File;
+use std::fs::{File, Metadata, OpenOptions};
+use std::io::Write;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use floodline_fleet::{Authority, Fleet, is_good_name};
-use floodline_node::{Folder, random, stamped, wall_clock};
+use floodline_node::stamped::{self, FileError};
+use floodline_node::{Folder, random, wall_clock};
 use serde_json::json;
 
 use crate::enrol::Enrol;
@@ -42,6 +46,15 @@ pub enum FleetCommand {
     },
     /// List the devices that have been enrolled with this key
     List(KeyFile),
+    /// Bring an older copy of the key up to date, from the `fleet` file in a device's data folder
+    ///
+    /// Use the device that was enrolled last, if you can.
+    CatchUp {
+        /// A data folder, or a copy of its `fleet` file
+        from: PathBuf,
+        #[command(flatten)]
+        key: KeyFile,
+    },
 }
 
 #[derive(Args)]
@@ -51,10 +64,17 @@ pub struct KeyFile {
     path: PathBuf,
 }
 
+/// A file's inode, and when it was made.
+type Identity = (u64, Option<SystemTime>);
+
+fn identity(file: &Metadata) -> Identity {
+    (file.ino(), file.created().ok())
+}
+
 impl KeyFile {
     /// Also keeps any other command from changing it until the lock is dropped.
     pub fn load(&self) -> Result<(Authority, File)> {
-        let folder = File::open(self.path.parent().filter(|folder| folder.exists()).unwrap_or(Path::new(".")))?;
+        let folder = self.folder()?;
         folder.lock()?;
         match stamped::read(&self.path, FILE_KIND) {
             Err(error) if error.is_missing() => bail!(
@@ -68,6 +88,27 @@ impl KeyFile {
     pub fn save(&self, authority: &Authority) -> Result<()> {
         Ok(stamped::write(&self.path, FILE_KIND, authority)?)
     }
+
+    /// Writes a new fleet's key, followed by the identity of its own file, which no copy will have.
+    fn create(&self, authority: &Authority) -> std::io::Result<()> {
+        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&self.path)?;
+        let bytes = stamped::encode(FILE_KIND, &(authority, identity(&file.metadata()?)));
+        if let Err(error) = file.write_all(&bytes).and_then(|()| file.sync_all()) {
+            return std::fs::remove_file(&self.path).and(Err(error));
+        }
+        self.folder()?.sync_all()
+    }
+
+    /// Whether this is the very file that `fleet create` made, unchanged. If a copy of that has enrolled nobody, the
+    /// original may have.
+    pub fn is_original(&self) -> bool {
+        let stamp = stamped::read::<(Authority, Identity)>(&self.path, FILE_KIND).map(|(_, stamp)| stamp);
+        matches!((stamp, self.path.metadata()), (Ok(stamp), Ok(file)) if stamp == identity(&file))
+    }
+
+    fn folder(&self) -> std::io::Result<File> {
+        File::open(self.path.parent().filter(|folder| folder.exists()).unwrap_or(Path::new(".")))
+    }
 }
 
 impl Command {
@@ -75,6 +116,7 @@ impl Command {
         match self {
             Self::Fleet(FleetCommand::Create { name, key }) => create(&name, &key, output),
             Self::Fleet(FleetCommand::List(key)) => list(&key.load()?.0.fleet, output),
+            Self::Fleet(FleetCommand::CatchUp { from, key }) => catch_up(from, &key, output),
             Self::Enrol(enrol) => enrol.run(output),
             Self::Delegate { shelter, to, key } => delegate(&shelter, to, &key, output),
         }
@@ -85,10 +127,20 @@ fn create(name: &str, key: &KeyFile, output: Output) -> Result<()> {
     let path = key.path.display();
     ensure!(is_good_name(name), "a fleet's name is 1 to 64 bytes of plain text");
     ensure!(!key.path.exists(), "{path} already exists, and was left alone: name another file with --fleet");
-    key.save(&Authority::found(name, wall_clock(), random()))?;
+    key.create(&Authority::found(name, wall_clock(), random())).map_err(FileError::at(&key.path))?;
     output.show(&json!({"fleet": name, "key": key.path}), || {
         format!("Created {name}. Whoever has {path} can enrol devices: keep it off them, and keep a copy safe.")
     })
+}
+
+fn catch_up(from: PathBuf, key: &KeyFile, output: Output) -> Result<()> {
+    let (mut authority, _lock) = key.load()?;
+    let path = if from.is_dir() { from.join("fleet") } else { from };
+    let later: Fleet = stamped::read(&path, "fleet")?;
+    ensure!(later.root == authority.fleet.root, "{} is of another fleet than this key", path.display());
+    let learnt = authority.catch_up(&later) as u64;
+    key.save(&authority)?;
+    output.show(&json!({"learnt": learnt}), || format!("The key has learnt of {}.", count(learnt, "more device")))
 }
 
 fn list(fleet: &Fleet, output: Output) -> Result<()> {

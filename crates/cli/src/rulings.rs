@@ -1,76 +1,256 @@
-//! What a shelter can decide about another device.
+//! What a shelter can decide about another device, and how that is undone.
 
 use std::io::IsTerminal;
+use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, anyhow, bail, ensure};
 use clap::{Args, Subcommand};
-use floodline_api::{DeviceId, Request};
-use floodline_node::Folder;
+use floodline_api::{DeviceId, RecordId, Request};
+use floodline_node::{Annulment, Enrolled, Ruled, Undone, wall_clock};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::Global;
 use crate::connection::Connection;
+use crate::fleet::KeyFile;
+use crate::output::{count, table};
 
 #[derive(Subcommand)]
 pub enum Command {
+    /// List the devices that this one knows of, and which are lost or revoked
+    Devices,
     /// At a shelter: a device has been destroyed, so have the copies that it held made again
     Lost(Subject),
     /// At a shelter: a device may be in the wrong hands, so do that and also have every device refuse it
-    Revoke(Subject),
+    Revoke {
+        #[command(flatten)]
+        subject: Subject,
+        /// Also write again what it has overwritten since then: as in 3h, 2027-01-06T08:00:00Z, or "always".
+        /// It is off because it undoes honest edits too. The times are those of the device's own clock, so use
+        /// "always" if a thief has set that back
+        #[arg(long, value_name = "TIME", value_parser = moment)]
+        undo_since: Option<i64>,
+    },
+    /// Undo `lost` or `revoke`, with the fleet's key
+    ///
+    /// Run it at a device that has heard of the ruling. A volunteer who is refused only because their shelter was
+    /// revoked needs no key: any other shelter that knows of them can readmit them.
+    Reinstate {
+        #[command(flatten)]
+        subject: Subject,
+        /// The device is a stolen shelter: leave it revoked, and undo every ruling that it has made
+        #[arg(long)]
+        its_victims: bool,
+        #[command(flatten)]
+        key: KeyFile,
+    },
 }
 
 #[derive(Args)]
 pub struct Subject {
-    /// Its name, or its number
+    /// Its name, or its number. Write name:7 or number:7 where that could be either
     device: String,
     /// Do not ask first
     #[arg(long)]
     yes: bool,
 }
 
+/// Seconds since 1970.
+fn moment(text: &str) -> Result<i64> {
+    let seconds = |span: Duration| i64::try_from(span.as_secs()).unwrap_or(i64::MAX);
+    if text == "always" {
+        return Ok(i64::MIN);
+    }
+    if let Ok(ago) = humantime::parse_duration(text) {
+        return Ok(wall_clock().0.saturating_sub(seconds(ago)));
+    }
+    let time = humantime::parse_rfc3339_weak(text).map_err(|_| anyhow!("write it as 3h or 2027-01-06T08:00:00Z"))?;
+    Ok(seconds(time.duration_since(UNIX_EPOCH)?))
+}
+
+/// The running device, and the devices that it knows of.
+struct Roll<'a> {
+    global: &'a Global,
+    connection: Connection,
+    devices: Vec<Enrolled>,
+}
+
 impl Command {
     pub fn run(self, global: &Global) -> Result<()> {
-        let (subject, verb, request): (_, _, fn(_) -> _) = match self {
-            Self::Lost(subject) => (subject, "declare lost", Request::DeclareLost),
-            Self::Revoke(subject) => (subject, "revoke", Request::Revoke),
-        };
-        let (device, name) = subject.identify(global)?;
-        let mut shelter = Connection::open(global)?;
-        if !subject.yes {
-            confirm(&format!("This cannot be undone. Really {verb} {name}?"))?;
+        let mut roll = Roll { global, connection: Connection::open(global)?, devices: Vec::new() };
+        roll.devices = roll.call("devices", &())?;
+        match self {
+            Self::Devices => roll.list(),
+            Self::Lost(subject) => roll.rule(&subject, false, None),
+            Self::Revoke { subject, undo_since } => roll.rule(&subject, true, undo_since),
+            Self::Reinstate { subject, its_victims, key } => roll.reinstate(&subject, its_victims, &key),
         }
-        shelter.ask(request(device))?;
-        global
-            .output()
-            .show(&json!({"device": device}), || format!("Done. Word about {name} goes out ahead of all else."))
+    }
+}
+
+impl Roll<'_> {
+    fn call<T: DeserializeOwned>(&self, route: &str, body: &impl Serialize) -> Result<T> {
+        #[derive(Deserialize)]
+        struct Reply<T> {
+            result: T,
+        }
+        Ok(self.connection.client.post::<Reply<T>>(&format!("/v1/roll/{route}"), body)?.result)
+    }
+
+    fn list(&self) -> Result<()> {
+        self.global.output().show(&self.devices, || {
+            table(self.devices.iter().map(|it| {
+                let state = match (it.revoked, it.lost) {
+                    (true, _) => "revoked",
+                    (_, true) => "lost",
+                    _ => "",
+                };
+                let sponsor = it.sponsor.map(|shelter| format!("enrolled by {}", self.describe(shelter)));
+                [
+                    it.device.to_string(),
+                    it.name.clone(),
+                    it.role.name().into(),
+                    state.into(),
+                    sponsor.unwrap_or_default(),
+                ]
+            }))
+        })
+    }
+
+    fn known(&self, device: DeviceId) -> impl Iterator<Item = &Enrolled> {
+        self.devices.iter().filter(move |it| it.device == device)
+    }
+
+    fn describe(&self, device: DeviceId) -> String {
+        let names: Vec<_> = self.known(device).map(|it| it.name.as_str()).collect();
+        if names.is_empty() { format!("device {device}") } else { format!("{} (device {device})", names.join(" and ")) }
+    }
+
+    fn rule(&mut self, subject: &Subject, revoke: bool, undo_since: Option<i64>) -> Result<()> {
+        let device = identify(&subject.device, &self.devices)?;
+        let (name, mut notes) = (self.describe(device), String::new());
+        if self.known(device).next().is_none() {
+            notes += "\nNo device with that number has been heard of here yet, so check the number.";
+        }
+        let volunteers = self.devices.iter().filter(|it| revoke && it.sponsor == Some(device) && !it.revoked);
+        let cut_off: Vec<_> = volunteers.map(|it| it.device).collect();
+        if !cut_off.is_empty() {
+            let names: Vec<_> = cut_off.iter().map(|&device| self.describe(device)).collect();
+            notes += &format!(
+                "\nThis also cuts off the volunteers that it enrolled: {}. They may hold the only copies of their \
+                 camp's reports. Readmit each one that you trust with `floodline reinstate NAME`, or have them join again.",
+                names.join(", ")
+            );
+        }
+        let (verb, request) =
+            if revoke { ("revoke", Request::Revoke(device)) } else { ("declare lost", Request::DeclareLost(device)) };
+        subject.confirm(&format!("Only the fleet's key can undo this.{notes}\nReally {verb} {name}?"))?;
+        self.connection.ask(request)?;
+
+        let undone = undo_since.map(|since| self.undo(device, since)).transpose()?;
+        let Undone { edits, elsewhere, counts } = undone.unwrap_or_default();
+        let report = json!({"device": device, "cut_off": cut_off, "undone": edits.len(), "recount": counts});
+        self.global.output().show(&report, || {
+            let mut text = format!("Done. Word about {name} goes out ahead of all else.{notes}");
+            if undo_since.is_some() {
+                text += &format!("\nUndid {}. Repeat this if more arrive.", count(edits.len() as u64, "change"));
+            }
+            if !counts.is_empty() {
+                text += &format!("\nIt also changed these counts, so count them again:\n{}", fields(&counts));
+            }
+            text
+        })?;
+        ensure!(
+            elsewhere.is_empty(),
+            "the earlier text of these fields is not on this device: repeat the command at other shelters\n{}",
+            fields(&elsewhere)
+        );
+        Ok(())
+    }
+
+    fn undo(&mut self, device: DeviceId, since: i64) -> Result<Undone> {
+        let undone: Undone = self.call("overwritten", &(device, since))?;
+        for (record, edit) in &undone.edits {
+            self.connection.ask(Request::Edit(*record, edit.clone()))?;
+        }
+        Ok(undone)
+    }
+
+    fn reinstate(&mut self, subject: &Subject, its_victims: bool, key: &KeyFile) -> Result<()> {
+        let device = identify(&subject.device, &self.devices)?;
+        let mut rulings: Vec<Ruled> = self.call("rulings", &())?;
+        rulings.retain(|it| it.against().is_some_and(|against| device == if its_victims { it.by } else { against }));
+        let is_cut_off = |roll: &Self| {
+            let sponsor = roll.known(device).find(|it| it.revoked).and_then(|it| it.sponsor);
+            !its_victims && sponsor.is_some_and(|shelter| roll.known(shelter).any(|it| it.revoked))
+        };
+        let mut devices: Vec<_> = rulings.iter().filter_map(Ruled::against).collect();
+        devices.extend(is_cut_off(self).then_some(device));
+        devices.sort();
+        devices.dedup();
+        ensure!(!devices.is_empty(), "no such ruling is known here: run this at a device that has heard of it");
+        let names = devices.iter().map(|&device| self.describe(device)).collect::<Vec<_>>().join(", ");
+        subject.confirm(&format!("Whoever has them can read and write again. Really reinstate {names}?"))?;
+
+        if !rulings.is_empty() {
+            let (authority, _lock) = key.load()?;
+            for some in rulings.chunks(Annulment::MAX_RULINGS) {
+                self.call::<()>("annul", &Annulment::sign(&authority, some))?;
+            }
+            self.devices = self.call("devices", &())?;
+        }
+        if is_cut_off(self) {
+            self.call::<()>("readmit", &device)?;
+        }
+        self.global.output().show(&json!({"devices": devices}), || match its_victims {
+            true => format!("Done. Its rulings on these are undone, but any by other shelters still stand: {names}."),
+            false => format!("Done. Word about {names} goes out ahead of all else."),
+        })
+    }
+}
+
+fn fields(fields: &[(RecordId, String)]) -> String {
+    table(fields.iter().map(|(record, field)| [record.to_string(), field.clone()]))
+}
+
+/// The device that `text` can only mean.
+fn identify(text: &str, devices: &[Enrolled]) -> Result<DeviceId> {
+    let number_in = |text: &str| text.parse().ok().map(DeviceId).filter(|device| device.to_string() == text);
+    if let Some(number) = text.strip_prefix("number:").and_then(number_in) {
+        return Ok(number);
+    }
+    let (name, number) = text.strip_prefix("name:").map_or((text, number_in(text)), |name| (name, None));
+    let named: Vec<_> = devices.iter().filter(|it| it.name == name).map(|it| it.device).collect();
+    // Where devices are named by numbers, this may be the name of one that has not been heard of yet.
+    let has_numeric_names = devices.iter().any(|it| it.sponsor.is_none() && number_in(&it.name).is_some());
+    let is_in_use = |number| devices.iter().any(|it| it.device == number);
+    match (&named[..], number) {
+        (&[device], Some(number)) if device == number || !is_in_use(number) => Ok(device),
+        (&[device], None) => Ok(device),
+        ([], Some(number)) if !has_numeric_names => Ok(number),
+        ([] | [_], Some(_)) => bail!("{text} could be a name or a number: write name:{text} or number:{text}"),
+        ([], None) => bail!(
+            "no device called {name:?} has been heard of here: give its number instead, which `floodline fleet list` \
+             or `join` printed, and which is the first part of the id of anything that it wrote"
+        ),
+        _ => {
+            let numbers: Vec<_> = named.iter().map(|device| format!("number:{device}")).collect();
+            bail!("several devices are called {name:?}: write one of {}", numbers.join(", "))
+        }
     }
 }
 
 impl Subject {
-    fn identify(&self, global: &Global) -> Result<(DeviceId, String)> {
-        let fleet = Folder::open(global.data()).and_then(|folder| folder.enrolment()).ok().map(|device| device.fleet);
-        let named = fleet.as_ref().and_then(|fleet| fleet.member_named(&self.device)).map(|claims| claims.device);
-        let device = named.or(self.device.parse().ok().map(DeviceId)).with_context(|| {
-            format!(
-                "no device called {:?} was enrolled with this one: give its number instead, \
-                 which is the first part of the id of anything that it wrote",
-                self.device
-            )
-        })?;
-        let known = fleet.and_then(|fleet| Some(fleet.members.get(&device)?.claims.name.clone()));
-        Ok((device, known.map_or(format!("device {device}"), |name| format!("{name} (device {device})"))))
+    fn confirm(&self, question: &str) -> Result<()> {
+        if self.yes {
+            return Ok(());
+        }
+        ensure!(std::io::stdin().is_terminal(), "this needs to be confirmed: add --yes to go ahead");
+        eprint!("{question} [y/N] ");
+        let mut answer = String::new();
+        std::io::stdin().read_line(&mut answer)?;
+        ensure!(answer.trim().to_lowercase().starts_with('y'), "nothing was done");
+        Ok(())
     }
-}
-
-fn confirm(question: &str) -> Result<()> {
-    if !std::io::stdin().is_terminal() {
-        bail!("this cannot be undone: add --yes to go ahead");
-    }
-    eprint!("{question} [y/N] ");
-    let mut answer = String::new();
-    std::io::stdin().read_line(&mut answer)?;
-    if !answer.trim().to_lowercase().starts_with('y') {
-        bail!("nothing was done");
-    }
-    Ok(())
 }

@@ -13,7 +13,7 @@ const MAX_NEIGHBOURS_SHOWN: usize = 12;
 
 pub fn run(device: &mut Connection, output: Output) -> Result<()> {
     let Reply::Status(status) = device.ask(Request::Status)? else { return unexpected() };
-    let sections = [identity, writes, neighbours, contacts, news, disk];
+    let sections = [identity, shared_numbers, writes, neighbours, contacts, news, disk];
     output.show(&status, || {
         sections
             .map(|section| section(&status))
@@ -42,6 +42,13 @@ fn identity(status: &Status) -> String {
         _ => "",
     };
     format!("{name} (device {device}), a {role}{camp}. {duty}{behind}\n")
+}
+
+fn shared_numbers(status: &Status) -> String {
+    let line = |(number, names)| {
+        format!("TWO DEVICES HAVE NUMBER {number}: {names}. Once their writes are custodied, enrol both afresh.\n")
+    };
+    status.shared_numbers.iter().map(line).collect()
 }
 
 fn writes(status: &Status) -> String {

@@ -23,6 +23,9 @@ pub enum Command {
         lasts: Duration,
     },
     /// Make this computer a handheld of the fleet, with a code from a shelter on the same network
+    ///
+    /// A volunteer whose shelter has been revoked runs it again, with a code from another shelter. The device then
+    /// keeps its name, its number and all that it holds.
     Join {
         code: Code,
         /// What others will see beside this device's writes
@@ -60,15 +63,41 @@ fn invite(global: &Global, lasts: Duration) -> Result<()> {
 fn join(global: &Global, code: Code, name: &str, at: Option<String>) -> Result<()> {
     // A code works once, so anything that is wrong with the folder must come out first.
     let path = global.data();
-    let mut config = Folder::prepare(&path)?;
-    if let Some(shelter) = at {
-        config = Config { peers: vec![shelter], discovery: false, ..config };
+    let volunteer = match Folder::open(&path) {
+        Ok(folder) => Some((folder.enrolment()?, folder)).filter(|(it, _)| it.certificate.sponsor().is_some()),
+        Err(_) => None,
+    };
+    let mut config = match &volunteer {
+        Some((_, folder)) => folder.config()?,
+        None => Folder::prepare(&path)?,
+    };
+    if let Some(shelter) = &at {
+        config = Config { peers: vec![shelter.clone()], discovery: false, ..config };
     }
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let enrolment = runtime.block_on(floodline_node::join(code, name, &config))?;
-    Folder::create(&path, &enrolment, config.capacity_for(Role::Handheld))?;
+    let (enrolment, is_new) = match volunteer {
+        Some((enrolment, _)) => {
+            runtime.block_on(floodline_node::rejoin(code, &enrolment, &config))?;
+            (enrolment, false)
+        }
+        None => (runtime.block_on(floodline_node::join(code, name, &config))?, true),
+    };
+    let (capacity, mut advice) = (config.capacity_for(Role::Handheld), String::new());
+    if let Some(shelter) = &at
+        && !Folder::settle_with_peer(&path, capacity, shelter)?
+    {
+        advice =
+            format!("\nIf broadcasts do not reach the shelter, first list {shelter:?} in `peers` in floodline.toml.");
+    }
+    if is_new {
+        Folder::create(&path, &enrolment, capacity)?;
+    }
     let (fleet, device) = (&enrolment.fleet.name, enrolment.certificate.claims.device);
     global.output().show(&json!({"fleet": fleet, "device": device, "data": path}), || {
-        format!("Joined {fleet} as device {device}. Start it with:\n  floodline serve --data {}", path.display())
+        let joined = if is_new { "Joined" } else { "Rejoined" };
+        format!(
+            "{joined} {fleet} as device {device}. Start it with:\n  floodline serve --data {}{advice}",
+            path.display()
+        )
     })
 }

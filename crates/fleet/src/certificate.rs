@@ -73,6 +73,14 @@ pub fn is_good_name(name: &str) -> bool {
     (1..=64).contains(&name.len()) && name.trim() == name && !name.chars().any(char::is_control)
 }
 
+/// Whether a reader could take one name for the other, because they differ only in case, spacing or punctuation.
+pub fn are_alike(one: &str, other: &str) -> bool {
+    fn letters(name: &str) -> impl Iterator<Item = char> {
+        name.chars().filter(|letter| letter.is_alphanumeric()).flat_map(char::to_lowercase)
+    }
+    letters(one).eq(letters(other))
+}
+
 impl Claims {
     fn bytes(&self) -> Vec<u8> {
         postcard::to_stdvec(self).expect("claims always encode")

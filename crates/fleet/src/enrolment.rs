@@ -6,7 +6,10 @@ use std::sync::Arc;
 use floodline_record::{DeviceId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::{CampId, Certificate, Claims, Delegation, DelegationError, PublicKey, Role, SecretKey};
+use crate::{CampId, Certificate, Claims, Delegation, DelegationError, PublicKey, Role, SecretKey, Signature};
+
+/// The numbers of devices that are enrolled after the founders. Volunteers have the numbers above these.
+const LATER_NUMBERS: std::ops::Range<u32> = 1 << 20..1 << 31;
 
 /// What every member knows of its fleet.
 #[derive(Clone, Serialize, Deserialize)]
@@ -70,7 +73,8 @@ impl Authority {
         Self { fleet, secret, delegates: Vec::new() }
     }
 
-    /// Numbers the devices in order, from 1. Those enrolled together know of each other from the start.
+    /// The first devices to be enrolled are numbered in order, from 1. Later ones get random numbers, since an older
+    /// copy of this key would count up to numbers that are in use. Those enrolled together know of each other.
     pub fn enrol(&mut self, applicants: impl IntoIterator<Item = Applicant>) -> Vec<Enrolment> {
         let admitted: Vec<_> = applicants.into_iter().map(|applicant| self.admit(applicant)).collect();
         if self.fleet.founders == 0 {
@@ -92,10 +96,43 @@ impl Authority {
         Ok(delegation)
     }
 
+    /// Learns of the devices and camps that a later copy of this key has enrolled. Returns how many devices were new.
+    pub fn catch_up(&mut self, later: &Fleet) -> usize {
+        let before = self.fleet.members.len();
+        for (&device, certificate) in later.members.iter().filter(|(_, it)| it.is_issued_by(&self.fleet.root)) {
+            self.fleet.members.entry(device).or_insert_with(|| certificate.clone());
+        }
+        self.fleet.camps.extend(later.camps.iter().skip(self.fleet.camps.len()).cloned());
+        if self.fleet.founders == 0 {
+            self.fleet.founders = later.founders;
+        }
+        self.fleet.members.len() - before
+    }
+
+    /// The coordinator's own word, which any device can check against the fleet's root.
+    pub fn sign(&self, purpose: &str, message: &[u8]) -> Signature {
+        self.secret.sign(purpose, message)
+    }
+
+    fn free_number(&self, seed: &[u8; 32]) -> DeviceId {
+        if self.fleet.founders == 0 {
+            return DeviceId(self.fleet.members.len() as u32 + 1);
+        }
+        let mut draws = blake3::Hasher::new_derive_key("floodline 1 device number").update(seed).finalize_xof();
+        loop {
+            let mut bytes = [0; 4];
+            draws.fill(&mut bytes);
+            let device = DeviceId(u32::from_le_bytes(bytes));
+            if LATER_NUMBERS.contains(&device.0) && !self.fleet.members.contains_key(&device) {
+                return device;
+            }
+        }
+    }
+
     fn admit(&mut self, applicant: Applicant) -> (Certificate, SecretKey) {
         let secret = SecretKey::from(applicant.seed);
         let claims = Claims {
-            device: DeviceId(self.fleet.members.len() as u32 + 1),
+            device: self.free_number(&applicant.seed),
             name: applicant.name,
             role: applicant.role,
             camp: applicant.camp.map(|camp| self.camp(camp)),

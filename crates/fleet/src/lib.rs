@@ -5,7 +5,7 @@ mod delegation;
 mod enrolment;
 mod keys;
 
-pub use certificate::{CampId, Certificate, Claims, Role, UnknownRole, is_good_name};
+pub use certificate::{CampId, Certificate, Claims, Role, UnknownRole, are_alike, is_good_name};
 pub use delegation::{Delegation, DelegationError, Volunteer};
 pub use enrolment::{Applicant, Authority, Enrolment, Fleet};
 pub use keys::{PublicKey, SecretKey, Signature};

@@ -16,6 +16,8 @@ use crate::{Config, config, recovery};
 /// The same on every device that was enrolled at the same time.
 const FLEET: &str = "fleet";
 const KEY: &str = "device.key";
+/// A second copy, since there is none elsewhere, and without its key a device cannot hand on what it has written.
+const SPARE_KEY: &str = "spare.key";
 const CONFIG: &str = "floodline.toml";
 const DELEGATION: &str = "delegation";
 const TOKEN: &str = "token";
@@ -112,11 +114,40 @@ impl Folder {
         let mut fleet: Fleet = stamped::read(&self.0.join(FLEET), "fleet")?;
         // A map that was filled in order has its nodes half empty.
         fleet.members = fleet.members.into_iter().collect();
-        let (certificate, secret): (Certificate, SecretKey) = stamped::read(&self.0.join(KEY), "device key")?;
+        let (certificate, secret): (Certificate, SecretKey) = match self.key(KEY) {
+            Err(damage @ FileError::Damaged { .. }) => self.key(SPARE_KEY).map_err(|_| damage)?,
+            key => key?,
+        };
         if !certificate.is_issued_by(&fleet.root) {
             return Err(FolderError::Mismatched(self.0.clone()));
         }
         Ok(Enrolment { fleet: Arc::new(fleet), certificate, secret })
+    }
+
+    fn key(&self, name: &str) -> Result<(Certificate, SecretKey), FileError> {
+        stamped::read(&self.0.join(name), "device key")
+    }
+
+    /// Writes whichever copy of the device's key is missing or damaged.
+    pub(crate) fn keep_key_twice(&self, enrolment: &Enrolment) {
+        for name in [KEY, SPARE_KEY] {
+            if !self.key(name).is_ok_and(|(certificate, _)| certificate == enrolment.certificate)
+                && let Err(error) =
+                    stamped::write(&self.0.join(name), "device key", &(&enrolment.certificate, &enrolment.secret))
+            {
+                tracing::warn!(%error, "there is only one sound copy of the device's key");
+            }
+        }
+    }
+
+    /// Gives a folder that has no settings yet the usual ones, with one fixed address. Returns whether it had none.
+    pub fn settle_with_peer(path: &Path, capacity: u64, peer: &str) -> Result<bool, FolderError> {
+        if path.join(CONFIG).exists() {
+            return Ok(false);
+        }
+        let text = format!("{}peers = [{}]\n", config::template(capacity), toml::Value::from(peer));
+        stamped::replace(&path.join(CONFIG), text.as_bytes())?;
+        Ok(true)
     }
 
     /// Puts a shelter's licence to enrol volunteers in its folder, or in one from which it will be copied there.
@@ -136,7 +167,7 @@ impl Folder {
     /// A folder that was copied here may have come open to everyone. Some file systems cannot close it.
     pub(crate) fn make_private(&self) {
         let close = |path: &Path, mode| fs::set_permissions(path, fs::Permissions::from_mode(mode));
-        let secrets = [FLEET, KEY, TOKEN].map(|name| self.0.join(name));
+        let secrets = [FLEET, KEY, SPARE_KEY, TOKEN].map(|name| self.0.join(name));
         let files = secrets.iter().filter(|path| path.exists()).try_for_each(|path| close(path, 0o600));
         if let Err(error) = files.and(close(&self.0, 0o700)) {
             tracing::warn!(%error, "other users of this computer may be able to read the device's key");

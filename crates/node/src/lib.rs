@@ -23,12 +23,14 @@ mod surroundings;
 pub use config::Config;
 pub use desk_backup::DeskBackup;
 pub use desk_rows::DeskRows;
-pub use floodline_replica::{Bookmark, Consignment, Enrolled, Freight, Loaded, Source, Unloaded};
+pub use floodline_replica::{
+    Annulment, Bookmark, Consignment, Enrolled, Freight, Loaded, Ruled, Source, Undone, Unloaded,
+};
 pub use floodline_store::Syncing;
 pub use folder::{Addresses, Folder, FolderError};
 pub use handle::{Event, Handle, Unavailable};
 pub use http::openapi;
-pub use joining::{Code, Invitation, InviteError, JoinError, join};
+pub use joining::{Code, Invitation, InviteError, JoinError, join, rejoin};
 pub use node::{Node, Setup, StartError};
 pub use recovery::IRREPLACEABLE;
 pub use surroundings::{Bell, Surroundings};

@@ -128,6 +128,7 @@ impl Setup {
             let pages = self.pages.map(|pages| pages(handle.clone())).unwrap_or_default();
             addresses.api = Some(http::serve(config, handle.clone(), pages)?);
         }
+        folder.keep_key_twice(&enrolment);
         // A full drive must not keep a device from answering searches.
         if let Err(error) = folder.note_addresses(addresses) {
             tracing::warn!(%error, "commands will look for this device at `api` in floodline.toml");

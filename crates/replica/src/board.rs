@@ -4,15 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use floodline_disk::{Disk, Table};
-use floodline_fleet::{Certificate, Role, SecretKey, Signature};
+use floodline_fleet::{Certificate, PublicKey, Role, SecretKey, Signature};
 use floodline_record::{DeviceId, RecordId, UpdateId};
 use serde::{Deserialize, Serialize};
 
 use crate::anchor::Anchor;
 use crate::fault::Fault;
 use crate::holdings::{Holdings, Lot};
-use crate::roll::{Roll, Ruling};
+use crate::roll::Roll;
 use crate::rows::{Rows, decode, encode};
+use crate::rulings::{Annulment, Ruling};
 use crate::vector::Place;
 use crate::volumes::Volume;
 
@@ -69,6 +70,7 @@ pub(crate) struct Notice {
 pub(crate) enum Content {
     Enrolled(Vec<Certificate>),
     Ruling(Ruling),
+    Annulment(Annulment),
     Asks(Asks),
     Holdings(Holdings),
     Anchor(Anchor),
@@ -91,6 +93,7 @@ impl Notice {
     pub fn read(&self) -> Option<Content> {
         Some(match self.pin.0 {
             Topic::Enrolled => Content::Enrolled(decode(&self.content)?),
+            Topic::Ruling(Ruling::Annulled(_)) => Content::Annulment(decode(&self.content)?),
             Topic::Ruling(ruling) => Content::Ruling(ruling),
             Topic::Asks => Content::Asks(decode(&self.content)?),
             Topic::Holdings(_) => Content::Holdings(decode(&self.content)?),
@@ -98,11 +101,18 @@ impl Notice {
         })
     }
 
+    pub fn is_signed_with(&self, key: &PublicKey) -> bool {
+        key.verifies(NOTICE, &encode(&(self.pin, self.version, &self.content)), &self.signature)
+    }
+
     pub fn verify(&self, roll: &Roll) -> Result<Content, Fault> {
         let (topic, author) = self.pin;
         let signed = encode(&(self.pin, self.version, &self.content));
         roll.checks.once(&[b"notice", &signed, &encode(&self.signature)], || {
             let entitled = match (topic, roll.get(author).ok_or(Fault::UnknownSigner)?.role) {
+                (Topic::Ruling(Ruling::Annulled(_)), _) => {
+                    decode::<Annulment>(&self.content).is_some_and(|it| it.is_genuine(&roll.fleet.root))
+                }
                 (Topic::Ruling(_), role) => role == Role::Shelter,
                 (Topic::Enrolled | Topic::Asks | Topic::Holdings(_) | Topic::Anchor, _) => true,
             };
@@ -155,9 +165,14 @@ impl Board {
                 certificates.iter().for_each(|certificate| _ = roll.admit(certificate));
                 roll.counts_towards_lasting(author)
             }
-            (Content::Ruling(ruling @ (Ruling::Lost(device) | Ruling::Revoked(device))), _) => {
-                roll.apply(ruling);
-                roll.counts_towards_lasting(device)
+            (Content::Ruling(ruling), _) => {
+                roll.apply(ruling, author);
+                ruling.against().is_some_and(|(device, _)| roll.counts_towards_lasting(device))
+            }
+            (Content::Annulment(annulment), _) => {
+                roll.annul(annulment);
+                // A shelter that is back may be one more site that lasting copies must reach.
+                true
             }
             (Content::Holdings(new), Topic::Holdings(volume)) => {
                 self.replace_volume(author, volume, Some(new)) && roll.counts_towards_lasting(author)

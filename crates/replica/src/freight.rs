@@ -11,7 +11,7 @@ use floodline_fleet::Role;
 use floodline_record::{DeviceId, UpdateId};
 use serde::{Deserialize, Serialize};
 
-use crate::board::Notice;
+use crate::board::{Notice, Topic};
 use crate::cargo::{Hold, Provenance};
 use crate::fault::Fault;
 use crate::holdings::Lot;
@@ -21,6 +21,7 @@ use crate::link::message::{Load, Offer, Urgency};
 use crate::log::{Handed, Position, Slice};
 use crate::room::Use;
 use crate::rows::{decode, encode};
+use crate::rulings::Ruling;
 use crate::timers::Timer;
 use crate::vector::{Span, Vector};
 use crate::{Millis, Replica};
@@ -279,7 +280,11 @@ impl Replica {
         }
         let (mut unloaded, source) = (Unloaded::default(), consignment.source);
         for piece in &consignment.freight {
-            let outcome = match decode::<Piece>(&piece.0) {
+            let piece = decode::<Piece>(&piece.0);
+            if let Some(Piece::Notice(notice)) = &piece {
+                self.admit_author(notice);
+            }
+            let outcome = match piece {
                 Some(piece) if self.has_piece(&piece) => Ok(Outcome::Had),
                 Some(piece) if source == Source::Unknown && self.is_from_revoked(&piece) => Err(Fault::Revoked),
                 Some(Piece::Notice(notice)) => self.unload_notice(notice),
@@ -344,6 +349,8 @@ impl Replica {
         match piece {
             // Summaries that have been accepted vouch for their bodies.
             Piece::Parcel(lot, _) if self.log.vector().has(lot.span) => false,
+            // It has the coordinator's own signature.
+            Piece::Notice(notice) if matches!(notice.pin.0, Topic::Ruling(Ruling::Annulled(_))) => false,
             _ => piece.signer().is_some_and(|signer| self.roll.is_revoked(signer)),
         }
     }

@@ -1,17 +1,20 @@
 //! Publishing this device's notices, and passing on everyone's.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use floodline_fleet::Certificate;
+use floodline_fleet::{Certificate, Role};
 use rand_chacha::rand_core::RngCore;
 use serde::Serialize;
 
 use crate::board::{Board, Content, Notice, Pin, Topic, Versions};
+use crate::custody::COPIES;
 use crate::fault::Fault;
 use crate::holdings::Holdings;
 use crate::link::message::Message;
+use crate::roll::Site;
 use crate::room::Use;
+use crate::rulings::Ruling;
 use crate::timers::Timer;
 use crate::{LinkId, Millis, Replica};
 
@@ -56,7 +59,7 @@ impl Replica {
         if let Some(Content::Enrolled(own)) = self.own(Topic::Enrolled) {
             more.extend(own);
         }
-        more.sort_by_key(|certificate| certificate.claims.device);
+        more.sort_by_key(|certificate| (certificate.claims.device, certificate.claims.link_key));
         more.dedup();
         more
     }
@@ -64,29 +67,63 @@ impl Replica {
     /// A device that joined after the fleet set out tells everyone, since they must verify its writes.
     pub(crate) fn announce_self(&mut self) {
         if !self.roll.is_founder(self.me.device) {
-            self.publish(Topic::Enrolled, &self.certificates_with(vec![self.enrolment.certificate.clone()]));
+            let mut certificates = self.later_shelters();
+            certificates.push(self.enrolment.certificate.clone());
+            self.publish(Topic::Enrolled, &self.certificates_with(certificates));
+        }
+    }
+
+    /// Shelters that were enrolled after the founders, as far as they bring the number of sites up to three. A founder
+    /// that did not know of them would call a write lasting at fewer.
+    fn later_shelters(&self) -> Vec<Certificate> {
+        let shelters = self.roll.fleet.members.values().filter(|it| it.claims.role == Role::Shelter);
+        let (founders, later): (Vec<_>, Vec<_>) = shelters.partition(|it| self.roll.is_founder(it.claims.device));
+        let mut sites: BTreeSet<_> = founders.iter().map(|it| Site::of(&it.claims)).collect();
+        later.into_iter().filter(|it| sites.len() < COPIES && sites.insert(Site::of(&it.claims))).cloned().collect()
+    }
+
+    /// Admits a device. Two that have one number also have one place on the board, where only one certificate can
+    /// stay. So the first device to see both announces both.
+    pub(crate) fn admit(&mut self, certificate: &Certificate) -> bool {
+        let device = certificate.claims.device;
+        let is_new = self.roll.all_numbered(device).all(|known| *known != certificate.claims);
+        let twin = self.roll.certificate(device).filter(|_| is_new).cloned();
+        let is_good = self.roll.admit(certificate);
+        if let Some(twin) = twin.filter(|_| is_good) {
+            tracing::warn!(device = device.0, "two devices have been given this number: see `floodline status`");
+            self.publish(Topic::Enrolled, &self.certificates_with(vec![twin, certificate.clone()]));
+        }
+        is_good
+    }
+
+    /// A certificate proves itself, and a notice's own author may be known by no other.
+    pub(crate) fn admit_author(&mut self, notice: &Notice) {
+        if let (Topic::Enrolled, author) = notice.pin
+            && let Some(Content::Enrolled(certificates)) = notice.read()
+        {
+            certificates.iter().filter(|it| it.claims.device == author).for_each(|it| _ = self.admit(it));
         }
     }
 
     pub(crate) fn take_notice(&mut self, from: LinkId, notice: Arc<Notice>) -> Result<(), Fault> {
         let (pin @ (topic, author), version) = (notice.pin, notice.version);
         self.note_peer_has(from, pin, version);
+        self.admit_author(&notice);
         if version <= self.board.version(pin) {
             let traffic = self.traffic(from);
             let bytes = traffic.receipts.min(notice.bytes() as u64);
             (traffic.receipts, traffic.duplicates) = (traffic.receipts - bytes, traffic.duplicates + bytes);
             return Ok(());
         }
-        if let (Topic::Enrolled, Some(Content::Enrolled(certificates))) = (topic, notice.read()) {
-            // A certificate proves itself, and the notice's own author may be known by no other.
-            certificates.iter().filter(|c| c.claims.device == author).for_each(|c| _ = self.roll.admit(c));
-        }
         let content = match notice.verify(&self.roll) {
             Err(Fault::UnknownSigner) => return Ok(()),
             verdict => verdict?,
         };
         if author == self.me.device {
-            self.outbid(topic, version, content);
+            // Two devices with one number would outbid each other for ever.
+            if notice.is_signed_with(&self.me.signing_key) {
+                self.outbid(topic, version, content);
+            }
         } else if topic.is_about_the_roll()
             || (!self.roll.is_revoked(author) && self.has_use_for(pin, &content) && self.has_room_to_pin(&notice))
         {
@@ -105,6 +142,7 @@ impl Replica {
         match remembered {
             Content::Enrolled(old) => self.publish_above(version, topic, &self.certificates_with(old)),
             Content::Ruling(_) => self.publish_above(version, topic, &()),
+            Content::Annulment(annulment) => self.publish_above(version, topic, &annulment),
             Content::Asks(_) => self.publish_above(version, topic, &self.wishes.asks()),
             Content::Anchor(_) => self.publish_above(version, topic, &self.anchor()),
             Content::Holdings(old) => {
@@ -147,6 +185,10 @@ impl Replica {
             self.await_again();
             self.replace_lost_keepers();
         }
+        if let Topic::Ruling(Ruling::Readmitted(..) | Ruling::Annulled(_)) = pin.0 {
+            // A device that has been ignored until now may be in range.
+            self.reconsider();
+        }
         self.cargo_changed();
         if pin.0 != Topic::Asks {
             self.timers.set(Timer::Evidence, self.now + EVIDENCE_DELAY);
@@ -158,10 +200,16 @@ impl Replica {
     pub(crate) fn compare_rolls(&mut self, id: LinkId, theirs: Versions) {
         let ours = self.board.versions(true);
         let lacks_a_ruling = ours.keys().any(|pin| matches!(pin.0, Topic::Ruling(_)) && !theirs.contains_key(pin));
+        // The peer's later notice may be that of another device with the same number, and lack this one's certificate.
+        let outdated = self.board.on(Topic::Enrolled).filter(|it| theirs.get(&it.pin) > Some(&it.version));
+        outdated.cloned().collect::<Vec<_>>().into_iter().for_each(|notice| self.send(id, Message::Notice(notice)));
         if let Some(peer) = self.links.get_mut(&id).and_then(|link| link.peer.as_mut()) {
             peer.roll_versions = Some(theirs);
         }
-        ours.into_keys().for_each(|pin| self.tell_of_roll(id, pin));
+        // A peer that heard of a revocation before it heard that it no longer applies might hang up on this device.
+        let is_against = |pin: &Pin| matches!(pin.0, Topic::Ruling(ruling) if ruling.against().is_some());
+        let (against, others): (Vec<_>, Vec<_>) = ours.into_keys().partition(is_against);
+        others.into_iter().chain(against).for_each(|pin| self.tell_of_roll(id, pin));
         if lacks_a_ruling && self.upstream == Some(id) {
             // Until now the hub has counted on a lost device, and may think that it has proved more than it has.
             self.await_again();

@@ -31,12 +31,14 @@ mod port;
 mod roll;
 mod room;
 mod rows;
+mod rulings;
 mod salvage;
 mod score;
 mod scrub;
 mod sheltered;
 pub mod staging;
 mod timers;
+mod undoing;
 mod vector;
 mod volumes;
 
@@ -68,14 +70,15 @@ use crate::log::Log;
 use crate::member::{Outbox, Pocket, Rescue};
 use crate::pasts::Pasts;
 pub use crate::port::*;
-pub use crate::roll::Enrolled;
 use crate::roll::Roll;
 use crate::room::Room;
 use crate::rows::Rows;
+pub use crate::rulings::{Annulment, Enrolled, Ruled};
 use crate::salvage::Strays;
 pub use crate::salvage::salvage;
 use crate::score::Scores;
 use crate::timers::{Timer, Timers};
+pub use crate::undoing::{Undoing, Undone};
 use crate::vector::Stream;
 
 /// The row with the scores, and the steady clock when they were saved.

@@ -3,19 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use floodline_fleet::{CampId, Certificate, Claims, Enrolment, Fleet, Role, Signature};
+use floodline_fleet::{CampId, Certificate, Claims, Enrolment, Fleet, PublicKey, Role, Signature, are_alike};
 use floodline_record::DeviceId;
-use serde::{Deserialize, Serialize};
 
+use crate::Checks;
 use crate::fault::Fault;
-use crate::{Checks, Replica};
-
-/// A shelter's word on a device. It is never taken back.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Ruling {
-    Lost(DeviceId),
-    Revoked(DeviceId),
-}
+use crate::rulings::{Annulment, Ruled, Ruling, Verdicts, key_print};
 
 /// Where one flood could take everything.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,8 +28,11 @@ pub(crate) struct Roll {
     pub checks: Checks,
     /// Devices enrolled after this one.
     later: BTreeMap<DeviceId, Certificate>,
-    lost: BTreeSet<DeviceId>,
-    revoked: BTreeSet<DeviceId>,
+    /// Devices that were given a number that another has, by an old copy of the fleet's key.
+    twins: BTreeMap<DeviceId, Vec<Claims>>,
+    /// Volunteers whose names are like that of a device that the coordinator enrolled.
+    namesakes: BTreeSet<DeviceId>,
+    pub verdicts: Verdicts,
     /// The sites that still have a shelter.
     shelter_sites: BTreeSet<Site>,
 }
@@ -47,8 +43,9 @@ impl Roll {
             fleet: enrolment.fleet.clone(),
             checks,
             later: BTreeMap::new(),
-            lost: BTreeSet::new(),
-            revoked: BTreeSet::new(),
+            twins: BTreeMap::new(),
+            namesakes: BTreeSet::new(),
+            verdicts: Verdicts::default(),
             shelter_sites: BTreeSet::new(),
         };
         roll.admit(&enrolment.certificate);
@@ -65,28 +62,65 @@ impl Roll {
         device.0 <= self.fleet.founders && self.fleet.members.contains_key(&device)
     }
 
-    /// Whether the certificate is good. If so, its device is known from now on.
-    pub fn admit(&mut self, certificate: &Certificate) -> bool {
-        if let Some(known) = self.get(certificate.claims.device) {
-            return *known == certificate.claims;
-        }
-        let good = certificate.is_issued_by(&self.fleet.root);
-        if good {
-            self.later.insert(certificate.claims.device, certificate.clone());
-            self.count_sites();
-        }
-        good
+    /// Every device that has this number. There is one at most, unless the coordinator has given it out twice.
+    pub fn all_numbered(&self, device: DeviceId) -> impl Iterator<Item = &Claims> {
+        self.get(device).into_iter().chain(self.twins.get(&device).into_iter().flatten())
     }
 
-    pub fn apply(&mut self, ruling: Ruling) {
-        let (Ruling::Lost(device) | Ruling::Revoked(device)) = ruling;
-        self.lost.insert(device);
-        self.revoked.extend((ruling == Ruling::Revoked(device)).then_some(device));
+    pub fn certificates(&self) -> impl Iterator<Item = &Certificate> {
+        self.fleet.members.values().chain(self.later.values())
+    }
+
+    pub fn certificate(&self, device: DeviceId) -> Option<&Certificate> {
+        self.fleet.members.get(&device).or_else(|| self.later.get(&device))
+    }
+
+    pub fn shared_numbers(&self) -> impl Iterator<Item = DeviceId> {
+        self.twins.keys().copied()
+    }
+
+    /// Whether the certificate is good. If so, its device is known from now on.
+    pub fn admit(&mut self, certificate: &Certificate) -> bool {
+        let claims = &certificate.claims;
+        if self.all_numbered(claims.device).any(|known| known == claims) {
+            return true;
+        }
+        // A shelter could give out a number twice on purpose, to write in a volunteer's name.
+        let is_twin = self.get(claims.device).is_some();
+        if (is_twin && certificate.sponsor().is_some()) || !certificate.is_issued_by(&self.fleet.root) {
+            return false;
+        }
+        if is_twin {
+            self.twins.entry(claims.device).or_default().push(claims.clone());
+        } else {
+            self.note_namesakes(certificate);
+            self.later.insert(claims.device, certificate.clone());
+        }
+        self.count_sites();
+        true
+    }
+
+    fn note_namesakes(&mut self, new: &Certificate) {
+        let is_other_kind = |known: &&Certificate| known.sponsor().is_some() != new.sponsor().is_some();
+        let alike =
+            self.certificates().filter(is_other_kind).filter(|known| are_alike(&known.claims.name, &new.claims.name));
+        let volunteers = alike.map(|known| if new.sponsor().is_some() { new } else { known }.claims.device);
+        let volunteers: Vec<_> = volunteers.collect();
+        self.namesakes.extend(volunteers);
+    }
+
+    pub fn apply(&mut self, ruling: Ruling, by: DeviceId) {
+        self.verdicts.add(Ruled { ruling, by });
+        self.count_sites();
+    }
+
+    pub fn annul(&mut self, annulment: Annulment) {
+        self.verdicts.annul(annulment);
         self.count_sites();
     }
 
     fn count_sites(&mut self) {
-        let everyone = self.fleet.members.values().chain(self.later.values()).map(|certificate| &certificate.claims);
+        let everyone = self.certificates().map(|certificate| &certificate.claims);
         let shelters = everyone.filter(|device| device.role == Role::Shelter && !self.is_lost(device.device));
         self.shelter_sites = shelters.map(Site::of).collect();
     }
@@ -104,21 +138,38 @@ impl Roll {
         self.has_few_shelters() || self.get(device).is_some_and(|device| device.role == Role::Shelter)
     }
 
-    /// A revoked device is lost too.
+    /// A revoked device is lost too. So is a number that two devices have, unless both are handhelds: one's receipt
+    /// could be taken for that of the other, which may be firmer or in another camp.
     pub fn is_lost(&self, device: DeviceId) -> bool {
-        self.lost.contains(&device) || self.is_revoked(device)
+        let is_ambiguous =
+            self.twins.contains_key(&device) && self.all_numbered(device).any(|twin| twin.role != Role::Handheld);
+        self.verdicts.is_lost(device) || is_ambiguous || self.is_revoked(device)
     }
 
-    /// Whoever has a revoked shelter can enrol any number of handhelds, so those that it enrolled are revoked too.
     pub fn is_revoked(&self, device: DeviceId) -> bool {
-        let revoked = &self.revoked;
-        let sponsor = || self.later.get(&device)?.sponsor();
-        !revoked.is_empty()
-            && (revoked.contains(&device) || sponsor().is_some_and(|shelter| revoked.contains(&shelter)))
+        self.verdicts.has_revocations()
+            && (self.verdicts.is_revoked(device) || self.later.get(&device).is_some_and(|it| self.is_cut_off(it)))
+    }
+
+    /// Whoever has a revoked shelter can enrol any number of handhelds. So those that it enrolled are refused too,
+    /// until another shelter readmits them.
+    pub fn is_cut_off(&self, certificate: &Certificate) -> bool {
+        let claims = &certificate.claims;
+        certificate.sponsor().is_some_and(|shelter| self.verdicts.is_revoked(shelter))
+            && !self.verdicts.is_readmitted(claims.device, key_print(claims))
     }
 
     pub fn name(&self, device: DeviceId) -> String {
-        self.get(device).map_or_else(|| format!("device {device}"), |claims| claims.name.clone())
+        match self.get(device) {
+            None => format!("device {device}"),
+            Some(claims) if self.namesakes.contains(&device) => format!("volunteer {device} ({})", claims.name),
+            Some(claims) if !self.twins.contains_key(&device) => claims.name.clone(),
+            Some(_) => {
+                let mut names: Vec<_> = self.all_numbered(device).map(|twin| twin.name.as_str()).collect();
+                names.sort_unstable();
+                names.join(" or ")
+            }
+        }
     }
 
     pub fn camp_of(&self, device: DeviceId) -> Option<CampId> {
@@ -136,47 +187,11 @@ impl Roll {
     }
 
     pub fn verify(&self, signer: DeviceId, purpose: &str, message: &[u8], signature: &Signature) -> Result<(), Fault> {
-        let key = self.get(signer).ok_or(Fault::UnknownSigner)?.signing_key;
-        let input = [&key.0, purpose.as_bytes(), message, &crate::rows::encode(signature)];
-        if self.checks.signature(&input, || key.verifies(purpose, message, signature)) {
-            Ok(())
-        } else {
-            Err(Fault::Forged)
-        }
-    }
-}
-
-/// A device, as this one knows of it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Enrolled {
-    pub device: DeviceId,
-    pub name: String,
-    pub role: Role,
-    /// The shelter that enrolled it, if it is a volunteer's.
-    pub sponsor: Option<DeviceId>,
-    pub lost: bool,
-    pub revoked: bool,
-}
-
-impl Roll {
-    fn describe(&self, certificate: &Certificate) -> Enrolled {
-        let Claims { device, role, .. } = certificate.claims;
-        let (name, sponsor) = (certificate.claims.name.clone(), certificate.sponsor());
-        let revoked =
-            self.is_revoked(device) || (self.get(device).is_none() && sponsor.is_some_and(|it| self.is_revoked(it)));
-        Enrolled { device, name, role, sponsor, lost: revoked || self.is_lost(device), revoked }
-    }
-}
-
-impl Replica {
-    /// Every device that this one knows of.
-    pub fn devices(&self) -> Vec<Enrolled> {
-        let everyone = self.roll.fleet.members.values().chain(self.roll.later.values());
-        everyone.map(|certificate| self.roll.describe(certificate)).collect()
-    }
-
-    /// What is known of the holder of a genuine certificate, whether or not it has been met.
-    pub fn standing_of(&self, certificate: &Certificate) -> Enrolled {
-        self.roll.describe(certificate)
+        self.get(signer).ok_or(Fault::UnknownSigner)?;
+        let is_its = |key: PublicKey| {
+            let input = [&key.0, purpose.as_bytes(), message, &crate::rows::encode(signature)];
+            self.checks.signature(&input, || key.verifies(purpose, message, signature))
+        };
+        if self.all_numbered(signer).any(|claims| is_its(claims.signing_key)) { Ok(()) } else { Err(Fault::Forged) }
     }
 }

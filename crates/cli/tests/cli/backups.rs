@@ -13,22 +13,22 @@ use crate::site::{Site, radio, until};
 const PROSE: &str = "Walking towards the school with her daughter and a blue rucksack; both unhurt.";
 
 impl Site {
-    fn plug_in(&self, drive: &str) -> PathBuf {
+    pub fn plug_in(&self, drive: &str) -> PathBuf {
         fs::create_dir(self.path(drive)).unwrap();
         self.path(drive).join("floodline-drive")
     }
 
-    fn sighting(&self, device: &str, name: &str) -> String {
+    pub fn sighting(&self, device: &str, name: &str) -> String {
         self.write(device, &format!("sighting '{name}' --text '{PROSE}'"))
     }
 
-    fn has_whole(&self, device: &str, record: &str) -> bool {
+    pub fn has_whole(&self, device: &str, record: &str) -> bool {
         let read = self.attempt(device, &format!("read {record} --json"));
         read.is_ok_and(|read| read.contains(r#""availability":"whole""#))
     }
 
     /// Starts the device again with an empty store.
-    fn empty(&mut self, device: &str) {
+    pub fn empty(&mut self, device: &str) {
         self.signal(device, "KILL");
         floodline_store::erase(self.folder(device).path()).unwrap();
         self.serve(device);

@@ -5,6 +5,8 @@ mod bad_input;
 mod drives;
 mod edits;
 mod enrolment;
+mod keys;
 mod records;
+mod rulings;
 mod site;
 mod stranded;

@@ -4,6 +4,7 @@ mod freight;
 mod metrics;
 mod reply;
 mod request;
+mod roll;
 mod routes;
 
 use std::net::SocketAddr;

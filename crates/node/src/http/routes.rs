@@ -35,6 +35,7 @@ pub fn v1() -> Router<Handle> {
         .route("/devices/{number}/revoke", post(revoke))
         .route("/invitations", post(invite))
         .route("/status", get(status))
+        .nest("/roll", super::roll::routes())
         .nest("/freight", super::freight::routes())
         .method_not_allowed_fallback(move || lost_way(StatusCode::METHOD_NOT_ALLOWED))
         .fallback(move || lost_way(StatusCode::NOT_FOUND))

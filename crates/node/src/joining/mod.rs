@@ -3,17 +3,21 @@
 //! The handheld broadcasts a knock, and shelters that have given out codes answer. It connects to each on the port
 //! that links use, and names its code by a hash. The shelter that knows the code shakes hands by Noise, with the
 //! code as the shared secret, and trades a certificate and the fleet's papers for the handheld's public keys.
+//!
+//! A volunteer whose own shelter has been revoked joins again in the same way. It shows the certificate that it has,
+//! and the shelter readmits it with its number and all that it holds.
 
 mod code;
 mod reception;
 mod talk;
 mod volunteer;
 
+use floodline_fleet::{Certificate, Signature, Volunteer};
 use serde::{Deserialize, Serialize};
 
 pub use self::code::Code;
 pub use self::reception::{Invitation, InviteError, Reception};
-pub use self::volunteer::{JoinError, join};
+pub use self::volunteer::{JoinError, join, rejoin};
 
 /// The first byte of a connection that is for joining. Links start with their wire version, which is far below it.
 pub const GREETING: u8 = 0xe1;
@@ -28,4 +32,18 @@ enum Verdict {
     Unknown,
     Expired,
     Used,
+    NameTaken,
+    /// The handheld itself has been revoked, and not only the shelter that enrolled it.
+    Revoked,
+    /// The handheld's certificate is of another fleet.
+    Foreign,
+}
+
+/// The purpose of the signature, on a code's name, with which a returning handheld proves that a certificate is its own.
+const RETURNING: &str = "returning";
+
+#[derive(Serialize, Deserialize)]
+enum Application {
+    New(Volunteer),
+    Returning(Box<Certificate>, Signature),
 }

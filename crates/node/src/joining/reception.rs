@@ -5,7 +5,7 @@ use std::io;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use floodline_fleet::{Delegation, Volunteer, is_good_name};
+use floodline_fleet::{Certificate, Delegation, Signature, Volunteer, are_alike, is_good_name};
 use floodline_record::DeviceId;
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncReadExt;
@@ -13,7 +13,7 @@ use tokio::net::TcpStream;
 use utoipa::ToSchema;
 
 use super::talk::Talk;
-use super::{Code, Verdict};
+use super::{Application, Code, RETURNING, Verdict};
 use crate::{Folder, FolderError, Handle};
 
 const MAX_LIFETIME: Duration = Duration::from_secs(3600);
@@ -95,9 +95,45 @@ impl Reception {
         let Some((code, Verdict::Open)) = known else { return Ok(()) };
 
         talk.secure(code, false).await?;
-        let volunteer: Volunteer = talk.hear(1024).await?;
+        match talk.hear(2048).await? {
+            Application::New(volunteer) => self.enrol(volunteer, code, &mut talk, handle).await,
+            Application::Returning(certificate, proof) => {
+                let verdict = self.readmit(*certificate, &proof, code, handle).await?;
+                talk.say(&verdict).await
+            }
+        }
+    }
+
+    async fn readmit(
+        &self,
+        certificate: Certificate,
+        proof: &Signature,
+        code: Code,
+        handle: &Handle,
+    ) -> io::Result<Verdict> {
+        let is_its_own = certificate.claims.signing_key.verifies(RETURNING, &code.name(), proof);
+        if !is_its_own || !certificate.is_issued_by(&handle.fleet().root) {
+            return Ok(Verdict::Foreign);
+        }
+        if let Err(verdict) = self.redeem(code) {
+            return Ok(verdict);
+        }
+        let device = certificate.claims.device;
+        let outcome = handle.with_replica(move |replica| replica.readmit(&certificate)).await;
+        if outcome.map_err(io::Error::other)?.is_err() {
+            return Ok(Verdict::Revoked);
+        }
+        tracing::info!(device = device.0, "a volunteer's handheld has been readmitted");
+        Ok(Verdict::Open)
+    }
+
+    async fn enrol(&self, volunteer: Volunteer, code: Code, talk: &mut Talk, handle: &Handle) -> io::Result<()> {
         if !is_good_name(&volunteer.name) {
             return Err(io::ErrorKind::InvalidData.into());
+        }
+        let known = handle.with_replica(|replica| replica.devices()).await.map_err(io::Error::other)?;
+        if known.iter().any(|device| device.sponsor.is_none() && are_alike(&device.name, &volunteer.name)) {
+            return talk.say(&Verdict::NameTaken).await;
         }
         let delegation = match self.redeem(code) {
             Ok(delegation) => delegation,

@@ -12,7 +12,7 @@ use tokio::net::{TcpStream, lookup_host};
 use tokio::time::timeout;
 
 use super::talk::Talk;
-use super::{Code, GREETING, Verdict};
+use super::{Application, Code, GREETING, RETURNING, Verdict};
 use crate::Config;
 use crate::field::Knocker;
 
@@ -40,6 +40,12 @@ pub enum JoinError {
         "that code has already been used: ask the shelter for a new one, and tell them if it was not you who used it"
     )]
     Used,
+    #[error("one of the fleet's own devices has that name: join with another, and the same code")]
+    NameTaken,
+    #[error("this device itself has been revoked: only the coordinator can undo that, with `floodline reinstate`")]
+    Revoked,
+    #[error("this folder already belongs to a device of another fleet: name an empty folder")]
+    Foreign,
     #[error("the shelter could not be talked to ({0}): move closer, and try again")]
     Network(#[from] io::Error),
 }
@@ -51,6 +57,9 @@ impl Verdict {
             Self::Unknown => Err(JoinError::Unknown),
             Self::Expired => Err(JoinError::Expired),
             Self::Used => Err(JoinError::Used),
+            Self::NameTaken => Err(JoinError::NameTaken),
+            Self::Revoked => Err(JoinError::Revoked),
+            Self::Foreign => Err(JoinError::Foreign),
         }
     }
 }
@@ -61,7 +70,22 @@ pub async fn join(code: Code, name: &str, config: &Config) -> Result<Enrolment, 
     if !is_good_name(name) {
         return Err(JoinError::BadName);
     }
-    let mut search = Search { code, name, tried: BTreeSet::new(), failure: JoinError::NoShelter };
+    find_shelter(code, Applicant::New(name), config).await
+}
+
+/// As `join`, for a volunteer's handheld whose shelter has been revoked. It keeps its number and its store.
+pub async fn rejoin(code: Code, enrolment: &Enrolment, config: &Config) -> Result<(), JoinError> {
+    find_shelter(code, Applicant::Returning(enrolment), config).await.map(drop)
+}
+
+#[derive(Clone, Copy)]
+enum Applicant<'a> {
+    New(&'a str),
+    Returning(&'a Enrolment),
+}
+
+async fn find_shelter(code: Code, applicant: Applicant<'_>, config: &Config) -> Result<Enrolment, JoinError> {
+    let mut search = Search { code, applicant, tried: BTreeSet::new(), failure: JoinError::NoShelter };
     for peer in &config.peers {
         if let Some(outcome) = search.try_each(lookup_host(peer).await?).await {
             return outcome;
@@ -80,7 +104,7 @@ pub async fn join(code: Code, name: &str, config: &Config) -> Result<Enrolment, 
 
 struct Search<'a> {
     code: Code,
-    name: &'a str,
+    applicant: Applicant<'a>,
     tried: BTreeSet<SocketAddr>,
     failure: JoinError,
 }
@@ -92,7 +116,7 @@ impl Search<'_> {
         shelters: impl IntoIterator<Item = SocketAddr>,
     ) -> Option<Result<Enrolment, JoinError>> {
         for shelter in shelters.into_iter().filter(|shelter| self.tried.insert(*shelter)) {
-            match timeout(TALK_WITHIN, apply(shelter, self.code, self.name)).await {
+            match timeout(TALK_WITHIN, apply(shelter, self.code, self.applicant)).await {
                 Ok(Err(failure @ (JoinError::Unknown | JoinError::Network(_)))) => self.failure = failure,
                 Ok(outcome) => return Some(outcome),
                 Err(elapsed) => self.failure = io::Error::from(elapsed).into(),
@@ -102,7 +126,7 @@ impl Search<'_> {
     }
 }
 
-async fn apply(shelter: SocketAddr, code: Code, name: &str) -> Result<Enrolment, JoinError> {
+async fn apply(shelter: SocketAddr, code: Code, applicant: Applicant<'_>) -> Result<Enrolment, JoinError> {
     let mut stream = timeout(CONNECT_WITHIN, TcpStream::connect(shelter)).await.map_err(io::Error::from)??;
     stream.set_nodelay(true)?;
     stream.write_u8(GREETING).await?;
@@ -111,8 +135,17 @@ async fn apply(shelter: SocketAddr, code: Code, name: &str) -> Result<Enrolment,
     talk.hear::<Verdict>(8).await?.go_on()?;
 
     talk.secure(code, true).await?;
+    let name = match applicant {
+        Applicant::New(name) => name,
+        Applicant::Returning(enrolment) => {
+            let proof = enrolment.secret.sign(RETURNING, &code.name());
+            talk.say(&Application::Returning(Box::new(enrolment.certificate.clone()), proof)).await?;
+            return talk.hear::<Verdict>(8).await?.go_on().map(|()| enrolment.clone());
+        }
+    };
     let secret = SecretKey::from(crate::random());
-    talk.say(&Volunteer { name: name.into(), signing_key: secret.signing_key(), link_key: secret.link_key() }).await?;
+    let volunteer = Volunteer { name: name.into(), signing_key: secret.signing_key(), link_key: secret.link_key() };
+    talk.say(&Application::New(volunteer)).await?;
     talk.hear::<Verdict>(8).await?.go_on()?;
     let (certificate, fleet): (Certificate, Fleet) = talk.hear(MAX_PAPERS_BYTES).await?;
     if !certificate.is_issued_by(&fleet.root) || certificate.claims.signing_key != secret.signing_key() {

@@ -15,7 +15,6 @@ mod write;
 use std::collections::{BTreeMap, VecDeque};
 
 use floodline_api::{Reading, Refusal, Reply, Request, Response, Session, Stage};
-use floodline_fleet::Role;
 use floodline_record::{RecordId, UpdateId};
 
 pub(crate) use self::carrying_on::Loss;
@@ -25,12 +24,10 @@ pub(crate) use self::session::Past;
 use self::session::Token;
 pub(crate) use self::shown::{Known, Shown};
 pub(crate) use self::status::Tally;
-use crate::board::Topic;
 use crate::custody::Standing;
 use crate::link::LOCAL;
 use crate::link::message::{Answer, Query, ToHub};
 use crate::member::{Pocket, Settled};
-use crate::roll::Ruling;
 use crate::timers::Timer;
 
 use crate::{Action, Millis, Replica, Ticket};
@@ -197,8 +194,8 @@ impl Replica {
             // A client that made those writes finds the device behind for good.
             Request::Stranded { from } => Ok(Reply::Stranded(self.stranded(from))),
             // A ruling shows nothing and depends on nothing, and it is after a flood that one is needed.
-            Request::DeclareLost(device) => self.declare(Ruling::Lost(device)),
-            Request::Revoke(device) => self.declare(Ruling::Revoked(device)),
+            Request::DeclareLost(device) => self.declare(device, false),
+            Request::Revoke(device) => self.declare(device, true),
             _ if behind => Err(Refusal::CatchingUp),
             Request::Create(create) => self.create(create, &answer).map(Reply::Written),
             Request::Edit(record, edit) => self.edit(record, edit, &answer).map(Reply::Written),
@@ -256,17 +253,5 @@ impl Replica {
     /// Whether this device made or has shown the record, so that releasing it a second time is no mistake.
     fn has_known(&self, record: RecordId) -> bool {
         self.outbox.pen.written.has(record) || self.shown.may_have(&*self.disk, record)
-    }
-
-    fn declare(&mut self, ruling: Ruling) -> Result<Reply, Refusal> {
-        let (Ruling::Lost(device) | Ruling::Revoked(device)) = ruling;
-        if self.me.role != Role::Shelter {
-            return Err(Refusal::NotAShelter);
-        }
-        if device == self.me.device || self.roll.get(device).is_none() {
-            return Err(Refusal::Invalid(format!("no other device of this fleet is known here as number {device}")));
-        }
-        self.publish(Topic::Ruling(ruling), &());
-        Ok(Reply::Done)
     }
 }

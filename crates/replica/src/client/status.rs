@@ -69,6 +69,7 @@ impl Replica {
             camp: self.me.camp.map(|camp| self.roll.camp_name(camp)),
             duty: duty.into(),
             catching_up: catching_up || self.is_restoring(),
+            shared_numbers: self.roll.shared_numbers().map(|it| (it.to_string(), self.roll.name(it))).collect(),
             has_shown_lost: !self.loss.places.is_empty() && !self.loss.is_accepted(),
             entries: self.log.vector().total(),
             neighbours: neighbours.collect(),

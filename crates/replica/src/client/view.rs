@@ -10,6 +10,9 @@ use crate::Replica;
 use crate::log::{CLOCK_SLACK_S, UNDATED, is_in_the_future};
 use crate::roll::Site;
 
+/// The coordinator's computer may have been in the wrong time zone when it founded the fleet.
+const FOUNDING_SLACK_S: i64 = 26 * 3600;
+
 impl Replica {
     pub(super) fn view(
         &mut self,
@@ -27,7 +30,8 @@ impl Replica {
             }
         }
         let (written, by) = record.latest;
-        let not_before = record.origin.map_or(self.roll.fleet.founded, |origin| origin.at.max(self.roll.fleet.founded));
+        let founded = Timestamp(self.roll.fleet.founded.0.saturating_sub(FOUNDING_SLACK_S));
+        let not_before = record.origin.map_or(founded, |origin| origin.at.max(founded));
         let clock_suspect =
             is_in_the_future(written, self.wall) || record.earliest.0 < not_before.0.saturating_sub(CLOCK_SLACK_S);
         RecordView {

@@ -9,7 +9,7 @@ use stateright::{Checker, Model, Property};
 
 use super::*;
 use crate::Checks;
-use crate::roll::Ruling;
+use crate::rulings::Ruling;
 
 /// A set of devices, a bit for each. The first device is the writer.
 type Set = u8;
@@ -73,7 +73,7 @@ impl Valley {
     fn may_believe(&self, state: &State, signers: Set, rule: impl Fn(&Holders) -> bool) -> bool {
         (0..=state.wiped).filter(|known| known & !state.wiped == 0).any(|known| {
             let mut roll = Roll::new(&self.members[0], Checks::default());
-            self.each(known).for_each(|device| roll.apply(Ruling::Lost(device.device)));
+            self.each(known).for_each(|device| roll.apply(Ruling::Lost(device.device), DeviceId::default()));
             rule(&Holders::new(&roll, self.each(signers).map(|device| device.device)))
         })
     }

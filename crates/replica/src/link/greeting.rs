@@ -53,10 +53,10 @@ impl Replica {
     pub(super) fn introduce(&mut self, id: LinkId, introduction: Introduction, key: &[u8]) -> Result<(), Fault> {
         let device = match introduction.credential {
             Credential::Founder(device) => device,
-            Credential::Certificate(certificate) if self.roll.admit(&certificate) => certificate.claims.device,
+            Credential::Certificate(certificate) if self.admit(&certificate) => certificate.claims.device,
             Credential::Certificate(_) => return Err(Fault::Stranger),
         };
-        let claims = self.roll.get(device).filter(|claims| claims.link_key == key && device != self.me.device);
+        let claims = self.roll.all_numbered(device).find(|claims| claims.link_key == key && device != self.me.device);
         let role = claims.ok_or(Fault::Stranger)?.role;
         if self.roll.is_revoked(device) {
             return Err(Fault::Revoked);

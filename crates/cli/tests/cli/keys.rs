@@ -1,0 +1,149 @@
+//! Old copies of the fleet's key, enrolments that fail half way, and the small files that a device cannot do without.
+
+use std::fs;
+use std::sync::Arc;
+
+use floodline_fleet::{Applicant, Authority, Fleet, Role};
+use floodline_node::{Folder, random, stamped};
+
+use crate::site::{Site, radio, until};
+
+#[test]
+fn an_old_copy_of_the_key_gives_no_number_twice() {
+    let site = Site::with(&["north,shelter,North"]);
+    fs::copy(site.path("fleet.key"), site.path("safe.key")).unwrap();
+    let [one, other] = ["one", "other --fleet safe.key"].map(|line| site.json("", &format!("enrol {line}")));
+    assert_ne!(one[0]["device"], other[0]["device"]);
+}
+
+#[test]
+fn a_copy_from_before_the_first_enrolment_must_catch_up() {
+    let mut site = Site::with(&["unused,truck,"]);
+    site.run("", "fleet create Another --fleet new.key");
+    for copy in ["safe.key", "moved.key"] {
+        fs::copy(site.path("new.key"), site.path(copy)).unwrap();
+    }
+    site.run("", "enrol north --role shelter --camp North --fleet new.key");
+    site.refuses("", "enrol phone --camp North --fleet safe.key", "fleet catch-up");
+    site.refuses("", "fleet catch-up devices/unused --fleet safe.key", "another fleet");
+    site.shows("", "fleet catch-up devices/north --fleet safe.key", &["1 more device"]);
+    site.run("", "enrol phone --camp North --fleet safe.key");
+    assert!(site.json("", "enrol spare --first --fleet moved.key")[0]["device"] == 1);
+
+    site.tune(&["north", "phone"], radio());
+    ["north", "phone"].into_iter().for_each(|device| site.serve(device));
+    let record = site.sighting("phone", "Ana Ruiz");
+    until("the shelter has it", || site.has_whole("north", &record));
+}
+
+#[test]
+fn two_devices_that_already_have_one_number_are_reported_and_cost_no_data() {
+    let mut site = Site::with(&["north,shelter,North", "south,shelter,South"]);
+    let mut records = Vec::new();
+    for (phone, shelter) in [("one", "north"), ("other", "south")] {
+        // Earlier versions counted up, as is still done for the founders.
+        let mut authority: Authority = stamped::read(&site.path("fleet.key"), "fleet key").unwrap();
+        let founders = std::mem::take(&mut authority.fleet.founders);
+        let applicant = Applicant { name: phone.into(), role: Role::Handheld, camp: None, seed: random() };
+        let mut enrolment = authority.enrol([applicant]).remove(0);
+        enrolment.fleet = Arc::new(Fleet { founders, ..authority.fleet });
+        Folder::create(site.path(&format!("devices/{phone}")), &enrolment, 64_000_000).unwrap();
+
+        site.tune(&[phone, shelter], radio());
+        [shelter, phone].into_iter().for_each(|device| site.serve(device));
+        let record = site.sighting(phone, "Ana Ruiz");
+        until("its own shelter has it", || site.has_whole(shelter, &record));
+        records.extend([record, site.sighting(shelter, "Bo Chen")]);
+    }
+    site.signal("south", "TERM");
+    site.configure("south", &format!("discovery = false\npeers = ['{}']", site.addresses("north").links.unwrap()));
+    site.serve("south");
+    for shelter in ["north", "south"] {
+        until("it has all four", || records.iter().all(|record| site.has_whole(shelter, record)));
+        site.shows(shelter, "status", &["TWO DEVICES HAVE NUMBER 3: one or other"]);
+    }
+}
+
+#[test]
+fn an_enrolment_that_fails_half_way_can_be_repeated() {
+    let site = Site::with(&["north,shelter,North"]);
+    fs::write(site.path("more.csv"), "name,role,camp\none,handheld,North\ntwo,handheld,North\n").unwrap();
+    let has_folders =
+        |out: &str| ["one", "two"].iter().all(|name| Folder::open(site.path(&format!("{out}/{name}"))).is_ok());
+
+    // The key cannot be saved while a folder has its draft's name.
+    fs::copy(site.path("fleet.key"), site.path("other.key")).unwrap();
+    fs::create_dir(site.path("other.draft")).unwrap();
+    site.refuses("", "enrol --csv more.csv --out first --fleet other.key", "repeat the command");
+    fs::remove_dir(site.path("other.draft")).unwrap();
+    site.run("", "enrol --csv more.csv --out first --fleet other.key");
+    assert!(has_folders("first"));
+
+    // A link to nowhere passes for a free name, and a folder cannot be moved there.
+    fs::create_dir(site.path("second")).unwrap();
+    std::os::unix::fs::symlink("nowhere", site.path("second/two")).unwrap();
+    site.refuses("", "enrol --csv more.csv --out second", "repeat the command");
+    fs::remove_file(site.path("second/two")).unwrap();
+    site.shows("", "enrol --csv more.csv --out second", &["Enrolled 2 devices"]);
+    assert!(has_folders("second") && fs::read_dir(site.path("second")).unwrap().count() == 2);
+    site.shows("", "fleet list", &["3 devices"]);
+}
+
+#[test]
+fn a_founder_hears_of_later_shelters_from_its_camp() {
+    let mut site = Site::with(&["north,shelter,North"]);
+    for line in ["south --role shelter --camp South", "east --role shelter --camp East", "one", "two"] {
+        site.run("", &format!("enrol {line}"));
+    }
+    site.tune(&["north", "one", "two"], radio());
+    ["north", "one", "two"].into_iter().for_each(|device| site.serve(device));
+    let record = site.sighting("north", "Ana Ruiz");
+    site.run("north", &format!("stage {record} --until custodied"));
+    assert!(site.json("north", &format!("stage {record}"))["stage"] == "custodied");
+    site.shows("north", "devices", &["south", "east"]);
+}
+
+#[test]
+fn a_damaged_key_is_mended_from_its_spare() {
+    let mut site = Site::with(&["north,shelter,North"]);
+    site.serve("north");
+    let record = site.sighting("north", "Ana Ruiz");
+    for name in ["device.key", "spare.key", "device.key"] {
+        site.signal("north", "TERM");
+        fs::write(site.path("devices/north").join(name), "damaged").unwrap();
+        site.serve("north");
+        assert!(site.has_whole("north", &record));
+    }
+}
+
+#[test]
+fn the_address_that_a_volunteer_joined_at_is_kept() {
+    let mut site = Site::with(&["north,shelter,North"]);
+    site.run("", "delegate north");
+    site.serve("north");
+    site.run("ana", &format!("{} --name Ana", site.invite("north")));
+    assert_eq!(site.folder("ana").config().unwrap().peers, [site.addresses("north").links.unwrap().to_string()]);
+}
+
+#[test]
+fn a_user_with_no_home_keeps_a_session() {
+    let mut site = Site::with(&["north,shelter,North"]);
+    site.serve("north");
+    let homeless =
+        |site: &Site, line| site.command("north", line).env("HOME", site.path("fleet.key/home")).output().unwrap();
+    assert!(homeless(&site, "sighting 'Ana Ruiz'").status.success());
+    site.empty("north");
+    let search = homeless(&site, "search Ana");
+    assert!(String::from_utf8_lossy(&search.stderr).contains("catching up"), "{search:?}");
+}
+
+#[test]
+fn a_coordinator_in_the_wrong_time_zone_makes_no_clock_suspect() {
+    let mut site = Site::with(&["north,shelter,North"]);
+    let mut fleet: Fleet = stamped::read(&site.path("devices/north/fleet"), "fleet").unwrap();
+    fleet.founded.0 += 8 * 3600;
+    stamped::write(&site.path("devices/north/fleet"), "fleet", &fleet).unwrap();
+    site.serve("north");
+    let record = site.sighting("north", "Ana Ruiz");
+    assert!(site.json("north", &format!("read {record}"))["age"]["clock_suspect"] == false);
+}

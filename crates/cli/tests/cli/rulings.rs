@@ -1,0 +1,181 @@
+//! Revoking the device that was meant, and undoing what a theft did.
+
+use crate::site::{Site, radio, until};
+
+impl Site {
+    pub fn invite(&self, shelter: &str) -> String {
+        let code = self.json(shelter, "invite")["code"].as_str().unwrap().to_owned();
+        format!("join {code} --at {}", self.addresses(shelter).links.unwrap())
+    }
+
+    fn is_linked(&self, device: &str, other: &str) -> bool {
+        self.json(device, "status")["neighbours"].as_array().unwrap().iter().any(|it| it["name"] == other)
+    }
+
+    fn revoked(&self, device: &str) -> Vec<String> {
+        let devices = self.json(device, "devices");
+        let revoked = devices.as_array().unwrap().iter().filter(|it| it["revoked"] == true);
+        revoked.map(|it| it["name"].as_str().unwrap().to_owned()).collect()
+    }
+
+    fn retune(&mut self, device: &str, radio: u16) {
+        self.signal(device, "TERM");
+        self.tune(&[device], radio);
+        self.serve(device);
+    }
+}
+
+#[test]
+fn a_volunteers_write_gets_out_after_its_shelter_is_stolen() {
+    let mut site = Site::with(&["north,shelter,North", "south,shelter,South", "truck,truck,"]);
+    let (north_radio, south_radio) = (radio(), radio());
+    site.tune(&["north", "ana"], north_radio);
+    site.tune(&["south", "truck"], south_radio);
+    for shelter in ["north", "south"] {
+        site.run("", &format!("delegate {shelter}"));
+        site.serve(shelter);
+    }
+    site.run("ana", &format!("{} --name Ana", site.invite("north")));
+    site.serve("ana");
+    let record = site.sighting("ana", "Bo Chen");
+    until("her shelter has it", || site.has_whole("north", &record));
+    site.signal("north", "KILL");
+
+    site.run("south", "revoke north --yes");
+    site.retune("ana", south_radio);
+    until("she has been turned away", || site.revoked("south").contains(&"Ana".into()));
+    site.shows("ana", &format!("{} --name Ana", site.invite("south")), &["Rejoined"]);
+    until("the other shelter has it", || site.has_whole("south", &record));
+    assert!(site.json("south", &format!("read {record}"))["fields"]["name"][0]["revoked"] != true);
+
+    // A truck that has heard nothing hears both rulings from her, and does not hang up in between.
+    site.signal("south", "KILL");
+    site.serve("truck");
+    until("the truck has it", || site.json("truck", "status")["entries"] != 0);
+    assert_eq!(site.revoked("truck"), ["north"]);
+    assert!(!site.log("truck").contains("revoked"));
+}
+
+#[test]
+fn revoking_a_shelter_names_its_volunteers_and_another_can_readmit_them() {
+    let mut site = Site::with(&["north,shelter,North", "south,shelter,South"]);
+    site.tune(&["south", "ana", "bo"], radio());
+    site.run("", "delegate north");
+    ["north", "south"].into_iter().for_each(|shelter| site.serve(shelter));
+    for (folder, name) in [("ana", "Ana"), ("bo", "Bo")] {
+        site.run(folder, &format!("{} --name {name}", site.invite("north")));
+        site.serve(folder);
+        until("it has met the other shelter", || site.is_linked("south", name));
+    }
+    site.run("south", "revoke Bo --yes");
+    site.shows("south", "revoke north --yes", &["cuts off", "Ana (device"]);
+    site.run("south", "reinstate Ana --yes --fleet missing.key");
+    site.refuses("south", "reinstate Bo --yes --fleet missing.key", "no fleet key");
+    assert_eq!(site.revoked("south"), ["north", "Bo"]);
+}
+
+#[test]
+fn the_fleets_key_undoes_a_stolen_shelters_rulings() {
+    let mut site = Site::with(&["north,shelter,North", "phone,handheld,North", "stolen,shelter,South"]);
+    site.plug_in("usb");
+    site.tune(&["north", "phone"], radio());
+    ["north", "stolen"].into_iter().for_each(|device| site.serve(device));
+    site.run("stolen", "revoke phone --yes");
+    site.run("stolen", "drive fill usb");
+    site.run("north", "drive take usb");
+    site.run("north", "revoke stolen --yes");
+    site.run("", "fleet create Another --fleet another.key");
+    site.refuses("north", "reinstate phone --yes --fleet another.key", "not this fleet's key");
+    assert_eq!(site.revoked("north"), ["phone", "stolen"]);
+
+    site.shows("north", "reinstate stolen --its-victims --yes", &["phone (device 2)"]);
+    site.signal("north", "KILL");
+    ["north", "phone"].into_iter().for_each(|device| site.serve(device));
+    until("the phone agrees", || site.is_linked("north", "phone") && site.revoked("phone") == ["stolen"]);
+
+    for _ in 0..2 {
+        site.run("north", "revoke phone --yes");
+        assert_eq!(site.revoked("north"), ["phone", "stolen"]);
+        site.run("north", "reinstate phone --yes");
+        assert_eq!(site.revoked("north"), ["stolen"]);
+    }
+}
+
+#[test]
+fn a_device_can_be_revoked_before_it_has_been_met() {
+    let mut site = Site::with(&["north,shelter,North"]);
+    site.run("", "delegate north");
+    site.tune(&["north"], radio());
+    let late = site.json("", "enrol late --camp North")[0]["device"].clone();
+    site.serve("north");
+    site.configure("ana", "");
+    let volunteer = site.json("ana", &format!("{} --name Ana", site.invite("north")))["device"].clone();
+    for (folder, number) in [("late", late), ("ana", volunteer)] {
+        site.shows("north", &format!("revoke {number} --yes"), &["check the number"]);
+        site.configure(folder, &format!("discovery = false\npeers = ['{}']", site.addresses("north").links.unwrap()));
+        site.serve(folder);
+    }
+    until("both have been turned away", || site.revoked("north") == ["late", "Ana"]);
+    assert!(!site.is_linked("north", "late") && !site.is_linked("north", "Ana"));
+}
+
+#[test]
+fn a_name_that_looks_like_a_number_never_revokes_another_device() {
+    let mut site = Site::with(&["north,shelter,North", "001,handheld,North", "2,handheld,North", "x,handheld,North"]);
+    site.serve("north");
+    site.refuses("north", "revoke 003 --yes", "no device called");
+    site.refuses("north", "revoke 2 --yes", "name:2 or number:2");
+    site.refuses("north", "revoke 4 --yes", "name:4 or number:4");
+    assert!(site.revoked("north").is_empty());
+    site.run("north", "revoke name:2 --yes");
+    site.run("north", "revoke number:4 --yes");
+    assert_eq!(site.revoked("north"), ["2", "x"]);
+}
+
+#[test]
+fn a_volunteer_cannot_pass_for_one_of_the_fleets_devices() {
+    let mut site = Site::with(&["north,shelter,North", "south-desk,shelter,South"]);
+    site.run("", "delegate north");
+    site.run("", "enrol east-desk --role shelter --camp East");
+    site.tune(&["east-desk", "impostor"], radio());
+    ["north", "east-desk"].into_iter().for_each(|shelter| site.serve(shelter));
+    let join = site.invite("north");
+    site.refuses("impostor", &format!("{join} --name 'South Desk'"), "has that name");
+
+    // North has not heard of this one.
+    site.run("impostor", &format!("{join} --name east-desk"));
+    site.serve("impostor");
+    let record = site.sighting("impostor", "Ana Ruiz");
+    until("it has arrived", || site.has_whole("east-desk", &record));
+    let read = site.json("east-desk", &format!("read {record}"));
+    assert!(read["fields"]["name"][0]["device"].as_str().unwrap().starts_with("volunteer "), "{read}");
+}
+
+#[test]
+fn what_a_stolen_handheld_overwrote_is_written_again() {
+    const TEXT: &str = "Last seen by the mill, in a yellow coat, with a small brown dog on a string.";
+    let mut site = Site::with(&["north,shelter,North", "phone,handheld,North"]);
+    site.tune(&["north", "phone"], radio());
+    ["north", "phone"].into_iter().for_each(|device| site.serve(device));
+    let report = site.write("north", &format!("report 'Ana Ruiz' --place Mill --set 'text={TEXT}'"));
+    let water = site.write("north", "supply create water 200");
+    for record in [&report, &water] {
+        until("the phone has it", || site.has_whole("phone", record));
+    }
+    site.run("phone", &format!("edit {report} --set name=x --set place=Quarry --set junk=1 --unset text"));
+    site.run("phone", &format!("edit {report} --set name=y"));
+    site.run("phone", &format!("supply hand-out {water} 150"));
+    let value = |record: &str, field: &str| {
+        let values = site.json("north", &format!("read {record}"))["fields"][field].clone();
+        values.as_array().map_or(Vec::new(), |values| values.iter().map(|it| it["value"].to_string()).collect())
+    };
+    until("the harm has arrived", || value(&water, "quantity") == ["50"] && value(&report, "name") == ["\"y\""]);
+    site.run("north", &format!("edit {report} --set place=School"));
+
+    assert!(site.json("north", "revoke phone --yes --undo-since 2999-01-01T00:00:00Z")["undone"] == 0);
+    site.shows("north", "revoke phone --yes --undo-since 1h", &["Undid 3 changes", "count them again", &water]);
+    let fields = ["name", "place", "text", "junk"].map(|field| value(&report, field).join(" and "));
+    assert_eq!(fields, ["\"Ana Ruiz\"", "\"School\"", &format!("{TEXT:?}"), ""]);
+    assert!(site.finds("north", "Ana Ruiz"));
+    assert!(site.json("north", "revoke phone --yes --undo-since always")["undone"] == 0);
+}

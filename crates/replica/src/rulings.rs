@@ -1,0 +1,219 @@
+//! What shelters rule about other devices, and how a ruling is taken back.
+//!
+//! Rulings only ever accumulate, and their effect does not depend on their order, so all devices come to agree.
+
+use std::collections::BTreeSet;
+
+use floodline_api::{Refusal, Reply};
+use floodline_fleet::{Authority, Certificate, Claims, PublicKey, Role, Signature};
+use floodline_record::DeviceId;
+use serde::{Deserialize, Serialize};
+
+use crate::Replica;
+use crate::board::Topic;
+use crate::rows::{encode, fingerprint};
+
+const ANNULMENT: &str = "annulment";
+
+/// Stores hold this encoding, so new kinds go at the end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Ruling {
+    Lost(DeviceId),
+    Revoked(DeviceId),
+    /// One of those two, by a shelter whose earlier ruling on the device has been annulled.
+    Renewed {
+        device: DeviceId,
+        revoked: bool,
+        round: u8,
+    },
+    /// The volunteer with this number and key stays in the fleet, even if the shelter that enrolled it is revoked.
+    Readmitted(DeviceId, KeyPrint),
+    /// The notice holds an [`Annulment`] with this fingerprint. Any device may post it.
+    Annulled([u8; 8]),
+}
+
+pub(crate) type KeyPrint = [u8; 8];
+
+pub(crate) fn key_print(claims: &Claims) -> KeyPrint {
+    fingerprint(&claims.signing_key)
+}
+
+impl Ruling {
+    /// The device that it declares lost, and whether it also revokes it.
+    pub fn against(self) -> Option<(DeviceId, bool)> {
+        match self {
+            Self::Lost(device) => Some((device, false)),
+            Self::Revoked(device) => Some((device, true)),
+            Self::Renewed { device, revoked, .. } => Some((device, revoked)),
+            Self::Readmitted(..) | Self::Annulled(_) => None,
+        }
+    }
+}
+
+/// A ruling, and the shelter that made it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Ruled {
+    pub(crate) ruling: Ruling,
+    pub by: DeviceId,
+}
+
+impl Ruled {
+    /// The device that it declares lost or revokes.
+    pub fn against(&self) -> Option<DeviceId> {
+        self.ruling.against().map(|(device, _)| device)
+    }
+}
+
+/// The coordinator's word that some rulings are void.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Annulment {
+    rulings: Vec<Ruled>,
+    signature: Signature,
+}
+
+impl Annulment {
+    /// So that one fits in a notice.
+    pub const MAX_RULINGS: usize = 1024;
+
+    pub fn sign(authority: &Authority, rulings: &[Ruled]) -> Self {
+        Self { signature: authority.sign(ANNULMENT, &encode(rulings)), rulings: rulings.into() }
+    }
+
+    pub(crate) fn is_genuine(&self, root: &PublicKey) -> bool {
+        self.rulings.len() <= Self::MAX_RULINGS && root.verifies(ANNULMENT, &encode(&self.rulings), &self.signature)
+    }
+}
+
+/// The rulings that a device has heard, and their effect.
+#[derive(Default)]
+pub(crate) struct Verdicts {
+    standing: BTreeSet<Ruled>,
+    annulled: BTreeSet<Ruled>,
+    lost: BTreeSet<DeviceId>,
+    revoked: BTreeSet<DeviceId>,
+}
+
+impl Verdicts {
+    pub fn add(&mut self, ruled: Ruled) {
+        if self.annulled.contains(&ruled) {
+            return;
+        }
+        self.standing.insert(ruled);
+        if let Some((device, revoked)) = ruled.ruling.against() {
+            self.lost.insert(device);
+            self.revoked.extend(revoked.then_some(device));
+        }
+    }
+
+    pub fn annul(&mut self, annulment: Annulment) {
+        let Self { standing, mut annulled, .. } = std::mem::take(self);
+        annulled.extend(annulment.rulings);
+        self.annulled = annulled;
+        standing.into_iter().for_each(|ruled| self.add(ruled));
+    }
+
+    pub fn is_lost(&self, device: DeviceId) -> bool {
+        self.lost.contains(&device)
+    }
+
+    pub fn has_revocations(&self) -> bool {
+        !self.revoked.is_empty()
+    }
+
+    pub fn is_revoked(&self, device: DeviceId) -> bool {
+        self.revoked.contains(&device)
+    }
+
+    /// A revoked shelter's word does not count, or a thief could readmit the handhelds that it has enrolled.
+    pub fn is_readmitted(&self, device: DeviceId, key: KeyPrint) -> bool {
+        let by = |shelter| Ruled { ruling: Ruling::Readmitted(device, key), by: DeviceId(shelter) };
+        self.standing.range(by(0)..=by(u32::MAX)).any(|ruled| !self.is_revoked(ruled.by))
+    }
+}
+
+/// A device, as this one knows of it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Enrolled {
+    pub device: DeviceId,
+    pub name: String,
+    pub role: Role,
+    /// The shelter that enrolled it, if it is a volunteer's.
+    pub sponsor: Option<DeviceId>,
+    pub lost: bool,
+    pub revoked: bool,
+}
+
+impl Replica {
+    /// Every device that this one knows of.
+    pub fn devices(&self) -> Vec<Enrolled> {
+        let certificates = self.roll.certificates();
+        let devices = certificates.flat_map(|certificate| {
+            let known = self.standing_of(certificate);
+            self.roll.all_numbered(known.device).map(move |it| Enrolled {
+                name: it.name.clone(),
+                role: it.role,
+                ..known
+            })
+        });
+        devices.collect()
+    }
+
+    /// What is known of the holder of a genuine certificate, whether or not it has been met.
+    pub fn standing_of(&self, certificate: &Certificate) -> Enrolled {
+        let Claims { device, role, .. } = certificate.claims;
+        let (name, sponsor) = (certificate.claims.name.clone(), certificate.sponsor());
+        let revoked = self.roll.verdicts.is_revoked(device) || self.roll.is_cut_off(certificate);
+        Enrolled { device, name, role, sponsor, lost: revoked || self.roll.is_lost(device), revoked }
+    }
+
+    /// Those that have not been annulled.
+    pub fn rulings(&self) -> Vec<Ruled> {
+        self.roll.verdicts.standing.iter().copied().collect()
+    }
+
+    /// The device need not be known here: one that was enrolled later may be stolen before it has met anybody.
+    pub(crate) fn declare(&mut self, device: DeviceId, revoked: bool) -> Result<Reply, Refusal> {
+        if self.me.role != Role::Shelter {
+            return Err(Refusal::NotAShelter);
+        }
+        if device == self.me.device || device.0 == 0 {
+            return Err(Refusal::Invalid(format!("no other device of this fleet has the number {device}")));
+        }
+        let first = if revoked { Ruling::Revoked(device) } else { Ruling::Lost(device) };
+        let mut rulings =
+            [first].into_iter().chain((0..=u8::MAX).map(|round| Ruling::Renewed { device, revoked, round }));
+        let ruling =
+            rulings.find(|&ruling| !self.roll.verdicts.annulled.contains(&Ruled { ruling, by: self.me.device }));
+        let ruling =
+            ruling.ok_or_else(|| Refusal::Invalid("this ruling has been annulled too often to be made here".into()))?;
+        self.publish(Topic::Ruling(ruling), &());
+        Ok(Reply::Done)
+    }
+
+    /// At a shelter: vouches for a volunteer, so that it does not share the fate of the shelter that enrolled it.
+    pub fn readmit(&mut self, certificate: &Certificate) -> Result<(), Refusal> {
+        let device = certificate.claims.device;
+        if self.me.role != Role::Shelter {
+            return Err(Refusal::NotAShelter);
+        }
+        if certificate.sponsor().is_none() || !self.admit(certificate) || self.roll.verdicts.is_revoked(device) {
+            return Err(Refusal::Invalid(format!("only the fleet's key can reinstate device {device}")));
+        }
+        self.publish(Topic::Ruling(Ruling::Readmitted(device, key_print(&certificate.claims))), &());
+        Ok(())
+    }
+
+    /// As `readmit`, for a volunteer that is known here.
+    pub fn readmit_known(&mut self, device: DeviceId) -> Result<(), Refusal> {
+        let unknown = || Refusal::Invalid(format!("device {device} is not known here: have it join again with a code"));
+        self.readmit(&self.roll.certificate(device).cloned().ok_or_else(unknown)?)
+    }
+
+    pub fn annul(&mut self, annulment: &Annulment) -> Result<(), Refusal> {
+        if !annulment.is_genuine(&self.roll.fleet.root) {
+            return Err(Refusal::Invalid("that is not this fleet's key".into()));
+        }
+        self.publish(Topic::Ruling(Ruling::Annulled(fingerprint(annulment))), annulment);
+        Ok(())
+    }
+}

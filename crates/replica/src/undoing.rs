@@ -1,0 +1,160 @@
+//! Finding what a revoked device overwrote, so that a person can write it again.
+//!
+//! A record keeps no history, but a shelter's log does. It is read twice: for the device's edits, and then for every
+//! update to the records that they touched.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use floodline_api::Edit;
+use floodline_record::{Action, DeviceId, Field, Record, RecordId, Slot, Timestamp, Update, UpdateId, Value};
+use serde::{Deserialize, Serialize};
+
+use crate::Replica;
+use crate::log::Position;
+
+/// The items of the log, or the records, that one step deals with.
+const STEP: usize = 32;
+/// The field that marks a person "do not disclose".
+const MARK: &str = "withheld";
+
+/// A search that is under way.
+pub struct Undoing {
+    device: DeviceId,
+    since: Timestamp,
+    /// Where it is in the log, in the first pass and then in the second. A pass that is over has nothing.
+    passes: [Option<Position>; 2],
+    suspect: BTreeSet<UpdateId>,
+    /// The updates to each record that has a suspect edit, in causal order.
+    histories: BTreeMap<RecordId, Vec<Update>>,
+    collected: BTreeSet<UpdateId>,
+    pub undone: Undone,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Undone {
+    /// Each writes one earlier value again, in place of the suspect ones.
+    pub edits: Vec<(RecordId, Edit)>,
+    /// Fields whose earlier value is long, and not on this device.
+    pub elsewhere: Vec<(RecordId, String)>,
+    /// Counts that the device added to, or took from. Only a new count can put those right.
+    pub counts: Vec<(RecordId, String)>,
+}
+
+impl Undoing {
+    /// For the edits that the device, or a revoked volunteer that it enrolled, stamped with that time or later.
+    pub fn new(device: DeviceId, since: Timestamp) -> Self {
+        let (suspect, histories, collected, undone) = Default::default();
+        Self { device, since, passes: [Some(0); 2], suspect, histories, collected, undone }
+    }
+}
+
+impl Replica {
+    /// Does a short step of the search. Returns whether there is more to do.
+    pub fn go_on_undoing(&mut self, search: &mut Undoing) -> bool {
+        let Some((pass, from)) = search.passes.iter().enumerate().find_map(|(pass, at)| Some((pass, (*at)?))) else {
+            for _ in 0..STEP {
+                let Some((id, history)) = search.histories.pop_first() else { return false };
+                self.plan_undoing(id, &history, &search.suspect, &mut search.undone);
+            }
+            return true;
+        };
+        let items: Vec<_> =
+            self.log.items_from(from).take(STEP).map(|(position, item)| (position, item.span)).collect();
+        search.passes[pass] = items.last().map(|(position, _)| position + 1);
+        for (_, span) in items {
+            let roll = &self.roll;
+            self.log.visit(&*self.disk, span, |_, update| {
+                let writer = update.id.writer.device;
+                let is_its_volunteer =
+                    || roll.certificate(writer).is_some_and(|it| it.sponsor() == Some(search.device));
+                if pass == 0 {
+                    let is_its = roll.is_revoked(writer) && (writer == search.device || is_its_volunteer());
+                    if is_its && !update.is_create() && update.at >= search.since {
+                        search.suspect.insert(update.id);
+                        search.histories.entry(update.record()).or_default();
+                    }
+                } else if let Some(history) = search.histories.get_mut(&update.record())
+                    && search.collected.insert(update.id)
+                {
+                    history.push(update.clone());
+                }
+            });
+        }
+        true
+    }
+
+    fn plan_undoing(&mut self, id: RecordId, history: &[Update], suspect: &BTreeSet<UpdateId>, undone: &mut Undone) {
+        let (mut now, mut clean, mut counts) = (Record::default(), Record::default(), BTreeSet::new());
+        for update in history {
+            now.apply(update);
+            if suspect.contains(&update.id) {
+                let amounts = update.changes.iter().filter(|change| matches!(change.action, Action::Add(_)));
+                counts.extend(amounts.map(|change| change.field.to_string()));
+            } else {
+                clean.apply(update);
+            }
+        }
+        undone.counts.extend(counts.into_iter().map(|field| (id, field)));
+
+        for (name, field) in &now.fields {
+            let (bad, good): (Vec<_>, Vec<_>) = field.values.iter().partition(|value| suspect.contains(&value.by));
+            // A mark may have been set in good faith, and only a person should lift it.
+            let is_mark = |value: &&Value| &**name == MARK && value.slot != Slot::Removed && !is_false(value);
+            if bad.is_empty() || bad.iter().any(is_mark) {
+                continue;
+            }
+            let seen: Vec<_> = bad.iter().map(|value| value.by).collect();
+            let overwritten = overwritten_by(&seen, name, history, suspect);
+            let before = clean.fields.get(name).cloned().unwrap_or_default();
+            let earlier: Vec<_> =
+                before.values.iter().filter(|it| overwritten.contains(&it.by) && it.slot != Slot::Removed).collect();
+            // With nothing to bring back, a value that stands beside the suspect ones takes their place.
+            let (source, wanted) = match earlier.is_empty() {
+                true => (field, good.into_iter().filter(|value| value.slot != Slot::Removed).take(1).collect()),
+                false => (&before, earlier),
+            };
+            let edit = Edit { seen: Some(seen.clone()), ..Edit::default() };
+            if wanted.is_empty() && bad.iter().any(|value| value.slot != Slot::Removed) {
+                undone.edits.push((id, Edit { unset: vec![name.to_string()], ..edit.clone() }));
+            }
+            match wanted.iter().map(|value| self.json_of(source, value)).collect::<Option<Vec<_>>>() {
+                Some(values) => undone.edits.extend(wanted.iter().zip(values).map(|(old, value)| {
+                    let seen = Some(seen.iter().copied().chain([old.by]).collect());
+                    (id, Edit { set: [(name.to_string(), value)].into(), seen, ..Edit::default() })
+                })),
+                None => undone.elsewhere.push((id, name.to_string())),
+            }
+        }
+    }
+
+    fn json_of(&self, field: &Field, value: &Value) -> Option<serde_json::Value> {
+        match (field.count(value), &value.slot) {
+            (Some(count), _) => Some(count.into()),
+            (_, Slot::Short(json)) => Some(json.parse()),
+            (_, Slot::Long { index, digest, .. }) => {
+                Some(self.body(value.by, *digest)?.0.get(usize::from(*index))?.parse())
+            }
+            (_, Slot::Removed) => None,
+        }
+    }
+}
+
+fn is_false(value: &Value) -> bool {
+    matches!(&value.slot, Slot::Short(json) if json.parse() == false)
+}
+
+/// The updates whose values of `field` were replaced by those in `bad`, directly or through other suspect updates.
+fn overwritten_by(
+    bad: &[UpdateId],
+    field: &str,
+    history: &[Update],
+    suspect: &BTreeSet<UpdateId>,
+) -> BTreeSet<UpdateId> {
+    let mut found: BTreeSet<_> = bad.iter().copied().collect();
+    for update in history.iter().rev().filter(|update| suspect.contains(&update.id)) {
+        if found.contains(&update.id) && update.changes.iter().any(|change| &*change.field == field) {
+            found.extend(&update.replaces);
+        }
+    }
+    found
+}
