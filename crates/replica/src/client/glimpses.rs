@@ -71,12 +71,6 @@ impl Replica {
             _ => return,
         };
         glimpses.retain(|glimpse| shown.contains(&glimpse.id));
-        for &Glimpse { id, .. } in &glimpses {
-            if self.pocket.grip(id) == Some(Grip::Early) {
-                // It has now shown a later version than the pocket's.
-                self.pocket.regrip(&mut *self.disk, id, Grip::Blind);
-            }
-        }
         for id in shown {
             if self.pocket.grip(id) == Some(Grip::Lent) && glimpses.iter().all(|glimpse| glimpse.id != id) {
                 // It came from the loan, so no answer has renewed that.

@@ -5,7 +5,7 @@
 
 mod records;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use floodline_api::Scope;
@@ -85,7 +85,20 @@ impl Index {
                 self.names.add(Mention { record, field: field.into(), name });
             }
         }
+        self.note_replaced_names(update);
         self.records.gather(log, update);
+    }
+
+    /// An index that is not complete may list a name without its record, so it must remember which were replaced.
+    fn note_replaced_names(&mut self, update: &Update) {
+        if self.is_complete() || update.replaces.is_empty() {
+            return;
+        }
+        let names: BTreeMap<_, _> = update.names().collect();
+        let fields = update.changes.iter().map(|change| &*change.field);
+        for field in fields.filter(|field| *field == "name" || field.starts_with(GUEST)) {
+            self.names.supersede(update.record(), field, names.get(field).map(String::as_str));
+        }
     }
 
     /// `updates` are all that the log has gained since the last call.
@@ -118,6 +131,11 @@ impl Index {
 
     pub fn get(&self, disk: &dyn Disk, id: RecordId) -> Option<Record> {
         self.records.get(disk, id)
+    }
+
+    /// Those of a device's records that have rows here.
+    pub fn created_by(&self, disk: &dyn Disk, device: DeviceId) -> Vec<RecordId> {
+        Records::created_by(disk, device)
     }
 
     /// The record, if it may be shown: that takes the record that it is about as well.
@@ -157,13 +175,17 @@ impl Index {
     /// These records have had an update that may have been a repeat, so their rows can no longer be kept exact.
     pub fn forget(&mut self, disk: &mut dyn Disk, log: &Log, records: &BTreeSet<RecordId>, now: Millis) {
         self.fold_all(disk, log, now);
-        records.iter().for_each(|&id| self.records.forget(disk, id, log.is_early(id)));
+        for &id in records {
+            self.records.forget(disk, id, log.is_early(id));
+            self.names.supersede_all(id);
+        }
+        self.names.flush(disk);
     }
 
-    /// The log has skipped ahead, so no record is exact any more. The names stay, as leads.
+    /// The log has skipped ahead, so no record is exact any more, and any name may have been corrected.
     pub fn start_over(&mut self, disk: &mut dyn Disk, log: &Log) {
         self.records.clear(disk, log);
-        self.names.flush(disk);
+        self.names.trim(disk, 0);
     }
 
     /// Returns whether it has finished. If not, call it again after a commit.
@@ -195,13 +217,15 @@ impl Index {
         let more = 'rounds: loop {
             let mentions = self.names.search(disk, query, asked);
             let is_exhausted = mentions.len() < asked;
-            for (Mention { record, field, name }, score) in mentions {
+            let superseded = self.names.are_superseded(disk, &Vec::from_iter(mentions.iter().map(|(it, _)| it)));
+            for ((Mention { record, field, name }, score), is_superseded) in mentions.into_iter().zip(superseded) {
                 if !judged.insert((record, field.clone(), name.clone())) {
                     continue;
                 }
                 last.take_if(|(id, _)| *id != record);
                 let (_, whole) = last.get_or_insert_with(|| (record, self.showable(disk, record)));
-                let is_current = whole.as_ref().is_none_or(|whole| whole.names_in(&field).any(|held| held == name));
+                let is_current =
+                    whole.as_ref().map_or(!is_superseded, |whole| whole.names_in(&field).any(|held| held == name));
                 if !is_current || !listed.insert((record, field.clone())) {
                     continue;
                 }
