@@ -403,3 +403,23 @@ fn a_shelters_ruling_shows_a_held_back_amount_and_it_counts_once_when_its_past_t
         assert_eq!(valley.values(device, "rice", "unit"), json!(["kg"]), "at {device}");
     }
 }
+
+#[test]
+fn amounts_that_came_with_a_new_records_first_refresh_are_written_again() {
+    let story = LOST_AMOUNTS.replacen("read h4 rice\n", "", 1).replace("wait 1m\n    edit h3", "wait 1s\n    edit h3");
+    let mut valley = Played::until(72, &story);
+    assert_eq!(valley.ask("h4", Request::CarryOn), Ok(Reply::Done));
+    valley.wait(Time::minutes(40 * 60));
+    assert_eq!(valley.values("s2", "rice", "quantity"), json!([563]));
+}
+
+#[test]
+fn a_count_whose_lost_amounts_are_unknown_is_left_in_dispute() {
+    let story = LOST_AMOUNTS.replace("edit h3 rice unit=kg", "");
+    let mut valley = Played::until(72, &story.replace("read h3 rice", "edit h3 rice unit=kg"));
+    assert_eq!(valley.ask("h3", Request::CarryOn), Ok(Reply::Done));
+    valley.wait(Time::minutes(40 * 60));
+    let mut counts: Vec<i64> = serde_json::from_value(valley.values("s2", "rice", "quantity")).unwrap();
+    counts.sort();
+    assert_eq!(counts, [570, 600]);
+}

@@ -157,7 +157,7 @@ impl Replica {
         if self.has_pocket() && self.pocket.grip(record).is_none() {
             let grip = if record == id { Grip::Unconfirmed } else { Grip::Blind };
             self.pocket.keep(&mut *self.disk, record, grip, &Record::default());
-            self.tell_hub(ToHub::Watch(record));
+            self.tell_hub(if record == id { ToHub::WatchNew(record) } else { ToHub::Watch(record) });
         }
         self.note_if_forgotten(record);
 

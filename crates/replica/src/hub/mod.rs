@@ -238,6 +238,7 @@ impl Replica {
             ToHub::Again(handed) => self.take_again(id, &handed)?,
             ToHub::Subscribe(subscribe) => self.subscribe(id, subscribe)?,
             ToHub::Watch(record) => self.watch(id, record)?,
+            ToHub::WatchNew(record) => self.watch_new(id, record)?,
             ToHub::Return(loans) => self.take_back(id, loans)?,
             ToHub::Fetch(record) => self.wish_for(record),
             ToHub::Query(number, query) => self.query(id, number, &query)?,

@@ -246,6 +246,17 @@ impl Replica {
         Ok(())
     }
 
+    /// A copy would hide the first edits in it, and a member may one day have to write those again one by one.
+    pub(super) fn watch_new(&mut self, id: LinkId, record: RecordId) -> Result<(), Fault> {
+        self.watch(id, record)?;
+        let is_unheard_of = !self.log.is_early(record) && !self.log.writers().may_have(record);
+        if is_unheard_of && let Subscription::Live(feed) = self.subscription(id)? {
+            feed.owed.remove(&record);
+            self.send(id, ToMember::Confirmed(record));
+        }
+        Ok(())
+    }
+
     pub(super) fn take_back(&mut self, id: LinkId, mut loans: Vec<(RecordId, u64)>) -> Result<(), Fault> {
         if let Subscription::Live(feed) = self.subscription(id)? {
             loans

@@ -267,6 +267,8 @@ pub(crate) enum ToHub {
     Subscribe(Subscribe),
     /// I now keep this record too, and may not have all of it.
     Watch(RecordId),
+    /// I have just created this record, so I need a copy only if you have had an edit to it already.
+    WatchNew(RecordId),
     /// I no longer have these loans. Each is named with its last answer, in case another is on its way.
     Return(Vec<(RecordId, u64)>),
     /// Send for this record, as I asked an earlier hub to.
@@ -481,6 +483,8 @@ pub(crate) enum ToMember {
     Forsaken(Vec<Span>),
     /// The camp has too many loans. Keep only this many of yours.
     Recall(usize),
+    /// I had no update to that new record of yours, and will send you each as it comes.
+    Confirmed(RecordId),
     Part(Part),
     Written(WrittenPage),
     /// Those that I have of the bodies that you asked for.

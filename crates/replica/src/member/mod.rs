@@ -248,6 +248,11 @@ impl Replica {
             ToMember::Unserved(lack) => self.note_unserved(lack),
             ToMember::Forsaken(places) => self.loss.places = places,
             ToMember::Recall(count) => self.take_recall(count),
+            ToMember::Confirmed(id) => {
+                if self.subscribed && self.pocket.grip(id) == Some(Grip::Unconfirmed) {
+                    self.pocket.regrip(&mut *self.disk, id, Grip::Exact);
+                }
+            }
             ToMember::Part(part) => self.take_part(part)?,
             ToMember::Written(page) => self.take_written(page),
             ToMember::Bodies(bodies) => self.take_own_bodies(bodies),
