@@ -164,6 +164,12 @@ fn hostile_worlds_keep_every_promise() {
 }
 
 #[test]
+fn worlds_with_partial_range_keep_every_promise() {
+    let trial = hostile::trial(0..250, Draw { patchy: true, ..Draw::default() }, || ()).unwrap();
+    assert!(trial.failures.is_empty(), "{}\nseeds: {:?}", trial.verdict, trial.failures);
+}
+
+#[test]
 fn bursts_on_a_slow_radio_reach_three_disks_in_time() {
     let trial = hostile::trial(0..100, Draw { crowded_radio: true, ..Draw::default() }, || ()).unwrap();
     assert!(trial.failures.is_empty(), "{}\nseeds: {:?}", trial.verdict, trial.failures);

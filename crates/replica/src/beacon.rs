@@ -1,6 +1,7 @@
-//! Beacons. Only hubs and vehicles send one, so a camp of 200 costs the radio no more than a camp of one.
+//! Beacons. Hubs and vehicles send one. A member sends one only while it is a repeater, so a camp of 200 costs the radio
+//! little more than a camp of one.
 
-use floodline_fleet::{CampId, Fleet, Role};
+use floodline_fleet::{CampId, Claims, Fleet, Role};
 use floodline_record::DeviceId;
 use serde::{Deserialize, Serialize};
 
@@ -9,7 +10,7 @@ use crate::rows::{decode, encode};
 
 const TAG_BYTES: usize = 12;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Beacon {
     pub device: DeviceId,
     pub role: Role,
@@ -20,6 +21,12 @@ pub(crate) struct Beacon {
     pub attended: bool,
     /// A hub in range that has been revoked. Its camp may have no other way to hear of that.
     pub shuns: Option<DeviceId>,
+    /// A hub whose camp is too small to put a write on three disks.
+    pub short_handed: bool,
+    /// The other hubs that it has a link to, or is about to have. Their members need not repeat them for it.
+    pub linked: Vec<DeviceId>,
+    /// How many repeaters it has come through. Whoever dials the sender reaches `device` through them all.
+    pub hops: u8,
 }
 
 fn tag(fleet: &Fleet, plain: &[u8]) -> [u8; TAG_BYTES] {
@@ -54,6 +61,16 @@ impl Beacon {
             return None;
         }
         decode(&plain)
+    }
+
+    /// Whether it says of its device what the certificate does.
+    pub fn agrees_with(&self, claims: &Claims) -> bool {
+        (self.device, self.role, self.camp) == (claims.device, claims.role, claims.camp)
+    }
+
+    /// Whether a device may become a member of this hub. A shelter stays with its own camp.
+    pub fn admits(&self, role: Role, camp: Option<CampId>) -> bool {
+        !self.role.is_vehicle() && (role != Role::Shelter || (camp.is_some() && camp == self.camp))
     }
 
     /// What makes a keeper take over from its hub.

@@ -1,25 +1,33 @@
 //! Who is a camp's hub, and whom to dial.
 //!
 //! Nothing that is promised rests on there being one hub. Two hubs in a camp make two streams, which
-//! costs some bytes until one steps down.
+//! costs some bytes until one steps down. A device gives up the hub that it has, or is, only once a better one has
+//! answered a handshake.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use floodline_fleet::Role;
+use floodline_record::DeviceId;
 use rand_chacha::rand_core::RngCore;
 
 use crate::beacon::Beacon;
+use crate::fault::Fault;
+use crate::hearing::Neighbour;
 use crate::link::message::Bond;
 use crate::link::{LOCAL, Link};
+use crate::repeater::HUB_ANSWERS_WITHIN;
 use crate::timers::Timer;
-use crate::{Action, Address, Heard, LinkId, Millis, Replica};
+use crate::{Action, Address, LinkId, Millis, Replica};
 
 /// A better hub from another camp may only be passing, so it must be heard for this long.
 const STAY: Millis = Millis::seconds(45);
-/// An address that fails this often is treated as silent for a while, lest a false beacon leave a camp with no hub.
-const MAX_FAILURES: u32 = 4;
-const SHUN: Millis = Millis::seconds(60);
-const MAX_HEARD: usize = 256;
+/// Of two hubs in one camp, the lesser is given this long to step down before others act on there being two.
+const STEP_DOWN_WITHIN: Millis = Millis::seconds(3);
+/// A hub that is heard through a repeater may be about to be heard directly.
+const DIRECT_FIRST: Millis = Millis(500);
+/// So that a beacon fits in a small datagram.
+const MAX_LINKED: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Duty {
@@ -36,39 +44,14 @@ pub(crate) enum Duty {
     Carrier,
 }
 
-pub(crate) struct Neighbour {
-    beacon: Beacon,
-    since: Millis,
-    failures: u32,
-    next_try: Millis,
-}
-
-#[derive(Default)]
-pub(crate) struct Hearing {
-    neighbours: BTreeMap<Address, Neighbour>,
-    announced: Option<Beacon>,
+/// An address that is worth dialling, from some time on.
+struct Dial {
+    address: Address,
+    bond: Bond,
+    at: Millis,
 }
 
 impl Replica {
-    pub(crate) fn listen(&mut self, heard: Vec<Heard>) {
-        let mut before = std::mem::take(&mut self.hearing.neighbours);
-        for Heard { address, beacon } in heard {
-            if let Some(beacon) = Beacon::open(&self.roll.fleet, &beacon)
-                && beacon.device != self.me.device
-                && self.hearing.neighbours.len() < MAX_HEARD
-            {
-                let new = Neighbour { beacon, since: self.now, failures: 0, next_try: self.now };
-                let known = before.remove(&address).filter(|known| known.beacon.device == beacon.device);
-                if known.is_none() && beacon.role.is_vehicle() && self.duty == Duty::Hub {
-                    // It is about to dial, and sealing can be done while it does.
-                    self.timers.set(Timer::Seal, self.now);
-                }
-                self.hearing.neighbours.insert(address, Neighbour { beacon, ..known.unwrap_or(new) });
-            }
-        }
-        self.reconsider();
-    }
-
     pub(crate) fn reconsider(&mut self) {
         self.timers.set(Timer::Duty, self.now);
     }
@@ -78,17 +61,14 @@ impl Replica {
         matches!(self.duty, Duty::Hub | Duty::Carrier)
     }
 
-    /// How long a peer has been in range. Its beacon may have been heard under an earlier hub.
-    pub(crate) fn stay(&self, id: LinkId) -> Millis {
-        let Some(link) = self.links.get(&id) else { return Millis(0) };
-        let is_its = |heard: &&Neighbour| link.peer.as_ref().is_some_and(|peer| peer.device == heard.beacon.device);
-        self.now
-            - self.hearing.neighbours.values().filter(is_its).map(|heard| heard.since).fold(link.opened, Millis::min)
+    /// The beacon by which this member reaches its hub.
+    pub(crate) fn hub_beacon(&self) -> Option<&Beacon> {
+        let Duty::Member { address, .. } = self.duty else { return None };
+        self.hearing.neighbours.get(&address).map(|hub| &hub.beacon)
     }
 
     pub(crate) fn has_unfit_hub(&self) -> bool {
-        let Duty::Member { address, .. } = self.duty else { return false };
-        self.hearing.neighbours.get(&address).is_some_and(|hub| !hub.beacon.fit)
+        self.hub_beacon().is_some_and(|hub| !hub.fit)
     }
 
     pub(crate) fn welcomes(&self, bond: Bond, role: Role) -> bool {
@@ -105,21 +85,26 @@ impl Replica {
         let is_centre =
             |link: &Link| link.address.is_none() && link.peer.as_ref().is_some_and(|peer| peer.role.is_vehicle());
         let attended = if role.is_vehicle() { self.links.values().any(is_centre) } else { self.hub.has_members() };
-        let heard = self.hearing.neighbours.values().map(|heard| heard.beacon);
+        let heard = self.hearing.neighbours.values().map(|heard| &heard.beacon);
         let shuns = heard.filter(|hub| hub.attended && self.roll.is_revoked(hub.device)).map(|hub| hub.device).next();
-        Beacon { device, role, camp, fit, attended, shuns }
+        let short_handed = !role.is_vehicle() && self.is_short_handed();
+        Beacon { device, role, camp, fit, attended, shuns, short_handed, linked: self.linked_hubs(), hops: 0 }
     }
 
-    fn audible(&self) -> impl Iterator<Item = (Address, &Neighbour)> {
-        let shunned = |heard: &Neighbour| heard.failures >= MAX_FAILURES && self.now < heard.next_try;
-        let heard = self.hearing.neighbours.iter().map(|(&address, neighbour)| (address, neighbour));
-        heard.filter(move |(_, heard)| !shunned(heard) && !self.roll.is_revoked(heard.beacon.device))
+    fn linked_hubs(&self) -> Vec<DeviceId> {
+        let is_vehicle = |device| self.roll.get(device).is_some_and(|claims| claims.role.is_vehicle());
+        let links = self.links.values().filter(|link| link.address.is_some() || link.is_far());
+        let hubs = links.filter_map(|link| self.expected_peer(link)).filter(|&device| !is_vehicle(device));
+        hubs.collect::<BTreeSet<_>>().into_iter().take(MAX_LINKED).collect()
     }
 
-    /// The hubs that this device could join. A shelter stays with its own camp.
+    /// The hubs that this device could join.
     fn hubs(&self) -> impl Iterator<Item = (Address, &Neighbour)> {
-        let joinable = |hub: &Beacon| self.me.role != Role::Shelter || (hub.camp.is_some() && hub.camp == self.me.camp);
-        self.audible().filter(move |(_, heard)| !heard.beacon.role.is_vehicle() && joinable(&heard.beacon))
+        self.audible().filter(|(_, heard)| heard.beacon.admits(self.me.role, self.me.camp))
+    }
+
+    fn preference(&self, hub: &Neighbour) -> impl Ord + use<> {
+        (!hub.is_doubted(), hub.beacon.camp == self.me.camp, hub.beacon.rank(), Reverse(hub.beacon.hops))
     }
 
     /// Those who would make the best hub wait least.
@@ -140,23 +125,28 @@ impl Replica {
     pub(crate) fn choose_duty(&mut self) {
         match self.duty {
             Duty::Searching { until } => self.join_or_claim(until),
-            Duty::Member { link, address } => self.watch_hub(link, address),
-            Duty::Hub => self.consider_stepping_down(),
-            Duty::Carrier => {}
+            Duty::Member { link, .. } => self.watch_hub(link),
+            Duty::Hub | Duty::Carrier => {}
         }
-        self.dial_others();
-        let beacon = self.is_sequencing().then(|| self.beacon());
-        if std::mem::replace(&mut self.hearing.announced, beacon) != beacon {
-            self.actions.push(Action::Beacon(beacon.map(|beacon| beacon.seal(&self.roll.fleet))));
+        self.review_repeating();
+        self.try_a_better_hub();
+        self.far_dials().into_iter().for_each(|dial| self.dial(dial));
+        self.aside_dials().into_iter().for_each(|dial| self.dial(dial));
+        let beacon = if self.is_sequencing() { Some(self.beacon()) } else { self.repeated_beacon() };
+        if self.hearing.announced != beacon {
+            self.actions.push(Action::Beacon(beacon.as_ref().map(|beacon| beacon.seal(&self.roll.fleet))));
+            self.hearing.announced = beacon;
         }
     }
 
     fn join_or_claim(&mut self, until: Millis) {
-        let best = self.hubs().max_by_key(|(_, hub)| (hub.beacon.camp == self.me.camp, hub.beacon.rank()));
+        let best = self.hubs().filter(|(_, hub)| !hub.is_doubted()).max_by_key(|(_, hub)| self.preference(hub));
         match best.map(|(address, hub)| (address, hub.next_try)) {
             Some((address, next_try)) if next_try <= self.now => {
                 self.attach(None);
-                self.duty = Duty::Member { link: self.open_link(Some((address, Bond::Camp))), address };
+                let link = self.open_link(Some((address, Bond::Camp)));
+                self.duty = Duty::Member { link, address };
+                self.timers.set(Timer::Unanswered(link), self.now + HUB_ANSWERS_WITHIN);
             }
             Some((_, next_try)) => self.timers.set(Timer::Duty, next_try),
             None if self.now >= until => self.claim(),
@@ -170,77 +160,155 @@ impl Replica {
         self.took_office();
     }
 
-    fn watch_hub(&mut self, link: LinkId, address: Address) {
-        let Some(hub) = self.hearing.neighbours.get(&address) else { return self.hang_up(link) };
-        if self.keeper && self.beacon().merit() > hub.beacon.merit() && self.has_caught_up_with(link) {
+    fn watch_hub(&mut self, link: LinkId) {
+        let is_its = |hub: &&Beacon| self.peer(link).is_none_or(|peer| peer.device == hub.device);
+        let Some(hub) = self.hub_beacon().filter(is_its) else { return self.hang_up(link) };
+        if self.keeper && self.beacon().merit() > hub.merit() && self.has_caught_up_with(link) {
             self.hang_up_all();
             self.claim();
         }
     }
 
-    fn consider_stepping_down(&mut self) {
-        let better = self.hubs().filter(|(_, hub)| hub.beacon.rank() > self.beacon().rank());
-        let when = |hub: &Neighbour| if hub.beacon.camp == self.me.camp { hub.since } else { hub.since + STAY };
-        match better.map(|(_, hub)| when(hub)).min() {
-            Some(when) if when <= self.now => {
-                self.hang_up_all();
-                self.search_for_hub();
+    /// The hubs that this device would rather have than what it has, each with the time from which it would.
+    fn better_hubs(&self) -> Vec<(Address, &Neighbour, Millis)> {
+        let own = (self.duty == Duty::Hub).then(|| self.beacon());
+        let present = own.as_ref().or_else(|| self.hub_beacon());
+        let when = |heard: &Neighbour| {
+            let (other, Some(present)) = (&heard.beacon, present) else {
+                return matches!(self.duty, Duty::Searching { .. }).then_some(heard.since);
+            };
+            if other.device == present.device {
+                return (other.hops < present.hops).then_some(heard.since);
             }
-            Some(when) => self.timers.set(Timer::Duty, when),
+            // A member goes where its hub would go, if its hub could hear that far.
+            let grace = if own.is_some() { Millis(0) } else { STEP_DOWN_WITHIN };
+            let stay = if other.camp == present.camp { Millis(0) } else { STAY };
+            (other.rank() > present.rank() && other.admits(present.role, present.camp))
+                .then_some(heard.since + grace + stay)
+        };
+        self.hubs().filter_map(|(address, heard)| Some((address, heard, when(heard)?))).collect()
+    }
+
+    /// Dials a better hub, and carries on as it is until that one answers.
+    fn try_a_better_hub(&mut self) {
+        let is_trial = |link: &&Link| link.is_joining() && link.certified.is_none();
+        if self.links.values().filter(is_trial).any(|link| self.expected_peer(link).is_some()) {
+            return;
+        }
+        let mut better = self.better_hubs();
+        better.retain(|&(address, ..)| !self.links.values().any(|it| it.is_joining() && it.address == Some(address)));
+        let next = better
+            .into_iter()
+            .min_by_key(|&(_, hub, when)| (when.max(hub.next_try).max(self.now), Reverse(self.preference(hub))));
+        match next.map(|(address, hub, when)| (address, when.max(hub.next_try))) {
+            Some((address, at)) if at <= self.now => {
+                self.open_link(Some((address, Bond::Camp)));
+                self.reconsider();
+            }
+            Some((_, at)) => self.timers.set(Timer::Duty, at),
             None => {}
         }
     }
 
-    pub(crate) fn hang_up_all(&mut self) {
-        self.links.keys().copied().collect::<Vec<_>>().into_iter().for_each(|link| self.hang_up(link));
+    /// A hub that was dialled has proved who it is, so this device becomes its member, if it still would.
+    pub(crate) fn join(&mut self, id: LinkId, address: Address) -> Result<(), Fault> {
+        match self.duty {
+            Duty::Member { link, .. } if link == id => return Ok(()),
+            _ if !self.better_hubs().iter().any(|&(better, ..)| better == address) => return Err(Fault::OutOfTurn),
+            Duty::Member { link, .. } => self.hang_up(link),
+            Duty::Hub => self.hang_up_all_but(id),
+            Duty::Searching { .. } | Duty::Carrier => {}
+        }
+        self.attach(None);
+        self.duty = Duty::Member { link: id, address };
+        self.reconsider();
+        Ok(())
     }
 
-    fn dial_others(&mut self) {
-        let vehicles = || self.audible().filter(|(_, heard)| heard.beacon.role.is_vehicle());
+    pub(crate) fn hang_up_all(&mut self) {
+        self.hang_up_all_but(LOCAL);
+    }
+
+    fn hang_up_all_but(&mut self, kept: LinkId) {
+        let others: Vec<_> = self.links.keys().copied().filter(|&link| link != kept).collect();
+        others.into_iter().for_each(|link| self.hang_up(link));
+    }
+
+    /// The hubs and vehicles that a hub or a vehicle should link to, each by the best way that is left.
+    fn far_dials(&self) -> Vec<Dial> {
+        if !self.is_sequencing() {
+            return Vec::new();
+        }
         // Vehicles that wait together all link to one of them, and a newcomer to that one, so that nothing crosses twice.
-        let first_vehicle = vehicles().map(|(_, heard)| heard.beacon).max_by_key(Beacon::rank);
-        let aside = matches!(self.duty, Duty::Member { .. })
-            && first_vehicle.is_some()
-            && (self.needs_a_vehicle() || self.has_stuck_writes() || self.rescue.is_wanted);
+        let vehicles = self.audible().filter(|(_, heard)| heard.beacon.role.is_vehicle() && !heard.is_doubted());
+        let first_vehicle = vehicles.map(|(_, heard)| heard.beacon.rank()).max();
+        let (own, is_vehicle) = (self.beacon(), self.me.role.is_vehicle());
+        let is_wanted = |heard: &Neighbour| match (is_vehicle, heard.beacon.role.is_vehicle()) {
+            (true, false) => true,
+            (true, true) => Some(heard.beacon.rank()) >= first_vehicle && heard.beacon.rank() > own.rank(),
+            // A hub that is heard through a repeater may not hear this one.
+            (false, false) => heard.beacon.device < own.device || heard.beacon.hops > 0,
+            (false, true) => false,
+        };
+        let is_served = |heard: &Neighbour| {
+            let mut links = self.links.values().filter(|link| link.is_far() || link.is_joining());
+            let is_shorter = |link: &Link| link.is_relayed() && heard.beacon.hops == 0 && !heard.has_failed();
+            // A direct link that is still open when its device is heard at a new address is from before a restart.
+            let is_stale = |link: &Link| heard.beacon.hops == 0 && link.is_far() && !link.is_relayed();
+            links.any(|link| {
+                self.expected_peer(link) == Some(heard.beacon.device) && !is_shorter(link) && !is_stale(link)
+            })
+        };
+        let when = |heard: &Neighbour| {
+            let is_rival = !is_vehicle && own.camp.is_some() && heard.beacon.camp == own.camp;
+            let wait = match heard.beacon.hops {
+                _ if is_rival => STEP_DOWN_WITHIN,
+                0 => Millis(0),
+                _ => DIRECT_FIRST,
+            };
+            heard.next_try.max(heard.since + wait).max(self.now)
+        };
+        let mut ways: Vec<_> = self.audible().collect();
+        ways.retain(|&(address, heard)| is_wanted(heard) && !self.is_dialling(address) && !is_served(heard));
+        ways.sort_by_key(|&(_, heard)| (when(heard), heard.has_failed(), heard.beacon.hops));
+        let mut devices = BTreeSet::new();
+        ways.retain(|(_, heard)| devices.insert(heard.beacon.device));
+        ways.into_iter().map(|(address, heard)| Dial { address, bond: Bond::Far, at: when(heard) }).collect()
+    }
+
+    /// The vehicles that a member should deal with itself, and any hub that says that its own has been revoked.
+    fn aside_dials(&self) -> Vec<Dial> {
+        let hears_a_vehicle = self.audible().any(|(_, heard)| heard.beacon.role.is_vehicle());
+        let has_business = || {
+            let is_member = matches!(self.duty, Duty::Member { .. });
+            self.must_stand_in_for_hub()
+                || (is_member && (self.needs_a_vehicle() || self.has_stuck_writes() || self.rescue.is_wanted))
+        };
+        let aside = hears_a_vehicle && has_business();
         // The beacon proves nothing, but the greeting brings the signed ruling.
         let hub = self.upstream.and_then(|hub| self.peer(hub)).map(|hub| hub.device);
-        let bond = |other: &Beacon| match (self.duty, other.role.is_vehicle()) {
-            (Duty::Carrier, false) => Some(Bond::Far),
-            (Duty::Carrier, true) => {
-                (Some(*other) == first_vehicle && other.rank() > self.beacon().rank()).then_some(Bond::Far)
-            }
-            (Duty::Hub, false) => (other.device < self.me.device).then_some(Bond::Far),
-            (_, is_vehicle) => ((is_vehicle && aside) || (hub.is_some() && other.shuns == hub)).then_some(Bond::Aside),
-        };
-        let wanted =
-            self.audible().filter_map(|(address, heard)| Some((address, bond(&heard.beacon)?, heard.next_try)));
-        for (address, bond, next_try) in wanted.collect::<Vec<_>>() {
-            if self.links.values().any(|link| link.address == Some(address)) {
-                continue;
-            }
-            if next_try <= self.now {
-                self.open_link(Some((address, bond)));
-            } else {
-                self.timers.set(Timer::Duty, next_try);
-            }
-        }
-        let shunned = self.hearing.neighbours.values().filter(|heard| heard.failures >= MAX_FAILURES);
-        if let Some(pardon) = shunned.map(|heard| heard.next_try).filter(|&at| at > self.now).min() {
-            self.timers.set(Timer::Duty, pardon);
+        let wanted = self.audible().filter(|&(address, Neighbour { beacon, .. })| {
+            ((beacon.role.is_vehicle() && aside) || (hub.is_some() && beacon.shuns == hub))
+                && !self.is_dialling(address)
+        });
+        wanted.map(|(address, heard)| Dial { address, bond: Bond::Aside, at: heard.next_try }).collect()
+    }
+
+    fn dial(&mut self, Dial { address, bond, at }: Dial) {
+        if at <= self.now {
+            self.open_link(Some((address, bond)));
+        } else {
+            self.timers.set(Timer::Duty, at);
         }
     }
 
     pub(crate) fn link_ended(&mut self, id: LinkId, link: &Link) {
-        if let Some(heard) = link.address.and_then(|address| self.hearing.neighbours.get_mut(&address)) {
-            let sound = link.peer.is_some() && self.now - link.opened >= Millis::seconds(5);
-            heard.failures = if sound { 0 } else { heard.failures + 1 };
-            let wait = if heard.failures >= MAX_FAILURES { SHUN } else { Millis(u64::from(heard.failures) * 500) };
-            heard.next_try = self.now + wait;
-        }
+        self.note_outcome(link);
         if matches!(self.duty, Duty::Member { link, .. } if link == id) {
             // A link that was opened only to hear a ruling on that hub has no more to do.
             let idle = self.links.iter().filter(|(id, link)| link.greeted && !self.exchanges.contains_key(id));
             idle.map(|(&id, _)| id).collect::<Vec<_>>().into_iter().for_each(|id| self.hang_up(id));
+            self.stop_repeating();
             self.search_for_hub();
         }
         self.reconsider();

@@ -19,6 +19,7 @@ mod foundering;
 mod freight;
 mod gossip;
 mod growth;
+mod hearing;
 mod holdings;
 mod hollow;
 mod hub;
@@ -28,6 +29,7 @@ mod log;
 mod member;
 mod pasts;
 mod port;
+mod repeater;
 mod roll;
 mod room;
 mod rows;
@@ -53,21 +55,23 @@ use crate::board::Board;
 use crate::cargo::{Answers, Hold, Wishes};
 pub use crate::checks::Checks;
 use crate::client::{Clients, Loss, Moment, Past, Shown, Sights, Tally};
-use crate::duty::{Duty, Hearing};
+use crate::duty::Duty;
 use crate::exchange::{Backfill, Exchange, Partials};
 use crate::fault::Fault;
 use crate::foundering::Foundering;
 pub use crate::freight::{Bookmark, Consignment, Freight, Loaded, Source, Unloaded};
+use crate::hearing::Hearing;
 use crate::hollow::Hollow;
 use crate::hub::{Forsaken, Hub, Waiting};
 use crate::index::Index;
 pub use crate::link::WIRE_VERSION;
 use crate::link::message::Message;
-use crate::link::{LOCAL, Link};
+use crate::link::{LOCAL, Link, Tunnels};
 use crate::log::Log;
 use crate::member::{Outbox, Pocket, Rescue};
 use crate::pasts::Pasts;
 pub use crate::port::*;
+use crate::repeater::Repeating;
 pub use crate::roll::Enrolled;
 use crate::roll::Roll;
 use crate::room::Room;
@@ -138,6 +142,8 @@ pub struct Replica {
     unplaced_since: Millis,
     /// Its hub has been told of only some of the writes that it awaits.
     has_long_outbox: bool,
+    /// When it last handed its hub a write.
+    last_handed: Millis,
     pocket: Pocket,
     shown: Shown,
     sights: Sights,
@@ -159,10 +165,13 @@ pub struct Replica {
     duty: Duty,
     keeper: bool,
     hearing: Hearing,
+    repeating: Repeating,
     hub: Hub,
     links: BTreeMap<LinkId, Link>,
     last_link: LinkId,
-    inbox: Option<link::Inbox>,
+    tunnels: Tunnels,
+    /// The last is read first: it came through a tunnel in the one before.
+    inboxes: Vec<link::Inbox>,
     exchanges: BTreeMap<LinkId, Exchange>,
     partials: Partials,
     backfill: Backfill,
@@ -244,7 +253,10 @@ impl Replica {
             hub: Hub::default(),
             links: BTreeMap::new(),
             last_link: LOCAL,
-            inbox: None,
+            tunnels: Tunnels::default(),
+            inboxes: Vec::new(),
+            repeating: Repeating::default(),
+            last_handed: started,
             exchanges: BTreeMap::new(),
             partials: Partials::default(),
             starved_contacts: 0,
@@ -304,7 +316,7 @@ impl Replica {
 
     /// A neighbour has connected.
     pub fn accept(&mut self) -> LinkId {
-        self.open_link(None)
+        if self.is_repeating() { self.accept_for_hub() } else { self.open_link(None) }
     }
 
     pub fn receive(&mut self, link: LinkId, bytes: &[u8]) {
@@ -322,16 +334,19 @@ impl Replica {
 
     /// Does a few milliseconds' work. Returns whether there is more.
     pub fn go_on_receiving(&mut self) -> bool {
-        let Some(mut inbox) = self.inbox.take() else { return false };
+        let Some(mut inbox) = self.inboxes.pop() else { return false };
+        let depth = self.inboxes.len();
         match self.read_inbox(&mut inbox) {
-            Ok(has_more) => self.inbox = has_more.then_some(inbox),
+            Ok(true) => self.inboxes.insert(depth, inbox),
+            Ok(false) => {}
             Err(fault) => self.drop_link(inbox.link, fault),
         }
-        self.inbox.is_some()
+        !self.inboxes.is_empty()
     }
 
     pub fn closed(&mut self, link: LinkId) {
         while self.go_on_receiving() {}
+        self.forget_pipe(link);
         self.forget_link(link);
     }
 
@@ -371,7 +386,8 @@ impl Replica {
         }
         self.disk.commit()?;
         self.placed_from_waiting = 0;
-        self.actions.extend(std::mem::take(&mut self.sendable).into_iter().map(Action::Sendable));
+        let sendable = self.take_sendable();
+        self.actions.extend(sendable.into_iter().map(Action::Sendable));
         Ok(std::mem::take(&mut self.actions))
     }
 
@@ -392,7 +408,10 @@ impl Replica {
         match timer {
             Timer::Greeting(link) | Timer::Overflow(link) => self.drop_link(link, Fault::Overloaded),
             Timer::Follow(link) => self.review_following(link),
-            Timer::Duty => self.choose_duty(),
+            Timer::Duty | Timer::Unanswered(_) => self.choose_duty(),
+            Timer::CheckOnHub => self.check_on_hub(),
+            Timer::KeepAlive(link) => self.keep_alive(link),
+            Timer::HubSilence => self.review_hub_silence(),
             Timer::Lag => self.review_past(),
             Timer::Muster => self.muster(),
             Timer::RollCall => self.end_roll_call(),

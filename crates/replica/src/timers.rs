@@ -8,6 +8,12 @@ use crate::{LinkId, Millis};
 pub(crate) enum Timer {
     /// A link that has not said hello by now never will.
     Greeting(LinkId),
+    /// A dial has had no answer yet, so another way may have to be tried.
+    Unanswered(LinkId),
+    /// See whether the hub is still answering.
+    HubSilence,
+    CheckOnHub,
+    KeepAlive(LinkId),
     /// Too much is queued for this link.
     Overflow(LinkId),
     /// Think again about who is the hub, and whom to dial.

@@ -41,6 +41,9 @@ pub struct Draw {
     /// Draw worlds of another kind: bursts of heavy writes on one camp's slow radio. No harm comes, unless given.
     #[arg(long, conflicts_with_all = ["tiny_disks", "aftermath"])]
     pub crowded_radio: bool,
+    /// Add partial range, devices that were enrolled late, vehicles that write, and devices that hang.
+    #[arg(long, conflicts_with = "crowded_radio")]
+    pub patchy: bool,
 }
 
 struct World {
@@ -58,6 +61,9 @@ struct World {
     /// Each record's kind and subject. The first few are hot.
     records: Vec<(&'static str, Option<usize>)>,
     serial: u32,
+    is_patchy: bool,
+    /// In a patchy world, one handheld of each camp hears everyone, and comes to no harm. So each camp stays connected.
+    bridges: Vec<String>,
 }
 
 macro_rules! tell {
@@ -68,7 +74,7 @@ macro_rules! tell {
 }
 
 /// The story of the world that this seed draws.
-pub fn world(seed: u64, Draw { harm, tiny_disks, aftermath, crowded_radio }: Draw) -> String {
+pub fn world(seed: u64, Draw { harm, tiny_disks, aftermath, crowded_radio, patchy }: Draw) -> String {
     if crowded_radio {
         return super::crowded::world(seed, harm.unwrap_or(Harm::None));
     }
@@ -82,8 +88,21 @@ pub fn world(seed: u64, Draw { harm, tiny_disks, aftermath, crowded_radio }: Dra
     let harm = harm.unwrap_or(drawn);
     let losses_left = [0, 0, 2, 6][harm as usize];
     let story = format!("seed {seed}  # {harm:?}\n");
-    let (camps, devices, missed, records) = Default::default();
-    let mut world = World { rng, story, harm, losses_left, prose: 1500, camps, devices, missed, records, serial: 0 };
+    let (camps, devices, missed, records, bridges) = Default::default();
+    let mut world = World {
+        rng,
+        story,
+        harm,
+        losses_left,
+        prose: 1500,
+        camps,
+        devices,
+        missed,
+        records,
+        serial: 0,
+        is_patchy: patchy,
+        bridges,
+    };
     world.settle(tiny_disks);
     for _ in 0..world.rng.gen_range(4..16) {
         world.burst();
@@ -115,6 +134,9 @@ impl World {
 
     /// Mostly someone in this camp.
     fn person(&mut self, camp: &str) -> String {
+        if !self.bridges.is_empty() && self.rng.gen_bool(0.15) {
+            return self.device(|name, _| name.starts_with(['t', 'd'])).unwrap_or("t0".into());
+        }
         let anywhere = self.rng.gen_bool(0.15);
         self.device(|name, at| (anywhere || at == Some(camp)) && name.starts_with(['h', 's'])).unwrap_or("s0".into())
     }
@@ -156,7 +178,34 @@ impl World {
             let camp = self.pick(&self.camps.clone());
             self.create("existing", &camp);
         }
+        if self.is_patchy {
+            self.make_patchy();
+        }
         tell!(self, "wait {}ms", self.between(1000.0, 120_000.0));
+    }
+
+    fn make_patchy(&mut self) {
+        let others: Vec<_> = self.devices.iter().map(|(name, _)| name.clone()).collect();
+        for camp in self.camps.clone() {
+            self.enrol('h', Some(&camp));
+            self.bridges.extend(self.devices.last().map(|(name, _)| name.clone()));
+        }
+        let odds = self.pick(&[0.1, 0.3, 0.7]);
+        for (at, one) in others.iter().enumerate() {
+            // On the road there is no bridge, so vehicles hear each other.
+            for other in others[..at].iter().filter(|other| other.starts_with(['h', 's'])) {
+                match self.rng.gen_bool(odds).then(|| self.rng.gen_range(0..4)) {
+                    Some(0) => tell!(self, "deaf {one} {other}"),
+                    Some(1) => tell!(self, "deaf {other} {one}"),
+                    Some(_) => tell!(self, "apart {one} {other}"),
+                    None => {}
+                }
+            }
+            // The records that exist at the start come with no certificates.
+            if !self.story.contains(&format!("existing {one} ")) && one.starts_with('h') && self.rng.gen_bool(0.2) {
+                tell!(self, "late {one}");
+            }
+        }
     }
 
     fn burst(&mut self) {
@@ -271,23 +320,32 @@ impl World {
 
     fn walk(&mut self, from: &str) {
         let arrives = self.rng.gen_bool(0.3);
+        let bridges = self.bridges.clone();
         let walks = |name: &str, at: Option<&str>| {
-            name.starts_with(['h', 'd']) && if arrives { at.is_none() } else { at == Some(from) }
+            name.starts_with(['h', 'd'])
+                && !bridges.iter().any(|bridge| bridge == name)
+                && if arrives { at.is_none() } else { at == Some(from) }
         };
         let Some(walker) = self.device(walks) else { return };
-        let to = Some(self.pick(&self.camps.clone())).filter(|_| arrives || self.rng.gen_bool(0.7));
+        // A handheld on its own might never hear a vehicle.
+        let to = Some(self.pick(&self.camps.clone())).filter(|_| arrives || self.is_patchy || self.rng.gen_bool(0.7));
         tell!(self, "move {walker} {}", to.as_deref().unwrap_or_default());
         self.devices.iter_mut().filter(|(name, _)| *name == walker).for_each(|(_, camp)| camp.clone_from(&to));
     }
 
     /// Someone in the camp, or on the road.
     fn victim(&mut self, camp: &str) -> String {
-        self.device(|_, at| at.is_none_or(|at| at == camp)).expect("t0 is on the road")
+        let bridges = self.bridges.clone();
+        self.device(|name, at| at.is_none_or(|at| at == camp) && !bridges.iter().any(|bridge| bridge == name))
+            .expect("t0 is on the road")
     }
 
     fn interrupt(&mut self, camp: &str) {
         match (self.victim(camp), self.pick(&["crash", "power", "power", "pause", "skew"])) {
             (victim, "skew") => tell!(self, "skew {victim} {}{}s", self.pick(&["", "-"]), self.between(10.0, 3e8)),
+            (victim, "power" | "pause") if self.is_patchy => {
+                tell!(self, "hang {victim} {}ms", self.between(1e3, 7.2e6))
+            }
             (victim, fault) => tell!(self, "{fault} {victim} {}ms", self.between(10.0, 7.2e6)),
         }
     }

@@ -89,6 +89,11 @@ impl End {
 
     /// Returns the plaintext that these bytes complete.
     pub fn receive(&mut self, bytes: &[u8]) -> Vec<u8> {
+        self.try_receive(bytes).expect("the other end sends only sound frames")
+    }
+
+    /// The same, or nothing if a frame has been altered.
+    pub fn try_receive(&mut self, bytes: &[u8]) -> Option<Vec<u8>> {
         self.arrived.extend(bytes);
         let mut text = Vec::new();
         while let Some([high, low, rest @ ..]) = self.arrived.get(self.read..)
@@ -97,11 +102,11 @@ impl End {
             self.read += 2 + frame.len();
             let mut plain = vec![0; frame.len()];
             let Some(handshake) = &mut self.shaking else {
-                let length = self.open.as_mut().unwrap().read_message(frame, &mut plain).unwrap();
+                let length = self.open.as_mut().unwrap().read_message(frame, &mut plain).ok()?;
                 text.extend(&plain[..length]);
                 continue;
             };
-            let length = handshake.read_message(frame, &mut plain).unwrap();
+            let length = handshake.read_message(frame, &mut plain).ok()?;
             let introduction = postcard::from_bytes::<(Credential, Fingerprints)>(&plain[..length]).ok();
             if let Some((_, theirs)) = introduction.as_ref().filter(|_| self.mimics) {
                 self.fingerprints = *theirs;
@@ -121,6 +126,6 @@ impl End {
                 self.open = Some(finished.into_transport_mode().unwrap());
             }
         }
-        text
+        Some(text)
     }
 }

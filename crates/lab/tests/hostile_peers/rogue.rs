@@ -268,7 +268,8 @@ impl Rogue {
                 link.inner.insert(inner).fingerprints = outer.fingerprints;
             }
             if let Some(inner) = &mut link.inner {
-                link.plain.extend(inner.receive(&take(&mut link.early)));
+                // If the device inside is a repeater, these bytes are its hub's, and answer what this rogue has forged.
+                link.plain.extend(inner.try_receive(&take(&mut link.early)).unwrap_or_default());
                 if inner.is_open() {
                     take(&mut link.messages).iter().for_each(|plain| inner.send(plain));
                 }

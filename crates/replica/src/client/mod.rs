@@ -154,6 +154,9 @@ impl Replica {
         for (number, deadline) in
             self.clients.pending.iter().map(|(&n, pending)| (n, pending.deadline)).collect::<Vec<_>>()
         {
+            if deadline <= self.now {
+                self.check_on_hub();
+            }
             if deadline <= self.now || !self.has_pocket() {
                 self.pursue(number);
             } else {

@@ -413,8 +413,8 @@ impl Replica {
         }
     }
 
-    /// Whether a vehicle has brought a camp something that it placed itself. It has no keepers but the camp's.
+    /// Whether a vehicle has brought something that it placed itself. It has no keepers, so this device finds it some.
     fn is_from_crew(&self, id: LinkId, lot: Lot) -> bool {
-        !self.me.role.is_vehicle() && self.peer(id).is_some_and(|peer| peer.device == lot.span.stream.0.device)
+        self.peer(id).is_some_and(|peer| peer.device == lot.span.stream.0.device)
     }
 }

@@ -137,6 +137,8 @@ impl Replica {
         if bond == Bond::Far {
             self.seal_all();
             self.close_inquiry();
+        } else if self.is_without_hub() {
+            self.seal_all();
         }
         self.publish_holdings();
     }
@@ -217,7 +219,8 @@ impl Replica {
             // A stray may be the last copy, and cannot be offered until the log has caught up with it.
             Some(Bond::Camp) => self.upstream != Some(id) || self.keeper || !self.strays.is_empty(),
             Some(Bond::Aside) if self.me.role.is_vehicle() => {
-                self.links.get(&id).is_some_and(|link| self.now - link.opened >= HUB_FIRST)
+                !self.is_busy_with_a_hub()
+                    || self.links.get(&id).is_some_and(|link| self.now - link.opened >= HUB_FIRST)
             }
             Some(Bond::Aside) => self.me.role == Role::Shelter || self.could_stop_a_gap(),
             None => false,

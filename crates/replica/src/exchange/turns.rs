@@ -6,6 +6,7 @@
 
 use super::Exchange;
 use crate::link::message::Bond;
+use crate::repeater::HUB_ANSWERS_WITHIN;
 use crate::timers::Timer;
 use crate::{LinkId, Millis, Replica};
 
@@ -29,7 +30,10 @@ impl Replica {
 
     /// Whether this vehicle and a hub have summaries left to exchange.
     pub(crate) fn is_busy_with_a_hub(&self) -> bool {
-        let mut dialled = self.links.iter().filter(|&(&id, link)| link.address.is_some() && self.is_heard_lately(id));
+        let mut dialled = self.links.iter().filter(|&(&id, link)| {
+            let may_be_asleep = link.received == 0 && self.now - link.opened >= HUB_ANSWERS_WITHIN;
+            link.address.is_some() && self.is_heard_lately(id) && !may_be_asleep
+        });
         dialled.any(|(id, _)| self.exchanges.get(id).is_none_or(|hub| !hub.is_drained()))
     }
 

@@ -9,7 +9,7 @@ use super::Member;
 use crate::custody::COPIES;
 use crate::exchange::Exchange;
 use crate::link::message::ToMember;
-use crate::link::{PONG_WITHIN, Shared};
+use crate::link::{Link, PONG_WITHIN, Shared};
 use crate::room::Room;
 use crate::timers::Timer;
 use crate::vector::{Place, Vector};
@@ -77,13 +77,13 @@ impl Replica {
         for id in &stalled {
             self.hub.muster.doubt(self.hub.members[id].device, self.now);
         }
-        if !stalled.is_empty() {
-            self.call_the_roll();
-        }
-        let muster = &mut self.hub.muster;
+        let (muster, has_stalled) = (&mut self.hub.muster, !stalled.is_empty());
         (muster.frontier, muster.progress) = (self.log.frontier().clone(), progress);
         if std::mem::replace(&mut muster.stalled, stalled) != muster.stalled {
             self.appoint(true);
+        }
+        if has_stalled {
+            self.call_the_roll();
         }
         self.review_shortfall();
         if behind || !self.hub.shortfall.is_empty() {
@@ -97,7 +97,8 @@ impl Replica {
             return;
         }
         self.hub.muster.next_roll_call = self.now + ROLL_CALL_EVERY;
-        let others = self.hub.neighbours().map(|(id, _)| id).filter(|&id| !self.hub.is_keeper(id));
+        let is_in_doubt = |id: &LinkId| !self.hub.is_keeper(*id) || self.hub.muster.stalled.contains(id);
+        let others = self.hub.neighbours().map(|(id, _)| id).filter(is_in_doubt);
         others.collect::<Vec<_>>().into_iter().for_each(|id| self.ping(id));
         self.timers.set(Timer::RollCall, self.now + PONG_WITHIN);
     }
@@ -108,6 +109,13 @@ impl Replica {
             self.appoint(true);
         }
         self.review_shortfall();
+        self.reconsider();
+    }
+
+    /// Whether this hub has too few running members to put a write on three disks.
+    pub(crate) fn is_short_handed(&self) -> bool {
+        let is_running = |&(id, _): &(LinkId, _)| !self.is_silent(id, PONG_WITHIN);
+        self.hub.neighbours().filter(is_running).nth(COPIES - 2).is_none()
     }
 
     /// A member that had not answered has spoken, and may be of more use than those that were chosen meanwhile.
@@ -131,8 +139,18 @@ impl Replica {
         candidates.retain(|(_, member)| member.laden || member.walker || member.role == Role::Shelter || anyone);
         candidates.sort_by_key(|&(id, member)| {
             let doubted = hub.muster.doubts(member.device, self.now);
+            let is_far_off = self.links.get(&id).is_some_and(Link::is_relayed);
             let is_absent = self.roll.is_lost(member.device) || self.is_silent(id, PONG_WITHIN);
-            (is_absent, member.is_full(), doubted, !hub.is_keeper(id), !member.laden, member.walker, member.device)
+            (
+                is_absent,
+                member.is_full(),
+                doubted,
+                !hub.is_keeper(id),
+                !member.laden,
+                is_far_off,
+                member.walker,
+                member.device,
+            )
         });
         let (mut chosen, mut steady, mut walkers) =
             (BTreeSet::new(), usize::from(!self.roll.is_lost(self.me.device)), 0);

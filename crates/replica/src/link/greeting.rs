@@ -57,7 +57,11 @@ impl Replica {
             Credential::Certificate(_) => return Err(Fault::Stranger),
         };
         let claims = self.roll.get(device).filter(|claims| claims.link_key == key && device != self.me.device);
-        let role = claims.ok_or(Fault::Stranger)?.role;
+        let claims = claims.ok_or(Fault::Stranger)?;
+        let (role, heard) = (claims.role, self.links.get(&id).and_then(|link| self.dialled_neighbour(link)));
+        if heard.is_some_and(|heard| !heard.beacon.agrees_with(claims)) {
+            return Err(Fault::OutOfTurn);
+        }
         if self.roll.is_revoked(device) {
             return Err(Fault::Revoked);
         }
@@ -68,13 +72,14 @@ impl Replica {
         let Some(link) = self.links.get_mut(&id) else { return Ok(()) };
         link.certified = Some((device, role));
         link.shared.keep_matching(introduction.fingerprints);
-        match link.bond {
-            Some(Bond::Camp) => {
+        match link.address.zip(link.bond) {
+            Some((address, Bond::Camp)) => {
                 link.expect_long_messages();
+                self.join(id, address)?;
                 self.say_hello(id, Bond::Camp);
             }
             // A pass is short, so the exchange is opened without waiting to hear that it is welcome.
-            Some(bond) => {
+            Some((_, bond)) => {
                 self.say_hello(id, bond);
                 let shared = self.bond_with(id, bond)?;
                 self.open_exchange(id, shared);
@@ -103,13 +108,14 @@ impl Replica {
         let link = self.links.get_mut(&id).ok_or(Fault::OutOfTurn)?;
         let ((device, role), mut shared) = (link.certified.ok_or(Fault::OutOfTurn)?, std::mem::take(&mut link.shared));
         link.peer = Some(Peer { device, role, bond, reach: Reach::default(), roll_versions: None });
+        let is_joining = link.is_joining();
         match shared.roll.take() {
             Some(roll) => self.compare_rolls(id, roll),
             None => {
                 self.send(id, Message::RollVersions(self.board.versions(true)));
                 // A member hands in its writes at once. The link may be cut at any byte, and whoever keeps a write
                 // must be able to pass its writer's certificate on with it.
-                if let Some(own) = self.board.get((Topic::Enrolled, self.me.device)).filter(|_| self.is_joining(id)) {
+                if let Some(own) = self.board.get((Topic::Enrolled, self.me.device)).filter(|_| is_joining) {
                     self.send(id, Message::Notice(own.clone()));
                 }
             }
@@ -117,8 +123,13 @@ impl Replica {
         Ok(shared)
     }
 
-    fn is_joining(&self, id: LinkId) -> bool {
-        self.links.get(&id).is_some_and(|link| link.bond == Some(Bond::Camp))
+    /// Two hubs may each find a way to the other at once. A direct link is kept, or failing that the older one.
+    fn drop_second_way(&mut self, id: LinkId) {
+        let Some(link) = self.links.get(&id) else { return };
+        let same = self.links.iter().filter(|(_, it)| it.greeted && it.is_far() && it.certified == link.certified);
+        let mut same: Vec<_> = same.map(|(&id, link)| (link.is_relayed(), id)).collect();
+        same.sort();
+        same.into_iter().skip(1).filter(|&(is_relayed, _)| is_relayed).for_each(|(_, id)| self.hang_up(id));
     }
 
     /// An aside has an exchange only if one of the two is a vehicle.
@@ -144,12 +155,18 @@ impl Replica {
             (peer.reach, *greeted) = (reach, true);
         }
         self.timers.cancel(Timer::Greeting(id));
+        self.timers.cancel(Timer::Unanswered(id));
+        self.reconsider();
         self.note_encounter(id);
         match (bond, dialled) {
             (Bond::Camp, true) => self.attach(Some(id)),
             (Bond::Camp, false) => self.admit_member(id, laden, room),
             (_, true) => {}
             (_, false) => self.open_exchange(id, shared),
+        }
+        if bond == Bond::Far {
+            self.drop_second_way(id);
+            self.keep_alive(id);
         }
         Ok(())
     }

@@ -2,11 +2,18 @@
 //!
 //! An idle link costs the radio nothing, so a peer is pinged only when something waits for it. Any byte is an answer.
 
+use floodline_record::DeviceId;
+
 use super::message::Message;
+use crate::link::LOCAL;
+use crate::member::FRESH_FOR;
+use crate::timers::Timer;
 use crate::{LinkId, Millis, Replica};
 
 /// A peer that is running answers a ping within this time, unless the radio is very crowded.
 pub(crate) const PONG_WITHIN: Millis = Millis::seconds(5);
+/// A peer that has not answered a ping in this long is given up on. That leaves time to put a write on three disks.
+const GIVE_UP_AFTER: Millis = Millis::seconds(20);
 
 impl Replica {
     /// Sends a ping, unless one is still unanswered.
@@ -19,14 +26,78 @@ impl Replica {
 
     /// Whether a peer has left a ping unanswered for this long.
     pub(crate) fn is_silent(&self, id: LinkId, span: Millis) -> bool {
-        self.links.get(&id).and_then(|link| link.pinged).is_some_and(|pinged| self.now - pinged >= span)
+        self.silent_from(id, span).is_some_and(|from| self.now >= from)
+    }
+
+    /// When it will have, if a ping is unanswered now.
+    pub(crate) fn silent_from(&self, id: LinkId, span: Millis) -> Option<Millis> {
+        Some(self.links.get(&id)?.pinged? + span)
+    }
+
+    /// Pings the hub, and leaves it unless it answers in time.
+    pub(crate) fn check_on_hub(&mut self) {
+        let Some(hub) = self.upstream else { return };
+        self.ping(hub);
+        if let Some(deadline) = self.silent_from(hub, GIVE_UP_AFTER) {
+            self.timers.set(Timer::HubSilence, deadline);
+        }
+    }
+
+    /// A write has been handed in, so the hub should be heard from.
+    pub(crate) fn expect_hub(&mut self) {
+        if self.upstream != Some(LOCAL) {
+            self.last_handed = self.now;
+            self.timers.set(Timer::HubSilence, self.now + PONG_WITHIN);
+        }
+    }
+
+    pub(crate) fn review_hub_silence(&mut self) {
+        let Some((id, link)) = self.upstream.and_then(|id| Some((id, self.links.get(&id)?))) else { return };
+        // A full hub leaves a write unanswered for as long as it is full, and is not pinged for all that time.
+        let is_awaited = self.outbox.has_unanswered() && self.now - self.last_handed < FRESH_FOR;
+        if let Some((hub, _)) = link.certified.filter(|_| self.is_silent(id, GIVE_UP_AFTER)) {
+            tracing::warn!("left a hub that has stopped answering: {}", self.roll.name(hub));
+            self.hang_up(id);
+            self.doubt(hub);
+        } else if link.pinged.is_some() || (is_awaited && self.now - link.last_heard >= PONG_WITHIN) {
+            self.check_on_hub();
+        } else if is_awaited {
+            self.timers.set(Timer::HubSilence, link.last_heard + PONG_WITHIN);
+        }
+    }
+
+    /// A link between hubs or vehicles outlives a repeater that has hung, and hides the need for another. Such links
+    /// are few, so they are pinged whenever they are idle.
+    pub(crate) fn keep_alive(&mut self, id: LinkId) {
+        let Some(link) = self.links.get(&id).filter(|link| link.is_relayed()) else { return };
+        if self.is_silent(id, GIVE_UP_AFTER) {
+            return self.hang_up(id);
+        } else if self.now - link.last_heard >= GIVE_UP_AFTER {
+            self.ping(id);
+        }
+        self.timers.set(Timer::KeepAlive(id), self.now + GIVE_UP_AFTER);
+    }
+
+    /// Members' links through repeaters are too many for that. One is pinged when another way to its hub is offered,
+    /// as it is once the hub has started again, or is short of members.
+    pub(crate) fn note_other_way_to(&mut self, device: DeviceId) {
+        let hub = self.upstream.and_then(|hub| self.links.get(&hub)).filter(|link| link.is_relayed());
+        if let Some(link) = hub.filter(|link| link.peer.as_ref().is_some_and(|peer| peer.device == device)) {
+            self.timers.set(Timer::CheckOnHub, self.now.max(link.last_heard + GIVE_UP_AFTER));
+        }
     }
 
     /// Bytes have come on a link.
     pub(super) fn note_heard(&mut self, id: LinkId) {
         let was_silent = self.is_silent(id, PONG_WITHIN);
         let Some(link) = self.links.get_mut(&id) else { return };
-        (link.last_heard, link.pinged) = (self.now, None);
+        let is_steady = self.now - link.last_heard < GIVE_UP_AFTER;
+        let listening = link.listening_since.filter(|_| is_steady).unwrap_or(self.now);
+        (link.last_heard, link.pinged, link.listening_since) = (self.now, None, Some(listening));
+        if self.now - listening >= PONG_WITHIN && self.hub.has_member(id) {
+            // On a slow link, the member's ping may be queued behind minutes of its writes.
+            self.send(id, Message::Pong);
+        }
         if was_silent {
             self.note_member_awake(id);
         }

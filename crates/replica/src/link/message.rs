@@ -10,6 +10,7 @@ use floodline_fleet::Certificate;
 use floodline_record::{Body, DeviceId, Record, RecordId, Timestamp, Update, UpdateId, deflate, inflate};
 use serde::{Deserialize, Serialize};
 
+use super::tunnel::Tunnel;
 use crate::board::{Notice, Versions};
 use crate::client::{Known, Seen};
 use crate::custody::{Receipt, Standing};
@@ -37,6 +38,10 @@ pub(crate) enum Message {
     /// Say something, so that I know that you are running.
     Ping,
     Pong,
+    /// Between a repeater and its hub.
+    Tunnel(Tunnel),
+    /// On a link through a repeater: how many of your bytes have come.
+    Received(u64),
 }
 
 /// A shorter message gains too little from packing. A longer one has more than a write in it.

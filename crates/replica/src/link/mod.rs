@@ -4,6 +4,9 @@ mod channel;
 mod greeting;
 mod liveness;
 pub(crate) mod message;
+mod tunnel;
+
+use std::collections::VecDeque;
 
 use floodline_api::{Contact, Traffic};
 use floodline_fleet::Role;
@@ -16,8 +19,11 @@ use self::channel::{Channel, Event};
 pub(crate) use self::greeting::Shared;
 pub(crate) use self::liveness::PONG_WITHIN;
 use self::message::{Bond, Hello, Message, Trade};
+pub(crate) use self::tunnel::Tunnels;
+use self::tunnel::{Tunnel, Window};
 use crate::board::Versions;
 use crate::fault::Fault;
+use crate::hearing::ANSWER_WITHIN;
 use crate::rows::encode;
 use crate::score::Reach;
 use crate::timers::Timer;
@@ -52,9 +58,27 @@ pub(crate) struct Link {
     pinged: Option<Millis>,
     pub received: u64,
     pub sent: u64,
+    /// Since when bytes have kept coming, with no message sent back.
+    listening_since: Option<Millis>,
+    /// If it goes through a member of this hub: that member's link, and its number for the pipe.
+    tunnel: Option<(LinkId, LinkId)>,
+    /// If it goes through any repeater.
+    window: Option<Window>,
+    /// The tunnels or pipes that it carries and that may have bytes to send, in turn. They and its own bulk alternate.
+    ready: VecDeque<LinkId>,
+    is_own_turn: bool,
 }
 
 impl Link {
+    /// Whether this device dialled it, to be a member of the other end.
+    pub fn is_joining(&self) -> bool {
+        self.bond == Some(Bond::Camp)
+    }
+
+    pub fn is_far(&self) -> bool {
+        self.peer.as_ref().map(|peer| peer.bond).or(self.bond) == Some(Bond::Far)
+    }
+
     /// A refresh or a base grows with the fleet, so only a peer that has been asked for one may send that much.
     pub fn expect_long_messages(&mut self) {
         self.channel.max_message_bytes = MAX_QUEUED_BYTES;
@@ -78,6 +102,17 @@ pub(crate) struct Inbox {
 
 impl Replica {
     pub(crate) fn open_link(&mut self, dial: Option<(Address, Bond)>) -> LinkId {
+        let id = self.add_link(dial, None);
+        if let Some((address, _)) = dial {
+            self.actions.push(Action::Dial { link: id, address });
+            self.timers.set(Timer::Unanswered(id), self.now + ANSWER_WITHIN);
+        }
+        id
+    }
+
+    fn add_link(&mut self, dial: Option<(Address, Bond)>, tunnel: Option<(LinkId, LinkId)>) -> LinkId {
+        let heard = dial.and_then(|(address, _)| self.hearing.neighbours.get(&address));
+        let is_relayed = tunnel.is_some() || heard.is_some_and(|heard| heard.beacon.hops > 0);
         self.last_link.0 += 1;
         let (id, mut seed) = (self.last_link, [0; 32]);
         self.rng.fill_bytes(&mut seed);
@@ -95,9 +130,13 @@ impl Replica {
             pinged: None,
             received: 0,
             sent: 0,
+            listening_since: None,
+            tunnel,
+            window: is_relayed.then(Window::default),
+            ready: VecDeque::new(),
+            is_own_turn: false,
         };
         self.links.insert(id, link);
-        self.actions.extend(dial.map(|(address, _)| Action::Dial { link: id, address }));
         self.sendable.extend(dial.map(|_| id));
         self.timers.set(Timer::Greeting(id), self.now + GREETING_TIME);
 
@@ -124,6 +163,7 @@ impl Replica {
             self.loopback.push_back(message.into());
         } else if let Some(link) = self.links.get_mut(&to) {
             link.channel.send(&encode(&message.into()));
+            link.listening_since = None;
             self.sendable.insert(to);
             if link.channel.queued() > MAX_QUEUED_BYTES {
                 self.timers.set(Timer::Overflow(to), self.now);
@@ -138,11 +178,15 @@ impl Replica {
     }
 
     pub(crate) fn fill(&mut self, id: LinkId, room: usize) -> Vec<u8> {
+        if let Some(bytes) = self.pipe_from_hub(id, room) {
+            return bytes;
+        }
         let mut out = Vec::new();
         while out.len() < room && self.links.contains_key(&id) {
             // Bulk is chosen a frame at a time, as late as possible, so that it is still what matters most.
             while self.links[&id].channel.queued() < FRAME_BYTES / 2
-                && let Some(message) = self.next_bulk(id)
+                && self.links[&id].has_room_for_bulk()
+                && let Some(message) = self.next_in_turn(id)
                 && let Some(link) = self.links.get_mut(&id)
             {
                 link.channel.send(&encode(&message));
@@ -157,21 +201,35 @@ impl Replica {
         out
     }
 
+    fn next_in_turn(&mut self, id: LinkId) -> Option<Message> {
+        let link = self.links.get_mut(&id)?;
+        link.is_own_turn = !link.is_own_turn;
+        match link.is_own_turn {
+            true => self.next_bulk(id).or_else(|| self.next_tunnelled(id)),
+            false => self.next_tunnelled(id).or_else(|| self.next_bulk(id)),
+        }
+    }
+
     pub(crate) fn take_bytes(&mut self, id: LinkId, bytes: &[u8]) -> Result<(), Fault> {
+        if self.pipe_to_hub(id, bytes) {
+            return Ok(());
+        }
         self.note_heard(id);
         let Some(link) = self.links.get_mut(&id) else { return Ok(()) };
         link.received += bytes.len() as u64;
         let events = link.channel.receive(bytes)?;
         self.sendable.extend((link.peer.is_none() && link.channel.queued() > 0).then_some(id));
-        self.inbox = Some(Inbox { link: id, events: events.into_iter() });
+        self.inboxes.push(Inbox { link: id, events: events.into_iter() });
+        self.acknowledge(id);
         Ok(())
     }
 
-    /// Acts on what is in the inbox, as far as the next slice that takes a while. Returns whether anything is left.
+    /// Acts on what is in the inbox, as far as the next slice that takes a while, or the next bytes of a tunnel, which
+    /// fill an inbox of their own. Returns whether anything is left.
     pub(crate) fn read_inbox(&mut self, inbox: &mut Inbox) -> Result<bool, Fault> {
-        let id = inbox.link;
+        let (id, others) = (inbox.link, self.inboxes.len());
         self.verify_some(id).or_else(|fault| self.skip_item(id, fault))?;
-        while !self.is_verifying(id) {
+        while !self.is_verifying(id) && self.inboxes.len() == others {
             match inbox.events.next().filter(|_| self.links.contains_key(&id)) {
                 None => return Ok(false),
                 Some(Event::Introduced(introduction, key)) => self.introduce(id, introduction, &key)?,
@@ -204,6 +262,11 @@ impl Replica {
                 Ok(())
             }
             Message::Pong => Ok(()),
+            Message::Tunnel(message) => self.take_tunnelled(id, message),
+            Message::Received(bytes) => {
+                self.take_acknowledgement(id, bytes);
+                Ok(())
+            }
         }
     }
 
@@ -231,7 +294,9 @@ impl Replica {
             Message::Exchange(Trade::Entry(_) | Trade::Waiting(_) | Trade::Hold(_) | Trade::Carried(_)) => {
                 traffic.bodies += bytes
             }
-            Message::Ping | Message::Pong => traffic.bookkeeping += bytes,
+            Message::Ping | Message::Pong | Message::Received(_) => traffic.bookkeeping += bytes,
+            // Its bytes are counted on the link that they make.
+            Message::Tunnel(_) => {}
             Message::Exchange(_) | Message::RollVersions(_) | Message::Packed(_) => traffic.bookkeeping += bytes,
             Message::ToHub(_) | Message::ToMember(_) => traffic.lookups += bytes,
         }
@@ -248,10 +313,12 @@ impl Replica {
     }
 
     pub(crate) fn hang_up(&mut self, id: LinkId) {
-        if self.links.contains_key(&id) {
-            self.actions.push(Action::Close(id));
-            self.forget_link(id);
+        match self.links.get(&id).map(|link| link.tunnel) {
+            Some(Some((repeater, pipe))) => self.send(repeater, Message::Tunnel(Tunnel::Closed(pipe))),
+            Some(None) => self.actions.push(Action::Close(id)),
+            None => {}
         }
+        self.forget_link(id);
     }
 
     pub(crate) fn forget_link(&mut self, id: LinkId) {
@@ -265,7 +332,9 @@ impl Replica {
         self.dismiss_member(id);
         self.sendable.remove(&id);
         self.timers.cancel(Timer::Greeting(id));
+        self.timers.cancel(Timer::Unanswered(id));
         let Some(link) = self.links.remove(&id) else { return };
+        self.end_tunnels(id, &link);
         if let Some(peer) = link.peer.as_ref().filter(|peer| peer.bond != Bond::Camp) {
             let (lasted_s, bytes) = ((self.now - link.opened).as_seconds(), link.received + link.sent);
             let contact = Contact { name: self.roll.name(peer.device), ended_s_ago: 0, lasted_s, bytes, finished };

@@ -176,13 +176,14 @@ impl Replica {
         while let Some(handed) = self.outbox.next_to_hand(&*self.disk) {
             let age = self.age_if_fresh(handed.write.update.id);
             self.send(hub, ToHub::Hand(Box::new(handed), age));
+            self.expect_hub();
         }
         self.outbox.newly_held_up().into_iter().for_each(|id| self.mention_if_fresh(id, None));
     }
 
     /// Whether its hub has long had no room for its writes, or has lacked what they need.
     pub(crate) fn has_stuck_writes(&self) -> bool {
-        let patience = if self.is_sequencing() { Millis(0) } else { STUCK_AFTER };
+        let patience = if self.is_sequencing() || self.is_without_hub() { Millis(0) } else { STUCK_AFTER };
         self.now - self.unplaced_since >= patience && self.outbox.unplaced().next().is_some()
     }
 

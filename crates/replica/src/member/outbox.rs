@@ -282,6 +282,10 @@ impl Outbox {
             .collect()
     }
 
+    pub fn has_unanswered(&self) -> bool {
+        !self.unanswered.is_empty()
+    }
+
     pub fn next_to_hand(&mut self, disk: &dyn Disk) -> Option<Handed> {
         while self.unanswered.len() < WINDOW && self.unanswered.values().sum::<u64>() < WINDOW_BYTES {
             let (number, id) = self.unsent.pop_first()?;

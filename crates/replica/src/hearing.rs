@@ -1,0 +1,140 @@
+//! The beacons that this device can hear, and how dialling each has gone.
+//!
+//! A beacon proves nothing. It may be a replay, its sender may have hung, or the radio may carry only one way. So an
+//! address that has failed is *doubted*: it is still dialled now and then, but no decision waits for it.
+
+use std::collections::BTreeMap;
+
+use floodline_record::DeviceId;
+
+use crate::beacon::Beacon;
+use crate::duty::Duty;
+use crate::link::Link;
+use crate::repeater::Call;
+use crate::timers::Timer;
+use crate::{Address, Heard, LinkId, Millis, Replica};
+
+const MAX_HEARD: usize = 256;
+/// An address that has failed this often in a row is doubted.
+const MAX_FAILURES: u32 = 4;
+/// A dial that has had no answer in this long is not counted on. If it then fails, its address is doubted at once.
+pub(crate) const ANSWER_WITHIN: Millis = Millis::seconds(3);
+/// A link that lasts this long was no failure.
+const SOUND_AFTER: Millis = Millis::seconds(5);
+/// The wait before dialling a doubted device that answers and then hangs up, and at most, one that does not answer.
+const AFTER_REFUSAL: Millis = Millis::seconds(60);
+const AFTER_SILENCE: Millis = Millis::seconds(30);
+/// A vehicle is often heard before it can be reached, and its pass is short. So it is tried every second, this often.
+const PASSING_TRIES: u32 = 60;
+
+pub(crate) struct Neighbour {
+    pub beacon: Beacon,
+    pub since: Millis,
+    failures: u32,
+    pub next_try: Millis,
+    /// While its sender has no link to this member's hub.
+    pub call: Option<Call>,
+}
+
+impl Neighbour {
+    pub fn is_doubted(&self) -> bool {
+        self.failures >= MAX_FAILURES
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.failures > 0
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Hearing {
+    pub neighbours: BTreeMap<Address, Neighbour>,
+    pub announced: Option<Beacon>,
+}
+
+impl Replica {
+    pub(crate) fn listen(&mut self, heard: Vec<Heard>) {
+        let mut before = std::mem::take(&mut self.hearing.neighbours);
+        let beacons = heard.iter().filter_map(|it| Some((it.address, Beacon::open(&self.roll.fleet, &it.beacon)?)));
+        let mut beacons: Vec<_> = beacons.collect();
+        beacons.retain(|(_, beacon)| {
+            beacon.device != self.me.device && self.roll.get(beacon.device).is_none_or(|it| beacon.agrees_with(it))
+        });
+        // If there are too many, those in use stay, and repeaters are the first to go.
+        beacons.sort_by_key(|(address, beacon)| (!self.is_dialling(*address), beacon.hops));
+        for (address, beacon) in beacons.into_iter().take(MAX_HEARD) {
+            let known = before.remove(&address).filter(|known| known.beacon.device == beacon.device);
+            if known.is_none() && beacon.role.is_vehicle() && self.duty == Duty::Hub {
+                // It is about to dial, and sealing can be done while it does.
+                self.timers.set(Timer::Seal, self.now);
+            }
+            if known.as_ref().is_none_or(|known| known.beacon.short_handed != beacon.short_handed) {
+                self.note_other_way_to(beacon.device);
+            }
+            let neighbour = match known {
+                Some(known) => Neighbour { beacon, ..known },
+                None => Neighbour { beacon, since: self.now, failures: 0, next_try: self.now, call: None },
+            };
+            self.hearing.neighbours.insert(address, neighbour);
+        }
+        self.reconsider();
+    }
+
+    /// All but the revoked.
+    pub(crate) fn audible(&self) -> impl Iterator<Item = (Address, &Neighbour)> {
+        let heard = self.hearing.neighbours.iter().map(|(&address, neighbour)| (address, neighbour));
+        heard.filter(|(_, heard)| !self.roll.is_revoked(heard.beacon.device))
+    }
+
+    /// Whether a link that was dialled at this address is open, or is being opened.
+    pub(crate) fn is_dialling(&self, address: Address) -> bool {
+        self.links.values().any(|link| link.address == Some(address))
+    }
+
+    /// The neighbour that a link was dialled at, if its beacon is still heard.
+    pub(crate) fn dialled_neighbour(&self, link: &Link) -> Option<&Neighbour> {
+        self.hearing.neighbours.get(&link.address?)
+    }
+
+    /// The device at the other end of a link: the one that has proved itself, or the one that is about to.
+    pub(crate) fn expected_peer(&self, link: &Link) -> Option<DeviceId> {
+        let is_hopeful = |heard: &&Neighbour| !heard.has_failed() && self.now - link.opened < ANSWER_WITHIN;
+        let dialled = || self.dialled_neighbour(link).filter(is_hopeful).map(|heard| heard.beacon.device);
+        link.certified.map(|(device, _)| device).or_else(dialled)
+    }
+
+    /// How long a peer has been in range. Its beacon may have been heard under an earlier hub.
+    pub(crate) fn stay(&self, id: LinkId) -> Millis {
+        let Some(link) = self.links.get(&id) else { return Millis(0) };
+        let is_its = |heard: &&Neighbour| link.peer.as_ref().is_some_and(|peer| peer.device == heard.beacon.device);
+        self.now
+            - self.hearing.neighbours.values().filter(is_its).map(|heard| heard.since).fold(link.opened, Millis::min)
+    }
+
+    /// The device has stopped answering, so every way to it is doubted.
+    pub(crate) fn doubt(&mut self, device: DeviceId) {
+        for heard in self.hearing.neighbours.values_mut().filter(|heard| heard.beacon.device == device) {
+            heard.failures = heard.failures.max(MAX_FAILURES);
+        }
+    }
+
+    /// A link has ended. If this device dialled it, it decides when to dial there again.
+    pub(crate) fn note_outcome(&mut self, link: &Link) {
+        let Some(heard) = link.address.and_then(|address| self.hearing.neighbours.get_mut(&address)) else { return };
+        let (lasted, was_answered) = (self.now - link.opened, link.certified.is_some());
+        heard.failures = match heard.failures {
+            _ if link.peer.is_some() && lasted >= SOUND_AFTER => 0,
+            failures if !was_answered && lasted >= ANSWER_WITHIN => MAX_FAILURES.max(failures + 1),
+            failures => failures + 1,
+        };
+        let is_passing =
+            (self.me.role.is_vehicle() || heard.beacon.role.is_vehicle()) && heard.failures < PASSING_TRIES;
+        let wait = match heard.failures.checked_sub(MAX_FAILURES) {
+            None => Millis(u64::from(heard.failures) * 500),
+            Some(_) if was_answered => AFTER_REFUSAL,
+            Some(_) if is_passing => Millis::seconds(1),
+            Some(more) => Millis::seconds(1 << more.min(8)).min(AFTER_SILENCE),
+        };
+        heard.next_try = self.now + wait;
+    }
+}

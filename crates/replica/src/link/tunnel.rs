@@ -1,0 +1,291 @@
+//! Links that go through a repeater.
+//!
+//! A repeater copies the bytes of a neighbour's connection, a *pipe*, to and from its hub, in messages on its own link.
+//! At the hub they make a link like any other, so the handshake and the encryption are from end to end, and a repeater
+//! can neither read nor alter anything. Its own link may go through another repeater in turn.
+//!
+//! A repeater cannot slow either end down, so the ends do that themselves: each sends bulk only while the other has
+//! acknowledged nearly all that came before.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use serde::{Deserialize, Serialize};
+
+use super::message::{Bond, Message};
+use super::{FRAME_BYTES, Link, MAX_QUEUED_BYTES};
+use crate::fault::Fault;
+use crate::{Action, Address, LinkId, Replica};
+
+/// Half a second of the radio. More would only queue at the repeater, ahead of whatever is more urgent.
+const WINDOW_BYTES: u64 = 128 << 10;
+const ACKNOWLEDGE_EVERY: u64 = 16 << 10;
+const MAX_PIPES: usize = 256;
+/// The most that a repeater holds for all its pipes: the longest message, and some windows.
+const MAX_BUFFERED_BYTES: usize = MAX_QUEUED_BYTES + (4 << 20);
+/// A hub sends a stranger fewer bytes than this.
+const STRANGERS_BYTES: u64 = 8;
+/// Stands for the address of a link that a repeater has dialled for its hub.
+const THROUGH_A_MEMBER: Address = Address(u64::MAX);
+
+/// Each names a pipe by the repeater's number for it.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Tunnel {
+    /// A neighbour has dialled the repeater.
+    Accepted(LinkId),
+    /// The repeater has dialled another hub's repeater, so its own hub must begin the handshake.
+    Dialled(LinkId),
+    Bytes(LinkId, #[serde(with = "serde_bytes")] Vec<u8>),
+    Closed(LinkId),
+}
+
+#[derive(Default)]
+struct Pipe {
+    dialled: Option<Address>,
+    to_hub: VecDeque<u8>,
+    from_hub: VecDeque<u8>,
+    /// All that has come from the hub.
+    answered: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Tunnels {
+    /// On a repeater.
+    pipes: BTreeMap<LinkId, Pipe>,
+    /// On a hub: the link that each repeater's pipe makes, by the repeater's link and its number for the pipe.
+    links: BTreeMap<(LinkId, LinkId), LinkId>,
+}
+
+/// How much of a relayed link's bytes each end has acknowledged.
+#[derive(Default)]
+pub(super) struct Window {
+    by_peer: u64,
+    to_peer: u64,
+}
+
+impl Link {
+    pub fn is_relayed(&self) -> bool {
+        self.window.is_some()
+    }
+
+    pub(super) fn has_room_for_bulk(&self) -> bool {
+        self.window.as_ref().is_none_or(|window| self.sent - window.by_peer < WINDOW_BYTES)
+    }
+
+    /// A tunnel or a pipe that this link carries has bytes to send.
+    fn note_ready(&mut self, carried: LinkId) {
+        if !self.ready.contains(&carried) {
+            self.ready.push_back(carried);
+        }
+    }
+}
+
+fn take_front(bytes: &mut VecDeque<u8>, most: usize) -> Vec<u8> {
+    let front = bytes.drain(..most.min(bytes.len())).collect();
+    if bytes.is_empty() {
+        bytes.shrink_to(0);
+    }
+    front
+}
+
+// The repeater's part.
+impl Replica {
+    pub(crate) fn has_pipes(&self) -> bool {
+        !self.tunnels.pipes.is_empty()
+    }
+
+    pub(crate) fn accept_for_hub(&mut self) -> LinkId {
+        self.check_on_hub();
+        self.open_pipe(None)
+    }
+
+    pub(crate) fn dial_for_hub(&mut self, address: Address) {
+        if self.tunnels.pipes.values().all(|pipe| pipe.dialled != Some(address)) {
+            let link = self.open_pipe(Some(address));
+            self.actions.push(Action::Dial { link, address });
+        }
+    }
+
+    fn open_pipe(&mut self, dialled: Option<Address>) -> LinkId {
+        self.last_link.0 += 1;
+        let id = self.last_link;
+        self.tunnels.pipes.insert(id, Pipe { dialled, ..Pipe::default() });
+        self.tell_hub_of_pipe(if dialled.is_some() { Tunnel::Dialled(id) } else { Tunnel::Accepted(id) });
+        if self.tunnels.pipes.len() > MAX_PIPES {
+            let unproven = self.tunnels.pipes.iter().find(|(_, pipe)| pipe.answered < STRANGERS_BYTES);
+            self.close_pipe(unproven.map_or(id, |(&oldest, _)| oldest));
+        }
+        id
+    }
+
+    fn tell_hub_of_pipe(&mut self, message: Tunnel) {
+        if let Some(hub) = self.upstream.filter(|hub| self.links.contains_key(hub)) {
+            self.send(hub, Message::Tunnel(message));
+        }
+    }
+
+    /// Returns whether it is a pipe.
+    pub(super) fn pipe_to_hub(&mut self, id: LinkId, bytes: &[u8]) -> bool {
+        let Some(pipe) = self.tunnels.pipes.get_mut(&id) else { return false };
+        pipe.to_hub.extend(bytes);
+        if let Some((hub, link)) = self.upstream.and_then(|hub| Some((hub, self.links.get_mut(&hub)?))) {
+            link.note_ready(id);
+            self.sendable.insert(hub);
+        }
+        self.limit_buffers();
+        true
+    }
+
+    pub(super) fn pipe_from_hub(&mut self, id: LinkId, room: usize) -> Option<Vec<u8>> {
+        Some(take_front(&mut self.tunnels.pipes.get_mut(&id)?.from_hub, room))
+    }
+
+    fn limit_buffers(&mut self) {
+        let sizes = || self.tunnels.pipes.iter().map(|(&id, pipe)| (pipe.to_hub.len() + pipe.from_hub.len(), id));
+        if sizes().map(|(bytes, _)| bytes).sum::<usize>() > MAX_BUFFERED_BYTES
+            && let Some((_, fullest)) = sizes().max()
+        {
+            self.close_pipe(fullest);
+        }
+    }
+
+    fn close_pipe(&mut self, id: LinkId) {
+        if self.tunnels.pipes.contains_key(&id) {
+            self.actions.push(Action::Close(id));
+            self.forget_pipe(id);
+        }
+    }
+
+    pub(crate) fn close_pipes(&mut self) {
+        self.tunnels.pipes.keys().copied().collect::<Vec<_>>().into_iter().for_each(|id| self.close_pipe(id));
+    }
+
+    /// The last of a pass still reaches the hub after the vehicle has gone.
+    pub(crate) fn forget_pipe(&mut self, id: LinkId) {
+        let Some(mut pipe) = self.tunnels.pipes.remove(&id) else { return };
+        if !pipe.to_hub.is_empty() {
+            self.tell_hub_of_pipe(Tunnel::Bytes(id, take_front(&mut pipe.to_hub, WINDOW_BYTES as usize)));
+        }
+        self.tell_hub_of_pipe(Tunnel::Closed(id));
+        self.sendable.remove(&id);
+        self.reconsider();
+    }
+
+    fn take_from_hub(&mut self, message: Tunnel) -> Result<(), Fault> {
+        match message {
+            Tunnel::Bytes(id, bytes) => {
+                if let Some(pipe) = self.tunnels.pipes.get_mut(&id) {
+                    pipe.answered += bytes.len() as u64;
+                    pipe.from_hub.extend(bytes);
+                    self.sendable.insert(id);
+                    self.limit_buffers();
+                }
+            }
+            Tunnel::Closed(id) => self.close_pipe(id),
+            Tunnel::Accepted(_) | Tunnel::Dialled(_) => return Err(Fault::OutOfTurn),
+        }
+        Ok(())
+    }
+}
+
+// The hub's part, and what both share.
+impl Replica {
+    pub(super) fn take_tunnelled(&mut self, from: LinkId, message: Tunnel) -> Result<(), Fault> {
+        if self.upstream == Some(from) {
+            return self.take_from_hub(message);
+        } else if !self.hub.has_member(from) {
+            return Err(Fault::OutOfTurn);
+        }
+        match message {
+            Tunnel::Accepted(pipe) => self.open_tunnel(from, pipe, None)?,
+            Tunnel::Dialled(pipe) => self.open_tunnel(from, pipe, Some((THROUGH_A_MEMBER, Bond::Far)))?,
+            // Bytes may cross the word that the link has been closed.
+            Tunnel::Bytes(pipe, bytes) => {
+                if let Some(&id) = self.tunnels.links.get(&(from, pipe))
+                    && let Err(fault) = self.take_bytes(id, &bytes)
+                {
+                    self.drop_link(id, fault);
+                }
+            }
+            Tunnel::Closed(pipe) => {
+                if let Some(&id) = self.tunnels.links.get(&(from, pipe)) {
+                    self.forget_link(id);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn tunnels_of(&self, repeater: LinkId) -> impl Iterator<Item = LinkId> {
+        self.tunnels.links.range((repeater, LinkId(0))..=(repeater, LinkId(u64::MAX))).map(|(_, &id)| id)
+    }
+
+    fn open_tunnel(&mut self, repeater: LinkId, pipe: LinkId, dial: Option<(Address, Bond)>) -> Result<(), Fault> {
+        if self.tunnels.links.contains_key(&(repeater, pipe)) || self.tunnels_of(repeater).count() > MAX_PIPES {
+            return Err(Fault::Overloaded);
+        }
+        let id = self.add_link(dial, Some((repeater, pipe)));
+        if self.links.contains_key(&id) {
+            self.tunnels.links.insert((repeater, pipe), id);
+        }
+        Ok(())
+    }
+
+    /// A link has ended, and so have all those that went through it.
+    pub(super) fn end_tunnels(&mut self, id: LinkId, link: &Link) {
+        if let Some(tunnel) = link.tunnel {
+            self.tunnels.links.remove(&tunnel);
+        }
+        self.tunnels_of(id).collect::<Vec<_>>().into_iter().for_each(|carried| self.forget_link(carried));
+    }
+
+    /// The host knows nothing of tunnels, so it is told of the links that carry them.
+    pub(crate) fn take_sendable(&mut self) -> Vec<LinkId> {
+        let mut sendable = Vec::new();
+        // A tunnel is always newer than the link that carries it.
+        while let Some(id) = self.sendable.pop_last() {
+            match self.links.get(&id).and_then(|link| link.tunnel) {
+                Some((repeater, _)) => {
+                    self.links.entry(repeater).and_modify(|link| link.note_ready(id));
+                    self.sendable.insert(repeater);
+                }
+                None => sendable.push(id),
+            }
+        }
+        sendable.reverse();
+        sendable
+    }
+
+    /// A piece from the next in turn of the tunnels or pipes that a link carries.
+    pub(super) fn next_tunnelled(&mut self, id: LinkId) -> Option<Message> {
+        loop {
+            let carried = self.links.get_mut(&id)?.ready.pop_front()?;
+            let (pipe, bytes) = match (self.tunnels.pipes.get_mut(&carried), self.links.get(&carried)) {
+                (Some(pipe), _) => (carried, take_front(&mut pipe.to_hub, FRAME_BYTES / 2)),
+                (_, Some(&Link { tunnel: Some((_, pipe)), .. })) => (pipe, self.fill(carried, FRAME_BYTES / 2)),
+                _ => continue,
+            };
+            if !bytes.is_empty() {
+                self.links.get_mut(&id)?.ready.push_back(carried);
+                return Some(Message::Tunnel(Tunnel::Bytes(pipe, bytes)));
+            }
+        }
+    }
+
+    /// Bytes have come on a link.
+    pub(super) fn acknowledge(&mut self, id: LinkId) {
+        if let Some(Link { window: Some(window), received, greeted: true, .. }) = self.links.get_mut(&id)
+            && *received - window.to_peer >= ACKNOWLEDGE_EVERY
+        {
+            window.to_peer = *received;
+            let message = Message::Received(*received);
+            self.send(id, message);
+        }
+    }
+
+    pub(super) fn take_acknowledgement(&mut self, id: LinkId, received: u64) {
+        if let Some(Link { window: Some(window), sent, .. }) = self.links.get_mut(&id) {
+            window.by_peer = received.clamp(window.by_peer, *sent);
+            self.sendable.insert(id);
+        }
+    }
+}

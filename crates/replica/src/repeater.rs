@@ -1,0 +1,165 @@
+//! When a member acts as a repeater for its hub.
+//!
+//! A repeater sends its hub's beacon as its own, and whoever dials it is put through to the hub (`link/tunnel.rs`). So a
+//! camp has one hub however many hops wide it is, and a vehicle that hears any phone reaches that hub.
+//!
+//! Beacons cost every listener, so a member repeats only while it has a reason to:
+//!
+//! - Somebody is linked through it.
+//! - It hears a vehicle or a hub that has no link to its own hub. That one's beacon says so once it has, which stops
+//!   the other members from starting.
+//! - Its camp is too small to put a write on three disks.
+//! - It has just joined, or has long been quiet. Two members of different hubs would otherwise never hear each other.
+
+use floodline_fleet::Role;
+use rand_chacha::rand_core::RngCore;
+
+use crate::beacon::Beacon;
+use crate::duty::Duty;
+use crate::hearing::Neighbour;
+use crate::link::LOCAL;
+use crate::timers::Timer;
+use crate::{Address, Millis, Replica};
+
+const MAX_HOPS: u8 = 16;
+/// A neighbour that can hear the hub is left to dial it for this long, and for a random part of the second span.
+const FIRST_CALL: (Millis, Millis) = (Millis(500), Millis(1000));
+/// A call lasts this long. If the neighbour is still not served, the next comes after a pause that doubles.
+const CALL_FOR: Millis = Millis::seconds(8);
+const CALL_AGAIN: (Millis, Millis) = (Millis::seconds(5), Millis::minutes(10));
+/// With more repeaters than this in earshot, a member is ever less likely to add to them.
+const ENOUGH_REPEATERS: u64 = 3;
+/// An announcement lasts this long.
+const ANNOUNCE_FOR: Millis = Millis::seconds(3);
+/// The pause before a member's first announcement, and how much longer each later one is.
+const FIRST_ANNOUNCEMENT: Millis = Millis::seconds(8);
+const ANNOUNCEMENT_BACKOFF: u64 = 8;
+/// The longest pause under a handheld hub, and under a shelter, which others are more likely to be looking for.
+const LONGEST_QUIET: (Millis, Millis) = (Millis::hours(2), Millis::hours(24));
+/// A hub that takes longer than this to answer may be asleep, and a vehicle's pass cannot wait for it.
+pub(crate) const HUB_ANSWERS_WITHIN: Millis = Millis::seconds(1);
+
+/// When a neighbour that has no link to the hub is next called, and how often it has been.
+#[derive(Clone, Copy)]
+pub(crate) struct Call {
+    at: Millis,
+    count: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct Repeating {
+    until: Millis,
+    /// When the next announcement is due, and the pause that it follows.
+    announcement: Option<(Millis, Millis)>,
+}
+
+fn is_unserved(other: &Beacon, hub: &Beacon) -> bool {
+    other.device != hub.device && !other.linked.contains(&hub.device) && !hub.linked.contains(&other.device)
+}
+
+impl Replica {
+    /// The beacon of the hub that this device could put others through to.
+    fn repeatable(&self) -> Option<&Beacon> {
+        self.hub_beacon().filter(|hub| self.upstream.is_some_and(|link| link != LOCAL) && hub.hops < MAX_HOPS)
+    }
+
+    pub(crate) fn repeated_beacon(&self) -> Option<Beacon> {
+        let is_needed = |hub: &&Beacon| hub.short_handed || self.now < self.repeating.until || self.has_pipes();
+        self.repeatable().filter(is_needed).map(|hub| Beacon { hops: hub.hops + 1, ..hub.clone() })
+    }
+
+    pub(crate) fn is_repeating(&self) -> bool {
+        self.repeatable().is_some() && self.hearing.announced.as_ref().is_some_and(|beacon| beacon.hops > 0)
+    }
+
+    pub(crate) fn stop_repeating(&mut self) {
+        self.close_pipes();
+        self.repeating = Repeating::default();
+        self.hearing.neighbours.values_mut().for_each(|heard| heard.call = None);
+    }
+
+    fn random_part_of(&mut self, span: Millis) -> Millis {
+        Millis(self.rng.next_u64() % span.0.max(1))
+    }
+
+    fn repeat_for(&mut self, span: Millis) {
+        self.repeating.until = self.repeating.until.max(self.now + span);
+    }
+
+    pub(crate) fn review_repeating(&mut self) {
+        let Some(hub) = self.repeatable().cloned() else { return };
+        self.announce_if_due(&hub);
+        let unserved = self.audible().filter(|(_, heard)| is_unserved(&heard.beacon, &hub));
+        let unserved: Vec<_> = unserved.map(|(address, heard)| (address, heard.call)).collect();
+        self.hearing.neighbours.values_mut().for_each(|heard| heard.call = None);
+        for (address, call) in unserved {
+            let call = match call {
+                None => Call { at: self.now + FIRST_CALL.0 + self.random_part_of(FIRST_CALL.1), count: 0 },
+                Some(call) if call.at <= self.now => self.call(address, call.count, &hub),
+                Some(call) => call,
+            };
+            self.timers.set(Timer::Duty, call.at);
+            self.hearing.neighbours.entry(address).and_modify(|heard| heard.call = Some(call));
+        }
+        if self.now < self.repeating.until {
+            self.timers.set(Timer::Duty, self.repeating.until);
+        }
+        if let Some(late) = self.upstream.and_then(|link| self.silent_from(link, HUB_ANSWERS_WITHIN))
+            && self.now < late
+        {
+            self.timers.set(Timer::Duty, late);
+        }
+    }
+
+    fn announce_if_due(&mut self, hub: &Beacon) {
+        let pause = match self.repeating.announcement {
+            None => FIRST_ANNOUNCEMENT,
+            Some((due, _)) if self.now < due => return self.timers.set(Timer::Duty, due),
+            Some((_, pause)) => {
+                self.repeat_for(ANNOUNCE_FOR);
+                match hub.role {
+                    Role::Shelter => LONGEST_QUIET.1,
+                    _ => Millis(pause.0 * ANNOUNCEMENT_BACKOFF).min(LONGEST_QUIET.0),
+                }
+            }
+        };
+        let due = self.now + Millis(pause.0 / 2) + self.random_part_of(pause);
+        self.repeating.announcement = Some((due, pause));
+        self.timers.set(Timer::Duty, due);
+    }
+
+    /// Offers a neighbour the way to the hub. Returns when to do so again.
+    fn call(&mut self, address: Address, count: u32, hub: &Beacon) -> Call {
+        // The neighbour may have no link to the hub because the hub has hung.
+        self.check_on_hub();
+        let repeaters = self.audible().filter(|(_, it)| it.beacon.device == hub.device && it.beacon.hops > 0).count();
+        if self.rng.next_u64() % (repeaters as u64 + 1) > ENOUGH_REPEATERS {
+            return Call { at: self.now + FIRST_CALL.1 + self.random_part_of(CALL_AGAIN.0), count };
+        }
+        self.repeat_for(CALL_FOR);
+        // If the neighbour is a repeater too, neither hub can hear the other's beacon, so one of the two must dial.
+        let is_ours_to_dial = |heard: &Neighbour| heard.beacon.hops > 0 && heard.beacon.device < hub.device;
+        if count > 0 && self.hearing.neighbours.get(&address).is_some_and(is_ours_to_dial) {
+            self.dial_for_hub(address);
+        }
+        let pause = Millis(CALL_AGAIN.0.0 << count.min(16)).min(CALL_AGAIN.1);
+        Call { at: self.now + pause + self.random_part_of(FIRST_CALL.1), count: count + 1 }
+    }
+
+    /// Whether this device has no hub, or one that is not answering, and so should give a vehicle what it has itself.
+    pub(crate) fn is_without_hub(&self) -> bool {
+        match self.duty {
+            Duty::Searching { .. } => true,
+            Duty::Member { link, .. } => {
+                let is_late =
+                    self.links.get(&link).is_some_and(|it| !it.greeted && self.now - it.opened >= HUB_ANSWERS_WITHIN);
+                is_late || self.is_silent(link, HUB_ANSWERS_WITHIN)
+            }
+            Duty::Hub | Duty::Carrier => false,
+        }
+    }
+
+    pub(crate) fn must_stand_in_for_hub(&self) -> bool {
+        self.is_without_hub() && (self.outbox.unplaced().next().is_some() || !self.log.vector().is_empty())
+    }
+}
