@@ -2,6 +2,7 @@
 
 mod carrying_on;
 mod glimpses;
+mod horizon;
 mod read;
 mod retries;
 mod seen;
@@ -20,6 +21,7 @@ use floodline_record::{RecordId, UpdateId};
 
 pub(crate) use self::carrying_on::Loss;
 use self::glimpses::Glimpses;
+pub(crate) use self::horizon::{Horizon, HorizonChanges, HorizonSource};
 pub(crate) use self::seen::{Moment, Seen, Sights};
 pub(crate) use self::session::Past;
 use self::session::Token;
@@ -170,6 +172,9 @@ impl Replica {
         if let Answer::Known(known) = &answer {
             return self.take_known(number, known);
         }
+        if let Answer::Horizon(changes) = answer {
+            return self.take_horizon(changes);
+        }
         if let Answer::Vouched = answer {
             let token = self.clients.pending.get_mut(&number).and_then(|pending| pending.token.as_mut());
             return token.filter(|_| self.subscribed).into_iter().for_each(Token::vouch);
@@ -196,15 +201,15 @@ impl Replica {
         let glimpses = self.glimpses_in(&answer);
         token.iter().filter(|_| !behind).for_each(|token| self.inherit(token, number));
         let result = match request {
-            Request::Status => Ok(Reply::Status(Box::new(self.status(behind)))),
+            Request::Status => Ok(Reply::Status(Box::new(self.status(behind || self.is_listing_own_records())))),
             // A client that made those writes finds the device behind for good.
             Request::Stranded { from } => Ok(Reply::Stranded(self.stranded(from))),
             // A ruling shows nothing and depends on nothing, and it is after a flood that one is needed.
             Request::DeclareLost(device) => self.declare(Ruling::Lost(device)),
             Request::Revoke(device) => self.declare(Ruling::Revoked(device)),
             _ if behind => Err(Refusal::CatchingUp),
-            Request::Create(create) => self.create(create).map(Reply::Written),
-            Request::Edit(record, edit) => self.edit(record, edit).map(Reply::Written),
+            Request::Create(create) => self.create(create, &answer).map(Reply::Written),
+            Request::Edit(record, edit) => self.edit(record, edit, &answer).map(Reply::Written),
             Request::Read(record) | Request::Fetch(record) => self.read(record, answer).map(Reply::Reading),
             Request::Search(search) => Ok(Reply::Found(self.search(&search, answer))),
             Request::List(list) => Ok(Reply::Listing(self.list(&list, answer))),
@@ -250,8 +255,15 @@ impl Replica {
         } else if self.pocket.owns(record) {
             self.shown.add(&mut *self.disk, record);
             self.give_up(record);
+        } else if self.own_copy(record).is_none() && !self.has_known(record) {
+            return Err(Refusal::Invalid(format!("this device keeps no record {record}: check the id")));
         }
         Ok(Reply::Done)
+    }
+
+    /// Whether this device made or has shown the record, so that releasing it a second time is no mistake.
+    fn has_known(&self, record: RecordId) -> bool {
+        self.outbox.pen.written.has(record) || self.shown.may_have(&*self.disk, record)
     }
 
     fn declare(&mut self, ruling: Ruling) -> Result<Reply, Refusal> {
