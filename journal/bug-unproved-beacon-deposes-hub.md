@@ -8,8 +8,8 @@ nothing. The phones' hub stepped down, and a sighting did not reach the next pho
 **Cause.** A hub stepped down on hearing a better beacon, and the role in a beacon was never compared with the
 certificate.
 
-**Fix.** A device keeps the hub that it has, or is, until the better one has answered a handshake. A beacon whose
-device, role or camp differs from the certificate is ignored, and so is the link to it.
+**Fix.** A device keeps the hub that it has, or is, until the better one has answered a handshake. A link is dropped if
+the certificate at its other end differs from the beacon in device, role or camp.
 
 **Cost.** A hub steps down one round trip later.
 

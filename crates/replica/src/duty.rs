@@ -161,7 +161,8 @@ impl Replica {
     }
 
     fn watch_hub(&mut self, link: LinkId) {
-        let is_its = |hub: &&Beacon| self.peer(link).is_none_or(|peer| peer.device == hub.device);
+        let is_its =
+            |hub: &&Beacon| self.peer(link).is_none_or(|peer| (peer.device, peer.role) == (hub.device, hub.role));
         let Some(hub) = self.hub_beacon().filter(is_its) else { return self.hang_up(link) };
         if self.keeper && self.beacon().merit() > hub.merit() && self.has_caught_up_with(link) {
             self.hang_up_all();

@@ -57,9 +57,7 @@ impl Replica {
         let mut before = std::mem::take(&mut self.hearing.neighbours);
         let beacons = heard.iter().filter_map(|it| Some((it.address, Beacon::open(&self.roll.fleet, &it.beacon)?)));
         let mut beacons: Vec<_> = beacons.collect();
-        beacons.retain(|(_, beacon)| {
-            beacon.device != self.me.device && self.roll.get(beacon.device).is_none_or(|it| beacon.agrees_with(it))
-        });
+        beacons.retain(|(_, beacon)| beacon.device != self.me.device);
         // If there are too many, those in use stay, and repeaters are the first to go.
         beacons.sort_by_key(|(address, beacon)| (!self.is_dialling(*address), beacon.hops));
         for (address, beacon) in beacons.into_iter().take(MAX_HEARD) {
