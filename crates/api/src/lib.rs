@@ -1,11 +1,13 @@
 //! What clients ask of a device, and what it answers. The HTTP API, the command line, the pages and
 //! the lab all speak in these types.
 
+mod entries;
 mod reply;
 mod request;
 mod status;
 
-pub use floodline_record::{DeviceId, GUEST, Kind, RecordId, UpdateId};
+pub use entries::*;
+pub use floodline_record::{BadId, DeviceId, GUEST, Kind, RecordId, UpdateId};
 pub use reply::*;
 pub use request::*;
 pub use status::*;

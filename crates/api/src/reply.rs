@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use utoipa::ToSchema;
 
-use crate::{Edit, GUEST, Kind, RecordId, Session, Status, UpdateId};
+use crate::{Edit, GUEST, Kind, Links, Marks, RecordId, Session, Status, UpdateId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Response {
@@ -21,6 +21,8 @@ pub enum Reply {
     Reading(Reading),
     Found(Found),
     Listing(Listing),
+    Links(Links),
+    Marks(Marks),
     Stage(Stage),
     Stranded(Stranded),
     Status(Box<Status>),
@@ -139,6 +141,11 @@ pub struct RecordView {
     pub fields: BTreeMap<String, Vec<ValueView>>,
     /// Fields with a value still on its way. They are left out of `fields`.
     pub pending: Vec<String>,
+    /// The fields whose mark of "do not disclose" is in force, each with the updates that a shelter must name as
+    /// `seen` to lift it. A mark that a handheld has overwritten or unset is still in force.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(value_type = BTreeMap<String, Vec<String>>)]
+    pub withheld: BTreeMap<String, Vec<UpdateId>>,
 }
 
 impl RecordView {
@@ -187,6 +194,9 @@ pub struct ValueView {
     /// That device has since been revoked.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub revoked: bool,
+    /// That device is a shelter, and has not been revoked.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub by_shelter: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use utoipa::ToSchema;
 
-use crate::{DeviceId, Kind, RecordId, UpdateId};
+use crate::{DeviceId, EntryId, Kind, RecordId, UpdateId};
 
 /// Names what a client has seen of a device. Every reply carries one, and the client sends the
 /// latest back, so that a device restored from an old disk can tell that it is behind.
@@ -31,6 +31,12 @@ pub enum Request {
     Search(Search),
     /// Answered by `Listing`.
     List(List),
+    /// What these entries are linked to. At most `MAX_LINKS_ASKED`. Answered by `Links`.
+    Links(Vec<EntryId>),
+    /// Who may be covered by "do not disclose". `known` is the `version` of an earlier reply. Answered by `Marks`.
+    Marks { known: Option<u32> },
+    /// Stop doubting this device's marks for what has happened to it so far. Answered by `Done`.
+    AcceptMarks,
     /// Answered by `Stage`.
     Stage(UpdateId),
     /// Stop keeping a record that this device wrote. Answered by `Done`.

@@ -30,6 +30,10 @@ impl Call {
                 let after = list.after.map(|id| format!("&after={id}")).unwrap_or_default();
                 ("GET", format!("records?kind={kind}&limit={}{after}", list.limit), Vec::new())
             }
+            Request::Links(entries) => ("POST", "links".into(), json(entries)),
+            Request::Marks { known: None } => ("GET", "marks".into(), Vec::new()),
+            Request::Marks { known: Some(known) } => ("GET", format!("marks?known={known}"), Vec::new()),
+            Request::AcceptMarks => ("POST", "marks/accept".into(), Vec::new()),
             Request::Stage(id) => ("GET", format!("updates/{id}/stage"), Vec::new()),
             Request::CarryOn => ("POST", "carry-on".into(), Vec::new()),
             Request::DeclareLost(device) => ("POST", format!("devices/{device}/lost"), Vec::new()),
@@ -61,6 +65,9 @@ pub fn decode(request: &Request, body: &[u8]) -> Result<Response, ClientError> {
             Request::Read(_) | Request::Fetch(_) => Reply::Reading(from_slice(body)?),
             Request::Search(_) => Reply::Found(from_slice(body)?),
             Request::List(_) => Reply::Listing(from_slice(body)?),
+            Request::Links(_) => Reply::Links(from_slice(body)?),
+            Request::Marks { .. } => Reply::Marks(from_slice(body)?),
+            Request::AcceptMarks => Reply::Done,
             Request::Stage(_) => {
                 Reply::Stage(stage.ok_or(<serde_json::Error as serde::de::Error>::missing_field("stage"))?)
             }

@@ -23,8 +23,10 @@ const adviceIn = (page) => page.getElementById("problem")?.textContent || page.b
 let touchedAt = -Infinity;
 addEventListener("pointerdown", () => (touchedAt = performance.now()));
 
+const isSearch = (form) => form.getAttribute("role") === "search";
+
 let hasTyped = false;
-addEventListener("input", (event) => (hasTyped ||= event.target.form?.method === "post"));
+addEventListener("input", ({ target: { form } }) => (hasTyped ||= form?.method === "post" && !isSearch(form)));
 
 function swap(region, fresh) {
   const controls = () => [...region.querySelectorAll("a, button")];
@@ -87,7 +89,8 @@ async function importFile(form, button) {
 
 addEventListener("submit", async (event) => {
   const form = event.target;
-  if (form.method !== "post" && form.id !== "import") return;
+  // A search writes nothing, and the kiosk's results can be fetched only once.
+  if ((form.method !== "post" && form.id !== "import") || isSearch(form)) return;
   event.preventDefault();
   const question = event.submitter?.dataset.confirm;
   if (form.hasAttribute("aria-busy") || (question && !confirm(question))) return;

@@ -1,26 +1,38 @@
 //! The device, as one visitor asks things of it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use floodline_api::{
-    Create, Edit, Found, Kind, List, Listing, Reading, RecordId, RecordView, Refusal, Reply, Request, Search, Session,
+    Create, Doubt, Edit, EntryId, Found, Kind, Links, List, Listing, MAX_RESULTS, MarkedEntry, Marks, Reading, RecordId, RecordView, Refusal, Reply, Request, Search, Session,
     Stage, Status, UpdateId, Written,
 };
 use floodline_node::Handle;
 use serde_json::Value;
 
+use crate::Desk;
 use crate::problem::Outcome;
 use crate::rows::Rows;
 
 /// Small enough that reading a page does not hold up the device's other work.
 const LIST_PAGE: u32 = 250;
+/// A rare name costs only a search this small.
+const FIRST_TRY: u32 = 30;
+/// Pages of hits overlap by this much, in case some are withdrawn between one and the next.
+const OVERLAP: u32 = 20;
+const MAX_PAGES_OF_HITS: usize = 16;
+/// No more of a name is searched for. A device refuses a search for much more.
+const MAX_NAME_CHARS: usize = 256;
+
+/// The last list of marks that the device gave, with its version, so that it need not be sent again.
+pub type KnownMarks = Arc<Mutex<Option<(u32, Arc<Vec<MarkedEntry>>)>>>;
 
 #[derive(Clone)]
 pub struct Device {
     pub handle: Handle,
     /// What this visitor has been shown, so that a device on an old disk knows not to show less.
     session: Arc<Mutex<Option<Session>>>,
+    known_marks: KnownMarks,
 }
 
 macro_rules! ask {
@@ -34,8 +46,8 @@ macro_rules! ask {
 }
 
 impl Device {
-    pub fn new(handle: Handle, session: Option<Session>) -> Self {
-        Self { handle, session: Arc::new(Mutex::new(session)) }
+    pub(crate) fn new(desk: &Desk) -> Self {
+        Self { handle: desk.handle.clone(), session: Arc::default(), known_marks: desk.known_marks.clone() }
     }
 
     pub fn session(&self) -> MutexGuard<'_, Option<Session>> {
@@ -93,18 +105,59 @@ impl Device {
     }
 
     pub async fn search(&self, name: &str, limit: u32, send_out: bool) -> Outcome<Found> {
-        ask!(self, Request::Search(Search { name: name.into(), limit, send_out }), Found)
+        self.search_from(name, 0, limit, send_out).await
     }
 
-    /// The hits that score at least `floor`, up to `most` of them. A rare name costs only a small search.
-    pub async fn search_down_to(&self, name: &str, floor: f32, most: u32) -> Outcome<Found> {
-        const FIRST_TRY: u32 = 30;
+    async fn search_from(&self, name: &str, skip: u32, limit: u32, send_out: bool) -> Outcome<Found> {
+        let name = name.chars().take(MAX_NAME_CHARS).collect();
+        ask!(self, Request::Search(Search { name, limit, send_out, skip }), Found)
+    }
+
+    /// Every hit that scores at least `floor`, however many pages that takes. `more` says if it could not get them all.
+    pub async fn search_all(&self, name: &str, floor: f32) -> Outcome<Found> {
+        let goes_on = |page: &Found| page.more && page.hits.last().is_none_or(|last| last.score >= floor);
         let mut found = self.search(name, FIRST_TRY, false).await?;
-        if found.hits.get(FIRST_TRY as usize - 1).is_some_and(|last| last.score >= floor) {
-            found = self.search(name, most, false).await?;
+        let (mut more, mut skip, mut pages) = (goes_on(&found), 0, 0);
+        while more && pages < MAX_PAGES_OF_HITS {
+            let page = self.search_from(name, skip, MAX_RESULTS, false).await?;
+            if page.coverage.scope != found.coverage.scope {
+                // The hub did not answer in time.
+                break;
+            }
+            (more, pages) = (goes_on(&page), pages + 1);
+            found.hits.extend(page.hits);
+            match page.next.saturating_sub(OVERLAP) {
+                next if next > skip => skip = next,
+                _ => break,
+            }
         }
-        found.hits.retain(|hit| hit.score >= floor);
-        Ok(found)
+        let mut listed = BTreeSet::new();
+        found.hits.retain(|hit| hit.score >= floor && listed.insert((hit.record, hit.field.clone())));
+        found.hits.sort_by(|a, b| b.score.total_cmp(&a.score));
+        Ok(Found { more, ..found })
+    }
+
+    pub async fn links(&self, entries: Vec<EntryId>) -> Outcome<Links> {
+        ask!(self, Request::Links(entries), Links)
+    }
+
+    /// The entries that "do not disclose" may cover: the hub's, and this device's own. Or why it may lack some.
+    pub async fn marks(&self) -> Outcome<Result<(Arc<Vec<MarkedEntry>>, Vec<MarkedEntry>), Doubt>> {
+        let kept = || self.known_marks.lock().unwrap_or_else(PoisonError::into_inner);
+        let known = kept().clone();
+        let marks: Outcome<Marks> = ask!(self, Request::Marks { known: known.as_ref().map(|known| known.0) }, Marks);
+        let Marks { version, entries, own, doubt } = marks?;
+        Ok(match (doubt, entries.map(Arc::new).or(known.map(|known| known.1))) {
+            (None, Some(entries)) => {
+                *kept() = Some((version, entries.clone()));
+                Ok((entries, own))
+            }
+            (doubt, _) => Err(doubt.unwrap_or(Doubt::NoAnswer)),
+        })
+    }
+
+    pub async fn accept_marks(&self) -> Outcome<()> {
+        Ok(self.request(Request::AcceptMarks).await?.map(drop)?)
     }
 
     pub async fn list(&self, kind: Kind, after: Option<RecordId>) -> Outcome<Listing> {
@@ -148,5 +201,15 @@ impl Every<'_> {
             (self.page, self.after, self.ended) = (listing.records.into_iter(), listing.next, listing.next.is_none());
         }
         Ok(self.page.next())
+    }
+
+    /// The rest of a page, `filled_in` wherever a field that is `needed` is long.
+    pub async fn next_page(&mut self, needed: fn(&str) -> bool) -> Outcome<Option<BTreeMap<RecordId, RecordView>>> {
+        let Some(first) = self.next().await? else { return Ok(None) };
+        let mut page = BTreeMap::new();
+        for summary in [first].into_iter().chain(std::mem::take(&mut self.page)) {
+            page.insert(summary.id, self.device.filled_in(summary, needed).await?);
+        }
+        Ok(Some(page))
     }
 }

@@ -1,87 +1,30 @@
 //! An entry is what one record says of one person: a report, a sighting, or a guest on a roster.
 //!
-//! The desk's marks on an entry are ordinary fields, so they spread like any update:
-//! `withheld`, and `same/ENTRY` for each entry that somebody has judged to be, or not to be, the same person.
-//! A guest's marks are fields of the roster, under `of/GUEST/`, where a change of bed cannot overwrite them.
+//! The desk's marks on an entry are ordinary fields. `docs/desk.md` lists them.
 
-use std::borrow::Cow;
 use std::collections::BTreeMap;
-use std::fmt;
-use std::str::FromStr;
 
-use floodline_api::{GUEST, Hit, Kind, RecordId, RecordView, ValueView};
+pub use floodline_api::{EntryId, SAME, WITHHELD};
+use floodline_api::{GUEST, Hit, Kind, RecordId, RecordView, UpdateId, ValueView, is_explicit_false};
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
 
+use crate::age::Age;
 use crate::device::Device;
 use crate::fields::{field, is_disputed, text};
 use crate::problem::{Outcome, Problem};
 
-pub const WITHHELD: &str = "withheld";
-pub const SAME: &str = "same/";
 /// The time, in RFC 3339, after which a record is hidden.
 pub const EXPIRES: &str = "expires";
 /// When the original of an imported record was written, in RFC 3339.
 pub const SOURCE_DATE: &str = "source_date";
+/// Written with a status: the labels of the accounts that its writer had been shown, and that it is later than.
+pub const FOLLOWS: &str = "follows";
+/// A guest's mark: their `CheckIn`. A correction or a check-out replaces the value that would otherwise tell.
+pub const SINCE: &str = "since";
 
-/// Written as the record's id, followed for a guest by a dot and the guest's.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(into = "String", try_from = "String")]
-pub struct EntryId {
-    pub record: RecordId,
-    pub guest: Option<String>,
-}
-
-impl EntryId {
-    pub fn of_field(record: RecordId, field: &str) -> Self {
-        Self { record, guest: field.strip_prefix(GUEST).map(String::from) }
-    }
-
-    pub fn guest_field(&self) -> Option<String> {
-        self.guest.as_ref().map(|guest| format!("{GUEST}{guest}"))
-    }
-
-    /// The field that holds one of this entry's marks.
-    pub fn mark(&self, mark: &str) -> String {
-        self.guest.as_ref().map_or(mark.into(), |guest| format!("of/{guest}/{mark}"))
-    }
-}
-
-impl From<RecordId> for EntryId {
-    fn from(record: RecordId) -> Self {
-        Self { record, guest: None }
-    }
-}
-
-impl fmt::Display for EntryId {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.record.fmt(f)?;
-        self.guest.iter().try_for_each(|guest| write!(f, ".{guest}"))
-    }
-}
-
-impl FromStr for EntryId {
-    type Err = Problem;
-
-    fn from_str(text: &str) -> Outcome<Self> {
-        let (record, guest) = text.split_once('.').map_or((text, None), |(record, guest)| (record, Some(guest.into())));
-        Ok(Self { record: record.parse().map_err(|_| Problem::invalid(say!("problem.bad_link")))?, guest })
-    }
-}
-
-impl From<EntryId> for String {
-    fn from(id: EntryId) -> Self {
-        id.to_string()
-    }
-}
-
-impl TryFrom<String> for EntryId {
-    type Error = Problem;
-
-    fn try_from(text: String) -> Outcome<Self> {
-        text.parse()
-    }
-}
+/// The status of an entry whose concurrent statuses differ.
+pub const DISPUTED: &str = "disputed";
+pub const CHECKED_OUT: &str = "checked_out";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Source {
@@ -90,90 +33,217 @@ pub enum Source {
     Guest,
 }
 
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CheckIn {
+    pub at: i64,
+    pub by: UpdateId,
+}
+
+/// Whose clock dated an entry's status.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Clock {
+    /// That of the device which made this update.
+    Writer(UpdateId),
+    /// That of the system from which it was imported.
+    Foreign,
+    /// The time is only that of some later change to the record.
+    Unknown,
+}
+
+/// What one entry's record says of whether another entry is the same person.
+#[derive(Clone, Debug, Default)]
+pub struct Link {
+    /// The entry was logged as an answer to the other. Any verdict overrules that.
+    pub is_answer: bool,
+    pub says_same: bool,
+    pub says_different: bool,
+    /// Some of it was written by a handheld, or by a device that has been revoked.
+    pub is_untrusted: bool,
+    /// The updates that a new verdict must name as seen, to take the place of these.
+    pub seen: Vec<UpdateId>,
+}
+
+/// What the two records of a pair of entries say together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Same,
+    Different,
+    /// People have said both. The two stay apart until somebody settles it.
+    Disputed,
+}
+
 #[derive(Clone, Debug)]
 pub struct Entry {
     pub id: EntryId,
     pub source: Source,
     pub name: String,
-    /// Every concurrent status. A guest's is `sheltered`.
+    /// Every concurrent name.
+    pub names: Vec<String>,
+    /// Every concurrent status, once each. A guest's is `sheltered` or `checked_out`.
     pub statuses: Vec<String>,
     pub place: String,
     /// The lowest, where there is a range or a disagreement, so that a child is never taken for an adult.
     pub age: Option<u32>,
+    pub ages: Age,
+    /// Empty if it is not known, or is disputed.
     pub sex: String,
-    /// When the status was written.
+    /// When the status was written. Correcting anything else does not change it.
     pub at: i64,
+    pub clock: Clock,
+    /// How other entries refer to this one's present status, in what they `follow`.
+    pub label: String,
+    pub follows: Vec<String>,
+    pub about: Option<RecordId>,
     pub disputed: bool,
-    pub withheld: bool,
-    /// Entries that are the same person (true), or are known not to be (false).
-    pub links: BTreeMap<EntryId, bool>,
+    pub expired: bool,
+    /// Some of it was written on a device that has been revoked.
+    pub revoked: bool,
+    /// The updates behind its mark of "do not disclose", if that is in force.
+    pub mark: Option<Vec<UpdateId>>,
+    /// Its age and sex are as they were first logged, or as a shelter has corrected them.
+    pub has_trusted_traits: bool,
+    pub links: BTreeMap<EntryId, Link>,
+}
+
+fn values<'a>(view: &'a RecordView, field: &str) -> impl Iterator<Item = &'a ValueView> + use<'a> {
+    view.fields.get(field).into_iter().flatten().filter(|value| !value.removed)
+}
+
+fn distinct(texts: impl Iterator<Item = String>) -> Vec<String> {
+    let mut all: Vec<String> = Vec::new();
+    for text in texts.filter(|text| !text.is_empty()) {
+        all.extend((!all.contains(&text)).then_some(text));
+    }
+    all
+}
+
+fn undisputed(texts: impl Iterator<Item = String>) -> String {
+    let mut all = distinct(texts);
+    if all.len() == 1 { all.remove(0) } else { String::new() }
+}
+
+fn links(id: &EntryId, view: &RecordView) -> BTreeMap<EntryId, Link> {
+    let mut links = BTreeMap::<EntryId, Link>::new();
+    if let Some(about) = view.about.filter(|_| id.guest.is_none()) {
+        links.entry(about.into()).or_default().is_answer = true;
+    }
+    let prefix = id.mark(SAME);
+    for (field, values) in view.fields.range(prefix.clone()..).take_while(|(field, _)| field.starts_with(&prefix)) {
+        let Ok(other) = field[prefix.len()..].parse() else { continue };
+        let link = links.entry(other).or_default();
+        for value in values {
+            let is_true = value.value == true || value.value == "true";
+            link.is_answer |= is_true && value.by == Some(view.id);
+            link.says_same |= is_true && value.by != Some(view.id);
+            link.says_different |= is_explicit_false(&value.value);
+            link.is_untrusted |= !value.by_shelter;
+            link.seen.extend(value.by);
+        }
+    }
+    links.remove(id);
+    links
 }
 
 impl Entry {
     /// Nothing if the record names no such person, or has expired.
     pub fn new(id: EntryId, view: &RecordView, now: i64) -> Option<Self> {
-        if has_expired(view, now) {
-            return None;
-        }
-        let values = |field: &str| view.fields.get(field).into_iter().flatten().filter(|value| !value.removed);
-        // Any one value is enough, which is how "do not disclose" wins over a concurrent edit.
-        let is_marked = |field: &str| values(field).any(|value| value.value == true);
-        let same = id.mark(SAME);
-        let judged =
-            view.fields.keys().filter_map(|field| Some((field.strip_prefix(&same)?.parse().ok()?, is_marked(field))));
-        let links = view.about.map(|about| (about.into(), true)).into_iter().chain(judged).collect();
-        let (place, withheld) = (field(view, "place"), is_marked(&id.mark(WITHHELD)));
+        Self::even_if_expired(id, view, now).filter(|entry| !entry.expired)
+    }
 
-        if let Some(guest) = id.guest_field() {
-            let first = values(&guest).next()?;
-            return Some(Self {
-                source: Source::Guest,
-                name: text(first.value.get("name").unwrap_or(&first.value)),
-                statuses: vec!["sheltered".into()],
-                age: values(&guest).filter_map(|value| years(&value.value["age"])).min(),
-                sex: text(&first.value["sex"]),
-                at: first.at,
-                disputed: is_disputed(view, &guest),
-                place,
-                withheld,
-                links,
-                id,
-            });
-        }
+    /// An expired entry is never shown, but its mark of "do not disclose" still protects its person.
+    pub fn even_if_expired(id: EntryId, view: &RecordView, now: i64) -> Option<Self> {
         let source = match view.kind {
+            _ if id.guest.is_some() => Source::Guest,
             Some(Kind::Sighting) => Source::Sighting,
             Some(Kind::Person) | None => Source::Report,
             Some(Kind::Roster | Kind::Supply) => return None,
         };
-        let dated = values("status").chain(values("name")).next()?;
-        let imported = view.fields.get(SOURCE_DATE).and_then(|dates| dates.iter().find(|date| date.by == dated.by));
-        Some(Self {
+        let (own_marks, guest) = (id.mark(""), id.guest_field());
+        let is_own = |field: &str| field == "place" || field.starts_with(&own_marks) || Some(field) == guest.as_deref();
+        let own_values = view.fields.iter().filter(|(field, _)| is_own(field)).flat_map(|(_, values)| values);
+        let mut entry = Self {
             source,
-            name: field(view, "name"),
-            statuses: values("status").map(|value| text(&value.value)).collect(),
-            age: values("age").filter_map(|value| years(&value.value)).min(),
-            sex: field(view, "sex"),
-            at: imported.and_then(|date| instant(&text(&date.value))).unwrap_or(dated.at),
-            disputed: ["name", "status", "place", "age", "sex"].iter().any(|field| is_disputed(view, field)),
-            place,
-            withheld,
-            links,
+            name: String::new(),
+            names: Vec::new(),
+            statuses: Vec::new(),
+            place: field(view, "place"),
+            age: None,
+            ages: Age::Unknown,
+            sex: String::new(),
+            at: now.saturating_sub_unsigned(view.age.seconds),
+            clock: Clock::Unknown,
+            label: id.to_string(),
+            follows: Vec::new(),
+            about: view.about.filter(|_| guest.is_none()),
+            disputed: is_disputed(view, "place"),
+            expired: has_expired(view, now),
+            revoked: own_values.into_iter().any(|value| value.revoked),
+            mark: view.withheld.get(&id.mark(WITHHELD)).cloned(),
+            has_trusted_traits: false,
+            links: links(&id, view),
             id,
-        })
-    }
-
-    pub fn of_hit(hit: &Hit, now: i64) -> Option<Self> {
-        let mut view = Cow::Borrowed(hit.summary.as_ref()?);
-        // A guest with long notes travels as a body, but their name has come ahead of it.
-        if view.pending.contains(&hit.field) {
-            let (value, at) = (hit.name.clone().into(), now - view.age.seconds as i64);
-            let named = ValueView { value, removed: false, by: None, device: None, at, revoked: false };
-            view.to_mut().fields.insert(hit.field.clone(), vec![named]);
+        };
+        match &guest {
+            Some(guest) => entry.fill_in_guest(view, guest),
+            None => entry.fill_in_record(view),
         }
-        Self::new(EntryId::of_field(hit.record, &hit.field), &view, now)
+        let answered = entry.links.iter().filter(|(_, link)| link.is_answer);
+        entry.follows.extend(answered.map(|(other, _)| other.to_string()));
+        entry.name = entry.names.first().cloned().unwrap_or_default();
+        entry.age = entry.ages.lowest();
+        Some(entry)
     }
 
-    /// Everyone in a record.
+    fn fill_in_guest(&mut self, view: &RecordView, guest: &str) {
+        let values = || values(view, guest);
+        let is_here = values().next().is_some() || view.pending.iter().any(|field| field == guest);
+        self.names = distinct(values().map(|value| text(value.value.get("name").unwrap_or(&value.value))));
+        self.statuses = vec![if is_here { "sheltered" } else { CHECKED_OUT }.into()];
+        self.ages = Age::of(values().map(|value| &value.value["age"]));
+        self.sex = undisputed(values().map(|value| text(&value.value["sex"])));
+        self.disputed |= is_disputed(view, guest);
+        self.has_trusted_traits = values().all(|value| value.by_shelter || value.by == Some(view.id));
+        if let Some(CheckIn { at, by }) = check_in(view, &self.id) {
+            (self.at, self.clock) = (at, Clock::Writer(by));
+        }
+    }
+
+    fn fill_in_record(&mut self, view: &RecordView) {
+        let texts = |field| values(view, field).map(|value| text(&value.value));
+        self.names = distinct(texts("name"));
+        self.statuses = distinct(texts("status"));
+        self.ages = match view.pending.iter().any(|field| field == "age") {
+            true => Age::Unclear,
+            false => Age::of(values(view, "age").map(|value| &value.value)),
+        };
+        self.sex = undisputed(texts("sex"));
+        self.disputed |= ["name", "status", "age", "sex"].iter().any(|field| is_disputed(view, field));
+        let mut traits = values(view, "age").chain(values(view, "sex"));
+        self.has_trusted_traits = traits.all(|value| value.by_shelter || value.by == Some(view.id));
+
+        let status = values(view, "status").max_by_key(|value| value.at);
+        let original = || view.fields.values().flatten().find(|value| value.by == Some(view.id));
+        let Some((at, Some(by))) = status.or_else(original).map(|value| (value.at, value.by)) else { return };
+        let written_with_it = |field| values(view, field).filter(move |value| value.by == Some(by));
+        if let Some(date) = written_with_it(SOURCE_DATE).find_map(|date| instant(&text(&date.value))) {
+            (self.at, self.clock) = (date, Clock::Foreign);
+        } else {
+            (self.at, self.clock, self.label) = (at, Clock::Writer(by), by.to_string());
+        }
+        self.follows = written_with_it(FOLLOWS).filter_map(|value| value.value.as_array()).flatten().map(text).collect();
+    }
+
+    /// It may have expired.
+    pub fn of_hit(hit: &Hit, now: i64) -> Option<Self> {
+        let mut entry = Self::even_if_expired(EntryId::of_field(hit.record, &hit.field), hit.summary.as_ref()?, now)?;
+        // A guest with long notes travels as a body, but their name has come ahead of it.
+        if entry.names.is_empty() {
+            (entry.name, entry.names) = (hit.name.clone(), vec![hit.name.clone()]);
+        }
+        Some(entry)
+    }
+
+    /// Everyone in a record, but for guests who have checked out or whose details have not arrived.
     pub fn all_in(view: &RecordView, now: i64) -> Vec<Self> {
         let guests = view.fields.keys().filter(|field| field.starts_with(GUEST));
         let ids = guests.map(|field| EntryId::of_field(view.id, field)).chain([view.id.into()]);
@@ -196,30 +266,62 @@ impl Entry {
         if self.name.is_empty() { say!("person.name_unknown") } else { self.name.clone() }
     }
 
+    /// Where accounts differ this is `DISPUTED`, and never one of them.
     pub fn status(&self) -> &str {
-        self.statuses.first().map_or("unknown", String::as_str)
+        match &self.statuses[..] {
+            [] => "unknown",
+            [status] => status,
+            _ => DISPUTED,
+        }
     }
 
-    pub fn confirmed(&self) -> impl Iterator<Item = &EntryId> {
-        self.links.iter().filter(|link| *link.1).map(|link| link.0)
+    /// Whether any of its concurrent statuses is this one.
+    pub fn says(&self, status: &str) -> bool {
+        self.statuses.iter().any(|own| own == status)
     }
 
-    /// Whether somebody has judged these two to be the same person, if anybody has judged.
-    pub fn verdict_on(&self, other: &Self) -> Option<bool> {
-        // A sighting's `about` cannot be edited, so a later "not the same" on either side overrules it.
-        [self.links.get(&other.id), other.links.get(&self.id)].into_iter().flatten().copied().min()
+    /// Whether this entry itself is marked. `privacy` decides whom a mark covers.
+    pub fn is_withheld(&self) -> bool {
+        self.mark.is_some()
+    }
+
+    /// What this entry's record and the other's say of the two.
+    pub fn links_with<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a Link> + Clone {
+        [self.links.get(&other.id), other.links.get(&self.id)].into_iter().flatten()
+    }
+
+    /// Whether these two are the same person, if anybody has said.
+    pub fn verdict_on(&self, other: &Self) -> Option<Verdict> {
+        let any = |says: fn(&Link) -> bool| self.links_with(other).any(says);
+        match (any(|link| link.says_same), any(|link| link.says_different)) {
+            (true, true) => Some(Verdict::Disputed),
+            (false, true) => Some(Verdict::Different),
+            (true, false) => Some(Verdict::Same),
+            (false, false) => any(|link| link.is_answer).then_some(Verdict::Same),
+        }
+    }
+
+    /// The verdict, if shelters alone gave it. No other can take protection away from anybody.
+    pub fn trusted_verdict_on(&self, other: &Self) -> Option<Verdict> {
+        let mut written = self.links_with(other).filter(|link| !link.seen.is_empty()).peekable();
+        let is_trusted = written.peek().is_some() && written.all(|link| !link.is_untrusted);
+        self.verdict_on(other).filter(|_| is_trusted)
     }
 
     /// Whether nothing that is known of age or sex rules this person out.
-    pub fn could_be(&self, age: Option<u32>, sex: &str, years_out: u32) -> bool {
-        self.age.zip(age).is_none_or(|(ours, theirs)| ours.abs_diff(theirs) <= years_out)
-            && !matches!((&*self.sex, sex), ("f", "m") | ("m", "f"))
+    pub fn could_be(&self, ages: Age, sex: &str, years_out: u32) -> bool {
+        self.ages.is_within(years_out, ages) && !matches!((&*self.sex, sex), ("f", "m") | ("m", "f"))
     }
 }
 
-/// An age such as `34`, `"34"` or `"30-35"`.
-pub fn years(value: &Value) -> Option<u32> {
-    text(value).trim().split(|letter: char| !letter.is_ascii_digit()).next()?.parse().ok()
+/// When a guest was checked in, as nearly as the roster tells.
+pub fn check_in(view: &RecordView, guest: &EntryId) -> Option<CheckIn> {
+    let noted = values(view, &guest.mark(SINCE)).filter_map(|value| CheckIn::deserialize(&value.value).ok());
+    let current = || {
+        let first = values(view, &guest.guest_field()?).min_by_key(|value| value.at)?;
+        Some(CheckIn { at: first.at, by: first.by? })
+    };
+    noted.min_by_key(|check_in| check_in.at).or_else(current)
 }
 
 pub fn instant(rfc_3339: &str) -> Option<i64> {
@@ -230,6 +332,9 @@ pub fn rfc_3339(seconds: i64) -> String {
     jiff::Timestamp::from_second(seconds).unwrap_or_default().to_string()
 }
 
+/// Only a shelter, or the device that made a record, can give it an expiry. Otherwise any handheld could hide every report.
 pub fn has_expired(view: &RecordView, now: i64) -> bool {
-    view.fields.get(EXPIRES).into_iter().flatten().filter_map(|date| instant(&text(&date.value))).any(|at| at <= now)
+    let is_creator = |date: &ValueView| date.by.is_some_and(|by| by.writer.device == view.id.writer.device);
+    let counts = |date: &&ValueView| date.by_shelter || date.by == Some(view.id) || (is_creator(date) && !date.revoked);
+    values(view, EXPIRES).filter(counts).filter_map(|date| instant(&text(&date.value))).any(|at| at <= now)
 }

@@ -31,6 +31,8 @@ pub struct Visit {
     pub address: IpAddr,
     /// From a browser on the device itself.
     pub is_local: bool,
+    /// The browser knows this device by a name that no web site can have.
+    pub has_own_name: bool,
     pub uri: Uri,
 }
 
@@ -100,6 +102,16 @@ fn is_local(address: IpAddr, headers: &HeaderMap) -> bool {
     address.is_loopback() && host.is_ok_and(|host| is_loopback(host.host()))
 }
 
+/// An address, or a name that only a local network can give out. A web site can point any other name at this
+/// device, and its scripts could then read the kiosk's answers.
+fn is_own_name(host: &str) -> bool {
+    let Ok(host) = host.parse::<axum::http::uri::Authority>() else { return false };
+    let host = host.host().to_lowercase();
+    host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
+        || !host.contains('.')
+        || [".local", ".localhost", ".lan", ".internal", ".home.arpa"].iter().any(|suffix| host.ends_with(suffix))
+}
+
 pub async fn admit(
     State(desk): State<Arc<Desk>>,
     ConnectInfo(peer): ConnectInfo<SocketAddr>,
@@ -107,9 +119,10 @@ pub async fn admit(
     next: Next,
 ) -> Response {
     let (method, headers, address) = (request.method().clone(), request.headers().clone(), peer.ip().to_canonical());
-    let device = Device::new(desk.handle.clone(), None);
+    let device = Device::new(&desk);
     let (is_local, uri) = (is_local(address, &headers), request.uri().clone());
-    let mut visit = Visit { desk, device, staff: None, token: None, address, is_local, uri };
+    let has_own_name = is_own_name(text(&headers, header::HOST));
+    let mut visit = Visit { desk, device, staff: None, token: None, address, is_local, has_own_name, uri };
     let known = visit.cookie(&headers, "seen").map(Session);
     visit.device.session().clone_from(&known);
 
@@ -126,7 +139,8 @@ pub async fn admit(
         response = visit.problem_page(problem).await;
     }
     let latest = visit.device.session().clone();
-    if latest != known {
+    // A token changes with what a search has looked at, so it would tell the public that a withheld name is known.
+    if latest != known && visit.staff.is_some() {
         visit.set_cookie(&mut response, "seen", &latest.unwrap_or_default().0);
     }
     for (name, value) in [

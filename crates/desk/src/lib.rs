@@ -6,11 +6,13 @@
 #[macro_use]
 mod words;
 
+mod age;
 mod device;
 mod entry;
 mod exchange;
 mod fields;
 mod guard;
+mod news;
 mod pages;
 mod people;
 mod privacy;
@@ -19,6 +21,7 @@ mod ration;
 mod rows;
 mod sent;
 mod staff;
+mod stash;
 mod watches;
 
 use std::sync::{Arc, Mutex};
@@ -30,7 +33,9 @@ use floodline_node::Handle;
 pub use exchange::{BadRow, Progress};
 pub use words::{BadWording, ENGLISH, translate};
 
+use crate::device::KnownMarks;
 use crate::ration::Ration;
+use crate::stash::Stash;
 
 /// Who counts as staff.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,6 +52,10 @@ struct Desk {
     admission: Admission,
     /// Has the standing searches run now.
     watches_changed: tokio::sync::Notify,
+    known_marks: KnownMarks,
+    /// What addresses stand for. The public's are kept apart, so that they cannot crowd out the staff's.
+    staff_stash: Stash,
+    kiosk_stash: Stash,
     kiosk_searches: Ration,
     wrong_passwords: Ration,
     /// Held while a password is hashed, which takes much of a handheld's memory.
@@ -61,6 +70,9 @@ pub fn router(handle: Handle, admission: Admission) -> Router {
         handle,
         admission,
         watches_changed: Default::default(),
+        known_marks: Default::default(),
+        staff_stash: Stash::new(),
+        kiosk_stash: Stash::new(),
         kiosk_searches: Ration::per_minute(60),
         wrong_passwords: Ration::per_minute(10),
         hashing: Default::default(),

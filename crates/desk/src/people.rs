@@ -1,125 +1,231 @@
 //! Which entries are the same person. Nothing is ever merged: entries are only shown together.
+//!
+//! Only a link that somebody has made joins two entries. A like name and age never does.
 
-use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::Written;
-use floodline_names::similarity;
+use floodline_api::{MAX_LINKS_ASKED, RecordId, RecordView, UpdateId, Written};
 
 use crate::device::Device;
-use crate::entry::{Entry, EntryId, SAME, Source};
-use crate::fields::{seen, setting};
+use crate::entry::{Entry, EntryId, SAME, SINCE, Source, Verdict, check_in};
+use crate::fields::setting;
+use crate::news::Person;
 use crate::problem::Outcome;
 
-/// Entries this alike, with ages this close, are shown together before anybody has confirmed it.
-const ALIKE: f32 = 0.84;
-const YEARS_OUT: u32 = 2;
 /// A match is offered to a volunteer with ages this far apart, since a responder can only guess at one.
 pub const YEARS_OUT_FOR_A_STRANGER: u32 = 12;
-/// The most entries that are read by following links, for one page.
-const MAX_FOLLOWED: usize = 50;
+/// How many entries may be read by following links: so many in any case, and so many more for each that is added.
+const MAX_FOLLOWED: (usize, usize) = (1000, 10);
 
-pub struct Person {
-    /// Newest news first.
-    pub entries: Vec<Entry>,
-    /// Some of the entries are here only because name, age and sex agree.
-    pub unconfirmed: bool,
+/// Some entries, and all that they are linked to by any route, whichever record the link is written on.
+pub struct Graph {
+    now: i64,
+    /// Expired entries are here too. Nothing stands for one that is linked to, and is not available on this device.
+    entries: BTreeMap<EntryId, Option<Entry>>,
+    /// What each entry has ever been linked to. An entry that is missing here has not been looked into.
+    neighbours: BTreeMap<EntryId, BTreeSet<EntryId>>,
+    /// Some links could not be followed, so there may be entries that this lacks.
+    pub cut_short: bool,
 }
 
-impl Person {
-    pub fn newest(&self) -> &Entry {
-        &self.entries[0]
+impl Graph {
+    pub fn new(now: i64) -> Self {
+        Self { now, entries: BTreeMap::new(), neighbours: BTreeMap::new(), cut_short: false }
     }
 
-    /// The report if there is one, because a family spells the name best.
-    pub fn principal(&self) -> &Entry {
-        let rank = |entry: &&Entry| (entry.name.is_empty(), entry.source != Source::Report);
-        self.entries.iter().min_by_key(rank).expect("a person has an entry")
+    pub async fn around(device: &Device, entries: Vec<Entry>, now: i64) -> Outcome<Self> {
+        let mut graph = Self::new(now);
+        graph.add(device, entries).await?;
+        Ok(graph)
     }
 
-    pub fn age(&self) -> Option<u32> {
-        self.principal().age.or_else(|| self.entries.iter().find_map(|entry| entry.age))
+    /// Adds these entries, and follows their links. Many at once take no more requests than one, unless they have links.
+    pub async fn add(&mut self, device: &Device, entries: Vec<Entry>) -> Outcome<()> {
+        let ids = entries.iter().map(|entry| entry.id.clone()).collect();
+        self.entries.extend(entries.into_iter().map(|entry| (entry.id.clone(), Some(entry))));
+        self.look_up(device, ids).await
     }
 
-    pub fn sex(&self) -> &str {
-        [self.principal()]
-            .into_iter()
-            .chain(&self.entries)
-            .map(|entry| &*entry.sex)
-            .find(|sex| !sex.is_empty())
-            .unwrap_or("")
-    }
-
-    fn verdicts<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = bool> + 'a {
-        self.entries.iter().flat_map(|ours| other.entries.iter().filter_map(|theirs| ours.verdict_on(theirs)))
-    }
-
-    fn is_probably(&self, other: &Self) -> bool {
-        self.age().zip(other.age()).is_some()
-            && self.entries.iter().all(|entry| entry.could_be(other.age(), other.sex(), YEARS_OUT))
-            && self.verdicts(other).next().is_none()
-            && similarity(&self.principal().name, &other.principal().name) >= ALIKE
-    }
-}
-
-/// People come in the order of their first entries.
-pub fn group(entries: Vec<Entry>) -> Vec<Person> {
-    let mut linked: Vec<Person> = Vec::new();
-    for entry in entries {
-        let mut at = linked.len();
-        linked.push(Person { entries: vec![entry], unconfirmed: false });
-        for earlier in (0..at).rev() {
-            if linked[earlier].verdicts(&linked[at]).any(|same| same) {
-                let later = linked.remove(at);
-                linked[earlier].entries.extend(later.entries);
-                at = earlier;
+    /// As `add`, for entries that have not been read yet.
+    pub async fn look_up(&mut self, device: &Device, mut next: BTreeSet<EntryId>) -> Outcome<()> {
+        let most = self.entries.len() + MAX_FOLLOWED.0 + MAX_FOLLOWED.1 * next.len();
+        loop {
+            next.retain(|id| !self.neighbours.contains_key(id));
+            if next.is_empty() {
+                return Ok(());
             }
+            let ids: Vec<_> = std::mem::take(&mut next).into_iter().collect();
+            self.read(device, ids.iter().collect()).await?;
+            let mut found: BTreeMap<_, _> = ids.iter().map(|id| (id.clone(), self.own_links(id))).collect();
+            for ids in ids.chunks(MAX_LINKS_ASKED) {
+                let links = device.links(ids.to_vec()).await?;
+                self.cut_short |= links.cut_short;
+                for (id, other) in links.pairs {
+                    found.entry(id).or_default().insert(other);
+                }
+            }
+            let unread: BTreeSet<_> = found.values().flatten().filter(|id| !self.entries.contains_key(id)).collect();
+            let room = most.saturating_sub(self.entries.len());
+            self.cut_short |= unread.len() > room;
+            self.read(device, unread.into_iter().take(room).collect()).await?;
+            for (id, others) in &found {
+                let followed = others.iter().filter(|other| self.get(other).is_some() && !self.are_ruled_apart(id, other));
+                next.extend(followed.cloned());
+            }
+            self.neighbours.extend(found);
         }
     }
-    let mut people: Vec<Person> = Vec::new();
-    for person in linked {
-        match people.iter_mut().find(|earlier| earlier.is_probably(&person)) {
-            Some(earlier) => {
-                earlier.entries.extend(person.entries);
-                earlier.unconfirmed = true;
+
+    fn own_links(&self, id: &EntryId) -> BTreeSet<EntryId> {
+        let links = self.get(id).into_iter().flat_map(|entry| &entry.links);
+        links.filter(|(_, link)| link.is_answer || link.says_same).map(|(other, _)| other.clone()).collect()
+    }
+
+    /// `ids` are in order, so the guests of one roster take one read.
+    async fn read(&mut self, device: &Device, ids: Vec<&EntryId>) -> Outcome<()> {
+        let mut last: Option<(RecordId, Option<RecordView>)> = None;
+        for id in ids {
+            if self.entries.contains_key(id) {
+                continue;
             }
-            None => people.push(person),
+            if last.as_ref().is_none_or(|(record, _)| *record != id.record) {
+                last = Some((id.record, device.read(id.record).await?));
+            }
+            let view = last.as_ref().and_then(|(_, view)| view.as_ref());
+            self.entries.insert(id.clone(), view.and_then(|view| Entry::even_if_expired(id.clone(), view, self.now)));
         }
+        Ok(())
     }
-    for person in &mut people {
-        person.entries.sort_by_key(|entry| (Reverse(entry.at), entry.source == Source::Report));
-    }
-    people
-}
 
-/// Adds the entries that these are confirmed to be the same person as, whatever name they are under.
-pub async fn follow_links(device: &Device, mut entries: Vec<Entry>, now: i64) -> Outcome<Vec<Entry>> {
-    let mut met = BTreeSet::new();
-    entries.retain(|entry| met.insert(entry.id.clone()));
-    let (mut next, mut followed) = (0, 0);
-    while let Some(entry) = entries.get(next).cloned() {
-        for id in entry.confirmed() {
-            if followed < MAX_FOLLOWED && met.insert(id.clone()) {
-                followed += 1;
-                let other = Entry::read(device, id, now).await?;
-                entries.extend(other.filter(|other| entry.verdict_on(other) == Some(true)));
+    /// It may have expired.
+    pub fn get(&self, id: &EntryId) -> Option<&Entry> {
+        self.entries.get(id)?.as_ref()
+    }
+
+    /// Nothing if it has expired, or is a note about somebody who has.
+    pub fn shown(&self, id: &EntryId) -> Option<&Entry> {
+        let entry = self.get(id).filter(|entry| !entry.expired)?;
+        let subject = entry.about.and_then(|about| self.get(&about.into()));
+        let has_lapsed = subject.is_some_and(|it| it.expired && entry.verdict_on(it) == Some(Verdict::Same));
+        (!has_lapsed).then_some(entry)
+    }
+
+    /// The entries that this one is, or once was, directly linked to.
+    pub fn neighbours(&self, id: &EntryId) -> impl Iterator<Item = &EntryId> {
+        self.neighbours.get(id).into_iter().flatten()
+    }
+
+    /// Whether a shelter has said that these are two people.
+    pub fn are_ruled_apart(&self, one: &EntryId, other: &EntryId) -> bool {
+        self.get(one).zip(self.get(other)).is_some_and(|(a, b)| a.trusted_verdict_on(b) == Some(Verdict::Different))
+    }
+
+    fn reach<'a>(&'a self, start: &'a EntryId, joins: impl Fn(&EntryId, &EntryId) -> bool) -> BTreeSet<&'a EntryId> {
+        let (mut reached, mut next) = (BTreeSet::from([start]), vec![start]);
+        while let Some(id) = next.pop() {
+            next.extend(self.neighbours(id).filter(|other| joins(id, other) && reached.insert(other)));
+        }
+        reached
+    }
+
+    /// The widest view of who an entry may be: every link that was ever made counts, until a shelter has rejected it.
+    /// Entries that have expired, or are not available here, are among them.
+    pub fn possibly<'a>(&'a self, id: &'a EntryId) -> BTreeSet<&'a EntryId> {
+        self.reach(id, |one, other| !self.are_ruled_apart(one, other))
+    }
+
+    /// The narrowest view: only the links that shelters have made.
+    pub fn certainly<'a>(&'a self, id: &'a EntryId) -> BTreeSet<&'a EntryId> {
+        let verdict = |one: &EntryId, other: &EntryId| self.get(one)?.trusted_verdict_on(self.get(other)?);
+        self.reach(id, |one, other| verdict(one, other) == Some(Verdict::Same))
+    }
+
+    /// The person whose entry this is, unless the entry may not be shown.
+    ///
+    /// Two entries that somebody has called different people are never in one person, by any route. Some link on the
+    /// route then gives way: one that was only logged before one that was judged, and a report's own last.
+    pub fn person(&self, id: &EntryId) -> Option<Person> {
+        self.shown(id)?;
+        let pair = |one: &EntryId, other: &EntryId| {
+            self.shown(one).zip(self.shown(other)).filter(|(a, b)| a.verdict_on(b) == Some(Verdict::Same))
+        };
+        let linked = self.reach(id, |one, other| pair(one, other).is_some());
+        let pairs = linked.iter().flat_map(|one| self.neighbours(one).filter_map(|other| pair(one, other)));
+        let mut pairs: Vec<_> = pairs.collect();
+        pairs.sort_by_key(|(a, b)| {
+            let is_judged = a.links_with(b).any(|link| link.says_same);
+            (!is_judged, a.source != Source::Report && b.source != Source::Report, &a.id, &b.id)
+        });
+
+        let mut groups: Vec<Vec<&Entry>> = linked.iter().filter_map(|id| Some(vec![self.get(id)?])).collect();
+        let position = |groups: &[Vec<&Entry>], id| groups.iter().position(|group| group.iter().any(|it| it.id == id));
+        for (one, other) in pairs {
+            let (ours, theirs) = (position(&groups, one.id.clone())?, position(&groups, other.id.clone())?);
+            let is_apart = |a: &&Entry| groups[theirs].iter().any(|b| a.verdict_on(b).is_some_and(|it| it != Verdict::Same));
+            if ours != theirs && !groups[ours].iter().any(is_apart) {
+                let joined = std::mem::take(&mut groups[theirs]);
+                groups[ours].extend(joined);
             }
         }
-        next += 1;
+        let group = &groups[position(&groups, id.clone())?];
+        Some(Person::new(group.iter().copied().cloned().collect(), self.now))
     }
-    Ok(entries)
+
+    /// The people of these entries, once each, in the order of their first entries.
+    pub fn people<'a>(&self, ids: impl IntoIterator<Item = &'a EntryId>) -> Vec<Person> {
+        let (mut people, mut placed) = (Vec::new(), BTreeSet::new());
+        for id in ids {
+            if !placed.contains(id)
+                && let Some(person) = self.person(id)
+            {
+                placed.extend(person.entries.iter().map(|entry| entry.id.clone()));
+                people.push(person);
+            }
+        }
+        people
+    }
 }
 
-/// Records a verdict on both entries, so that it is found from either.
-pub async fn judge(device: &Device, one: &EntryId, other: &EntryId, same: bool, key: &str) -> Outcome<Written> {
-    mark(device, other, &format!("{SAME}{one}"), same, key).await?;
-    mark(device, one, &format!("{SAME}{other}"), same, key).await
+/// The updates behind the verdicts on two entries, for a form that shows those verdicts.
+pub fn verdicts_seen(one: &Entry, other: &Entry) -> Vec<UpdateId> {
+    one.links_with(other).flat_map(|link| link.seen.iter().copied()).collect()
 }
 
-/// Sets one of an entry's marks, in place of whatever this device now has for it.
-pub async fn mark(device: &Device, entry: &EntryId, mark: &str, value: bool, key: &str) -> Outcome<Written> {
-    let field = entry.mark(mark);
-    let seen = device.read(entry.record).await?.map(|view| seen(&view, |name| name == field)).unwrap_or_default();
-    let key = crate::fingerprint([key, &entry.record.to_string(), &field]);
-    device.edit(entry.record, setting(field, value), seen, key).await
+/// Records a verdict on both entries, in place of those that were `seen`. Any other stays beside it.
+pub async fn judge(
+    device: &Device,
+    [one, other]: [&EntryId; 2],
+    same: bool,
+    seen: &[UpdateId],
+    key: &str,
+) -> Outcome<Written> {
+    link(device, [other, one], same, seen, key).await?;
+    link(device, [one, other], same, seen, key).await
+}
+
+/// Records a verdict on the first entry alone.
+pub async fn link(
+    device: &Device,
+    [one, other]: [&EntryId; 2],
+    same: bool,
+    seen: &[UpdateId],
+    key: &str,
+) -> Outcome<Written> {
+    keep_check_in(device, one).await?;
+    let field = one.mark(&format!("{SAME}{other}"));
+    let key = crate::fingerprint([key, &one.record.to_string(), &field]);
+    device.edit(one.record, setting(field, same), seen.to_vec(), key).await
+}
+
+/// Notes when a guest was checked in, unless that has been done. Call it before a guest's value is replaced.
+pub async fn keep_check_in(device: &Device, entry: &EntryId) -> Outcome<()> {
+    let field = entry.mark(SINCE);
+    if entry.guest.is_some()
+        && let Some(view) = device.read(entry.record).await?.filter(|view| !view.fields.contains_key(&field))
+        && let Some(check_in) = check_in(&view, entry)
+    {
+        let key = crate::fingerprint([&*entry.to_string(), &check_in.by.to_string()]);
+        device.edit(entry.record, setting(field, serde_json::json!(check_in)), Vec::new(), key).await?;
+    }
+    Ok(())
 }

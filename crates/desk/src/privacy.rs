@@ -1,26 +1,114 @@
 //! What may leave the staff's hands: on the kiosk, on paper, or in a file.
 //!
-//! "Do not disclose" protects a person, not a record. Whoever logs a new sighting may not know of the mark,
-//! so it also covers entries that nobody has linked, but that could well be the same person.
+//! "Do not disclose" protects a person, not a record. Whoever logs a new sighting may not know of the mark, so it
+//! also covers entries that nobody has linked, but that matching would suggest. `Screen` is the one rule for that,
+//! and it fails closed: where something is not known, the person is withheld, and a device that may lack a mark lets
+//! nobody out.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use floodline_api::{Coverage, GUEST, Kind, MAX_RESULTS};
+use floodline_api::{Coverage, MarkedEntry, Scope};
+use floodline_names::{LIKELY, Lookalikes};
 
 use crate::device::Device;
-use crate::entry::{Entry, EntryId, WITHHELD};
-use crate::people::{Person, follow_links, group};
-use crate::problem::Outcome;
-
-/// Names this alike, with ages this close, share their protection.
-const LOOKALIKE: f32 = 0.8;
-const YEARS_OUT: u32 = 5;
-const ADULT: u32 = 18;
+use crate::entry::{Entry, EntryId};
+use crate::news::Person;
+use crate::people::{Graph, YEARS_OUT_FOR_A_STRANGER};
+use crate::problem::{Outcome, Problem};
 
 /// The kiosk answers only to most of a name, so that it cannot be used to browse.
 const KIOSK_FLOOR: f32 = 0.8;
 const KIOSK_FLOOR_FOR_INITIALS: f32 = 0.92;
 const KIOSK_PEOPLE: usize = 8;
+/// How many hits are looked into at a time, until there are enough people.
+const KIOSK_BATCH: usize = 32;
+
+/// Decides who is withheld. Keep one for the length of an export: it notices marks and entries that arrive meanwhile.
+#[derive(Default)]
+pub struct Screen {
+    /// The device's list, and the marks that it has not yet handed to its hub, from which the rest was made.
+    source: (Arc<Vec<MarkedEntry>>, Vec<MarkedEntry>),
+    listed: BTreeSet<EntryId>,
+    names: Lookalikes,
+    /// The entry of each of those names.
+    bearers: Vec<EntryId>,
+}
+
+impl Screen {
+    /// Fails if this device may lack a mark.
+    pub async fn open(device: &Device) -> Outcome<Self> {
+        let mut screen = Self::default();
+        screen.refresh(device).await?;
+        Ok(screen)
+    }
+
+    async fn refresh(&mut self, device: &Device) -> Outcome<()> {
+        let source = device.marks().await?.map_err(Problem::may_lack_marks)?;
+        if source != self.source {
+            let all = || source.0.iter().chain(&source.1);
+            let named = all().flat_map(|marked| marked.names.iter().map(|name| (marked.entry.clone(), name.clone())));
+            let (bearers, names): (Vec<_>, Vec<_>) = named.unzip();
+            let listed = all().map(|marked| marked.entry.clone()).collect();
+            *self = Self { listed, names: Lookalikes::new(names), bearers, source };
+        }
+        Ok(())
+    }
+
+    /// Those of the entries that may go on paper or into a file, with the graph that tells whose they are.
+    /// Give it a page of entries at a time.
+    pub async fn public(&mut self, device: &Device, mut entries: Vec<Entry>, now: i64) -> Outcome<(Vec<Entry>, Graph)> {
+        let mut graph = Graph::around(device, entries.clone(), now).await?;
+        let withheld = self.withheld(device, &mut graph, entries.iter().map(|entry| entry.id.clone()).collect()).await?;
+        entries.retain(|entry| !withheld.contains(&entry.id) && graph.shown(&entry.id).is_some());
+        Ok((entries, graph))
+    }
+
+    /// Those of these entries, which are in the graph, that a mark covers.
+    async fn withheld(&mut self, device: &Device, graph: &mut Graph, ids: Vec<EntryId>) -> Outcome<BTreeSet<EntryId>> {
+        // The marks are read after the entries, so they are at least as new.
+        self.refresh(device).await?;
+        let mut alike = BTreeMap::<EntryId, BTreeSet<EntryId>>::new();
+        for entry in ids.iter().flat_map(|id| graph.possibly(id)).filter_map(|id| graph.get(id)) {
+            alike.entry(entry.id.clone()).or_insert_with(|| {
+                let positions = entry.names.iter().flat_map(|name| self.names.of(name));
+                positions.map(|at| self.bearers[at].clone()).collect()
+            });
+        }
+        graph.look_up(device, alike.values().flatten().cloned().collect()).await?;
+        if graph.cut_short {
+            return Err(Problem::may_lack_marks(floodline_api::Doubt::NoAnswer));
+        }
+        let is_covered = |id: &EntryId| {
+            let mut alike = alike.get(id).into_iter().flatten();
+            self.is_marked(graph, id) || alike.any(|other| self.shares_protection(graph, id, other))
+        };
+        Ok(ids.iter().filter(|id| graph.possibly(id).into_iter().any(is_covered)).cloned().collect())
+    }
+
+    /// A mark whose record is not here cannot be seen to have been lifted.
+    fn is_marked(&self, graph: &Graph, id: &EntryId) -> bool {
+        graph.get(id).map_or_else(|| self.listed.contains(id), Entry::is_withheld)
+    }
+
+    /// Whether `other`, which has or had a name like this entry's, is of a marked person who could be this one.
+    fn shares_protection(&self, graph: &Graph, id: &EntryId, other: &EntryId) -> bool {
+        let marked: Vec<_> = graph.possibly(other).into_iter().filter(|id| self.is_marked(graph, id)).collect();
+        let could_be = match (graph.get(id), graph.get(other)) {
+            (Some(entry), Some(other)) if other.has_trusted_traits => {
+                entry.could_be(other.ages, &other.sex, YEARS_OUT_FOR_A_STRANGER)
+            }
+            _ => true,
+        };
+        could_be && marked.into_iter().any(|marked| !is_ruled_out(graph, id, other) && !is_ruled_out(graph, id, marked))
+    }
+}
+
+/// "Not them" frees only the person of whom a shelter said it.
+fn is_ruled_out(graph: &Graph, one: &EntryId, other: &EntryId) -> bool {
+    let theirs = graph.certainly(other);
+    graph.certainly(one).into_iter().any(|ours| theirs.iter().any(|theirs| graph.are_ruled_apart(ours, theirs)))
+}
 
 /// All that a kiosk page is given.
 pub struct PublicPerson {
@@ -31,8 +119,8 @@ pub struct PublicPerson {
 pub enum PublicNews {
     Safe {
         age: u32,
-        place: String,
-        at: i64,
+        /// Each place with its time. There are several if it is not known which is the latest.
+        places: Vec<(String, i64)>,
     },
     Missing {
         at: i64,
@@ -46,91 +134,107 @@ pub async fn kiosk_search(device: &Device, name: &str, now: i64) -> Outcome<(Vec
     let has_initials =
         name.split(|letter: char| !letter.is_alphanumeric()).any(|word| (1..3).contains(&word.chars().count()));
     let floor = if has_initials { KIOSK_FLOOR_FOR_INITIALS } else { KIOSK_FLOOR };
-    let found = device.search_down_to(name, floor, 100).await?;
-    let entries = found.hits.iter().filter_map(|hit| Entry::of_hit(hit, now)).collect();
-    let (mut shown, mut lookalikes) = (Vec::new(), Lookalikes::new());
-    for person in group(follow_links(device, entries, now).await?).into_iter().take(KIOSK_PEOPLE) {
-        let around = around(device, person.entries.clone(), &mut lookalikes, now).await?;
-        if !around.iter().any(|entry| entry.withheld) {
-            // Until somebody has confirmed it, a stranger's good news must not be shown under the family's spelling.
-            let named = if person.unconfirmed { person.newest() } else { person.principal() };
-            let news = public_news(&person, named.age.or(person.age()), &around);
-            shown.push(PublicPerson { name: named.title(), news });
+    let mut screen = Screen::open(device).await?;
+    let mut namesakes = BTreeMap::from([(name.to_owned(), Namesakes::find(device, name, now).await?)]);
+    let sought = namesakes[name].entries.iter().filter(|(_, score)| *score >= floor);
+    let sought: Vec<_> = sought.map(|(entry, _)| entry.clone()).collect();
+
+    let (mut graph, mut public, mut people) = (Graph::new(now), Vec::new(), Vec::new());
+    for batch in sought.chunks(KIOSK_BATCH) {
+        let ids: Vec<_> = batch.iter().map(|entry| entry.id.clone()).collect();
+        graph.add(device, batch.to_vec()).await?;
+        let withheld = screen.withheld(device, &mut graph, ids.clone()).await?;
+        public.extend(ids.into_iter().filter(|id| !withheld.contains(id)));
+        people = graph.people(&public);
+        if people.len() >= KIOSK_PEOPLE {
+            break;
         }
     }
-    Ok((shown, found.coverage))
+    let mut shown = Vec::new();
+    for person in people.into_iter().take(KIOSK_PEOPLE) {
+        let around = Around::find(device, &mut graph, &person, &mut namesakes, now).await?;
+        shown.push(PublicPerson { name: person.principal().title(), news: public_news(&person, &around) });
+    }
+    Ok((shown, namesakes[name].coverage.clone()))
 }
 
-fn public_news(person: &Person, age: Option<u32>, around: &[Entry]) -> PublicNews {
-    let newest = person.newest();
-    let any_death = around.iter().flat_map(|entry| &entry.statuses).any(|status| status == "dead");
-    let any_child = around.iter().any(|entry| entry.age.is_some_and(|age| age < ADULT));
+fn public_news(person: &Person, around: &Around) -> PublicNews {
+    let is_doubtful = person.latest().iter().any(|entry| entry.disputed || entry.status() == "unknown")
+        || person.entries.iter().any(|entry| entry.revoked);
     let only_missing = person.entries.iter().all(|entry| entry.status() == "missing");
-    match (newest.status(), age) {
-        _ if any_death || newest.disputed => PublicNews::AskAtTheDesk,
-        ("missing", _) if only_missing => PublicNews::Missing { at: newest.at },
-        ("alive" | "sheltered", Some(age)) if !any_child => {
-            PublicNews::Safe { age, place: newest.place.clone(), at: newest.at }
+    match (person.status(), person.age()) {
+        _ if around.has_a_death || is_doubtful => PublicNews::AskAtTheDesk,
+        ("missing", _) if only_missing => PublicNews::Missing { at: person.latest()[0].at },
+        ("alive" | "sheltered", Some(age)) if !around.has_a_child && around.is_complete => {
+            let mut places: Vec<(String, i64)> = Vec::new();
+            for entry in person.latest() {
+                if places.iter().all(|(place, _)| *place != entry.place) {
+                    places.push((entry.place.clone(), entry.at));
+                }
+            }
+            PublicNews::Safe { age, places }
         }
         _ => PublicNews::AskAtTheDesk,
     }
 }
 
-/// The entries under names like each of those looked up so far. Namesakes would each repeat one large search.
-type Lookalikes = BTreeMap<String, Vec<Entry>>;
-
-/// These entries, their lookalikes, and everything linked to either.
-async fn around(device: &Device, entries: Vec<Entry>, known: &mut Lookalikes, now: i64) -> Outcome<Vec<Entry>> {
-    let mut all = follow_links(device, entries, now).await?;
-    let own = all.clone();
-    for name in own.iter().map(|entry| &entry.name).collect::<BTreeSet<_>>() {
-        if !known.contains_key(name) {
-            let found = device.search_down_to(name, LOOKALIKE, MAX_RESULTS).await?;
-            known.insert(name.clone(), found.hits.iter().filter_map(|hit| Entry::of_hit(hit, now)).collect());
-        }
-        let could_be_them = |other: &&Entry| {
-            own.iter().any(|entry| entry.could_be(other.age, &other.sex, YEARS_OUT))
-                && own.iter().all(|entry| entry.verdict_on(other) != Some(false))
-        };
-        all.extend(known[name].iter().filter(could_be_them).cloned());
-    }
-    follow_links(device, all, now).await
+/// The entries under names like one name, each with its score.
+struct Namesakes {
+    entries: Vec<(Entry, f32)>,
+    is_complete: bool,
+    coverage: Coverage,
 }
 
-/// Those of the entries that may go on paper.
-pub async fn printable(device: &Device, entries: Vec<Entry>, now: i64) -> Outcome<Vec<Entry>> {
-    let mut shown = Vec::new();
-    for entry in entries {
-        let around = around(device, vec![entry.clone()], &mut Lookalikes::new(), now).await?;
-        if !around.iter().any(|entry| entry.withheld) {
-            shown.push(entry);
-        }
+impl Namesakes {
+    async fn find(device: &Device, name: &str, now: i64) -> Outcome<Self> {
+        let found = device.search_all(name, LIKELY).await?;
+        let has_leads = found.hits.iter().any(|hit| hit.summary.is_none());
+        Ok(Self {
+            entries: found.hits.iter().filter_map(|hit| Some((Entry::of_hit(hit, now)?, hit.score))).collect(),
+            is_complete: !found.more && !has_leads && found.coverage.scope != Scope::OwnRecords,
+            coverage: found.coverage,
+        })
     }
-    Ok(shown)
 }
 
-/// Everyone whom an export must leave out. Starting from the few marks is quicker than asking of each entry.
-pub struct Protected(BTreeSet<EntryId>);
+/// What is said of a person, and of everybody who could be them.
+struct Around {
+    has_a_death: bool,
+    has_a_child: bool,
+    /// No entry that could say otherwise was out of reach.
+    is_complete: bool,
+}
 
-impl Protected {
-    pub async fn survey(device: &Device, now: i64) -> Outcome<Self> {
-        let mut protected = BTreeSet::new();
-        for kind in [Kind::Person, Kind::Sighting, Kind::Roster] {
-            let mut records = device.every(kind);
-            while let Some(summary) = records.next().await? {
-                // A list leaves out a guest with long notes, but not their mark.
-                let has_marks = summary.fields.keys().any(|field| field.ends_with(WITHHELD));
-                let view = device.filled_in(summary, |field| has_marks && field.starts_with(GUEST)).await?;
-                for entry in Entry::all_in(&view, now).into_iter().filter(|entry| entry.withheld) {
-                    let around = around(device, vec![entry], &mut Lookalikes::new(), now).await?;
-                    protected.extend(around.into_iter().map(|entry| entry.id));
-                }
+impl Around {
+    async fn find(
+        device: &Device,
+        graph: &mut Graph,
+        person: &Person,
+        namesakes: &mut BTreeMap<String, Namesakes>,
+        now: i64,
+    ) -> Outcome<Self> {
+        let (own, mut alike, mut is_complete) = (&person.principal().id, Vec::new(), true);
+        for name in person.entries.iter().flat_map(|entry| &entry.names).collect::<BTreeSet<_>>() {
+            if !namesakes.contains_key(name) {
+                namesakes.insert(name.clone(), Namesakes::find(device, name, now).await?);
             }
+            let could_be_them = |other: &&Entry| {
+                person.entries.iter().any(|entry| entry.could_be(other.ages, &other.sex, YEARS_OUT_FOR_A_STRANGER))
+            };
+            alike.extend(namesakes[name].entries.iter().map(|(entry, _)| entry).filter(could_be_them).cloned());
+            is_complete &= namesakes[name].is_complete;
         }
-        Ok(Self(protected))
-    }
+        let ids: Vec<_> = alike.iter().map(|entry| entry.id.clone()).collect();
+        graph.add(device, alike).await?;
 
-    pub fn covers(&self, entry: &Entry) -> bool {
-        entry.withheld || self.0.contains(&entry.id) || entry.confirmed().any(|id| self.0.contains(id))
+        let linked = graph.possibly(own);
+        is_complete &= !graph.cut_short && linked.iter().all(|id| graph.get(id).is_some());
+        let others = ids.iter().filter(|id| !is_ruled_out(graph, own, id)).flat_map(|id| graph.possibly(id));
+        let all: Vec<_> = others.chain(linked).filter_map(|id| graph.get(id)).collect();
+        Ok(Self {
+            has_a_death: all.iter().any(|entry| entry.says("dead")),
+            has_a_child: all.iter().any(|entry| entry.ages.suggests_a_child()),
+            is_complete,
+        })
     }
 }

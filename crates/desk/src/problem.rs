@@ -3,7 +3,7 @@
 use axum::extract::rejection::PathRejection;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
-use floodline_api::Refusal;
+use floodline_api::{BadId, Doubt, Refusal};
 use floodline_disk::DiskError;
 use floodline_node::Unavailable;
 
@@ -30,6 +30,12 @@ impl Problem {
         Self::new(StatusCode::NOT_FOUND, say!("problem.bad_link"))
     }
 
+    /// Nobody may be shown to the public, on paper or in a file.
+    pub fn may_lack_marks(doubt: Doubt) -> Self {
+        let advice = say!("problem.may_lack_marks", why = crate::words::doubt(doubt));
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, advice)
+    }
+
     pub fn not_here() -> Self {
         Self::new(StatusCode::NOT_FOUND, say!("problem.not_here"))
     }
@@ -44,6 +50,12 @@ impl From<Refusal> for Problem {
             Refusal::TooLarge(_) => Self::invalid(say!("problem.too_large")),
             other => Self::invalid(say!("problem.refused", reason = other)),
         }
+    }
+}
+
+impl From<BadId> for Problem {
+    fn from(_: BadId) -> Self {
+        Self::invalid(say!("problem.bad_link"))
     }
 }
 

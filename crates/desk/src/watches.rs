@@ -1,5 +1,6 @@
 //! Standing searches. They stay on this device, and run again whenever news arrives.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,12 +13,10 @@ use tokio::time::{Instant, sleep};
 
 use crate::Desk;
 use crate::device::Device;
-use crate::entry::{Entry, EntryId, Source};
-use crate::people::{YEARS_OUT_FOR_A_STRANGER, follow_links};
+use crate::entry::{Entry, EntryId, Source, Verdict};
+use crate::people::{Graph, YEARS_OUT_FOR_A_STRANGER};
 use crate::problem::Outcome;
 
-const MAX_HITS: u32 = 500;
-const MAX_MATCHES: usize = 2 * MAX_HITS as usize;
 /// A common name has many matches at once, and passes are too short to send for them all.
 const FETCHES_A_ROUND: usize = 10;
 /// A handheld hears no news unless it asks its hub, and a round that failed has to be made again.
@@ -40,6 +39,9 @@ pub struct Watch {
     pub since: i64,
     /// The latest to arrive first.
     pub matches: Vec<Match>,
+    /// Its report says so. The search rests, and goes on if that is taken back.
+    #[serde(default)]
+    pub is_reunited: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -74,6 +76,10 @@ pub async fn stop(device: &Device, id: String) -> Outcome<()> {
     change(device, id, |watch| *watch = None).await
 }
 
+pub async fn set_reunited(device: &Device, id: String, is_reunited: bool) -> Outcome<()> {
+    change(device, id, move |watch| watch.iter_mut().for_each(|watch| watch.is_reunited = is_reunited)).await
+}
+
 pub async fn decide(device: &Device, id: String, entry: EntryId, verdict: Option<bool>) -> Outcome<()> {
     let decide = move |watch: &mut Option<Watch>| {
         let matches = watch.iter_mut().flat_map(|watch| &mut watch.matches);
@@ -91,7 +97,7 @@ async fn change(device: &Device, id: String, change: impl FnOnce(&mut Option<Wat
             Some(watch) => rows.put(&key, watch)?,
             None => rows.delete(&key),
         }
-        match watch.filter(|watch| watch.undecided() > 0) {
+        match watch.filter(|watch| watch.undecided() > 0 && !watch.is_reunited) {
             Some(watch) => rows.put(&alert, &watch.name)?,
             None => rows.delete(&alert),
         }
@@ -104,7 +110,7 @@ async fn change(device: &Device, id: String, change: impl FnOnce(&mut Option<Wat
 pub async fn stand(desk: Arc<Desk>) {
     loop {
         // A session would outlive a repair of the disk, and nobody is here to give up one that is left ahead of it.
-        let device = Device::new(desk.handle.clone(), None);
+        let device = Device::new(&desk);
         let mut events = desk.handle.subscribe();
         let began = Instant::now();
         let watches = all(&device).await;
@@ -129,13 +135,18 @@ pub async fn stand(desk: Arc<Desk>) {
     }
 }
 
-/// A match may be judged on its record's own page, or at another shelter. One that is confirmed there still calls
-/// for attention here, where the family is.
-async fn follow_verdicts(device: &Device, id: &str, watch: &Watch, report: &Entry) -> Outcome<()> {
+/// A match may be judged on its record's own page, or at another shelter. One that is confirmed there, or is in
+/// dispute, still calls for attention here, where the family is.
+async fn follow_verdicts(device: &Device, id: &str, watch: &Watch, report: &Entry, graph: &Graph) -> Outcome<()> {
     for found in &watch.matches {
-        let verdict = match (report.links.get(&found.entry), found.verdict) {
-            (Some(false), None | Some(true)) => Some(false),
-            (Some(true), Some(false)) => None,
+        let verdict = match graph.get(&found.entry) {
+            Some(entry) => report.verdict_on(entry),
+            // Links that only ever said "Not them" are not followed.
+            None => report.links.get(&found.entry).filter(|link| link.says_different).map(|_| Verdict::Different),
+        };
+        let verdict = match (verdict, found.verdict) {
+            (Some(Verdict::Different), None | Some(true)) => Some(false),
+            (Some(Verdict::Same), Some(false)) | (Some(Verdict::Disputed), Some(_)) => None,
             _ => continue,
         };
         decide(device, id.into(), found.entry.clone(), verdict).await?;
@@ -149,33 +160,42 @@ async fn run(device: &Device, id: String, watch: Watch) -> Outcome<()> {
         Some(report) => Entry::read(device, &report.into(), now).await?,
         None => None,
     };
-    if report.as_ref().is_some_and(|report| report.statuses == ["reunited"]) {
-        return stop(device, id).await;
+    let is_reunited = report.as_ref().map_or(watch.is_reunited, |report| report.status() == "reunited");
+    if is_reunited != watch.is_reunited {
+        set_reunited(device, id.clone(), is_reunited).await?;
     }
+    if is_reunited {
+        return Ok(());
+    }
+    // Whatever is linked to the report comes first, under any name.
+    let graph = Graph::around(device, report.iter().cloned().collect(), now).await?;
+    let mut fitting = Vec::new();
+    let is_news = |entry: &Entry| entry.source != Source::Report || entry.statuses.iter().any(|it| it != "missing");
     if let Some(report) = &report {
-        follow_verdicts(device, &id, &watch, report).await?;
+        follow_verdicts(device, &id, &watch, report, &graph).await?;
+        let linked = graph.possibly(&report.id).into_iter().filter_map(|id| graph.shown(id));
+        let linked = linked.filter(|entry| is_news(entry) && report.verdict_on(entry) != Some(Verdict::Different));
+        fitting.extend(linked.map(|entry| entry.id.clone()));
     }
     // The report may have been corrected since it was filed.
-    let (name, age, sex) =
-        report.as_ref().map_or((&watch.name, watch.age, &watch.sex), |report| (&report.name, report.age, &report.sex));
-    let found = device.search_down_to(name, LIKELY, MAX_HITS).await?;
-    let is_new = |id: &EntryId| watch.matches.iter().all(|known| known.entry != *id);
-    let is_news =
-        |entry: &Entry| entry.source != Source::Report || entry.statuses.iter().any(|status| status != "missing");
-
-    let linked = follow_links(device, report.iter().cloned().collect(), now).await?;
-    let mut arrivals: Vec<EntryId> = linked.into_iter().filter(is_news).map(|entry| entry.id).filter(is_new).collect();
-    for hit in &found.hits {
-        let id = EntryId::of_field(hit.record, &hit.field);
-        let fits = Entry::of_hit(hit, now).is_some_and(|entry| {
-            let verdict = report.as_ref().and_then(|report| report.verdict_on(&entry));
-            is_news(&entry) && verdict.unwrap_or_else(|| entry.could_be(age, sex, YEARS_OUT_FOR_A_STRANGER))
-        });
-        // Of a lead only the name is known, and the name fits.
-        if (fits || hit.summary.is_none()) && is_new(&id) && !arrivals.contains(&id) {
-            arrivals.push(id);
+    let (names, ages, sex) = match &report {
+        Some(report) => (report.names.clone(), report.ages, &report.sex),
+        None => (vec![watch.name.clone()], watch.age.into(), &watch.sex),
+    };
+    for name in &names {
+        for hit in device.search_all(name, LIKELY).await?.hits {
+            let fits = Entry::of_hit(&hit, now).filter(|entry| !entry.expired && is_news(entry)).is_some_and(|entry| {
+                match report.as_ref().and_then(|report| report.verdict_on(&entry)) {
+                    Some(verdict) => verdict != Verdict::Different,
+                    None => entry.could_be(ages, sex, YEARS_OUT_FOR_A_STRANGER),
+                }
+            });
+            // Of a lead only the name is known, and the name fits.
+            fitting.extend((fits || hit.summary.is_none()).then(|| EntryId::of_field(hit.record, &hit.field)));
         }
     }
+    let mut known: BTreeSet<_> = watch.matches.into_iter().map(|found| found.entry).collect();
+    let arrivals: Vec<_> = fitting.into_iter().filter(|entry| known.insert(entry.clone())).collect();
     if arrivals.is_empty() {
         return Ok(());
     }
@@ -185,7 +205,6 @@ async fn run(device: &Device, id: String, watch: Watch) -> Outcome<()> {
     let add = move |watch: &mut Option<Watch>| {
         let Some(watch) = watch else { return };
         watch.matches.splice(0..0, arrivals.into_iter().map(|entry| Match { entry, verdict: None }));
-        watch.matches.truncate(MAX_MATCHES);
     };
     change(device, id, add).await
 }

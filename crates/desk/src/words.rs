@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{LazyLock, OnceLock};
 
+use floodline_api::Doubt;
+
 /// The file to translate.
 pub const ENGLISH: &str = include_str!("../words.toml");
 
@@ -83,6 +85,16 @@ pub fn fill(key: &str, values: &[(&str, String)]) -> String {
 /// The wording for a value out of a record, such as a status. One that has none is shown as it is.
 pub fn term(group: &str, value: &str) -> String {
     look_up(&format!("{group}.{value}")).unwrap_or(value).to_owned()
+}
+
+/// Why a device may lack a mark of "do not disclose", and what to do about it.
+pub fn doubt(doubt: Doubt) -> String {
+    match doubt {
+        Doubt::Repaired => say!("doubt.repaired"),
+        Doubt::Restoring => say!("doubt.restoring"),
+        Doubt::Trimmed => say!("doubt.trimmed"),
+        Doubt::NoAnswer => say!("doubt.no_answer"),
+    }
 }
 
 pub fn duration(seconds: u64) -> String {

@@ -8,6 +8,7 @@
 mod index;
 mod likeness;
 mod list;
+mod lookalikes;
 mod pages;
 mod postings;
 mod query;
@@ -19,6 +20,7 @@ use floodline_record::RecordId;
 pub use index::NameIndex;
 pub use likeness::{LIKELY, THRESHOLD, similarity};
 pub use list::NameList;
+pub use lookalikes::Lookalikes;
 
 /// A place where a name appears.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -28,7 +30,8 @@ pub struct Mention {
     pub name: String,
 }
 
-/// The kinds of row in `Table::Names`. The numbers are part of the disk format.
+/// The kinds of row in `Table::Names`. The numbers are part of the disk format. Keys that start with a letter are
+/// left to the table's owner.
 #[derive(Clone, Copy)]
 enum Row {
     /// The numbers of the oldest mention and of the next.

@@ -8,8 +8,10 @@ use std::sync::Arc;
 
 use floodline_disk::Table;
 use floodline_fleet::Role;
+use floodline_api::Doubt;
 use serde::{Deserialize, Serialize};
 
+use crate::client::{raise_doubt, settle_doubt};
 use crate::board::Notice;
 use crate::cargo::{Hold, Provenance};
 use crate::fault::Fault;
@@ -165,11 +167,18 @@ impl Replica {
             }
         }
         if unloaded.new > 0 {
+            // The rest of the drive may have a mark of "do not disclose" on somebody whom this part has brought.
+            raise_doubt(&mut *self.disk, Doubt::Restoring);
             self.cargo_changed();
             self.review_wishes();
             self.timers.set(Timer::PublishHoldings, self.now + Millis::seconds(1));
         }
         Some(unloaded)
+    }
+
+    /// Every piece of a drive has been through `unload`.
+    pub fn finish_unloading(&mut self) {
+        settle_doubt(&mut *self.disk, Doubt::Restoring);
     }
 
     fn unload_notice(&mut self, notice: Arc<Notice>) -> Result<Outcome, Fault> {

@@ -6,12 +6,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use floodline_api::Doubt;
 use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
 use floodline_record::{DeviceId, Record, UpdateId};
 
 use crate::cargo::{Hold, Parcel, Provenance};
-use crate::client::Sights;
+use crate::client::{Sights, raise_doubt};
 use crate::holdings::{Holdings, Lot};
 use crate::link::LOCAL;
 use crate::log::{Entry, Position, Sealed, Slice};
@@ -36,6 +37,7 @@ pub fn salvage(disk: &mut dyn Disk) {
     seal_loose(disk);
     Strays::set_aside(disk);
     Sights::void(disk);
+    raise_doubt(disk, Doubt::Repaired);
 
     // The next hub is asked for copies of these.
     let mut pocket = Pocket::open(disk, DeviceId::default());

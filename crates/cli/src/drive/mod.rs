@@ -113,6 +113,10 @@ fn take(boxes: &Boxes, device: &Client, output: Output) -> Result<()> {
     }
 
     let Unloaded { new, early, no_room, refused } = total;
+    // Until all of a drive is in, the device may lack a mark of "do not disclose" that the drive has.
+    if early + no_room + refused + damaged == 0 {
+        device.post_packed::<()>("/v1/freight/finish", &())?;
+    }
     output.show(
         &json!({"new": new, "early": early, "no_room": no_room, "refused": refused, "damaged_files": damaged}),
         || {

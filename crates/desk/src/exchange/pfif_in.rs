@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use floodline_api::{Edit, Kind, MAX_RESULTS, RecordId, RecordView};
+use floodline_api::{Edit, Kind, RecordId, RecordView};
 use serde_json::Value;
 use tokio::sync::mpsc::Receiver;
 
@@ -92,7 +92,7 @@ impl People<'_> {
         put(&mut fields, FOREIGN_PERSON, &subject.id);
         let (fate, record) = self.write(Kind::Sighting, id, subject.record, fields).await?;
         if let (Fate::Added, Some(record), Some(report)) = (&fate, record, subject.record) {
-            people::mark(&self.import.device, &report.into(), &format!("{SAME}{record}"), true, id).await?;
+            people::link(&self.import.device, [&report.into(), &record.into()], true, &[], id).await?;
         }
         Ok(fate)
     }
@@ -127,7 +127,7 @@ impl People<'_> {
         if name.is_empty() {
             return Ok(None);
         }
-        let hits = device.search_down_to(name, 1.0, MAX_RESULTS).await?.hits;
+        let hits = device.search_all(name, 1.0).await?.hits;
         match hits.into_iter().filter_map(|hit| hit.summary).find(|view| field(view, FOREIGN_KEY) == key) {
             Some(summary) => device.read(summary.id).await,
             None => Ok(None),

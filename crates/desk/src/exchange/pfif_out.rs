@@ -7,19 +7,21 @@ use super::pfif::{Element, FOOT, FOREIGN_ID, FOREIGN_PERSON, FOREIGN_REST, HEAD,
 use crate::device::Device;
 use crate::entry::{EXPIRES, Entry, SOURCE_DATE, Source, rfc_3339};
 use crate::fields::{field, text};
-use crate::privacy::Protected;
+use crate::people::Graph;
+use crate::privacy::Screen;
 use crate::problem::Outcome;
 
 pub async fn export(device: &Device, download: &Download) -> Outcome<()> {
     let now = device.now();
+    let mut screen = Screen::open(device).await?;
     download.write(HEAD.into()).await?;
-    let protected = Protected::survey(device, now).await?;
     for kind in [Kind::Person, Kind::Sighting] {
         let mut records = device.every(kind);
-        while let Some(summary) = records.next().await? {
-            let view = device.filled_in(summary, |_| true).await?;
-            if let Some(entry) = Entry::new(view.id.into(), &view, now).filter(|entry| !protected.covers(entry)) {
-                let elements = elements(device, &view, &entry, now).await?;
+        while let Some(page) = records.next_page(|_| true).await? {
+            let entries = page.values().filter_map(|view| Entry::new(view.id.into(), view, now)).collect();
+            let (entries, graph) = screen.public(device, entries, now).await?;
+            for entry in &entries {
+                let elements = elements(device, &page[&entry.id.record], entry, &graph, now).await?;
                 download.write(elements.iter().map(Element::to_xml).collect()).await?;
             }
         }
@@ -27,7 +29,7 @@ pub async fn export(device: &Device, download: &Download) -> Outcome<()> {
     download.write(FOOT.into()).await
 }
 
-async fn elements(device: &Device, view: &RecordView, entry: &Entry, now: i64) -> Outcome<Vec<Element>> {
+async fn elements(device: &Device, view: &RecordView, entry: &Entry, graph: &Graph, now: i64) -> Outcome<Vec<Element>> {
     // Under an id of ours, another system would take it for a second person.
     if view.pending.iter().any(|field| [FOREIGN_ID, FOREIGN_PERSON].contains(&field.as_str())) {
         return Ok(Vec::new());
@@ -47,11 +49,10 @@ async fn elements(device: &Device, view: &RecordView, entry: &Entry, now: i64) -
         return Ok(vec![note(rest(view), view, entry, id(view), field(view, FOREIGN_PERSON), now)]);
     }
     let note_id = format!("{}.{version}", id(view));
-    for linked in entry.confirmed().filter(|linked| linked.guest.is_none()) {
-        let report = device.read(linked.record).await?.filter(|report| report.kind == Some(Kind::Person));
-        if let Some(report) = report.filter(|report| !report.pending.iter().any(|field| field == FOREIGN_ID))
-            && Entry::new(linked.clone(), &report, now).is_some_and(|other| entry.verdict_on(&other) == Some(true))
-        {
+    let linked = graph.person(&entry.id).into_iter().flat_map(|person| person.entries);
+    for linked in linked.filter(|linked| linked.source == Source::Report) {
+        let report = device.read(linked.id.record).await?.filter(|report| report.kind == Some(Kind::Person));
+        if let Some(report) = report.filter(|report| !report.pending.iter().any(|field| field == FOREIGN_ID)) {
             return Ok(vec![note(Element::default(), view, entry, note_id, id(&report), now)]);
         }
     }

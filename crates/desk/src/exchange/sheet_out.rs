@@ -7,17 +7,18 @@ use super::sheet::{GUESTS, SUPPLIES, headings, line};
 use crate::device::Device;
 use crate::entry::{Entry, rfc_3339};
 use crate::fields::{field, text};
-use crate::privacy::Protected;
+use crate::privacy::Screen;
 use crate::problem::Outcome;
 
 pub async fn rosters(device: &Device, download: &Download) -> Outcome<()> {
     let now = device.now();
+    let mut screen = Screen::open(device).await?;
     download.write(headings(GUESTS)).await?;
-    let protected = Protected::survey(device, now).await?;
     let mut rosters = device.every(Kind::Roster);
-    while let Some(summary) = rosters.next().await? {
-        let roster = device.filled_in(summary, |field| field.starts_with(GUEST)).await?;
-        for guest in Entry::all_in(&roster, now).into_iter().filter(|guest| !protected.covers(guest)) {
+    while let Some(page) = rosters.next_page(|field| field.starts_with(GUEST)).await? {
+        let guests = page.values().flat_map(|roster| Entry::all_in(roster, now)).collect();
+        for guest in screen.public(device, guests, now).await?.0 {
+            let roster = &page[&guest.id.record];
             let bed =
                 guest.id.guest_field().and_then(|name| Some(text(&roster.value(&name)?["bed"]))).unwrap_or_default();
             let age = guest.age.map(|age| age.to_string()).unwrap_or_default();

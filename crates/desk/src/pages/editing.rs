@@ -4,21 +4,24 @@ use axum::response::{Redirect, Response};
 use axum::{Extension, Form};
 use floodline_api::{Edit, RecordView};
 use maud::{Markup, html};
-use serde_json::Value;
+use serde_json::{Map, Value};
 
-use super::form::{self, AGE, CONTACT, DESCRIPTION, Input, NAME, NOTES, PLACE, SEX, Shape, Typed, hidden, seen_text};
+use super::form::{self, AGE, CONTACT, DESCRIPTION, Input, NAME, NOTES, PLACE, SEX, Shape, Typed, hidden, follows_text, seen_text};
 use super::frame::Page;
 use super::icons::icon;
 use super::{Path, address, dispute, rosters};
-use crate::entry::{Entry, EntryId, Source};
+use crate::entry::{CHECKED_OUT, Entry, EntryId, FOLLOWS, Source};
 use crate::fields::{is_disputed, seen, setting, text};
 use crate::guard::Visitor;
-use crate::problem::Outcome;
+use crate::people::{Graph, keep_check_in};
+use crate::problem::{Outcome, Problem};
 
 const STATUS: Input = Input::new("status", Shape::Choice(&["missing", "alive", "injured", "dead", "reunited"]));
 
 /// Begins the name of a hidden input that holds what another had in it when the form was opened.
 const WAS: &str = "was-";
+/// The hidden input that holds all of a guest's value, as JSON, as it was when the form was opened.
+const GUEST_SHOWN: &str = "guest";
 
 fn inputs(source: Source) -> &'static [Input] {
     const REPORT: &[Input] = &[NAME, STATUS, PLACE, AGE, SEX, DESCRIPTION, CONTACT.labelled("family")];
@@ -43,7 +46,7 @@ fn field_of(entry: &Entry, input: &Input) -> String {
     entry.id.guest_field().unwrap_or(input.field.into())
 }
 
-/// An input has room for one value. Any others are shown above the form, since saving may replace them too.
+/// An input has room for one value. Any others are shown above the form.
 fn page(view: &RecordView, entry: &Entry, typed: &Typed, now: i64) -> Page {
     let (title, inputs) = (say!("record.edit_title", name = entry.title()), offered(entry, typed));
     let mut disputed: Vec<_> = inputs.iter().map(|input| field_of(entry, input)).collect();
@@ -54,7 +57,7 @@ fn page(view: &RecordView, entry: &Entry, typed: &Typed, now: i64) -> Page {
         div.sheet { @for field in &disputed { (dispute::show(&entry.id, view, field, now)) } }
         div.card.sheet {
             (form::post(&(address(&entry.id) + "/edit"), typed, html! {
-                (hidden("seen", typed.get("seen")))
+                @for name in ["seen", FOLLOWS, GUEST_SHOWN] { (hidden(name, typed.get(name))) }
                 @for name in inputs.iter().map(was) { (hidden(&name, typed.get(&name))) }
                 (form::inputs(&inputs, typed))
                 div.actions {
@@ -64,7 +67,7 @@ fn page(view: &RecordView, entry: &Entry, typed: &Typed, now: i64) -> Page {
             }))
         }
     };
-    Page::new("find", title, body)
+    Page::new("find", say!("record.edit"), body)
 }
 
 pub async fn form(Extension(visit): Visitor, Path(id): Path<EntryId>) -> Outcome<Markup> {
@@ -74,12 +77,27 @@ pub async fn form(Extension(visit): Visitor, Path(id): Path<EntryId>) -> Outcome
         let field = field_of(&entry, input);
         // A value that is still on its way cannot be corrected.
         if !view.pending.contains(&field) {
-            let value = view.value(&field).map(|value| if id.guest.is_some() { &value[input.field] } else { value });
+            let value = view.value(&field).map(|value| match value {
+                // A guest may be written as a name alone.
+                Value::String(_) if input.field == "name" => value,
+                _ if id.guest.is_some() => &value[input.field],
+                _ => value,
+            });
             typed.0.extend([input.field.into(), was(input)].map(|name| (name, value.map(text).unwrap_or_default())));
             shown.push(field);
         }
     }
-    typed.0.insert("seen".into(), seen_text(&seen(&view, |field| shown.iter().any(|shown| shown == field))));
+    let mut seen = seen(&view, |field| field == FOLLOWS || shown.iter().any(|shown| shown == field));
+    if let Some(field) = id.guest_field() {
+        // A guest is one value. Saving replaces only the one that fills the form, since another may have other details.
+        let guest = view.fields.get(&field).and_then(|values| values.first());
+        typed.0.insert(GUEST_SHOWN.into(), guest.map(|guest| guest.value.to_string()).unwrap_or_default());
+        seen = guest.and_then(|guest| guest.by).into_iter().collect();
+    } else {
+        let graph = Graph::around(&visit.device, vec![entry.clone()], visit.device.now()).await?;
+        typed.0.extend(graph.person(&id).map(|person| (FOLLOWS.into(), follows_text(&person))));
+    }
+    typed.0.insert("seen".into(), seen_text(&seen));
     Ok(visit.show(page(&view, &entry, &typed, visit.device.now())).await)
 }
 
@@ -106,11 +124,17 @@ pub async fn save(Extension(visit): Visitor, Path(id): Path<EntryId>, Form(typed
             return Ok(Redirect::to(&address(&id)));
         }
         if let Some(field) = id.guest_field() {
-            let mut guest = view.value(&field).and_then(Value::as_object).cloned().unwrap_or_default();
+            if entry.status() == CHECKED_OUT {
+                return Err(Problem::invalid(say!("record.checked_out_meanwhile")));
+            }
+            let mut guest: Map<String, Value> = serde_json::from_str(typed.get(GUEST_SHOWN)).unwrap_or_default();
             guest.retain(|name, _| !edit.unset.contains(name));
             guest.extend(edit.set);
-            guest.entry("name").or_insert(entry.name.clone().into());
+            guest.entry("name").or_insert(typed.get("name").into());
             edit = setting(field, guest);
+            keep_check_in(&visit.device, &id).await?;
+        } else if edit.set.contains_key("status") {
+            edit.set.extend(typed.follows());
         }
         let written = visit.device.edit(id.record, edit, typed.seen(), typed.key()).await?;
         Ok(visit.wrote(&written, id.clone(), say!("sent.edit", name = entry.title()), &address(&id)).await)

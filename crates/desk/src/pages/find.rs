@@ -5,22 +5,23 @@ use std::collections::BTreeSet;
 use axum::response::Redirect;
 use axum::{Extension, Form};
 use floodline_api::{Found, Scope};
-use floodline_names::LIKELY;
+use floodline_names::{LIKELY, THRESHOLD};
 use maud::{Markup, html};
 
 use super::form::{self, Typed, hidden};
 use super::frame::Page;
 use super::icons::icon;
 use super::parts::{self, entry_line, traits};
-use super::{address, coverage, escaped, kiosk};
+use super::{address, coverage, kiosk};
 use crate::entry::{Entry, EntryId};
-use crate::guard::Visitor;
-use crate::people::{Person, follow_links, group};
+use crate::guard::{Visit, Visitor};
+use crate::news::Person;
+use crate::people::Graph;
 use crate::problem::Outcome;
 use crate::words::term;
 
 const HITS: u32 = 60;
-/// When namesakes are being told apart, or more were asked for.
+/// When more were asked for.
 const MANY_HITS: u32 = 600;
 const PEOPLE: usize = 20;
 const MANY_PEOPLE: usize = 200;
@@ -37,24 +38,31 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
     let is_filtered = ["age", "sex", "place"].iter().any(|filter| !query.get(filter).is_empty());
     let wants_all = !query.get("all").is_empty();
     let limit = if is_filtered || wants_all { MANY_HITS } else { HITS };
-    let found = visit.device.search(name, limit, false).await?;
     let now = visit.device.now();
+    // One word is only part of a name, so its hits all score low.
+    let floor = if name.split_whitespace().count() == 1 { THRESHOLD } else { LIKELY };
+    let mut found = visit.device.search(name, limit, false).await?;
+    let mut is_cut_short = found.more && found.hits.last().is_none_or(|last| last.score >= floor);
+    if is_cut_short && is_filtered {
+        found = visit.device.search_all(name, floor).await?;
+        is_cut_short = found.more;
+    }
 
-    let (age, place) = (query.get("age").parse().ok(), query.get("place").to_lowercase());
+    let (ages, place) = (query.get("age").parse().ok().into(), query.get("place").to_lowercase());
+    let could_be = |entry: &Entry| entry.could_be(ages, query.get("sex"), YEARS_OUT);
     let fits = |person: &Person| {
-        person.entries.iter().any(|entry| entry.could_be(age, query.get("sex"), YEARS_OUT))
+        person.entries.iter().any(could_be)
             && person.entries.iter().any(|entry| entry.place.to_lowercase().contains(&place))
     };
-    // One word is only part of a name, so its hits all score low.
-    let is_one_word = name.split_whitespace().count() == 1;
-    let likely = found.hits.iter().take_while(|hit| hit.score >= LIKELY || is_one_word);
+    let likely = found.hits.iter().take_while(|hit| hit.score >= floor);
     let likely: BTreeSet<_> = likely.map(|hit| EntryId::of_field(hit.record, &hit.field)).collect();
     let is_close = |person: &Person| person.entries.iter().any(|entry| likely.contains(&entry.id));
-    let entries = found.hits.iter().filter_map(|hit| Entry::of_hit(hit, now)).collect();
-    let people = group(follow_links(&visit.device, entries, now).await?);
+    let entries: Vec<_> = found.hits.iter().filter_map(|hit| Entry::of_hit(hit, now)).collect();
+    let graph = Graph::around(&visit.device, entries.clone(), now).await?;
+    let people = graph.people(entries.iter().map(|entry| &entry.id));
     let (mut close, mut others): (Vec<_>, Vec<_>) = people.into_iter().filter(fits).partition(is_close);
     let room = if wants_all { MANY_PEOPLE } else { PEOPLE };
-    let has_more = close.len() > room || (found.hits.len() == limit as usize && others.is_empty());
+    let has_more = close.len() > room || is_cut_short;
     close.truncate(room);
     others.truncate(LESS_ALIKE);
 
@@ -65,7 +73,9 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
             div {
                 div #results data-live {
                     @if name.is_empty() { (welcome()) } @else {
-                        @if close.is_empty() { (no_match(name, is_filtered)) } @else {
+                        @if close.is_empty() {
+                            @if !is_cut_short { (no_match(name, is_filtered)) }
+                        } @else {
                             h2 { (say!("find.people", n = close.len())) }
                             @for person in &close { (card(person, now)) }
                         }
@@ -74,7 +84,7 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
                             @if !wants_all { a.button href={ (visit.uri) "&all=1" } { (say!("find.show_more")) } }
                         }
                         (leads(&found))
-                        (next_steps(&query, &found))
+                        (next_steps(&visit, &query, &found))
                         @if !others.is_empty() {
                             h2 { (say!("find.less_alike")) }
                             @for person in &others { (card(person, now)) }
@@ -89,6 +99,14 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
     Ok(visit.show(if limit == HITS { page.live() } else { page }).await)
 }
 
+/// A search is posted, so that the name stays out of the address.
+pub async fn submit(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Outcome<Redirect> {
+    if visit.staff.is_none() {
+        return kiosk::submit(&visit, typed.get("q"));
+    }
+    Ok(Redirect::to(&visit.address_with("/", &["q", "age", "sex", "place"].map(|name| (name, typed.get(name))))))
+}
+
 pub fn search_field(name: &str) -> Markup {
     html! {
         div.search {
@@ -101,7 +119,7 @@ pub fn search_field(name: &str) -> Markup {
 
 fn search_box(query: &Typed, is_filtered: bool) -> Markup {
     html! {
-        form role="search" action="/" autocomplete="off" {
+        form role="search" method="post" action="/" autocomplete="off" {
             (search_field(query.get("q")))
             details.narrow open[is_filtered] {
                 summary { (say!("find.narrow")) }
@@ -144,12 +162,12 @@ fn no_match(name: &str, is_filtered: bool) -> Markup {
     }
 }
 
-fn next_steps(query: &Typed, found: &Found) -> Markup {
+fn next_steps(visit: &Visit, query: &Typed, found: &Found) -> Markup {
     let name = query.get("q");
     html! {
         div.actions.next-steps {
-            a.button href={ "/waiting?name=" (escaped(name)) } { (icon("waiting")) (say!("find.keep_looking")) }
-            a.button href={ "/report?name=" (escaped(name)) } { (icon("report")) (say!("report.title")) }
+            a.button href=(visit.address_with("/waiting", &[("name", name)])) { (icon("waiting")) (say!("find.keep_looking")) }
+            a.button href=(visit.address_with("/report", &[("name", name)])) { (icon("report")) (say!("report.title")) }
             @if found.coverage.scope != Scope::AllArrived && query.get("asked").is_empty() {
                 (form::action("/ask-a-shelter", html! { (hidden("q", name)) button { (say!("find.send_out")) } }))
             }
@@ -180,15 +198,15 @@ fn card(person: &Person, now: i64) -> Markup {
             div.who {
                 h3 { bdi { (name) } }
                 p { (traits(person.age(), person.sex())) }
-                @if person.entries.iter().any(|entry| entry.withheld) { (parts::withheld()) }
+                @if person.entries.iter().any(Entry::is_withheld) { (parts::withheld()) }
             }
+            (parts::unknown_order(person))
             @for entry in &person.entries { (entry_line(entry, name, now)) }
-            @if person.unconfirmed { p.aside { (say!("find.unconfirmed")) } }
         }
     }
 }
 
 pub async fn send_out(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Outcome<Redirect> {
     visit.device.search(typed.get("q"), HITS, true).await?;
-    Ok(Redirect::to(&format!("/?q={}&asked=1", escaped(typed.get("q")))))
+    Ok(Redirect::to(&(visit.address_with("/", &[("q", typed.get("q"))]) + "&asked=1")))
 }

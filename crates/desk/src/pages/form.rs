@@ -9,8 +9,9 @@ use serde::Deserialize;
 use serde_json::Value;
 
 use super::frame::Page;
-use crate::entry::EntryId;
+use crate::entry::{EntryId, FOLLOWS};
 use crate::guard::Visit;
+use crate::news::Person;
 use crate::problem::{Outcome, Problem};
 use crate::words::term;
 use crate::{fingerprint, random_text, sent};
@@ -36,6 +37,12 @@ impl Typed {
     /// The values that were on the screen when the form was.
     pub fn seen(&self) -> Vec<UpdateId> {
         self.get("seen").split_whitespace().filter_map(|update| update.parse().ok()).collect()
+    }
+
+    /// The field to write with a new status, which says what news of its person was on the screen.
+    pub fn follows(&self) -> Option<(String, Value)> {
+        let labels: Vec<String> = serde_json::from_str(self.get(FOLLOWS)).ok()?;
+        Some((FOLLOWS.into(), labels.into()))
     }
 
     /// The inputs that were filled in.
@@ -165,6 +172,10 @@ pub fn hidden(name: &str, value: &str) -> Markup {
 
 pub fn seen_text(seen: &[UpdateId]) -> String {
     seen.iter().map(UpdateId::to_string).collect::<Vec<_>>().join(" ")
+}
+
+pub fn follows_text(person: &Person) -> String {
+    Value::from(person.labels()).to_string()
 }
 
 impl Visit {

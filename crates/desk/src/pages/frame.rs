@@ -10,6 +10,7 @@ use super::icons::icon;
 use super::parts::ticks;
 use crate::guard::{Visit, Visitor};
 use crate::problem::Problem;
+use crate::stash::TOKEN;
 use crate::words::term;
 use crate::{sent, watches};
 
@@ -27,6 +28,7 @@ pub struct Page {
 }
 
 impl Page {
+    /// A browser's history keeps the title, so it must not have a person's name.
     pub fn new(section: &'static str, title: String, body: Markup) -> Self {
         Self { section, title, body, is_live: false }
     }
@@ -38,9 +40,19 @@ impl Page {
 }
 
 impl Visit {
-    /// The values after the address's `?`.
+    /// The values after the address's `?`. For staff, those that its token stands for are among them.
     pub fn query(&self) -> Typed {
-        Query::try_from_uri(&self.uri).map(|query| query.0).unwrap_or_default()
+        let mut query: Typed = Query::try_from_uri(&self.uri).map(|query| query.0).unwrap_or_default();
+        if self.staff.is_some() {
+            let stashed = self.desk.staff_stash.get(query.get(TOKEN));
+            query.0.extend(stashed.into_iter().flatten());
+        }
+        query
+    }
+
+    /// An address for staff, whose values stay out of the browser's history.
+    pub fn address_with(&self, path: &str, values: &[(&str, &str)]) -> String {
+        format!("{path}?{TOKEN}={}", self.desk.staff_stash.put(values))
     }
 
     pub async fn show(&self, page: Page) -> Markup {

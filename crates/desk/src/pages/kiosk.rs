@@ -1,5 +1,7 @@
 //! The public's one page. It is given only what `privacy` lets out, and never a record.
 
+use axum::http::StatusCode;
+use axum::response::Redirect;
 use maud::{Markup, html};
 
 use super::coverage;
@@ -9,22 +11,43 @@ use super::icons::icon;
 use super::parts::status;
 use crate::guard::Visit;
 use crate::privacy::{PublicNews, PublicPerson, kiosk_search};
-use crate::problem::Outcome;
+use crate::problem::{Outcome, Problem};
+use crate::stash::TOKEN;
 use crate::words::since;
 
+fn admit(visit: &Visit) -> Outcome<()> {
+    if !visit.has_own_name {
+        return Err(Problem::new(StatusCode::FORBIDDEN, say!("problem.other_name")));
+    }
+    visit.desk.kiosk_searches.take(visit.address)
+}
+
+/// The address of the results works once, so neither the Back button nor the history shows them to the next visitor.
+pub fn submit(visit: &Visit, name: &str) -> Outcome<Redirect> {
+    admit(visit)?;
+    Ok(Redirect::to(&format!("/?{TOKEN}={}", visit.desk.kiosk_stash.put_unlinkable(&[("q", name)]))))
+}
+
 pub async fn page(visit: &Visit) -> Outcome<Markup> {
-    let query = visit.query();
-    let (name, now) = (query.get("q"), visit.device.now());
+    let (query, now) = (visit.query(), visit.device.now());
+    let posted = visit.desk.kiosk_stash.take(query.get(TOKEN)).and_then(|mut values| values.remove("q"));
+    let name = posted.as_deref().unwrap_or(query.get("q"));
     let mut found = None;
     if !name.is_empty() {
-        visit.desk.kiosk_searches.take(visit.address)?;
-        found = Some(kiosk_search(&visit.device, name, now).await?);
+        if posted.is_none() {
+            admit(visit)?;
+        }
+        // The reason for a failure is for staff.
+        found = Some(kiosk_search(&visit.device, name, now).await.ok());
     }
     let body = html! {
         h1 { (say!("kiosk.title")) }
         p.lead { (say!("kiosk.lead")) }
-        form role="search" action="/" autocomplete="off" { (search_field(name)) }
-        @if let Some((people, covered)) = found {
+        form role="search" method="post" action="/" autocomplete="off" { (search_field(name)) }
+        @if let Some(None) = found {
+            section #results .card.not-yet data-clears { h2 { (say!("status.ask")) } p { (say!("kiosk.closed")) } }
+        }
+        @if let Some(Some((people, covered))) = found {
             div #results data-clears {
                 @if people.is_empty() {
                     section.card.not-yet { h2 { (say!("find.not_yet")) } p { (say!("kiosk.not_yet_why")) } }
@@ -48,23 +71,24 @@ fn card(person: &PublicPerson, now: i64) -> Markup {
                 h3 { bdi { (person.name) } }
                 @if let PublicNews::Safe { age, .. } = person.news { p { (say!("person.years", n = age)) } }
             }
-            div.entry {
-                @match &person.news {
-                    PublicNews::Safe { place, at, .. } => {
+            @match &person.news {
+                PublicNews::Safe { places, .. } => {
+                    @for (place, at) in places { div.entry {
                         span.standing { (status("alive")) }
                         span.where { bdi { (place) } }
                         span.when { (since(*at, now)) }
-                    }
-                    PublicNews::Missing { at } => {
-                        span.standing { (status("missing")) }
-                        span.where { (say!("kiosk.missing")) }
-                        span.when { (since(*at, now)) }
-                    }
-                    PublicNews::AskAtTheDesk => {
-                        span.standing { (status("ask")) }
-                        span.where { (say!("kiosk.ask")) }
-                    }
+                    } }
+                    @if places.len() > 1 { p.aside { (say!("person.unknown_order")) } }
                 }
+                PublicNews::Missing { at } => div.entry {
+                    span.standing { (status("missing")) }
+                    span.where { (say!("kiosk.missing")) }
+                    span.when { (since(*at, now)) }
+                },
+                PublicNews::AskAtTheDesk => div.entry {
+                    span.standing { (status("ask")) }
+                    span.where { (say!("kiosk.ask")) }
+                },
             }
         }
     }

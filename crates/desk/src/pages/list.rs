@@ -9,6 +9,7 @@ use super::{coverage, escaped};
 use crate::device::Device;
 use crate::fields::field;
 use crate::problem::Outcome;
+use crate::stash::TOKEN;
 
 /// How many records one page of a list may look through.
 const MAX_LOOKED_THROUGH: usize = 20_000;
@@ -19,7 +20,7 @@ const LEAST_A_REQUEST: usize = 100;
 pub struct List {
     pub records: Vec<RecordView>,
     pub scope: Scope,
-    next: Option<RecordId>,
+    pub next: Option<RecordId>,
 }
 
 impl List {
@@ -67,7 +68,8 @@ impl List {
             }
             @if let Some(next) = self.next {
                 p.paper-only { (say!("list.continues")) }
-                a.button href={ "?q=" (escaped(query.get("q"))) "&after=" (next) } { (say!("list.next")) }
+                @let filter = if query.get(TOKEN).is_empty() { "q" } else { TOKEN };
+                a.button href={ "?" (filter) "=" (escaped(query.get(filter))) "&after=" (next) } { (say!("list.next")) }
             }
             p.aside { (coverage::scope(self.scope)) }
         }
@@ -75,8 +77,13 @@ impl List {
 }
 
 pub fn filter(query: &Typed, label: String) -> Markup {
+    filter_by(query, label, "get")
+}
+
+/// A filter that may be given a person's name is posted, so that the name stays out of the address.
+pub fn filter_by(query: &Typed, label: String, method: &str) -> Markup {
     html! {
-        form.filter role="search" {
+        form.filter role="search" method=(method) autocomplete="off" {
             input type="search" name="q" value=(query.get("q")) aria-label=(label) placeholder=(label) dir="auto";
             button { (icon("find")) (say!("list.filter")) }
         }

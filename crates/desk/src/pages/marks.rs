@@ -1,22 +1,32 @@
 //! What staff decide about a person: who else they are, "do not disclose", and "reunited".
 
+use axum::http::StatusCode;
 use axum::response::Redirect;
 use axum::{Extension, Form};
-use floodline_api::{Kind, RecordView};
+use floodline_api::{Kind, RecordView, UpdateId, WITHHELD_AS, Written};
+use floodline_fleet::Role;
 use maud::{Markup, html};
 use serde_json::json;
 
-use super::form::{self, Typed, hidden, seen_text};
+use super::form::{self, Typed, follows_text, hidden, seen_text};
 use super::icons::icon;
-use super::others::Others;
 use super::{Path, address};
 use crate::device::Device;
-use crate::entry::{Entry, EntryId, SAME, Source, WITHHELD};
+use crate::entry::{Entry, EntryId, FOLLOWS, SAME, Source, WITHHELD};
 use crate::fields::{seen, setting, text};
 use crate::guard::Visitor;
-use crate::people;
-use crate::problem::Outcome;
+use crate::news::Person;
+use crate::people::{self, Graph, verdicts_seen};
+use crate::problem::{Outcome, Problem};
 use crate::{fingerprint, watches};
+
+/// A longer name would not travel with the mark's summary.
+const MAX_NAME_CHARS: usize = 120;
+
+/// What a verdict from this form replaces. One that a colleague gives meanwhile stays beside it.
+pub fn verdicts_shown(one: &Entry, other: &Entry) -> Markup {
+    hidden("seen", &seen_text(&verdicts_seen(one, other)))
+}
 
 pub fn verdict_buttons() -> Markup {
     html! {
@@ -29,7 +39,7 @@ pub async fn link(Extension(visit): Visitor, Path(id): Path<EntryId>, Form(typed
     let (entry, other) =
         (Entry::open(&visit.device, &id).await?.1, Entry::open(&visit.device, &typed.get("other").parse()?).await?.1);
     let same = typed.get("same") == "yes";
-    let written = people::judge(&visit.device, &id, &other.id, same, &typed.key()).await?;
+    let written = people::judge(&visit.device, [&id, &other.id], same, &typed.seen(), &typed.key()).await?;
     let what =
         if same { say!("sent.linked", name = entry.title()) } else { say!("sent.unlinked", name = entry.title()) };
     Ok(visit.wrote(&written, id.clone(), what, &address(&id)).await)
@@ -43,24 +53,28 @@ pub async fn withhold(
 ) -> Outcome<Redirect> {
     let (device, entry) = (&visit.device, Entry::open(&visit.device, &id).await?.1);
     let withheld = typed.get(WITHHELD) == "yes";
+    if !withheld && device.handle.claims().role != Role::Shelter {
+        return Err(Problem::new(StatusCode::FORBIDDEN, say!("record.only_a_shelter_lifts")));
+    }
     let what = if withheld {
         say!("sent.withheld", name = entry.title())
     } else {
         say!("sent.released", name = entry.title())
     };
-    let linked = Others::find(device, &entry, device.now()).await?.same;
+    let graph = Graph::around(device, vec![entry.clone()], device.now()).await?;
     let mut written = None;
-    for entry in &linked {
-        if withheld {
-            written = Some(people::mark(device, &entry.id, WITHHELD, true, &typed.key()).await?);
-        } else if entry.withheld {
-            let (edit, key) =
-                (setting(entry.id.mark(WITHHELD), false), fingerprint([&*typed.key(), &entry.id.to_string()]));
-            written = Some(device.edit(entry.id.record, edit, typed.seen(), key).await?);
+    if withheld {
+        let linked = graph.person(&id).ok_or_else(Problem::not_here)?.entries;
+        for entry in &linked {
+            written = Some(set_mark(device, entry, true, Vec::new(), &typed.key()).await?);
         }
-    }
-    if withheld && linked.iter().all(|entry| entry.source == Source::Guest) {
-        outlast_check_out(device, &entry, &typed.key()).await?;
+        if linked.iter().all(|entry| entry.source == Source::Guest) {
+            outlast_check_out(device, &entry, &typed.key()).await?;
+        }
+    } else {
+        for entry in marked(&graph, &id) {
+            written = Some(set_mark(device, entry, false, typed.seen(), &typed.key()).await?);
+        }
     }
     Ok(match written {
         Some(written) => visit.wrote(&written, id.clone(), what, &address(&id)).await,
@@ -68,7 +82,18 @@ pub async fn withhold(
     })
 }
 
-/// A guest's name goes when they check out, but they must still be protected at their next shelter.
+/// The marked entries that are linked to this one, expired ones included.
+pub fn marked<'a>(graph: &'a Graph, id: &'a EntryId) -> Vec<&'a Entry> {
+    graph.possibly(id).into_iter().filter_map(|id| graph.get(id)).filter(|entry| entry.is_withheld()).collect()
+}
+
+async fn set_mark(device: &Device, entry: &Entry, withheld: bool, seen: Vec<UpdateId>, key: &str) -> Outcome<Written> {
+    let mut edit = setting(entry.id.mark(WITHHELD), withheld);
+    edit.set.insert(entry.id.mark(WITHHELD_AS), json!([entry.name.chars().take(MAX_NAME_CHARS).collect::<String>()]));
+    device.edit(entry.id.record, edit, seen, fingerprint([key, &entry.id.to_string(), &entry.name])).await
+}
+
+/// A guest's name goes when they check out, and staff could then not find the mark to heed it or to lift it.
 /// So the mark also goes on a sighting of them, which stays.
 async fn outlast_check_out(device: &Device, guest: &Entry, key: &str) -> Outcome<()> {
     let facts = json!({
@@ -77,7 +102,7 @@ async fn outlast_check_out(device: &Device, guest: &Entry, key: &str) -> Outcome
     });
     let known = facts.as_object().cloned().into_iter().flatten().filter(|fact| !text(&fact.1).is_empty());
     let sighting = device.create(Kind::Sighting, None, known.collect(), key.into()).await?.record;
-    people::mark(device, &guest.id, &format!("{SAME}{sighting}"), true, key).await.map(drop)
+    people::link(device, [&guest.id, &sighting.into()], true, &[], key).await.map(drop)
 }
 
 pub async fn reunite(
@@ -86,16 +111,19 @@ pub async fn reunite(
     Form(typed): Form<Typed>,
 ) -> Outcome<Redirect> {
     let entry = Entry::open(&visit.device, &id).await?.1;
-    let written = visit.device.edit(id.record, setting("status", "reunited"), typed.seen(), typed.key()).await?;
-    watches::stop(&visit.device, id.to_string()).await?;
+    let mut edit = setting("status", "reunited");
+    edit.set.extend(typed.follows());
+    let written = visit.device.edit(id.record, edit, typed.seen(), typed.key()).await?;
+    watches::set_reunited(&visit.device, id.to_string(), true).await?;
     Ok(visit.wrote(&written, id.clone(), say!("sent.reunited", name = entry.title()), &address(&id)).await)
 }
 
-pub fn reunite_button(report: &RecordView) -> Markup {
+pub fn reunite_button(report: &RecordView, person: &Person) -> Markup {
     form::action(
         &(address(&report.id.into()) + "/reunite"),
         html! {
-            (hidden("seen", &seen_text(&seen(report, |field| field == "status"))))
+            (hidden("seen", &seen_text(&seen(report, |field| ["status", FOLLOWS].contains(&field)))))
+            (hidden(FOLLOWS, &follows_text(person)))
             button.good { (icon("tick")) (say!("record.reunite")) }
         },
     )

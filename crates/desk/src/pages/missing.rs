@@ -1,38 +1,48 @@
-//! The list of people who are still missing: reported, and with no later news that is confirmed to be of them.
+//! The list of people who are still missing: those reports whose person's latest news says so.
 
-use axum::Extension;
+use axum::response::Redirect;
+use axum::{Extension, Form};
 use floodline_api::Kind;
 use maud::{Markup, html};
 
 use super::address;
+use super::form::Typed;
 use super::frame::Page;
 use super::icons::icon;
 use super::list::{self, List};
 use super::parts;
 use crate::entry::Entry;
 use crate::guard::{Visit, Visitor};
-use crate::people::follow_links;
-use crate::privacy::printable;
+use crate::people::Graph;
+use crate::privacy::Screen;
 use crate::problem::Outcome;
 use crate::words::{since, term};
 
+/// A page ends once it has this many rows, or has looked through so many times as many reports.
 const ROWS: usize = 200;
+const MAX_BATCHES: usize = 20;
 
 async fn read(visit: &Visit, now: i64) -> Outcome<(List, Vec<Entry>)> {
-    let missing = |view: &_| {
-        Entry::all_in(view, now).pop().filter(|entry| entry.statuses.iter().any(|status| status == "missing"))
-    };
-    let list = List::read(&visit.device, Kind::Person, &visit.query(), ROWS, |view| missing(view).is_some()).await?;
-    let mut entries = Vec::new();
-    for report in list.records.iter().filter_map(missing) {
-        let linked = follow_links(&visit.device, vec![report.clone()], now).await?;
-        let is_found = |other: &Entry| other.at >= report.at && !["missing", "unknown"].contains(&other.status());
-        if !linked[1..].iter().any(is_found) {
-            entries.push(report);
+    let (mut query, mut missing, mut batches) = (visit.query(), Vec::new(), 0);
+    loop {
+        // A report that says "alive" may have later news that says "missing", so every report is looked into.
+        let list = List::read(&visit.device, Kind::Person, &query, ROWS, |_| true).await?;
+        let reports: Vec<_> = list.records.iter().filter_map(|view| Entry::new(view.id.into(), view, now)).collect();
+        let graph = Graph::around(&visit.device, reports.clone(), now).await?;
+        missing.extend(reports.into_iter().filter(|report| graph.person(&report.id).is_some_and(|it| it.is_missing())));
+        batches += 1;
+        match list.next.filter(|_| list.records.len() == ROWS && missing.len() < ROWS && batches < MAX_BATCHES) {
+            Some(next) => _ = query.0.insert("after".into(), next.to_string()),
+            None => {
+                missing.sort_by_cached_key(|entry: &Entry| entry.name.to_lowercase());
+                return Ok((list, missing));
+            }
         }
     }
-    entries.sort_by_cached_key(|entry| entry.name.to_lowercase());
-    Ok((list, entries))
+}
+
+pub async fn filter(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Redirect {
+    Redirect::to(&visit.address_with("/missing", &[("q", typed.get("q"))]))
 }
 
 pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
@@ -43,7 +53,7 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
             h1 { (say!("missing.title")) }
             a.button href={ "/missing/print?" (visit.uri.query().unwrap_or_default()) } { (icon("print")) (say!("list.print")) }
         }
-        (list::filter(&query, say!("missing.filter")))
+        (list::filter_by(&query, say!("missing.filter"), "post"))
         (table(&entries, now))
         (list.foot(&query, entries.is_empty()))
     };
@@ -53,7 +63,7 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
 pub async fn print(Extension(visit): Visitor) -> Outcome<Markup> {
     let now = visit.device.now();
     let (list, entries) = read(&visit, now).await?;
-    let shown = printable(&visit.device, entries, now).await?;
+    let (shown, _) = Screen::default().public(&visit.device, entries, now).await?;
     let body = html! { (list::print_heading(&say!("missing.title"), now)) (table(&shown, now)) (list.foot(&visit.query(), shown.is_empty())) };
     Ok(visit.show(Page::new("missing", say!("missing.title"), body)).await)
 }
@@ -67,8 +77,8 @@ fn table(entries: &[Entry], now: i64) -> Markup {
                     th { (say!("field.last_seen")) } th.wide { (say!("missing.reported")) }
                 } }
                 tbody { @for entry in entries {
-                    tr.screen-only[entry.withheld] {
-                        th scope="row" { a href=(address(&entry.id)) { bdi { (entry.title()) } } @if entry.withheld { " " (parts::withheld()) } }
+                    tr.screen-only[entry.is_withheld()] {
+                        th scope="row" { a href=(address(&entry.id)) { bdi { (entry.title()) } } @if entry.is_withheld() { " " (parts::withheld()) } }
                         td { @if let Some(age) = entry.age { (age) } }
                         td.wide { (term("sex", &entry.sex)) }
                         td { bdi { (entry.place) } }

@@ -1,61 +1,74 @@
 //! The other entries that a person's page shows: those that are the same person, might be, or are said not to be.
 
-use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use floodline_names::LIKELY;
 use maud::{Markup, html};
 
 use super::address;
 use super::form::{self, hidden};
-use super::marks::verdict_buttons;
-use super::parts::{entry_line, traits};
+use super::icons::icon;
+use super::marks::{verdict_buttons, verdicts_shown};
+use super::parts::{self, entry_line, traits};
 use crate::device::Device;
-use crate::entry::Entry;
-use crate::people::{YEARS_OUT_FOR_A_STRANGER, follow_links};
+use crate::entry::{Entry, Verdict};
+use crate::news::Person;
+use crate::people::{Graph, YEARS_OUT_FOR_A_STRANGER};
 use crate::problem::Outcome;
 
-const HITS: u32 = 40;
-/// How many possible duplicates are offered.
+/// How many possible duplicates are offered at a time.
 const SUGGESTIONS: usize = 5;
 
 pub struct Others {
-    /// Confirmed to be this person, newest first. The page's own entry is among them.
-    pub same: Vec<Entry>,
-    /// Alike, and not yet judged.
+    /// The page's own entry is among this person's.
+    pub person: Person,
+    /// Alike, or linked by a route that a "Not them" has broken, and not yet judged.
     maybe: Vec<Entry>,
-    /// Alike, and judged to be somebody else, which may have been a mistake.
+    /// Judged to be somebody else, which may have been a mistake.
     rejected: Vec<Entry>,
+    /// Judged both ways.
+    disputed: Vec<Entry>,
 }
 
 impl Others {
-    pub async fn find(device: &Device, entry: &Entry, now: i64) -> Outcome<Self> {
-        let same = follow_links(device, vec![entry.clone()], now).await?;
-        let mut others = Self { same, maybe: Vec::new(), rejected: Vec::new() };
-        // A link may be written on the other entry alone, as `about` is, and then only its name leads to it.
-        for hit in device.search(&entry.name, HITS, false).await?.hits {
-            let is_new = |other: &Entry| others.same.iter().all(|known| known.id != other.id);
-            let Some(other) = Entry::of_hit(&hit, now).filter(is_new) else { continue };
-            let could_be = hit.score >= LIKELY && other.could_be(entry.age, &entry.sex, YEARS_OUT_FOR_A_STRANGER);
+    /// `graph` is the one around `entry`, and `person` is the entry's.
+    pub async fn find(device: &Device, entry: &Entry, person: Person, graph: &Graph, now: i64) -> Outcome<Self> {
+        let mut linked: Vec<_> = graph.possibly(&entry.id).into_iter().chain(graph.neighbours(&entry.id)).collect();
+        linked.retain(|id| !entry.links.contains_key(id));
+        let mut candidates: Vec<_> = linked.into_iter().filter_map(|id| graph.shown(id).cloned()).collect();
+        for id in entry.links.keys() {
+            candidates.extend(Entry::read(device, id, now).await?);
+        }
+        let hits = device.search_all(&entry.name, LIKELY).await?.hits;
+        candidates.extend(hits.iter().filter_map(|hit| Entry::of_hit(hit, now)).filter(|other| {
+            let could_be = other.could_be(entry.ages, &entry.sex, YEARS_OUT_FOR_A_STRANGER);
+            !other.expired && (could_be || entry.verdict_on(other).is_some())
+        }));
+
+        let mut placed: BTreeSet<_> = person.entries.iter().map(|entry| entry.id.clone()).collect();
+        let mut others = Self { person, maybe: Vec::new(), rejected: Vec::new(), disputed: Vec::new() };
+        for other in candidates.into_iter().filter(|other| placed.insert(other.id.clone())) {
             match entry.verdict_on(&other) {
-                Some(true) => others.same.push(other),
-                Some(false) => others.rejected.push(other),
-                None if could_be && others.maybe.len() < SUGGESTIONS => others.maybe.push(other),
-                None => {}
+                Some(Verdict::Different) => others.rejected.push(other),
+                // Another verdict keeps apart two entries that are linked.
+                Some(Verdict::Disputed | Verdict::Same) => others.disputed.push(other),
+                None => others.maybe.push(other),
             }
         }
-        others.same.sort_by_key(|entry| Reverse(entry.at));
         Ok(others)
     }
 
     pub fn show(&self, entry: &Entry, now: i64) -> Markup {
         let verdict = |other: &Entry, buttons: Markup| {
-            let contents = html! { (hidden("other", &other.id.to_string())) div.actions { (buttons) } };
+            let contents = html! {
+                (hidden("other", &other.id.to_string())) (verdicts_shown(entry, other)) div.actions { (buttons) }
+            };
             form::action(&(address(&entry.id) + "/link"), contents)
         };
         let card = |other: &Entry, buttons: Markup| {
             html! {
                 article.card.person {
-                    div.who { h3 { bdi { (other.name) } } p { (traits(other.age, &other.sex)) } }
+                    div.who { h3 { bdi { (other.title()) } } p { (traits(other.age, &other.sex)) } }
                     (entry_line(other, &other.name, now))
                     (verdict(other, buttons))
                 }
@@ -63,15 +76,21 @@ impl Others {
         };
         let undo = |same: &str, words: String| html! { button.quiet name="same" value=(same) { (words) } };
         html! {
-            @if self.same.len() > 1 { h2 { (say!("record.same_person")) } }
-            @for other in self.same.iter().filter(|other| other.id != entry.id) {
+            @if !self.disputed.is_empty() {
+                h2 { (say!("record.verdicts_differ")) }
+                p.notice.warning { (icon("warning")) (say!("record.verdicts_differ_why")) }
+            }
+            @for other in &self.disputed { (card(other, verdict_buttons())) }
+            @if self.person.entries.len() > 1 { h2 { (say!("record.same_person")) } (parts::unknown_order(&self.person)) }
+            @for other in self.person.entries.iter().filter(|other| other.id != entry.id) {
                 div.card.person {
                     (entry_line(other, &entry.name, now))
-                    @if entry.verdict_on(other).is_some() { (verdict(other, undo("no", say!("record.unlink")))) }
+                    (verdict(other, undo("no", say!("record.unlink"))))
                 }
             }
             @if !self.maybe.is_empty() { h2 { (say!("record.maybe_same")) } }
-            @for other in &self.maybe { (card(other, verdict_buttons())) }
+            @for other in self.maybe.iter().take(SUGGESTIONS) { (card(other, verdict_buttons())) }
+            @if self.maybe.len() > SUGGESTIONS { p { (say!("waiting.further", n = self.maybe.len() - SUGGESTIONS)) } }
             @if !self.rejected.is_empty() { h2 { (say!("record.rejected")) } }
             @for other in &self.rejected { (card(other, undo("yes", say!("record.relink")))) }
         }

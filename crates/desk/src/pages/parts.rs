@@ -6,8 +6,9 @@ use serde_json::Value;
 
 use super::address;
 use super::icons::icon;
-use crate::entry::{Entry, Source};
+use crate::entry::{DISPUTED, Entry, Source};
 use crate::fields::text;
+use crate::news::Person;
 use crate::words::{since, term};
 
 pub fn ticks(stage: Stage) -> Markup {
@@ -33,9 +34,21 @@ pub fn status(status: &str) -> Markup {
 /// A status, with whatever else a volunteer must know before reading it out.
 pub fn standing(entry: &Entry) -> Markup {
     html! {
-        (status(entry.status()))
-        @if entry.disputed { (disputed()) }
+        @if entry.status() == DISPUTED {
+            (disputed())
+            @for account in &entry.statuses { span.pill { (say!("record.account", status = term("status", account))) } }
+        } @else {
+            (status(entry.status()))
+            @if entry.disputed { (disputed()) }
+        }
     }
+}
+
+/// A warning, if several entries could each be a person's latest news and they differ.
+pub fn unknown_order(person: &Person) -> Markup {
+    let latest = person.latest();
+    let differ = person.status() == DISPUTED || latest.iter().any(|entry| entry.place != latest[0].place);
+    html! { @if latest.len() > 1 && differ { p.notice.warning { (icon("warning")) (say!("person.unknown_order")) } } }
 }
 
 pub fn disputed() -> Markup {

@@ -11,9 +11,9 @@ use serde_json::Value;
 use super::form::{self, AGE, CONTACT, DESCRIPTION, Input, NAME, NOTES, PLACE, SEX, Shape, Typed, hidden};
 use super::frame::Page;
 use super::{address, waiting};
-use crate::entry::{EntryId, SAME, WITHHELD};
+use crate::entry::{EntryId, FOLLOWS, SAME, WITHHELD};
 use crate::guard::Visitor;
-use crate::people;
+use crate::people::{self, Graph};
 use crate::problem::Outcome;
 use crate::watches::{self, Watch};
 
@@ -30,6 +30,7 @@ fn new_form(section: &'static str, inputs: &[Input], [title, lead, submit]: [Str
         div.card.sheet {
             (form::post(&format!("/{section}"), typed, html! {
                 (hidden("about", typed.get("about")))
+                (hidden(FOLLOWS, typed.get(FOLLOWS)))
                 (form::inputs(inputs, typed))
                 label.check {
                     input type="checkbox" name=(WITHHELD) value="yes" checked[!typed.get(WITHHELD).is_empty()];
@@ -74,8 +75,15 @@ pub async fn report(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Resp
     visit.or_again(file.await, report_page(&typed)).await
 }
 
-pub async fn sighting_form(Extension(visit): Visitor) -> Markup {
-    visit.show(sighting_page(&visit.query())).await
+/// A sighting that is logged from somebody's page is later than all that the page showed.
+pub async fn sighting_form(Extension(visit): Visitor) -> Outcome<Markup> {
+    let mut query = visit.query();
+    if let Ok(about) = query.get("about").parse::<EntryId>() {
+        let mut graph = Graph::new(visit.device.now());
+        graph.look_up(&visit.device, [about.clone()].into()).await?;
+        query.0.extend(graph.person(&about).map(|person| (FOLLOWS.into(), form::follows_text(&person))));
+    }
+    Ok(visit.show(sighting_page(&query)).await)
 }
 
 pub async fn sighting(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Response {
@@ -84,12 +92,13 @@ pub async fn sighting(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Re
         let mut fields = new_fields(&typed, SIGHTING)?;
         if let Some(about) = &about {
             fields.insert(format!("{SAME}{about}"), true.into());
+            fields.extend(typed.follows());
         }
         let record = about.as_ref().filter(|about| about.guest.is_none()).map(|about| about.record);
         let written = visit.device.create(Kind::Sighting, record, fields, typed.key()).await?;
         let entry: EntryId = written.record.into();
         if let Some(about) = &about {
-            people::mark(&visit.device, about, &format!("{SAME}{entry}"), true, &typed.key()).await?;
+            people::link(&visit.device, [about, &entry], true, &[], &typed.key()).await?;
         }
         let next = address(&entry);
         Ok(visit.wrote(&written, entry, say!("sent.sighting", name = typed.get("name")), &next).await)

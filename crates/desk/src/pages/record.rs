@@ -2,20 +2,22 @@
 
 use axum::Extension;
 use axum::response::Redirect;
-use floodline_api::{GUEST, Kind, RecordView, UpdateId};
+use floodline_api::{GUEST, Kind, RecordView, UpdateId, WITHHELD_AS};
 use maud::{Markup, html};
 use serde_json::Value;
 
 use super::form::{self, hidden, seen_text};
 use super::frame::Page;
 use super::icons::icon;
-use super::marks::reunite_button;
+use super::marks::{marked, reunite_button};
 use super::others::Others;
 use super::parts::{self, field_label, field_value, traits};
-use super::{Path, address, dispute, escaped};
-use crate::entry::{Entry, EntryId, SAME, SOURCE_DATE, Source, WITHHELD, has_expired};
-use crate::fields::{field, is_disputed, seen, text};
+use super::{Path, address, dispute};
+use crate::entry::{CHECKED_OUT, Entry, EntryId, FOLLOWS, SAME, SOURCE_DATE, Source, WITHHELD, has_expired};
+use crate::fields::{field, is_disputed, text};
 use crate::guard::{Visit, Visitor};
+use crate::news::Person;
+use crate::people::Graph;
 use crate::problem::Outcome;
 use crate::words::ago;
 
@@ -23,19 +25,23 @@ pub async fn page(Extension(visit): Visitor, Path(id): Path<EntryId>) -> Outcome
     let now = visit.device.now();
     let view = visit.device.read(id.record).await?;
     let entry = view.as_ref().and_then(|view| Entry::new(id.clone(), view, now));
-    let (title, contents) = match (&view, &entry) {
+    let graph = Graph::around(&visit.device, entry.iter().cloned().collect(), now).await?;
+    let person = graph.person(&id);
+    let (title, contents) = match (&view, entry.as_ref().zip(person)) {
         (None, _) => (
             say!("record.unavailable"),
             html! { (ask_for(&visit, &id, say!("record.unavailable_why"), say!("record.send_for"))) },
         ),
-        (Some(view), _) if has_expired(view, now) => {
+        (Some(view), None) if entry.is_some() || has_expired(view, now) => {
             (say!("record.expired"), html! { p.lead { (say!("record.expired_why")) } })
         }
-        (Some(view), Some(entry)) => (entry.title(), about_a_person(&visit, view, entry, now).await?),
+        (Some(view), Some((entry, person))) => {
+            let title = if entry.name.is_empty() { person.principal().title() } else { entry.title() };
+            (title, about_a_person(&visit, view, entry, person, &graph, now).await?)
+        }
         (Some(view), None) => {
             let title = [field(view, "item"), field(view, "place")].into_iter().find(|title| !title.is_empty());
             let contents = html! {
-                @if id.guest_field().is_some_and(|guest| !view.pending.contains(&guest)) { p.notice { (say!("record.checked_out")) } }
                 (contents(&visit, &id, view, now))
                 @if view.kind == Some(Kind::Roster) { a.button href={ "/rosters/" (view.id) } { (icon("rosters")) (say!("rosters.open")) } }
             };
@@ -43,48 +49,54 @@ pub async fn page(Extension(visit): Visitor, Path(id): Path<EntryId>) -> Outcome
         }
     };
     let body = html! { div #record data-live { h1 { bdi { (title) } } (contents) } };
-    Ok(visit.show(Page::new("find", title, body).live()).await)
+    Ok(visit.show(Page::new("find", say!("record.untitled"), body).live()).await)
 }
 
-async fn about_a_person(visit: &Visit, view: &RecordView, entry: &Entry, now: i64) -> Outcome<Markup> {
-    let others = Others::find(&visit.device, entry, now).await?;
-    let mut marks = Vec::new();
-    for marked in others.same.iter().filter(|entry| entry.withheld) {
-        let view = visit.device.read(marked.id.record).await?;
-        marks.extend(view.iter().flat_map(|view| seen(view, |field| field == marked.id.mark(WITHHELD))));
-    }
+async fn about_a_person(
+    visit: &Visit,
+    view: &RecordView,
+    entry: &Entry,
+    person: Person,
+    graph: &Graph,
+    now: i64,
+) -> Outcome<Markup> {
+    let is_latest = person.latest().iter().any(|latest| latest.id == entry.id);
+    let others = Others::find(&visit.device, entry, person, graph, now).await?;
+    let marked = marked(graph, &entry.id);
+    let marks = (!marked.is_empty()).then(|| marked.iter().flat_map(|entry| entry.mark.clone()).flatten().collect());
     Ok(html! {
         p.summary {
             (parts::standing(entry)) span { (traits(entry.age, &entry.sex)) } span { (parts::what_and_when(entry, now)) }
         }
-        @if !marks.is_empty() {
+        @if !is_latest { p.notice { (say!("record.later_news")) } }
+        @if marks.is_some() {
             p.notice.withheld {
                 (icon("lock")) span { strong { (say!("record.withheld")) } " " (say!("record.withheld_advice")) }
             }
         }
         div.columns {
             div { (contents(visit, &entry.id, view, now)) (others.show(entry, now)) }
-            aside.deeds { (deeds(view, entry, &marks)) }
+            aside.deeds { (deeds(visit, view, entry, &others.person, marks)) }
         }
     })
 }
 
-fn deeds(view: &RecordView, entry: &Entry, marks: &[UpdateId]) -> Markup {
+fn deeds(visit: &Visit, view: &RecordView, entry: &Entry, person: &Person, marks: Option<Vec<UpdateId>>) -> Markup {
     let here = address(&entry.id);
     let age = entry.age.map(|age| age.to_string()).unwrap_or_default();
-    let known = [("about", &entry.id.to_string()), ("name", &entry.name), ("age", &age), ("sex", &entry.sex)];
-    let known = known.map(|(name, value)| format!("{name}={}", escaped(value))).join("&");
+    let about = entry.id.to_string();
+    let known = [("about", &*about), ("name", &entry.name), ("age", &age), ("sex", &entry.sex)];
     html! {
-        @if entry.source == Source::Report && entry.statuses != ["reunited"] { (reunite_button(view)) }
-        a.button href={ "/sighting?" (known) } { (icon("sighting")) (say!("record.log_sighting")) }
-        a.button href={ (here) "/edit" } { (icon("edit")) (say!("record.edit")) }
+        @if entry.source == Source::Report && entry.status() != "reunited" { (reunite_button(view, person)) }
+        a.button href=(visit.address_with("/sighting", &known)) { (icon("sighting")) (say!("record.log_sighting")) }
+        @if entry.status() != CHECKED_OUT { a.button href={ (here) "/edit" } { (icon("edit")) (say!("record.edit")) } }
         @if entry.source == Source::Guest { a.button href={ "/rosters/" (view.id) } { (icon("rosters")) (say!("rosters.open")) } }
         (form::action(&format!("{here}/withhold"), html! {
-            @if marks.is_empty() {
-                button name=(WITHHELD) value="yes" { (icon("lock")) (say!("record.withheld")) }
-            } @else {
+            @if let Some(marks) = &marks {
                 (hidden("seen", &seen_text(marks)))
                 button name=(WITHHELD) value="no" data-confirm=(say!("record.release_sure")) { (say!("record.release")) }
+            } @else {
+                button name=(WITHHELD) value="yes" { (icon("lock")) (say!("record.withheld")) }
             }
         }))
     }
@@ -95,7 +107,7 @@ fn is_shown(id: &EntryId, field: &str) -> bool {
     match id.guest_field() {
         Some(guest) => field == guest || field == "place",
         None => {
-            ![WITHHELD, SOURCE_DATE].contains(&field)
+            ![WITHHELD, WITHHELD_AS, SOURCE_DATE, FOLLOWS].contains(&field)
                 && ![SAME, "of/", "pfif/"].iter().any(|mark| field.starts_with(mark))
         }
     }

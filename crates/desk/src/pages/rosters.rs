@@ -15,7 +15,8 @@ use super::{Path, address};
 use crate::entry::{Entry, EntryId};
 use crate::fields::{field, seen, setting, text};
 use crate::guard::{Visit, Visitor};
-use crate::privacy::printable;
+use crate::people::keep_check_in;
+use crate::privacy::Screen;
 use crate::problem::{Outcome, Problem};
 use crate::words::{ago, since, term};
 
@@ -132,7 +133,7 @@ fn check_in_form(roster: RecordId, typed: &Typed) -> Markup {
 pub async fn print(Extension(visit): Visitor, Path(id): Path<RecordId>) -> Outcome<Markup> {
     let now = visit.device.now();
     let (roster, guests) = open(&visit, id, now).await?;
-    let shown = printable(&visit.device, guests, now).await?;
+    let (shown, _) = Screen::default().public(&visit.device, guests, now).await?;
     let place = field(&roster, "place");
     let body = html! { (list::print_heading(&place, now)) (table(&roster, &shown, now, false)) };
     Ok(visit.show(Page::new("rosters", place, body)).await)
@@ -148,10 +149,10 @@ fn table(roster: &RecordView, guests: &[Entry], now: i64, with_actions: bool) ->
                 } }
                 tbody { @for guest in guests {
                     @let name = guest.id.guest_field().unwrap_or_default();
-                    tr.screen-only[guest.withheld] {
+                    tr.screen-only[guest.is_withheld()] {
                         th scope="row" {
                             a href=(address(&guest.id)) { bdi { (guest.name) } }
-                            @if guest.withheld { " " (parts::withheld()) }
+                            @if guest.is_withheld() { " " (parts::withheld()) }
                             @if guest.disputed { " " (parts::disputed()) }
                         }
                         td { @if let Some(age) = guest.age { (age) } }
@@ -195,6 +196,7 @@ pub async fn check_out(
     Path(id): Path<EntryId>,
     Form(typed): Form<Typed>,
 ) -> Outcome<Redirect> {
+    keep_check_in(&visit.device, &id).await?;
     let edit = Edit { unset: id.guest_field().into_iter().collect(), ..Edit::default() };
     let written = visit.device.edit(id.record, edit, typed.seen(), typed.key()).await?;
     let next = format!("/rosters/{}", id.record);

@@ -2,7 +2,7 @@
 
 use axum::Extension;
 use axum::response::Redirect;
-use floodline_api::{Neighbour, Status};
+use floodline_api::{Doubt, Neighbour, Status};
 use maud::{Markup, html};
 
 use super::coverage::camps;
@@ -11,7 +11,7 @@ use super::frame::Page;
 use super::icons::icon;
 use crate::guard::Visitor;
 use crate::problem::Outcome;
-use crate::words::{ago, bytes, duration, term};
+use crate::words::{ago, bytes, doubt, duration, term};
 
 /// A camp can have 200 phones in range.
 const NEIGHBOURS_SHOWN: usize = 25;
@@ -21,6 +21,7 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
     status
         .neighbours
         .sort_by_key(|neighbour| (neighbour.role == "handheld", std::cmp::Reverse(neighbour.backlog_bytes)));
+    let may_lack_marks = visit.device.marks().await.ok().and_then(Result::err);
     let is_vehicle = matches!(&*status.role, "truck" | "drone");
     let used = status.capacity_bytes.saturating_sub(status.room_bytes);
     let body = html! {
@@ -29,6 +30,7 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
             p.lead { bdi { (status.name) } " · " (term("role", &status.role)) " · " (term("duty", &status.duty)) }
             @if status.catching_up { (held_up(&say!("device.catching_up"), "/status/new-session")) }
             @if status.has_shown_lost { (held_up(&say!("device.has_shown_lost"), "/status/carry-on")) }
+            @if let Some(why) = may_lack_marks.filter(|_| !is_vehicle) { (kiosk_closed(why, &status)) }
             @if status.stranded > 0 { p.notice.danger { (icon("warning")) (say!("device.stranded", n = status.stranded)) } }
             @if is_vehicle { (driver_advice(&status)) }
             dl.figures.card {
@@ -72,6 +74,25 @@ fn held_up(why: &str, way_on: &str) -> Markup {
             }))
         }
     }
+}
+
+/// Only the hub's own staff can overrule its doubt.
+fn kiosk_closed(why: Doubt, status: &Status) -> Markup {
+    html! {
+        div.notice.warning.partial {
+            span { (say!("problem.may_lack_marks", why = doubt(why))) }
+            @if why != Doubt::NoAnswer && (status.duty == "hub" || status.role == "shelter") {
+                (form::action("/status/accept-marks", html! {
+                    button data-confirm=(say!("doubt.accept_sure")) { (say!("doubt.accept")) }
+                }))
+            }
+        }
+    }
+}
+
+pub async fn accept_marks(Extension(visit): Visitor) -> Outcome<Redirect> {
+    visit.device.accept_marks().await?;
+    Ok(Redirect::to("/status"))
 }
 
 /// Forgets what this browser has been shown. Only a person can know that the device will never have it again.

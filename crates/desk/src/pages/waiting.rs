@@ -10,13 +10,13 @@ use maud::{Markup, html};
 use super::form::{self, AGE, CONTACT, Input, NAME, SEX, Typed, hidden};
 use super::frame::Page;
 use super::icons::icon;
-use super::marks::{reunite_button, verdict_buttons};
+use super::marks::{reunite_button, verdict_buttons, verdicts_shown};
 use super::parts::{self, entry_line, traits};
 use super::{Path, address, escaped};
-use crate::entry::{Entry, EntryId};
+use crate::entry::{Entry, EntryId, Verdict};
 use crate::fields::field;
 use crate::guard::{Visit, Visitor};
-use crate::people;
+use crate::people::{self, Graph};
 use crate::problem::Outcome;
 use crate::watches::{self, Match, Watch};
 use crate::words::since;
@@ -32,6 +32,7 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
     }
     let now = visit.device.now();
     let mut all = watches::all(&visit.device).await?;
+    all.retain(|(_, watch)| !watch.is_reunited);
     all.sort_by_key(|(_, watch)| {
         (watch.undecided() == 0, watch.matches.iter().all(|found| found.verdict != Some(true)), Reverse(watch.since))
     });
@@ -63,14 +64,22 @@ async fn card(visit: &Visit, id: &str, watch: &Watch, now: i64) -> Outcome<Marku
         Some(report) => visit.device.read(report).await?,
         None => None,
     };
+    let sought = report.as_ref().and_then(|view| Entry::new(view.id.into(), view, now));
+    let graph = Graph::around(&visit.device, sought.iter().cloned().collect(), now).await?;
+    let person = sought.as_ref().and_then(|entry| graph.person(&entry.id));
     let is_confirmed = watch.matches.iter().any(|found| found.verdict == Some(true));
-    let with = |verdict| watch.matches.iter().filter(move |found| found.verdict == verdict).take(MATCHES_SHOWN);
+    let with = |verdict| watch.matches.iter().filter(move |found| found.verdict == verdict);
+    // Of the matches that are confirmed, the latest news comes first.
+    let mut confirmed: Vec<_> = with(Some(true)).collect();
+    confirmed.sort_by_key(|found| {
+        let position = person.iter().flat_map(|person| &person.entries).position(|entry| entry.id == found.entry);
+        position.unwrap_or(usize::MAX)
+    });
     let mut matches = Vec::new();
-    for found in with(None).chain(with(Some(true))) {
-        matches.push(candidate(id, watch, found, visit.device.read(found.entry.record).await?, now));
+    for found in with(None).take(MATCHES_SHOWN).chain(confirmed.into_iter().take(MATCHES_SHOWN)) {
+        matches.push(candidate(id, watch, sought.as_ref(), found, visit.device.read(found.entry.record).await?, now));
     }
-    let is_withheld =
-        report.as_ref().and_then(|view| Entry::new(view.id.into(), view, now)).is_some_and(|entry| entry.withheld);
+    let is_withheld = person.iter().flat_map(|person| &person.entries).any(Entry::is_withheld);
     Ok(html! {
         article.card.watch.alert[watch.undecided() > 0] {
             div.who {
@@ -82,12 +91,13 @@ async fn card(visit: &Visit, id: &str, watch: &Watch, now: i64) -> Outcome<Marku
                 (say!("waiting.since", when = since(watch.since, now)))
                 @if !watch.family.is_empty() { " " strong { (say!("waiting.family", family = watch.family)) } }
             }
+            @if let Some(person) = &person { (parts::unknown_order(person)) }
             @if matches.is_empty() { p { (say!("waiting.still_looking")) } }
             @for found in matches { (found) }
             @if watch.undecided() > MATCHES_SHOWN { p { (say!("waiting.further", n = watch.undecided() - MATCHES_SHOWN)) } }
             div.actions {
                 @if let Some(report) = &report {
-                    @if is_confirmed { (reunite_button(report)) }
+                    @if let Some(person) = person.as_ref().filter(|_| is_confirmed) { (reunite_button(report, person)) }
                     a.button.quiet href=(address(&report.id.into())) { (say!("waiting.open_report")) }
                 }
                 (form::action(&format!("/waiting/{}/stop", escaped(id)), html! {
@@ -98,17 +108,21 @@ async fn card(visit: &Visit, id: &str, watch: &Watch, now: i64) -> Outcome<Marku
     })
 }
 
-fn candidate(id: &str, watch: &Watch, found: &Match, view: Option<RecordView>, now: i64) -> Markup {
+fn candidate(id: &str, watch: &Watch, report: Option<&Entry>, found: &Match, view: Option<RecordView>, now: i64) -> Markup {
     let entry = view.as_ref().and_then(|view| Entry::new(found.entry.clone(), view, now));
+    let pair = report.zip(entry.as_ref());
     html! {
         section.candidate.confirmed[found.verdict.is_some()] {
             p.eyebrow { @if found.verdict.is_some() { (say!("waiting.confirmed")) } @else { (say!("waiting.possible")) } }
+            @if pair.is_some_and(|(report, entry)| report.verdict_on(entry) == Some(Verdict::Disputed)) {
+                p.notice.warning { (icon("warning")) (say!("record.verdicts_differ_why")) }
+            }
             @match (&entry, &view) {
                 (Some(entry), Some(view)) => {
                     div.who {
                         h3 { bdi { (entry.title()) } }
                         p { (traits(entry.age, &entry.sex)) }
-                        @if entry.withheld { (parts::withheld()) }
+                        @if entry.is_withheld() { (parts::withheld()) }
                     }
                     (entry_line(entry, &entry.name, now))
                     @if !view.pending.is_empty() { p.aside { (say!("waiting.details_coming")) } }
@@ -121,6 +135,7 @@ fn candidate(id: &str, watch: &Watch, found: &Match, view: Option<RecordView>, n
                     (hidden("entry", &found.entry.to_string()))
                     (hidden("report", &watch.report.map(|report| report.to_string()).unwrap_or_default()))
                     (hidden("name", &watch.name))
+                    @if let Some((report, entry)) = pair { (verdicts_shown(report, entry)) }
                     div.actions { (verdict_buttons()) }
                 }))
             }
@@ -165,8 +180,8 @@ pub async fn decide(Extension(visit): Visitor, Path(id): Path<String>, Form(type
     let (entry, same, name): (EntryId, _, _) =
         (typed.get("entry").parse()?, typed.get("same") == "yes", typed.get("name"));
     let mut next = Redirect::to("/waiting");
-    if let Some(report) = typed.get("report").parse().ok().filter(|report| *report != entry) {
-        let written = people::judge(&visit.device, &report, &entry, same, &typed.key()).await?;
+    if let Some(report) = typed.get("report").parse().ok().filter(|report: &EntryId| *report != entry) {
+        let written = people::judge(&visit.device, [&report, &entry], same, &typed.seen(), &typed.key()).await?;
         let what = if same { say!("sent.linked", name = name) } else { say!("sent.unlinked", name = name) };
         next = visit.wrote(&written, report, what, "/waiting").await;
     }

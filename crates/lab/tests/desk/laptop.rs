@@ -4,12 +4,13 @@ use std::io::Write;
 use std::net::TcpListener;
 use std::path::PathBuf;
 use std::process::{Child, Command, Output, Stdio};
+use std::sync::Arc;
 
 use floodline_api::{Create, Kind, RecordId, Reply, Request};
 use floodline_client::Client;
 use floodline_lab::find_program;
 use floodline_node::Folder;
-use serde_json::Value;
+use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::browser::Browser;
@@ -19,25 +20,46 @@ pub const PASSWORD: &str = "high ground";
 
 pub struct Laptop {
     pub url: String,
-    pub scratch: TempDir,
+    pub scratch: Arc<TempDir>,
+    name: &'static str,
+    /// Lines for its `floodline.toml`.
+    peers: String,
     process: Option<Child>,
 }
 
 impl Laptop {
     pub fn start() -> Self {
-        let mut laptop = Self { url: String::new(), scratch: TempDir::new().unwrap(), process: None };
-        laptop.says(&["fleet", "create", "Elm Valley"]);
-        laptop.says(&["enrol", "desk", "--role", "shelter", "--camp", "North"]);
+        let mut laptop = Self::enrol();
         laptop.serve("127.0.0.1:0");
         laptop
     }
 
+    /// A laptop, and a handheld of its camp that is in range of it.
+    pub fn with_phone() -> (Self, Self) {
+        let mut laptop = Self::enrol();
+        laptop.says(&["enrol", "phone", "--role", "handheld", "--camp", "North"]);
+        laptop.serve("127.0.0.1:0");
+        let links = Folder::open(laptop.folder()).unwrap().addresses().unwrap().links.unwrap();
+        let (scratch, peers) = (laptop.scratch.clone(), format!("peers = ['{links}']"));
+        let mut phone = Self { url: String::new(), scratch, name: "phone", peers, process: None };
+        phone.serve("127.0.0.1:0");
+        (laptop, phone)
+    }
+
+    fn enrol() -> Self {
+        let scratch = Arc::new(TempDir::new().unwrap());
+        let laptop = Self { url: String::new(), scratch, name: "desk", peers: String::new(), process: None };
+        laptop.says(&["fleet", "create", "Elm Valley"]);
+        laptop.says(&["enrol", "desk", "--role", "shelter", "--camp", "North"]);
+        laptop
+    }
+
     pub fn folder(&self) -> PathBuf {
-        self.scratch.path().join("devices/desk")
+        self.scratch.path().join("devices").join(self.name)
     }
 
     fn serve(&mut self, api: &str) {
-        let config = format!("api = '{api}'\nlinks = '127.0.0.1:0'\ndiscovery = false\n");
+        let config = format!("api = '{api}'\nlinks = '127.0.0.1:0'\ndiscovery = false\n{}\n", self.peers);
         std::fs::write(self.folder().join("floodline.toml"), config).unwrap();
         self.process = Some(self.command(&["serve", "--log", "error"]).spawn().unwrap());
         until("the laptop serves", || {
@@ -52,6 +74,17 @@ impl Laptop {
             process.kill().unwrap();
             process.wait().unwrap();
         }
+    }
+
+    pub fn signal(&self, signal: &str) {
+        let process = self.process.as_ref().unwrap().id().to_string();
+        assert!(Command::new("kill").args(["-s", signal, &process]).status().unwrap().success());
+    }
+
+    /// Does to the stopped laptop's store what a repair does when damage cannot be mended.
+    pub fn salvage(&self) {
+        let settings = floodline_store::Settings { cap: 1 << 30, syncing: floodline_store::Syncing::Simulated };
+        floodline_store::repair(&self.folder(), settings, &floodline_node::IRREPLACEABLE, floodline_replica::salvage).unwrap();
     }
 
     /// Copies the store of the stopped laptop, or with `back` puts that copy in its place.
@@ -78,7 +111,7 @@ impl Laptop {
 
     fn command(&self, arguments: &[&str]) -> Command {
         let mut command = Command::new(find_program().unwrap());
-        command.args(arguments).current_dir(&self.scratch);
+        command.args(arguments).current_dir(self.scratch.path());
         command.env("FLOODLINE_DATA", self.folder()).env("XDG_STATE_HOME", self.scratch.path());
         command
     }
@@ -99,7 +132,30 @@ impl Laptop {
     }
 
     pub fn create(&self, kind: Kind, fields: Value) -> RecordId {
-        let create = Create { kind, about: None, fields: serde_json::from_value(fields).unwrap(), key: None };
+        self.write(kind, None, fields)
+    }
+
+    /// A sighting that names its report as the command line does, with no link on the report.
+    pub fn create_about(&self, report: RecordId, fields: Value) -> RecordId {
+        self.write(Kind::Sighting, Some(report), fields)
+    }
+
+    /// Checks in that many guests, all of them 60 years old.
+    pub fn fill_with_namesakes(&self, name: &str, count: usize) {
+        for _ in 0..count / 50 {
+            let guests = (0..50).map(|bed| (format!("guest/{bed}"), json!({ "name": name, "age": 60 })));
+            self.create(Kind::Roster, guests.chain([("place".into(), "Arena".into())]).collect());
+        }
+    }
+
+    /// How many entries a search finds. Unlike the kiosk, it may be asked any number of times.
+    pub fn hits(&self, name: &str) -> usize {
+        let found = self.run(&["search", name, "--json"]);
+        serde_json::from_slice::<Value>(&found.stdout).map_or(0, |found| found["hits"].as_array().map_or(0, Vec::len))
+    }
+
+    fn write(&self, kind: Kind, about: Option<RecordId>, fields: Value) -> RecordId {
+        let create = Create { kind, about, fields: serde_json::from_value(fields).unwrap(), key: None };
         match self.client().ask(&Request::Create(create)).unwrap().result {
             Ok(Reply::Written(written)) => written.record,
             other => panic!("{other:?}"),

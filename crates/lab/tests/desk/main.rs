@@ -4,6 +4,9 @@ mod browser;
 mod care;
 mod exchange;
 mod laptop;
+mod plain;
+mod protecting;
+mod telling;
 mod valley;
 mod writing;
 

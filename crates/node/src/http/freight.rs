@@ -18,7 +18,7 @@ use crate::Handle;
 const MAX_BODY_BYTES: usize = 2 << 20;
 
 pub fn routes() -> Router<Handle> {
-    Router::new().route("/load", post(load)).route("/unload", post(unload)).layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+    Router::new().route("/load", post(load)).route("/unload", post(unload)).route("/finish", post(finish)).layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
 }
 
 fn unpack<T: DeserializeOwned>(body: &[u8]) -> Result<T, Problem> {
@@ -42,4 +42,8 @@ async fn unload(State(handle): State<Handle>, body: Bytes) -> Outcome {
         "this handheld keeps no copies for its camp: take the drive in at a shelter, a vehicle or the camp's hub";
     let unloaded = handle.with_replica(move |replica| replica.unload(&freight)).await?;
     pack(unloaded.ok_or(Problem::new(StatusCode::FORBIDDEN, "keeps_no_log", advice))?)
+}
+
+async fn finish(State(handle): State<Handle>) -> Outcome {
+    pack(handle.with_replica(|replica| replica.finish_unloading()).await?)
 }

@@ -67,6 +67,8 @@ impl Client {
             Reply::Found(found) => answer(found, session),
             Reply::Listing(listing) => answer(listing, session),
             Reply::Stage(stage) => answer(StageNow { stage }, session),
+            Reply::Links(links) => answer(links, session),
+            Reply::Marks(marks) => answer(marks, session),
             Reply::Stranded(stranded) => answer(stranded, session),
             Reply::Status(status) => answer(status, session),
             Reply::Done => answer(Done {}, session),

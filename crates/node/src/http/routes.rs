@@ -7,7 +7,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::routing::{get, post};
 use floodline_api::{
-    Create, DeviceId, Edit, Found, Kind, List, Listing, Reading, RecordId, Request, Search, Status, Stranded, UpdateId,
+    Create, DeviceId, Edit, EntryId, Found, Kind, Links, List, Listing, Marks, Reading, RecordId, Request, Search, Status, Stranded, UpdateId,
     Written,
 };
 use serde::Deserialize;
@@ -28,6 +28,9 @@ pub fn v1() -> Router<Handle> {
         .route("/records/{id}/fetch", post(fetch))
         .route("/records/{id}/release", post(release))
         .route("/search", post(search))
+        .route("/links", post(links))
+        .route("/marks", get(marks))
+        .route("/marks/accept", post(accept_marks))
         .route("/updates/{id}/stage", get(stage))
         .route("/stranded", get(stranded))
         .route("/carry-on", post(carry_on))
@@ -43,7 +46,7 @@ pub fn v1() -> Router<Handle> {
 #[derive(OpenApi)]
 #[openapi(
     info(title = "Floodline", description = "One device's view of the valley's records."),
-    paths(create, list, read, edit, fetch, release, search, stage, stranded, carry_on, lost, revoke, invite, status),
+    paths(create, list, read, edit, fetch, release, search, links, marks, accept_marks, stage, stranded, carry_on, lost, revoke, invite, status),
     components(schemas(Problem)),
     security(("token" = []))
 )]
@@ -137,6 +140,35 @@ async fn release(client: Client, Path(id): Path<RecordId>) -> Outcome {
 #[utoipa::path(post, path = "/v1/search", request_body = Search, responses((status = OK, body = Answer<Found>)))]
 async fn search(client: Client, Body(search): Body<Search>) -> Outcome {
     client.ask(Request::Search(search)).await
+}
+
+/// Find what some entries are linked to
+///
+/// An entry is a record's id, or `ROSTER.GUEST`. This finds the sightings that are `about` a report, under any name.
+#[utoipa::path(post, path = "/v1/links", request_body = Vec<String>, responses((status = OK, body = Answer<Links>)))]
+async fn links(client: Client, Body(entries): Body<Vec<EntryId>>) -> Outcome {
+    client.ask(Request::Links(entries)).await
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Known {
+    /// The `version` of an earlier reply.
+    known: Option<u32>,
+}
+
+/// List the entries that "do not disclose" may cover
+#[utoipa::path(get, path = "/v1/marks", params(Known), responses((status = OK, body = Answer<Marks>)))]
+async fn marks(client: Client, Query(Known { known }): Query<Known>) -> Outcome {
+    client.ask(Request::Marks { known }).await
+}
+
+/// Stop doubting this device's marks, after a repair, a drive taken in part, or skipped news
+///
+/// Its kiosk, printed lists and exports may then show somebody whose mark it lacks.
+#[utoipa::path(post, path = "/v1/marks/accept", responses((status = OK, body = Answer<Done>)))]
+async fn accept_marks(client: Client) -> Outcome {
+    client.ask(Request::AcceptMarks).await
 }
 
 /// Ask how safe one of this device's writes is

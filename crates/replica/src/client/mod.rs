@@ -2,6 +2,7 @@
 
 mod carrying_on;
 mod glimpses;
+mod marks;
 mod read;
 mod retries;
 mod seen;
@@ -14,12 +15,13 @@ mod write;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use floodline_api::{Reading, Refusal, Reply, Request, Response, Session, Stage};
+use floodline_api::{MAX_LINKS_ASKED, Reading, Refusal, Reply, Request, Response, Session, Stage};
 use floodline_fleet::Role;
 use floodline_record::{RecordId, UpdateId};
 
 pub(crate) use self::carrying_on::Loss;
 use self::glimpses::Glimpses;
+pub(crate) use self::marks::{raise_doubt, settle_doubt};
 pub(crate) use self::seen::{Moment, Seen, Sights};
 pub(crate) use self::session::Past;
 use self::session::Token;
@@ -31,6 +33,7 @@ use crate::link::LOCAL;
 use crate::link::message::{Answer, Query, ToHub};
 use crate::member::{Pocket, Settled};
 use crate::roll::Ruling;
+use crate::rows::encode;
 use crate::timers::Timer;
 
 use crate::{Action, Millis, Replica, Ticket};
@@ -73,6 +76,9 @@ impl Replica {
             _ if self.clients.pending.len() >= MAX_PENDING => Err(Refusal::Busy),
             Request::Search(search) if search.name.len() > MAX_NAME_BYTES => {
                 Err(Refusal::TooLarge(format!("a name to search for may be {MAX_NAME_BYTES} bytes at most")))
+            }
+            Request::Links(entries) if entries.len() > MAX_LINKS_ASKED || encode(entries).len() > MAX_LINKS_ASKED * 128 => {
+                Err(Refusal::TooLarge(format!("ask for the links of {MAX_LINKS_ASKED} entries at most")))
             }
             _ => Ok(token),
         });
@@ -138,6 +144,8 @@ impl Replica {
             }
             Request::Search(search) => Some(Query::Search(search.clone())),
             Request::List(list) => Some(Query::List(list.clone())),
+            Request::Links(entries) => Some(Query::Links(entries.clone())),
+            &Request::Marks { known } => Some(Query::Marks { known }),
             _ => None,
         }
     }
@@ -205,6 +213,12 @@ impl Replica {
             Request::Read(record) | Request::Fetch(record) => self.read(record, answer).map(Reply::Reading),
             Request::Search(search) => Ok(Reply::Found(self.search(&search, answer))),
             Request::List(list) => Ok(Reply::Listing(self.list(&list, answer))),
+            Request::Links(entries) => Ok(Reply::Links(self.links(&entries, answer))),
+            Request::Marks { .. } => Ok(Reply::Marks(self.marks(answer))),
+            Request::AcceptMarks => {
+                self.accept_marks();
+                Ok(Reply::Done)
+            }
             Request::Stage(update) => self.stage(update).map(Reply::Stage),
             Request::Release(record) => self.release(record),
             Request::CarryOn => self.carry_on(),

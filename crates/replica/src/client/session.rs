@@ -156,6 +156,9 @@ impl Replica {
 
     /// What even a drained contact did not bring may be gone for good. Tokens still guard the clients that saw it.
     pub(crate) fn settle_past(&mut self, id: LinkId) {
+        if self.strays.spans().next().is_none() && self.has_caught_up_with(id) {
+            super::settle_doubt(&mut *self.disk, floodline_api::Doubt::Repaired);
+        }
         let is_far = self.peer(id).is_some_and(|peer| peer.bond != Bond::Camp);
         if is_far && !self.past.vector.is_empty() && self.has_caught_up_with(id) {
             self.past.vector = self.log.vector().clone();

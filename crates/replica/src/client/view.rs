@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use floodline_api::{Age, CampNews, Coverage, Edit, RecordView, Scope, ValueView, VersionView};
+use floodline_api::{Age, CampNews, Coverage, Edit, EntryId, RecordView, Scope, ValueView, VersionView, WITHHELD};
 use floodline_fleet::CampId;
 use floodline_record::{Body, DeviceId, Field, Record, RecordId, Slot, Timestamp, UpdateId, Value};
 
@@ -27,6 +27,11 @@ impl Replica {
                 None => pending.push(name.to_string()),
             }
         }
+        let marks = record.fields.iter().filter(|(name, _)| EntryId::with_mark(id, name, WITHHELD).is_some());
+        let withheld = marks
+            .filter(|(_, field)| self.is_in_force(id, field))
+            .map(|(name, field)| (name.to_string(), field.values.iter().map(|value| value.by).collect()))
+            .collect();
         let (written, by) = record.latest;
         let not_before = record.origin.map_or(self.roll.fleet.founded, |origin| origin.at.max(self.roll.fleet.founded));
         let clock_suspect = written.0 > self.wall.0.saturating_add(CLOCK_SLACK_S)
@@ -43,6 +48,7 @@ impl Replica {
             copy_of,
             fields,
             pending,
+            withheld,
         }
     }
 
@@ -80,6 +86,7 @@ impl Replica {
                 device: None,
                 at,
                 revoked: false,
+                by_shelter: false,
             }]);
         }
         let view = |value: &Value| {
@@ -99,6 +106,7 @@ impl Replica {
                 device: Some(self.roll.name(device)),
                 at: value.at.0,
                 revoked: self.roll.is_revoked(device),
+                by_shelter: self.is_trusted_shelter(device),
             })
         };
         field.values.iter().map(view).collect()

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use floodline_api::MAX_RESULTS;
+use floodline_api::{MAX_LINKS_ASKED, MAX_RESULTS};
 use floodline_record::{Record, RecordId};
 
 use super::subscription::{MAX_WATCHED, Subscription};
@@ -32,7 +32,8 @@ impl Replica {
             _ => {}
         }
         self.refresh(id);
-        let answer = self.answer(query);
+        let is_too_large = matches!(query, Query::Marks { .. }) && !self.can_send_marks();
+        let answer = if is_too_large { Answer::Nothing } else { self.answer(query) };
         self.lend(id, Answered { number, answer, subjects: Vec::new() })
     }
 
@@ -89,6 +90,8 @@ impl Replica {
                 }
                 Answer::Matches { matches, complete }
             }
+            Query::Links(entries) => Answer::Links(self.links_in_index(&entries[..entries.len().min(MAX_LINKS_ASKED)])),
+            Query::Marks { known } => Answer::Marks(self.marks_in_index(*known)),
             Query::List(list) => {
                 let (mut records, mut next) = self.index.list(disk, list.kind, list.after, limit(list.limit));
                 let mut bytes = 0;

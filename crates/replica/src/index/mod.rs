@@ -3,19 +3,24 @@
 //! A shelter's index is complete. A handheld keeper's has what fits, and a vehicle's only what its own
 //! crew has written. A record that is present is always exact: it has every update that the log has had.
 
+mod links;
 mod records;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use floodline_api::{Doubt, EntryId, MarkedEntry};
 use floodline_disk::Disk;
 use floodline_fleet::Role;
 use floodline_names::{Mention, NameIndex};
 use floodline_record::{DeviceId, GUEST, Kind, Record, RecordId, Update};
 use serde::{Deserialize, Serialize};
 
+use self::links::LinkIndex;
+pub(crate) use self::links::Mentions;
 use self::records::Records;
 use crate::Millis;
+use crate::client::raise_doubt;
 use crate::log::Log;
 
 /// With more updates than this in memory, on a shelter and on anything else, a device folds as many as it takes in.
@@ -40,12 +45,19 @@ pub(crate) struct Index {
     records: Records,
     /// On disk as of the batch that the records are folding.
     names: NameIndex,
+    /// On disk as of the same batch.
+    links: LinkIndex,
 }
 
 impl Index {
     pub fn open(disk: &dyn Disk, log: &mut Log, role: Role, device: DeviceId) -> Self {
         let (records, recent) = Records::open(disk, log, role, device);
-        let mut index = Self { role, records, names: NameIndex::open(disk) };
+        let mut links = LinkIndex::open(disk, role, &|id| records.get(disk, id));
+        // An older store has no rows of links for the batch that it was folding, either.
+        for update in records.folding().filter(|_| !role.is_vehicle()) {
+            links.add(disk, Mentions::in_update(update), &|id| records.get(disk, id));
+        }
+        let mut index = Self { role, records, names: NameIndex::open(disk), links };
         recent.into_iter().for_each(|update| index.gather(disk, log, &Arc::new(update)));
         index
     }
@@ -68,6 +80,12 @@ impl Index {
                 self.names.add(Mention { record, field: field.into(), name });
             }
         }
+        if !self.role.is_vehicle() || record.writer.device == self.records.device() {
+            self.links.add(disk, Mentions::in_update(update), &|id| self.records.get(disk, id));
+            if update.is_create() {
+                self.links.identify(record);
+            }
+        }
         self.records.gather(log, update);
     }
 
@@ -87,6 +105,7 @@ impl Index {
     pub fn fold_some(&mut self, disk: &mut dyn Disk, log: &Log, now: Millis) {
         if self.records.is_between_batches() {
             self.names.flush(disk);
+            self.links.flush(disk);
             self.records.begin_batch(disk, log.vector());
         }
         self.records.step(disk, now);
@@ -132,8 +151,12 @@ impl Index {
             for (field, name) in record.names().filter(|_| !self.role.is_vehicle()) {
                 self.names.add(Mention { record: id, field: field.into(), name });
             }
+            let mentions = Mentions::in_record(id, &record);
             self.records.adopt(disk, id, record, rank);
+            self.links.add(disk, mentions, &|id| self.records.get(&*disk, id));
+            self.links.identify(id);
         }
+        self.links.flush(disk);
         self.names.flush(disk);
     }
 
@@ -146,6 +169,8 @@ impl Index {
     /// The log has skipped ahead, so no record is exact any more. The names stay, as leads.
     pub fn start_over(&mut self, disk: &mut dyn Disk, log: &Log) {
         self.records.clear(disk, log);
+        self.links.flush(disk);
+        raise_doubt(disk, Doubt::Trimmed);
         self.names.flush(disk);
     }
 
@@ -163,7 +188,41 @@ impl Index {
     }
 
     pub fn trim_names(&mut self, disk: &mut dyn Disk, bytes: u64) {
+        self.links.trim(disk, bytes / 4, &|disk, id| self.records.may_have(disk, id));
         self.names.trim(disk, bytes);
+    }
+
+    /// The entries that this one has ever been linked to, by either of the two.
+    pub fn linked_to(&self, disk: &dyn Disk, entry: &EntryId) -> BTreeSet<EntryId> {
+        self.links.linked_to(disk, entry)
+    }
+
+    /// The entries that have ever been marked "do not disclose", or connected to one that has. They are never trimmed.
+    pub fn marks(&self) -> Vec<MarkedEntry> {
+        self.links.marked()
+    }
+
+    pub fn marks_version(&self) -> u32 {
+        self.links.version()
+    }
+
+    pub fn marks_bytes(&self) -> usize {
+        self.links.marked_bytes()
+    }
+
+    pub fn accept_marks(&mut self, disk: &mut dyn Disk) {
+        self.links.accept();
+        self.links.flush(disk);
+    }
+
+    /// Whether some mark found no room.
+    pub fn lacks_marks(&self) -> bool {
+        self.links.has_overflowed()
+    }
+
+    /// The records that have a mark on somebody whose name is not known here.
+    pub fn unidentified_marks(&self) -> impl Iterator<Item = RecordId> {
+        self.links.unidentified()
     }
 
     pub fn search(&self, disk: &dyn Disk, query: &str, limit: usize) -> Vec<Match> {

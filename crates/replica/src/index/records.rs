@@ -84,6 +84,22 @@ impl Records {
         self.gathered_count += 1;
     }
 
+    pub fn device(&self) -> DeviceId {
+        self.device
+    }
+
+    /// What is left of the present batch.
+    pub fn folding(&self) -> impl Iterator<Item = &Arc<Update>> {
+        self.folding.values().flatten()
+    }
+
+    /// Quicker than `get`, and true whenever that finds the record.
+    pub fn may_have(&self, disk: &dyn Disk, id: RecordId) -> bool {
+        self.folding.contains_key(&id)
+            || self.gathered.contains_key(&id)
+            || disk.get(Table::Records, &id.to_key()).is_some()
+    }
+
     pub fn backlog(&self) -> usize {
         self.folding.len() + self.gathered_count
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use floodline_api::{List, Search};
+use floodline_api::{EntryId, Links, Marks, List, Search};
 use floodline_fleet::Certificate;
 use floodline_record::{Body, DeviceId, Record, RecordId, Timestamp, Update, UpdateId, deflate, inflate};
 use serde::{Deserialize, Serialize};
@@ -362,6 +362,10 @@ pub(crate) enum Query {
     Known,
     Search(Search),
     List(List),
+    Links(Vec<EntryId>),
+    Marks {
+        known: Option<u32>,
+    },
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -383,6 +387,8 @@ pub(crate) enum Answer {
         next: Option<RecordId>,
         complete: bool,
     },
+    Links(Links),
+    Marks(Marks),
 }
 
 impl Answer {
@@ -394,7 +400,7 @@ impl Answer {
                 matches.iter().filter_map(|found| Some((found.record, found.copy.as_ref()?, !found.abridged))).collect()
             }
             Self::Page { records, .. } => records.iter().map(|(id, record)| (*id, record, true)).collect(),
-            Self::Nothing | Self::Vouched | Self::Known(_) => Vec::new(),
+            Self::Nothing | Self::Vouched | Self::Known(_) | Self::Links(_) | Self::Marks(_) => Vec::new(),
         }
     }
 }

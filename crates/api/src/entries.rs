@@ -1,0 +1,170 @@
+//! Entries, the links between them, and the mark "do not disclose".
+//!
+//! An entry is what one record says of one person: a report, a sighting, or a guest on a roster. Links and marks are
+//! ordinary fields, so they spread like any update. A guest's are fields of the roster, under `of/GUEST/`, where a
+//! change of bed cannot overwrite them. Devices index both, so that neither has to be found through a search by name.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::str::FromStr;
+
+use floodline_record::BadId;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{GUEST, RecordId};
+
+/// The mark "do not disclose".
+pub const WITHHELD: &str = "withheld";
+/// A list that holds the name under which an entry was marked, for devices that no longer have its record.
+pub const WITHHELD_AS: &str = "withheld/as";
+/// Followed by another entry's id: whether that entry is the same person.
+pub const SAME: &str = "same/";
+/// The most entries whose links one request may ask for.
+pub const MAX_LINKS_ASKED: usize = 500;
+
+const OF_GUEST: &str = "of/";
+
+/// Written as the record's id, followed for a guest by a dot and the guest's.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct EntryId {
+    pub record: RecordId,
+    pub guest: Option<String>,
+}
+
+impl EntryId {
+    /// The entry whose name is in this field.
+    pub fn of_field(record: RecordId, field: &str) -> Self {
+        Self { record, guest: field.strip_prefix(GUEST).map(String::from) }
+    }
+
+    /// The entry that has this field as its `mark`, if the field is such a mark.
+    pub fn with_mark(record: RecordId, field: &str, mark: &str) -> Option<Self> {
+        match field.strip_suffix(mark)? {
+            "" => Some(record.into()),
+            owner => Some(Self { record, guest: Some(owner.strip_prefix(OF_GUEST)?.strip_suffix('/')?.into()) }),
+        }
+    }
+
+    /// The two entries that this field links, if it is a link. The one in `record` comes first.
+    pub fn linked_by(record: RecordId, field: &str) -> Option<(Self, Self)> {
+        field.match_indices(SAME).find_map(|(at, _)| {
+            let (prefix, other) = field.split_at(at + SAME.len());
+            Some((Self::with_mark(record, prefix, SAME)?, other.parse().ok()?))
+        })
+    }
+
+    pub fn guest_field(&self) -> Option<String> {
+        self.guest.as_ref().map(|guest| format!("{GUEST}{guest}"))
+    }
+
+    /// The field that holds one of this entry's marks.
+    pub fn mark(&self, mark: &str) -> String {
+        self.guest.as_ref().map_or(mark.into(), |guest| format!("{OF_GUEST}{guest}/{mark}"))
+    }
+}
+
+impl From<RecordId> for EntryId {
+    fn from(record: RecordId) -> Self {
+        Self { record, guest: None }
+    }
+}
+
+impl fmt::Display for EntryId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.record.fmt(f)?;
+        self.guest.iter().try_for_each(|guest| write!(f, ".{guest}"))
+    }
+}
+
+impl FromStr for EntryId {
+    type Err = BadId;
+
+    fn from_str(text: &str) -> Result<Self, BadId> {
+        let (record, guest) = text.split_once('.').map_or((text, None), |(record, guest)| (record, Some(guest.into())));
+        Ok(Self { record: record.parse()?, guest })
+    }
+}
+
+impl From<EntryId> for String {
+    fn from(id: EntryId) -> Self {
+        id.to_string()
+    }
+}
+
+impl TryFrom<String> for EntryId {
+    type Error = BadId;
+
+    fn try_from(text: String) -> Result<Self, BadId> {
+        text.parse()
+    }
+}
+
+/// Whether a value of a link or a mark says "no". The command line writes it as text.
+pub fn is_explicit_false(value: &serde_json::Value) -> bool {
+    *value == false || *value == "false"
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Links {
+    /// Each entry that was asked for, paired with each entry that either of the two has ever been `about`, or
+    /// called the same person. The records say whether that still stands.
+    #[schema(value_type = Vec<Vec<String>>)]
+    pub pairs: BTreeSet<(EntryId, EntryId)>,
+    /// No hub answered, or there were too many links to list.
+    pub cut_short: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Marks {
+    /// Changes whenever `entries` would. Send it back as `known`.
+    pub version: u32,
+    /// Every entry that has ever been marked, or linked by any route to one that has. The records say whether the
+    /// mark still stands. Missing if the version is the one that the client knows.
+    pub entries: Option<Vec<MarkedEntry>>,
+    /// Entries that this device has marked, and that its hub does not have yet.
+    pub own: Vec<MarkedEntry>,
+    /// Why this device may lack a mark. While there is a reason, nobody's place may be made public.
+    pub doubt: Option<Doubt>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct MarkedEntry {
+    #[schema(value_type = String)]
+    pub entry: EntryId,
+    /// The names that it has had since it came to be listed.
+    pub names: BTreeSet<String>,
+}
+
+/// Devices store these, so new ones go last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Doubt {
+    /// The store was damaged, and no other device has made good the loss yet.
+    Repaired,
+    /// A drive has been taken in only in part.
+    Restoring,
+    /// This handheld has skipped some of the valley's news, or has no room for every mark.
+    Trimmed,
+    /// No device that indexes marks answered, or the one that did is still catching up.
+    NoAnswer,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_field_is_traced_to_its_entry_whatever_the_guest_is_called() {
+        let record: RecordId = "1-0000000a-2".parse().unwrap();
+        let other: EntryId = "3-0000000b-4.same/x".parse().unwrap();
+        for guest in [None, Some("7"), Some("a/same/b"), Some("withheld")] {
+            let entry = EntryId { record, guest: guest.map(String::from) };
+            assert_eq!(EntryId::with_mark(record, &entry.mark(WITHHELD), WITHHELD), Some(entry.clone()));
+            let link = entry.mark(&format!("{SAME}{other}"));
+            assert_eq!(EntryId::linked_by(record, &link), Some((entry, other.clone())));
+        }
+        assert_eq!(EntryId::with_mark(record, "not withheld", WITHHELD), None);
+    }
+}

@@ -1,0 +1,98 @@
+//! Ages, which are often guesses or ranges, and are sometimes not in years.
+
+use serde_json::Value;
+
+use crate::fields::text;
+
+const ADULT: u32 = 18;
+const OLDEST: u32 = 130;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Age {
+    Unknown,
+    /// Something was written that cannot be read as an age, such as a year of birth.
+    Unclear,
+    /// The lowest and the highest.
+    Years(u32, u32),
+}
+
+impl From<Option<u32>> for Age {
+    fn from(years: Option<u32>) -> Self {
+        years.map_or(Self::Unknown, |years| Self::Years(years, years))
+    }
+}
+
+impl Age {
+    /// The range that holds all of these concurrent values.
+    pub fn of<'a>(values: impl Iterator<Item = &'a Value>) -> Self {
+        values.map(|value| Self::parse(&text(value))).fold(Self::Unknown, |all, one| match (all, one) {
+            (Self::Unclear, _) | (_, Self::Unclear) => Self::Unclear,
+            (Self::Unknown, known) | (known, Self::Unknown) => known,
+            (Self::Years(a, b), Self::Years(c, d)) => Self::Years(a.min(c), b.max(d)),
+        })
+    }
+
+    /// Reads such ages as `34`, `34.5`, `30-35`, `34 years` and `18 months`.
+    fn parse(written: &str) -> Self {
+        let written = written.trim().to_lowercase();
+        if written.is_empty() {
+            return Self::Unknown;
+        }
+        let (numbers, unit) = written.split_at(written.find(char::is_alphabetic).unwrap_or(written.len()));
+        let in_a_year = match unit.trim_end_matches(" old").trim_end_matches('s') {
+            "" | "y" | "yr" | "year" => 1.0,
+            "mo" | "month" => 12.0,
+            "wk" | "week" => 52.0,
+            "day" => 365.0,
+            _ => return Self::Unclear,
+        };
+        let years = |number: &str| {
+            let years = number.trim().parse::<f64>().ok()? / in_a_year;
+            (0.0..=f64::from(OLDEST)).contains(&years).then_some(years as u32)
+        };
+        let (low, high) = numbers.split_once(['-', '–']).unwrap_or((numbers, numbers));
+        match (years(low), years(high)) {
+            (Some(low), Some(high)) if low <= high => Self::Years(low, high),
+            _ => Self::Unclear,
+        }
+    }
+
+    pub fn lowest(self) -> Option<u32> {
+        if let Self::Years(lowest, _) = self { Some(lowest) } else { None }
+    }
+
+    /// An unclear age counts as a child's.
+    pub fn suggests_a_child(self) -> bool {
+        self == Self::Unclear || self.lowest().is_some_and(|years| years < ADULT)
+    }
+
+    /// Whether the two could be at most this many years apart.
+    pub fn is_within(self, years: u32, other: Self) -> bool {
+        match (self, other) {
+            (Self::Years(a, b), Self::Years(c, d)) => a <= d.saturating_add(years) && c <= b.saturating_add(years),
+            _ => true,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_what_is_plainly_an_adults_age_is_taken_for_one() {
+        for adult in ["18", "34.0", "30-35", " 34 Years old", "70 yrs"] {
+            assert!(!Age::parse(adult).suggests_a_child(), "{adult}");
+        }
+        for child in ["17", "16-20", "18 months", "20 weeks", "40 days", "2021", "18 mois", "20/52", "-30", "35-3", "?"] {
+            assert!(Age::parse(child).suggests_a_child(), "{child}");
+        }
+    }
+
+    #[test]
+    fn all_of_a_range_counts() {
+        assert!(Age::parse("40-60").is_within(12, Some(72).into()));
+        assert!(!Age::parse("40-60").is_within(12, Some(73).into()));
+        assert!(!Age::parse("40-60").is_within(12, Some(27).into()));
+    }
+}

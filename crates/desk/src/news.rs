@@ -1,0 +1,117 @@
+//! A person's latest news. Every page, alert and export takes it from `Person`, so that none can disagree with another.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use crate::entry::{Clock, DISPUTED, Entry, Source};
+
+/// Two devices' clocks are trusted to be less than this far apart. A wrong time zone is the usual mistake.
+const CLOCKS_AGREE_WITHIN_S: i64 = 14 * 3600;
+/// A time further than this in the future comes from a wrong clock.
+const FUTURE_S: i64 = 600;
+/// So that the list of labels travels with a record's summary.
+const MAX_FOLLOWED: usize = 5;
+
+/// The entries that are confirmed to be one person's.
+pub struct Person {
+    /// The latest news first.
+    pub entries: Vec<Entry>,
+    /// How many of them no other is known to be later than.
+    latest: usize,
+}
+
+/// Whether `one` was written after `other`, going by what is known of their clocks.
+fn is_dated_later(one: &Entry, other: &Entry, now: i64) -> bool {
+    match (one.clock, other.clock) {
+        (Clock::Unknown, _) | (_, Clock::Unknown) => false,
+        (Clock::Writer(a), Clock::Writer(b)) if a.writer.device == b.writer.device && a.seq != b.seq => {
+            // A device numbers its writes in order, unless it has lost its disk. Then its clock must agree.
+            a.seq > b.seq && (a.writer == b.writer || one.at >= other.at)
+        }
+        _ if one.at > now.saturating_add(FUTURE_S) => false,
+        // A report as it was filed says only that the family had no news yet.
+        _ if is_as_filed(other) && !one.says("missing") => one.at >= other.at,
+        (Clock::Foreign, Clock::Foreign) => one.at > other.at,
+        _ => one.at > other.at.saturating_add(CLOCKS_AGREE_WITHIN_S),
+    }
+}
+
+fn is_as_filed(entry: &Entry) -> bool {
+    entry.source == Source::Report && entry.status() == "missing" && entry.label == entry.id.to_string()
+}
+
+/// The positions of the entries that the one at `start` was written in answer to, directly or not.
+fn followed(entries: &[Entry], start: usize) -> BTreeSet<usize> {
+    let (mut reached, mut next) = (BTreeSet::new(), vec![start]);
+    while let Some(at) = next.pop() {
+        for label in &entries[at].follows {
+            let earlier = entries.iter().position(|entry| entry.label == *label);
+            next.extend(earlier.filter(|&earlier| earlier != start && reached.insert(earlier)));
+        }
+    }
+    reached
+}
+
+impl Person {
+    /// Decides the latest news. An entry is later than whatever it answers, whatever the clocks say. Clocks decide
+    /// only the rest, and only where they can be trusted to. If that leaves several, they are all the latest.
+    pub fn new(entries: Vec<Entry>, now: i64) -> Self {
+        let all = 0..entries.len();
+        let followed: Vec<_> = all.clone().map(|at| followed(&entries, at)).collect();
+        let has_news = |at: &usize| entries[*at].status() != "unknown";
+        let is_answered = |at: usize| all.clone().filter(has_news).any(|later| followed[later].contains(&at));
+        let is_outdated = |at: usize| {
+            let mut others = all.clone().filter(has_news).filter(|other| !followed[at].contains(other));
+            others.any(|other| is_dated_later(&entries[other], &entries[at], now))
+        };
+        // Wrong clocks, or a faulty client, can make a circle in which everything is earlier than something.
+        let unanswered: BTreeSet<_> = all.clone().filter(|&at| !is_answered(at)).collect();
+        let current: BTreeSet<_> = unanswered.iter().copied().filter(|&at| !is_outdated(at)).collect();
+        let latest = [current, unanswered].into_iter().find(|set| !set.is_empty()).unwrap_or_else(|| all.collect());
+
+        let mut entries: Vec<_> = entries.into_iter().enumerate().collect();
+        entries.sort_by_key(|(at, entry)| {
+            let is_latest = latest.contains(at);
+            (!is_latest, is_latest && entry.says("dead"), Reverse(entry.at), entry.id.clone())
+        });
+        Self { entries: entries.into_iter().map(|(_, entry)| entry).collect(), latest: latest.len() }
+    }
+
+    /// At least one entry. There are several where their order is not known, and then all must be shown.
+    pub fn latest(&self) -> &[Entry] {
+        &self.entries[..self.latest]
+    }
+
+    /// What the latest entries agree on, or else `DISPUTED`. So it is "dead" only if nothing as late says otherwise.
+    pub fn status(&self) -> &str {
+        let mut statuses = self.latest().iter().map(Entry::status).filter(|status| *status != "unknown");
+        let first = statuses.next().unwrap_or("unknown");
+        let is_safe = |status| matches!(status, "alive" | "sheltered");
+        if statuses.all(|status| status == first || (is_safe(status) && is_safe(first))) { first } else { DISPUTED }
+    }
+
+    /// Whether any of the latest news says so.
+    pub fn is_missing(&self) -> bool {
+        self.latest().iter().any(|entry| entry.says("missing"))
+    }
+
+    /// What a new account says that it `follows`, if its writer was shown this person.
+    pub fn labels(&self) -> Vec<String> {
+        self.entries.iter().take(MAX_FOLLOWED).map(|entry| entry.label.clone()).collect()
+    }
+
+    /// The report if there is one, because a family spells the name best.
+    pub fn principal(&self) -> &Entry {
+        let rank = |entry: &&Entry| (entry.name.is_empty(), entry.source != Source::Report);
+        self.entries.iter().min_by_key(rank).expect("a person has an entry")
+    }
+
+    pub fn age(&self) -> Option<u32> {
+        self.principal().age.or_else(|| self.entries.iter().find_map(|entry| entry.age))
+    }
+
+    pub fn sex(&self) -> &str {
+        let mut sexes = [self.principal()].into_iter().chain(&self.entries).map(|entry| &*entry.sex);
+        sexes.find(|sex| !sex.is_empty()).unwrap_or("")
+    }
+}

@@ -1,0 +1,262 @@
+//! Whom "do not disclose" covers, who can lift it, and what a browser keeps.
+
+use std::io::Read;
+
+use floodline_api::{Kind, RecordId};
+use serde_json::{Value, json};
+
+use crate::browser::Browser;
+use crate::laptop::Laptop;
+use crate::plain::agent;
+use crate::until;
+
+const REFUGE: &str = "Riverside refuge";
+
+fn marked(device: &Laptop, name: &str, age: u32) -> RecordId {
+    device.create(Kind::Person, json!({ "name": name, "age": age, "sex": "f", "status": "missing", "withheld": true }))
+}
+
+fn sighted(device: &Laptop, name: &str, age: impl Into<Value>, place: &str) -> RecordId {
+    device.create(Kind::Sighting, json!({ "name": name, "age": age.into(), "sex": "f", "status": "alive", "place": place }))
+}
+
+/// Checks her in at the refuge and logs a sighting there, and says whether each way out gives that away.
+fn leaks(laptop: &Laptop, name: &str, age: u32) -> [bool; 4] {
+    let roster = laptop.create(Kind::Roster, json!({ "place": REFUGE, "guest/1": { "name": name, "age": age } }));
+    let sighting = sighted(laptop, name, age, REFUGE).to_string();
+    [
+        laptop.kiosk(name).contains(REFUGE),
+        laptop.page(&format!("/rosters/{roster}/print")).text().contains(name),
+        laptop.says(&["export", "rosters"]).contains(&format!("{roster}.1")),
+        laptop.says(&["export", "people"]).contains(&format!("{sighting}<")),
+    ]
+}
+
+#[track_caller]
+fn assert_hidden(laptop: &Laptop, name: &str, age: u32) {
+    assert_eq!(leaks(laptop, name, age), [false; 4], "{name}");
+}
+
+#[test]
+fn a_mark_covers_whoever_matching_would_suggest_on_the_kiosk_on_paper_and_in_files() {
+    let laptop = Laptop::start();
+    for (name, as_seen, age) in [
+        ("Lucia Ferreira", "Lucia Ferreira", 42),
+        ("Ines Maria Carvalho Duarte", "Ines Duarte", 30),
+        ("Muhammad Qasim", "Mohamed Kassem", 30),
+    ] {
+        marked(&laptop, name, 30);
+        assert_hidden(&laptop, as_seen, age);
+    }
+    let report = marked(&laptop, "Mariam Haddad", 30);
+    laptop.create_about(report, json!({ "name": "Sara Lind", "age": 30 }));
+    assert_hidden(&laptop, "Sara Lind", 30);
+
+    let report = marked(&laptop, "Nadia Petrenko", 40);
+    laptop.edit(report, json!({ "set": { "expires": "2001-01-01T00:00:00Z" } }));
+    assert_hidden(&laptop, "Nadia Petrenko", 40);
+
+    assert_eq!(leaks(&laptop, "Lucia Ferreira", 70), [true; 4]);
+}
+
+#[test]
+fn anything_but_an_explicit_false_is_a_mark() {
+    let laptop = Laptop::start();
+    let long = "yes, she has asked us not to tell anybody where she is";
+    for (name, mark) in [("Lucia Ferreira", json!("true")), ("Mariam Haddad", json!(1)), ("Nadia Petrenko", json!(long))] {
+        laptop.create(Kind::Person, json!({ "name": name, "status": "missing", "withheld": mark }));
+        assert_hidden(&laptop, name, 30);
+    }
+    laptop.create(Kind::Person, json!({ "name": "Grace Achebe", "status": "missing", "withheld": false }));
+    assert_eq!(leaks(&laptop, "Grace Achebe", 30), [true; 4]);
+}
+
+#[test]
+fn the_kiosk_takes_an_unclear_age_for_a_childs() {
+    let laptop = Laptop::start();
+    for (name, age) in [("Chidi Okoro", json!("18 months")), ("Kofi Asante", json!("20 wk")), ("Ama Boateng", json!(2021))] {
+        sighted(&laptop, name, age, REFUGE);
+        assert!(laptop.kiosk(name).contains(&format!("{name} Ask at the desk")), "{name}");
+    }
+}
+
+#[test]
+fn not_them_frees_only_the_namesake_of_whom_it_was_said() {
+    let laptop = Laptop::start();
+    let child = laptop.create(Kind::Person, json!({ "name": "Lucia Ferreira", "age": 17, "status": "missing" }));
+    for (report, name) in [(marked(&laptop, "Mariam Haddad", 17), "Mariam Haddad"), (child, "Lucia Ferreira")] {
+        let namesake = sighted(&laptop, name, 19, "Stadium");
+        assert!(!laptop.kiosk(name).contains("Stadium"));
+        laptop.record(report).judge(namesake, false);
+        sighted(&laptop, name, 18, REFUGE);
+        let told = laptop.kiosk(name);
+        assert!(told.contains("Stadium") && !told.contains(REFUGE), "{told}");
+    }
+}
+
+#[test]
+fn a_mark_is_found_behind_any_number_of_namesakes() {
+    let laptop = Laptop::start();
+    marked(&laptop, "Maria Garcia", 30);
+    laptop.fill_with_namesakes("Maria Garcia", 2200);
+    assert_hidden(&laptop, "Maria Garcia", 30);
+    assert!(laptop.kiosk("Maria Garcia").contains("8 people"));
+}
+
+#[test]
+fn an_export_leaves_out_news_of_a_marked_person_that_comes_while_it_runs() {
+    let laptop = Laptop::start();
+    marked(&laptop, "Wanjiru Achterberg", 34);
+    // More than the sockets between the two hold, so that the export waits for its reader.
+    let description = "tall ".repeat(12_000);
+    (0..400).for_each(|_| _ = laptop.create(Kind::Person, json!({ "name": "Bo Chen", "description": description })));
+    let mut export = laptop.download("/exchange/people");
+    export.read_exact(&mut [0; 4096]).unwrap();
+    sighted(&laptop, "Wanjiru Achterberg", 34, REFUGE);
+    sighted(&laptop, "Pedro Almeida", 50, "Hill chapel");
+    let mut rest = String::new();
+    export.read_to_string(&mut rest).unwrap();
+    assert!(rest.contains("Hill chapel") && !rest.contains(REFUGE));
+}
+
+#[test]
+fn nothing_that_a_handheld_writes_lifts_a_mark_or_hides_a_report() {
+    let (laptop, phone) = Laptop::with_phone();
+    let arrives = |record: RecordId, edit: Value| {
+        until("the phone has the record", || !phone.values(record, "status").is_empty());
+        phone.edit(record, edit);
+        let marker = phone.create(Kind::Supply, json!({ "item": "soap" }));
+        until("the laptop has the edit", || !laptop.values(marker, "item").is_empty());
+    };
+    for (name, edit) in [
+        ("Lucia Ferreira", json!({ "set": { "withheld": false } })),
+        ("Mariam Haddad", json!({ "unset": ["withheld"] })),
+        ("Nadia Petrenko", json!({ "set": { "age": 80, "sex": "m" } })),
+        ("Grace Achebe", json!({ "set": { "name": "Olivia Nobody" } })),
+    ] {
+        arrives(marked(&laptop, name, 30), edit);
+        assert_hidden(&laptop, name, 30);
+    }
+    let (report, sighting) = (marked(&laptop, "Selma Okoye", 30), sighted(&laptop, "Selma Okoye", 30, REFUGE));
+    arrives(report, json!({ "set": { format!("same/{sighting}"): false }, "unset": ["withheld"] }));
+    assert!(!laptop.kiosk("Selma Okoye").contains(REFUGE) && !phone.kiosk("Selma Okoye").contains(REFUGE));
+    assert_eq!(phone.record(report).post("/withhold", &[("withheld", "no")]).status(), 403);
+    laptop.record(report).send("/withhold", &[("withheld", "no")]);
+    assert!(laptop.kiosk("Selma Okoye").contains(REFUGE));
+
+    let report = laptop.report(&[("name", "Tomas Varga")]);
+    arrives(report, json!({ "set": { "expires": "2001-01-01T00:00:00Z" } }));
+    assert!(laptop.lists_as_missing("Tomas Varga"));
+}
+
+#[test]
+fn the_kiosk_gives_no_place_that_a_revoked_device_wrote() {
+    let (laptop, phone) = Laptop::with_phone();
+    sighted(&phone, "Grace Achebe", 40, "Old quarry");
+    until("the kiosk shows her", || laptop.hits("Grace Achebe") > 0);
+    assert!(laptop.kiosk("Grace Achebe").contains("Old quarry"));
+    laptop.says(&["revoke", "phone", "--yes"]);
+    assert!(laptop.kiosk("Grace Achebe").contains("Grace Achebe Ask at the desk"));
+}
+
+#[test]
+fn a_phone_whose_laptop_does_not_answer_gives_no_places() {
+    let (laptop, phone) = Laptop::with_phone();
+    let report = marked(&laptop, "Mariam Haddad", 30);
+    until("the phone is linked", || !phone.values(report, "name").is_empty());
+    sighted(&phone, "Mariam Haddad", 30, REFUGE);
+    laptop.signal("STOP");
+    let told = phone.kiosk("Mariam Haddad");
+    laptop.signal("CONT");
+    assert!(!told.contains(REFUGE), "{told}");
+}
+
+#[test]
+fn a_laptop_that_has_been_repaired_shows_nobody_until_its_staff_accept_that() {
+    let mut laptop = Laptop::start();
+    sighted(&laptop, "Mariam Haddad", 30, REFUGE);
+    laptop.kill();
+    laptop.salvage();
+    laptop.start_again();
+    until("her sighting is back", || laptop.hits("Mariam Haddad") > 0);
+    assert_eq!(laptop.kiosk("Mariam Haddad"), laptop.kiosk("Olivia Nobody"));
+    assert!(!laptop.run(&["export", "people"]).status.success());
+    laptop.page("/status").send("/accept-marks", &[]);
+    assert!(laptop.kiosk("Mariam Haddad").contains(REFUGE));
+}
+
+#[test]
+fn a_laptop_shows_nobody_while_it_has_only_part_of_a_drive() {
+    let mut laptop = Laptop::start();
+    laptop.copy_store(false);
+    laptop.start_again();
+    let drive = laptop.scratch.path().join("drive");
+    std::fs::create_dir(&drive).unwrap();
+    let fill = || laptop.says(&["drive", "fill", drive.to_str().unwrap()]);
+    sighted(&laptop, "Pedro Almeida", 50, "Hill chapel");
+    let hers = sighted(&laptop, "Mariam Haddad", 30, REFUGE);
+    fill();
+    laptop.edit(hers, json!({ "set": { "withheld": true } }));
+    fill();
+    laptop.copy_store(true);
+    laptop.start_again();
+
+    let last = last_file(&drive);
+    let sound = std::fs::read(&last).unwrap();
+    std::fs::write(&last, &sound[..sound.len() / 2]).unwrap();
+    assert!(!laptop.run(&["drive", "take", drive.to_str().unwrap()]).status.success());
+    assert!(laptop.values(hers, "withheld").is_empty() && laptop.values(hers, "place") == [REFUGE]);
+    assert!(!laptop.kiosk("Mariam Haddad").contains(REFUGE));
+
+    std::fs::write(&last, sound).unwrap();
+    laptop.says(&["drive", "take", drive.to_str().unwrap()]);
+    assert!(laptop.kiosk("Pedro Almeida").contains("Hill chapel") && !laptop.kiosk("Mariam Haddad").contains(REFUGE));
+}
+
+/// The last of a drive's numbered files.
+fn last_file(drive: &std::path::Path) -> std::path::PathBuf {
+    let paths = std::fs::read_dir(drive).unwrap().map(|entry| entry.unwrap().path());
+    let is_numbered = |path: &std::path::Path| path.file_name().unwrap().as_encoded_bytes()[0].is_ascii_digit();
+    let last = paths.filter(|path| path.is_dir() || is_numbered(path)).max().unwrap();
+    if last.is_dir() { last_file(&last) } else { last }
+}
+
+#[test]
+fn the_kiosks_headers_tell_nothing_and_it_answers_no_other_sites_name() {
+    let (laptop, phone) = Laptop::with_phone();
+    marked(&phone, "Mariam Haddad", 30);
+    until("the laptop has the mark", || laptop.hits("Mariam Haddad") > 0);
+    let ask = |name: &str, host: &str| agent().get(&laptop.url).query("q", name).header("host", host).call().unwrap();
+    assert_eq!(ask("Mariam Haddad", "127.0.0.1").headers().get("set-cookie"), None);
+    assert_eq!(["desk.local", "elsewhere.example"].map(|host| ask("Ana Ruiz", host).status().as_u16()), [200, 403]);
+}
+
+#[test]
+fn a_browsers_history_keeps_no_name_and_cannot_show_the_last_visitors_search() {
+    let (laptop, browser) = (Laptop::start(), Browser::laptop());
+    laptop.create(Kind::Person, json!({ "name": "Mariam Haddad", "status": "missing" }));
+    let keeps_no_name = |browser: &Browser| {
+        let kept = browser.run("return [location.href, document.title, ...[...document.links].map((it) => it.href)]");
+        assert!(!kept.to_string().contains("addad"), "{kept}");
+    };
+    browser.search(&laptop.url, "Mariam Haddad");
+    browser.sees("Mariam Haddad Missing");
+    keeps_no_name(&browser);
+    browser.go(browser.run("return location.href").as_str().unwrap());
+    browser.lacks("Haddad");
+
+    let desk = laptop.sign_in(browser);
+    desk.search(&laptop.url, "Mariam Haddad");
+    keeps_no_name(&desk);
+    for (control, words) in [("Place not given", "Mark as reunited"), ("Correct or update", "Update Mariam Haddad")] {
+        desk.press(control);
+        desk.sees(words);
+        keeps_no_name(&desk);
+    }
+    desk.go(&format!("{}/missing", laptop.url));
+    desk.fill(&[("Name or place", "Haddad")]);
+    desk.press("Filter");
+    until("the list is filtered", || desk.run("return location.search != ''") == true);
+    desk.sees("Mariam Haddad");
+    keeps_no_name(&desk);
+}

@@ -1,0 +1,219 @@
+//! What a family is told: who is one person, what their latest news is, and when a waiting family is alerted.
+
+use floodline_api::{Kind, RecordId};
+use serde_json::{Value, json};
+
+use crate::laptop::Laptop;
+use crate::until;
+
+fn seen(name: &str, age: impl Into<Value>, status: &str, place: &str) -> Value {
+    json!({ "name": name, "age": age.into(), "status": status, "place": place })
+}
+
+fn check_in(laptop: &Laptop, place: &str, guest: Value) -> (RecordId, String) {
+    let roster = laptop.create(Kind::Roster, json!({ "place": place, "guest/1": guest }));
+    (roster, format!("{roster}.1"))
+}
+
+#[track_caller]
+fn is_offered(laptop: &Laptop, place: &str) {
+    until(&format!("{place} is offered"), || laptop.page("/waiting").text().contains(place));
+}
+
+/// The text of the card, among a search's results, that has this report.
+fn card(laptop: &Laptop, name: &str, report: RecordId) -> String {
+    let page = laptop.page(&format!("/?q={name}")).source;
+    page.split("<article").find(|card| card.contains(&format!("/records/{report}\""))).unwrap().into()
+}
+
+#[test]
+fn two_strangers_with_like_names_are_two_people() {
+    let laptop = Laptop::start();
+    check_in(&laptop, "North gym", json!({ "name": "Maria Santos", "age": 34 }));
+    check_in(&laptop, "South stadium", json!({ "name": "Marta Santos", "age": 36 }));
+    let told = laptop.kiosk("Maria Santos");
+    assert!(told.contains("2 people Maria Santos 34 years old Alive North gym"), "{told}");
+}
+
+#[test]
+fn an_answer_to_a_report_is_found_from_it_under_any_name_and_its_rejection_can_be_undone() {
+    let mut laptop = Laptop::start();
+    let report = laptop.report(&[("name", "Helen Brandt"), ("age", "71")]);
+    let answer = laptop.create_about(report, seen("Mrs Keller", 70, "alive", "Field clinic"));
+    is_offered(&laptop, "Field clinic");
+    laptop.start_again();
+    assert!(laptop.record(report).text().contains("Field clinic"));
+    assert!(laptop.kiosk("Helen Brandt").contains("Field clinic") && !laptop.lists_as_missing("Helen"));
+
+    laptop.record(report).judge(answer, false);
+    assert!(!laptop.kiosk("Helen Brandt").contains("Field clinic") && laptop.lists_as_missing("Helen"));
+    laptop.record(report).judge(answer, true);
+    assert!(!laptop.lists_as_missing("Helen"));
+}
+
+#[test]
+fn a_verdict_from_an_older_page_stands_beside_a_colleagues_and_the_two_are_a_dispute() {
+    let laptop = Laptop::start();
+    let report = laptop.report(&[("name", "Ana Ruiz"), ("age", "34")]);
+    let other = laptop.create(Kind::Sighting, seen("Anna Ruis", 41, "alive", "Stadium"));
+    let older = laptop.record(report);
+    laptop.record(report).judge(other, false);
+    older.judge(other, true);
+    assert_eq!(laptop.values(report, &format!("same/{other}")), [false, true]);
+    assert!(laptop.lists_as_missing("Ana Ruiz") && laptop.kiosk("Ana Ruiz").contains("Ana Ruiz Missing"));
+    is_offered(&laptop, "kept apart until somebody settles it");
+
+    laptop.record(report).judge(other, true);
+    assert!(!laptop.lists_as_missing("Ana Ruiz"));
+}
+
+#[test]
+fn not_them_keeps_a_body_off_her_card_by_any_route() {
+    let laptop = Laptop::start();
+    let report = laptop.report(&[("name", "Ana Ruiz"), ("age", "34")]);
+    let alive = laptop.create(Kind::Sighting, seen("Ana Ruiz", 34, "alive", "Stadium"));
+    laptop.record(report).judge(alive, true);
+    let body = laptop.sighting_of(alive, &[("name", "Ana Ruiz"), ("status", "dead"), ("place", "The weir")]);
+    assert!(card(&laptop, "Ana Ruiz", report).contains("The weir"));
+    laptop.record(report).judge(body, false);
+    let card = card(&laptop, "Ana Ruiz", report);
+    assert!(card.contains("Stadium") && !card.contains("The weir"), "{card}");
+}
+
+#[test]
+fn a_disputed_death_is_neither_shown_nor_exported_as_a_death() {
+    let laptop = Laptop::start();
+    let report = laptop.create(Kind::Person, seen("Ana Ruiz", 40, "dead", "Mill"));
+    laptop.edit(report, json!({ "set": { "status": "alive" }, "seen": [] }));
+    for page in [laptop.page("/?q=Ana Ruiz"), laptop.record(report)] {
+        assert!(page.text().contains("Accounts differ Dead? Alive?"), "{}", page.text());
+    }
+    assert!(!laptop.says(&["export", "people"]).contains("believed_dead"));
+}
+
+/// An imported entry has the date that its source gave it, which stands in here for a device's clock.
+fn dated(mut fields: Value, date: &str) -> Value {
+    fields["source_date"] = date.into();
+    fields
+}
+
+#[test]
+fn an_answer_is_later_than_what_it_answers_whatever_the_clocks_say() {
+    let laptop = Laptop::start();
+    let report = laptop.report(&[("name", "Ana Ruiz"), ("age", "40")]);
+    laptop.create_about(report, dated(seen("Ana Ruiz", 40, "alive", "Stadium"), "2001-01-01T00:00:00Z"));
+    assert!(!laptop.lists_as_missing("Ana Ruiz") && laptop.kiosk("Ana Ruiz").contains("Stadium"));
+
+    laptop.create_about(report, dated(seen("Ana Ruiz", 40, "alive", "The ford"), "2999-01-01T00:00:00Z"));
+    let told = laptop.kiosk("Ana Ruiz");
+    assert!(["Stadium", "The ford", "not known which"].iter().all(|words| told.contains(words)), "{told}");
+
+    laptop.sighting_of(report, &[("name", "Ana Ruiz"), ("status", "alive"), ("place", "Hill farm")]);
+    let told = laptop.kiosk("Ana Ruiz");
+    assert!(told.contains("Hill farm") && !told.contains("The ford") && !told.contains("Stadium"), "{told}");
+}
+
+#[test]
+fn correcting_a_guest_does_not_make_their_check_in_news() {
+    let laptop = Laptop::start();
+    let (_, guest) = check_in(&laptop, "North gym", json!({ "name": "Ana Ruiz", "age": 34 }));
+    let later = laptop.create(Kind::Sighting, seen("Ana Ruiz", 34, "alive", "Hill farm"));
+    laptop.record(later).judge(&guest, true);
+    laptop.page(&format!("/records/{guest}/edit")).send("/edit", &[("age", "35")]);
+    let told = laptop.kiosk("Ana Ruiz");
+    assert!(told.contains("Hill farm") && !told.contains("North gym"), "{told}");
+}
+
+#[test]
+fn the_list_of_the_missing_follows_the_latest_news_through_a_check_out_and_a_second_loss() {
+    let laptop = Laptop::start();
+    let report = laptop.report(&[("name", "Ana Ruiz"), ("age", "34")]);
+    let (roster, guest) = check_in(&laptop, "North gym", json!({ "name": "Ana Ruiz", "age": 34 }));
+    laptop.record(report).judge(&guest, true);
+    laptop.page(&format!("/rosters/{roster}")).send("/check-out", &[]);
+    assert!(!laptop.lists_as_missing("Ana Ruiz") && laptop.record(report).text().contains("Checked out North gym"));
+    assert!(!laptop.kiosk("Ana Ruiz").contains("North gym"));
+
+    laptop.create_about(report, seen("Ana Ruiz", 34, "missing", "Mill road"));
+    assert!(laptop.lists_as_missing("Ana Ruiz"));
+}
+
+#[test]
+fn one_person_is_found_behind_more_namesakes_than_a_search_can_return() {
+    let laptop = Laptop::start();
+    let boy = laptop.create(Kind::Sighting, seen("Michael Smyth", 7, "alive", "Hill clinic"));
+    laptop.fill_with_namesakes("Michael Smith", 2200);
+    let report = laptop.report(&[("name", "Michael Smith"), ("age", "6")]);
+    is_offered(&laptop, "Hill clinic");
+    assert!(laptop.page("/?q=Michael Smith&age=7&place=hill").text().contains("1 person Michael Smyth"));
+    laptop.record(report).judge(boy, true);
+}
+
+#[test]
+fn a_standing_search_takes_all_of_a_range_of_ages() {
+    let laptop = Laptop::start();
+    laptop.report(&[("name", "Tomas Keller"), ("age", "58")]);
+    laptop.create(Kind::Sighting, seen("Tomas Keller", "40-60", "alive", "Field clinic"));
+    is_offered(&laptop, "Field clinic");
+}
+
+#[test]
+fn a_search_ends_when_two_desks_say_reunited_and_goes_on_if_that_is_taken_back() {
+    let laptop = Laptop::start();
+    let report = laptop.report(&[("name", "Ana Ruiz")]);
+    let status = |status: &str| json!({ "set": { "status": status } });
+    laptop.edit(report, json!({ "set": { "status": "reunited" }, "seen": [] }));
+    laptop.edit(report, json!({ "set": { "status": "reunited" }, "seen": [report] }));
+    until("the search ends", || !laptop.page("/waiting").text().contains("Ana Ruiz"));
+    laptop.edit(report, status("missing"));
+    is_offered(&laptop, "Ana Ruiz");
+}
+
+#[test]
+fn saving_a_guests_form_keeps_what_it_showed_and_what_it_did_not() {
+    let laptop = Laptop::start();
+    let (roster, guest) = check_in(&laptop, "Gym", json!({ "name": "Ana Ruiz", "bed": "cot 7", "diet": "halal" }));
+    let form = laptop.page(&format!("/records/{guest}/edit"));
+    laptop.edit(roster, json!({ "set": { "guest/1": { "name": "Ana Ruiz", "age": 35 } } }));
+    form.send("/edit", &[("sex", "f")]);
+    let kept = [
+        json!({ "name": "Ana Ruiz", "age": 35 }),
+        json!({ "name": "Ana Ruiz", "bed": "cot 7", "diet": "halal", "sex": "f" }),
+    ];
+    assert_eq!(laptop.values(roster, "guest/1"), kept);
+}
+
+#[test]
+fn settling_a_count_keeps_every_hand_out_that_is_made_meanwhile() {
+    let laptop = Laptop::start();
+    for _ in 0..12 {
+        let water = laptop.create(Kind::Supply, json!({ "item": "Water", "quantity": 5000 }));
+        laptop.edit(water, json!({ "set": { "quantity": 4000 }, "seen": [] }));
+        let page = laptop.record(water);
+        let hand_out = |times| (0..times).for_each(|_| laptop.edit(water, json!({ "add": { "quantity": -1 } })));
+        std::thread::scope(|scope| {
+            (0..3).for_each(|_| drop(scope.spawn(|| hand_out(6))));
+            hand_out(2);
+            page.send("/resolve", &[]);
+        });
+        assert_eq!(laptop.values(water, "quantity"), [4980]);
+    }
+}
+
+#[test]
+fn a_very_long_name_still_has_a_page() {
+    let laptop = Laptop::start();
+    let (_, guest) = check_in(&laptop, "Gym", json!({ "name": "Ana ".repeat(400) }));
+    let sighting = laptop.create(Kind::Sighting, json!({ "name": "Ana ".repeat(400) }));
+    assert_eq!([laptop.record(guest).status, laptop.record(sighting).status], [200, 200]);
+}
+
+#[test]
+fn a_sighting_about_somebody_who_has_expired_is_hidden_with_them() {
+    let laptop = Laptop::start();
+    let report = laptop.create(Kind::Person, seen("Ana Ruiz", 40, "missing", "Mill"));
+    laptop.create_about(report, seen("Ana Ruiz", 40, "alive", "Stadium"));
+    assert!(laptop.kiosk("Ana Ruiz").contains("Stadium"));
+    laptop.edit(report, json!({ "set": { "expires": "2001-01-01T00:00:00Z" } }));
+    assert!(laptop.kiosk("Ana Ruiz").contains("No match") && !laptop.says(&["export", "people"]).contains("Ana"));
+}

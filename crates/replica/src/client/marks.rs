@@ -1,0 +1,125 @@
+//! Answers about links and marks of "do not disclose", and whether this device may lack a mark.
+
+use std::collections::BTreeSet;
+
+use floodline_api::{Doubt, EntryId, Links, MarkedEntry, Marks, is_explicit_false};
+use floodline_disk::{Disk, Table};
+use floodline_fleet::Role;
+use floodline_record::{DeviceId, Field, RecordId, Slot, Value};
+
+use crate::Replica;
+use crate::index::Mentions;
+use crate::link::message::Answer;
+use crate::rows::{Rows, decode, encode};
+
+/// Followed by a `Doubt`.
+const DOUBT: &[u8] = b"may lack marks ";
+/// So that an answer fits in a message.
+const MAX_PAIRS: usize = 10_000;
+const MAX_MARKS_SENT_BYTES: usize = 3 << 20;
+/// How many records of unidentified marks one question sends for.
+const MAX_SENT_FOR: usize = 8;
+
+fn key(doubt: Doubt) -> Vec<u8> {
+    [DOUBT, &encode(&doubt)].concat()
+}
+
+/// Notes a reason why this disk may lack a mark. It outlasts a restart.
+pub(crate) fn raise_doubt(disk: &mut dyn Disk, doubt: Doubt) {
+    disk.put(Table::State, &key(doubt), &[0]);
+}
+
+pub(crate) fn settle_doubt(disk: &mut dyn Disk, doubt: Doubt) {
+    if disk.get(Table::State, &key(doubt)).is_some() {
+        disk.delete(Table::State, &key(doubt));
+    }
+}
+
+impl Replica {
+    /// A stolen shelter has no more say than a handheld.
+    pub(super) fn is_trusted_shelter(&self, device: DeviceId) -> bool {
+        self.roll.get(device).is_some_and(|claims| claims.role == Role::Shelter) && !self.roll.is_revoked(device)
+    }
+
+    /// Whether a `withheld` field of the record `id` is in force. Only a shelter can lift a mark, and any other value
+    /// counts as one, since it may have replaced one. A create has replaced nothing.
+    pub(super) fn is_in_force(&self, id: RecordId, field: &Field) -> bool {
+        let lifts = |value: &Value| {
+            let says_no = match &value.slot {
+                Slot::Short(json) => is_explicit_false(&json.parse()),
+                Slot::Long { .. } => false,
+                Slot::Removed => true,
+            };
+            says_no && (value.by == id || self.is_trusted_shelter(value.by.writer.device))
+        };
+        field.values.is_empty() || !field.values.iter().all(lifts)
+    }
+
+    /// Answers from this device's own index.
+    pub(crate) fn links_in_index(&self, entries: &[EntryId]) -> Links {
+        let pairs_of = |entry: &EntryId| {
+            let linked = self.index.linked_to(&*self.disk, entry);
+            linked.into_iter().map(|other| (entry.clone(), other)).collect::<Vec<_>>()
+        };
+        let mut pairs = entries.iter().flat_map(pairs_of);
+        Links { pairs: pairs.by_ref().take(MAX_PAIRS).collect(), cut_short: pairs.next().is_some() }
+    }
+
+    /// Answers from this device's own index.
+    pub(crate) fn marks_in_index(&mut self, known: Option<u32>) -> Marks {
+        let unidentified: Vec<_> = self.index.unidentified_marks().take(MAX_SENT_FOR).collect();
+        unidentified.iter().for_each(|&record| self.wish_for(record));
+        let noted = self.disk.keys(Table::State, DOUBT).first().and_then(|key| decode(&key[DOUBT.len()..]));
+        let doubt = if self.me.role.is_vehicle() || self.is_suspect() {
+            Some(Doubt::NoAnswer)
+        } else if self.index.lacks_marks() || !unidentified.is_empty() {
+            Some(Doubt::Trimmed)
+        } else {
+            noted
+        };
+        let version = self.index.marks_version();
+        Marks { version, entries: (known != Some(version)).then(|| self.index.marks()), own: Vec::new(), doubt }
+    }
+
+    /// Whether the list of marks fits in an answer to a member.
+    pub(crate) fn can_send_marks(&self) -> bool {
+        self.index.marks_bytes() <= MAX_MARKS_SENT_BYTES
+    }
+
+    pub(super) fn links(&self, entries: &[EntryId], answer: Answer) -> Links {
+        let mut own: Vec<_> = self.outbox.beyond().map(|update| Mentions::in_update(update)).collect();
+        let mut links = match answer {
+            Answer::Links(links) => links,
+            _ => {
+                own.extend(self.pocket.records().filter_map(|id| Some(Mentions::in_record(id, &self.own_copy(id)?))));
+                Links { cut_short: true, ..Links::default() }
+            }
+        };
+        let asked: BTreeSet<_> = entries.iter().collect();
+        for (one, other) in own.into_iter().flat_map(|mentions| mentions.links) {
+            let pairs = [(one.clone(), other.clone()), (other, one)];
+            links.pairs.extend(pairs.into_iter().filter(|(from, to)| asked.contains(from) && from != to));
+        }
+        links
+    }
+
+    pub(super) fn marks(&self, answer: Answer) -> Marks {
+        let mut marks = match answer {
+            Answer::Marks(marks) => marks,
+            _ => Marks { entries: Some(Vec::new()), doubt: Some(Doubt::NoAnswer), ..Marks::default() },
+        };
+        for entry in self.outbox.beyond().flat_map(|update| Mentions::in_update(update).marked) {
+            let copy = self.own_copy(entry.record).unwrap_or_default();
+            let names = Mentions::in_record(entry.record, &copy).names.into_iter();
+            let names = names.filter(|(named, _)| *named == entry).map(|(_, name)| name).collect();
+            marks.own.push(MarkedEntry { entry, names });
+        }
+        marks
+    }
+
+    /// A person has decided that the marks which this device has are all that it will get.
+    pub(super) fn accept_marks(&mut self) {
+        self.disk.clear(Table::State, DOUBT);
+        self.index.accept_marks(&mut *self.disk);
+    }
+}

@@ -1,0 +1,251 @@
+//! Which entries are linked to which, and which are connected to a mark of "do not disclose".
+//!
+//! Both only grow: a link or a mark that is taken back stays listed, and the records say what still stands. So no edit
+//! can make a device forget whom a mark was about, and applying an update twice changes nothing.
+//!
+//! The rows share `Table::Names` with the name index, and are written when it is.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use floodline_api::{EntryId, MarkedEntry, WITHHELD, WITHHELD_AS, is_explicit_false};
+use floodline_disk::{Disk, Table};
+use floodline_fleet::Role;
+use floodline_record::{Action, Json, Record, RecordId, Slot, Target, Update};
+use serde::{Deserialize, Serialize};
+
+use crate::room::has_room_to_index;
+use crate::rows::{Rows, decode, encode, fingerprint};
+
+/// Followed by two entries. Each link has a row in either direction.
+const LINK: &[u8] = b"l";
+/// Followed by an entry.
+const MARKED: &[u8] = b"m";
+/// Present once the rows cover every record. A store from before they existed lacks it. Its value says whether some
+/// mark found no room.
+const INDEXED: &[u8] = b"i";
+
+const MAX_NAMES: usize = 16;
+const MAX_NAME_CHARS: usize = 256;
+/// A handheld keeps at most this much about marks, on its disk and in memory.
+const MAX_MARKED_BYTES: usize = 1 << 20;
+
+/// What one update, or one whole record, says of links and marks.
+#[derive(Default)]
+pub(crate) struct Mentions {
+    pub links: Vec<(EntryId, EntryId)>,
+    pub marked: Vec<EntryId>,
+    pub names: Vec<(EntryId, String)>,
+}
+
+impl Mentions {
+    pub fn in_update(update: &Update) -> Self {
+        let (id, mut mentions) = (update.record(), Self::default());
+        if let Target::Create { about: Some(about), .. } = update.target {
+            mentions.links.push((id.into(), about.record.into()));
+        }
+        for change in &update.changes {
+            let value = if let Action::Set(json) = &change.action { Some(json) } else { None };
+            mentions.note(id, &change.field, value, update.is_create());
+        }
+        mentions.names.extend(update.names().map(|(field, name)| (EntryId::of_field(id, field), name)));
+        mentions
+    }
+
+    pub fn in_record(id: RecordId, record: &Record) -> Self {
+        let mut mentions = Self::default();
+        mentions.links.extend(record.origin.and_then(|origin| Some((id.into(), origin.about?.record.into()))));
+        for (name, field) in &record.fields {
+            for value in &field.values {
+                let json = if let Slot::Short(json) = &value.slot { Some(json) } else { None };
+                mentions.note(id, name, json, value.by == id);
+            }
+        }
+        mentions.names.extend(record.names().map(|(field, name)| (EntryId::of_field(id, field), name)));
+        mentions
+    }
+
+    /// `value` is missing if it is long, or a removal.
+    fn note(&mut self, id: RecordId, field: &str, value: Option<&Json>, is_create: bool) {
+        let is_false = || value.is_some_and(|json| is_explicit_false(&json.parse()));
+        if let Some(entry) = EntryId::with_mark(id, field, WITHHELD) {
+            self.marked.extend((!(is_create && is_false())).then_some(entry));
+        } else if let Some(entry) = EntryId::with_mark(id, field, WITHHELD_AS) {
+            let name = value.and_then(|json| json.parse()[0].as_str().map(String::from));
+            self.names.extend(name.map(|name| (entry, name)));
+        } else if let Some(link) = EntryId::linked_by(id, field) {
+            self.links.extend((!is_false()).then_some(link));
+        }
+    }
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Marked {
+    names: BTreeSet<String>,
+    /// It was marked while its record was not here, and nothing has told its name since.
+    is_unidentified: bool,
+}
+
+pub(super) struct LinkIndex {
+    role: Role,
+    /// Every entry that has been marked, or is connected to one that has.
+    marked: BTreeMap<EntryId, Marked>,
+    marked_bytes: usize,
+    /// The exclusive or of the fingerprints of the entries in `marked`.
+    version: u32,
+    has_overflowed: bool,
+    unsaved_links: BTreeSet<Vec<u8>>,
+    unsaved_marked: BTreeSet<EntryId>,
+}
+
+fn link_key(from: &EntryId, to: Option<&EntryId>) -> Vec<u8> {
+    [LINK, &encode(from), &to.map(encode).unwrap_or_default()].concat()
+}
+
+impl LinkIndex {
+    pub fn open(disk: &dyn Disk, role: Role, get: &dyn Fn(RecordId) -> Option<Record>) -> Self {
+        let indexed: Option<bool> = disk.load(Table::Names, INDEXED);
+        let mut index = Self {
+            role,
+            marked: BTreeMap::new(),
+            marked_bytes: 0,
+            version: 0,
+            has_overflowed: indexed == Some(true),
+            unsaved_links: BTreeSet::new(),
+            unsaved_marked: BTreeSet::new(),
+        };
+        disk.each(Table::Names, MARKED, |key, marked| decode(key).into_iter().for_each(|id| index.put(id, &marked)));
+        index.unsaved_marked.clear();
+        if indexed.is_none() {
+            let mut found = Vec::new();
+            disk.each(Table::Records, &[], |key, (_, record): (u32, Record)| {
+                let mentions = RecordId::from_key(key).map(|id| Mentions::in_record(id, &record)).unwrap_or_default();
+                if !mentions.links.is_empty() || !mentions.marked.is_empty() {
+                    found.push(Mentions { names: Vec::new(), ..mentions });
+                }
+            });
+            found.into_iter().for_each(|mentions| index.add(disk, mentions, get));
+        }
+        index
+    }
+
+    /// `get` gives a record as it was before these mentions, or with them.
+    pub fn add(&mut self, disk: &dyn Disk, mentions: Mentions, get: &dyn Fn(RecordId) -> Option<Record>) {
+        let mut reached = mentions.marked.clone();
+        for (one, other) in mentions.links.into_iter().filter(|(one, other)| one != other) {
+            self.unsaved_links.extend([link_key(&one, Some(&other)), link_key(&other, Some(&one))]);
+            if self.marked.contains_key(&one) || self.marked.contains_key(&other) {
+                reached.extend([one, other]);
+            }
+        }
+        while let Some(entry) = reached.pop() {
+            if self.marked.contains_key(&entry) {
+                continue;
+            }
+            let (record, field) = (get(entry.record), entry.guest_field().unwrap_or("name".into()));
+            let names = record.iter().flat_map(|record| record.names_in(&field)).take(MAX_NAMES).collect();
+            let is_unidentified = record.is_none() && self.role != Role::Shelter && mentions.marked.contains(&entry);
+            self.put(entry.clone(), &Marked { names, is_unidentified });
+            if self.marked.contains_key(&entry) {
+                reached.extend(self.linked_to(disk, &entry));
+            }
+        }
+        for (entry, name) in mentions.names {
+            if let Some(mut marked) = self.marked.get(&entry).filter(|it| it.names.len() < MAX_NAMES).cloned() {
+                marked.names.insert(name.chars().take(MAX_NAME_CHARS).collect());
+                self.put(entry, &Marked { is_unidentified: false, ..marked });
+            }
+        }
+    }
+
+    /// The whole of a record is here, so its marked entries have all the names that they will get.
+    pub fn identify(&mut self, record: RecordId) {
+        let in_record = self.marked.range(EntryId::from(record)..).take_while(|(id, _)| id.record == record);
+        let in_record: Vec<_> = in_record.map(|(id, marked)| (id.clone(), marked.names.clone())).collect();
+        for (entry, names) in in_record {
+            self.put(entry, &Marked { names, is_unidentified: false });
+        }
+    }
+
+    /// Stops counting any mark as lacking or unidentified.
+    pub fn accept(&mut self) {
+        self.unidentified().collect::<Vec<_>>().into_iter().for_each(|record| self.identify(record));
+        self.has_overflowed = false;
+    }
+
+    fn put(&mut self, entry: EntryId, marked: &Marked) {
+        let old = self.marked.get(&entry);
+        if old == Some(marked) {
+            return;
+        }
+        let size = |marked: &Marked| encode(&(&entry, marked)).len();
+        let bytes = self.marked_bytes + size(marked) - old.map_or(0, size);
+        if self.role != Role::Shelter && bytes > MAX_MARKED_BYTES {
+            self.has_overflowed = true;
+            return;
+        }
+        for changed in old.into_iter().chain([marked]) {
+            let [a, b, c, d, ..] = fingerprint(&(&entry, changed));
+            self.version ^= u32::from_le_bytes([a, b, c, d]);
+        }
+        self.marked_bytes = bytes;
+        self.unsaved_marked.insert(entry.clone());
+        self.marked.insert(entry, marked.clone());
+    }
+
+    pub fn linked_to(&self, disk: &dyn Disk, entry: &EntryId) -> BTreeSet<EntryId> {
+        let prefix = link_key(entry, None);
+        let saved = disk.keys(Table::Names, &prefix);
+        let unsaved = self.unsaved_links.range(prefix.clone()..).take_while(|key| key.starts_with(&prefix));
+        saved.iter().chain(unsaved).filter_map(|key| decode(&key[prefix.len()..])).collect()
+    }
+
+    pub fn version(&self) -> u32 {
+        self.version
+    }
+
+    pub fn marked(&self) -> Vec<MarkedEntry> {
+        let listed = |(entry, marked): (&EntryId, &Marked)| MarkedEntry { entry: entry.clone(), names: marked.names.clone() };
+        self.marked.iter().map(listed).collect()
+    }
+
+    pub fn marked_bytes(&self) -> usize {
+        self.marked_bytes
+    }
+
+    pub fn has_overflowed(&self) -> bool {
+        self.has_overflowed
+    }
+
+    /// The records that have a mark on somebody whose name is not known here.
+    pub fn unidentified(&self) -> impl Iterator<Item = RecordId> {
+        self.marked.iter().filter(|(_, marked)| marked.is_unidentified).map(|(entry, _)| entry.record)
+    }
+
+    pub fn flush(&mut self, disk: &mut dyn Disk) {
+        for entry in std::mem::take(&mut self.unsaved_marked) {
+            disk.save(Table::Names, &[MARKED, &encode(&entry)].concat(), &self.marked[&entry]);
+        }
+        for key in std::mem::take(&mut self.unsaved_links) {
+            // A small device's index has only what fits, as for records.
+            if self.role == Role::Shelter || has_room_to_index(disk, key.len() as u64) {
+                disk.put(Table::Names, &key, &[0]);
+            }
+        }
+        if disk.load(Table::Names, INDEXED) != Some(self.has_overflowed) {
+            disk.save(Table::Names, INDEXED, &self.has_overflowed);
+        }
+    }
+
+    /// Forgets the links from records that have been trimmed, and whichever others do not fit in `bytes`.
+    pub fn trim(&mut self, disk: &mut dyn Disk, mut bytes: u64, has: &dyn Fn(&dyn Disk, RecordId) -> bool) {
+        self.flush(disk);
+        for key in disk.keys(Table::Names, LINK) {
+            let is_wanted = decode::<EntryId>(&key[LINK.len()..])
+                .is_some_and(|from| self.marked.contains_key(&from) || has(disk, from.record));
+            match bytes.checked_sub(key.len() as u64).filter(|_| is_wanted) {
+                Some(left) => bytes = left,
+                None => disk.delete(Table::Names, &key),
+            }
+        }
+    }
+}
