@@ -203,6 +203,10 @@ pub struct ValueView {
 pub struct Found {
     /// Best first, and newest first among equals.
     pub hits: Vec<Hit>,
+    pub more: bool,
+    /// The `skip` that gives the hits after these. A page may repeat a few hits of the one before.
+    #[serde(default)]
+    pub next: u32,
     pub coverage: Coverage,
 }
 

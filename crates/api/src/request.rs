@@ -92,6 +92,9 @@ pub struct Search {
     /// Where no shelter is in range, also send the search out to one. Its results join later searches.
     #[serde(default)]
     pub send_out: bool,
+    /// How many hits to pass over: 0, or at most the `next` of a reply to the same search with the same `limit`.
+    #[serde(default)]
+    pub skip: u32,
 }
 
 pub const MAX_RESULTS: u32 = 2000;

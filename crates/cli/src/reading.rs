@@ -84,7 +84,12 @@ impl Command {
     pub fn run(self, device: &mut Connection, output: Output) -> Result<()> {
         let (reply, reached) = match &self {
             Self::Search { name, limit, send_out } => (
-                device.ask(Request::Search(Search { name: name.join(" "), limit: *limit, send_out: *send_out }))?,
+                device.ask(Request::Search(Search {
+                    name: name.join(" "),
+                    limit: *limit,
+                    send_out: *send_out,
+                    skip: 0,
+                }))?,
                 true,
             ),
             &Self::Read { record } => (device.ask(Request::Read(record))?, true),

@@ -84,7 +84,8 @@ mod tests {
         for adult in ["18", "34.0", "30-35", " 34 Years old", "70 yrs"] {
             assert!(!Age::parse(adult).suggests_a_child(), "{adult}");
         }
-        for child in ["17", "16-20", "18 months", "20 weeks", "40 days", "2021", "18 mois", "20/52", "-30", "35-3", "?"] {
+        for child in ["17", "16-20", "18 months", "20 weeks", "40 days", "2021", "18 mois", "20/52", "-30", "35-3", "?"]
+        {
             assert!(Age::parse(child).suggests_a_child(), "{child}");
         }
     }

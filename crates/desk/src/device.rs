@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use floodline_api::{
-    Create, Doubt, Edit, EntryId, Found, Kind, Links, List, Listing, MAX_RESULTS, MarkedEntry, Marks, Reading, RecordId, RecordView, Refusal, Reply, Request, Search, Session,
-    Stage, Status, UpdateId, Written,
+    Create, Doubt, Edit, EntryId, Found, Kind, Links, List, Listing, MAX_RESULTS, MarkedEntry, Marks, Reading,
+    RecordId, RecordView, Refusal, Reply, Request, Search, Session, Stage, Status, UpdateId, Written,
 };
 use floodline_node::Handle;
 use serde_json::Value;

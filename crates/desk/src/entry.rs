@@ -230,7 +230,8 @@ impl Entry {
         } else {
             (self.at, self.clock, self.label) = (at, Clock::Writer(by), by.to_string());
         }
-        self.follows = written_with_it(FOLLOWS).filter_map(|value| value.value.as_array()).flatten().map(text).collect();
+        self.follows =
+            written_with_it(FOLLOWS).filter_map(|value| value.value.as_array()).flatten().map(text).collect();
     }
 
     /// It may have expired.

@@ -69,7 +69,8 @@ impl Graph {
             self.cut_short |= unread.len() > room;
             self.read(device, unread.into_iter().take(room).collect()).await?;
             for (id, others) in &found {
-                let followed = others.iter().filter(|other| self.get(other).is_some() && !self.are_ruled_apart(id, other));
+                let followed =
+                    others.iter().filter(|other| self.get(other).is_some() && !self.are_ruled_apart(id, other));
                 next.extend(followed.cloned());
             }
             self.neighbours.extend(found);
@@ -161,7 +162,8 @@ impl Graph {
         let position = |groups: &[Vec<&Entry>], id| groups.iter().position(|group| group.iter().any(|it| it.id == id));
         for (one, other) in pairs {
             let (ours, theirs) = (position(&groups, one.id.clone())?, position(&groups, other.id.clone())?);
-            let is_apart = |a: &&Entry| groups[theirs].iter().any(|b| a.verdict_on(b).is_some_and(|it| it != Verdict::Same));
+            let is_apart =
+                |a: &&Entry| groups[theirs].iter().any(|b| a.verdict_on(b).is_some_and(|it| it != Verdict::Same));
             if ours != theirs && !groups[ours].iter().any(is_apart) {
                 let joined = std::mem::take(&mut groups[theirs]);
                 groups[ours].extend(joined);

@@ -59,7 +59,8 @@ impl Screen {
     /// Give it a page of entries at a time.
     pub async fn public(&mut self, device: &Device, mut entries: Vec<Entry>, now: i64) -> Outcome<(Vec<Entry>, Graph)> {
         let mut graph = Graph::around(device, entries.clone(), now).await?;
-        let withheld = self.withheld(device, &mut graph, entries.iter().map(|entry| entry.id.clone()).collect()).await?;
+        let withheld =
+            self.withheld(device, &mut graph, entries.iter().map(|entry| entry.id.clone()).collect()).await?;
         entries.retain(|entry| !withheld.contains(&entry.id) && graph.shown(&entry.id).is_some());
         Ok((entries, graph))
     }

@@ -51,7 +51,7 @@ struct Family<'a> {
 
 impl Family<'_> {
     fn search(&self, valley: &mut Valley, name: &Probe, send_out: bool) -> Result<Option<Hit>, LabError> {
-        let request = Request::Search(Search { name: name.name.clone(), limit: RESULTS, send_out });
+        let request = Request::Search(Search { name: name.name.clone(), limit: RESULTS, send_out, skip: 0 });
         let Some(Ok(Reply::Found(found))) = valley.ask(self.device, request)?.map(|it| it.result) else {
             return Ok(None);
         };

@@ -49,7 +49,8 @@ impl Played {
     }
 
     fn finds(&mut self, device: &str, name: &str) -> bool {
-        let found = self.ask(device, Request::Search(Search { name: name.into(), limit: 20, send_out: false }));
+        let found =
+            self.ask(device, Request::Search(Search { name: name.into(), limit: 20, send_out: false, skip: 0 }));
         matches!(found, Ok(Reply::Found(found)) if found.hits.iter().any(|hit| hit.name == name && hit.summary.is_some()))
     }
 }

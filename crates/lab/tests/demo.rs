@@ -33,7 +33,7 @@ fn its_sighting_outlives_the_writers_phone_and_a_persons_own_crosses_too() {
     until("every shelter finds it", || demo.scene().followed.is_some_and(|it| it.found_at.len() == 4 && it.opened));
     assert_eq!(device(&writer).holds, Hold::Nothing);
 
-    let search = Request::Search(Search { name: "Luis Vega".into(), limit: 20, send_out: false });
+    let search = Request::Search(Search { name: "Luis Vega".into(), limit: 20, send_out: false, skip: 0 });
     until("the far shelter finds the person's sighting", || {
         let result = client("quarry-laptop").ask(&search).unwrap().result;
         matches!(result, Ok(Reply::Found(found)) if found.hits.iter().any(|hit| hit.record == written.record))

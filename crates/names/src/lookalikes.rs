@@ -7,7 +7,7 @@ use crate::spelling::{Word, resemblance, slips, sound, words};
 
 /// Names this alike, in either direction, are lookalikes. A search weighs rare words more than `similarity` does, so
 /// this is well below `LIKELY`. It is above what one word in common can score, unless that word is a whole name.
-const LOOKALIKE: f32 = 0.68;
+const LOOKALIKE: f32 = 0.6;
 /// What is remembered of words that have been looked up is forgotten at this many.
 const MAX_REMEMBERED: usize = 20_000;
 
@@ -56,7 +56,8 @@ impl Lookalikes {
         // Only these few are worth weighing.
         let run_together = words.concat();
         let is_near = |at: usize, listed: &Listed| {
-            shared[at] >= words.len().min(listed.words).min(2) || slips(&run_together, &listed.run_together, 3).is_some()
+            shared[at] >= words.len().min(listed.words).min(2)
+                || slips(&run_together, &listed.run_together, 3).is_some()
         };
         let near = self.names.iter().enumerate().filter(|(at, listed)| is_near(*at, listed));
         near.filter(|(_, listed)| are_lookalikes(name, &listed.name)).map(|(at, _)| at).collect()
@@ -68,7 +69,8 @@ impl Lookalikes {
         }
         self.remembered.entry(word.clone()).or_insert_with(|| {
             let heard = sound(word);
-            let alike = self.bearers.iter().filter(|(other, (sound, _))| resemblance(word, other, *sound == heard) > 0.0);
+            let alike =
+                self.bearers.iter().filter(|(other, (sound, _))| resemblance(word, other, *sound == heard) > 0.0);
             alike.flat_map(|(_, (_, bearers))| bearers.iter().copied()).collect()
         })
     }

@@ -6,14 +6,14 @@
 use std::ops::{AddAssign, Bound};
 use std::sync::Arc;
 
+use floodline_api::Doubt;
 use floodline_disk::Table;
 use floodline_fleet::Role;
-use floodline_api::Doubt;
 use serde::{Deserialize, Serialize};
 
-use crate::client::{raise_doubt, settle_doubt};
 use crate::board::Notice;
 use crate::cargo::{Hold, Provenance};
+use crate::client::{raise_doubt, settle_doubt};
 use crate::fault::Fault;
 use crate::holdings::Lot;
 use crate::link::LOCAL;

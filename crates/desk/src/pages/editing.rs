@@ -6,7 +6,9 @@ use floodline_api::{Edit, RecordView};
 use maud::{Markup, html};
 use serde_json::{Map, Value};
 
-use super::form::{self, AGE, CONTACT, DESCRIPTION, Input, NAME, NOTES, PLACE, SEX, Shape, Typed, hidden, follows_text, seen_text};
+use super::form::{
+    self, AGE, CONTACT, DESCRIPTION, Input, NAME, NOTES, PLACE, SEX, Shape, Typed, follows_text, hidden, seen_text,
+};
 use super::frame::Page;
 use super::icons::icon;
 use super::{Path, address, dispute, rosters};

@@ -108,7 +108,14 @@ async fn card(visit: &Visit, id: &str, watch: &Watch, now: i64) -> Outcome<Marku
     })
 }
 
-fn candidate(id: &str, watch: &Watch, report: Option<&Entry>, found: &Match, view: Option<RecordView>, now: i64) -> Markup {
+fn candidate(
+    id: &str,
+    watch: &Watch,
+    report: Option<&Entry>,
+    found: &Match,
+    view: Option<RecordView>,
+    now: i64,
+) -> Markup {
     let entry = view.as_ref().and_then(|view| Entry::new(found.entry.clone(), view, now));
     let pair = report.zip(entry.as_ref());
     html! {

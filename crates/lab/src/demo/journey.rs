@@ -90,7 +90,7 @@ impl Living {
         let (record, desk) = (followed.sighting.record, self.members[shelter].name.clone());
         if !followed.found_at.contains(&desk) {
             let typed = misspelt(&followed.sighting.name);
-            let search = Request::Search(Search { name: typed.clone(), limit: 20, send_out: false });
+            let search = Request::Search(Search { name: typed.clone(), limit: 20, send_out: false, skip: 0 });
             let Some(Reply::Found(found)) = self.ask(shelter, search)? else { return Ok(()) };
             let Some(hit) = found.hits.iter().find(|hit| hit.record == record) else { return Ok(()) };
             let value = |field| hit.summary.as_ref().and_then(|view| view.value(field)?.as_str()).unwrap_or("unknown");

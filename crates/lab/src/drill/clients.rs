@@ -114,7 +114,7 @@ impl Person<'_> {
                 needed?,
                 Edit { set: set.to_map(), unset, add: add.into_iter().collect(), seen: None, key },
             ),
-            Op::Search { name } => Request::Search(Search { name, limit: 20, send_out: false }),
+            Op::Search { name } => Request::Search(Search { name, limit: 20, send_out: false, skip: 0 }),
             _ => return Some("lookups answered"),
         };
         let Reply::Written(written) = self.ask(&request)? else { return Some("lookups answered") };

@@ -188,7 +188,7 @@ impl Island<'_> {
             Step::Fetch => Request::Fetch(self.record_of(look.watch)),
             Step::Search { limit } | Step::SearchAtEnd { limit } => {
                 let probe = self.shared.watches[look.watch].probe.as_ref().expect("only probes are searched for");
-                Request::Search(Search { name: probe.typed.clone(), limit, send_out: false })
+                Request::Search(Search { name: probe.typed.clone(), limit, send_out: false, skip: 0 })
             }
         };
         if let Some(awaited) = self.stations[slot].lookout.as_mut().and_then(|it| it.awaited.get_mut(&look.watch)) {

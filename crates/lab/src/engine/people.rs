@@ -133,7 +133,9 @@ impl<'a> Island<'a> {
                 Request::Edit(record, Edit { set: set.to_map(), unset: unset.clone(), add, seen, key })
             }
             Op::Read { .. } => Request::Read(record),
-            Op::Search { name } => Request::Search(Search { name: name.clone(), limit: PAGE, send_out: false }),
+            Op::Search { name } => {
+                Request::Search(Search { name: name.clone(), limit: PAGE, send_out: false, skip: 0 })
+            }
             Op::Fetch { .. } => Request::Fetch(record),
             Op::Release { .. } => Request::Release(record),
             Op::DeclareLost { lost } => {

@@ -58,7 +58,7 @@ impl Expectation {
     fn surprise_at(&self, device: DeviceId, valley: &mut Valley) -> Result<Option<String>, LabError> {
         let id = |label: &str| valley.record(label).unwrap_or_default();
         let request = match &self.claim {
-            Claim::Finds(name) => Request::Search(Search { name: name.clone(), limit: 20, send_out: false }),
+            Claim::Finds(name) => Request::Search(Search { name: name.clone(), limit: 20, send_out: false, skip: 0 }),
             Claim::Whole(label)
             | Claim::Partial(label)
             | Claim::Unavailable(label)

@@ -129,7 +129,7 @@ impl Teller {
             ("release", [record]) => Op::Release { record: record.to_string() },
             ("search", name) => Op::Search { name: name.join(" ") },
             ("send-out", name) => {
-                Op::Ask(Box::new(Request::Search(Search { name: name.join(" "), limit: 20, send_out: true })))
+                Op::Ask(Box::new(Request::Search(Search { name: name.join(" "), limit: 20, send_out: true, skip: 0 })))
             }
             ("list", [kind]) => {
                 Op::Ask(Box::new(Request::List(List { kind: words::kind(kind)?, after: None, limit: 50 })))

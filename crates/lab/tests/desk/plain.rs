@@ -101,8 +101,11 @@ impl Page<'_> {
         let mut forms = self.source.split("<form").skip(1).map(|form| form.split("</form>").next().unwrap());
         let form = forms.find(|form| form.contains(mark)).unwrap_or_else(|| panic!("no {mark} in: {}", self.text()));
         let inputs = form.split("<input").skip(1).map(|input| input.split('>').next().unwrap());
-        let sent = inputs.filter(|input| input.contains(" checked") || !(input.contains("\"radio\"") || input.contains("\"checkbox\"")));
-        let mut values: BTreeMap<_, _> = sent.filter_map(|it| attribute(it, "name").zip(attribute(it, "value"))).collect();
+        let sent = inputs.filter(|input| {
+            input.contains(" checked") || !(input.contains("\"radio\"") || input.contains("\"checkbox\""))
+        });
+        let mut values: BTreeMap<_, _> =
+            sent.filter_map(|it| attribute(it, "name").zip(attribute(it, "value"))).collect();
         values.extend(typed.iter().map(|&(name, text)| (name.into(), text.into())));
         let request = agent().post(format!("{}{}", self.device.url, attribute(form, "action").unwrap()));
         request.header("authorization", self.device.bearer()).send_form(values).unwrap()

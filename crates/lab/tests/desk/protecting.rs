@@ -17,7 +17,10 @@ fn marked(device: &Laptop, name: &str, age: u32) -> RecordId {
 }
 
 fn sighted(device: &Laptop, name: &str, age: impl Into<Value>, place: &str) -> RecordId {
-    device.create(Kind::Sighting, json!({ "name": name, "age": age.into(), "sex": "f", "status": "alive", "place": place }))
+    device.create(
+        Kind::Sighting,
+        json!({ "name": name, "age": age.into(), "sex": "f", "status": "alive", "place": place }),
+    )
 }
 
 /// Checks her in at the refuge and logs a sighting there, and says whether each way out gives that away.
@@ -63,7 +66,9 @@ fn a_mark_covers_whoever_matching_would_suggest_on_the_kiosk_on_paper_and_in_fil
 fn anything_but_an_explicit_false_is_a_mark() {
     let laptop = Laptop::start();
     let long = "yes, she has asked us not to tell anybody where she is";
-    for (name, mark) in [("Lucia Ferreira", json!("true")), ("Mariam Haddad", json!(1)), ("Nadia Petrenko", json!(long))] {
+    for (name, mark) in
+        [("Lucia Ferreira", json!("true")), ("Mariam Haddad", json!(1)), ("Nadia Petrenko", json!(long))]
+    {
         laptop.create(Kind::Person, json!({ "name": name, "status": "missing", "withheld": mark }));
         assert_hidden(&laptop, name, 30);
     }
@@ -74,7 +79,9 @@ fn anything_but_an_explicit_false_is_a_mark() {
 #[test]
 fn the_kiosk_takes_an_unclear_age_for_a_childs() {
     let laptop = Laptop::start();
-    for (name, age) in [("Chidi Okoro", json!("18 months")), ("Kofi Asante", json!("20 wk")), ("Ama Boateng", json!(2021))] {
+    for (name, age) in
+        [("Chidi Okoro", json!("18 months")), ("Kofi Asante", json!("20 wk")), ("Ama Boateng", json!(2021))]
+    {
         sighted(&laptop, name, age, REFUGE);
         assert!(laptop.kiosk(name).contains(&format!("{name} Ask at the desk")), "{name}");
     }
@@ -152,10 +159,10 @@ fn nothing_that_a_handheld_writes_lifts_a_mark_or_hides_a_report() {
 #[test]
 fn the_kiosk_gives_no_place_that_a_revoked_device_wrote() {
     let (laptop, phone) = Laptop::with_phone();
-    sighted(&phone, "Grace Achebe", 40, "Old quarry");
+    let sighting = sighted(&phone, "Grace Achebe", 40, "Old quarry");
     until("the kiosk shows her", || laptop.hits("Grace Achebe") > 0);
     assert!(laptop.kiosk("Grace Achebe").contains("Old quarry"));
-    laptop.says(&["revoke", "phone", "--yes"]);
+    laptop.says(&["revoke", &sighting.writer.device.to_string(), "--yes"]);
     assert!(laptop.kiosk("Grace Achebe").contains("Grace Achebe Ask at the desk"));
 }
 

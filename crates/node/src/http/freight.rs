@@ -18,7 +18,11 @@ use crate::Handle;
 const MAX_BODY_BYTES: usize = 2 << 20;
 
 pub fn routes() -> Router<Handle> {
-    Router::new().route("/load", post(load)).route("/unload", post(unload)).route("/finish", post(finish)).layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+    Router::new()
+        .route("/load", post(load))
+        .route("/unload", post(unload))
+        .route("/finish", post(finish))
+        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
 }
 
 fn unpack<T: DeserializeOwned>(body: &[u8]) -> Result<T, Problem> {

@@ -7,8 +7,8 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::routing::{get, post};
 use floodline_api::{
-    Create, DeviceId, Edit, EntryId, Found, Kind, Links, List, Listing, Marks, Reading, RecordId, Request, Search, Status, Stranded, UpdateId,
-    Written,
+    Create, DeviceId, Edit, EntryId, Found, Kind, Links, List, Listing, Marks, Reading, RecordId, Request, Search,
+    Status, Stranded, UpdateId, Written,
 };
 use serde::Deserialize;
 use utoipa::openapi::path::{ParameterBuilder, ParameterIn};

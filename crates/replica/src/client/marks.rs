@@ -87,7 +87,7 @@ impl Replica {
     }
 
     pub(super) fn links(&self, entries: &[EntryId], answer: Answer) -> Links {
-        let mut own: Vec<_> = self.outbox.beyond().map(|update| Mentions::in_update(update)).collect();
+        let mut own: Vec<_> = self.outbox.beyond().map(Mentions::in_update).collect();
         let mut links = match answer {
             Answer::Links(links) => links,
             _ => {

@@ -77,7 +77,9 @@ impl Replica {
             Request::Search(search) if search.name.len() > MAX_NAME_BYTES => {
                 Err(Refusal::TooLarge(format!("a name to search for may be {MAX_NAME_BYTES} bytes at most")))
             }
-            Request::Links(entries) if entries.len() > MAX_LINKS_ASKED || encode(entries).len() > MAX_LINKS_ASKED * 128 => {
+            Request::Links(entries)
+                if entries.len() > MAX_LINKS_ASKED || encode(entries).len() > MAX_LINKS_ASKED * 128 =>
+            {
                 Err(Refusal::TooLarge(format!("ask for the links of {MAX_LINKS_ASKED} entries at most")))
             }
             _ => Ok(token),

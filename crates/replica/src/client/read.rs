@@ -130,8 +130,13 @@ impl Replica {
                 .map(|(copy, of)| self.view(record, &headline(copy, &field), &BTreeMap::new(), of));
             (current && listed.insert((record, field.clone()))).then_some(Hit { record, field, name, score, summary })
         });
-        let hits = hits.take(search.limit.clamp(1, MAX_RESULTS) as usize).collect();
-        Found { hits, coverage: self.coverage(scope, self.source()) }
+        let hits: Vec<_> = hits.take(search.limit.clamp(1, MAX_RESULTS) as usize).collect();
+        Found {
+            more: hits.len() as u32 == search.limit,
+            next: search.skip + hits.len() as u32,
+            hits,
+            coverage: self.coverage(scope, self.source()),
+        }
     }
 
     pub(super) fn list(&mut self, list: &List, answer: Answer) -> Listing {

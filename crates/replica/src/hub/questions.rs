@@ -84,7 +84,8 @@ impl Replica {
                 Answer::Copy { record: record.filter(|_| kept_with.is_none()).map(|record| (*id, record)), bodies }
             }
             Query::Search(search) => {
-                let matches = self.index.search(disk, &search.name, limit(search.limit));
+                let mut matches = self.index.search(disk, &search.name, search.skip as usize + limit(search.limit));
+                matches.drain(..matches.len().min(search.skip as usize));
                 if search.send_out && !complete {
                     self.inquire_after_name(&search.name);
                 }

@@ -204,7 +204,8 @@ impl LinkIndex {
     }
 
     pub fn marked(&self) -> Vec<MarkedEntry> {
-        let listed = |(entry, marked): (&EntryId, &Marked)| MarkedEntry { entry: entry.clone(), names: marked.names.clone() };
+        let listed =
+            |(entry, marked): (&EntryId, &Marked)| MarkedEntry { entry: entry.clone(), names: marked.names.clone() };
         self.marked.iter().map(listed).collect()
     }
 

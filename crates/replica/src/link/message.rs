@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use floodline_api::{EntryId, Links, Marks, List, Search};
+use floodline_api::{EntryId, Links, List, Marks, Search};
 use floodline_fleet::Certificate;
 use floodline_record::{Body, DeviceId, Record, RecordId, Timestamp, Update, UpdateId, deflate, inflate};
 use serde::{Deserialize, Serialize};
