@@ -143,8 +143,10 @@ pub struct MarkedEntry {
 pub enum Doubt {
     /// The store was damaged, and no other device has made good the loss yet.
     Repaired,
-    /// A drive has been taken in only in part.
+    /// A drive is being taken in, or that was interrupted.
     Restoring,
+    /// Some of a drive could not be taken in, and no other device has brought the rest yet.
+    PartOfADrive,
     /// This handheld has skipped some of the valley's news, or has no room for every mark.
     Trimmed,
     /// No device that indexes marks answered, or the one that did is still catching up.

@@ -92,6 +92,7 @@ pub fn doubt(doubt: Doubt) -> String {
     match doubt {
         Doubt::Repaired => say!("doubt.repaired"),
         Doubt::Restoring => say!("doubt.restoring"),
+        Doubt::PartOfADrive => say!("doubt.part_of_a_drive"),
         Doubt::Trimmed => say!("doubt.trimmed"),
         Doubt::NoAnswer => say!("doubt.no_answer"),
     }

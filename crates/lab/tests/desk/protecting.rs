@@ -1,6 +1,7 @@
 //! Whom "do not disclose" covers, who can lift it, and what a browser keeps.
 
 use std::io::Read;
+use std::path::{Path, PathBuf};
 
 use floodline_api::{Kind, RecordId};
 use serde_json::{Value, json};
@@ -220,11 +221,10 @@ fn a_laptop_shows_nobody_while_it_has_only_part_of_a_drive() {
     assert!(laptop.kiosk("Pedro Almeida").contains("Hill chapel") && !laptop.kiosk("Mariam Haddad").contains(REFUGE));
 }
 
-/// The last of a drive's numbered files.
-fn last_file(drive: &std::path::Path) -> std::path::PathBuf {
-    let paths = std::fs::read_dir(drive).unwrap().map(|entry| entry.unwrap().path());
-    let is_numbered = |path: &std::path::Path| path.file_name().unwrap().as_encoded_bytes()[0].is_ascii_digit();
-    let last = paths.filter(|path| path.is_dir() || is_numbered(path)).max().unwrap();
+/// The file that was last added to a drive.
+fn last_file(folder: &Path) -> PathBuf {
+    let paths = std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let last = paths.filter(|path| path.is_dir() || path.extension().is_some_and(|it| it == "box")).max().unwrap();
     if last.is_dir() { last_file(&last) } else { last }
 }
 

@@ -29,10 +29,13 @@ pub(crate) fn raise_doubt(disk: &mut dyn Disk, doubt: Doubt) {
     disk.put(Table::State, &key(doubt), &[0]);
 }
 
-pub(crate) fn settle_doubt(disk: &mut dyn Disk, doubt: Doubt) {
-    if disk.get(Table::State, &key(doubt)).is_some() {
+/// Returns whether it had been raised.
+pub(crate) fn settle_doubt(disk: &mut dyn Disk, doubt: Doubt) -> bool {
+    let was_raised = disk.get(Table::State, &key(doubt)).is_some();
+    if was_raised {
         disk.delete(Table::State, &key(doubt));
     }
+    was_raised
 }
 
 impl Replica {
