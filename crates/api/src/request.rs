@@ -76,6 +76,11 @@ pub struct Edit {
     pub set: BTreeMap<String, Value>,
     pub unset: Vec<String>,
     pub add: BTreeMap<String, i64>,
+    /// Settles counts that differ: for each field, the `by` of the one to keep. Unlike setting it to the number that was
+    /// read, this loses no amount that is added in between.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(value_type = BTreeMap<String, String>)]
+    pub keep: BTreeMap<String, UpdateId>,
     /// The `by` of each value that the person saw. Any other value stays beside the new one.
     /// Without it, the edit replaces the values that the device has now, and the reply lists them.
     #[schema(value_type = Option<Vec<String>>)]

@@ -269,7 +269,7 @@ impl Command {
             Self::Edit { record, unset, add, seen, more } => {
                 let (set, add) = (more.set.into_iter().collect(), add.into_iter().collect());
                 let seen = (!seen.is_empty()).then_some(seen);
-                Request::Edit(record, Edit { set, unset, add, seen, key: more.retry.key })
+                Request::Edit(record, Edit { set, unset, add, seen, key: more.retry.key, ..Edit::default() })
             }
             Self::Release { record } => Request::Release(record),
             Self::CarryOn => Request::CarryOn,

@@ -19,6 +19,8 @@ pub struct Draft {
     pub set: BTreeMap<String, serde_json::Value>,
     pub unset: Vec<String>,
     pub add: BTreeMap<String, i64>,
+    /// Each of these fields is set to the count that this update's value now stands for.
+    pub keep: BTreeMap<String, UpdateId>,
     /// If given, only values written by these updates are replaced.
     pub seen: Option<Vec<UpdateId>>,
 }
@@ -35,6 +37,8 @@ pub enum BadWrite {
     FieldName,
     #[error("field {0:?} is changed twice: set it, unset it or add to it, but only one of those")]
     Twice(String),
+    #[error("field {0:?} has no such count to keep: read the record again")]
+    NothingToKeep(String),
     #[error("field {0:?} does not hold a whole number, so nothing can be added to it: set it instead")]
     NotACount(String),
 }
@@ -52,6 +56,11 @@ impl Draft {
         let unsets = self.unset.into_iter().map(|field| (field, Action::Unset));
         let adds = self.add.into_iter().map(|(field, amount)| (field, Action::Add(amount)));
         let mut actions: Vec<_> = sets.chain(unsets).chain(adds).collect();
+        for (name, by) in self.keep {
+            let count = current.fields.get(&*name).and_then(|old| old.count(old.values.iter().find(|it| it.by == by)?));
+            let count = count.ok_or_else(|| BadWrite::NothingToKeep(name.clone()))?;
+            actions.push((name, Action::Set(Json::new(&count.into()))));
+        }
         actions.sort_by(|a, b| a.0.cmp(&b.0));
         check(&actions, current)?;
 

@@ -41,7 +41,7 @@ pub fn show(id: &EntryId, view: &RecordView, field: &str, now: i64) -> Markup {
     }
 }
 
-/// The value is read again, so that a count keeps any amounts that have arrived since it was shown.
+/// The device works out a count as it writes, so that the count keeps every amount that has arrived since it was shown.
 pub async fn resolve(
     Extension(visit): Visitor,
     Path(id): Path<EntryId>,
@@ -52,6 +52,9 @@ pub async fn resolve(
     let kept = view.fields.get(field).into_iter().flatten().find(|value| value.by == keep);
     let edit = match kept.ok_or_else(|| Problem::invalid(say!("record.already_resolved")))? {
         kept if kept.removed => Edit { unset: vec![field.into()], ..Edit::default() },
+        &ValueView { by: Some(by), ref value, .. } if value.is_i64() => {
+            Edit { keep: [(field.into(), by)].into(), ..Edit::default() }
+        }
         kept => setting(field, kept.value.clone()),
     };
     let written = visit.device.edit(id.record, edit, typed.seen(), typed.key()).await?;

@@ -112,7 +112,7 @@ impl Person<'_> {
             }
             Op::Edit { set, unset, add, .. } => Request::Edit(
                 needed?,
-                Edit { set: set.to_map(), unset, add: add.into_iter().collect(), seen: None, key },
+                Edit { set: set.to_map(), unset, add: add.into_iter().collect(), seen: None, key, ..Edit::default() },
             ),
             Op::Search { name } => Request::Search(Search { name, limit: 20, send_out: false, skip: 0 }),
             _ => return Some("lookups answered"),

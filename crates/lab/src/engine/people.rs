@@ -130,7 +130,10 @@ impl<'a> Island<'a> {
             Op::Edit { set, unset, add, .. } => {
                 let seen = visit.seen.clone().filter(|_| self.shared.settings.careful_edits);
                 let add = add.iter().cloned().collect();
-                Request::Edit(record, Edit { set: set.to_map(), unset: unset.clone(), add, seen, key })
+                Request::Edit(
+                    record,
+                    Edit { set: set.to_map(), unset: unset.clone(), add, seen, key, ..Edit::default() },
+                )
             }
             Op::Read { .. } => Request::Read(record),
             Op::Search { name } => {

@@ -29,9 +29,9 @@ impl Replica {
     pub(super) fn edit(
         &mut self,
         record: RecordId,
-        Edit { set, unset, add, seen, key }: Edit,
+        Edit { set, unset, add, keep, seen, key }: Edit,
     ) -> Result<Written, Refusal> {
-        self.write(Target::Edit(record), Draft { set, unset, add, seen }, key)
+        self.write(Target::Edit(record), Draft { set, unset, add, keep, seen }, key)
     }
 
     /// The next write's id, and the chain that it goes on from. It is numbered above all that this device is known
