@@ -82,6 +82,7 @@ pub struct Edit {
     #[schema(value_type = BTreeMap<String, String>)]
     pub keep: BTreeMap<String, UpdateId>,
     /// The `by` of each value that the person saw. Any other value stays beside the new one.
+    /// So does a value that this device has never shown or received. The reply lists what was replaced.
     /// Without it, the edit replaces the values that the device has now, and the reply lists them.
     #[schema(value_type = Option<Vec<String>>)]
     pub seen: Option<Vec<UpdateId>>,
@@ -89,7 +90,7 @@ pub struct Edit {
     pub key: Option<String>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Search {
     pub name: String,
     /// At most `MAX_RESULTS`.
@@ -100,6 +101,10 @@ pub struct Search {
     /// How many hits to pass over: 0, or at most the `next` of a reply to the same search with the same `limit`.
     #[serde(default)]
     pub skip: u32,
+    /// Also list guests who have checked out. Their summaries have the roster, and no value for the guest. It is off
+    /// unless asked for, because a hit is otherwise somebody who is there now. Turn it on to trace where somebody has been.
+    #[serde(default)]
+    pub departed: bool,
 }
 
 pub const MAX_RESULTS: u32 = 2000;

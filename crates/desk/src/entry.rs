@@ -82,6 +82,9 @@ pub struct Entry {
     /// Every concurrent status, once each. A guest's is `sheltered` or `checked_out`.
     pub statuses: Vec<String>,
     pub place: String,
+    /// A report's status has changed since its place was written. So the place is where the person went missing, and
+    /// must not be given as where they are.
+    pub place_is_stale: bool,
     /// The lowest, where there is a range or a disagreement, so that a child is never taken for an adult.
     pub age: Option<u32>,
     pub ages: Age,
@@ -167,6 +170,7 @@ impl Entry {
             names: Vec::new(),
             statuses: Vec::new(),
             place: field(view, "place"),
+            place_is_stale: false,
             age: None,
             ages: Age::Unknown,
             sex: String::new(),
@@ -224,6 +228,12 @@ impl Entry {
         let status = values(view, "status").max_by_key(|value| value.at);
         let original = || view.fields.values().flatten().find(|value| value.by == Some(view.id));
         let Some((at, Some(by))) = status.or_else(original).map(|value| (value.at, value.by)) else { return };
+        let is_earlier = |place: &ValueView| match place.by {
+            Some(other) if other.writer.device == by.writer.device => other.seq < by.seq,
+            other => other == Some(view.id) || place.at <= at,
+        };
+        self.place_is_stale =
+            self.source == Source::Report && self.status() != "missing" && values(view, "place").any(is_earlier);
         let written_with_it = |field| values(view, field).filter(move |value| value.by == Some(by));
         if let Some(date) = written_with_it(SOURCE_DATE).find_map(|date| instant(&text(&date.value))) {
             (self.at, self.clock) = (date, Clock::Foreign);

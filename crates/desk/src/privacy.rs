@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use floodline_api::{Coverage, MarkedEntry, Scope};
-use floodline_names::{LIKELY, Lookalikes};
+use floodline_names::{Lookalikes, is_short_form};
 
 use crate::device::Device;
 use crate::entry::{Entry, EntryId};
@@ -137,7 +137,9 @@ pub async fn kiosk_search(device: &Device, name: &str, now: i64) -> Outcome<(Vec
     let floor = if has_initials { KIOSK_FLOOR_FOR_INITIALS } else { KIOSK_FLOOR };
     let mut screen = Screen::open(device).await?;
     let mut namesakes = BTreeMap::from([(name.to_owned(), Namesakes::find(device, name, now).await?)]);
-    let sought = namesakes[name].entries.iter().filter(|(_, score)| *score >= floor);
+    let is_sought =
+        |(entry, score): &&(Entry, f32)| *score >= floor || (!has_initials && is_short_form(&entry.name, name));
+    let sought = namesakes[name].entries.iter().filter(is_sought);
     let sought: Vec<_> = sought.map(|(entry, _)| entry.clone()).collect();
 
     let (mut graph, mut public, mut people) = (Graph::new(now), Vec::new(), Vec::new());
@@ -166,6 +168,7 @@ fn public_news(person: &Person, around: &Around) -> PublicNews {
     match (person.status(), person.age()) {
         _ if around.has_a_death || is_doubtful => PublicNews::AskAtTheDesk,
         ("missing", _) if only_missing => PublicNews::Missing { at: person.latest()[0].at },
+        _ if person.latest().iter().any(|entry| entry.place_is_stale) => PublicNews::AskAtTheDesk,
         ("alive" | "sheltered", Some(age)) if !around.has_a_child && around.is_complete => {
             let mut places: Vec<(String, i64)> = Vec::new();
             for entry in person.latest() {
@@ -188,7 +191,7 @@ struct Namesakes {
 
 impl Namesakes {
     async fn find(device: &Device, name: &str, now: i64) -> Outcome<Self> {
-        let found = device.search_all(name, LIKELY).await?;
+        let found = device.matches(name, false).await?;
         let has_leads = found.hits.iter().any(|hit| hit.summary.is_none());
         Ok(Self {
             entries: found.hits.iter().filter_map(|hit| Some((Entry::of_hit(hit, now)?, hit.score))).collect(),

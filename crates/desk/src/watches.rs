@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodline_api::RecordId;
-use floodline_names::LIKELY;
 use floodline_node::Event;
 use serde::{Deserialize, Serialize};
 use tokio::sync::broadcast::error::RecvError;
@@ -184,7 +183,7 @@ async fn run(device: &Device, id: String, watch: Watch) -> Outcome<()> {
         None => (vec![watch.name.clone()], watch.age.into(), &watch.sex),
     };
     for name in &names {
-        for hit in device.search_all(name, LIKELY).await?.hits {
+        for hit in device.matches(name, true).await?.hits {
             let fits = Entry::of_hit(&hit, now).filter(|entry| !entry.expired && is_news(entry)).is_some_and(|entry| {
                 match report.as_ref().and_then(|report| report.verdict_on(&entry)) {
                     Some(verdict) => verdict != Verdict::Different,

@@ -18,7 +18,7 @@ mod vocabulary;
 use floodline_record::RecordId;
 
 pub use index::NameIndex;
-pub use likeness::{LIKELY, THRESHOLD, similarity};
+pub use likeness::{LIKELY, THRESHOLD, is_short_form, similarity};
 pub use list::NameList;
 pub use lookalikes::Lookalikes;
 

@@ -3,6 +3,7 @@
 mod backups;
 mod bad_input;
 mod drives;
+mod edits;
 mod enrolment;
 mod records;
 mod site;

@@ -31,7 +31,9 @@ impl Typed {
 
     /// The same for a form that is sent again, so that it is written once, but not if it was changed in between.
     pub fn key(&self) -> String {
-        fingerprint(self.0.iter().flat_map(|(name, text)| [name.as_str(), text]))
+        // A form that is shown again has its text trimmed, and an empty choice ticked.
+        let filled = self.0.keys().filter(|name| !self.get(name).is_empty());
+        fingerprint(filled.flat_map(|name| [name.as_str(), self.get(name)]))
     }
 
     /// The values that were on the screen when the form was.
@@ -109,6 +111,12 @@ impl Input {
             Shape::Choice(choices) if choices.contains(&text) => text.into(),
             Shape::Choice(_) => return Err(Problem::invalid(say!("problem.required", field = field))),
         }))
+    }
+
+    /// A browser drops the line breaks from an input of one line, and rewrites those of any other.
+    pub fn is_unchanged(&self, shown: &str, sent: &str) -> bool {
+        let dropped: &[char] = if matches!(self.shape, Shape::Prose) { &['\r'] } else { &['\r', '\n'] };
+        shown.replace(dropped, "") == sent.replace(dropped, "")
     }
 
     pub fn show(&self, typed: &Typed) -> Markup {

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use floodline_names::LIKELY;
 use maud::{Markup, html};
 
 use super::address;
@@ -11,7 +10,7 @@ use super::icons::icon;
 use super::marks::{verdict_buttons, verdicts_shown};
 use super::parts::{self, entry_line, traits};
 use crate::device::Device;
-use crate::entry::{Entry, Verdict};
+use crate::entry::{CHECKED_OUT, Entry, Verdict};
 use crate::news::Person;
 use crate::people::{Graph, YEARS_OUT_FOR_A_STRANGER};
 use crate::problem::Outcome;
@@ -39,7 +38,9 @@ impl Others {
         for id in entry.links.keys() {
             candidates.extend(Entry::read(device, id, now).await?);
         }
-        let hits = device.search_all(&entry.name, LIKELY).await?.hits;
+        let mut hits = device.matches(&entry.name, true).await?.hits;
+        // Guests who have left are offered last.
+        hits.sort_by_cached_key(|hit| Entry::of_hit(hit, now).is_some_and(|entry| entry.says(CHECKED_OUT)));
         candidates.extend(hits.iter().filter_map(|hit| Entry::of_hit(hit, now)).filter(|other| {
             let could_be = other.could_be(entry.ages, &entry.sex, YEARS_OUT_FOR_A_STRANGER);
             !other.expired && (could_be || entry.verdict_on(other).is_some())

@@ -126,8 +126,13 @@ fn candidate(
             }
             @match (&entry, &view) {
                 (Some(entry), Some(view)) => {
+                    // A roster does not keep the name of a guest who has left.
+                    @let title = match entry.name.is_empty() && entry.id.guest.is_some() {
+                        true => say!("waiting.guest_like", name = watch.name),
+                        false => entry.title(),
+                    };
                     div.who {
-                        h3 { bdi { (entry.title()) } }
+                        h3 { bdi { (title) } }
                         p { (traits(entry.age, &entry.sex)) }
                         @if entry.is_withheld() { (parts::withheld()) }
                     }

@@ -58,7 +58,7 @@ impl Person<'_> {
         let (drill, session) = (self.drill, self.client.session.clone());
         self.tickets += 1;
         drill.recorder.asked(drill.now(), self.device, self.tickets, request, session.is_some());
-        let response = self.client.ask(request);
+        let response = self.client.ask_once(request);
         if std::mem::replace(&mut self.reachable, response.is_ok()) != response.is_ok() {
             drill.recorder.befell(drill.now(), self.device, if response.is_ok() { Fate::Up } else { Fate::Down });
         }
@@ -114,7 +114,7 @@ impl Person<'_> {
                 needed?,
                 Edit { set: set.to_map(), unset, add: add.into_iter().collect(), seen: None, key, ..Edit::default() },
             ),
-            Op::Search { name } => Request::Search(Search { name, limit: 20, send_out: false, skip: 0 }),
+            Op::Search { name } => Request::Search(Search { name, limit: 20, send_out: false, ..Search::default() }),
             _ => return Some("lookups answered"),
         };
         let Reply::Written(written) = self.ask(&request)? else { return Some("lookups answered") };

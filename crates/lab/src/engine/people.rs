@@ -137,7 +137,7 @@ impl<'a> Island<'a> {
             }
             Op::Read { .. } => Request::Read(record),
             Op::Search { name } => {
-                Request::Search(Search { name: name.clone(), limit: PAGE, send_out: false, skip: 0 })
+                Request::Search(Search { name: name.clone(), limit: PAGE, send_out: false, ..Search::default() })
             }
             Op::Fetch { .. } => Request::Fetch(record),
             Op::Release { .. } => Request::Release(record),
