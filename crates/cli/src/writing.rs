@@ -343,7 +343,7 @@ fn guest_field(device: &mut Connection, roster: RecordId, guest: String) -> Resu
         return Ok(guest);
     }
     if !pending.is_empty() && !guest.starts_with(GUEST) {
-        let search = Search { name: guest.clone(), limit: MAX_RESULTS, send_out: false };
+        let search = Search { name: guest.clone(), limit: MAX_RESULTS, ..Search::default() };
         let Reply::Found(found) = device.ask(Request::Search(search))? else { return unexpected() };
         if found.more || found.coverage.scope != Scope::AllArrived {
             let known = if fields.is_empty() { String::new() } else { format!(", such as {}", fields.join(" or ")) };
