@@ -157,6 +157,10 @@ pub struct RecordView {
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     #[schema(value_type = BTreeMap<String, Vec<String>>)]
     pub withheld: BTreeMap<String, Vec<UpdateId>>,
+    /// A neighbour has a later version, for which this device has no room until some record is released.
+    /// The fields that have changed are `pending`, unless this device wrote their values.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub outdated: bool,
 }
 
 impl RecordView {
@@ -258,7 +262,7 @@ pub enum Scope {
     AllArrived,
     /// Recent records, and this camp's own.
     Recent,
-    /// Only records that this device wrote.
+    /// Only records that this device wrote, or has shown in the last day and still keeps.
     OwnRecords,
 }
 

@@ -164,6 +164,7 @@ impl Entry {
         let (own_marks, guest) = (id.mark(""), id.guest_field());
         let is_own = |field: &str| field == "place" || field.starts_with(&own_marks) || Some(field) == guest.as_deref();
         let own_values = view.fields.iter().filter(|(field, _)| is_own(field)).flat_map(|(_, values)| values);
+        let mark = id.mark(WITHHELD);
         let mut entry = Self {
             source,
             name: String::new(),
@@ -182,7 +183,7 @@ impl Entry {
             disputed: is_disputed(view, "place"),
             expired: has_expired(view, now),
             revoked: own_values.into_iter().any(|value| value.revoked),
-            mark: view.withheld.get(&id.mark(WITHHELD)).cloned(),
+            mark: view.withheld.get(&mark).cloned().or_else(|| view.pending.contains(&mark).then(Vec::new)),
             has_trusted_traits: false,
             links: links(&id, view),
             id,

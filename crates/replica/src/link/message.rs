@@ -7,11 +7,11 @@ use std::sync::Arc;
 
 use floodline_api::{EntryId, Links, List, Marks, Scope, Search};
 use floodline_fleet::Certificate;
-use floodline_record::{Body, DeviceId, Record, RecordId, Timestamp, Update, UpdateId, deflate, inflate};
+use floodline_record::{Body, DeviceId, Digest, Record, RecordId, Timestamp, Update, UpdateId, deflate, inflate};
 use serde::{Deserialize, Serialize};
 
 use crate::board::{Notice, Versions};
-use crate::client::{Known, Seen};
+use crate::client::{HorizonChanges, Known, Seen};
 use crate::custody::{Receipt, Standing};
 use crate::holdings::{Lane, Lot};
 use crate::index::Match;
@@ -20,7 +20,7 @@ use crate::member::{Edits, Tail};
 use crate::room::Room;
 use crate::rows::{decode, encode};
 use crate::score::Reach;
-use crate::vector::{Heads, Place, Span, Stream, Vector};
+use crate::vector::{Heads, Place, Prefixes, Span, Stream, Vector};
 use crate::{Millis, pasts};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -274,6 +274,14 @@ pub(crate) enum ToHub {
     Query(u64, Query),
     Receipt(Receipt),
     Room(Room),
+    /// I have that part. Send the next, of the same message unless it is too long for me.
+    NextPart {
+        wants_the_rest: bool,
+    },
+    /// I have lost a disk. Which records did I write to, in writes beyond these?
+    ListWritten(Heads),
+    /// Send me these bodies, which I wrote, or send for them.
+    SendBodies(Vec<(RecordId, UpdateId, Digest)>),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -340,9 +348,17 @@ impl Subscribe {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Plea {
     pub pocket: Subscribe,
-    /// Each writer's last update in the pocket's records, if they can all tell, and you lack some of my places.
-    pub contents: Option<Heads>,
+    /// What is in the pocket's records, if they can all tell, and you lack some of my places.
+    pub contents: Option<Contents>,
     pub tail: Option<Tail>,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Contents {
+    /// Each writer's last update.
+    pub heads: Heads,
+    /// For each device, the number up to which there may be updates by writers that `heads` leaves out.
+    pub horizons: Prefixes<DeviceId>,
 }
 
 /// What keeps a hub from serving a pocket.
@@ -372,6 +388,8 @@ pub(crate) enum Query {
     },
     /// Which records have you heard of?
     Known,
+    /// The same, but only the changes since this one of your answers.
+    Horizon(u64),
     Search(Search),
     List(List),
     Links(Vec<EntryId>),
@@ -386,6 +404,7 @@ pub(crate) enum Answer {
     Nothing,
     Vouched,
     Known(Known),
+    Horizon(HorizonChanges),
     Copy {
         record: Option<(RecordId, Record)>,
         bodies: BTreeMap<UpdateId, Body>,
@@ -417,9 +436,8 @@ impl Answer {
                 matches.iter().filter_map(|found| Some((found.record, found.copy.as_ref()?, !found.abridged))).collect()
             }
             Self::Page { records, .. } => records.iter().map(|(id, record)| (*id, record, true)).collect(),
-            Self::Nothing | Self::Vouched | Self::Known(_) | Self::IsAnEdit | Self::Links(_) | Self::Marks(_) => {
-                Vec::new()
-            }
+            Self::Nothing | Self::Vouched | Self::Known(_) | Self::Horizon(_) | Self::IsAnEdit => Vec::new(),
+            Self::Links(_) | Self::Marks(_) => Vec::new(),
         }
     }
 }
@@ -468,6 +486,31 @@ pub(crate) enum ToMember {
     Forsaken(Vec<Span>),
     /// The camp has too many loans. Keep only this many of yours.
     Recall(usize),
+    Part(Part),
+    Written(WrittenPage),
+    /// Those that I have of the bodies that you asked for.
+    Bodies(Vec<(RecordId, UpdateId, Body)>),
+}
+
+/// The next bytes of an encoded refresh or answer.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Part {
+    #[serde(with = "serde_bytes")]
+    pub bytes: Vec<u8>,
+    /// The length of the whole message.
+    pub total: u64,
+    pub is_refresh: bool,
+}
+
+/// Some of the records that a member has written to.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct WrittenPage {
+    /// Each with about the room that a copy takes.
+    pub records: Vec<(RecordId, u64)>,
+    /// The member's writes that the listing has now passed.
+    pub through: Heads,
+    /// Some of those are below the hub's floor, so it cannot tell which records they were to.
+    pub has_gap: bool,
 }
 
 /// Signed proof of who holds these writes.
