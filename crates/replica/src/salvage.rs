@@ -13,6 +13,7 @@ use floodline_record::{DeviceId, Record, UpdateId};
 
 use crate::cargo::{Hold, Parcel, Provenance};
 use crate::client::{Sights, raise_doubt};
+use crate::custody::Standing;
 use crate::holdings::{Holdings, Lot};
 use crate::link::LOCAL;
 use crate::log::{Entry, Position, Sealed, Slice};
@@ -185,6 +186,29 @@ impl Replica {
         }
     }
 
+    /// Lets go of the strays that hold nothing but this handheld's own lasting writes. Its outbox has those too, and
+    /// until the pocket has found room for them as well, the log takes nothing, and no stray is ever reclaimed.
+    pub(crate) fn drop_lasting_strays(&mut self) {
+        if self.me.role != Role::Handheld {
+            return;
+        }
+        for (position, _) in self.strays.slices().collect::<Vec<_>>() {
+            let is_lasting = |id| self.outbox.get(id).is_some_and(|own| own.standing() == Standing::Lasting);
+            let slice = self.disk.get(Table::Slices, &position.to_be_bytes()).and_then(|bytes| Slice::reopen(&bytes));
+            if slice.is_some_and(|slice| slice.updates.iter().all(|update| is_lasting(update.id))) {
+                self.forget_stray_slice(position);
+            }
+        }
+    }
+
+    fn forget_stray_slice(&mut self, position: Position) {
+        let key = position.to_be_bytes();
+        self.disk.delete(Table::Slices, &key);
+        self.disk.delete(Table::State, &[STRAY_SLICE, &key].concat());
+        self.disk.delete(Table::State, &[STRAY_FRESH, &key].concat());
+        self.strays.slices.remove(&position);
+    }
+
     /// Whether the log has skipped a span, and this device need not hold it.
     fn has_passed(&self, span: Span) -> bool {
         self.me.role != Role::Shelter
@@ -211,10 +235,7 @@ impl Replica {
                 self.log_grew(&new);
             }
         }
-        self.disk.delete(Table::Slices, &key);
-        self.disk.delete(Table::State, &[STRAY_SLICE, &key].concat());
-        self.disk.delete(Table::State, &[STRAY_FRESH, &key].concat());
-        self.strays.slices.remove(&position);
+        self.forget_stray_slice(position);
         Some(bytes.len())
     }
 

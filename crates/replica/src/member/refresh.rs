@@ -138,7 +138,10 @@ impl Replica {
             self.condense(refresh);
         }
         let bytes = self.room_for(refresh);
-        let fits = self.has_room(Use::Refresh, bytes);
+        if !self.has_room(Use::Refresh, bytes) {
+            self.drop_lasting_strays();
+        }
+        let fits = self.fits(Use::Refresh, bytes);
         if !fits || !self.is_between_hubs() {
             self.refused_refresh = (!fits).then_some((self.now, bytes));
         }
