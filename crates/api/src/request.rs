@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use utoipa::ToSchema;
 
-use crate::{DeviceId, Kind, RecordId, UpdateId};
+use crate::{DeviceId, EntryId, Kind, RecordId, UpdateId};
 
 /// Names what a client has seen of a device. Every reply carries one, and the client sends the
 /// latest back, so that a device restored from an old disk can tell that it is behind.
@@ -31,6 +31,12 @@ pub enum Request {
     Search(Search),
     /// Answered by `Listing`.
     List(List),
+    /// What these entries are linked to. At most `MAX_LINKS_ASKED`. Answered by `Links`.
+    Links(Vec<EntryId>),
+    /// Who may be covered by "do not disclose". `known` is the `version` of an earlier reply. Answered by `Marks`.
+    Marks { known: Option<u32> },
+    /// Stop doubting this device's marks for what has happened to it so far. Answered by `Done`.
+    AcceptMarks,
     /// Answered by `Stage`.
     Stage(UpdateId),
     /// Stop keeping a record that this device wrote. Answered by `Done`.
@@ -70,6 +76,11 @@ pub struct Edit {
     pub set: BTreeMap<String, Value>,
     pub unset: Vec<String>,
     pub add: BTreeMap<String, i64>,
+    /// Settles counts that differ: for each field, the `by` of the one to keep. Unlike setting it to the number that was
+    /// read, this loses no amount that is added in between.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(value_type = BTreeMap<String, String>)]
+    pub keep: BTreeMap<String, UpdateId>,
     /// The `by` of each value that the person saw. Any other value stays beside the new one.
     /// So does a value that this device has never shown or received. The reply lists what was replaced.
     /// Without it, the edit replaces the values that the device has now, and the reply lists them.
@@ -79,7 +90,7 @@ pub struct Edit {
     pub key: Option<String>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Search {
     pub name: String,
     /// At most `MAX_RESULTS`.
@@ -87,6 +98,13 @@ pub struct Search {
     /// Where no shelter is in range, also send the search out to one. Its results join later searches.
     #[serde(default)]
     pub send_out: bool,
+    /// How many hits to pass over: 0, or at most the `next` of a reply to the same search with the same `limit`.
+    #[serde(default)]
+    pub skip: u32,
+    /// Also list guests who have checked out. Their summaries have the roster, and no value for the guest. It is off
+    /// unless asked for, because a hit is otherwise somebody who is there now. Turn it on to trace where somebody has been.
+    #[serde(default)]
+    pub departed: bool,
 }
 
 pub const MAX_RESULTS: u32 = 2000;

@@ -6,6 +6,7 @@
 use std::ops::{AddAssign, Bound};
 use std::sync::Arc;
 
+use floodline_api::Doubt;
 use floodline_disk::Table;
 use floodline_fleet::Role;
 use floodline_record::{DeviceId, UpdateId};
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::board::{Notice, Topic};
 use crate::cargo::{Hold, Provenance};
+use crate::client::{raise_doubt, settle_doubt};
 use crate::fault::Fault;
 use crate::holdings::Lot;
 use crate::hub::Waiting;
@@ -305,6 +307,8 @@ impl Replica {
             }
         }
         if unloaded.new > 0 {
+            // The rest of the drive may have a mark of "do not disclose" on somebody whom this part has brought.
+            raise_doubt(&mut *self.disk, Doubt::Restoring);
             if source == Source::Own {
                 self.disk.put(Table::State, RESTORING, &[0]);
             }
@@ -315,8 +319,14 @@ impl Replica {
         Some(unloaded)
     }
 
-    /// All of the drive has been tried.
-    pub fn finish_unloading(&mut self) {
+    /// All of the drive has been tried. `is_whole` is false if some of it was damaged, early, or too much for the disk.
+    pub fn finish_unloading(&mut self, is_whole: bool) {
+        let took_some = settle_doubt(&mut *self.disk, Doubt::Restoring);
+        if is_whole {
+            settle_doubt(&mut *self.disk, Doubt::PartOfADrive);
+        } else if took_some {
+            raise_doubt(&mut *self.disk, Doubt::PartOfADrive);
+        }
         self.disk.delete(Table::State, RESTORING);
     }
 

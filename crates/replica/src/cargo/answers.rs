@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use floodline_api::Search;
 use floodline_disk::{Disk, Table};
 use floodline_fleet::{Role, Signature};
 use floodline_names::LIKELY;
@@ -131,7 +132,8 @@ impl Replica {
         }
         let mut named = Vec::new();
         for name in inquiry.names.iter().take(MAX_INQUIRY_NAMES) {
-            let ranked = self.index.search(disk, name, MATCHES_PER_NAME.1).0.into_iter().enumerate();
+            let search = Search { name: name.clone(), limit: MATCHES_PER_NAME.1 as u32, ..Search::default() };
+            let ranked = self.index.search(disk, &search).0.into_iter().enumerate();
             let kept = ranked.filter(|(rank, found)| *rank < MATCHES_PER_NAME.0 || found.score == 1.0);
             named.extend(kept.map(|(rank, found)| (found.score < LIKELY, rank, found.record, Some(name))));
         }
