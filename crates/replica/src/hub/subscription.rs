@@ -196,6 +196,7 @@ impl Replica {
         self.retry_parked(true);
         // A short disk may not keep them for long.
         self.refresh_members(false);
+        self.list_own_records_again();
         self.actions.push(crate::Action::News);
     }
 

@@ -11,6 +11,7 @@ use floodline_record::{Body, DeviceId, Digest, Record, RecordId, UpdateId};
 use super::{Grip, Pocket};
 use crate::client::NO_REQUEST;
 use crate::fault::Fault;
+use crate::link::LOCAL;
 use crate::link::message::{Query, ToHub, ToMember, WrittenPage};
 use crate::room::Use;
 use crate::rows::{Rows, encode};
@@ -42,6 +43,8 @@ pub(crate) struct Recovery {
     /// The bodies that have been asked for in this round, and have not come.
     sent_for: usize,
     awaits_hub: bool,
+    /// On a hub: the writes in the gaps of its log that shelters have been asked about.
+    inquired: Heads,
 }
 
 fn key(id: RecordId) -> Vec<u8> {
@@ -239,10 +242,29 @@ impl Replica {
         let (mut records, mut through) = self.log.written_by(&*self.disk, device, listed);
         if has_gap {
             through.merge(&below_floor);
+            self.inquire_after_gap(&below_floor, listed);
             records.extend(self.index.created_by(&*self.disk, device).into_iter().filter(|&id| !listed.has(id)));
         }
         let room = |id| encode(&self.index.get(&*self.disk, id)).len() as u64 + ROW_OVERHEAD_BYTES;
         WrittenPage { records: records.into_iter().map(|id| (id, room(id))).collect(), through, has_gap }
+    }
+
+    /// A record's id is that of its create, so a shelter can say which of the writes in a gap made records.
+    fn inquire_after_gap(&mut self, gap: &Heads, listed: &Heads) {
+        for UpdateId { writer, seq: last } in gap.lasts() {
+            let known = listed.get(writer).max(self.recovery.inquired.get(writer));
+            let latest = (known + 1..=last).rev().take(RECORDS_A_STEP);
+            latest.for_each(|seq| self.wishes.inquire_after_record(RecordId { writer, seq }));
+        }
+        self.recovery.inquired.merge(gap);
+    }
+
+    /// A shelter's copies have come, and this device's own records from a gap may be among them.
+    pub(crate) fn list_own_records_again(&mut self) {
+        if self.upstream == Some(LOCAL) && self.recovery.passed != self.recovery.listed && !self.recovery.awaits_hub {
+            self.recovery.passed.clone_from(&self.recovery.listed);
+            self.recover();
+        }
     }
 
     pub(crate) fn send_bodies(&mut self, member: LinkId, wanted: &[(RecordId, UpdateId, Digest)]) -> Result<(), Fault> {
