@@ -69,7 +69,7 @@ impl Expectation {
         let id = |label: &str| valley.record(label).unwrap_or_default();
         let request = match &self.claim {
             Claim::Finds(name) | Claim::Misses(name) => {
-                Request::Search(Search { name: name.clone(), limit: 20, send_out: false })
+                Request::Search(Search { name: name.clone(), limit: 20, ..Search::default() })
             }
             Claim::Whole(label)
             | Claim::Shows(label, ..)

@@ -52,8 +52,9 @@ async fn unload(State(handle): State<Handle>, body: Bytes) -> Outcome {
     pack(unloaded.ok_or(Problem::new(StatusCode::FORBIDDEN, "keeps_no_log", advice))?)
 }
 
-async fn finish(State(handle): State<Handle>) -> Outcome {
-    pack(handle.with_replica(|replica| replica.finish_unloading()).await?)
+async fn finish(State(handle): State<Handle>, body: Bytes) -> Outcome {
+    let is_whole = unpack(&body)?;
+    pack(handle.with_replica(move |replica| replica.finish_unloading(is_whole)).await?)
 }
 
 async fn standing(State(handle): State<Handle>, body: Bytes) -> Outcome {

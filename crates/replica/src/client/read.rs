@@ -7,7 +7,7 @@ use floodline_names::{Mention, NameList};
 use floodline_record::{Body, Digest, Record, RecordId, UpdateId};
 
 use crate::Replica;
-use crate::index::{Match, headline};
+use crate::index::{Match, headline, is_listed};
 use crate::link::LOCAL;
 use crate::link::message::Answer;
 use crate::member::{Grip, Pocket, list};
@@ -146,6 +146,7 @@ impl Replica {
             copy: None,
             abridged: false,
         });
+        let own_count = own.len();
         matches.splice(0..0, own);
         matches.sort_by(|a, b| b.score.total_cmp(&a.score));
 
@@ -153,7 +154,7 @@ impl Replica {
         for Match { record, field, name, score, copy, .. } in matches {
             let chosen = self.choose(record, copy);
             let is_current = match &chosen {
-                Some((copy, _)) => copy.names_in(&field).any(|held| held == name),
+                Some((copy, _)) => is_listed(copy, &field, &name, search.departed),
                 None => !self.contradicts(record, &field, &name),
             };
             if !is_current || !listed.insert((record, field.clone())) {
@@ -166,7 +167,8 @@ impl Replica {
             let summary = chosen.map(|(copy, of)| self.view(record, &headline(copy, &field), &BTreeMap::new(), of));
             hits.push(Hit { record, field, name, score, summary });
         }
-        Found { hits, more, sent_out, coverage: self.coverage(scope, self.source()) }
+        let next = search.skip.saturating_add(hits.len().saturating_sub(own_count) as u32);
+        Found { hits, more, next, sent_out, coverage: self.coverage(scope, self.source()) }
     }
 
     pub(super) fn list(&mut self, list: &List, answer: Answer) -> Listing {

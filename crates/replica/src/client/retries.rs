@@ -18,7 +18,7 @@ pub(super) fn digest_of(target: Target, draft: &Draft) -> WriteDigest {
         Target::Edit(record) => (None, Some(record)),
     };
     let set: Vec<_> = draft.set.iter().map(|(field, value)| (field, value.to_string())).collect();
-    fingerprint(&(kind, record, set, BTreeSet::from_iter(&draft.unset), &draft.add))
+    fingerprint(&(kind, record, set, BTreeSet::from_iter(&draft.unset), &draft.add, &draft.keep))
 }
 
 pub(super) struct Retries;

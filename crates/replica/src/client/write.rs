@@ -34,10 +34,10 @@ impl Replica {
     pub(super) fn edit(
         &mut self,
         record: RecordId,
-        Edit { set, unset, add, seen, key }: Edit,
+        Edit { set, unset, add, keep, seen, key }: Edit,
         answer: &Answer,
     ) -> Result<Written, Refusal> {
-        self.write(Target::Edit(record), Draft { set, unset, add, seen, ..Draft::default() }, key, answer)
+        self.write(Target::Edit(record), Draft { set, unset, add, keep, seen, ..Draft::default() }, key, answer)
     }
 
     /// The next write's id, and the chain that it goes on from. It is numbered above all that this device is known
