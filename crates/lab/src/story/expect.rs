@@ -77,7 +77,7 @@ impl Expectation {
             | Claim::Unavailable(label)
             | Claim::OwnEdits(label)
             | Claim::CatchingUp(label) => Request::Read(id(label)),
-            Claim::HoldsBack(_) => Request::Search(Search { name: "Nobody".into(), limit: 1, send_out: false }),
+            Claim::HoldsBack(_) => Request::Search(Search { name: "Nobody".into(), limit: 1, ..Search::default() }),
             Claim::Stage(label, _) => Request::Stage(id(label)),
             Claim::RefusedWrites | Claim::RefusedCarries | Claim::Drained => Request::Status,
         };
