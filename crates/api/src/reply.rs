@@ -154,6 +154,9 @@ pub struct RecordView {
     /// The fields that have changed are `pending`, unless this device wrote their values.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub outdated: bool,
+    /// A device that has since been revoked wrote one of its values, removed a field, or may have changed a count.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub revoked: bool,
 }
 
 impl RecordView {

@@ -76,12 +76,16 @@ impl KeyFile {
     pub fn load(&self) -> Result<(Authority, File)> {
         let folder = self.folder()?;
         folder.lock()?;
+        Ok((self.read()?, folder))
+    }
+
+    pub fn read(&self) -> Result<Authority> {
         match stamped::read(&self.path, FILE_KIND) {
             Err(error) if error.is_missing() => bail!(
                 "there is no fleet key at {}: name it with --fleet, or make one with `floodline fleet create NAME`",
                 self.path.display()
             ),
-            authority => Ok((authority?, folder)),
+            authority => Ok(authority?),
         }
     }
 

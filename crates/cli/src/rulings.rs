@@ -6,6 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Result, anyhow, bail, ensure};
 use clap::{Args, Subcommand};
 use floodline_api::{DeviceId, RecordId, Request};
+use floodline_fleet::Role;
 use floodline_node::{Annulment, Enrolled, Ruled, Undone, wall_clock};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -142,6 +143,10 @@ impl Roll<'_> {
                  camp's reports. Readmit each one that you trust with `floodline reinstate NAME`, or have them join again.",
                 names.join(", ")
             );
+        }
+        if revoke && self.known(device).any(|it| it.role == Role::Shelter) {
+            notes +=
+                "\nAny volunteers of its that turn up later are cut off too, and `floodline devices` will list them.";
         }
         let (verb, request) =
             if revoke { ("revoke", Request::Revoke(device)) } else { ("declare lost", Request::DeclareLost(device)) };

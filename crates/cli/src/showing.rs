@@ -103,6 +103,9 @@ pub fn reading(reading: &Reading, sent_for: bool) -> String {
     if view.fields.values().any(|values| values.len() > 1) {
         text += "Writers disagreed, and every value is shown. `floodline edit` settles it.\n";
     }
+    if view.revoked {
+        text += "A device that has since been revoked has changed this record.\n";
+    }
     if view.outdated {
         text += "This device has no room for a later version. `floodline release` makes room.\n";
     } else if matches!(reading, Reading::Partial(_)) {

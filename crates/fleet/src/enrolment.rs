@@ -114,6 +114,11 @@ impl Authority {
         self.secret.sign(purpose, message)
     }
 
+    /// The secret that the root's [`PublicKey::exchange_key`] shares with another key.
+    pub fn agree(&self, other: &[u8; 32]) -> [u8; 32] {
+        self.secret.agree_as_signer(other)
+    }
+
     fn free_number(&self, seed: &[u8; 32]) -> DeviceId {
         if self.fleet.founders == 0 {
             return DeviceId(self.fleet.members.len() as u32 + 1);

@@ -40,6 +40,16 @@ impl SecretKey {
     pub fn link_key(&self) -> [u8; 32] {
         x25519_dalek::x25519(self.link_secret(), x25519_dalek::X25519_BASEPOINT_BYTES)
     }
+
+    /// The secret that this key's link key shares with another, by Diffie-Hellman.
+    pub fn agree(&self, other: &[u8; 32]) -> [u8; 32] {
+        x25519_dalek::x25519(self.link_secret(), *other)
+    }
+
+    /// The same for its signing key's [`PublicKey::exchange_key`]. Devices know no other key of the fleet's root.
+    pub(crate) fn agree_as_signer(&self, other: &[u8; 32]) -> [u8; 32] {
+        x25519_dalek::x25519(self.signing.to_scalar_bytes(), *other)
+    }
 }
 
 impl From<[u8; 32]> for SecretKey {
@@ -55,6 +65,11 @@ impl From<SecretKey> for [u8; 32] {
 }
 
 impl PublicKey {
+    /// The same point as a key for Diffie-Hellman. Nothing if it is not a valid key.
+    pub fn exchange_key(&self) -> Option<[u8; 32]> {
+        Some(VerifyingKey::from_bytes(&self.0).ok()?.to_montgomery().to_bytes())
+    }
+
     pub fn verifies(&self, purpose: &str, message: &[u8], signature: &Signature) -> bool {
         let signature = ed25519_dalek::Signature::from_components(signature.0[0], signature.0[1]);
         VerifyingKey::from_bytes(&self.0)

@@ -5,28 +5,28 @@ use serde::{Deserialize, Serialize};
 
 use crate::DeskRows;
 
-/// Says which store this is, and how often its backup has changed.
+/// The latest backup that this store has made.
 const EDITION: &[u8] = b"\0backup/edition";
-/// With another store's id, the last of its editions that has been restored here. These rows are backed up too, so a
-/// backup says which older ones it has absorbed.
-const RESTORED: &[u8] = b"\0backup/restored/";
+/// With the id of each backup that this store has made or restored. These rows are backed up too, so a backup says
+/// which older ones it has absorbed.
+const ABSORBED: &[u8] = b"\0backup/absorbed/";
 const SEARCH: &[u8] = b"watch/";
 const STAFF: &[u8] = b"staff/";
-const SHARED: [&[u8]; 3] = [RESTORED, SEARCH, b"alert/"];
+const SHARED: [&[u8]; 2] = [SEARCH, b"alert/"];
 const PRIVATE: [&[u8]; 2] = [STAFF, b"\0volunteer/"];
 
 type Rows = Vec<(Vec<u8>, Vec<u8>)>;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Edition {
-    store: [u8; 16],
-    number: u64,
+    id: [u8; 8],
     digest: [u8; 32],
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct DeskBackup {
     edition: Edition,
+    absorbed: Rows,
     /// For this device, or for the laptop that replaces it.
     shared: Rows,
     /// For this device alone, since they include the hashes of passwords.
@@ -43,12 +43,15 @@ impl DeskBackup {
         let digest = *blake3::hash(&encode(&(&shared, &private))).as_bytes();
         let edition = match edition(rows) {
             None if shared.is_empty() && private.is_empty() => return Ok(None),
-            None => Edition { store: crate::random(), number: 1, digest },
-            Some(last) if last.digest == digest => return Ok(Some(Self { edition: last, shared, private })),
-            Some(last) => Edition { number: last.number + 1, digest, ..last },
+            Some(last) if last.digest == digest => last,
+            _ => {
+                let new = Edition { id: crate::random(), digest };
+                rows.put_reserved(&[ABSORBED, &new.id].concat(), &[0])?;
+                rows.put_reserved(EDITION, &encode(&new))?;
+                new
+            }
         };
-        rows.put_reserved(EDITION, &encode(&edition))?;
-        Ok(Some(Self { edition, shared, private }))
+        Ok(Some(Self { edition, absorbed: under(rows, &[ABSORBED]), shared, private }))
     }
 
     pub fn searches(&self) -> u64 {
@@ -56,11 +59,9 @@ impl DeskBackup {
     }
 
     /// Adds the rows that the desk lacks, and returns how many standing searches and staff accounts those were.
-    /// It does so once, and never from this store's own backup, so nothing comes back that has been removed since.
+    /// It does nothing if the store has absorbed this backup, so nothing comes back that has been removed since.
     pub(crate) fn restore(self, rows: &mut DeskRows) -> Result<(u64, u64), DiskError> {
-        let (marker, number) = ([RESTORED, &self.edition.store].concat(), self.edition.number.to_be_bytes());
-        let is_own = edition(rows).is_some_and(|own| own.store == self.edition.store);
-        if is_own || rows.get(&marker).is_some_and(|restored| restored[..] >= number[..]) {
+        if rows.get(&[ABSORBED, &self.edition.id].concat()).is_some() {
             return Ok((0, 0));
         }
         let (mut searches, mut staff) = (0, 0);
@@ -72,7 +73,9 @@ impl DeskBackup {
                 staff += u64::from(key.starts_with(STAFF));
             }
         }
-        rows.put_reserved(&marker, &number)?;
+        for (key, _) in self.absorbed.iter().filter(|(key, _)| key.starts_with(ABSORBED)) {
+            rows.put_reserved(key, &[0])?;
+        }
         Ok((searches, staff))
     }
 }

@@ -73,7 +73,7 @@ pub use crate::port::*;
 use crate::roll::Roll;
 use crate::room::Room;
 use crate::rows::Rows;
-pub use crate::rulings::{Annulment, Enrolled, Ruled};
+pub use crate::rulings::{Annulment, Enrolled, Readers, Ruled};
 use crate::salvage::Strays;
 pub use crate::salvage::salvage;
 use crate::score::Scores;

@@ -143,6 +143,13 @@ pub struct Enrolled {
     pub revoked: bool,
 }
 
+/// Who may read what this device puts on a drive.
+#[derive(Serialize, Deserialize)]
+pub struct Readers {
+    pub keys: Vec<[u8; 32]>,
+    pub refused: BTreeSet<DeviceId>,
+}
+
 impl Replica {
     /// Every device that this one knows of.
     pub fn devices(&self) -> Vec<Enrolled> {
@@ -156,6 +163,14 @@ impl Replica {
             })
         });
         devices.collect()
+    }
+
+    /// The link key of each device that this one knows of and does not refuse, and the numbers of those that it refuses.
+    pub fn readers(&self) -> Readers {
+        let known = self.roll.certificates().map(|certificate| certificate.claims.device);
+        let (refused, accepted): (Vec<_>, Vec<_>) = known.partition(|&device| self.roll.is_revoked(device));
+        let keys = accepted.into_iter().flat_map(|device| self.roll.all_numbered(device)).map(|it| it.link_key);
+        Readers { keys: keys.collect(), refused: self.roll.verdicts.revoked.iter().copied().chain(refused).collect() }
     }
 
     /// What is known of the holder of a genuine certificate, whether or not it has been met.

@@ -58,6 +58,8 @@ fn view(id: UpdateId, create: &Update) -> RecordView {
         news_age_s: None,
         copy_of: None,
         fields: create.set.iter().map(|(field, value)| (field.clone(), shown(value.clone()))).collect(),
+        outdated: false,
+        revoked: false,
         pending: Vec::new(),
     }
 }

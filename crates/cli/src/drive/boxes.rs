@@ -5,19 +5,20 @@
 //! once, and none can harm another's backup. Beside each box is a list of its pieces, which tells whether other boxes
 //! make up for it if it is damaged.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::path::Path;
 
 use anyhow::{Result, anyhow, bail, ensure};
 use chacha20poly1305::aead::Aead;
 use chacha20poly1305::{KeyInit, XChaCha20Poly1305};
-use floodline_fleet::{Certificate, Enrolment, Signature};
+use floodline_fleet::{Authority, Certificate, Enrolment, Signature};
 use floodline_node::stamped::{self, FileError};
-use floodline_node::{DeskBackup, Freight, random};
+use floodline_node::{DeskBackup, Freight, Readers, random};
 use serde::{Deserialize, Serialize};
 
 use super::folder::DriveFolder;
+use super::lock::Lock;
 
 /// At a few megabytes each, more than any drive holds. It keeps a stray file's name from being taken for a number.
 const MAX_BOXES: u32 = 999_999;
@@ -33,25 +34,26 @@ pub fn id_of(bytes: &[u8]) -> PieceId {
     std::array::from_fn(|at| hash.as_bytes()[at])
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 enum Kind {
     Box,
+    /// A box whose plain text is a [`Lock`], and an ordinary box's plain text under that lock's key.
+    Locked,
     List,
 }
 
 impl Kind {
-    const BOTH: [Self; 2] = [Self::Box, Self::List];
-
     fn label(self) -> &'static str {
         match self {
             Self::Box => "box",
+            Self::Locked => "locked box",
             Self::List => "list",
         }
     }
 
     fn name(self, number: u32) -> String {
         match self {
-            Self::Box => format!("{number:06}.box"),
+            Self::Box | Self::Locked => format!("{number:06}.box"),
             Self::List => format!("{number:06}-list"),
         }
     }
@@ -96,6 +98,14 @@ pub struct Contents {
     pub filler: Option<Certificate>,
 }
 
+pub enum Found {
+    Sound(Box<Contents>),
+    /// It is for other devices than this one.
+    Locked,
+    /// Or missing.
+    Damaged,
+}
+
 pub struct Boxes {
     pub folder: DriveFolder,
     device: Enrolment,
@@ -104,6 +114,12 @@ pub struct Boxes {
     own_cipher: XChaCha20Poly1305,
     /// Those that have a box or a list, sound or not.
     numbers: BTreeSet<u32>,
+    /// Those that were claimed by a fill which stopped before its box was in place.
+    abandoned: BTreeSet<u32>,
+    /// For the boxes that are added.
+    lock: Option<(Lock, [u8; 32])>,
+    /// Opens the boxes of fillers that had not heard of this device, and if the flag is set, of those that refused it.
+    pub fleet_key: Option<(Authority, bool)>,
 }
 
 impl Boxes {
@@ -117,12 +133,17 @@ impl Boxes {
             Err(error) if error.kind() == ErrorKind::NotFound && !create => return Err(empty()),
             folder => folder.map_err(unusable)?,
         };
-        let numbers = folder.list(|name| {
+        let files = folder.list(|name| {
             let number = name.get(..6)?.parse().ok().filter(|number| (1..=MAX_BOXES).contains(number))?;
-            Kind::BOTH.iter().any(|kind| kind.name(number) == name).then_some(number)
+            [Kind::Box, Kind::List].into_iter().find(|kind| kind.name(number) == name).map(|kind| (kind, number))
         });
-        let numbers = BTreeSet::from_iter(numbers.map_err(unusable)?);
-        ensure!(create || !numbers.is_empty(), empty());
+        let files = files.map_err(unusable)?;
+        let numbers: BTreeSet<_> = files.iter().map(|&(_, number)| number).collect();
+        let boxed: BTreeSet<_> =
+            files.iter().filter(|(kind, _)| *kind == Kind::Box).map(|&(_, number)| number).collect();
+        let is_empty = |&number: &u32| matches!(folder.read(&Kind::List.name(number), 0), Ok(Some(_)));
+        let abandoned: BTreeSet<_> = numbers.difference(&boxed).copied().filter(is_empty).collect();
+        ensure!(create || numbers != abandoned, empty());
         let cipher = |purpose, secret: &[u8]| XChaCha20Poly1305::new(&blake3::derive_key(purpose, secret).into());
         Ok(Self {
             label: blake3::derive_key("floodline 1 drive label", &device.fleet.password),
@@ -131,20 +152,49 @@ impl Boxes {
             folder,
             device,
             numbers,
+            abandoned,
+            lock: None,
+            fleet_key: None,
         })
     }
 
     pub fn numbers(&self) -> Vec<u32> {
-        self.numbers.iter().copied().collect()
+        self.numbers.difference(&self.abandoned).copied().collect()
     }
 
-    /// Nothing if the box is damaged or missing. The error is an [`io::Error`] if the drive failed to read it.
-    pub fn read(&self, number: u32) -> Result<Option<Contents>> {
-        Ok(self.read_file(Kind::Box, number)?.and_then(|plain| self.unpack(&plain)))
+    /// If any device is revoked, the boxes that are added from now on can be opened only by the others.
+    pub fn lock_out_revoked(&mut self, readers: Readers) {
+        self.lock = (!readers.refused.is_empty()).then(|| Lock::new(&self.device, readers));
     }
 
-    fn read_file(&self, kind: Kind, number: u32) -> Result<Option<Vec<u8>>> {
-        let (name, path) = (kind.name(number), self.folder.path.join(kind.name(number)));
+    /// The error is an [`io::Error`] if the drive failed to read it.
+    pub fn read(&self, number: u32) -> Result<Found> {
+        let plain = match self.read_file(&[Kind::Box, Kind::Locked], number)? {
+            Some((Kind::Locked, outer)) => {
+                let Ok((lock, inner)) = postcard::from_bytes::<(Lock, Encrypted)>(&outer) else {
+                    return Ok(Found::Damaged);
+                };
+                let Some(key) = lock.open(&self.device, self.fleet_key.as_ref()) else { return Ok(Found::Locked) };
+                inner.open(&XChaCha20Poly1305::new(&key.into()))
+            }
+            other => other.map(|(_, plain)| plain),
+        };
+        Ok(plain.and_then(|plain| self.unpack(&plain)).map_or(Found::Damaged, |it| Found::Sound(Box::new(it))))
+    }
+
+    /// The pieces of a box, but for those that are soon out of date. Nothing if its list is not sound.
+    pub fn list(&self, number: u32) -> Option<Vec<PieceId>> {
+        postcard::from_bytes(&self.read_file(&[Kind::List], number).ok()??.1).ok()
+    }
+
+    /// How many boxes are gone without trace, of those that came before the one with this number.
+    pub fn missing_before(&self, number: u32) -> u64 {
+        (1..number).filter(|number| !self.numbers.contains(number)).count() as u64
+    }
+
+    /// The file may be of any of the `kinds`, which all have one name.
+    fn read_file(&self, kinds: &[Kind], number: u32) -> Result<Option<(Kind, Vec<u8>)>> {
+        let (name, path) = (kinds[0].name(number), self.folder.path.join(kinds[0].name(number)));
         let bytes = match self.folder.read(&name, MAX_FILE_BYTES) {
             Ok(Some(bytes)) => bytes,
             Ok(None) => return Ok(None),
@@ -156,6 +206,8 @@ impl Boxes {
                 return Err(io::Error::other(format!("cannot read {}: {error}: {advice}", path.display())).into());
             }
         };
+        let has_heading = |kind: &&Kind| bytes.starts_with(format!("floodline {} ", kind.label()).as_bytes());
+        let Some(&kind) = kinds.iter().find(has_heading) else { return Ok(None) };
         let sealed: Sealed = match stamped::decode(&bytes, &path, kind.label()) {
             Ok(sealed) => sealed,
             Err(error @ FileError::UnknownVersion { .. }) => return Err(error.into()),
@@ -165,7 +217,7 @@ impl Boxes {
             sealed.fleet == self.label,
             "this drive was filled by another fleet, and was left alone: use another drive, or another folder on it"
         );
-        Ok(sealed.encrypted.open(&self.cipher))
+        Ok(sealed.encrypted.open(&self.cipher).map(|plain| (kind, plain)))
     }
 
     fn unpack(&self, plain: &[u8]) -> Option<Contents> {
@@ -196,14 +248,19 @@ impl Boxes {
         let mut plain = encode(&(freight, desk));
         plain.extend(encode(&(&self.device.certificate, self.device.secret.sign(FILLED, &plain))));
 
+        let contents = match &self.lock {
+            Some((lock, key)) => {
+                self.seal(Kind::Locked, &encode(&(lock, Encrypted::new(&XChaCha20Poly1305::new(key.into()), &plain))))
+            }
+            None => self.seal(Kind::Box, &plain),
+        };
+
         let advice = "What was copied so far is good: make room or plug the drive in again, and repeat the command";
         let failed = |error| anyhow!("cannot write to {}: {error}. {advice}", self.folder.path.display());
         let mut free = (self.next_number()?..=MAX_BOXES).filter(|number| !self.numbers.contains(number));
-        let names = free.clone().map(|number| Kind::Box.name(number));
-        let position = self.folder.add(names, &self.seal(Kind::Box, &plain)).map_err(failed)?;
+        let names = free.clone().map(|number| [Kind::Box.name(number), Kind::List.name(number)]);
+        let position = self.folder.add(names, [&contents, &self.seal(Kind::List, &encode(&pieces))]).map_err(failed)?;
         let number = free.nth(position).expect("it is the position of a name");
-        let list = self.seal(Kind::List, &encode(&pieces));
-        self.folder.add([Kind::List.name(number)].into_iter(), &list).map_err(failed)?;
         self.numbers.insert(number);
         Ok(())
     }
@@ -211,7 +268,7 @@ impl Boxes {
     /// The number after the last sound box. A lower one that is free belonged to a box that has gone missing.
     fn next_number(&self) -> Result<u32> {
         for &number in self.numbers.iter().rev() {
-            if self.read_file(Kind::List, number)?.is_some() || self.read_file(Kind::Box, number)?.is_some() {
+            if self.list(number).is_some() || self.read_file(&[Kind::Box, Kind::Locked], number)?.is_some() {
                 return Ok(number + 1);
             }
         }
@@ -220,17 +277,6 @@ impl Boxes {
 
     fn seal(&self, kind: Kind, plain: &[u8]) -> Vec<u8> {
         stamped::encode(kind.label(), &Sealed { fleet: self.label, encrypted: Encrypted::new(&self.cipher, plain) })
-    }
-
-    /// How many boxes are damaged or missing, and not known to be made up for by the `sound` ones and their `pieces`.
-    pub fn count_lost(&self, sound: &BTreeSet<u32>, pieces: &HashSet<PieceId>) -> u64 {
-        let is_made_up_for = |&number: &u32| {
-            let list = self.read_file(Kind::List, number).ok().flatten();
-            let list = list.and_then(|list| postcard::from_bytes::<Vec<PieceId>>(&list).ok());
-            list.is_some_and(|list| list.iter().all(|id| pieces.contains(id)))
-        };
-        let missing = (1..sound.last().copied().unwrap_or(0)).filter(|number| !self.numbers.contains(number));
-        (self.numbers.difference(sound).filter(|number| !is_made_up_for(number)).count() + missing.count()) as u64
     }
 }
 
@@ -260,7 +306,10 @@ mod tests {
 
     fn pieces_on(drive: &Path) -> Vec<u8> {
         let boxes = Boxes::on(drive, shelter(), false).unwrap();
-        let freight = boxes.numbers().into_iter().flat_map(|number| boxes.read(number).unwrap().unwrap().freight);
+        let freight = boxes.numbers().into_iter().flat_map(|number| match boxes.read(number).unwrap() {
+            Found::Sound(contents) => contents.freight,
+            _ => panic!("box {number} is not sound"),
+        });
         freight.map(|piece| piece.bytes()[0]).collect()
     }
 
@@ -272,6 +321,16 @@ mod tests {
             fills[usize::from(byte % 2)].add(&[piece(byte)], None).unwrap();
         }
         assert_eq!(pieces_on(drive.path()), [0, 1, 2, 3]);
+    }
+
+    #[test]
+    fn a_fill_that_stopped_after_claiming_a_number_leaves_no_damage() {
+        let drive = tempfile::tempdir().unwrap();
+        let folder = Boxes::on(drive.path(), shelter(), true).unwrap().folder.path;
+        std::fs::write(folder.join("000001-list"), "").unwrap();
+        let mut boxes = Boxes::on(drive.path(), shelter(), true).unwrap();
+        boxes.add(&[piece(7)], None).unwrap();
+        assert_eq!((pieces_on(drive.path()), boxes.missing_before(2)), (vec![7], 0));
     }
 
     #[test]

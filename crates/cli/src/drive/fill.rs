@@ -9,7 +9,7 @@ use floodline_node::{Bookmark, DeskBackup, Loaded};
 use indicatif::{ProgressBar, ProgressIterator, ProgressStyle};
 use serde_json::json;
 
-use super::boxes::{Boxes, PieceId, encode, id_of};
+use super::boxes::{Boxes, Found, PieceId, encode, id_of};
 use super::standing;
 use crate::Global;
 use crate::output::{count, size};
@@ -28,10 +28,9 @@ struct Survey {
 fn survey(boxes: &Boxes, device: &Client, me: &Certificate) -> Result<Survey> {
     let mut survey = Survey::default();
     for number in boxes.numbers().into_iter().progress() {
-        let Some(contents) = boxes.read(number)? else {
-            survey.damaged += 1;
-            continue;
-        };
+        let found = boxes.read(number)?;
+        survey.damaged += u64::from(matches!(found, Found::Damaged));
+        let Found::Sound(contents) = found else { continue };
         // Whoever takes the drive may refuse what a revoked device has filled, so that is added again.
         let is_revoked = match &contents.filler {
             Some(filler) if filler != me => standing(device, filler)?.revoked,
@@ -49,6 +48,7 @@ fn survey(boxes: &Boxes, device: &Client, me: &Certificate) -> Result<Survey> {
 
 pub fn run(boxes: &mut Boxes, device: &Client, me: &Certificate, global: &Global) -> Result<()> {
     let Survey { mut pieces, desk: last_desk, damaged } = survey(boxes, device, me)?;
+    boxes.lock_out_revoked(device.post_packed("/v1/freight/readers", &())?);
     let progress =
         ProgressBar::no_length().with_style(ProgressStyle::with_template("{spinner} {decimal_bytes} added")?);
     let (mut bookmark, mut open_box, mut open_bytes) = (Some(Bookmark::default()), Vec::new(), 0);

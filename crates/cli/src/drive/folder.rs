@@ -60,27 +60,35 @@ impl DriveFolder {
         Ok(Some(bytes))
     }
 
-    /// Writes and syncs a new file, under the first of `names` that is free. Returns that name's position.
-    pub fn add(&self, names: impl Iterator<Item = String>, bytes: &[u8]) -> io::Result<usize> {
+    /// Writes and syncs two new files, under the first pair of `names` that is free. Returns that pair's position.
+    ///
+    /// Not every file system can rename without replacing. So the pair is claimed by creating its second file, which
+    /// stays empty until the first is whole and in place.
+    pub fn add(&self, names: impl Iterator<Item = [String; 2]>, [first, second]: [&[u8]; 2]) -> io::Result<usize> {
         let draft = format!("{:016x}.draft", u64::from_le_bytes(random()));
         let mut file = self.create(&draft)?;
-        let added = file.write_all(bytes).and_then(|()| file.sync_all()).and_then(|()| self.publish(&draft, names));
-        if added.is_err() {
+        let placed = file.write_all(first).and_then(|()| file.sync_all()).and_then(|()| self.publish(&draft, names));
+        if placed.is_err() {
             // If this fails too, the draft only takes up room.
             let _ = rustix::fs::unlinkat(&self.handle, &draft, AtFlags::empty());
         }
-        added
+        let (position, mut claim) = placed?;
+        claim.write_all(second).and_then(|()| claim.sync_all()).map(|()| position)
     }
 
-    /// Not every file system can rename without replacing, so the name is first claimed with an empty file.
-    fn publish(&self, draft: &str, names: impl Iterator<Item = String>) -> io::Result<usize> {
-        for (position, name) in names.enumerate() {
-            match self.create(&name) {
-                Err(error) if error.kind() == ErrorKind::AlreadyExists => continue,
-                claimed => drop(claimed?),
+    fn publish(&self, draft: &str, names: impl Iterator<Item = [String; 2]>) -> io::Result<(usize, File)> {
+        for (position, [name, claim]) in names.enumerate() {
+            match rustix::fs::statat(&self.handle, &name, AtFlags::SYMLINK_NOFOLLOW) {
+                Ok(_) => continue,
+                Err(Errno::NOENT) => {}
+                Err(error) => return Err(error.into()),
             }
+            let claim = match self.create(&claim) {
+                Err(error) if error.kind() == ErrorKind::AlreadyExists => continue,
+                claim => claim?,
+            };
             rustix::fs::renameat(&self.handle, draft, &self.handle, &name)?;
-            return self.handle.sync_all().map(|()| position);
+            return self.handle.sync_all().map(|()| (position, claim));
         }
         Err(ErrorKind::AlreadyExists.into())
     }

@@ -6,6 +6,7 @@
 mod boxes;
 mod fill;
 mod folder;
+mod lock;
 mod take;
 
 use std::path::PathBuf;
@@ -19,18 +20,24 @@ use floodline_node::{Enrolled, Folder};
 use self::boxes::Boxes;
 use crate::Global;
 use crate::connection::Connection;
+use crate::fleet::KeyFile;
 
 #[derive(Subcommand)]
 pub enum Command {
     /// Add to the drive whatever this device has and the drive does not
     Fill { drive: PathBuf },
     /// Take from the drive whatever this device does not have
+    ///
+    /// The fleet's key is needed only for a drive that was filled after a revocation, by a device that had not heard
+    /// of this one.
     Take {
         drive: PathBuf,
         /// Also take what only a revoked device vouches for. Use it for a backup that was filled before the device
         /// was stolen, and that has been in safe hands since: a thief can put false records on a drive
         #[arg(long)]
         trust_revoked: bool,
+        #[command(flatten)]
+        key: KeyFile,
     },
 }
 
@@ -43,7 +50,11 @@ impl Command {
         let device = Connection::open(global)?.client;
         match self {
             Self::Fill { .. } => fill::run(&mut boxes, &device, &me, global),
-            Self::Take { trust_revoked, .. } => take::run(&boxes, &device, &me, trust_revoked, global.output()),
+            Self::Take { trust_revoked, key, .. } => {
+                // Most drives need no key, and `take` says so if this one does.
+                boxes.fleet_key = key.read().ok().map(|authority| (authority, trust_revoked));
+                take::run(&boxes, &device, &me, trust_revoked, global.output())
+            }
         }
     }
 }

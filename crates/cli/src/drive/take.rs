@@ -10,7 +10,7 @@ use floodline_node::{Consignment, Freight, Source, Unloaded};
 use indicatif::ProgressIterator;
 use serde::Serialize;
 
-use super::boxes::{Boxes, Contents, PieceId, desk_id, id_of};
+use super::boxes::{Boxes, Contents, Found, PieceId, desk_id, id_of};
 use super::standing;
 use crate::output::{Output, count};
 
@@ -22,6 +22,7 @@ struct Report {
     #[serde(flatten)]
     pieces: Unloaded,
     damaged_files: u64,
+    locked_files: u64,
     standing_searches: u64,
     staff: u64,
     /// The camp's other laptops whose standing searches are on the drive, and were left there.
@@ -33,20 +34,26 @@ struct Taking<'a> {
     device: &'a Client,
     me: &'a Certificate,
     trust_revoked: bool,
-    sound: BTreeSet<u32>,
+    /// The boxes that could not be opened, each with whether it is locked rather than damaged.
+    unopened: BTreeMap<u32, bool>,
+    /// The pieces in the other boxes.
     pieces: HashSet<PieceId>,
-    /// The boxes that have a desk's backup.
-    desks: BTreeSet<u32>,
+    /// The boxes that have a desk's backup, each with whose it is.
+    desks: BTreeMap<u32, PieceId>,
     report: Report,
 }
 
 pub fn run(boxes: &Boxes, device: &Client, me: &Certificate, trust_revoked: bool, output: Output) -> Result<()> {
-    let (sound, pieces, desks, report) = Default::default();
-    let mut taking = Taking { boxes, device, me, trust_revoked, sound, pieces, desks, report };
+    let (unopened, pieces, desks, report) = Default::default();
+    let mut taking = Taking { boxes, device, me, trust_revoked, unopened, pieces, desks, report };
+    taking.take_rulings()?;
     taking.take_freight()?;
     taking.take_desks()?;
     device.post_packed::<()>("/v1/freight/finish", &())?;
-    let report = Report { damaged_files: boxes.count_lost(&taking.sound, &taking.pieces), ..taking.report };
+    let last_sound = boxes.numbers().into_iter().rfind(|number| taking.unopened.get(number) != Some(&false));
+    let (locked, damaged): (Vec<_>, Vec<_>) = taking.lacking().partition(|number| taking.unopened[number]);
+    let damaged_files = damaged.len() as u64 + boxes.missing_before(last_sound.unwrap_or(0));
+    let report = Report { damaged_files, locked_files: locked.len() as u64, ..taking.report };
     output.show(&report, || report.describe())?;
     let left_out = report.left_out();
     ensure!(left_out.is_empty(), "not everything was taken in:\n  {}", left_out.join("\n  "));
@@ -56,14 +63,46 @@ pub fn run(boxes: &Boxes, device: &Client, me: &Certificate, trust_revoked: bool
 impl Taking<'_> {
     /// A box that the drive fails to read counts as damaged, so that the rest can still be taken.
     fn read(&mut self, number: u32) -> Result<Option<Contents>> {
-        let contents = match self.boxes.read(number) {
-            Err(error) if error.is::<io::Error>() => None,
-            contents => contents?,
+        let found = match self.boxes.read(number) {
+            Err(error) if error.is::<io::Error>() => Found::Damaged,
+            found => found?,
         };
-        if contents.is_none() {
-            self.sound.remove(&number);
+        if let Found::Sound(contents) = found {
+            self.unopened.remove(&number);
+            return Ok(Some(*contents));
         }
-        Ok(contents)
+        self.unopened.insert(number, matches!(found, Found::Locked));
+        Ok(None)
+    }
+
+    /// The boxes that could not be opened, and that the others are not known to make up for.
+    fn lacking(&self) -> impl Iterator<Item = u32> {
+        self.unopened.keys().copied().filter(|&number| {
+            let has_later_desk = |id| self.desks.range(number + 1..).any(|(_, desk)| desk == id);
+            let list = self.boxes.list(number);
+            !list.as_ref().is_some_and(|list| list.iter().all(|id| self.pieces.contains(id) || has_later_desk(id)))
+        })
+    }
+
+    /// Takes the certificates and rulings first, so that no box is trusted because it comes before its filler's
+    /// revocation. This device's own boxes lead, and those whose filler is revoked anywhere on the drive come last.
+    fn take_rulings(&mut self) -> Result<()> {
+        let (mut boxes, mut accused) = (Vec::new(), BTreeSet::new());
+        for number in self.boxes.numbers().into_iter().progress() {
+            let Some(Contents { mut freight, filler, .. }) = self.read(number)? else { continue };
+            freight.retain(Freight::is_about_the_roll);
+            accused.extend(freight.iter().filter_map(Freight::revokes));
+            boxes.extend((!freight.is_empty()).then_some((freight, filler)));
+        }
+        boxes.sort_by_key(|(_, filler)| match filler {
+            Some(filler) if filler == self.me => 0,
+            Some(it) if !it.sponsor().into_iter().chain([it.claims.device]).any(|it| accused.contains(&it)) => 1,
+            _ => 2,
+        });
+        for (freight, filler) in boxes {
+            self.report.pieces.new += self.unload(freight, filler.as_ref(), false)?.new;
+        }
+        Ok(())
     }
 
     /// Goes round the boxes that have early pieces, until a round brings nothing new.
@@ -74,11 +113,8 @@ impl Taking<'_> {
             let before = self.report.pieces.new;
             for number in std::mem::take(&mut due).into_iter().progress() {
                 let Some(Contents { freight, desk, filler }) = self.read(number)? else { continue };
-                if self.sound.insert(number) {
-                    self.pieces.extend(freight.iter().map(|piece| id_of(piece.bytes())));
-                    self.pieces.extend(desk.as_ref().and(filler.as_ref()).map(desk_id));
-                    self.desks.extend(desk.map(|_| number));
-                }
+                self.pieces.extend(freight.iter().map(|piece| id_of(piece.bytes())));
+                self.desks.extend(desk.and(filler.as_ref()).map(|filler| (number, desk_id(filler))));
                 let unloaded = self.unload(freight, filler.as_ref(), after_slices)?;
                 self.report.pieces.new += unloaded.new;
                 // A later box may vouch for what a revoked device signed, and may be all that an early piece needs.
@@ -121,8 +157,16 @@ impl Taking<'_> {
     /// Restores this device's own desk, and the standing searches of any laptop that it replaces. The latest backup
     /// goes first, since it says which earlier ones it has absorbed.
     fn take_desks(&mut self) -> Result<()> {
-        for number in std::mem::take(&mut self.desks).into_iter().rev() {
-            let Some(Contents { desk: Some(desk), filler: Some(filler), .. }) = self.read(number)? else { continue };
+        for number in self.desks.keys().rev().copied().collect::<Vec<_>>() {
+            let Some(Contents { desk: Some(mut desk), filler: Some(filler), .. }) = self.read(number)? else {
+                self.desks.remove(&number);
+                continue;
+            };
+            // A later backup that cannot be read may have done away with some of these accounts.
+            let may_be_desk = |later| self.boxes.list(later).is_none_or(|list| list.contains(&desk_id(&filler)));
+            if self.lacking().any(|later| later > number && may_be_desk(later)) {
+                desk.private.clear();
+            }
             if filler != *self.me {
                 let (mine, theirs) = (&self.me.claims, &filler.claims);
                 if [mine.role, theirs.role] != [Role::Shelter; 2] || mine.camp != theirs.camp {
@@ -168,6 +212,13 @@ impl Report {
                  from, or let vehicles bring the rest",
                 count(self.damaged_files, "unreadable file"),
                 count(refused, "false piece")
+            ));
+        }
+        if self.locked_files > 0 {
+            reasons.push(format!(
+                "this device cannot open {}, which a device filled that had revoked this one or not yet heard of it. \
+                 Name the fleet's key with --fleet, and add --trust-revoked if this one has been reinstated",
+                count(self.locked_files, "file")
             ));
         }
         if revoked > 0 {

@@ -6,6 +6,7 @@ use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 
 use floodline_client::Client;
+use floodline_disk::{Disk, Table};
 use serde_json::{Value, json};
 
 use crate::site::{Site, radio, until};
@@ -329,4 +330,112 @@ fn drives_that_are_filled_in_a_busy_camp_restore_every_field() {
         let read = site.json("fresh", &format!("read {record}"));
         assert!(["name", "text"].iter().all(|field| read["fields"][field][0]["value"] == fields[field]), "{read}");
     }
+}
+
+#[test]
+fn a_drive_that_is_filled_after_a_revocation_is_closed_to_the_revoked() {
+    let mut site = Site::with(&["north,shelter,North", "south,shelter,South", "stolen,truck,"]);
+    site.plug_in("usb");
+    site.run("", "enrol later --role shelter --camp East");
+    site.configure("later", "discovery = false");
+    ["north", "south", "stolen", "later"].into_iter().for_each(|device| site.serve(device));
+    site.run("north", "revoke stolen --yes");
+    let record = site.sighting("north", "Ana Ruiz");
+    site.run("north", "drive fill usb");
+    assert!(site.json("north", "drive fill usb")["added_bytes"] == 0);
+
+    for device in ["stolen", "later"] {
+        site.refuses(device, "drive take usb --trust-revoked --fleet missing.key", "cannot open 1 file");
+        assert!(site.json(device, "status")["entries"] == 0);
+    }
+    site.refuses("stolen", "drive take usb --fleet fleet.key", "cannot open 1 file");
+    site.run("later", "drive take usb --fleet fleet.key");
+    site.run("south", "drive take usb --fleet missing.key");
+    assert!(site.has_whole("later", &record) && site.has_whole("south", &record));
+}
+
+#[test]
+fn a_thiefs_box_is_refused_even_if_it_comes_before_the_revocation() {
+    let mut site = Site::with(&["north,shelter,North", "stolen,shelter,South", "east,shelter,East", "phone,handheld,"]);
+    site.plug_in("usb");
+    ["north", "stolen", "east"].into_iter().for_each(|shelter| site.serve(shelter));
+    site.run("north", "revoke stolen --yes");
+    let forged = site.sighting("stolen", "Ana Ruiz");
+    site.run("stolen", "revoke phone --yes");
+    ["stolen", "north"].into_iter().for_each(|shelter| drop(site.run(shelter, "drive fill usb")));
+    site.refuses("east", "drive take usb", "only a revoked device vouches");
+    assert!(!site.has_whole("east", &forged) && site.revoked("east") == ["stolen"]);
+}
+
+#[test]
+fn an_older_backup_of_the_desk_does_not_pass_for_a_damaged_later_one() {
+    let mut site = Site::with(&["north,shelter,North"]);
+    let drive = site.plug_in("usb");
+    site.serve("north");
+    site.run("north", "drive fill usb");
+    site.api("north").submit("/staff", [("name", "Marta"), ("password", "a long password")]).unwrap();
+    for name in ["Ana Ruiz", "Bo Chen"] {
+        site.api("north").submit("/waiting", [("name", name), ("contact", "Tent 4")]).unwrap();
+        site.run("north", "drive fill usb");
+    }
+    let files = fs::read_dir(drive).unwrap().map(|file| file.unwrap().path());
+    fs::write(files.filter(|path| path.extension().is_some_and(|it| it == "box")).max().unwrap(), "damaged").unwrap();
+    site.empty("north");
+    site.refuses("north", "drive take usb", "the drive is damaged");
+    assert!(site.page("north", "/waiting").contains("Ana Ruiz") && !site.page("north", "/staff").contains("Marta"));
+}
+
+#[test]
+fn an_older_copy_of_a_store_gets_later_standing_searches_back() {
+    let mut site = Site::with(&["north,shelter,North"]);
+    site.plug_in("usb");
+    site.serve("north");
+    let wait_for = |site: &Site, name| {
+        site.api("north").submit("/waiting", [("name", name), ("contact", "Tent 4")]).unwrap();
+        site.run("north", "drive fill usb");
+    };
+    wait_for(&site, "Ana Ruiz");
+    site.signal("north", "TERM");
+    let copied =
+        std::process::Command::new("cp").arg("-r").arg(site.path("devices/north")).arg(site.path("old")).status();
+    assert!(copied.unwrap().success());
+    site.serve("north");
+    wait_for(&site, "Bo Chen");
+
+    site.signal("north", "TERM");
+    fs::remove_dir_all(site.path("devices/north")).unwrap();
+    fs::rename(site.path("old"), site.path("devices/north")).unwrap();
+    site.serve("north");
+    wait_for(&site, "Ife Okafor");
+    assert!(site.json("north", "drive take usb")["standing_searches"] == 1);
+}
+
+#[test]
+fn a_drive_has_the_writes_that_a_repair_has_set_aside() {
+    let mut site = Site::with(&["north,shelter,North"]);
+    for drive in ["earlier", "sealing", "later"] {
+        site.plug_in(drive);
+    }
+    site.serve("north");
+    site.sighting("north", "Ana Ruiz");
+    site.run("north", "drive fill earlier");
+    let behind_the_gap = site.sighting("north", "Bo Chen");
+    site.run("north", "drive fill sealing");
+    site.signal("north", "TERM");
+    let mut store = site.folder("north").store().unwrap();
+    let mut first = Vec::new();
+    store.scan(Table::Slices, &[], &mut |key, _| {
+        first = key.to_vec();
+        false
+    });
+    store.delete(Table::Slices, &first);
+    store.commit().unwrap();
+    drop(store);
+    site.folder("north").repair().unwrap();
+
+    site.serve("north");
+    site.run("north", "drive fill later");
+    site.empty("north");
+    ["earlier", "later"].into_iter().for_each(|drive| drop(site.run("north", &format!("drive take {drive}"))));
+    until("it is back", || site.has_whole("north", &behind_the_gap));
 }

@@ -12,7 +12,7 @@ impl Site {
         self.json(device, "status")["neighbours"].as_array().unwrap().iter().any(|it| it["name"] == other)
     }
 
-    fn revoked(&self, device: &str) -> Vec<String> {
+    pub fn revoked(&self, device: &str) -> Vec<String> {
         let devices = self.json(device, "devices");
         let revoked = devices.as_array().unwrap().iter().filter(|it| it["revoked"] == true);
         revoked.map(|it| it["name"].as_str().unwrap().to_owned()).collect()
@@ -178,4 +178,38 @@ fn what_a_stolen_handheld_overwrote_is_written_again() {
     assert_eq!(fields, ["\"Ana Ruiz\"", "\"School\"", &format!("{TEXT:?}"), ""]);
     assert!(site.finds("north", "Ana Ruiz"));
     assert!(site.json("north", "revoke phone --yes --undo-since always")["undone"] == 0);
+}
+
+#[test]
+fn a_revoked_devices_amounts_and_removals_are_flagged() {
+    let mut site = Site::with(&["north,shelter,North", "phone,handheld,North"]);
+    site.tune(&["north", "phone"], radio());
+    ["north", "phone"].into_iter().for_each(|device| site.serve(device));
+    let [report, rice, oil] = ["report 'Ana Ruiz' --contact Tent", "supply create rice 100", "supply create oil 100"]
+        .map(|line| site.write("north", line));
+    until("the phone has them", || [&report, &rice].iter().all(|record| site.has_whole("phone", record)));
+    site.run("phone", &format!("edit {report} --unset contact"));
+    site.run("phone", &format!("supply hand-out {rice} 100"));
+    site.run("north", &format!("supply hand-out {oil} 1"));
+    let read = |record: &str| site.json("north", &format!("read {record}"));
+    until("both have arrived", || read(&rice)["fields"]["quantity"][0]["value"] == 0);
+    site.run("north", "revoke phone --yes");
+    assert_eq!([&report, &rice, &oil].map(|record| read(record)["revoked"] == true), [true, true, false]);
+    site.shows("north", &format!("read {rice}"), &["since been revoked"]);
+}
+
+#[test]
+fn a_camps_copies_do_not_all_depend_on_one_shelters_volunteers() {
+    let mut site = Site::with(&["north,shelter,North", "phone,handheld,North"]);
+    site.run("", "delegate north");
+    site.tune(&["north", "phone", "ana", "bo"], radio());
+    site.serve("north");
+    for volunteer in ["ana", "bo"] {
+        site.run(volunteer, &format!("{} --name {volunteer}", site.invite("north")));
+        site.serve(volunteer);
+    }
+    let record = site.sighting("ana", "Ife Okafor");
+    site.run("ana", &format!("stage {record} --until custodied"));
+    site.serve("phone");
+    until("the coordinator's phone keeps copies too", || site.json("phone", "status")["duty"] == "keeper");
 }

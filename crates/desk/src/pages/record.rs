@@ -133,7 +133,7 @@ fn contents(visit: &Visit, id: &EntryId, view: &RecordView, now: i64) -> Markup 
                 @if let Some(neighbour) = &view.copy_of { " " (say!("coverage.copy_of", device = neighbour)) }
             }
             @if view.age.clock_suspect { p.notice.warning { (icon("warning")) (say!("record.clock_suspect")) } }
-            @if view.fields.values().flatten().any(|value| value.revoked) { p.notice.warning { (icon("warning")) (say!("record.revoked")) } }
+            @if view.revoked { p.notice.warning { (icon("warning")) (say!("record.revoked")) } }
         }
     }
 }

@@ -23,6 +23,7 @@ pub fn routes() -> Router<Handle> {
         .route("/load", post(load))
         .route("/unload", post(unload))
         .route("/finish", post(finish))
+        .route("/readers", post(readers))
         .route("/standing", post(standing))
         .route("/desk/load", post(load_desk))
         .route("/desk/unload", post(unload_desk).layer(DefaultBodyLimit::max(2 * DeskBackup::MAX_BYTES)))
@@ -54,6 +55,10 @@ async fn unload(State(handle): State<Handle>, body: Bytes) -> Outcome {
 
 async fn finish(State(handle): State<Handle>) -> Outcome {
     pack(handle.with_replica(|replica| replica.finish_unloading()).await?)
+}
+
+async fn readers(State(handle): State<Handle>) -> Outcome {
+    pack(handle.with_replica(|replica| replica.readers()).await?)
 }
 
 async fn standing(State(handle): State<Handle>, body: Bytes) -> Outcome {

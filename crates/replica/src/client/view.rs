@@ -49,7 +49,17 @@ impl Replica {
             fields,
             pending,
             outdated: outdated.is_some(),
+            revoked: self.bears_on_revoked(record),
         }
+    }
+
+    /// A record does not say who added each amount, so any of its editors may have.
+    fn bears_on_revoked(&self, record: &Record) -> bool {
+        let values = record.fields.values().flat_map(|field| &field.values).map(|value| value.by);
+        let is_counting = |field: &Field| field.added != field.values.first().map_or(0, |value| value.absorbed);
+        let editors = record.editors.iter().chain(&record.valueless).flatten().copied();
+        let has_amounts = record.fields.values().any(is_counting);
+        values.chain(editors.filter(|_| has_amounts)).any(|by| self.roll.is_revoked(by.writer.device))
     }
 
     /// What the updates in a record did, as one edit.

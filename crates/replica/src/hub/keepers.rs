@@ -123,6 +123,17 @@ impl Replica {
         }
     }
 
+    /// Whether revoking one shelter would cut off this hub and all these keepers, with all that they have shown others.
+    pub(super) fn depend_on_one_shelter(&self, keepers: &BTreeSet<LinkId>) -> bool {
+        let mut members = keepers.iter().filter_map(|id| self.hub.members.get(id));
+        !keepers.is_empty() && !members.any(|member| self.is_independent(member))
+    }
+
+    fn is_independent(&self, member: &Member) -> bool {
+        let sponsor = |device| self.roll.certificate(device).and_then(|it| it.sponsor()).unwrap_or(device);
+        sponsor(member.device) != sponsor(self.me.device)
+    }
+
     /// Chooses the keepers: every shelter, enough others to make three with the hub, and a few walkers.
     /// Devices with no log are passed over unless `anyone`, since filling one takes the radio for a while.
     pub(crate) fn appoint(&mut self, anyone: bool) {
@@ -152,6 +163,11 @@ impl Replica {
         if self.roll.has_few_shelters() && anyone && !chosen.iter().any(|id| is_ample(&hub.members[id])) {
             let ample = hub.neighbours().filter(|(_, member)| is_ample(member));
             chosen.extend(ample.max_by_key(|&(id, member)| (hub.is_keeper(id), member.laden)).map(|(id, _)| id));
+        }
+        if self.depend_on_one_shelter(&chosen) {
+            let others = hub.neighbours().filter(|(_, it)| self.is_independent(it) && !self.roll.is_lost(it.device));
+            let best = others.max_by_key(|&(id, member)| (!member.is_full(), hub.is_keeper(id), member.laden));
+            chosen.extend(best.map(|(id, _)| id));
         }
         let before = std::mem::replace(&mut self.hub.keepers, chosen.clone());
         for &id in before.symmetric_difference(&chosen) {

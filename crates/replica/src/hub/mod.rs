@@ -180,7 +180,7 @@ impl Replica {
         if walker {
             self.scores.learn(&reach, self.now);
         }
-        if laden || walker || role == Role::Shelter {
+        if laden || walker || role == Role::Shelter || self.depend_on_one_shelter(&self.hub.keepers) {
             self.appoint(false);
         }
         if laden {
