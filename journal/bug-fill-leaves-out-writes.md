@@ -10,4 +10,4 @@ Status: fixed
 
 **Cost.** A handheld's or a vehicle's drive has its unsettled writes twice.
 
-**Test.** `a_drive_has_the_writes_that_wait_in_an_outbox_or_at_a_hub` and `drives_that_are_filled_in_a_busy_camp_restore_every_field` in `crates/cli/tests/cli/backups.rs`.
+**Test.** `a_drive_has_the_writes_that_wait_in_an_outbox_or_at_a_hub` in `crates/cli/tests/cli/backups.rs`. `drives_that_are_filled_in_a_busy_camp_restore_every_field` guards the new order of loading, and passes without the fix too.

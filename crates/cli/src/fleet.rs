@@ -79,6 +79,10 @@ impl KeyFile {
         Ok((self.read()?, folder))
     }
 
+    pub fn is_there(&self) -> bool {
+        self.path.exists()
+    }
+
     pub fn read(&self) -> Result<Authority> {
         match stamped::read(&self.path, FILE_KIND) {
             Err(error) if error.is_missing() => bail!(

@@ -52,7 +52,11 @@ impl Command {
             Self::Fill { .. } => fill::run(&mut boxes, &device, &me, global),
             Self::Take { trust_revoked, key, .. } => {
                 // Most drives need no key, and `take` says so if this one does.
-                boxes.fleet_key = key.read().ok().map(|authority| (authority, trust_revoked));
+                match key.read() {
+                    Ok(authority) => boxes.fleet_key = Some((authority, trust_revoked)),
+                    Err(error) if key.is_there() => eprintln!("warning: {error}"),
+                    Err(_) => {}
+                }
                 take::run(&boxes, &device, &me, trust_revoked, global.output())
             }
         }

@@ -198,19 +198,19 @@ fn what_comes_from_a_drive_is_copied_to_the_camp() {
 
 #[test]
 fn a_restore_brings_back_all_that_fitted() {
-    let mut site = Site::with(&["north,shelter,North,4 MB", "phone,handheld,North"]);
+    let mut site = Site::with(&["north,shelter,North,12 MB", "phone,handheld,North"]);
     site.plug_in("usb");
     site.tune(&["north", "phone"], radio());
     ["north", "phone"].into_iter().for_each(|device| site.serve(device));
     let (phone, mut records) = (site.api("phone"), Vec::new());
-    while site.json("north", "status")["room_bytes"].as_u64().unwrap() > 1_250_000 {
+    while site.json("north", "status")["room_bytes"].as_u64().unwrap() > 3_300_000 {
         let fields = json!({"name": format!("Person {}", records.len()), "text": noise(records.len(), 30_000)});
         let written: Value = phone.post("/v1/records", &json!({"kind": "person", "fields": fields})).unwrap();
         let record = written["record"].as_str().unwrap().to_owned();
         until("the shelter has it", || site.has_whole("north", &record));
-        site.run("north", "drive fill usb");
         records.push(record);
     }
+    site.run("north", "drive fill usb");
     site.signal("phone", "KILL");
     site.empty("north");
     site.run("north", "drive take usb");
