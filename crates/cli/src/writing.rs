@@ -310,7 +310,7 @@ impl Command {
             Self::Edit { record, unset, add, seen, more } => {
                 let (set, add) = (once_each(more.set)?, once_each(add)?);
                 let seen = (!seen.is_empty()).then_some(seen);
-                Request::Edit(record, Edit { set, unset, add, seen, key: more.retry.key })
+                Request::Edit(record, Edit { set, unset, add, seen, key: more.retry.key, ..Edit::default() })
             }
             Self::Release { record } => Request::Release(record),
             Self::CarryOn => Request::CarryOn,
@@ -343,7 +343,7 @@ fn guest_field(device: &mut Connection, roster: RecordId, guest: String) -> Resu
         return Ok(guest);
     }
     if !pending.is_empty() && !guest.starts_with(GUEST) {
-        let search = Search { name: guest.clone(), limit: MAX_RESULTS, send_out: false };
+        let search = Search { name: guest.clone(), limit: MAX_RESULTS, ..Search::default() };
         let Reply::Found(found) = device.ask(Request::Search(search))? else { return unexpected() };
         if found.more || found.coverage.scope != Scope::AllArrived {
             let known = if fields.is_empty() { String::new() } else { format!(", such as {}", fields.join(" or ")) };

@@ -34,7 +34,7 @@ impl Played {
     }
 
     fn search_with(&mut self, device: &str, name: &str, limit: u32, send_out: bool) -> Found {
-        match self.ask(device, Request::Search(Search { name: name.into(), limit, send_out })) {
+        match self.ask(device, Request::Search(Search { name: name.into(), limit, send_out, ..Search::default() })) {
             Ok(Reply::Found(found)) => found,
             other => panic!("{device} answers {other:?}"),
         }

@@ -24,6 +24,8 @@ pub struct Draft {
     pub set: BTreeMap<String, serde_json::Value>,
     pub unset: Vec<String>,
     pub add: BTreeMap<String, i64>,
+    /// Each of these fields is set to the count that this update's value now stands for.
+    pub keep: BTreeMap<String, UpdateId>,
     /// If given, only values written by these updates are replaced.
     pub seen: Option<Vec<UpdateId>>,
     /// Those of `seen` whose values the writer's copy may lack, though the updates are certainly in the writer's past.
@@ -42,6 +44,8 @@ pub enum BadWrite {
     FieldName,
     #[error("field {0:?} is changed twice: set it, unset it or add to it, but only one of those")]
     Twice(String),
+    #[error("field {0:?} has no such count to keep: read the record again")]
+    NothingToKeep(String),
     #[error("field {0:?} does not hold a whole number, so nothing can be added to it: set it instead")]
     NotACount(String),
     #[error("the amount for field {0:?} is out of range: the most is {MAX_AMOUNT}, and the count must fit in 64 bits")]
@@ -66,6 +70,11 @@ impl Draft {
         let unsets = self.unset.into_iter().map(|field| (field, Action::Unset));
         let adds = self.add.into_iter().map(|(field, amount)| (field, Action::Add(amount)));
         let mut actions: Vec<_> = sets.chain(unsets).chain(adds).collect();
+        for (name, by) in self.keep {
+            let count = current.fields.get(&*name).and_then(|old| old.count(old.values.iter().find(|it| it.by == by)?));
+            let count = count.ok_or_else(|| BadWrite::NothingToKeep(name.clone()))?;
+            actions.push((name, Action::Set(Json::new(&count.into()))));
+        }
         actions.sort_by(|a, b| a.0.cmp(&b.0));
         check(&actions, current)?;
 

@@ -6,6 +6,7 @@
 use std::ops::{AddAssign, Bound};
 use std::sync::Arc;
 
+use floodline_api::Doubt;
 use floodline_disk::Table;
 use floodline_fleet::Role;
 use floodline_record::{DeviceId, UpdateId};
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::board::{Notice, Topic};
 use crate::cargo::{Hold, Provenance};
+use crate::client::{raise_doubt, settle_doubt};
 use crate::fault::Fault;
 use crate::holdings::Lot;
 use crate::hub::Waiting;
@@ -26,8 +28,6 @@ use crate::timers::Timer;
 use crate::vector::{Span, Vector};
 use crate::{Millis, Replica};
 
-/// The row that exists from the first piece of a restore until its end.
-const RESTORING: &[u8] = b"restoring";
 /// About how much one call loads.
 const LOAD_BYTES: usize = 512 << 10;
 
@@ -317,9 +317,8 @@ impl Replica {
             }
         }
         if unloaded.new > 0 {
-            if source == Source::Own {
-                self.disk.put(Table::State, RESTORING, &[0]);
-            }
+            // The rest of the drive may have a mark of "do not disclose" on somebody whom this part has brought.
+            raise_doubt(&mut *self.disk, Doubt::Restoring);
             self.cargo_changed();
             self.review_wishes();
             self.timers.set(Timer::PublishHoldings, self.now + Millis::seconds(1));
@@ -327,14 +326,14 @@ impl Replica {
         Some(unloaded)
     }
 
-    /// All of the drive has been tried.
-    pub fn finish_unloading(&mut self) {
-        self.disk.delete(Table::State, RESTORING);
-    }
-
-    /// Whether this device has taken back part of its own backup, and not yet the rest.
-    pub(crate) fn is_restoring(&self) -> bool {
-        self.disk.get(Table::State, RESTORING).is_some()
+    /// All of the drive has been tried. `is_whole` is false if some of it was damaged, early, or too much for the disk.
+    pub fn finish_unloading(&mut self, is_whole: bool) {
+        let took_some = settle_doubt(&mut *self.disk, Doubt::Restoring);
+        if is_whole {
+            settle_doubt(&mut *self.disk, Doubt::PartOfADrive);
+        } else if took_some {
+            raise_doubt(&mut *self.disk, Doubt::PartOfADrive);
+        }
     }
 
     /// Whether the piece would add nothing.

@@ -6,8 +6,9 @@ use serde_json::Value;
 
 use super::address;
 use super::icons::icon;
-use crate::entry::{Entry, Source};
+use crate::entry::{DISPUTED, Entry, Source};
 use crate::fields::text;
+use crate::news::Person;
 use crate::words::{since, term};
 
 pub fn ticks(stage: Stage) -> Markup {
@@ -33,9 +34,21 @@ pub fn status(status: &str) -> Markup {
 /// A status, with whatever else a volunteer must know before reading it out.
 pub fn standing(entry: &Entry) -> Markup {
     html! {
-        (status(entry.status()))
-        @if entry.disputed { (disputed()) }
+        @if entry.status() == DISPUTED {
+            (disputed())
+            @for account in &entry.statuses { span.pill { (say!("record.account", status = term("status", account))) } }
+        } @else {
+            (status(entry.status()))
+            @if entry.disputed { (disputed()) }
+        }
     }
+}
+
+/// A warning, if several entries could each be a person's latest news and they differ.
+pub fn unknown_order(person: &Person) -> Markup {
+    let latest = person.latest();
+    let differ = person.status() == DISPUTED || latest.iter().any(|entry| entry.place != latest[0].place);
+    html! { @if latest.len() > 1 && differ { p.notice.warning { (icon("warning")) (say!("person.unknown_order")) } } }
 }
 
 pub fn disputed() -> Markup {
@@ -67,7 +80,9 @@ pub fn entry_line(entry: &Entry, under_name: &str, now: i64) -> Markup {
         a.entry href=(address(&entry.id)) {
             span.standing { (standing(entry)) }
             span.where {
-                @if entry.place.is_empty() { (say!("person.place_unknown")) } @else { bdi { (entry.place) } }
+                @if entry.place.is_empty() { (say!("person.place_unknown")) }
+                @else if entry.place_is_stale { (say!("person.went_missing_at", place = entry.place)) }
+                @else { bdi { (entry.place) } }
                 @if !entry.name.is_empty() && entry.name != under_name { small { (say!("person.as", name = entry.name)) } }
             }
             span.when { (what_and_when(entry, now)) }

@@ -130,10 +130,15 @@ impl<'a> Island<'a> {
             Op::Edit { set, unset, add, .. } => {
                 let seen = visit.seen.clone().filter(|_| self.shared.settings.careful_edits);
                 let add = add.iter().cloned().collect();
-                Request::Edit(record, Edit { set: set.to_map(), unset: unset.clone(), add, seen, key })
+                Request::Edit(
+                    record,
+                    Edit { set: set.to_map(), unset: unset.clone(), add, seen, key, ..Edit::default() },
+                )
             }
             Op::Read { .. } => Request::Read(record),
-            Op::Search { name } => Request::Search(Search { name: name.clone(), limit: PAGE, send_out: false }),
+            Op::Search { name } => {
+                Request::Search(Search { name: name.clone(), limit: PAGE, send_out: false, ..Search::default() })
+            }
             Op::Fetch { .. } => Request::Fetch(record),
             Op::Release { .. } => Request::Release(record),
             Op::DeclareLost { lost } => {

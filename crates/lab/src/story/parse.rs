@@ -140,9 +140,12 @@ impl Teller {
             ("fetch", [record]) => Op::Fetch { record: record.to_string() },
             ("release", [record]) => Op::Release { record: record.to_string() },
             ("search", name) => Op::Search { name: name.join(" ") },
-            ("send-out", name) => {
-                Op::Ask(Box::new(Request::Search(Search { name: name.join(" "), limit: 20, send_out: true })))
-            }
+            ("send-out", name) => Op::Ask(Box::new(Request::Search(Search {
+                name: name.join(" "),
+                limit: 20,
+                send_out: true,
+                ..Search::default()
+            }))),
             ("list", [kind]) => {
                 Op::Ask(Box::new(Request::List(List { kind: words::kind(kind)?, after: None, limit: 50 })))
             }

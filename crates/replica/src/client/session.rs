@@ -2,7 +2,7 @@
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
-use floodline_api::{Refusal, Session};
+use floodline_api::{Doubt, Refusal, Session};
 use floodline_fleet::Role;
 use floodline_record::{DeviceId, UpdateId};
 use serde::{Deserialize, Serialize};
@@ -166,6 +166,12 @@ impl Replica {
 
     /// What even a drained contact did not bring may be gone for good. Tokens still guard the clients that saw it.
     pub(crate) fn settle_past(&mut self, id: LinkId) {
+        if self.strays.spans().next().is_none() && self.has_caught_up_with(id) {
+            // The peer has made good what it could of any marks of "do not disclose" that were lost.
+            for doubt in [Doubt::Repaired, Doubt::PartOfADrive] {
+                super::settle_doubt(&mut *self.disk, doubt);
+            }
+        }
         let is_far = self.peer(id).is_some_and(|peer| peer.bond != Bond::Camp);
         if is_far && !self.past.vector.is_empty() && self.has_caught_up_with(id) {
             self.past.vector = self.log.vector().clone();

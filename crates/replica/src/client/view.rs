@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use floodline_api::{Age, CampNews, Coverage, Edit, RecordView, Scope, ValueView, VersionView};
+use floodline_api::{Age, CampNews, Coverage, Edit, EntryId, RecordView, Scope, ValueView, VersionView, WITHHELD};
 use floodline_fleet::{CampId, Role};
 use floodline_record::{Body, DeviceId, Field, Record, RecordId, Slot, Timestamp, UpdateId, Value};
 
@@ -33,6 +33,11 @@ impl Replica {
                 None => pending.push(name.to_string()),
             }
         }
+        let marks = record.fields.iter().filter(|(name, _)| EntryId::with_mark(id, name, WITHHELD).is_some());
+        let withheld = marks
+            .filter(|(_, field)| self.is_in_force(id, field))
+            .map(|(name, field)| (name.to_string(), field.values.iter().map(|value| value.by).collect()))
+            .collect();
         let (written, by) = record.latest;
         let founded = Timestamp(self.roll.fleet.founded.0.saturating_sub(FOUNDING_SLACK_S));
         let not_before = record.origin.map_or(founded, |origin| origin.at.max(founded));
@@ -48,6 +53,7 @@ impl Replica {
             copy_of,
             fields,
             pending,
+            withheld,
             outdated: outdated.is_some(),
             revoked: self.bears_on_revoked(record),
         }
@@ -91,8 +97,15 @@ impl Replica {
             return None;
         }
         let at = record.latest.0.0;
-        let amounts =
-            |sum: i64| ValueView { value: sum.into(), removed: false, by: None, device: None, at, revoked: false };
+        let amounts = |sum: i64| ValueView {
+            value: sum.into(),
+            removed: false,
+            by: None,
+            device: None,
+            at,
+            revoked: false,
+            by_shelter: false,
+        };
         if field.values.is_empty() {
             return Some(vec![amounts(field.added)]);
         }
@@ -113,6 +126,7 @@ impl Replica {
                 device: Some(self.roll.name(device)),
                 at: value.at.0,
                 revoked: self.roll.is_revoked(device),
+                by_shelter: self.is_trusted_shelter(device),
             })
         };
         field.values.iter().map(view).chain(field.uncounted().into_iter().map(amounts).map(Some)).collect()

@@ -5,11 +5,12 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use floodline_api::{List, Scope, Search};
+use floodline_api::{EntryId, Links, List, Marks, Scope, Search};
 use floodline_fleet::Certificate;
 use floodline_record::{Body, DeviceId, Digest, Record, RecordId, Timestamp, Update, UpdateId, deflate, inflate};
 use serde::{Deserialize, Serialize};
 
+use super::tunnel::Tunnel;
 use crate::board::{Notice, Versions};
 use crate::client::{HorizonChanges, Known, Seen};
 use crate::custody::{Receipt, Standing};
@@ -37,6 +38,10 @@ pub(crate) enum Message {
     /// Say something, so that I know that you are running.
     Ping,
     Pong,
+    /// Between a repeater and its hub.
+    Tunnel(Tunnel),
+    /// On a link through a repeater: how many of your bytes have come.
+    Received(u64),
 }
 
 /// A shorter message gains too little from packing. A longer one has more than a write in it.
@@ -392,6 +397,10 @@ pub(crate) enum Query {
     Horizon(u64),
     Search(Search),
     List(List),
+    Links(Vec<EntryId>),
+    Marks {
+        known: Option<u32>,
+    },
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -419,6 +428,8 @@ pub(crate) enum Answer {
     },
     /// What you asked me to keep is the id of an edit, and so of no record.
     IsAnEdit,
+    Links(Links),
+    Marks(Marks),
 }
 
 impl Answer {
@@ -431,6 +442,7 @@ impl Answer {
             }
             Self::Page { records, .. } => records.iter().map(|(id, record)| (*id, record, true)).collect(),
             Self::Nothing | Self::Vouched | Self::Known(_) | Self::Horizon(_) | Self::IsAnEdit => Vec::new(),
+            Self::Links(_) | Self::Marks(_) => Vec::new(),
         }
     }
 }
