@@ -77,7 +77,7 @@ use crate::repeater::Repeating;
 use crate::roll::Roll;
 use crate::room::Room;
 use crate::rows::Rows;
-pub use crate::rulings::{Annulment, Enrolled, Ruled};
+pub use crate::rulings::{Annulment, Enrolled, Readers, Ruled};
 use crate::salvage::Strays;
 pub use crate::salvage::salvage;
 use crate::score::Scores;
