@@ -266,15 +266,21 @@ impl<'h> Judge<'h> {
                 .filter(|(device, _)| group.members.contains(device))
                 .filter_map(|(device, answer)| Some((*device, answer.as_ref()?)))
         };
-        let Some((shelter, (reference, _))) = views().find(|(device, _)| self.is_shelter(*device)) else { return };
+        let Some((shelter, (reference, at_shelter))) = views().find(|(device, _)| self.is_shelter(*device)) else {
+            return;
+        };
         let has_stranded = |bounds: &Option<Bounds>| {
             self.ledger.entries_of(record).any(|(number, entry)| {
                 self.pasts.stranded[number] && bounds.as_ref().is_none_or(|b| b.perhaps[entry.slot])
             })
         };
         for (device, (view, bounds)) in views().filter(|(device, _)| *device != shelter) {
-            // A device must still show its own writes, even those that can never be shown anywhere else.
-            let excused = !self.is_shelter(device) && has_stranded(bounds);
+            // A device must go on showing what it has shown or written, even if that can never be shown anywhere else.
+            // It must still have all that the shelter has.
+            let has_the_rest = bounds.as_ref().zip(at_shelter.as_ref()).is_none_or(|(ours, theirs)| {
+                self.ledger.entries_of(record).all(|(_, entry)| ours.perhaps[entry.slot] || !theirs.surely[entry.slot])
+            });
+            let excused = !self.is_shelter(device) && has_stranded(bounds) && has_the_rest;
             verdict.expect(Clause::Identical, excused || are_alike(reference, view), || {
                 let mut story = self.tell_fates(device, Duration::ZERO);
                 story.push(self.tell_view(self.now, shelter, reference, " in the end"));

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use floodline_api::{DeviceId, RecordId, Scope};
 
+use super::Judge;
 use super::ledger::{Chronicle, WriteNo};
 use super::sights::Sight;
 use super::versions::Bounds;
-use super::{Judge, LOSSES_COVERED};
 use crate::history::{Extent, Search, View, index};
 use crate::{Clause, Verdict};
 
@@ -46,7 +46,7 @@ impl<'h> Judge<'h> {
 
     pub(super) fn unavailable(&mut self, device: DeviceId, record: RecordId, verdict: &mut Verdict) {
         let ending = |judge: &Self| judge.line(judge.now, device, format!("says that {record} is unavailable here"));
-        if let Some(&own) = self.standing(device).keeps.get(&record).filter(|own| !self.is_excused(**own))
+        if let Some(&own) = self.standing(device).keeps.get(&record)
             && !self.awaits_a_copy(device, record)
         {
             verdict.broken(Clause::OwnWrites, || self.tell_past(device, own, ending(self)));
@@ -157,7 +157,7 @@ impl<'h> Judge<'h> {
                 return None;
             }
         };
-        self.check_count_has_not_fallen(device, record, view, verdict);
+        self.check_count_has_not_fallen(device, view, verdict);
         let bounds = self.resolve(device, record, view, verdict)?;
         for (number, entry) in ledger.entries_of(record).rev() {
             if bounds.surely[entry.slot] {
@@ -227,19 +227,15 @@ impl<'h> Judge<'h> {
         }
     }
 
-    fn check_count_has_not_fallen(&self, device: DeviceId, record: &Chronicle, view: &View, verdict: &mut Verdict) {
+    fn check_count_has_not_fallen(&self, device: DeviceId, view: &View, verdict: &mut Verdict) {
         let Some(last) = self.sights.last(device, view.record) else { return };
         let onward = view.version == last.view.version || view.version.updates > last.view.version.updates;
-        verdict.expect(
-            Clause::NeverBackward,
-            onward || record.writes.iter().any(|number| self.is_excused(*number)),
-            || {
-                let mut story = vec![self.tell_view(last.at, device, last.view, "")];
-                story.extend(self.tell_fates(device, last.at));
-                story.push(self.tell_view(self.now, device, view, ", which is not that version or a later one"));
-                story
-            },
-        );
+        verdict.expect(Clause::NeverBackward, onward, || {
+            let mut story = vec![self.tell_view(last.at, device, last.view, "")];
+            story.extend(self.tell_fates(device, last.at));
+            story.push(self.tell_view(self.now, device, view, ", which is not that version or a later one"));
+            story
+        });
     }
 
     fn check_past_is_included(
@@ -280,11 +276,6 @@ impl<'h> Judge<'h> {
 
     /// It is in the device's past, so the device may not show its record without it.
     pub(super) fn is_owed(&self, device: DeviceId, number: WriteNo) -> bool {
-        self.pasts.includes(device, &self.ledger.entries[number]) && !self.is_excused(number)
-    }
-
-    /// More disks were lost than the promises cover, and this write, or one that it depends on, went with them.
-    pub(super) fn is_excused(&self, number: WriteNo) -> bool {
-        self.pasts.stranded[number] && self.losses.len() > LOSSES_COVERED
+        self.pasts.includes(device, &self.ledger.entries[number])
     }
 }
