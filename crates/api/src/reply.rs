@@ -131,6 +131,9 @@ pub struct RecordView {
     pub kind: Option<Kind>,
     #[schema(value_type = Option<String>)]
     pub about: Option<RecordId>,
+    /// The home camp of the device that made the record. A vehicle may have none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub camp: Option<String>,
     pub version: VersionView,
     pub age: Age,
     /// Seconds since the latest news from the camp of the version's writer, if there has been any.

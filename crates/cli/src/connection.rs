@@ -47,6 +47,14 @@ impl Connection {
         Ok(response.result?)
     }
 
+    /// Goes on from the session that an import or an export ended with.
+    pub fn adopt(&mut self, session: Option<Session>) {
+        if let Some(session) = session.filter(|session| self.client.session.as_ref() != Some(session)) {
+            let _ = self.keep(&session);
+            self.client.session = Some(session);
+        }
+    }
+
     fn keep(&self, session: &Session) -> std::io::Result<()> {
         let draft = self.session_file.with_extension(std::process::id().to_string());
         self.session_file.parent().map_or(Ok(()), fs::create_dir_all)?;

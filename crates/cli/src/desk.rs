@@ -8,8 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail, ensure};
 use clap::{Subcommand, ValueEnum};
-use floodline_client::Client;
-use floodline_desk::Progress;
+use floodline_desk::{Exported, Progress};
 use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::Global;
@@ -53,12 +52,12 @@ impl Subject {
 
 impl Command {
     pub fn run(self, global: &Global) -> Result<()> {
-        let client = || Connection::open(global).map(|connection| connection.client);
+        let open = || Connection::open(global);
         match self {
-            Self::Import { subject, file, dry_run } => import(&client()?, subject, &file, dry_run, global.output()),
-            Self::Export { subject, file } => export(&client()?, subject, file.as_deref()),
+            Self::Import { subject, file, dry_run } => import(open()?, subject, &file, dry_run, global.output()),
+            Self::Export { subject, file } => export(open()?, subject, file.as_deref()),
             Self::Staff { name } => {
-                let client = client()?;
+                let client = open()?.client;
                 let password = match io::stdin().is_terminal() {
                     true => rpassword::prompt_password(format!("A password for {name}: "))?,
                     false => io::stdin().lines().next().transpose()?.unwrap_or_default(),
@@ -85,11 +84,12 @@ fn bar(bar: ProgressBar, template: &str) -> ProgressBar {
     bar.with_style(ProgressStyle::with_template(template).expect("the template is valid"))
 }
 
-fn import(client: &Client, subject: Subject, path: &Path, dry_run: bool, output: Output) -> Result<()> {
+fn import(mut connection: Connection, subject: Subject, path: &Path, dry_run: bool, output: Output) -> Result<()> {
     let mut file = File::open(path).map_err(|error| anyhow!("cannot open {} ({error})", path.display()))?;
     ensure!(!path.is_dir(), "{} is a folder: name a file", path.display());
     let bar =
         bar(ProgressBar::new(file.metadata()?.len()), "{wide_bar} {decimal_bytes} of {decimal_total_bytes}, {msg}");
+    let client = &connection.client;
     let (finished, waiting) = mpsc::channel::<()>();
     let report = std::thread::scope(|scope| {
         let bar = &bar;
@@ -107,10 +107,13 @@ fn import(client: &Client, subject: Subject, path: &Path, dry_run: bool, output:
         client.upload(&format!("{}?dry_run={dry_run}", subject.path()), &mut file)
     });
     bar.finish_and_clear();
-    let progress: Progress = serde_json::from_reader(io::BufReader::new(report?))?;
+    let mut progress: Progress = serde_json::from_reader(io::BufReader::new(report?))?;
+    connection.adopt(progress.session.take());
     output.show(&progress, || {
-        let bad: String = progress.bad_rows.iter().map(|row| format!("line {}: {}\n", row.line, row.reason)).collect();
-        format!("{bad}{}{}", counts(&progress), if dry_run { " (a dry run: nothing was written)" } else { "" })
+        let remarks = progress.remarks.iter().map(|row| format!("remark on line {}: {}\n", row.line, row.reason));
+        let bad = progress.bad_rows.iter().map(|row| format!("line {}: {}\n", row.line, row.reason));
+        let lines: String = remarks.chain(bad).collect();
+        format!("{lines}{}{}", counts(&progress), if dry_run { " (a dry run: nothing was written)" } else { "" })
     })?;
     match progress.stopped {
         Some(why) => bail!(why),
@@ -124,12 +127,32 @@ fn counts(progress: &Progress) -> String {
     format!("{added} new, {changed} changed, {already_here} already here, {expired} expired, {bad} left out")
 }
 
-fn export(client: &Client, subject: Subject, path: Option<&Path>) -> Result<()> {
-    let mut body = client.download(&subject.path())?;
-    let broken = |error| anyhow!("the export broke off ({error}): check `floodline status`, and export again");
-    let Some(path) = path else {
-        return despite_early_reader(io::copy(&mut body, &mut io::stdout().lock()).map(drop)).map_err(broken);
-    };
+/// An export that lacks something is written all the same, and is then reported as a failure.
+fn export(mut connection: Connection, subject: Subject, path: Option<&Path>) -> Result<()> {
+    let ticket = format!("?ticket={:x}", u128::from_le_bytes(floodline_node::random()));
+    let mut body = connection.client.download(&(subject.path() + &ticket))?;
+    match path {
+        Some(path) => save(body, path)?,
+        None => {
+            if let Err(error) = io::copy(&mut body, &mut io::stdout().lock()) {
+                return despite_early_reader(Err(error)).map_err(broken);
+            }
+        }
+    }
+    let outcome = connection.client.download(&format!("/exchange/exported{ticket}"));
+    let outcome =
+        outcome.map_err(|error| anyhow!("cannot tell whether the export is whole ({error}): export again"))?;
+    let Exported { lacks, session } = serde_json::from_reader(io::BufReader::new(outcome))?;
+    connection.adopt(session);
+    ensure!(lacks.is_empty(), "{}", lacks.join("\n"));
+    Ok(())
+}
+
+fn broken(error: io::Error) -> anyhow::Error {
+    anyhow!("the export broke off ({error}): check `floodline status`, and export again")
+}
+
+fn save(body: impl io::Read, path: &Path) -> Result<()> {
     // Only its owner can read it, and half a file never takes the name of a whole one.
     let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
     let mut draft = tempfile::NamedTempFile::new_in(folder)

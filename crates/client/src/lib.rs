@@ -89,6 +89,7 @@ impl Client {
 
     fn patient<B>(&self, request: ureq::RequestBuilder<B>) -> ureq::RequestBuilder<B> {
         let request = request.header("authorization", format!("Bearer {}", self.token));
+        let request = request.header(SESSION_HEADER, self.session.as_ref().map_or("", |session| &session.0));
         request.config().timeout_global(None).max_redirects(0).build()
     }
 

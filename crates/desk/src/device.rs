@@ -5,13 +5,13 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use floodline_api::{
     Create, Doubt, Edit, EntryId, Found, Kind, Links, List, Listing, MAX_RESULTS, MarkedEntry, Marks, Reading,
-    RecordId, RecordView, Refusal, Reply, Request, Search, Session, Stage, Status, UpdateId, Written,
+    RecordId, RecordView, Refusal, Reply, Request, Scope, Search, Session, Stage, Status, UpdateId, Written,
 };
 use floodline_node::Handle;
 use serde_json::Value;
 
 use crate::Desk;
-use crate::problem::Outcome;
+use crate::problem::{Outcome, Problem};
 use crate::rows::Rows;
 
 /// Small enough that reading a page does not hold up the device's other work.
@@ -164,9 +164,9 @@ impl Device {
         ask!(self, Request::List(List { kind, after, limit: LIST_PAGE }), Listing)
     }
 
-    /// Every record of a kind, a page at a time.
+    /// Every record of a kind, a page at a time. It fails if the hub does not answer.
     pub fn every(&self, kind: Kind) -> Every<'_> {
-        Every { device: self, kind, page: Vec::new().into_iter(), after: None, ended: false }
+        Every { device: self, kind, page: Vec::new().into_iter(), after: None, ended: false, scope: Scope::AllArrived }
     }
 
     pub async fn stage(&self, update: UpdateId) -> Outcome<Stage> {
@@ -192,12 +192,19 @@ pub struct Every<'a> {
     page: std::vec::IntoIter<RecordView>,
     after: Option<RecordId>,
     ended: bool,
+    /// The narrowest of any page so far.
+    pub scope: Scope,
 }
 
 impl Every<'_> {
     pub async fn next(&mut self) -> Outcome<Option<RecordView>> {
         while self.page.len() == 0 && !self.ended {
             let listing = self.device.list(self.kind, self.after).await?;
+            match listing.coverage.scope {
+                Scope::OwnRecords => return Err(Problem::no_answer()),
+                Scope::Recent => self.scope = Scope::Recent,
+                Scope::AllArrived => {}
+            }
             (self.page, self.after, self.ended) = (listing.records.into_iter(), listing.next, listing.next.is_none());
         }
         Ok(self.page.next())

@@ -21,6 +21,8 @@ pub const SOURCE_DATE: &str = "source_date";
 pub const FOLLOWS: &str = "follows";
 /// A guest's mark: their `CheckIn`. A correction or a check-out replaces the value that would otherwise tell.
 pub const SINCE: &str = "since";
+/// A guest's mark, and a supply's field: what a spreadsheet had in its other columns.
+pub const NOTES: &str = "notes";
 
 /// The status of an entry whose concurrent statuses differ.
 pub const DISPUTED: &str = "disputed";

@@ -8,7 +8,7 @@ use axum::extract::{ConnectInfo, Request, State};
 use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, Uri, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Redirect, Response};
-use floodline_api::Session;
+use floodline_api::{SESSION_HEADER, Session};
 use percent_encoding::percent_decode_str;
 
 use crate::device::Device;
@@ -123,7 +123,9 @@ pub async fn admit(
     let (is_local, uri) = (is_local(address, &headers), request.uri().clone());
     let has_own_name = is_own_name(text(&headers, header::HOST));
     let mut visit = Visit { desk, device, staff: None, token: None, address, is_local, has_own_name, uri };
-    let known = visit.cookie(&headers, "seen").map(Session);
+    // The command line sends its session as it does to the API, and a browser in a cookie.
+    let sent = headers.get(SESSION_HEADER).and_then(|session| session.to_str().ok()).filter(|it| !it.is_empty());
+    let known = sent.map(String::from).or_else(|| visit.cookie(&headers, "seen")).map(Session);
     visit.device.session().clone_from(&known);
 
     let mut response = match visit.identify(&method, &headers).await {

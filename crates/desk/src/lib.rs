@@ -30,7 +30,7 @@ use axum::Router;
 use axum::middleware::from_fn_with_state;
 use floodline_node::Handle;
 
-pub use exchange::{BadRow, Progress};
+pub use exchange::{BadRow, Exported, Progress};
 pub use words::{BadWording, ENGLISH, translate};
 
 use crate::device::KnownMarks;
@@ -62,6 +62,7 @@ struct Desk {
     hashing: tokio::sync::Mutex<()>,
     /// The import that is under way, or else the last one.
     import: Mutex<Progress>,
+    exports: exchange::Exports,
 }
 
 /// The desk's routes, for `Setup::with_pages`. It also starts the task that runs the standing searches.
@@ -77,6 +78,7 @@ pub fn router(handle: Handle, admission: Admission) -> Router {
         wrong_passwords: Ration::per_minute(10),
         hashing: Default::default(),
         import: Default::default(),
+        exports: Default::default(),
     });
     tokio::spawn(watches::stand(desk.clone()));
     pages::routes().layer(from_fn_with_state(desk, guard::admit)).merge(pages::assets())

@@ -36,6 +36,11 @@ impl Problem {
         Self::new(StatusCode::SERVICE_UNAVAILABLE, advice)
     }
 
+    /// The camp's hub did not answer, so this device could give only part of what was asked for.
+    pub fn no_answer() -> Self {
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, say!("problem.no_answer"))
+    }
+
     pub fn not_here() -> Self {
         Self::new(StatusCode::NOT_FOUND, say!("problem.not_here"))
     }

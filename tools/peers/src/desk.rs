@@ -48,6 +48,7 @@ impl Desk {
 fn view(id: UpdateId, create: &Update) -> RecordView {
     let shown = |value| vec![ValueView { value, removed: false, by: Some(id), device: None, at: 0, revoked: false }];
     RecordView {
+        camp: None,
         id,
         kind: create.kind,
         about: None,

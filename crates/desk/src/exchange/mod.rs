@@ -2,28 +2,37 @@
 //!
 //! Both directions stream, so a file of any size fits in a handheld's memory.
 
+mod csv;
+mod digests;
+mod download;
+mod guests_in;
 mod pfif;
 mod pfif_in;
 mod pfif_out;
 mod sheet;
-mod sheet_in;
 mod sheet_out;
+mod supplies_in;
+mod upload;
 
 use std::io::{self, BufRead, BufReader};
 use std::sync::{Arc, MutexGuard, PoisonError};
 
 use axum::body::Body;
 use axum::http::StatusCode;
+use floodline_api::{RecordId, RecordView, Session};
 use futures_util::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio_util::io::{StreamReader, SyncIoBridge};
 
+pub(crate) use self::digests::IMPORTED;
+pub use self::download::Exported;
+pub(crate) use self::download::{Exports, export};
 use crate::Desk;
 use crate::device::Device;
 use crate::problem::{Outcome, Problem};
 
-/// Beyond this many, bad rows are counted but not listed.
+/// Beyond this many, bad rows are counted but not listed. The same goes for remarks.
 const MAX_BAD_ROWS: usize = 1000;
 /// How far reading may run ahead of writing.
 const ROWS_AHEAD: usize = 64;
@@ -48,8 +57,14 @@ pub struct Progress {
     pub expired: u64,
     pub bad: u64,
     pub bad_rows: Vec<BadRow>,
+    /// What the person should know of rows that were not left out, and of the file's columns.
+    #[serde(default)]
+    pub remarks: Vec<BadRow>,
     /// Why the rest of the file was not read. What came before it is kept, and importing again is safe.
     pub stopped: Option<String>,
+    /// Once it has ended: the session that covers its writes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub session: Option<Session>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,8 +81,15 @@ enum Fate {
     Expired,
 }
 
+/// What a parser finds.
+enum Parsed<T> {
+    Row(T),
+    /// With its line.
+    Remark(u64, String),
+}
+
 /// Hands over each row of a file, until it is answered with false.
-type Parser<T> = fn(&mut dyn BufRead, &mut dyn FnMut(T) -> bool) -> Outcome<()>;
+type Parser<T> = fn(&mut dyn BufRead, &mut dyn FnMut(Parsed<T>) -> bool) -> Outcome<()>;
 
 struct Import {
     desk: Arc<Desk>,
@@ -79,6 +101,21 @@ struct Import {
 impl Import {
     fn progress(&self) -> MutexGuard<'_, Progress> {
         progress(&self.desk)
+    }
+
+    fn remark(&self, line: u64, reason: String) {
+        remark(&self.desk, line, reason);
+    }
+
+    /// A record that is known to exist. Going on without it could write a second one.
+    async fn read(&self, record: RecordId) -> Outcome<RecordView> {
+        self.device.read(record).await?.ok_or_else(Problem::no_answer)
+    }
+
+    /// Whether a record was made in this device's camp. Two camps may each have a "School".
+    fn is_of_this_camp(&self, record: &RecordView) -> bool {
+        let handle = &self.device.handle;
+        record.camp.as_ref() == handle.claims().camp.and_then(|camp| handle.fleet().camps.get(usize::from(camp.0)))
     }
 
     /// A row that is at fault is noted, and the import goes on. Any other problem stops it.
@@ -103,11 +140,19 @@ impl Import {
     /// Parses on another thread.
     fn rows<T: Send + 'static>(&self, body: Body, parse: Parser<T>) -> mpsc::Receiver<Outcome<T>> {
         let desk = self.desk.clone();
-        let chunks = body.into_data_stream().inspect_ok(move |chunk| progress(&desk).bytes_read += chunk.len() as u64);
-        let mut file = BufReader::new(SyncIoBridge::new(StreamReader::new(chunks.map_err(io::Error::other))));
-        let (sender, rows) = mpsc::channel(ROWS_AHEAD);
+        let chunks = upload::bounded(body.into_data_stream(), upload::LIMITS);
+        let chunks = chunks.inspect_ok(move |chunk| progress(&desk).bytes_read += chunk.len() as u64);
+        let mut file = BufReader::new(SyncIoBridge::new(StreamReader::new(Box::pin(chunks))));
+        let ((sender, rows), desk) = (mpsc::channel(ROWS_AHEAD), self.desk.clone());
         tokio::task::spawn_blocking(move || {
-            let parsed = parse(&mut file, &mut |row| sender.blocking_send(Ok(row)).is_ok());
+            let parsed = parse(&mut file, &mut |parsed| match parsed {
+                Parsed::Row(row) => sender.blocking_send(Ok(row)).is_ok(),
+                Parsed::Remark(..) if sender.is_closed() => false,
+                Parsed::Remark(line, reason) => {
+                    remark(&desk, line, reason);
+                    true
+                }
+            });
             // A browser reads no answer until it has sent the whole file.
             let _ = io::copy(&mut file, &mut io::sink());
             if let Err(problem) = parsed {
@@ -126,6 +171,21 @@ impl Drop for Import {
 
 fn stopped_at(line: u64, reason: impl std::fmt::Display) -> Problem {
     Problem::new(StatusCode::BAD_REQUEST, say!("exchange.stopped_at", line = line, reason = reason))
+}
+
+fn remark(desk: &Desk, line: u64, reason: String) {
+    let remarks = &mut progress(desk).remarks;
+    match remarks.len() {
+        ..MAX_BAD_ROWS => remarks.push(BadRow { line, reason }),
+        MAX_BAD_ROWS => remarks.push(BadRow { line, reason: say!("exchange.more_remarks") }),
+        _ => {}
+    }
+}
+
+/// Stands for some names, whatever their case.
+fn label<'a>(parts: impl IntoIterator<Item = &'a str>) -> String {
+    let parts: Vec<_> = parts.into_iter().map(|part| part.trim().to_lowercase()).collect();
+    crate::fingerprint(parts.iter().map(String::as_str))
 }
 
 pub(crate) fn progress(desk: &Desk) -> MutexGuard<'_, Progress> {
@@ -148,37 +208,12 @@ pub(crate) async fn import(
     let import = Import { desk, device, dry_run, now };
     let outcome = match subject {
         Subject::People => pfif_in::import(&import, import.rows(body, pfif::parse)).await,
-        Subject::Rosters => sheet_in::rosters(&import, import.rows(body, sheet::parse_guests)).await,
-        Subject::Supplies => sheet_in::supplies(&import, import.rows(body, sheet::parse_supplies)).await,
+        Subject::Rosters => guests_in::import(&import, import.rows(body, sheet::parse_guests)).await,
+        Subject::Supplies => supplies_in::import(&import, import.rows(body, sheet::parse_supplies)).await,
     };
     let mut progress = import.progress();
     progress.stopped = outcome.err().map(|problem| problem.advice);
     progress.bad_rows.sort_by_key(|row| row.line);
-    Ok(Progress { running: false, ..progress.clone() })
-}
-
-/// Where an export's text goes.
-struct Download(mpsc::Sender<Outcome<String>>);
-
-impl Download {
-    async fn write(&self, text: String) -> Outcome<()> {
-        self.0.send(Ok(text)).await.map_err(|_| Problem::new(StatusCode::GONE, String::new()))
-    }
-}
-
-/// A failure breaks the download off, so that half a file is not taken for a whole one.
-pub(crate) fn export(device: Device, subject: Subject) -> Body {
-    let (sender, mut pieces) = mpsc::channel(ROWS_AHEAD);
-    tokio::spawn(async move {
-        let download = Download(sender);
-        let outcome = match subject {
-            Subject::People => pfif_out::export(&device, &download).await,
-            Subject::Rosters => sheet_out::rosters(&device, &download).await,
-            Subject::Supplies => sheet_out::supplies(&device, &download).await,
-        };
-        if let Err(problem) = outcome {
-            let _ = download.0.send(Err(problem)).await;
-        }
-    });
-    Body::from_stream(futures_util::stream::poll_fn(move |context| pieces.poll_recv(context)))
+    progress.remarks.sort_by_key(|row| row.line);
+    Ok(Progress { running: false, session: import.device.session().clone(), ..progress.clone() })
 }

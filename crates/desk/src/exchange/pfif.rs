@@ -6,7 +6,7 @@ use std::io::{self, BufRead, Read};
 use quick_xml::escape::{escape, resolve_xml_entity};
 use quick_xml::events::Event;
 
-use super::stopped_at;
+use super::{Parsed, stopped_at};
 use crate::problem::{Outcome, Problem};
 
 pub const HEAD: &str =
@@ -88,7 +88,7 @@ impl Element {
 }
 
 /// Finds people and notes at any depth, so that Atom and RSS feeds of them are read too. No entity is ever expanded.
-pub fn parse(file: &mut dyn BufRead, emit: &mut dyn FnMut(Element) -> bool) -> Outcome<()> {
+pub fn parse(file: &mut dyn BufRead, emit: &mut dyn FnMut(Parsed<Element>) -> bool) -> Outcome<()> {
     let mut reader = quick_xml::Reader::from_reader(Lines { file, line: 1, unparsed: 0 });
     reader.config_mut().allow_dangling_amp = true;
     let (mut open, mut field) = (Vec::<Element>::new(), None::<&str>);
@@ -122,7 +122,7 @@ pub fn parse(file: &mut dyn BufRead, emit: &mut dyn FnMut(Element) -> bool) -> O
                     match (open.pop(), open.last_mut()) {
                         (Some(note), Some(person)) => person.notes.push(note),
                         (Some(element), None) => {
-                            if !emit(element) {
+                            if !emit(Parsed::Row(element)) {
                                 return Ok(());
                             }
                         }

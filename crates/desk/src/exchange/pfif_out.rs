@@ -2,7 +2,7 @@
 
 use floodline_api::{Kind, RecordView};
 
-use super::Download;
+use super::download::Download;
 use super::pfif::{Element, FOOT, FOREIGN_ID, FOREIGN_PERSON, FOREIGN_REST, HEAD, OUR_DOMAIN, SEXES, STATUSES};
 use crate::device::Device;
 use crate::entry::{EXPIRES, Entry, SOURCE_DATE, Source, rfc_3339};
@@ -11,10 +11,11 @@ use crate::people::Graph;
 use crate::privacy::Screen;
 use crate::problem::Outcome;
 
-pub async fn export(device: &Device, download: &Download) -> Outcome<()> {
+pub async fn export(device: &Device, download: &mut Download) -> Outcome<()> {
     let now = device.now();
     let mut screen = Screen::open(device).await?;
-    download.write(HEAD.into()).await?;
+    download.begin_with(HEAD.into());
+    let mut scope = floodline_api::Scope::AllArrived;
     for kind in [Kind::Person, Kind::Sighting] {
         let mut records = device.every(kind);
         while let Some(page) = records.next_page(|_| true).await? {
@@ -25,8 +26,11 @@ pub async fn export(device: &Device, download: &Download) -> Outcome<()> {
                 download.write(elements.iter().map(Element::to_xml).collect()).await?;
             }
         }
+        if records.scope != floodline_api::Scope::AllArrived {
+            scope = records.scope;
+        }
     }
-    download.write(FOOT.into()).await
+    download.end(scope, |lack| format!("  <!-- {} -->\n", lack.replace("--", "- -")), FOOT).await
 }
 
 async fn elements(device: &Device, view: &RecordView, entry: &Entry, graph: &Graph, now: i64) -> Outcome<Vec<Element>> {

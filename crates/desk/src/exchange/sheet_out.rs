@@ -1,42 +1,89 @@
 //! Rosters and supplies as spreadsheets.
 
-use floodline_api::{GUEST, Kind};
+use floodline_api::{GUEST, Kind, RecordView, ValueView};
 
-use super::Download;
+use super::digests::Digests;
+use super::download::{Download, Lack};
+use super::guests_in::details;
 use super::sheet::{GUESTS, SUPPLIES, headings, line};
 use crate::device::Device;
-use crate::entry::{Entry, rfc_3339};
+use crate::entry::{CHECKED_OUT, Entry, EntryId, NOTES, has_expired, rfc_3339};
 use crate::fields::{field, text};
 use crate::privacy::Screen;
 use crate::problem::Outcome;
+use crate::words::term;
 
-pub async fn rosters(device: &Device, download: &Download) -> Outcome<()> {
+pub async fn rosters(device: &Device, download: &mut Download) -> Outcome<()> {
     let now = device.now();
-    let mut screen = Screen::open(device).await?;
-    download.write(headings(GUESTS)).await?;
-    let mut rosters = device.every(Kind::Roster);
-    while let Some(page) = rosters.next_page(|field| field.starts_with(GUEST)).await? {
+    let (mut screen, mut rosters) = (Screen::open(device).await?, device.every(Kind::Roster));
+    download.begin_with(headings(GUESTS));
+    while let Some(page) = rosters.next_page(|_| true).await? {
         let guests = page.values().flat_map(|roster| Entry::all_in(roster, now)).collect();
         for guest in screen.public(device, guests, now).await?.0 {
             let roster = &page[&guest.id.record];
-            let bed =
-                guest.id.guest_field().and_then(|name| Some(text(&roster.value(&name)?["bed"]))).unwrap_or_default();
-            let age = guest.age.map(|age| age.to_string()).unwrap_or_default();
-            download.write(line([guest.place, guest.name, age, guest.sex, bed, guest.id.to_string()])).await?;
+            if roster.pending.iter().any(|field| field == "place" || *field == guest.id.mark(NOTES)) {
+                download.lacks(Lack::Details, roster.id);
+            }
+            download.write(guest_row(roster, &guest.id)).await?;
+        }
+        for roster in page.values().filter(|roster| !has_expired(roster, now)) {
+            for _ in roster.pending.iter().filter(|field| field.starts_with(GUEST)) {
+                download.lacks(Lack::People, roster.id);
+            }
         }
     }
-    Ok(())
+    download.end(rosters.scope, |lack| line([lack.into()]), "").await
 }
 
-pub async fn supplies(device: &Device, download: &Download) -> Outcome<()> {
-    let now = device.now();
-    download.write(headings(SUPPLIES)).await?;
-    let mut supplies = device.every(Kind::Supply);
-    while let Some(supply) = supplies.next().await? {
-        let supply = device.filled_in(supply, |field| ["item", "unit"].contains(&field)).await?;
-        let cells = ["place", "item", "quantity", "unit"].map(|name| field(&supply, name));
-        let updated = rfc_3339(now - supply.age.seconds as i64);
-        download.write(line(cells.into_iter().chain([updated, supply.id.to_string()]))).await?;
+/// A field's values other than the one that fills its cell.
+fn other_values<'a>(view: &'a RecordView, field: &str, shown: &'a serde_json::Value) -> Vec<&'a ValueView> {
+    view.fields.get(field).into_iter().flatten().filter(|value| value.value != *shown).collect()
+}
+
+/// Notes stay on one line, since a cell with several could be taken for rows with a stray quotation mark.
+fn on_one_line(parts: impl IntoIterator<Item = String>) -> String {
+    let parts: Vec<_> = parts.into_iter().filter(|part| !part.is_empty()).collect();
+    parts.join("; ").replace(['\r', '\n'], " ").trim().into()
+}
+
+fn guest_row(roster: &RecordView, id: &EntryId) -> String {
+    let name = id.guest_field().unwrap_or_default();
+    let value = roster.fields[&name].iter().find(|value| !value.removed).map(|value| value.value.clone());
+    let value = value.unwrap_or_default();
+    let mut rest = details(&value);
+    let [guest, age, sex, bed] =
+        ["name", "age", "sex", "bed"].map(|part| on_one_line(rest.remove(part).as_ref().map(text)));
+    let noted = roster.fields.get(&id.mark(NOTES)).into_iter().flatten().map(|notes| text(&notes.value));
+    let notes = on_one_line(noted.chain(rest.iter().map(|(part, value)| format!("{part}: {}", text(value)))));
+    let account = |other: &ValueView| match other.removed {
+        true => term("status", CHECKED_OUT),
+        false => text(&other.value),
+    };
+    let place = roster.value("place").cloned().unwrap_or_default();
+    let others = other_values(roster, &name, &value).into_iter().chain(other_values(roster, "place", &place));
+    let disputed = on_one_line(others.map(account));
+    let (id, place) = (id.to_string(), text(&place));
+    let version = Digests::of([&id, &place, &guest, &age, &sex, &bed, &notes]).to_text();
+    line([place, guest, age, sex, bed, id, notes, disputed, version])
+}
+
+pub async fn supplies(device: &Device, download: &mut Download) -> Outcome<()> {
+    let (now, mut supplies) = (device.now(), device.every(Kind::Supply));
+    download.begin_with(headings(SUPPLIES));
+    while let Some(page) = supplies.next_page(|_| true).await? {
+        for supply in page.values() {
+            let names = ["place", "item", "quantity", "unit", NOTES];
+            if supply.pending.iter().any(|field| names.contains(&field.as_str())) {
+                download.lacks(Lack::Details, supply.id);
+            }
+            let others = names.iter().filter_map(|name| Some(other_values(supply, name, supply.value(name)?)));
+            let disputed = on_one_line(others.flatten().map(|other| text(&other.value)));
+            let [place, item, quantity, unit, notes] = names.map(|name| on_one_line([field(supply, name)]));
+            let updated = rfc_3339(now.saturating_sub_unsigned(supply.age.seconds));
+            let version = Digests::of([&place, &item, &unit, &quantity, &notes, ""]).to_text();
+            let cells = [place, item, quantity, unit, updated, supply.id.to_string(), notes, disputed, version];
+            download.write(line(cells)).await?;
+        }
     }
-    Ok(())
+    download.end(supplies.scope, |lack| line([lack.into()]), "").await
 }

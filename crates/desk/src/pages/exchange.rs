@@ -9,9 +9,10 @@ use maud::{Markup, html};
 use super::Path;
 use super::frame::Page;
 use super::icons::icon;
-use crate::exchange::{self, Progress, Subject};
-use crate::guard::Visitor;
-use crate::problem::Outcome;
+use crate::exchange::{self, BadRow, Exported, Progress, Subject};
+use crate::fingerprint;
+use crate::guard::{Visit, Visitor};
+use crate::problem::{Outcome, Problem};
 use crate::words::term;
 
 const SUBJECTS: [&str; 3] = ["people", "rosters", "supplies"];
@@ -47,15 +48,18 @@ pub async fn page(Extension(visit): Visitor) -> Markup {
                 div.deeds { @for subject in SUBJECTS {
                     a.button href={ "/exchange/" (subject) } download { (icon("download")) (term("subject", subject)) }
                 } }
+                div #exported data-live {
+                    @for lack in visit.desk.exports.get(&ticket(&visit)).unwrap_or_default().lacks { p.notice.warning { (lack) } }
+                }
                 p.aside { (say!("exchange.export_care")) }
             }
         }
     };
-    visit.show(Page::new("exchange", say!("exchange.title"), body)).await
+    visit.show(Page::new("exchange", say!("exchange.title"), body).live()).await
 }
 
 pub async fn progress(Extension(visit): Visitor) -> Json<Progress> {
-    Json(Progress { bad_rows: Vec::new(), ..exchange::progress(&visit.desk).clone() })
+    Json(Progress { bad_rows: Vec::new(), remarks: Vec::new(), ..exchange::progress(&visit.desk).clone() })
 }
 
 pub async fn import(
@@ -87,21 +91,38 @@ fn outcome(progress: &Progress) -> Markup {
                     div data-count=(name) { dt { (term("fate", name)) } dd { (count) } }
                 }
             }
-            @if bad > 0 {
-                table {
-                    thead { tr { th { (say!("exchange.line")) } th { (say!("exchange.reason")) } } }
-                    tbody { @for row in &progress.bad_rows { tr { th scope="row" { (row.line) } td { (row.reason) } } } }
-                }
+            (lines(say!("exchange.reason"), &progress.bad_rows))
+            (lines(say!("exchange.remark"), &progress.remarks))
+        }
+    }
+}
+
+fn lines(heading: String, rows: &[BadRow]) -> Markup {
+    html! {
+        @if !rows.is_empty() {
+            table {
+                thead { tr { th { (say!("exchange.line")) } th { (heading) } } }
+                tbody { @for row in rows { tr { th scope="row" { (row.line) } td { (row.reason) } } } }
             }
         }
     }
 }
 
-pub async fn export(Extension(visit): Visitor, Path(subject): Path<Subject>) -> impl IntoResponse {
+/// Names an export's outcome: by what the command line chose, or else by the browser's sign-in.
+fn ticket(visit: &Visit) -> String {
+    fingerprint([visit.query().get("ticket"), visit.token.as_deref().unwrap_or_default()])
+}
+
+pub async fn exported(Extension(visit): Visitor) -> Outcome<Json<Exported>> {
+    visit.desk.exports.get(&ticket(&visit)).map(Json).ok_or_else(Problem::no_such_page)
+}
+
+pub async fn export(Extension(visit): Visitor, Path(subject): Path<Subject>) -> Outcome<impl IntoResponse> {
     let (kind, file) = match subject {
         Subject::People => ("application/xml; charset=utf-8", "attachment; filename=people.pfif.xml"),
         Subject::Rosters => ("text/csv; charset=utf-8", "attachment; filename=rosters.csv"),
         Subject::Supplies => ("text/csv; charset=utf-8", "attachment; filename=supplies.csv"),
     };
-    ([(header::CONTENT_TYPE, kind), (header::CONTENT_DISPOSITION, file)], exchange::export(visit.device, subject))
+    let body = exchange::export(visit.desk.clone(), visit.device.clone(), subject, ticket(&visit)).await?;
+    Ok(([(header::CONTENT_TYPE, kind), (header::CONTENT_DISPOSITION, file)], body))
 }

@@ -68,6 +68,7 @@ pub fn routes() -> Router {
         .route("/supplies/{supply}", post(supplies::count))
         .route("/exchange", get(exchange::page))
         .route("/exchange/progress", get(exchange::progress))
+        .route("/exchange/exported", get(exchange::exported))
         .route("/exchange/{subject}", get(exchange::export).post(exchange::import))
         .route("/sent", get(sent::page))
         .route("/status", get(status::page))

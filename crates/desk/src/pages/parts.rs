@@ -89,7 +89,11 @@ pub fn entry_line(entry: &Entry, under_name: &str, now: i64) -> Markup {
 }
 
 pub fn field_label(field: &str) -> String {
-    term("field", if field.starts_with(GUEST) { "guest" } else { field })
+    match field {
+        _ if field.starts_with(GUEST) => term("field", "guest"),
+        _ if field.starts_with("of/") => term("field", field.rsplit('/').next().unwrap_or(field)),
+        _ => term("field", field),
+    }
 }
 
 pub fn field_value(field: &str, value: &Value) -> Markup {

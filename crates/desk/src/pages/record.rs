@@ -13,7 +13,8 @@ use super::marks::{marked, reunite_button};
 use super::others::Others;
 use super::parts::{self, field_label, field_value, traits};
 use super::{Path, address, dispute};
-use crate::entry::{CHECKED_OUT, Entry, EntryId, FOLLOWS, SAME, SOURCE_DATE, Source, WITHHELD, has_expired};
+use crate::entry::{CHECKED_OUT, Entry, EntryId, FOLLOWS, NOTES, SAME, SOURCE_DATE, Source, WITHHELD, has_expired};
+use crate::exchange::IMPORTED;
 use crate::fields::{field, is_disputed, text};
 use crate::guard::{Visit, Visitor};
 use crate::news::Person;
@@ -105,9 +106,9 @@ fn deeds(visit: &Visit, view: &RecordView, entry: &Entry, person: &Person, marks
 /// Whether a field is for people to read, and belongs to this entry.
 fn is_shown(id: &EntryId, field: &str) -> bool {
     match id.guest_field() {
-        Some(guest) => field == guest || field == "place",
+        Some(guest) => field == guest || field == "place" || field == id.mark(NOTES),
         None => {
-            ![WITHHELD, WITHHELD_AS, SOURCE_DATE, FOLLOWS].contains(&field)
+            ![WITHHELD, WITHHELD_AS, SOURCE_DATE, FOLLOWS, IMPORTED].contains(&field)
                 && ![SAME, "of/", "pfif/"].iter().any(|mark| field.starts_with(mark))
         }
     }

@@ -9,7 +9,7 @@ use crate::laptop::Laptop;
 const PEOPLE: &str = include_str!("people.pfif.xml");
 
 /// New, changed and already here; and the lines of the bad rows.
-fn import(laptop: &Laptop, subject: &str, text: &str) -> (Value, Vec<Value>) {
+pub fn import(laptop: &Laptop, subject: &str, text: &str) -> (Value, Vec<Value>) {
     let output = laptop.run(&["import", subject, &laptop.file("import", text), "--json"]);
     let report: Value = serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{output:?}"));
     assert_eq!(output.status.success(), report["bad"] == 0 && report["stopped"].is_null());
@@ -78,12 +78,12 @@ fn spreadsheets_come_in_by_their_hashtags_and_go_out_with_nothing_to_run() {
     laptop.create(Kind::Roster, json!({ "place": "Gym", "guest/1": { "name": "Ana Ruiz", "age": 40 } }));
     let guests = "Nombre,Refugio,Edad,Cama\n#beneficiary+name,#loc+name,#beneficiary+age,#loc+bed\n\
                   Ana Ruiz,gym,40,3\n=cmd|'/c calc'!A1,Gym,,\n,Gym,5,\nLi Na,Mill,many,\nLi Na,Mill,30,1\nLi Na,Mill,30,2\n";
-    assert_eq!(import(&laptop, "rosters", guests), (json!([3, 1, 0]), vec![5.into(), 6.into()]));
-    assert_eq!(import(&laptop, "rosters", guests).0, json!([0, 0, 4]));
+    assert_eq!(import(&laptop, "rosters", guests), (json!([4, 1, 0]), vec![5.into()]));
+    assert_eq!(import(&laptop, "rosters", guests).0, json!([0, 0, 5]));
     laptop.says(&["export", "rosters", "out.csv"]);
     let exported = std::fs::read_to_string(laptop.scratch.path().join("out.csv")).unwrap();
     assert!(exported.contains("\"#beneficiary+name\"") && exported.contains(",\"'=cmd"), "{exported}");
-    assert_eq!(import(&laptop, "rosters", &exported), (json!([0, 0, 4]), vec![]));
+    assert_eq!(import(&laptop, "rosters", &exported), (json!([0, 0, 5]), vec![]));
 
     let supplies = "shelter,item,quantity\nGym,Water,100\nGym,Rice,some\n";
     assert_eq!(import(&laptop, "supplies", supplies), (json!([1, 0, 0]), vec![3.into()]));

@@ -46,6 +46,23 @@ impl Laptop {
         (laptop, phone)
     }
 
+    /// The laptops of two camps, which are out of each other's range until they `meet`.
+    pub fn two_camps() -> (Self, Self) {
+        let mut north = Self::enrol();
+        north.says(&["enrol", "south", "--role", "shelter", "--camp", "South"]);
+        let scratch = north.scratch.clone();
+        let mut south = Self { url: String::new(), scratch, name: "south", peers: String::new(), process: None };
+        north.serve("127.0.0.1:0");
+        south.serve("127.0.0.1:0");
+        (north, south)
+    }
+
+    pub fn meet(&mut self, other: &Self) {
+        let links = Folder::open(other.folder()).unwrap().addresses().unwrap().links.unwrap();
+        self.peers = format!("peers = ['{links}']");
+        self.start_again();
+    }
+
     fn enrol() -> Self {
         let scratch = Arc::new(TempDir::new().unwrap());
         let laptop = Self { url: String::new(), scratch, name: "desk", peers: String::new(), process: None };

@@ -6,6 +6,7 @@ mod exchange;
 mod laptop;
 mod plain;
 mod protecting;
+mod sheets;
 mod telling;
 mod valley;
 mod writing;

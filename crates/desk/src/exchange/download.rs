@@ -1,0 +1,114 @@
+//! An export on its way out. It is whole, or it says what it lacks, or it is broken off.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use axum::body::Body;
+use axum::http::StatusCode;
+use floodline_api::{RecordId, Scope, Session};
+use futures_util::{StreamExt, stream};
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
+
+use super::{ROWS_AHEAD, Subject, pfif_out, sheet_out};
+use crate::Desk;
+use crate::device::Device;
+use crate::problem::{Outcome, Problem};
+
+/// How many exports' outcomes are remembered, and how many records each names for one lack.
+const MAX_REMEMBERED: usize = 64;
+const MAX_NAMED: usize = 5;
+
+/// How an export ended. This is known only once its headers have long been sent, so a client asks for it afterwards.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Exported {
+    /// Sentences, which the file ends with too.
+    pub lacks: Vec<String>,
+    pub session: Option<Session>,
+}
+
+/// The latest exports, newest first, each under the ticket that its client chose.
+#[derive(Default)]
+pub(crate) struct Exports(Mutex<VecDeque<(String, Exported)>>);
+
+impl Exports {
+    fn all(&self) -> MutexGuard<'_, VecDeque<(String, Exported)>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn get(&self, ticket: &str) -> Option<Exported> {
+        self.all().iter().find(|(own, _)| own == ticket).map(|(_, exported)| exported.clone())
+    }
+}
+
+/// What has not reached this device, of records whose summaries have.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Lack {
+    People,
+    Details,
+}
+
+pub(super) struct Download {
+    pieces: mpsc::Sender<Outcome<String>>,
+    /// Held back until there is more, so that a device which cannot answer refuses, and sends no file at all.
+    beginning: String,
+    lacking: BTreeMap<Lack, (u64, BTreeSet<RecordId>)>,
+    lacks: Vec<String>,
+}
+
+impl Download {
+    pub fn begin_with(&mut self, text: String) {
+        self.beginning = text;
+    }
+
+    pub async fn write(&mut self, text: String) -> Outcome<()> {
+        let text = std::mem::take(&mut self.beginning) + &text;
+        self.pieces.send(Ok(text)).await.map_err(|_| Problem::new(StatusCode::GONE, String::new()))
+    }
+
+    pub fn lacks(&mut self, lack: Lack, record: RecordId) {
+        let (count, named) = self.lacking.entry(lack).or_default();
+        *count += 1;
+        if named.len() < MAX_NAMED {
+            named.insert(record);
+        }
+    }
+
+    /// Ends the file with what it lacks, each as `notice` writes it, and then `foot`.
+    pub async fn end(&mut self, scope: Scope, notice: fn(&str) -> String, foot: &str) -> Outcome<()> {
+        if scope != Scope::AllArrived {
+            self.lacks.push(say!("exchange.lacks_older"));
+        }
+        for (lack, (count, named)) in &self.lacking {
+            let records = named.iter().map(RecordId::to_string).collect::<Vec<_>>().join(" ");
+            self.lacks.push(match lack {
+                Lack::People => say!("exchange.lacks_people", count = count, records = records),
+                Lack::Details => say!("exchange.lacks_details", count = count, records = records),
+            });
+        }
+        self.write(self.lacks.iter().map(|lack| notice(lack)).collect::<String>() + foot).await
+    }
+}
+
+/// A failure breaks the download off, so that half a file is not taken for a whole one.
+pub(crate) async fn export(desk: Arc<Desk>, device: Device, subject: Subject, ticket: String) -> Outcome<Body> {
+    let (sender, mut pieces) = mpsc::channel(ROWS_AHEAD);
+    tokio::spawn(async move {
+        let mut download =
+            Download { pieces: sender, beginning: String::new(), lacking: BTreeMap::new(), lacks: Vec::new() };
+        let outcome = match subject {
+            Subject::People => pfif_out::export(&device, &mut download).await,
+            Subject::Rosters => sheet_out::rosters(&device, &mut download).await,
+            Subject::Supplies => sheet_out::supplies(&device, &mut download).await,
+        };
+        if let Err(problem) = outcome {
+            download.lacks = vec![say!("exchange.broken_off", reason = problem)];
+            let _ = download.pieces.send(Err(problem)).await;
+        }
+        let mut exports = desk.exports.all();
+        exports.push_front((ticket, Exported { lacks: download.lacks, session: device.session().clone() }));
+        exports.truncate(MAX_REMEMBERED);
+    });
+    let first = pieces.recv().await.ok_or_else(Problem::no_answer)??;
+    Ok(Body::from_stream(stream::iter([Ok(first)]).chain(stream::poll_fn(move |context| pieces.poll_recv(context)))))
+}

@@ -1,0 +1,394 @@
+//! Rows of a spreadsheet become guests on rosters.
+//!
+//! A row that is just as it was last imported or exported changes nothing. A row that is like nobody is a new guest. A
+//! row that would change a guest waits for the end of the file, since a later row may prove to be that guest's own.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use floodline_api::{Edit, GUEST, Kind, RecordId, RecordView};
+use floodline_names::{LIKELY, similarity};
+use serde_json::{Map, Value};
+use tokio::sync::mpsc::Receiver;
+
+use super::digests::{Digests, IMPORTED, digest};
+use super::sheet::Row;
+use super::{Fate, Import, label};
+use crate::entry::{EntryId, NOTES};
+use crate::fields::{field, seen, text};
+use crate::people::keep_check_in;
+use crate::problem::{Outcome, Problem};
+use crate::{fingerprint, random_text};
+
+/// The cells that a row's digests are of. They are stored, so their order cannot change.
+pub const CELLS: [&str; 7] = ["id", "place", "name", "age", "sex", "bed", "notes"];
+const ID: usize = 0;
+const PLACE: usize = 1;
+const NAME: usize = 2;
+const AGE: usize = 3;
+const SEX: usize = 4;
+const BED: usize = 5;
+type Cells = Digests<{ CELLS.len() }>;
+
+/// With more than this waiting for the end of the file, the rows are applied at once.
+const MAX_WAITING_BYTES: usize = 16 << 20;
+
+/// A guest's value as an object. It may have been written as a name alone.
+pub fn details(value: &Value) -> Map<String, Value> {
+    value.as_object().cloned().unwrap_or_else(|| Map::from_iter([("name".into(), value.clone())]))
+}
+
+/// Somebody who is, or was, on a roster.
+struct Guest<'a> {
+    id: EntryId,
+    roster: &'a RecordView,
+    /// Missing if they have checked out, or their details have not arrived.
+    details: Option<Map<String, Value>>,
+    imported: Vec<Cells>,
+}
+
+impl<'a> Guest<'a> {
+    fn new(roster: &'a RecordView, id: EntryId) -> Self {
+        let values = id.guest_field().and_then(|field| roster.fields.get(&field)).into_iter().flatten();
+        let details = values.into_iter().find(|value| !value.removed).map(|value| details(&value.value));
+        Self { imported: Cells::all_in(roster, &id.mark(IMPORTED)).collect(), id, roster, details }
+    }
+
+    fn all_on(roster: &'a RecordView) -> impl Iterator<Item = Self> {
+        let ids = roster.fields.keys().filter_map(|field| match field.starts_with(GUEST) {
+            true => Some(EntryId::of_field(roster.id, field)),
+            false => EntryId::with_mark(roster.id, field, IMPORTED).filter(|id| id.guest.is_some()),
+        });
+        ids.collect::<BTreeSet<_>>().into_iter().map(|id| Self::new(roster, id))
+    }
+
+    fn field(&self) -> String {
+        self.id.guest_field().unwrap_or_default()
+    }
+
+    /// What the roster now has for one of a row's cells.
+    fn current(&self, cell: &str) -> String {
+        match cell {
+            "notes" => field(self.roster, &self.id.mark(NOTES)),
+            _ => self.details.as_ref().and_then(|details| details.get(cell)).map(text).unwrap_or_default(),
+        }
+    }
+}
+
+/// A row, with what is worked out from it only once.
+struct Listed {
+    row: Row,
+    cells: Cells,
+    /// The guest that an export made this row from, and the row as it then was.
+    exported_from: Option<EntryId>,
+    as_exported: Option<Cells>,
+    /// Where a new guest's field gets its name from, so that two devices which import one row write one guest.
+    identity: String,
+}
+
+impl Listed {
+    fn new(mut row: Row) -> Self {
+        let identity = label(["place", "name", "age", "id"].map(|column| row.get(column)));
+        // A spreadsheet may write a whole number with a point.
+        if let Some(years) = row.get("age").strip_suffix(".0") {
+            row.set("age", years.into());
+        }
+        let sex = match &*row.get("sex").to_lowercase() {
+            "" => "",
+            "f" | "female" => "f",
+            "m" | "male" => "m",
+            "x" | "other" => "x",
+            _ => {
+                let odd = row.get("sex").to_owned();
+                row.add_note("sex", &odd);
+                ""
+            }
+        };
+        if row.has("sex") {
+            row.set("sex", sex.into());
+        }
+        Self {
+            cells: Cells::of(CELLS.map(|cell| row.get(cell))),
+            exported_from: row.get("id").parse().ok().filter(|id: &EntryId| id.guest.is_some()),
+            as_exported: Cells::parse(row.get("version")),
+            identity,
+            row,
+        }
+    }
+
+    fn fields(&self) -> impl Iterator<Item = String> {
+        (0..).map(|nth: u32| format!("{GUEST}{}", &fingerprint([&*self.identity, &nth.to_string()])[..10]))
+    }
+
+    /// Whether each cell that the file has is as in `earlier`.
+    fn repeats(&self, earlier: &Cells) -> bool {
+        (0..CELLS.len()).all(|at| at == PLACE || !self.row.has(CELLS[at]) || self.cells.0[at] == earlier.0[at])
+    }
+
+    /// The row as it was before it was changed in the file, if that is known.
+    fn base<'a>(&'a self, guest: &'a Guest) -> Option<&'a Cells> {
+        let exported = self.as_exported.as_ref().filter(|_| self.exported_from.as_ref() == Some(&guest.id));
+        guest.imported.iter().find(|cells| self.repeats(cells)).or(exported).or(guest.imported.first())
+    }
+
+    /// The positions of the cells that this row would change.
+    fn changes(&self, guest: &Guest) -> Vec<usize> {
+        let base = self.base(guest);
+        // An earlier release left no digests, but named the field for the row's name and age.
+        let is_from_this_row = self.fields().next() == Some(guest.field());
+        let is_changed = |&at: &usize| {
+            let cell = self.row.get(CELLS[at]);
+            let is_new = match base {
+                Some(base) => self.row.has(CELLS[at]) && base.0[at] != self.cells.0[at],
+                None => !cell.is_empty() && (!is_from_this_row || at > AGE),
+            };
+            is_new && cell != guest.current(CELLS[at])
+        };
+        (NAME..CELLS.len()).filter(is_changed).collect()
+    }
+
+    /// Whether this row could be that guest's. An id counts only with a like name: rows get copied, and lists renumbered.
+    fn could_be(&self, guest: &Guest) -> bool {
+        let (row, base) = (&self.row, self.base(guest));
+        let is_as_before = |at: usize| base.is_some_and(|base| base.0[at] == self.cells.0[at]);
+        let is_same = |at: usize| {
+            let is_current = || guest.current(CELLS[at]).to_lowercase() == row.get(CELLS[at]).to_lowercase();
+            is_as_before(at) || (guest.details.is_some() && is_current())
+        };
+        let has_id = !row.get("id").is_empty();
+        if self.exported_from.as_ref() == Some(&guest.id) || (has_id && is_as_before(ID)) {
+            let is_respelt = || is_same(AGE) && similarity(row.get("name"), &guest.current("name")) >= LIKELY;
+            return is_same(NAME) || is_respelt();
+        }
+        if has_id && (self.exported_from.is_some() || guest.imported.iter().any(|cells| !cells.0[ID].is_empty())) {
+            return false;
+        }
+        let agrees = |at: usize| is_same(at) || row.get(CELLS[at]).is_empty() || guest.current(CELLS[at]).is_empty();
+        is_same(NAME) && is_same(AGE) && agrees(SEX) && (!has_id || agrees(BED))
+    }
+
+    fn value(&self, cell: &str) -> Value {
+        let text = self.row.get(cell);
+        let number = text.parse::<u32>().ok().filter(|number| cell != "name" && number.to_string() == text);
+        number.map_or(text.into(), Value::from)
+    }
+
+    /// Puts these cells into a guest's details, and gives the edit that stores them.
+    fn edit(&self, id: &EntryId, mut details: Map<String, Value>, cells: &[usize], base: Option<&Cells>) -> Edit {
+        let (mut edit, before) = (Edit::default(), details.clone());
+        for &at in cells {
+            match (CELLS[at], self.row.get(CELLS[at])) {
+                ("notes", "") => edit.unset.push(id.mark(NOTES)),
+                ("notes", notes) => _ = edit.set.insert(id.mark(NOTES), notes.into()),
+                (cell, "") => _ = details.remove(cell),
+                (cell, _) => _ = details.insert(cell.into(), self.value(cell)),
+            }
+        }
+        if details != before {
+            edit.set.insert(id.guest_field().unwrap_or_default(), details.into());
+        }
+        let mut digests = self.cells.clone();
+        for at in (0..CELLS.len()).filter(|&at| !self.row.has(CELLS[at])) {
+            digests.0[at] = base.map(|base| base.0[at].clone()).unwrap_or_default();
+        }
+        edit.set.insert(id.mark(IMPORTED), digests.to_value());
+        edit
+    }
+}
+
+struct Rosters<'a> {
+    import: &'a Import,
+    by_place: BTreeMap<String, Vec<RecordId>>,
+    /// The guests that rows of this file have proved to be. No guest has two rows.
+    claimed: BTreeSet<EntryId>,
+    /// The ids that rows have had, each with its place and name.
+    ids_met: BTreeSet<String>,
+    /// The places that this file has been said to share a name with another camp's.
+    kept_apart: BTreeSet<String>,
+}
+
+pub async fn import(import: &Import, mut rows: Receiver<Outcome<Row>>) -> Outcome<()> {
+    let (mut by_place, mut all) = (BTreeMap::<_, Vec<_>>::new(), import.device.every(Kind::Roster));
+    while let Some(roster) = all.next().await? {
+        let roster = import.device.filled_in(roster, |field| field == "place").await?;
+        by_place.entry(label([&*field(&roster, "place")])).or_default().push(roster.id);
+    }
+    let mut rosters =
+        Rosters { import, by_place, claimed: BTreeSet::new(), ids_met: BTreeSet::new(), kept_apart: BTreeSet::new() };
+    let (mut waiting, mut bytes) = (Vec::<Listed>::new(), 0);
+    loop {
+        let row = match rows.recv().await {
+            None => return rosters.finish(waiting).await,
+            Some(Ok(row)) => row,
+            Some(Err(problem)) => {
+                for listed in waiting {
+                    import.tally(listed.row.line, Err(Problem::invalid(say!("exchange.awaited_the_end"))))?;
+                }
+                return Err(problem);
+            }
+        };
+        let listed = Listed::new(row);
+        match rosters.take_first(&listed).await.transpose() {
+            Some(outcome) => import.tally(listed.row.line, outcome)?,
+            None => {
+                bytes += listed.row.bytes();
+                waiting.push(listed);
+            }
+        }
+        if bytes > MAX_WAITING_BYTES {
+            bytes = 0;
+            rosters.finish(std::mem::take(&mut waiting)).await?;
+        }
+    }
+}
+
+impl Rosters<'_> {
+    async fn take_first(&mut self, listed: &Listed) -> Outcome<Option<Fate>> {
+        let row = &listed.row;
+        row.check()?;
+        if !row.get("id").is_empty() && !self.ids_met.insert(label(["place", "name", "id"].map(|cell| row.get(cell)))) {
+            return Err(Problem::invalid(say!("exchange.repeated_id")));
+        }
+        self.take(listed, false).await
+    }
+
+    async fn finish(&mut self, waiting: Vec<Listed>) -> Outcome<()> {
+        for listed in waiting {
+            let fate = self.take(&listed, true).await;
+            self.import.tally(listed.row.line, fate.map(|fate| fate.expect("no row waits twice")))?;
+        }
+        Ok(())
+    }
+
+    /// The rosters that a row may be for: those of its place in this camp, and those in others.
+    /// One that its id names counts as this camp's, unless the row has been given another place.
+    async fn rosters_of(&self, listed: &Listed) -> Outcome<(Vec<RecordView>, Vec<RecordView>)> {
+        let place = label([listed.row.get("place")]);
+        if let Some(id) = &listed.exported_from
+            && let Some(roster) = self.import.device.read(id.record).await?.filter(|it| it.kind == Some(Kind::Roster))
+        {
+            let is_as_exported = listed.as_exported.as_ref().is_some_and(|it| it.0[PLACE] == listed.cells.0[PLACE]);
+            if is_as_exported || label([&*field(&roster, "place")]) == place {
+                return Ok((vec![roster], Vec::new()));
+            }
+        }
+        let mut rosters = Vec::new();
+        for &roster in self.by_place.get(&place).into_iter().flatten() {
+            rosters.push(self.import.read(roster).await?);
+        }
+        Ok(rosters.into_iter().partition(|roster| self.import.is_of_this_camp(roster)))
+    }
+
+    /// Nothing if the row must wait for the end of the file.
+    async fn take(&mut self, listed: &Listed, file_has_ended: bool) -> Outcome<Option<Fate>> {
+        let (line, (ours, others)) = (listed.row.line, self.rosters_of(listed).await?);
+        let named = listed.exported_from.as_ref().and_then(|id| {
+            ours.iter().find(|roster| roster.id == id.record).map(|roster| Guest::new(roster, id.clone()))
+        });
+        if let Some(guest) = &named
+            && guest.details.is_none()
+            && listed.base(guest).is_none()
+        {
+            return Err(Problem::invalid(say!("exchange.not_on_the_roster")));
+        }
+        let is_unclaimed = |guest: &Guest| !self.claimed.contains(&guest.id);
+        let guests = named.into_iter().chain(ours.iter().flat_map(Guest::all_on)).filter(is_unclaimed);
+        let candidates = guests.filter(|guest| listed.could_be(guest)).map(|guest| (listed.changes(&guest), guest));
+        let closest = candidates.min_by_key(|(changes, guest)| (changes.len(), guest.details.is_none()));
+        let is_imported = |guest: &Guest| is_unclaimed(guest) && guest.imported.contains(&listed.cells);
+        let elsewhere = others.iter().flat_map(Guest::all_on).find(is_imported);
+
+        match (closest, elsewhere) {
+            (Some((changes, guest)), _) if changes.is_empty() => {
+                self.claimed.insert(guest.id.clone());
+                self.confirm(listed, &guest).await?;
+                Ok(Some(Fate::AlreadyHere))
+            }
+            (_, Some(guest)) => {
+                let camp = guest.roster.camp.clone().unwrap_or_default();
+                self.import.remark(line, say!("exchange.imported_elsewhere", camp = camp));
+                self.claimed.insert(guest.id);
+                Ok(Some(Fate::AlreadyHere))
+            }
+            (Some(_), None) if !file_has_ended => Ok(None),
+            (Some((changes, guest)), None) => {
+                self.claimed.insert(guest.id.clone());
+                self.change(listed, &guest, &changes).await.map(Some)
+            }
+            (None, None) => self.add(listed, ours.first(), others.first()).await.map(Some),
+        }
+    }
+
+    /// Notes a row that changes nothing, so that it is known again when the desk has changed its guest.
+    async fn confirm(&self, listed: &Listed, guest: &Guest<'_>) -> Outcome<()> {
+        let base = listed.base(guest);
+        if guest.details.is_none() && !guest.roster.pending.contains(&guest.field()) {
+            self.import.remark(listed.row.line, say!("exchange.stays_checked_out"));
+        }
+        if !self.import.dry_run && !base.is_some_and(|base| listed.repeats(base)) {
+            let seen = seen(guest.roster, |field| field == guest.id.mark(IMPORTED));
+            let edit = listed.edit(&guest.id, Map::new(), &[], base);
+            self.import.device.edit(guest.id.record, edit, seen, random_text()).await?;
+        }
+        Ok(())
+    }
+
+    async fn change(&self, listed: &Listed, guest: &Guest<'_>, changes: &[usize]) -> Outcome<Fate> {
+        let (Import { device, dry_run, .. }, base) = (self.import, listed.base(guest));
+        let details = guest.details.clone().ok_or_else(|| Problem::invalid(say!("exchange.not_on_the_roster")))?;
+        let is_changed_here = |at: usize| base.is_some_and(|base| base.0[at] != digest(&guest.current(CELLS[at])));
+        let is_contested = changes.iter().any(|&at| CELLS[at] != "notes" && is_changed_here(at));
+        let replaced = changes.iter().map(|&at| (CELLS[at], guest.current(CELLS[at]))).filter(|it| !it.1.is_empty());
+        let replaced: Vec<_> = replaced.map(|(cell, was)| format!("{cell}: {was}")).collect();
+        if is_contested {
+            self.import.remark(listed.row.line, say!("exchange.both_kept"));
+        } else if !replaced.is_empty() {
+            let remark = say!("exchange.replaces", name = guest.current("name"), values = replaced.join(", "));
+            self.import.remark(listed.row.line, remark);
+        }
+        if !dry_run {
+            let mut seen = seen(guest.roster, |field| [IMPORTED, NOTES].iter().any(|it| field == guest.id.mark(it)));
+            // Only the value that this one was built on is replaced. Another may have other details.
+            let built_on = guest.roster.fields[&guest.field()].iter().find(|value| !value.removed);
+            let built_on = built_on.and_then(|value| value.by);
+            seen.retain(|by| Some(*by) != built_on);
+            seen.extend(built_on.filter(|_| !is_contested));
+            keep_check_in(device, &guest.id).await?;
+            device.edit(guest.id.record, listed.edit(&guest.id, details, changes, base), seen, random_text()).await?;
+        }
+        Ok(Fate::Changed)
+    }
+
+    async fn add(&mut self, listed: &Listed, ours: Option<&RecordView>, other: Option<&RecordView>) -> Outcome<Fate> {
+        let (Import { device, dry_run, .. }, place) = (self.import, label([listed.row.get("place")]));
+        if let (None, Some(other)) = (ours, other)
+            && self.kept_apart.insert(place.clone())
+        {
+            let camp = other.camp.clone().unwrap_or_default();
+            self.import.remark(listed.row.line, say!("exchange.kept_apart", camp = camp));
+        }
+        if *dry_run {
+            return Ok(Fate::Added);
+        }
+        let is_free = |field: &String| {
+            ours.is_none_or(|roster| {
+                let marks = EntryId::of_field(roster.id, field).mark("");
+                roster.fields.keys().chain(&roster.pending).all(|other| other != field && !other.starts_with(&marks))
+            })
+        };
+        let field = listed.fields().find(is_free).expect("the numbers do not run out");
+        let filled: Vec<_> = (NAME..CELLS.len()).filter(|&at| !listed.row.get(CELLS[at]).is_empty()).collect();
+        let roster = match ours {
+            Some(roster) => roster.id,
+            None => {
+                let fields = [("place".into(), listed.row.get("place").into())].into();
+                let roster = device.create(Kind::Roster, None, fields, random_text()).await?.record;
+                self.by_place.entry(place).or_default().push(roster);
+                roster
+            }
+        };
+        let id = EntryId::of_field(roster, &field);
+        device.edit(roster, listed.edit(&id, Map::new(), &filled, None), Vec::new(), random_text()).await?;
+        self.claimed.insert(id);
+        Ok(Fate::Added)
+    }
+}

@@ -1,0 +1,189 @@
+//! Rows of a spreadsheet become stocktakes. A row that is just as it was last imported or exported changes nothing.
+
+use std::collections::BTreeMap;
+
+use floodline_api::{Edit, Kind, RecordId, RecordView};
+use tokio::sync::mpsc::Receiver;
+
+use super::digests::{Digests, IMPORTED};
+use super::sheet::Row;
+use super::{Fate, Import, label};
+use crate::entry::NOTES;
+use crate::fields::{field, is_disputed, seen};
+use crate::problem::{Outcome, Problem};
+use crate::random_text;
+
+/// The cells that a row's digests are of. They are stored, so their order cannot change.
+pub const CELLS: [&str; 6] = ["place", "item", "unit", "quantity", "notes", "updated"];
+const ITEM: usize = 1;
+const QUANTITY: usize = 3;
+const UPDATED: usize = 5;
+type Cells = Digests<{ CELLS.len() }>;
+
+/// As much of a supply as it takes to tell whether a row is for it.
+struct Stock {
+    /// Missing for one that a dry run would have made.
+    id: Option<RecordId>,
+    is_ours: bool,
+    camp: String,
+    /// In lower case. Both are missing if either is too long for a summary, and has not arrived.
+    item_and_unit: Option<(String, String)>,
+    imported: Vec<Cells>,
+}
+
+struct Supplies<'a> {
+    import: &'a Import,
+    by_place: BTreeMap<String, Vec<Stock>>,
+    /// The line that has counted each supply: by its id, or in a dry run by its label.
+    counted: BTreeMap<String, u64>,
+}
+
+pub async fn import(import: &Import, mut rows: Receiver<Outcome<Row>>) -> Outcome<()> {
+    let mut supplies = Supplies { import, by_place: BTreeMap::new(), counted: BTreeMap::new() };
+    let mut all = import.device.every(Kind::Supply);
+    while let Some(view) = all.next().await? {
+        let view = import.device.filled_in(view, |field| CELLS[..QUANTITY].contains(&field)).await?;
+        let lower = |name| field(&view, name).trim().to_lowercase();
+        let is_whole = !view.pending.iter().any(|field| field == "item" || field == "unit");
+        supplies.by_place.entry(label([&*field(&view, "place")])).or_default().push(Stock {
+            id: Some(view.id),
+            is_ours: import.is_of_this_camp(&view),
+            camp: view.camp.clone().unwrap_or_default(),
+            item_and_unit: is_whole.then(|| (lower("item"), lower("unit"))),
+            imported: Cells::all_in(&view, IMPORTED).collect(),
+        });
+    }
+    while let Some(row) = rows.recv().await.transpose()? {
+        import.tally(row.line, supplies.take(&row).await)?;
+    }
+    Ok(())
+}
+
+impl Supplies<'_> {
+    async fn take(&mut self, row: &Row) -> Outcome<Fate> {
+        row.check()?;
+        let quantity = row.get("quantity").strip_suffix(".0").unwrap_or(row.get("quantity")).parse::<i64>();
+        let quantity = quantity.map_err(|_| Problem::invalid(say!("exchange.not_a_number", field = "quantity")))?;
+        let cells = Cells::of(CELLS.map(|cell| row.get(cell)));
+        if let Some(supply) = self.named_by_id(row, &cells).await? {
+            self.claim(supply.id.to_string(), row)?;
+            return self.count(row, quantity, &cells, &supply, Cells::parse(row.get("version"))).await;
+        }
+
+        let (item, unit) = (row.get("item").to_lowercase(), row.get("unit").to_lowercase());
+        let stocks = self.by_place.get(&label([row.get("place")])).map_or(&[][..], Vec::as_slice);
+        // A unit that is not given agrees with any other.
+        let fitting = |is_exact: bool| {
+            let fits = |(own_item, own_unit): &(String, String)| {
+                *own_item == item && (*own_unit == unit || (!is_exact && (own_unit.is_empty() || unit.is_empty())))
+            };
+            stocks.iter().filter(|it| it.item_and_unit.as_ref().is_some_and(fits)).partition(|stock| stock.is_ours)
+        };
+        let ((exact, _), (loose, others)): ((Vec<&Stock>, _), _) = (fitting(true), fitting(false));
+        let imported = stocks.iter().filter(|stock| stock.imported.contains(&cells)).max_by_key(|stock| stock.is_ours);
+        let stock = match (imported.filter(|stock| stock.is_ours).or(exact.first().copied()), &loose[..], imported) {
+            (Some(stock), ..) | (None, &[stock], _) => stock,
+            (None, [_, _, ..], _) => return Err(Problem::invalid(say!("exchange.which_unit"))),
+            (None, [], Some(stock)) => {
+                self.import.remark(row.line, say!("exchange.imported_elsewhere", camp = stock.camp));
+                return Ok(Fate::AlreadyHere);
+            }
+            (None, [], None) => {
+                if stocks.iter().any(|stock| stock.is_ours && stock.item_and_unit.is_none()) {
+                    return Err(Problem::invalid(say!("exchange.stock_on_its_way")));
+                }
+                if let Some(other) = others.first() {
+                    self.import.remark(row.line, say!("exchange.kept_apart", camp = other.camp));
+                }
+                return self.add(row, quantity, &cells).await;
+            }
+        };
+        let (id, its_unit) = (stock.id, stock.item_and_unit.clone().unwrap_or_default().1);
+        self.claim(id.map_or_else(|| label([row.get("place"), &item, &its_unit]), |id| id.to_string()), row)?;
+        let supply = self.import.read(id.expect("the row that would have made it has claimed it")).await?;
+        self.count(row, quantity, &cells, &supply, None).await
+    }
+
+    /// The supply that a row was exported from, unless the row has been filled in for something else.
+    async fn named_by_id(&self, row: &Row, cells: &Cells) -> Outcome<Option<RecordView>> {
+        let Ok(id) = row.get("id").parse() else { return Ok(None) };
+        let as_exported = Cells::parse(row.get("version"));
+        Ok(self.import.device.read(id).await?.filter(|supply| {
+            let is_same = |at: usize| {
+                let (cell, own) = (row.get(CELLS[at]), field(supply, CELLS[at]));
+                let is_unknown = at > ITEM && (cell.is_empty() || own.is_empty());
+                is_unknown
+                    || label([cell]) == label([&*own])
+                    || as_exported.as_ref().is_some_and(|it| it.0[at] == cells.0[at])
+            };
+            supply.kind == Some(Kind::Supply) && (0..QUANTITY).all(is_same)
+        }))
+    }
+
+    /// A second row for one supply could be a recount or a second pile, so it is not guessed at.
+    fn claim(&mut self, supply: String, row: &Row) -> Outcome<()> {
+        match *self.counted.entry(supply).or_insert(row.line) {
+            line if line == row.line => Ok(()),
+            line => Err(Problem::invalid(say!("exchange.counted_twice", line = line))),
+        }
+    }
+
+    async fn count(
+        &self,
+        row: &Row,
+        quantity: i64,
+        cells: &Cells,
+        supply: &RecordView,
+        as_exported: Option<Cells>,
+    ) -> Outcome<Fate> {
+        let imported: Vec<_> = Cells::all_in(supply, IMPORTED).collect();
+        let is_as_imported = |at: usize| imported.iter().any(|it| it.0[at] == cells.0[at]);
+        let is_as_exported = |at: usize| as_exported.as_ref().is_some_and(|it| it.0[at] == cells.0[at]);
+        // Counts that differ can be settled by counting again, even if the answer is one of them.
+        let is_disputed = is_disputed(supply, "quantity");
+        let is_old = is_as_exported(QUANTITY) || (is_as_imported(QUANTITY) && is_as_imported(UPDATED) && !is_disputed);
+        let is_current = supply.value("quantity").is_some_and(|count| *count == quantity) && !is_disputed;
+
+        let mut edit = Edit::default();
+        if !is_old && !is_current {
+            edit.set.insert("quantity".into(), quantity.into());
+        } else if !is_current {
+            self.import.remark(row.line, say!("exchange.counted_before", count = field(supply, "quantity")));
+        }
+        for (at, name) in CELLS.into_iter().enumerate().filter(|(_, name)| ["unit", NOTES].contains(name)) {
+            let is_new = !row.get(name).is_empty() && !is_as_imported(at) && !is_as_exported(at);
+            if is_new && label([row.get(name)]) != label([&*field(supply, name)]) {
+                edit.set.insert(name.into(), row.get(name).into());
+            }
+        }
+        let fate = if edit.set.is_empty() { Fate::AlreadyHere } else { Fate::Changed };
+        if !self.import.dry_run && !(is_old && edit.set.is_empty()) {
+            edit.set.insert(IMPORTED.into(), cells.to_value());
+            let seen = seen(supply, |name| edit.set.contains_key(name));
+            self.import.device.edit(supply.id, edit, seen, random_text()).await?;
+        }
+        Ok(fate)
+    }
+
+    async fn add(&mut self, row: &Row, quantity: i64, cells: &Cells) -> Outcome<Fate> {
+        let named = ["place", "item", "unit", NOTES].into_iter().filter(|column| !row.get(column).is_empty());
+        let fields = named.map(|column| (column.into(), row.get(column).into()));
+        let fields = fields.chain([("quantity".into(), quantity.into()), (IMPORTED.into(), cells.to_value())]);
+        let id = match self.import.dry_run {
+            true => None,
+            false => Some(self.import.device.create(Kind::Supply, None, fields.collect(), random_text()).await?.record),
+        };
+        self.claim(
+            id.map_or_else(|| label(["place", "item", "unit"].map(|it| row.get(it))), |id| id.to_string()),
+            row,
+        )?;
+        self.by_place.entry(label([row.get("place")])).or_default().push(Stock {
+            id,
+            is_ours: true,
+            camp: String::new(),
+            item_and_unit: Some((row.get("item").to_lowercase(), row.get("unit").to_lowercase())),
+            imported: Vec::new(),
+        });
+        Ok(Fate::Added)
+    }
+}

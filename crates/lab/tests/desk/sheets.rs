@@ -1,0 +1,187 @@
+//! Rosters and supplies as CSV: no row is lost, no two guests become one, and importing again undoes nothing.
+
+use floodline_api::Kind;
+use serde_json::{Value, json};
+
+use crate::exchange::import;
+use crate::laptop::Laptop;
+use crate::until;
+
+/// New, changed and already here, for a file with no bad rows.
+#[track_caller]
+fn counts(laptop: &Laptop, subject: &str, text: &str) -> Value {
+    let (counts, bad) = import(laptop, subject, text);
+    assert_eq!(bad, [] as [Value; 0]);
+    counts
+}
+
+/// Some columns of an export's rows, joined by `|`, in alphabetical order. No cell may have a comma.
+fn rows(laptop: &Laptop, subject: &str, columns: &[&str]) -> Vec<String> {
+    let file = laptop.says(&["export", subject]).replace(['"', '\u{feff}'], "");
+    let table: Vec<Vec<_>> = file.lines().map(|line| line.split(',').collect()).collect();
+    let position = |column: &&str| table[0].iter().position(|heading| heading == column).unwrap();
+    let cells = |row: &Vec<&str>| columns.iter().map(|column| row[position(column)]).collect::<Vec<_>>().join("|");
+    let mut rows: Vec<_> = table[2..].iter().map(cells).collect();
+    rows.sort();
+    rows
+}
+
+fn id_of(laptop: &Laptop, name: &str) -> String {
+    let rows = rows(laptop, "rosters", &["name", "id"]);
+    rows.iter().find_map(|row| row.strip_prefix(&format!("{name}|"))).unwrap().into()
+}
+
+fn check_out(laptop: &Laptop, name: &str) {
+    let id = id_of(laptop, name);
+    laptop.page(&format!("/rosters/{}", id.split('.').next().unwrap())).send(&format!("{id}/check-out"), &[]);
+}
+
+fn correct(laptop: &Laptop, name: &str, typed: &[(&str, &str)]) {
+    laptop.page(&format!("/records/{}/edit", id_of(laptop, name))).send("/edit", typed);
+}
+
+#[test]
+fn namesakes_stay_two_guests_and_an_id_follows_its_own_guest() {
+    let laptop = Laptop::start();
+    let load = |rows: &str| counts(&laptop, "rosters", &format!("id,place,name,bed\n{rows}"));
+    assert_eq!(load("R-3,Gym,Maria Garcia,3\nR-4,Gym,Helen Brant,4\n"), json!([2, 0, 0]));
+    assert_eq!(load("R-9,Gym,Maria Garcia,40\n"), json!([1, 0, 0]));
+    assert_eq!(load("R-3,Gym,Maria Garcia,5\nR-4,Gym,Helen Brandt,4\n"), json!([0, 2, 0]));
+    // Another list, which is numbered from the start again.
+    assert_eq!(load("R-3,Gym,Kwame Mensah,6\n"), json!([1, 0, 0]));
+    let expected = ["Helen Brandt|4", "Kwame Mensah|6", "Maria Garcia|40", "Maria Garcia|5"];
+    assert_eq!(rows(&laptop, "rosters", &["name", "bed"]), expected);
+
+    // With no ids, a namesake who is added above a guest does not take that guest's place.
+    assert_eq!(counts(&laptop, "rosters", "place,name,bed\nMill,Li Na,1\n"), json!([1, 0, 0]));
+    let first = id_of(&laptop, "Li Na");
+    assert_eq!(counts(&laptop, "rosters", "place,name,bed\nMill,Li Na,2\nMill,Li Na,1\n"), json!([1, 0, 1]));
+    assert!(rows(&laptop, "rosters", &["id", "bed"]).contains(&format!("{first}|1")));
+}
+
+#[test]
+fn a_row_that_is_copied_in_an_export_and_filled_in_again_is_another_guest_or_supply() {
+    let laptop = Laptop::start();
+    laptop.create(Kind::Roster, json!({ "place": "Gym", "guest/1": { "name": "Ana Ruiz", "age": 34 } }));
+    let exported = laptop.says(&["export", "rosters"]);
+    let row = exported.lines().last().unwrap();
+    let (twin, stranger) = (row.replace("Ana Ruiz", "Anna Ruiz"), row.replace("Ana Ruiz", "Tomas Keller"));
+    let edited = exported.replace(row, &format!("{twin}\n{stranger}\n{row}"));
+    assert_eq!(counts(&laptop, "rosters", &edited), json!([2, 0, 1]));
+    assert_eq!(counts(&laptop, "rosters", &edited), json!([0, 0, 3]));
+    assert_eq!(rows(&laptop, "rosters", &["name"]), ["Ana Ruiz", "Anna Ruiz", "Tomas Keller"]);
+
+    laptop.create(Kind::Supply, json!({ "place": "Gym", "item": "Rice", "quantity": 200 }));
+    let edited = laptop.says(&["export", "supplies"]).replace("\"Rice\",200", "Beans,7");
+    assert_eq!(counts(&laptop, "supplies", &edited), json!([1, 0, 0]));
+    assert_eq!(rows(&laptop, "supplies", &["item", "quantity"]), ["Beans|7", "Rice|200"]);
+}
+
+#[test]
+fn importing_again_changes_only_what_has_changed_in_the_file() {
+    let laptop = Laptop::start();
+    let guests = "place,name,age,bed\nGym,Ana Ruiz,34,1\nGym,Helen Brant,17,2\n";
+    assert_eq!(counts(&laptop, "rosters", guests), json!([2, 0, 0]));
+    let exported = laptop.says(&["export", "rosters"]);
+    correct(&laptop, "Helen Brant", &[("name", "Helen Brandt"), ("age", "71")]);
+    check_out(&laptop, "Ana Ruiz");
+    for file in [guests, &exported] {
+        assert_eq!(counts(&laptop, "rosters", file), json!([0, 0, 2]));
+    }
+    assert_eq!(counts(&laptop, "rosters", &guests.replace("17,2", "17,8")), json!([0, 1, 1]));
+    assert_eq!(rows(&laptop, "rosters", &["name", "age", "bed", "disputed"]), ["Helen Brandt|71|8|"]);
+
+    // Where the desk and the file have changed the same cell, neither is dropped.
+    correct(&laptop, "Helen Brandt", &[("bed", "desk")]);
+    assert_eq!(counts(&laptop, "rosters", &guests.replace("17,2", "17,file")), json!([0, 1, 1]));
+    let page = laptop.record(id_of(&laptop, "Helen Brandt")).text();
+    assert!(page.contains("Bed: desk") && page.contains("Bed: file"), "{page}");
+
+    let stock = "place,item,quantity\nGym,Water,500\n";
+    assert_eq!(counts(&laptop, "supplies", stock), json!([1, 0, 0]));
+    let exported = laptop.says(&["export", "supplies"]);
+    laptop.page("/supplies").send("name=\"way\"", &[("way", "out"), ("amount", "30")]);
+    for file in [stock, &exported] {
+        assert_eq!(counts(&laptop, "supplies", file), json!([0, 0, 1]));
+    }
+    assert_eq!(rows(&laptop, "supplies", &["quantity"]), ["470"]);
+    assert_eq!(counts(&laptop, "supplies", "place,item,quantity,updated\nGym,Water,500,Friday\n"), json!([0, 1, 0]));
+}
+
+#[test]
+fn odd_cells_and_unknown_columns_stay_with_their_guest() {
+    let laptop = Laptop::start();
+    let guests = "place,name,age,sex,medical needs\nGym,Ana Ruiz,?,W,insulin\nGym,Li Na,34.0,f,\n";
+    assert_eq!(counts(&laptop, "rosters", guests), json!([2, 0, 0]));
+    let expected = ["Ana Ruiz|?||medical needs: insulin; sex: W", "Li Na|34|f|"];
+    assert_eq!(rows(&laptop, "rosters", &["name", "age", "sex", "notes"]), expected);
+    assert!(laptop.record(id_of(&laptop, "Ana Ruiz")).text().contains("Notes medical needs: insulin"));
+}
+
+#[test]
+fn a_stocktake_finds_its_stock_with_no_unit_and_counts_it_once() {
+    let laptop = Laptop::start();
+    laptop.create(Kind::Supply, json!({ "place": "Depot", "item": "Water", "quantity": 500, "unit": "litres" }));
+    let file = "place,item,quantity\nDepot,Water,420\nDepot,water,5\nDepot,Oil,1\nDepot,Oil,2\n";
+    assert_eq!(import(&laptop, "supplies", file), (json!([1, 1, 0]), vec![3.into(), 5.into()]));
+    assert_eq!(rows(&laptop, "supplies", &["item", "quantity", "unit"]), ["Oil|1|", "Water|420|litres"]);
+}
+
+#[test]
+fn counts_that_differ_are_both_exported_and_a_stocktake_settles_them() {
+    let laptop = Laptop::start();
+    let supply = laptop.create(Kind::Supply, json!({ "place": "Depot", "item": "Insulin", "quantity": 480 }));
+    laptop.edit(supply, json!({ "set": { "quantity": 12 }, "seen": [] }));
+    let [first, other] = &laptop.values(supply, "quantity")[..] else { panic!() };
+    assert_eq!(rows(&laptop, "supplies", &["quantity", "disputed"]), [format!("{first}|{other}")]);
+    assert_eq!(counts(&laptop, "supplies", &laptop.says(&["export", "supplies"])), json!([0, 0, 1]));
+    let recount = format!("place,item,quantity\nDepot,Insulin,{first}\n");
+    assert_eq!(counts(&laptop, "supplies", &recount), json!([0, 1, 0]));
+    assert_eq!(laptop.values(supply, "quantity"), std::slice::from_ref(first));
+}
+
+#[test]
+fn a_place_of_the_same_name_in_another_camp_is_left_alone_and_the_same_file_adds_nothing_there() {
+    let (north, mut south) = Laptop::two_camps();
+    let (guests, stock) = ("place,name,age,bed\nSchool,Ana Ruiz,34,3\n", "place,item,quantity\nSchool,Water,500\n");
+    counts(&north, "supplies", stock);
+    counts(&north, "rosters", guests);
+    south.meet(&north);
+    until("the import has reached the other camp", || south.hits("Ana Ruiz") == 1);
+    assert_eq!(counts(&south, "rosters", guests), json!([0, 0, 1]));
+    assert_eq!(counts(&south, "supplies", stock), json!([0, 0, 1]));
+    assert_eq!(counts(&south, "rosters", &guests.replace(",3\n", ",90\n")), json!([1, 0, 0]));
+    assert_eq!(counts(&south, "supplies", &stock.replace("500", "40")), json!([1, 0, 0]));
+    assert_eq!(rows(&south, "rosters", &["bed"]), ["3", "90"]);
+    assert_eq!(rows(&south, "supplies", &["quantity"]), ["40", "500"]);
+}
+
+#[test]
+fn a_phone_whose_laptop_stops_answering_gives_no_short_export() {
+    let (laptop, phone) = Laptop::with_phone();
+    counts(&laptop, "supplies", "place,item,quantity\nGym,Water,5\n");
+    counts(&laptop, "rosters", "place,name\nGym,Ana Ruiz\n");
+    until("the phone exports the guest", || {
+        phone.run(&["export", "rosters"]).status.success() && phone.hits("Ana Ruiz") == 1
+    });
+    laptop.signal("STOP");
+    let exports = ["supplies", "rosters"].map(|subject| phone.run(&["export", subject]));
+    laptop.signal("CONT");
+    for (export, row) in exports.iter().zip(["Water", "Ana Ruiz"]) {
+        assert!(!export.status.success() || String::from_utf8_lossy(&export.stdout).contains(row), "{export:?}");
+    }
+}
+
+#[test]
+fn imports_and_exports_keep_the_session_so_an_old_disk_is_noticed() {
+    let mut laptop = Laptop::start();
+    laptop.copy_store(false);
+    laptop.start_again();
+    counts(&laptop, "rosters", "place,name\nGym,Ana Ruiz\n");
+    laptop.copy_store(true);
+    laptop.start_again();
+    for command in [["export", "supplies"], ["export", "people"], ["search", "Ana Ruiz"]] {
+        let output = laptop.run(&command);
+        assert!(!output.status.success() && output.stdout.is_empty(), "{output:?}");
+    }
+}
