@@ -7,6 +7,7 @@ use floodline_api::{
     Create, Doubt, Edit, EntryId, Found, Kind, Links, List, Listing, MAX_RESULTS, MarkedEntry, Marks, Reading,
     RecordId, RecordView, Refusal, Reply, Request, Scope, Search, Session, Stage, Status, UpdateId, Written,
 };
+use floodline_names::{LIKELY, is_short_form};
 use floodline_node::Handle;
 use serde_json::Value;
 
@@ -21,6 +22,8 @@ const FIRST_TRY: u32 = 30;
 /// Pages of hits overlap by this much, in case some are withdrawn between one and the next.
 const OVERLAP: u32 = 20;
 const MAX_PAGES_OF_HITS: usize = 16;
+/// The least that a short form of a name scores in a search for the full name.
+const SHORT_FORM_SCORES: f32 = 0.55;
 /// No more of a name is searched for. A device refuses a search for much more.
 const MAX_NAME_CHARS: usize = 256;
 
@@ -105,21 +108,33 @@ impl Device {
     }
 
     pub async fn search(&self, name: &str, limit: u32, send_out: bool) -> Outcome<Found> {
-        self.search_from(name, 0, limit, send_out).await
+        self.search_for(Search { name: name.into(), limit, send_out, ..Search::default() }).await
     }
 
-    async fn search_from(&self, name: &str, skip: u32, limit: u32, send_out: bool) -> Outcome<Found> {
-        let name = name.chars().take(MAX_NAME_CHARS).collect();
-        ask!(self, Request::Search(Search { name, limit, send_out, skip }), Found)
+    pub async fn search_for(&self, search: Search) -> Outcome<Found> {
+        let name = search.name.chars().take(MAX_NAME_CHARS).collect();
+        ask!(self, Request::Search(Search { name, ..search }), Found)
+    }
+
+    /// Every hit that could be of the person with this name, and perhaps also the guests who have `departed`.
+    pub async fn matches(&self, name: &str, departed: bool) -> Outcome<Found> {
+        let mut found = self.search_pages(name, SHORT_FORM_SCORES, departed).await?;
+        found.hits.retain(|hit| hit.score >= LIKELY || is_short_form(&hit.name, name));
+        Ok(found)
     }
 
     /// Every hit that scores at least `floor`, however many pages that takes. `more` says if it could not get them all.
     pub async fn search_all(&self, name: &str, floor: f32) -> Outcome<Found> {
+        self.search_pages(name, floor, false).await
+    }
+
+    async fn search_pages(&self, name: &str, floor: f32, departed: bool) -> Outcome<Found> {
+        let page = |skip, limit| self.search_for(Search { name: name.into(), limit, send_out: false, skip, departed });
         let goes_on = |page: &Found| page.more && page.hits.last().is_none_or(|last| last.score >= floor);
-        let mut found = self.search(name, FIRST_TRY, false).await?;
+        let mut found = page(0, FIRST_TRY).await?;
         let (mut more, mut skip, mut pages) = (goes_on(&found), 0, 0);
         while more && pages < MAX_PAGES_OF_HITS {
-            let page = self.search_from(name, skip, MAX_RESULTS, false).await?;
+            let page = page(skip, MAX_RESULTS).await?;
             if page.coverage.scope != found.coverage.scope {
                 // The hub did not answer in time.
                 break;

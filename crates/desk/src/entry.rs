@@ -84,6 +84,9 @@ pub struct Entry {
     /// Every concurrent status, once each. A guest's is `sheltered` or `checked_out`.
     pub statuses: Vec<String>,
     pub place: String,
+    /// A report's status has changed since its place was written. So the place is where the person went missing, and
+    /// must not be given as where they are.
+    pub place_is_stale: bool,
     /// The lowest, where there is a range or a disagreement, so that a child is never taken for an adult.
     pub age: Option<u32>,
     pub ages: Age,
@@ -163,12 +166,14 @@ impl Entry {
         let (own_marks, guest) = (id.mark(""), id.guest_field());
         let is_own = |field: &str| field == "place" || field.starts_with(&own_marks) || Some(field) == guest.as_deref();
         let own_values = view.fields.iter().filter(|(field, _)| is_own(field)).flat_map(|(_, values)| values);
+        let mark = id.mark(WITHHELD);
         let mut entry = Self {
             source,
             name: String::new(),
             names: Vec::new(),
             statuses: Vec::new(),
             place: field(view, "place"),
+            place_is_stale: false,
             age: None,
             ages: Age::Unknown,
             sex: String::new(),
@@ -180,7 +185,7 @@ impl Entry {
             disputed: is_disputed(view, "place"),
             expired: has_expired(view, now),
             revoked: own_values.into_iter().any(|value| value.revoked),
-            mark: view.withheld.get(&id.mark(WITHHELD)).cloned(),
+            mark: view.withheld.get(&mark).cloned().or_else(|| view.pending.contains(&mark).then(Vec::new)),
             has_trusted_traits: false,
             links: links(&id, view),
             id,
@@ -226,6 +231,12 @@ impl Entry {
         let status = values(view, "status").max_by_key(|value| value.at);
         let original = || view.fields.values().flatten().find(|value| value.by == Some(view.id));
         let Some((at, Some(by))) = status.or_else(original).map(|value| (value.at, value.by)) else { return };
+        let is_earlier = |place: &ValueView| match place.by {
+            Some(other) if other.writer.device == by.writer.device => other.seq < by.seq,
+            other => other == Some(view.id) || place.at <= at,
+        };
+        self.place_is_stale =
+            self.source == Source::Report && self.status() != "missing" && values(view, "place").any(is_earlier);
         let written_with_it = |field| values(view, field).filter(move |value| value.by == Some(by));
         if let Some(date) = written_with_it(SOURCE_DATE).find_map(|date| instant(&text(&date.value))) {
             (self.at, self.clock) = (date, Clock::Foreign);

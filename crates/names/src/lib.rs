@@ -13,12 +13,13 @@ mod pages;
 mod postings;
 mod query;
 mod spelling;
+mod superseded;
 mod vocabulary;
 
 use floodline_record::RecordId;
 
 pub use index::NameIndex;
-pub use likeness::{LIKELY, THRESHOLD, similarity};
+pub use likeness::{LIKELY, THRESHOLD, is_short_form, similarity};
 pub use list::NameList;
 pub use lookalikes::Lookalikes;
 
@@ -39,6 +40,7 @@ enum Row {
     Words = 1,
     Block = 2,
     Page = 3,
+    Superseded = 4,
 }
 
 impl Row {

@@ -15,6 +15,12 @@ pub fn similarity(query: &str, name: &str) -> f32 {
     similarity_to(query)(name)
 }
 
+/// Whether `short` is likely to be `full` with parts left out, as "Ana Ruiz" is of "Ana Maria Ruiz Lopez". A search for
+/// the full name scores it low, since most of a score is for accounting for the query. One word alone says too little.
+pub fn is_short_form(short: &str, full: &str) -> bool {
+    (2..words(full).len()).contains(&words(short).len()) && similarity(short, full) >= LIKELY
+}
+
 /// As `similarity`, for comparing one name with many.
 pub(crate) fn similarity_to(query: &str) -> impl Fn(&str) -> f32 + use<> {
     let words = words(query);

@@ -52,7 +52,7 @@ use rand_chacha::rand_core::{RngCore, SeedableRng};
 use crate::board::Board;
 use crate::cargo::{Answers, Hold, Wishes};
 pub use crate::checks::Checks;
-use crate::client::{Clients, Loss, Moment, Past, Shown, Sights, Tally};
+use crate::client::{Clients, Horizon, Loss, Moment, Past, Shown, Sights, Tally};
 use crate::duty::{Duty, Hearing};
 use crate::exchange::{Backfill, Exchange, Partials};
 use crate::fault::Fault;
@@ -65,7 +65,7 @@ pub use crate::link::WIRE_VERSION;
 use crate::link::message::Message;
 use crate::link::{LOCAL, Link};
 use crate::log::Log;
-use crate::member::{Outbox, Pocket, Rescue};
+use crate::member::{Outbox, Outdated, Pocket, Recovery, Rescue};
 use crate::pasts::Pasts;
 pub use crate::port::*;
 pub use crate::roll::Enrolled;
@@ -140,6 +140,7 @@ pub struct Replica {
     has_long_outbox: bool,
     pocket: Pocket,
     shown: Shown,
+    horizon: Horizon,
     sights: Sights,
     clients: Clients,
     past: Past,
@@ -153,7 +154,11 @@ pub struct Replica {
     subscribed_at: Option<Moment>,
     /// When a refresh came that it had no room for, and the room that it needed, until a hub has made that good.
     refused_refresh: Option<(Millis, u64)>,
+    outdated: Outdated,
+    /// The parts that have come of a long message from its hub.
+    incoming: Vec<u8>,
     rescue: Rescue,
+    recovery: Recovery,
 
     // Its neighbours.
     duty: Duty,
@@ -191,6 +196,7 @@ impl Replica {
         let mut roll = Roll::new(&enrolment, options.checks);
         let mut log = Log::open(&*disk);
         let strays = Strays::open(&*disk);
+        log.wall = Some(now.wall);
         log.handheld = (me.role == floodline_fleet::Role::Handheld).then_some(me.device);
         log.checks = roll.checks.clone();
         log.keep_clear_of(strays.end());
@@ -230,6 +236,7 @@ impl Replica {
             unplaced_since: started,
             has_long_outbox: false,
             shown: Shown::open(&*disk),
+            horizon: Horizon::open(&*disk),
             clients: Clients::default(),
             past: Past::default(),
             upstream: None,
@@ -237,7 +244,10 @@ impl Replica {
             subscribed: true,
             subscribed_at: None,
             refused_refresh: None,
+            outdated: Outdated::default(),
+            incoming: Vec::new(),
             rescue: Rescue::default(),
+            recovery: Recovery::open(&*disk),
             duty: Duty::Carrier,
             keeper: false,
             hearing: Hearing::default(),
@@ -288,7 +298,7 @@ impl Replica {
 
     /// Sets the clock. Call it before any other input, and at `next_wake`. Then `poll`.
     pub fn tick(&mut self, now: Now) {
-        self.wall = now.wall;
+        (self.wall, self.log.wall) = (now.wall, Some(now.wall));
         self.now = self.now.max(self.started + (now.steady - self.host_started));
     }
 
@@ -400,6 +410,9 @@ impl Replica {
             Timer::Appoint => self.appoint(true),
             Timer::Requests => self.expire_requests(),
             Timer::Resubscribe => self.resubscribe(),
+            Timer::Horizon => self.ask_for_horizon(),
+            Timer::Recover => self.recover(),
+            Timer::RecoveryRound => self.start_recovery_round(),
             Timer::ClearOutbox => self.clear_outbox(),
             Timer::Parked => self.retry_parked(true),
             Timer::Reclaim => self.reclaim_strays(),
@@ -417,7 +430,6 @@ impl Replica {
             }
             Timer::Remains => self.review_remains(),
             Timer::Thin => self.thin_next(),
-            Timer::SaveSights => self.save_sights(),
             Timer::Seal => self.seal_all(),
             Timer::PublishHoldings => self.publish_holdings(),
             Timer::PublishAsks => self.publish_asks(),

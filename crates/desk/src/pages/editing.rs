@@ -108,7 +108,7 @@ fn changes(entry: &Entry, typed: &Typed) -> Outcome<Edit> {
     let mut edit = Edit::default();
     for input in offered(entry, typed) {
         // A browser leaves out a choice that it could not show, such as a status that the form lacks.
-        if typed.0.contains_key(input.field) && typed.get(input.field) != typed.get(&was(&input)) {
+        if typed.0.contains_key(input.field) && !input.is_unchanged(typed.get(&was(&input)), typed.get(input.field)) {
             match input.read(typed.get(input.field))? {
                 Some(value) => drop(edit.set.insert(input.field.into(), value)),
                 None => edit.unset.push(input.field.into()),

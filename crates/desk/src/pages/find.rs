@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use axum::response::Redirect;
 use axum::{Extension, Form};
-use floodline_api::{Found, Scope};
-use floodline_names::{LIKELY, THRESHOLD};
+use floodline_api::{Found, Hit, Scope, Search};
+use floodline_names::{LIKELY, THRESHOLD, is_short_form};
 use maud::{Markup, html};
 
 use super::form::{self, Typed, hidden};
@@ -13,7 +13,7 @@ use super::frame::Page;
 use super::icons::icon;
 use super::parts::{self, entry_line, traits};
 use super::{address, coverage, kiosk};
-use crate::entry::{Entry, EntryId};
+use crate::entry::{CHECKED_OUT, Entry, EntryId};
 use crate::guard::{Visit, Visitor};
 use crate::news::Person;
 use crate::people::Graph;
@@ -48,13 +48,19 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
         is_cut_short = found.more;
     }
 
+    // Guests who have left come after everybody else, so that they crowd nobody out.
+    let traced =
+        visit.device.search_for(Search { name: name.into(), limit, departed: true, ..Search::default() }).await?;
+    let has_left = |hit: &Hit| hit.score >= LIKELY && Entry::of_hit(hit, now).is_some_and(|it| it.says(CHECKED_OUT));
+    found.hits.extend(traced.hits.into_iter().filter(has_left));
+
     let (ages, place) = (query.get("age").parse().ok().into(), query.get("place").to_lowercase());
     let could_be = |entry: &Entry| entry.could_be(ages, query.get("sex"), YEARS_OUT);
     let fits = |person: &Person| {
         person.entries.iter().any(could_be)
             && person.entries.iter().any(|entry| entry.place.to_lowercase().contains(&place))
     };
-    let likely = found.hits.iter().take_while(|hit| hit.score >= floor);
+    let likely = found.hits.iter().filter(|hit| hit.score >= floor || is_short_form(&hit.name, name));
     let likely: BTreeSet<_> = likely.map(|hit| EntryId::of_field(hit.record, &hit.field)).collect();
     let is_close = |person: &Person| person.entries.iter().any(|entry| likely.contains(&entry.id));
     let entries: Vec<_> = found.hits.iter().filter_map(|hit| Entry::of_hit(hit, now)).collect();

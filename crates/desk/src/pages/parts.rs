@@ -80,7 +80,9 @@ pub fn entry_line(entry: &Entry, under_name: &str, now: i64) -> Markup {
         a.entry href=(address(&entry.id)) {
             span.standing { (standing(entry)) }
             span.where {
-                @if entry.place.is_empty() { (say!("person.place_unknown")) } @else { bdi { (entry.place) } }
+                @if entry.place.is_empty() { (say!("person.place_unknown")) }
+                @else if entry.place_is_stale { (say!("person.went_missing_at", place = entry.place)) }
+                @else { bdi { (entry.place) } }
                 @if !entry.name.is_empty() && entry.name != under_name { small { (say!("person.as", name = entry.name)) } }
             }
             span.when { (what_and_when(entry, now)) }

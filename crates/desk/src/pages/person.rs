@@ -14,7 +14,7 @@ use super::{address, waiting};
 use crate::entry::{EntryId, FOLLOWS, SAME, WITHHELD};
 use crate::guard::Visitor;
 use crate::people::{self, Graph};
-use crate::problem::Outcome;
+use crate::problem::{Outcome, Problem};
 use crate::watches::{self, Watch};
 
 const SEEN_AS: Input =
@@ -67,7 +67,8 @@ pub async fn report(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Resp
         fields.insert("status".into(), "missing".into());
         let written = visit.device.create(Kind::Person, None, fields, typed.key()).await?;
         let watch = Watch { report: Some(written.record), ..waiting::watch(&visit, &typed) };
-        watches::start(&visit.desk, &visit.device, written.record.to_string(), watch).await?;
+        let started = watches::start(&visit.desk, &visit.device, written.record.to_string(), watch).await;
+        started.map_err(|it| Problem::new(it.status, say!("report.filed_without_search", why = it.advice)))?;
         let entry = written.record.into();
         let next = address(&entry);
         Ok(visit.wrote(&written, entry, say!("sent.report", name = typed.get("name")), &next).await)

@@ -217,3 +217,60 @@ fn a_sighting_about_somebody_who_has_expired_is_hidden_with_them() {
     laptop.edit(report, json!({ "set": { "expires": "2001-01-01T00:00:00Z" } }));
     assert!(laptop.kiosk("Ana Ruiz").contains("No match") && !laptop.says(&["export", "people"]).contains("Ana"));
 }
+
+#[test]
+fn a_guest_who_had_left_before_the_news_came_is_still_offered() {
+    let laptop = Laptop::start();
+    let (roster, _) = check_in(&laptop, "North gym", json!({ "name": "Ana Ruiz", "age": 34 }));
+    laptop.edit(roster, json!({ "unset": ["guest/1"] }));
+    laptop.report(&[("name", "Ana Ruiz"), ("age", "34")]);
+    is_offered(&laptop, "Checked out North gym");
+    assert!(laptop.page("/?q=Ana Ruiz").text().contains("Checked out North gym"));
+    assert!(!laptop.kiosk("Ana Ruiz").contains("North gym"));
+}
+
+#[test]
+fn a_full_name_finds_a_sighting_under_a_short_one() {
+    let laptop = Laptop::start();
+    let report = laptop.report(&[("name", "Ana Maria Ruiz Lopez"), ("age", "34")]);
+    laptop.create(Kind::Sighting, seen("Ana Ruiz", 34, "alive", "Stadium"));
+    is_offered(&laptop, "Stadium");
+    assert!(laptop.record(report).text().contains("Stadium"));
+    assert!(laptop.kiosk("Ana Maria Ruiz Lopez").contains("Stadium"));
+}
+
+#[test]
+fn the_place_where_somebody_went_missing_is_never_given_as_where_they_are() {
+    let laptop = Laptop::start();
+    let report = laptop.report(&[("name", "Ana Ruiz"), ("age", "34"), ("place", "Mill road")]);
+    let correct = |typed| laptop.page(&format!("/records/{report}/edit")).send("/edit", &[typed]);
+    correct(("status", "alive"));
+    assert!(laptop.kiosk("Ana Ruiz").contains("Ana Ruiz Ask at the desk"));
+    assert!(laptop.page("/?q=Ana Ruiz").text().contains("Had gone missing at Mill road"));
+    correct(("place", "Stadium"));
+    assert!(laptop.kiosk("Ana Ruiz").contains("Alive Stadium"));
+}
+
+#[test]
+fn the_last_of_many_notes_still_counts() {
+    let laptop = Laptop::start();
+    let report = laptop.report(&[("name", "Ana Ruiz")]);
+    for status in ["missing"; 80].into_iter().chain(["alive"]) {
+        let note = laptop.create_about(report, seen("Ana Ruiz", 34, status, "Mill"));
+        laptop.edit(report, json!({ "set": { format!("same/{note}"): true } }));
+    }
+    assert!(!laptop.lists_as_missing("Ana Ruiz"));
+}
+
+#[test]
+fn what_a_browser_does_to_a_forms_text_is_no_change() {
+    let laptop = Laptop::start();
+    let sighting = laptop.create(Kind::Sighting, seen("Bo Chen", 34, "alive", "Ward 3\n12 High Street"));
+    laptop
+        .page(&format!("/records/{sighting}/edit"))
+        .send("/edit", &[("place", "Ward 312 High Street"), ("age", "35")]);
+    assert_eq!(laptop.values(sighting, "place"), ["Ward 3\n12 High Street"]);
+
+    let form = laptop.page("/report");
+    assert_eq!(form.send("/report", &[("name", "Ana Ruiz ")]), form.send("/report", &[("name", "Ana Ruiz")]));
+}

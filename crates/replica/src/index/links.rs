@@ -250,3 +250,73 @@ impl LinkIndex {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use floodline_disk::MemoryDisk;
+    use floodline_record::{About, Draft, Kind, Timestamp};
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    fn id(seq: u32) -> RecordId {
+        RecordId { seq, ..RecordId::default() }
+    }
+
+    fn update(seq: u32, target: Target, fields: Value) -> Update {
+        let draft = Draft { set: serde_json::from_value(fields).unwrap(), ..Draft::default() };
+        draft.into_update(id(seq), Timestamp(0), target, &Record::default()).unwrap().0
+    }
+
+    /// A marked report, and a sighting about it under another name.
+    fn report_and_alias() -> [Update; 2] {
+        let create = |kind, about| Target::Create { kind, about };
+        [
+            update(1, create(Kind::Person, None), json!({ "name": "Mariam Haddad", "withheld": true })),
+            update(
+                2,
+                create(Kind::Sighting, Some(About { record: id(1), seen: true })),
+                json!({ "name": "Sara Lind" }),
+            ),
+        ]
+    }
+
+    fn names(index: &LinkIndex) -> Vec<String> {
+        index.marked().into_iter().flat_map(|marked| marked.names).collect()
+    }
+
+    #[test]
+    fn a_mark_outlasts_its_record_and_a_restart() {
+        let mut disk = MemoryDisk::new(1 << 20);
+        let mut index = LinkIndex::open(&disk, Role::Handheld, &|_| None);
+        report_and_alias().iter().for_each(|update| index.add(&disk, Mentions::in_update(update), &|_| None));
+        index.trim(&mut disk, 0, &|_, _| false);
+        let reopened = LinkIndex::open(&disk, Role::Handheld, &|_| None);
+        assert_eq!(names(&reopened), ["Mariam Haddad", "Sara Lind"]);
+        assert_eq!((reopened.version(), reopened.unidentified().count()), (index.version(), 0));
+    }
+
+    #[test]
+    fn a_mark_on_a_record_that_has_been_dropped_is_unidentified_unless_it_brings_the_name() {
+        let disk = MemoryDisk::new(1 << 20);
+        let mut index = LinkIndex::open(&disk, Role::Handheld, &|_| None);
+        let bare = update(8, Target::Edit(id(1)), json!({ "withheld": true }));
+        let named = update(9, Target::Edit(id(2)), json!({ "withheld": true, WITHHELD_AS: ["Sara Lind"] }));
+        [bare, named].iter().for_each(|update| index.add(&disk, Mentions::in_update(update), &|_| None));
+        assert_eq!((index.unidentified().collect(), names(&index)), (vec![id(1)], vec!["Sara Lind".to_owned()]));
+    }
+
+    #[test]
+    fn a_store_from_before_the_index_is_indexed_when_it_is_opened() {
+        let mut disk = MemoryDisk::new(1 << 20);
+        for update in report_and_alias() {
+            let mut record = Record::default();
+            record.apply(&update);
+            disk.save(Table::Records, &update.id.to_key(), &(0u32, record));
+        }
+        let get = |id: RecordId| disk.load(Table::Records, &id.to_key()).map(|(_, record): (u32, Record)| record);
+        let index = LinkIndex::open(&disk, Role::Shelter, &get);
+        assert_eq!(names(&index), ["Mariam Haddad", "Sara Lind"]);
+        assert_eq!(index.linked_to(&disk, &id(1).into()), [id(2).into()].into());
+    }
+}

@@ -6,14 +6,14 @@
 mod links;
 mod records;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use floodline_api::{Doubt, EntryId, MarkedEntry};
+use floodline_api::{Doubt, EntryId, MAX_RESULTS, MarkedEntry, Scope, Search};
 use floodline_disk::Disk;
 use floodline_fleet::Role;
 use floodline_names::{Mention, NameIndex};
-use floodline_record::{DeviceId, GUEST, Kind, Record, RecordId, Update};
+use floodline_record::{DeviceId, Field, GUEST, HEADLINE_FIELDS, Kind, Record, RecordId, Update};
 use serde::{Deserialize, Serialize};
 
 use self::links::LinkIndex;
@@ -22,11 +22,18 @@ use self::records::Records;
 use crate::Millis;
 use crate::client::raise_doubt;
 use crate::log::Log;
+use crate::rows::encode;
 
 /// With more updates than this in memory, on a shelter and on anything else, a device folds as many as it takes in.
 const MAX_BACKLOG: (usize, usize) = (100_000, 1_000);
 pub(crate) const MAX_ABOUT_DEPTH: usize = 8;
 const MAX_UNABRIDGED_FIELDS: usize = 24;
+/// A roster with more fields than this, besides its guests, shows only its headline fields with each of them.
+const MAX_HEADLINE_FIELDS: usize = 256;
+/// A search gives up, and says so, after this many names that it cannot list.
+const MAX_CANDIDATES: usize = 1 << 16;
+/// A page or a search's results stop short of this many bytes, so that they fit in a message.
+pub(crate) const MAX_ANSWER_BYTES: usize = 4 << 20;
 
 /// A search result. Without its record it is only a lead.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -66,6 +73,15 @@ impl Index {
         self.role == Role::Shelter
     }
 
+    /// What its searches and lists cover.
+    pub fn scope(&self) -> Scope {
+        match self.role {
+            Role::Shelter => Scope::AllArrived,
+            Role::Handheld => Scope::Recent,
+            _ => Scope::OwnRecords,
+        }
+    }
+
     fn gather(&mut self, disk: &dyn Disk, log: &Log, update: &Arc<Update>) {
         let record = update.record();
         // A guest who moves bed is named again. A handheld has no room for that, and an old guest is not news.
@@ -86,7 +102,20 @@ impl Index {
                 self.links.identify(record);
             }
         }
+        self.note_replaced_names(update);
         self.records.gather(log, update);
+    }
+
+    /// An index that is not complete may list a name without its record, so it must remember which were replaced.
+    fn note_replaced_names(&mut self, update: &Update) {
+        if self.is_complete() || update.replaces.is_empty() {
+            return;
+        }
+        let names: BTreeMap<_, _> = update.names().collect();
+        let fields = update.changes.iter().map(|change| &*change.field);
+        for field in fields.filter(|field| *field == "name" || field.starts_with(GUEST)) {
+            self.names.supersede(update.record(), field, names.get(field).map(String::as_str));
+        }
     }
 
     /// `updates` are all that the log has gained since the last call.
@@ -120,6 +149,11 @@ impl Index {
 
     pub fn get(&self, disk: &dyn Disk, id: RecordId) -> Option<Record> {
         self.records.get(disk, id)
+    }
+
+    /// Those of a device's records that have rows here.
+    pub fn created_by(&self, disk: &dyn Disk, device: DeviceId) -> Vec<RecordId> {
+        Records::created_by(disk, device)
     }
 
     /// The record, if it may be shown: that takes the record that it is about as well.
@@ -163,15 +197,19 @@ impl Index {
     /// These records have had an update that may have been a repeat, so their rows can no longer be kept exact.
     pub fn forget(&mut self, disk: &mut dyn Disk, log: &Log, records: &BTreeSet<RecordId>, now: Millis) {
         self.fold_all(disk, log, now);
-        records.iter().for_each(|&id| self.records.forget(disk, id, log.is_early(id)));
+        for &id in records {
+            self.records.forget(disk, id, log.is_early(id));
+            self.names.supersede_all(id);
+        }
+        self.names.flush(disk);
     }
 
-    /// The log has skipped ahead, so no record is exact any more. The names stay, as leads.
+    /// The log has skipped ahead, so no record is exact any more, and any name may have been corrected.
     pub fn start_over(&mut self, disk: &mut dyn Disk, log: &Log) {
         self.records.clear(disk, log);
         self.links.flush(disk);
         raise_doubt(disk, Doubt::Trimmed);
-        self.names.flush(disk);
+        self.names.trim(disk, 0);
     }
 
     /// Returns whether it has finished. If not, call it again after a commit.
@@ -225,32 +263,47 @@ impl Index {
         self.links.unidentified()
     }
 
-    pub fn search(&self, disk: &dyn Disk, query: &str, limit: usize) -> Vec<Match> {
+    /// The best matches, and whether the search stopped short of others.
+    pub fn search(&self, disk: &dyn Disk, search: &Search) -> (Vec<Match>, bool) {
+        // The rounds below depend on the limit alone, so every page of one search meets the names in the same order.
+        let (query, limit) = (&search.name, search.limit.clamp(1, MAX_RESULTS) as usize);
+        let (mut matches, mut bytes) = (Vec::new(), 0);
+        let (mut judged, mut listed) = (BTreeSet::new(), BTreeSet::new());
+        // A roster is read once for each run of its guests.
+        let mut last: Option<(RecordId, Option<Record>)> = None;
+        // The index keeps the names of guests who have left, and names that have been corrected, so it may take several
+        // rounds to get past those.
         let mut asked = limit + limit / 2 + 8;
-        loop {
+        let more = 'rounds: loop {
             let mentions = self.names.search(disk, query, asked);
-            let exhausted = mentions.len() < asked || asked > 16 * limit + 256;
-            let mut seen = BTreeSet::new();
-            let current = mentions.into_iter().filter_map(|(Mention { record, field, name }, score)| {
-                let whole = self.showable(disk, record);
+            let is_exhausted = mentions.len() < asked;
+            let superseded = self.names.are_superseded(disk, &Vec::from_iter(mentions.iter().map(|(it, _)| it)));
+            for ((Mention { record, field, name }, score), is_superseded) in mentions.into_iter().zip(superseded) {
+                if !judged.insert((record, field.clone(), name.clone())) {
+                    continue;
+                }
+                last.take_if(|(id, _)| *id != record);
+                let (_, whole) = last.get_or_insert_with(|| (record, self.showable(disk, record)));
+                let is_current =
+                    whole.as_ref().map_or(!is_superseded, |whole| is_listed(whole, &field, &name, search.departed));
+                if !is_current || !listed.insert((record, field.clone())) || listed.len() <= search.skip as usize {
+                    continue;
+                }
+                if matches.len() == limit || bytes >= MAX_ANSWER_BYTES {
+                    break 'rounds true;
+                }
                 let abridged = whole.as_ref().is_some_and(|whole| whole.fields.len() > MAX_UNABRIDGED_FIELDS);
-                let copy = whole.map(|whole| if abridged { headline(whole, &field) } else { whole });
-                let holds = copy.as_ref().is_none_or(|copy| copy.names_in(&field).any(|held| held == name));
-                (holds && seen.insert((record, field.clone()))).then_some(Match {
-                    record,
-                    field,
-                    name,
-                    score,
-                    copy,
-                    abridged,
-                })
-            });
-            let matches: Vec<_> = current.take(limit).collect();
-            if exhausted || matches.len() == limit {
-                return matches;
+                let copy = whole.clone().map(|whole| if abridged { headline(whole, &field) } else { whole });
+                bytes += encode(&copy).len();
+                matches.push(Match { record, field, name, score, copy, abridged });
             }
-            asked *= 4;
-        }
+            if is_exhausted || asked >= MAX_CANDIDATES {
+                break !is_exhausted;
+            }
+            asked = MAX_CANDIDATES.min(4 * asked);
+        };
+        matches.sort_by(|a, b| b.score.total_cmp(&a.score));
+        (matches, more)
     }
 
     /// A page of records, and where the next one starts.
@@ -266,8 +319,19 @@ impl Index {
     }
 }
 
+/// Whether a search lists this name, which the field has had at some time.
+pub(crate) fn is_listed(record: &Record, field: &str, name: &str, departed: bool) -> bool {
+    let has_left = || field.starts_with(GUEST) && record.fields.get(field).is_some_and(Field::is_gone);
+    record.names_in(field).any(|held| held == name) || (departed && has_left())
+}
+
 /// The record without the guests other than the one in `field`.
 pub(crate) fn headline(mut record: Record, field: &str) -> Record {
     record.abridge(|name| name == field || !name.starts_with(GUEST));
+    // Each guest's hit has a copy of the other fields, so those must be bounded. The ones that name this guest stay.
+    if let Some(guest) = field.strip_prefix(GUEST).filter(|_| record.fields.len() > MAX_HEADLINE_FIELDS) {
+        let of_guest = format!("/{guest}/");
+        record.abridge(|name| name == field || HEADLINE_FIELDS.contains(&name) || name.contains(&of_guest));
+    }
     record
 }
