@@ -20,6 +20,8 @@ pub const WITHHELD: &str = "withheld";
 pub const WITHHELD_AS: &str = "withheld/as";
 /// Followed by another entry's id: whether that entry is the same person.
 pub const SAME: &str = "same/";
+/// The fingerprint of the id under which a record was imported. Entries with the same one count as linked.
+pub const IMPORT_KEY: &str = "pfif/key";
 /// The most entries whose links one request may ask for.
 pub const MAX_LINKS_ASKED: usize = 500;
 
@@ -37,6 +39,15 @@ impl EntryId {
     /// The entry whose name is in this field.
     pub fn of_field(record: RecordId, field: &str) -> Self {
         Self { record, guest: field.strip_prefix(GUEST).map(String::from) }
+    }
+
+    /// Stands for an `IMPORT_KEY`: its links are the entries that have that key. No record has this id.
+    pub fn imported_as(key: &str) -> Self {
+        Self { record: RecordId::default(), guest: Some(key.into()) }
+    }
+
+    pub fn is_a_key(&self) -> bool {
+        self.record == RecordId::default()
     }
 
     /// The entry that has this field as its `mark`, if the field is such a mark.

@@ -7,7 +7,7 @@ mod request;
 mod status;
 
 pub use entries::*;
-pub use floodline_record::{BadId, DeviceId, GUEST, Kind, RecordId, UpdateId, check_exact};
+pub use floodline_record::{ALIAS, BadId, DeviceId, GUEST, Kind, RecordId, UpdateId, check_exact};
 pub use reply::*;
 pub use request::*;
 pub use status::*;

@@ -4,13 +4,14 @@
 
 use std::collections::BTreeMap;
 
+use floodline_api::{ALIAS, GUEST, Hit, Kind, RecordId, RecordView, UpdateId, ValueView, is_explicit_false};
 pub use floodline_api::{EntryId, SAME, WITHHELD};
-use floodline_api::{GUEST, Hit, Kind, RecordId, RecordView, UpdateId, ValueView, is_explicit_false};
 use serde::{Deserialize, Serialize};
 
 use crate::age::Age;
 use crate::device::Device;
 use crate::fields::{field, is_disputed, text};
+use crate::imported::Imported;
 use crate::problem::{Outcome, Problem};
 
 /// The time, in RFC 3339, after which a record is hidden.
@@ -26,6 +27,8 @@ pub const NOTES: &str = "notes";
 
 /// The status of an entry whose concurrent statuses differ.
 pub const DISPUTED: &str = "disputed";
+/// Joins the accounts in one status that was imported from a dispute.
+pub const OR: &str = " or ";
 pub const CHECKED_OUT: &str = "checked_out";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,7 +82,7 @@ pub struct Entry {
     pub id: EntryId,
     pub source: Source,
     pub name: String,
-    /// Every concurrent name.
+    /// Every concurrent name, and then any other names that the person goes by.
     pub names: Vec<String>,
     /// Every concurrent status, once each. A guest's is `sheltered` or `checked_out`.
     pub statuses: Vec<String>,
@@ -108,6 +111,7 @@ pub struct Entry {
     /// Its age and sex are as they were first logged, or as a shelter has corrected them.
     pub has_trusted_traits: bool,
     pub links: BTreeMap<EntryId, Link>,
+    pub imported: Option<Imported>,
 }
 
 fn values<'a>(view: &'a RecordView, field: &str) -> impl Iterator<Item = &'a ValueView> + use<'a> {
@@ -188,6 +192,7 @@ impl Entry {
             mark: view.withheld.get(&mark).cloned().or_else(|| view.pending.contains(&mark).then(Vec::new)),
             has_trusted_traits: false,
             links: links(&id, view),
+            imported: Imported::of(view).filter(|_| guest.is_none()),
             id,
         };
         match &guest {
@@ -217,8 +222,10 @@ impl Entry {
 
     fn fill_in_record(&mut self, view: &RecordView) {
         let texts = |field| values(view, field).map(|value| text(&value.value));
-        self.names = distinct(texts("name"));
-        self.statuses = distinct(texts("status"));
+        let aliases = view.fields.keys().filter(|field| field.starts_with(ALIAS));
+        self.names = distinct(texts("name").chain(aliases.flat_map(|field| texts(field))));
+        self.statuses = distinct(texts("status").flat_map(|it| it.split(OR).map(String::from).collect::<Vec<_>>()));
+        self.disputed |= self.statuses.len() > 1;
         self.ages = match view.pending.iter().any(|field| field == "age") {
             true => Age::Unclear,
             false => Age::of(values(view, "age").map(|value| &value.value)),
@@ -311,7 +318,7 @@ impl Entry {
             (true, true) => Some(Verdict::Disputed),
             (false, true) => Some(Verdict::Different),
             (true, false) => Some(Verdict::Same),
-            (false, false) => any(|link| link.is_answer).then_some(Verdict::Same),
+            (false, false) => (any(|link| link.is_answer) || self.is_twin_of(other)).then_some(Verdict::Same),
         }
     }
 

@@ -12,6 +12,7 @@ mod entry;
 mod exchange;
 mod fields;
 mod guard;
+mod imported;
 mod news;
 mod pages;
 mod people;

@@ -58,8 +58,14 @@ impl Person {
     pub fn new(entries: Vec<Entry>, now: i64) -> Self {
         let all = 0..entries.len();
         let followed: Vec<_> = all.clone().map(|at| followed(&entries, at)).collect();
-        let has_news = |at: &usize| entries[*at].status() != "unknown";
-        let is_answered = |at: usize| all.clone().filter(has_news).any(|later| followed[later].contains(&at));
+        let is_duplicate: Vec<_> = entries.iter().map(|entry| entries.iter().any(|it| it.supersedes(entry))).collect();
+        let has_news = |at: &usize| entries[*at].status() != "unknown" && !is_duplicate[*at];
+        // An answer to one import of a person or a note is an answer to every other.
+        let stands_for = |one: usize, at: usize| {
+            one == at || (entries[at].is_as_imported() && entries[at].is_twin_of(&entries[one]))
+        };
+        let answered: BTreeSet<_> = all.clone().filter(has_news).flat_map(|later| followed[later].clone()).collect();
+        let is_answered = |at: usize| is_duplicate[at] || answered.iter().any(|&one| stands_for(one, at));
         let is_outdated = |at: usize| {
             let mut others = all.clone().filter(has_news).filter(|other| !followed[at].contains(other));
             others.any(|other| is_dated_later(&entries[other], &entries[at], now))
@@ -88,6 +94,11 @@ impl Person {
         let first = statuses.next().unwrap_or("unknown");
         let is_safe = |status| matches!(status, "alive" | "sheltered");
         if statuses.all(|status| status == first || (is_safe(status) && is_safe(first))) { first } else { DISPUTED }
+    }
+
+    /// Whether this is a second import of another of the person's entries.
+    pub fn is_duplicate(&self, entry: &Entry) -> bool {
+        self.entries.iter().any(|other| other.supersedes(entry))
     }
 
     /// Whether any of the latest news says so.

@@ -105,10 +105,14 @@ impl Graph {
 
     /// Nothing if it has expired, or is a note about somebody who has.
     pub fn shown(&self, id: &EntryId) -> Option<&Entry> {
-        let entry = self.get(id).filter(|entry| !entry.expired)?;
+        let entry = self.get(id).filter(|entry| !self.has_expired(entry))?;
         let subject = entry.about.and_then(|about| self.get(&about.into()));
-        let has_lapsed = subject.is_some_and(|it| it.expired && entry.verdict_on(it) == Some(Verdict::Same));
+        let has_lapsed = subject.is_some_and(|it| self.has_expired(it) && entry.verdict_on(it) == Some(Verdict::Same));
         (!has_lapsed).then_some(entry)
+    }
+
+    fn has_expired(&self, entry: &Entry) -> bool {
+        entry.expired || self.neighbours(&entry.id).filter_map(|id| self.get(id)).any(|twin| twin.withdraws(entry))
     }
 
     /// The entries that this one is, or once was, directly linked to.

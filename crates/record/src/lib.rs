@@ -19,4 +19,6 @@ pub use id::{BadId, DeviceId, RecordId, Timestamp, UpdateId, Writer};
 pub use json::{Inexact, check_exact};
 pub use merge::{Field, Origin, Record, Slot, Value, Version};
 pub use pack::{MAX_PACKED, MAX_PACKED_WEIGHT, Malformed, pack, unpack};
-pub use update::{About, Action, Body, Change, Digest, GUEST, Json, Kind, MAX_FIELDS, MAX_WRITE_BYTES, Target, Update};
+pub use update::{
+    ALIAS, About, Action, Body, Change, Digest, GUEST, Json, Kind, MAX_FIELDS, MAX_WRITE_BYTES, Target, Update,
+};

@@ -9,6 +9,8 @@ use crate::{RecordId, Timestamp, UpdateId};
 pub const MAX_WRITE_BYTES: usize = 64 * 1024;
 /// The most fields that one write may touch.
 pub const MAX_FIELDS: usize = 512;
+/// Begins each field that holds a further name of a record's person. A search finds them by any of their names.
+pub const ALIAS: &str = "name/";
 pub(crate) const MAX_FIELD_NAME_BYTES: usize = 96;
 /// An edit resolves at most this many concurrent updates. Any beyond it stay for the next edit.
 pub(crate) const MAX_REPLACED: usize = 4096;
@@ -181,7 +183,7 @@ impl Update {
 
 /// The name of the person that this value of this field stands for, if it does.
 pub(crate) fn name_in(field: &str, json: &Json) -> Option<String> {
-    if field != "name" && !field.starts_with(GUEST) {
+    if field != "name" && !field.starts_with(ALIAS) && !field.starts_with(GUEST) {
         return None;
     }
     match json.parse() {

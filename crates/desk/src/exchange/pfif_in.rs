@@ -1,229 +1,428 @@
 //! A PFIF person becomes a report, and each note a sighting about it.
+//!
+//! Each element is one write, so an import can be interrupted anywhere. Its record is found again by the key of its
+//! id, which every device indexes. Shelters that import one file before they meet each make a record. Those twins are
+//! shown as one person, and a later version goes to all of them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{Edit, Kind, RecordId, RecordView};
+use floodline_api::{ALIAS, Edit, EntryId, IMPORT_KEY, Kind, RecordId, RecordView};
 use serde_json::Value;
 use tokio::sync::mpsc::Receiver;
 
-use super::pfif::{Element, FOREIGN_ID, FOREIGN_KEY, FOREIGN_PERSON, FOREIGN_REST, OUR_DOMAIN, SEXES, STATUSES};
+use super::digests::Digests;
+use super::pfif::{
+    DIGESTS, Element, FOREIGN_ID, FOREIGN_PERSON, FOREIGN_REST, SEXES, fleet_mark, our_status, source_of, their_status,
+};
 use super::{Fate, Import};
-use crate::entry::{EXPIRES, SAME, SOURCE_DATE, instant, rfc_3339};
-use crate::fields::{field, seen};
+use crate::entry::{EXPIRES, SAME, SOURCE_DATE, has_expired, instant, rfc_3339};
+use crate::fields::{field, seen, text};
+use crate::imported::{COPY_OF, LATEST_DATE, REVISED, Version, imports_of, is_as_imported};
 use crate::problem::{Outcome, Problem};
-use crate::{fingerprint, people};
+use crate::{fingerprint, random_text};
 
-/// How many notes may wait for a person who comes later in the file.
-const MAX_EARLY_NOTES: usize = 5000;
+/// How much may wait, in notes on a person who comes later in the file.
+const MAX_EARLY_BYTES: usize = 16 << 20;
+const MAX_ALIASES: usize = 8;
+
+/// The fields that a volunteer can correct, each with a digest of its own. They are stored, so their order cannot
+/// change. One more digest stands for all the rest.
+const CORRECTABLE: [&str; 9] = ["name", "age", "sex", "place", "status", "description", "text", "contact", EXPIRES];
+type Cells = Digests<{ CORRECTABLE.len() + 1 }>;
+/// What a note takes from its person.
+const INHERITED: [&str; 4] = ["name", "age", "sex", EXPIRES];
 
 type Fields = BTreeMap<String, Value>;
 
-/// What a note takes from its person.
-#[derive(Clone, Default)]
+/// The person of a note.
+#[derive(Default)]
 struct Subject {
-    /// Missing in a dry run, and for a person who has expired.
-    record: Option<RecordId>,
-    id: String,
+    /// The first is the one that a new note is about. A dry run has none for a new person.
+    records: Vec<RecordId>,
+    inherited: Fields,
+}
+
+/// One version of a person or a note, as a record would hold it.
+struct Incoming<'a> {
+    element: &'a Element,
+    id: &'a str,
+    key: String,
     fields: Fields,
+    digests: Cells,
+    version: Version,
+    has_expired: bool,
 }
 
 struct People<'a> {
     import: &'a Import,
-    /// The keys of what this file has that was not written, and whether that was because it had expired.
+    /// In a dry run: the keys of what would have been written, and whether it has expired.
     unwritten: BTreeMap<u128, bool>,
+    /// The last person that was looked up, since notes usually follow theirs.
+    last_subject: Option<(String, Subject)>,
 }
 
 pub async fn import(import: &Import, mut elements: Receiver<Outcome<Element>>) -> Outcome<()> {
-    let mut people = People { import, unwritten: BTreeMap::new() };
-    let (mut early, mut unreadable) = (Vec::new(), None);
+    let mut people = People { import, unwritten: BTreeMap::new(), last_subject: None };
+    let (mut early, mut early_bytes, mut unreadable) = (Vec::new(), 0, None);
     while let Some(element) = elements.recv().await {
         match element {
             Err(problem) => unreadable = Some(problem),
-            Ok(note) if note.is_note => match people.subject_of(&note).await? {
-                None if early.len() < MAX_EARLY_NOTES => early.push(note),
-                subject => import.tally(note.line, people.note(&note, subject.as_ref()).await)?,
-            },
-            Ok(person) => {
-                let outcome = people.person(&person).await;
-                let subject = outcome.as_ref().ok().map(|outcome| outcome.1.clone());
-                import.tally(person.line, outcome.map(|outcome| outcome.0))?;
-                for note in &person.notes {
-                    import.tally(note.line, people.note(note, subject.as_ref()).await)?;
+            Ok(note) if note.is_note => {
+                if early_bytes < MAX_EARLY_BYTES && !people.find_subject(&note).await? {
+                    early_bytes += note.bytes;
+                    early.push(note);
+                } else {
+                    import.tally(note.line, people.note(&note).await)?;
                 }
             }
+            Ok(person) => import.tally(person.line, people.person(&person).await)?,
         }
     }
     for note in early {
-        let subject = people.subject_of(&note).await?;
-        import.tally(note.line, people.note(&note, subject.as_ref()).await)?;
+        import.tally(note.line, people.note(&note).await)?;
     }
     unreadable.map_or(Ok(()), Err)
 }
 
-impl People<'_> {
-    async fn person(&mut self, person: &Element) -> Outcome<(Fate, Subject)> {
-        let id = required(person, "person_record_id")?;
-        let parts = format!("{} {}", person.get("given_name"), person.get("family_name"));
-        let name = person.get("full_name").lines().next().unwrap_or(parts.trim());
-        let mut fields = common(person, "person_record_id", &["full_name", "description", "sex", "expiry_date"])?;
-        let sex = SEXES.iter().find(|sex| sex.0 == person.get("sex")).map_or("", |sex| sex.1);
-        let place = ["home_neighborhood", "home_city"].map(|part| person.get(part)).join(", ");
-        put(&mut fields, "name", name);
-        put(&mut fields, "sex", sex);
-        put(&mut fields, "age", person.get("age"));
-        put(&mut fields, "place", place.trim_matches([',', ' ']));
-        put(&mut fields, "description", person.get("description"));
-        put(&mut fields, EXPIRES, &date(person, "expiry_date")?);
-        put(&mut fields, "status", "missing");
-        let (fate, record) = self.write(Kind::Person, id, None, fields.clone()).await?;
-        Ok((fate, Subject { record, id: id.into(), fields }))
+impl<'a> Incoming<'a> {
+    /// `fields` are those of its kind. This adds those that people and notes share, and whatever is not `used`.
+    fn new(element: &'a Element, mut fields: Fields, used: &[&str], now: i64) -> Outcome<Self> {
+        if let Some(flaw) = &element.flaw {
+            return Err(Problem::invalid(flaw.clone()));
+        }
+        let id_field = if element.is_note { "note_record_id" } else { "person_record_id" };
+        let id = Some(element.get(id_field)).filter(|id| !id.is_empty()).ok_or_else(|| lacks(id_field))?;
+        put(&mut fields, SOURCE_DATE, &date(element, "source_date")?);
+        let contact = ["author_name", "author_phone", "author_email"].map(|part| element.get(part));
+        put(&mut fields, "contact", &joined(contact));
+        let rest = element.fields.keys().filter(|name| *name != id_field && !used.contains(&name.as_str()));
+        let mut rest: Fields = rest.map(|name| (name.clone(), element.get(name).into())).collect();
+        if element.get("full_name").contains('\n') {
+            put(&mut rest, "full_name", element.get("full_name"));
+        }
+
+        // These differ from one copy of a version to the next, or have a digest of their own.
+        let is_telling = |name: &&String| !["entry_date", "source_date", "status"].contains(&name.as_str());
+        let uncorrectable = fields.keys().filter(|name| !CORRECTABLE.contains(&name.as_str()));
+        let others = uncorrectable
+            .map(|name| (name, &fields[name]))
+            .chain(rest.keys().filter(is_telling).map(|name| (name, &rest[name])));
+        let others: String = others.map(|(name, value)| format!("{name}={value}")).collect();
+        let cell = |at: usize| CORRECTABLE.get(at).map_or(others.clone(), |name| get(&fields, name));
+        let digests = Cells::of(std::array::from_fn(cell));
+
+        let key = key(element.is_note, id);
+        let version = Version { date: instant(&get(&fields, SOURCE_DATE)), revised: element.extra.revised };
+        put(&mut fields, FOREIGN_ID, id);
+        put(&mut fields, IMPORT_KEY, &key);
+        fields.extend(version.revised.map(|revised| (REVISED.into(), revised.into())));
+        fields.extend([(FOREIGN_REST.into(), Value::from_iter(rest)), (DIGESTS.into(), digests.to_value())]);
+        let has_expired = instant(&get(&fields, EXPIRES)).is_some_and(|expiry| expiry <= now);
+        Ok(Self { element, id, key, fields, digests, version, has_expired })
     }
 
-    async fn note(&mut self, note: &Element, subject: Option<&Subject>) -> Outcome<Fate> {
-        let id = required(note, "note_record_id")?;
-        let subject = subject.ok_or_else(|| Problem::invalid(say!("exchange.no_person")))?;
-        let mut fields = common(note, "note_record_id", &["person_record_id", "text", "last_known_location"])?;
-        let inherited = ["name", "age", "sex", EXPIRES].into_iter();
-        fields.extend(inherited.filter_map(|name| Some((name.into(), subject.fields.get(name)?.clone()))));
-        let status = STATUSES.iter().find(|status| status.0 == note.get("status")).map_or("unknown", |status| status.1);
-        put(&mut fields, "status", status);
-        put(&mut fields, "place", note.get("last_known_location"));
-        put(&mut fields, "text", note.get("text"));
-        put(&mut fields, FOREIGN_PERSON, &subject.id);
-        let (fate, record) = self.write(Kind::Sighting, id, subject.record, fields).await?;
-        if let (Fate::Added, Some(record), Some(report)) = (&fate, record, subject.record) {
-            people::link(&self.import.device, [&report.into(), &record.into()], true, &[], id).await?;
-        }
-        Ok(fate)
+    /// Whether this version says nothing of a field, as opposed to saying that it is empty. A withdrawal need not
+    /// repeat what it withdraws, and an incomplete export lacks what had not reached its device.
+    fn is_silent_on(&self, field: &str) -> bool {
+        let is_incomplete = self.has_expired || self.element.extra.is_partial;
+        let is_blank = !self.fields.contains_key(field) && (is_incomplete || field == "name");
+        (is_blank && field != EXPIRES) || (is_incomplete && field == FOREIGN_REST)
     }
 
-    async fn subject_of(&self, note: &Element) -> Outcome<Option<Subject>> {
-        let id = note.get("person_record_id");
-        let key = key(Kind::Person, id);
-        let mut subject = Subject { id: id.into(), ..Subject::default() };
-        if let Some(&expired) = self.unwritten.get(&number(&key)) {
-            put(&mut subject.fields, "name", id);
-            put(&mut subject.fields, EXPIRES, &if expired { rfc_3339(0) } else { String::new() });
-            return Ok(Some(subject));
-        }
-        Ok(self.existing(id, &key, "").await?.map(|view| {
-            let fields =
-                view.fields.keys().filter_map(|name| Some((name.clone(), view.value(name)?.clone()))).collect();
-            Subject { record: Some(view.id), fields, ..subject }
+    /// The digests of a record once this version is in it.
+    fn digests_over(&self, stored: Option<&Cells>) -> Cells {
+        Digests(std::array::from_fn(|at| match self.is_silent_on(CORRECTABLE.get(at).unwrap_or(&FOREIGN_REST)) {
+            true if stored.is_some() || at < CORRECTABLE.len() => stored.map(|it| it.0[at].clone()).unwrap_or_default(),
+            _ => self.digests.0[at].clone(),
         }))
     }
 
-    /// The record that a foreign id already has: by this device's own list, or else by name, in case it was
-    /// imported at another shelter.
-    async fn existing(&self, id: &str, key: &str, name: &str) -> Outcome<Option<RecordView>> {
-        let device = &self.import.device;
-        let ours = id.strip_prefix(OUR_DOMAIN).and_then(|id| id.split('.').next()?.parse().ok());
-        let row = format!("imported/{key}");
-        for record in [device.rows(move |rows| Ok(rows.get(&row))).await?, ours].into_iter().flatten() {
-            if let Some(view) = device.read(record).await? {
-                return Ok(Some(view));
+    /// The edit that brings a record to this version, and whether that changes what it says. Nothing if the record
+    /// has this version or a later one. What a volunteer has corrected stays: alone if the file has not changed it,
+    /// and beside the new value if it has.
+    fn update(&self, view: &RecordView, subject: &Subject) -> Option<(Edit, bool)> {
+        let (stored, base) = (Version::of(view), Cells::all_in(view, DIGESTS).next());
+        let digests = self.digests_over(base.as_ref());
+        // An expired person is stored without a name, and a device with a fast clock can be wrong about that.
+        let is_filled_in = !self.has_expired && self.fields.contains_key("name") && !has(view, "name");
+        let differs =
+            base.as_ref().is_some_and(|base| *base != digests) || self.version.date != stored.date || is_filled_in;
+        match self.version.compare(stored) {
+            std::cmp::Ordering::Less => return None,
+            std::cmp::Ordering::Equal if !differs => return None,
+            _ => {}
+        }
+
+        let mut set = subject.inherited.clone();
+        set.extend(self.fields.clone());
+        set.insert(DIGESTS.into(), digests.to_value());
+        let is_optional = |name: &&String| name.starts_with(ALIAS) || [REVISED, SOURCE_DATE].contains(&name.as_str());
+        let optional = view.fields.keys().chain(&view.pending).filter(is_optional).map(String::as_str);
+        let mut unset: BTreeSet<_> = optional.chain(CORRECTABLE).filter(|name| has(view, name)).collect();
+        let mut leave = |name: &str| {
+            set.remove(name);
+            unset.remove(name);
+        };
+        for (at, name) in CORRECTABLE.into_iter().enumerate().filter(|(_, name)| *name != EXPIRES) {
+            let is_unchanged = match &base {
+                Some(base) => base.0[at] == digests.0[at],
+                None => !self.fields.contains_key(name),
+            };
+            // A volunteer may also have taken a value out.
+            let is_taken_out = !has(view, name) && !is_filled_in && base.is_some();
+            if is_unchanged && (!is_as_imported(view, name) || is_taken_out) {
+                leave(name);
             }
         }
-        if name.is_empty() {
-            return Ok(None);
+        if self.element.is_note {
+            // A record's `about` cannot change, so a note that has moved to another person says so as a verdict.
+            let moved = view.about.zip(subject.records.first()).filter(|(about, _)| !subject.records.contains(about));
+            if let Some((about, person)) = moved {
+                set.extend([(format!("{SAME}{about}"), false.into()), (format!("{SAME}{person}"), true.into())]);
+            }
+        } else {
+            // A PFIF person has no status, so a new version of one is no news of them.
+            leave("status");
+            leave(SOURCE_DATE);
+            set.extend(self.fields.get(SOURCE_DATE).map(|date| (LATEST_DATE.into(), date.clone())));
         }
-        let hits = device.search_all(name, 1.0).await?.hits;
-        match hits.into_iter().filter_map(|hit| hit.summary).find(|view| field(view, FOREIGN_KEY) == key) {
-            Some(summary) => device.read(summary.id).await,
+        // What stays is written again, so that the next version can tell it from a volunteer's correction.
+        for name in unset.iter().copied().chain([FOREIGN_REST]).filter(|name| self.is_silent_on(name)) {
+            set.extend(view.value(name).map(|value| (name.into(), value.clone())));
+        }
+        unset.retain(|name| !set.contains_key(*name) && (*name == REVISED || !self.is_silent_on(name)));
+        let edit = Edit { set, unset: unset.into_iter().map(String::from).collect(), ..Edit::default() };
+        Some((edit, differs))
+    }
+}
+
+impl People<'_> {
+    async fn person(&mut self, person: &Element) -> Outcome<Fate> {
+        self.last_subject = None;
+        let parts = format!("{} {}", person.get("given_name"), person.get("family_name"));
+        let names =
+            person.get("full_name").lines().chain([&*parts].into_iter().filter(|_| person.get("full_name").is_empty()));
+        let mut names = names.chain(person.get("alternate_names").lines()).map(str::trim).filter(|it| !it.is_empty());
+        let mut fields = Fields::new();
+        put(&mut fields, "name", names.next().unwrap_or_default());
+        for (nth, alias) in (2..).zip(names.by_ref().take(MAX_ALIASES)) {
+            put(&mut fields, &format!("{ALIAS}{nth}"), alias);
+        }
+        if names.next().is_some() {
+            self.import.remark(person.line, say!("exchange.many_names", most = MAX_ALIASES + 1));
+        }
+        let sex = SEXES.iter().find(|sex| sex.0 == person.get("sex"));
+        put(&mut fields, "sex", sex.map_or("", |sex| sex.1));
+        put(&mut fields, "age", person.get("age"));
+        put(&mut fields, "place", &joined(["home_neighborhood", "home_city"].map(|part| person.get(part))));
+        put(&mut fields, "description", person.get("description"));
+        put(&mut fields, EXPIRES, &date(person, "expiry_date")?);
+        let used = ["full_name", "description", "expiry_date", if sex.is_some() { "sex" } else { "" }];
+        let mut incoming = Incoming::new(person, fields, &used, self.import.now)?;
+        put(&mut incoming.fields, "status", if person.extra.is_only_seen { "unknown" } else { "missing" });
+        self.write(incoming, &Subject::default()).await
+    }
+
+    async fn note(&mut self, note: &Element) -> Outcome<Fate> {
+        let (extra, mut fields) = (&note.extra, Fields::new());
+        // The exact status counts only while the standard one is what was exported with it.
+        let is_in_step =
+            |exact: &&String| [false, true].iter().any(|&it| their_status(exact, it) == note.get("status"));
+        put(
+            &mut fields,
+            "status",
+            extra.status.as_ref().filter(is_in_step).map_or(our_status(note.get("status")), |it| it),
+        );
+        put(&mut fields, "place", note.get("last_known_location"));
+        let prose = note.get("text");
+        let heading = extra.heading.as_deref().unwrap_or_default();
+        put(&mut fields, "text", prose.strip_prefix(heading).unwrap_or(prose).trim());
+        put(&mut fields, FOREIGN_PERSON, note.get("person_record_id"));
+        for name in ["name", "age", "sex"] {
+            put(&mut fields, name, extra.seen_as.get(name).map_or("", String::as_str));
+        }
+        if extra.is_retracted {
+            put(&mut fields, EXPIRES, &rfc_3339(0));
+        }
+        let incoming =
+            Incoming::new(note, fields, &["person_record_id", "text", "last_known_location"], self.import.now)?;
+        if !self.find_subject(note).await? {
+            return Err(Problem::invalid(say!("exchange.no_person")));
+        }
+        let (id, subject) = self.last_subject.take().expect("it has just been found");
+        let fate = self.write(incoming, &subject).await;
+        self.last_subject = Some((id, subject));
+        fate
+    }
+
+    /// Makes a note's person the `last_subject`, if they are known. They are as stored, which may be later than in the file.
+    async fn find_subject(&mut self, note: &Element) -> Outcome<bool> {
+        let id = note.get("person_record_id");
+        if self.last_subject.as_ref().is_some_and(|(last, _)| last == id) {
+            return Ok(true);
+        }
+        let key = key(false, id);
+        let views = match self.own_record(id).await? {
+            Some(own) => vec![own],
+            None => self.imported(&key).await?,
+        };
+        let mut subject = Subject { records: views.iter().map(|view| view.id).collect(), ..Subject::default() };
+        if let Some(view) = views.iter().max_by_key(|view| Version::of(view).time()) {
+            subject
+                .inherited
+                .extend(INHERITED.iter().filter_map(|&name| Some((name.into(), view.value(name)?.clone()))));
+        }
+        match self.unwritten.get(&number(&key)) {
+            Some(true) => put(&mut subject.inherited, EXPIRES, &rfc_3339(0)),
+            Some(false) => _ = subject.inherited.remove(EXPIRES),
+            None if views.is_empty() => return Ok(false),
+            None => {}
+        }
+        self.last_subject = Some((id.into(), subject));
+        Ok(true)
+    }
+
+    /// The record of this fleet that an id was made from, if it is here.
+    async fn own_record(&self, id: &str) -> Outcome<Option<RecordView>> {
+        match source_of(id) {
+            Some(source) => self.import.device.read(source.record).await,
             None => Ok(None),
         }
     }
 
-    async fn write(
-        &mut self,
-        kind: Kind,
-        id: &str,
-        about: Option<RecordId>,
-        mut fields: Fields,
-    ) -> Outcome<(Fate, Option<RecordId>)> {
-        let Import { device, dry_run, now, .. } = self.import;
-        let key = key(kind, id);
-        let text = |fields: &Fields, name: &str| fields.get(name).map(crate::fields::text).unwrap_or_default();
-        let (name, dated) = (text(&fields, "name"), text(&fields, SOURCE_DATE));
-        let expired = instant(&text(&fields, EXPIRES)).is_some_and(|expiry| expiry <= *now);
-        put(&mut fields, FOREIGN_KEY, &key);
-
-        let (fate, record) = match self.existing(id, &key, &name).await? {
-            Some(view) => {
-                let newer = field(&view, FOREIGN_KEY) == key && instant(&dated) > instant(&field(&view, SOURCE_DATE));
-                if newer && !dry_run {
-                    self.pass_expiry_to_notes(&view, &fields).await?;
-                    self.update(&view, fields).await?;
-                }
-                (if newer { Fate::Changed } else { Fate::AlreadyHere }, view.id)
-            }
-            None if name.is_empty() && !expired => return Err(lacks("full_name")),
-            None if expired || *dry_run => {
-                let repeated = self.unwritten.insert(number(&key), expired).is_some();
-                let fate = if repeated { Fate::AlreadyHere } else { Fate::Added };
-                return Ok((if expired { Fate::Expired } else { fate }, None));
-            }
-            None => (Fate::Added, device.create(kind, about, fields, format!("pfif/{key}")).await?.record),
-        };
-        if !dry_run {
-            let row = format!("imported/{key}");
-            device
-                .rows(move |rows| if rows.get(&row) == Some(record) { Ok(()) } else { rows.put(&row, &record) })
-                .await?;
+    /// The records that have been imported under a key, anywhere. A phone's index may lack those that it made itself.
+    async fn imported(&self, key: &str) -> Outcome<Vec<RecordView>> {
+        let (device, row) = (&self.import.device, format!("imported/{key}"));
+        let links = device.links(vec![EntryId::imported_as(key)]).await?;
+        if links.cut_short {
+            return Err(Problem::no_answer());
         }
-        Ok((fate, Some(record)))
+        let made_here: Option<RecordId> = device.rows(move |rows| Ok(rows.get(&row))).await?;
+        let (indexed, mut views): (BTreeSet<_>, _) =
+            (links.pairs.iter().map(|pair| pair.1.record).collect(), Vec::new());
+        for &record in &indexed {
+            views.push(self.import.read(record).await?);
+        }
+        if let Some(record) = made_here.filter(|record| !indexed.contains(record)) {
+            views.extend(device.read(record).await?);
+        }
+        views.retain(|view| field(view, IMPORT_KEY) == key);
+        Ok(views)
+    }
+
+    async fn write(&mut self, incoming: Incoming<'_>, subject: &Subject) -> Outcome<Fate> {
+        let Import { device, dry_run, now, .. } = self.import;
+        if let Some(own) = self.own_record(incoming.id).await? {
+            let differs =
+                |name: &&str| !incoming.is_silent_on(name) && field(&own, name) != get(&incoming.fields, name);
+            let is_passed_on = incoming.element.extra.fleet.as_deref() != Some(&fleet_mark(device));
+            if !incoming.element.is_note && is_passed_on && ["name", "age", "sex", "description"].iter().any(differs) {
+                self.import.remark(incoming.element.line, say!("exchange.own_record_differs", record = own.id));
+            }
+            return Ok(Fate::AlreadyHere);
+        }
+        let views = self.imported(&incoming.key).await?;
+        if views.is_empty() {
+            return self.add(incoming, subject).await;
+        }
+        let mut fate = if incoming.has_expired { Fate::Expired } else { Fate::AlreadyHere };
+        for view in &views {
+            let Some((edit, differs)) = incoming.update(view, subject) else { continue };
+            if differs {
+                fate = Fate::Changed;
+            }
+            let claims = device.handle.claims();
+            if incoming.has_expired
+                && !has_expired(view, *now)
+                && claims.role.name() != "shelter"
+                && claims.device != view.id.writer.device
+            {
+                return Err(Problem::invalid(say!("exchange.needs_a_shelter")));
+            }
+            if *dry_run {
+                self.unwritten.insert(number(&incoming.key), incoming.has_expired);
+                continue;
+            }
+            if !incoming.element.is_note && view.value(EXPIRES) != edit.set.get(EXPIRES) {
+                self.pass_expiry_to_notes(view, edit.set.get(EXPIRES)).await?;
+            }
+            let seen = [imports_of(view), seen(view, |name| name == EXPIRES)].concat();
+            device.edit(view.id, edit, seen, random_text()).await?;
+        }
+        Ok(fate)
+    }
+
+    async fn add(&mut self, incoming: Incoming<'_>, subject: &Subject) -> Outcome<Fate> {
+        let Import { device, dry_run, now, .. } = self.import;
+        let Incoming { element, id, key, mut fields, has_expired, .. } = incoming;
+        let person_has_expired = instant(&get(&subject.inherited, EXPIRES)).is_some_and(|expiry| expiry <= *now);
+        if element.is_note && (has_expired || person_has_expired) {
+            return Ok(Fate::Expired);
+        }
+        if has_expired {
+            // Only enough is kept to stop an older file from bringing the person back.
+            fields.retain(|name, _| {
+                [FOREIGN_ID, IMPORT_KEY, REVISED, SOURCE_DATE, EXPIRES, "status"].contains(&name.as_str())
+            });
+        } else if !element.is_note && !fields.contains_key("name") && element.extra.revised.is_none() {
+            return Err(lacks("full_name"));
+        }
+        let fate = if has_expired { Fate::Expired } else { Fate::Added };
+        if *dry_run {
+            let is_repeated = self.unwritten.insert(number(&key), has_expired).is_some();
+            return Ok(if is_repeated && !has_expired { Fate::AlreadyHere } else { fate });
+        }
+        for (name, value) in &subject.inherited {
+            fields.entry(name.clone()).or_insert_with(|| value.clone());
+        }
+        // This fleet's own export has come ahead of the record itself.
+        if let Some(source) = source_of(id).filter(|_| !has_expired && element.extra.fleet == Some(fleet_mark(device)))
+        {
+            fields
+                .extend([(COPY_OF.into(), vec![source.to_string()].into()), (format!("{SAME}{source}"), true.into())]);
+        }
+        let kind = if element.is_note { Kind::Sighting } else { Kind::Person };
+        let record = device.create(kind, subject.records.first().copied(), fields, random_text()).await?.record;
+        if device.handle.claims().role.name() != "shelter" {
+            device.rows(move |rows| rows.put(&format!("imported/{key}"), &record)).await?;
+        }
+        Ok(fate)
     }
 
     /// A note bears its person's name, so it must expire with them, whether or not it is in this file.
-    async fn pass_expiry_to_notes(&self, person: &RecordView, fields: &Fields) -> Outcome<()> {
-        let expiry: Fields = fields.get(EXPIRES).map(|date| (EXPIRES.into(), date.clone())).into_iter().collect();
-        for linked in person.fields.keys().filter_map(|name| name.strip_prefix(SAME)?.parse().ok()) {
-            if let Some(note) = self.import.device.read(linked).await?
+    async fn pass_expiry_to_notes(&self, person: &RecordView, expiry: Option<&Value>) -> Outcome<()> {
+        let device = &self.import.device;
+        for (_, linked) in device.links(vec![person.id.into()]).await?.pairs {
+            if let Some(note) = device.read(linked.record).await?
                 && note.about == Some(person.id)
-                && note.fields.contains_key(FOREIGN_KEY)
-                && note.value(EXPIRES) != fields.get(EXPIRES)
+                && note.fields.contains_key(IMPORT_KEY)
+                && note.value(EXPIRES) == person.value(EXPIRES)
             {
-                self.update(&note, expiry.clone()).await?;
+                let edit = match expiry {
+                    Some(date) => crate::fields::setting(EXPIRES, date.clone()),
+                    None => Edit { unset: vec![EXPIRES.into()], ..Edit::default() },
+                };
+                device.edit(note.id, edit, seen(&note, |name| name == EXPIRES), random_text()).await?;
             }
         }
         Ok(())
     }
-
-    /// Replaces what the last import wrote. What a volunteer has since corrected stays beside the new value.
-    async fn update(&self, view: &RecordView, mut fields: Fields) -> Outcome<()> {
-        let imported = seen(view, |name| [FOREIGN_KEY, EXPIRES].contains(&name));
-        if !seen(view, |name| name == "status").iter().all(|by| imported.contains(by)) {
-            fields.remove("status");
-        }
-        let unset =
-            Some(EXPIRES.to_owned()).filter(|name| view.fields.contains_key(name) && !fields.contains_key(name));
-        let edit = Edit { set: fields, unset: unset.into_iter().collect(), ..Edit::default() };
-        let key = fingerprint([&*view.id.to_string(), &view.version.updates.to_string()]);
-        self.import.device.edit(view.id, edit, imported, key).await.map(drop)
-    }
 }
 
-fn key(kind: Kind, id: &str) -> String {
-    fingerprint([if kind == Kind::Person { "person" } else { "note" }, id])
+fn key(is_note: bool, id: &str) -> String {
+    fingerprint([if is_note { "note" } else { "person" }, id])
 }
 
 fn number(key: &str) -> u128 {
     u128::from_str_radix(key, 16).expect("a fingerprint is 24 hex digits")
 }
 
-/// The fields that people and notes share, and whatever is not `used` otherwise.
-fn common(element: &Element, id: &str, used: &[&str]) -> Outcome<Fields> {
-    if let Some(flaw) = &element.flaw {
-        return Err(Problem::invalid(flaw.clone()));
-    }
-    let mut fields = Fields::new();
-    put(&mut fields, FOREIGN_ID, element.get(id));
-    put(&mut fields, SOURCE_DATE, &date(element, "source_date")?);
-    let contact = ["author_name", "author_phone", "author_email"].map(|part| element.get(part));
-    put(&mut fields, "contact", &contact.into_iter().filter(|part| !part.is_empty()).collect::<Vec<_>>().join(", "));
-    let rest = element.fields.keys().filter(|name| *name != id && !used.contains(&name.as_str()));
-    fields.insert(FOREIGN_REST.into(), rest.map(|name| (name.clone(), Value::from(element.get(name)))).collect());
-    Ok(fields)
+fn has(view: &RecordView, field: &str) -> bool {
+    view.fields.contains_key(field) || view.pending.iter().any(|pending| pending == field)
+}
+
+fn get(fields: &Fields, name: &str) -> String {
+    fields.get(name).map(text).unwrap_or_default()
 }
 
 fn put(fields: &mut Fields, name: &str, text: &str) {
@@ -233,15 +432,15 @@ fn put(fields: &mut Fields, name: &str, text: &str) {
     }
 }
 
+fn joined<const N: usize>(parts: [&str; N]) -> String {
+    parts.into_iter().filter(|part| !part.is_empty()).collect::<Vec<_>>().join(", ")
+}
+
 fn date(element: &Element, field: &str) -> Outcome<String> {
     match element.get(field) {
         "" => Ok(String::new()),
         text => instant(text).map(rfc_3339).ok_or_else(|| Problem::invalid(say!("exchange.bad_date", field = field))),
     }
-}
-
-fn required<'a>(element: &'a Element, field: &str) -> Outcome<&'a str> {
-    Some(element.get(field)).filter(|text| !text.is_empty()).ok_or_else(|| lacks(field))
 }
 
 fn lacks(field: &str) -> Problem {

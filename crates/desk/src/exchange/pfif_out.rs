@@ -1,112 +1,394 @@
-//! A report becomes a PFIF person, and a sighting a note: on its report's person, or else on one made for it.
+//! Each report becomes a PFIF person, with a note for every entry that the desk takes to be the same person. Somebody
+//! who has no report is a person under the id of their first sighting.
+//!
+//! A reader of PFIF goes by the dates of notes, so the latest news is dated last, and accounts whose order is not known
+//! share a date. An id is made of an entry and the person that it is filed under, and never changes. What a verdict
+//! has undone is withdrawn under the id that it had, since it may have been exported before.
 
-use floodline_api::{Kind, RecordView};
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::download::Download;
-use super::pfif::{Element, FOOT, FOREIGN_ID, FOREIGN_PERSON, FOREIGN_REST, HEAD, OUR_DOMAIN, SEXES, STATUSES};
+use floodline_api::{ALIAS, IMPORT_KEY, Kind, RecordId, RecordView, Scope};
+
+use super::download::{Download, Lack};
+use super::pfif::{
+    Element, FOOT, FOREIGN_ID, FOREIGN_PERSON, FOREIGN_REST, HEAD, ON, OUR_DOMAIN, SEXES, fleet_mark, our_status,
+    their_status,
+};
+use crate::age::Age;
 use crate::device::Device;
-use crate::entry::{EXPIRES, Entry, SOURCE_DATE, Source, rfc_3339};
+use crate::entry::{DISPUTED, EXPIRES, Entry, OR, Source, rfc_3339};
 use crate::fields::{field, text};
+use crate::fingerprint;
+use crate::imported::{Version, imports_of, is_as_imported};
+use crate::news::Person;
 use crate::people::Graph;
 use crate::privacy::Screen;
-use crate::problem::Outcome;
+use crate::problem::{Outcome, Problem};
+use crate::words::term;
 
 pub async fn export(device: &Device, download: &mut Download) -> Outcome<()> {
-    let now = device.now();
-    let mut screen = Screen::open(device).await?;
+    let (now, mut screen, mut scope) = (device.now(), Screen::open(device).await?, Scope::AllArrived);
+    // Links can change while this runs, so it keeps track of what it has written.
+    let mut written = BTreeSet::<RecordId>::new();
     download.begin_with(HEAD.into());
-    let mut scope = floodline_api::Scope::AllArrived;
     for kind in [Kind::Person, Kind::Sighting] {
         let mut records = device.every(kind);
-        while let Some(page) = records.next_page(|_| true).await? {
-            let entries = page.values().filter_map(|view| Entry::new(view.id.into(), view, now)).collect();
-            let (entries, graph) = screen.public(device, entries, now).await?;
-            for entry in &entries {
-                let elements = elements(device, &page[&entry.id.record], entry, &graph, now).await?;
-                download.write(elements.iter().map(Element::to_xml).collect()).await?;
+        while let Some(page) = records.next_page(|_| false).await? {
+            let unwritten = page.values().filter(|view| !written.contains(&view.id));
+            let entries = unwritten.filter_map(|view| Entry::new(view.id.into(), view, now)).collect();
+            let (entries, mut graph) = screen.public(device, entries, now).await?;
+            for entry in entries {
+                if let Some(person) = graph.person(&entry.id).filter(|_| !written.contains(&entry.id.record)) {
+                    let dossier = Dossier::gather(device, &mut graph, &page, person, now).await?;
+                    let elements = dossier.elements(&written, download);
+                    written.extend(dossier.person.entries.iter().map(|entry| entry.id.record));
+                    download.write(elements.iter().map(Element::to_xml).collect()).await?;
+                }
             }
         }
-        if records.scope != floodline_api::Scope::AllArrived {
+        if records.scope != Scope::AllArrived {
             scope = records.scope;
         }
     }
     download.end(scope, |lack| format!("  <!-- {} -->\n", lack.replace("--", "- -")), FOOT).await
 }
 
-async fn elements(device: &Device, view: &RecordView, entry: &Entry, graph: &Graph, now: i64) -> Outcome<Vec<Element>> {
-    // Under an id of ours, another system would take it for a second person.
-    if view.pending.iter().any(|field| [FOREIGN_ID, FOREIGN_PERSON].contains(&field.as_str())) {
-        return Ok(Vec::new());
-    }
-    let is_foreign = view.fields.contains_key(FOREIGN_ID);
-    // A note never changes, so each new status is a new note.
-    let version = view.fields.get("status").and_then(|values| values.first()?.by).unwrap_or(view.id);
-    if entry.source == Source::Report {
-        let mut elements = vec![person(view, entry, now)];
-        if !is_foreign || entry.status() != "missing" {
-            let note_id = format!("{OUR_DOMAIN}{}.{version}", view.id);
-            elements.push(note(Element::default(), view, entry, note_id, id(view), now));
+/// All that goes into one person's elements.
+struct Dossier {
+    person: Person,
+    /// Entries that were once linked to the person, by some route, and are not theirs.
+    former: Vec<Entry>,
+    views: BTreeMap<RecordId, RecordView>,
+    /// The date of the latest news.
+    latest_at: i64,
+    revised: i64,
+    fleet: String,
+    now: i64,
+}
+
+impl Dossier {
+    async fn gather(
+        device: &Device,
+        graph: &mut Graph,
+        page: &BTreeMap<RecordId, RecordView>,
+        person: Person,
+        now: i64,
+    ) -> Outcome<Self> {
+        let own: BTreeSet<_> = person.entries.iter().map(|entry| entry.id.clone()).collect();
+        let (mut ever, mut next) = (own.clone(), own.clone());
+        while !next.is_empty() {
+            graph.look_up(device, next.clone()).await?;
+            let others = next.iter().flat_map(|id| graph.neighbours(id)).filter(|id| graph.get(id).is_some());
+            next = others.filter(|id| ever.insert((*id).clone())).cloned().collect();
         }
-        return Ok(elements);
+        let former: Vec<_> = ever.difference(&own).filter_map(|id| graph.get(id).cloned()).collect();
+        let mut views = BTreeMap::new();
+        for record in ever.iter().map(|id| id.record).collect::<BTreeSet<_>>() {
+            let view = match page.get(&record) {
+                Some(summary) => device.filled_in(summary.clone(), |_| true).await?,
+                None => device.read(record).await?.ok_or_else(Problem::no_answer)?,
+            };
+            views.insert(record, view);
+        }
+        let mut dossier = Self { person, former, views, latest_at: 0, revised: 0, fleet: fleet_mark(device), now };
+
+        let all = dossier.person.entries.iter().chain(&dossier.former);
+        dossier.revised = all.map(|entry| dossier.revised_at(entry)).max().unwrap_or_default();
+        let is_rejected = |entry: &&Entry| graph.neighbours(&entry.id).any(|other| own.contains(other));
+        let earlier = dossier.noted().filter(|entry| !dossier.is_latest(entry));
+        let earlier = earlier.chain(dossier.former.iter().filter(is_rejected).filter(|entry| !is_bare(entry)));
+        let earlier = earlier.filter(|entry| has_news(entry)).map(|entry| entry.at.min(now) + 1);
+        let latest = dossier.noted().filter(|entry| dossier.is_latest(entry)).map(|entry| dossier.placed_at(entry));
+        dossier.latest_at = earlier.chain(latest).max().unwrap_or_default();
+        Ok(dossier)
     }
-    if is_foreign {
-        return Ok(vec![note(rest(view), view, entry, id(view), field(view, FOREIGN_PERSON), now)]);
+
+    fn view(&self, entry: &Entry) -> &RecordView {
+        &self.views[&entry.id.record]
     }
-    let note_id = format!("{}.{version}", id(view));
-    let linked = graph.person(&entry.id).into_iter().flat_map(|person| person.entries);
-    for linked in linked.filter(|linked| linked.source == Source::Report) {
-        let report = device.read(linked.id.record).await?.filter(|report| report.kind == Some(Kind::Person));
-        if let Some(report) = report.filter(|report| !report.pending.iter().any(|field| field == FOREIGN_ID)) {
-            return Ok(vec![note(Element::default(), view, entry, note_id, id(&report), now)]);
+
+    /// When an entry was last changed, here or before it was imported. Importing it is no change.
+    fn revised_at(&self, entry: &Entry) -> i64 {
+        let (view, marks, guest) = (self.view(entry), entry.id.mark(""), entry.id.guest_field());
+        let is_own = |field: &String| field == "place" || field.starts_with(&marks) || Some(field) == guest.as_ref();
+        let imports = if entry.imported.is_some() { imports_of(view) } else { Vec::new() };
+        let values = view.fields.iter().filter(|(field, _)| is_own(field)).flat_map(|(_, values)| values);
+        let local = values.filter(|value| value.by.is_none_or(|by| !imports.contains(&by))).map(|value| value.at);
+        local.chain(Version::of(view).time()).max().unwrap_or_default().min(self.now)
+    }
+
+    /// When an entry got its status, or a later place.
+    fn placed_at(&self, entry: &Entry) -> i64 {
+        let view = self.view(entry);
+        let places =
+            view.fields.get("place").filter(|_| entry.source != Source::Guest && !is_as_imported(view, "place"));
+        places.into_iter().flatten().map(|place| place.at).fold(entry.at, i64::max).min(self.now)
+    }
+
+    fn is_latest(&self, entry: &Entry) -> bool {
+        has_news(entry) && self.person.latest().iter().any(|latest| latest.id == entry.id)
+    }
+
+    fn distinct(&self) -> impl Iterator<Item = &Entry> {
+        self.person.entries.iter().filter(|entry| !self.person.is_duplicate(entry))
+    }
+
+    /// The entries that have a note. An imported person is missing without one, unless something says otherwise.
+    fn noted(&self) -> impl Iterator<Item = &Entry> {
+        let is_contradicted = self.distinct().chain(&self.former).any(|entry| has_news(entry) && !is_bare(entry));
+        self.distinct().filter(move |entry| !is_bare(entry) || (is_contradicted && self.is_latest(entry)))
+    }
+
+    /// Whether a sighting has always been filed under the record that it is about.
+    fn is_an_answer(&self, entry: &Entry) -> bool {
+        entry.about.is_some_and(|about| self.person.entries.iter().any(|other| other.id == about.into()))
+    }
+
+    /// The entries that become PFIF people, each under its id.
+    fn heads(&self, download: &mut Download) -> BTreeMap<String, &Entry> {
+        let mut heads: Vec<_> = self.distinct().filter(|entry| entry.source == Source::Report).collect();
+        if heads.is_empty() {
+            let sightings = self.distinct().filter(|entry| entry.source == Source::Sighting);
+            heads.extend(sightings.min_by_key(|entry| (self.is_an_answer(entry), &entry.id)));
+        }
+        let mut by_id = BTreeMap::new();
+        for head in heads {
+            let view = self.view(head);
+            if head.source != Source::Report || head.imported.is_none() {
+                by_id.insert(format!("{OUR_DOMAIN}{}", view.id), head);
+            } else if let Some(id) = view.value(FOREIGN_ID) {
+                by_id.entry(text(id)).or_insert(head);
+            } else {
+                // Under an id of ours, another system would take them for a second person.
+                download.lacks(Lack::People, view.id);
+            }
+        }
+        by_id
+    }
+
+    fn elements(&self, written: &BTreeSet<RecordId>, download: &mut Download) -> Vec<Element> {
+        let is_new = |entry: &Entry| !written.contains(&entry.id.record);
+        let (heads, mut elements) = (self.heads(download), Vec::new());
+        for (id, head) in &heads {
+            elements.extend(is_new(head).then(|| self.person(id, head)));
+            let mut ids = BTreeSet::new();
+            let notes = self.noted().map(|entry| (entry, self.note(entry, id, head)));
+            let retractions = self.former.iter().filter(|entry| !is_bare(entry));
+            for (entry, note) in notes.chain(retractions.map(|entry| (entry, self.retraction(entry, id, head)))) {
+                let is_wanted = is_new(head) || (is_new(entry) && !note.extra.is_retracted);
+                elements.extend((ids.insert(note.get("note_record_id").to_owned()) && is_wanted).then_some(note));
+            }
+        }
+        for entry in self.distinct().filter(|entry| is_new(entry)) {
+            if self.is_partial(entry) && !heads.is_empty() {
+                download.lacks(Lack::Details, entry.id.record);
+            }
+            let is_judged = entry.links.values().any(|link| link.says_same);
+            let is_head = heads.values().any(|head| head.id == entry.id);
+            if entry.source == Source::Sighting && !is_head && (is_judged || !self.is_an_answer(entry)) {
+                elements.push(self.withdrawal(entry));
+            }
+        }
+        elements
+    }
+
+    fn is_partial(&self, entry: &Entry) -> bool {
+        let view = self.view(entry);
+        view.kind.is_none() || view.pending.iter().any(|field| entry.id.guest.is_none() || field == "place")
+    }
+
+    /// An element with the fields that an import put aside, if `is_foreign`.
+    fn begin(&self, entry: &Entry, is_note: bool, is_foreign: bool) -> Element {
+        let rest = self.view(entry).value(FOREIGN_REST).and_then(|rest| rest.as_object()).filter(|_| is_foreign);
+        let fields = rest.into_iter().flatten().map(|(field, value)| (field.clone(), text(value))).collect();
+        let mut element = Element { is_note, fields, ..Element::default() };
+        element.set("entry_date", rfc_3339(self.now));
+        element.extra.revised = Some(self.revised);
+        element.extra.fleet = (!is_foreign).then(|| self.fleet.clone());
+        element
+    }
+
+    /// An imported element has its author among the fields that were put aside, unless that has been corrected.
+    fn set_author(&self, element: &mut Element, entry: &Entry, is_foreign: bool) {
+        let view = self.view(entry);
+        if !(is_foreign && is_as_imported(view, "contact") && view.fields.contains_key(FOREIGN_REST)) {
+            element
+                .fields
+                .retain(|field, _| !["author_name", "author_phone", "author_email"].contains(&field.as_str()));
+            element.set("author_name", all(view, "contact").join("; "));
         }
     }
-    Ok(vec![person(view, entry, now), note(Element::default(), view, entry, note_id, id(view), now)])
-}
 
-fn id(view: &RecordView) -> String {
-    view.value(FOREIGN_ID).map_or_else(|| format!("{OUR_DOMAIN}{}", view.id), text)
-}
+    fn person(&self, id: &str, head: &Entry) -> Element {
+        let (view, is_foreign) = (self.view(head), head.source == Source::Report && head.imported.is_some());
+        let mut person = self.begin(head, false, is_foreign);
+        person.set("person_record_id", id);
+        let date = Version::of(view).date.filter(|_| is_foreign);
+        person.set("source_date", rfc_3339(date.unwrap_or_else(|| self.revised_at(head))));
+        person.set("expiry_date", field(view, EXPIRES));
 
-/// The fields that an import put aside.
-fn rest(view: &RecordView) -> Element {
-    let rest = view.value(FOREIGN_REST).and_then(|rest| rest.as_object()).into_iter().flatten();
-    Element { fields: rest.map(|(field, value)| (field.clone(), text(value))).collect(), ..Element::default() }
-}
-
-fn person(view: &RecordView, entry: &Entry, now: i64) -> Element {
-    let mut person = rest(view);
-    let written = view.fields.values().flatten().map(|value| value.at).max().unwrap_or(now);
-    person.set("person_record_id", id(view));
-    person.set("entry_date", rfc_3339(now));
-    person.set("source_date", view.value(SOURCE_DATE).map_or_else(|| rfc_3339(written), text));
-    person.set("expiry_date", field(view, EXPIRES));
-    person.set("full_name", &entry.name);
-    person.set("description", field(view, "description"));
-    person.set("sex", SEXES.iter().find(|sex| sex.1 == entry.sex).map_or("", |sex| sex.0));
-    if !person.fields.contains_key("age") {
-        person.set("age", entry.age.map(|age| age.to_string()).unwrap_or_default());
+        let mut names = all(view, "name");
+        if names.is_empty() {
+            names.extend(self.distinct().find_map(|entry| entry.names.first().cloned()));
+        }
+        names.extend(person.get("full_name").lines().skip(1).map(String::from));
+        person.set("full_name", names.join("\n"));
+        if !person.fields.contains_key("alternate_names") {
+            let aliases = view.fields.keys().filter(|field| field.starts_with(ALIAS)).flat_map(|it| all(view, it));
+            person.set("alternate_names", aliases.filter(|it| !names.contains(it)).collect::<Vec<_>>().join("\n"));
+        }
+        person.set("description", all(view, "description").join("\n"));
+        person.set("sex", SEXES.iter().find(|sex| sex.1 == head.sex).map_or("", |sex| sex.0));
+        for (field, parts) in [("name", ["given_name", "family_name"]), ("age", ["age", "date_of_birth"])] {
+            if !is_as_imported(view, field)
+                || !view.fields.contains_key(field) && field == "age" && person.fields.contains_key("age")
+            {
+                person.fields.retain(|name, _| !parts.contains(&name.as_str()));
+            }
+        }
+        person.fields.entry("age".into()).or_insert_with(|| age(head, view));
+        self.set_author(&mut person, head, is_foreign);
+        if !is_foreign {
+            person.set("source_name", say!("product"));
+        }
+        person.extra.is_partial = self.is_partial(head);
+        person.extra.is_only_seen = head.source == Source::Sighting || !has_news(head);
+        person
     }
-    if !view.fields.contains_key(FOREIGN_ID) {
-        person.set("source_name", say!("product"));
-        person.set("author_name", field(view, "contact"));
+
+    /// For a sighting that may have been exported as a person, before it was linked to one.
+    fn withdrawal(&self, entry: &Entry) -> Element {
+        let mut person = self.begin(entry, false, false);
+        person.set("person_record_id", format!("{OUR_DOMAIN}{}", entry.id));
+        person.set("source_date", rfc_3339(self.revised));
+        person.set("expiry_date", rfc_3339(0));
+        person.extra.is_only_seen = true;
+        person
     }
-    person
+
+    /// A note's ids, with what was put aside if it goes out under the id that it came in with.
+    fn begin_note(&self, entry: &Entry, person: &str, head: &Entry) -> (Element, bool) {
+        let view = self.view(entry);
+        // A desk takes no changes to its own records from a file, so a correction goes back to it as a new note.
+        let is_kept = |id: &String| entry.is_as_imported() || !id.starts_with(OUR_DOMAIN);
+        let is_at_home = view.fields.contains_key(IMPORT_KEY) && field(view, FOREIGN_PERSON) == person;
+        let foreign = view.value(FOREIGN_ID).map(text).filter(|id| is_at_home && is_kept(id));
+        let is_foreign = foreign.is_some();
+        let mut note = self.begin(entry, true, is_foreign);
+        note.set(
+            "note_record_id",
+            foreign.unwrap_or_else(|| match entry.id == head.id {
+                true => format!("{OUR_DOMAIN}{0}.{0}", entry.id),
+                false => format!("{OUR_DOMAIN}{}{ON}{}", entry.id, &fingerprint([person])[..16]),
+            }),
+        );
+        note.set("person_record_id", person);
+        (note, is_foreign)
+    }
+
+    fn note(&self, entry: &Entry, person: &str, head: &Entry) -> Element {
+        let (view, is_latest) = (self.view(entry), self.is_latest(entry));
+        let (mut note, is_foreign) = self.begin_note(entry, person, head);
+        note.set("source_date", rfc_3339(if is_latest { self.latest_at } else { entry.at.min(self.now) }));
+        note.set("last_known_location", place(entry, view));
+
+        let is_disputed = is_latest && self.person.status() == DISPUTED;
+        let status = if entry.says("sheltered") || !has_news(entry) {
+            entry.status().replace("sheltered", "alive")
+        } else {
+            entry.statuses.join(OR)
+        };
+        // Several of their statuses are one of ours, so the original is kept while it still holds.
+        if their_status(our_status(note.get("status")), false) != their_status(&status, is_disputed)
+            || entry.status() == DISPUTED
+        {
+            note.fields.remove("status");
+            note.set("status", their_status(&status, is_disputed));
+        }
+        note.extra.status = Some(status).filter(|status| status != our_status(note.get("status")));
+
+        let mut prose = Vec::new();
+        if entry.source != Source::Guest {
+            prose.extend(all(view, "text"));
+            prose.extend(
+                all(view, "description")
+                    .into_iter()
+                    .filter(|_| entry.source == Source::Sighting && entry.id != head.id),
+            );
+        }
+        // PFIF requires some text, and its statuses cannot say all that ours do.
+        note.extra.is_partial = self.is_partial(entry);
+        if prose.is_empty() || is_disputed || note.extra.status.is_some() || note.extra.is_partial {
+            let mut words: Vec<_> = entry.statuses.iter().map(|status| term("status", status)).collect();
+            words.extend(words.is_empty().then(|| term("status", "unknown")));
+            let doubts = [
+                (is_disputed, say!("exchange.accounts_differ")),
+                (note.extra.is_partial, say!("exchange.text_lacking")),
+            ];
+            let doubts = doubts.into_iter().filter(|doubt| doubt.0).map(|doubt| format!(" ({})", doubt.1));
+            let heading = words.join(" / ") + &doubts.collect::<String>();
+            note.extra.heading = Some(heading.clone());
+            prose.insert(0, heading);
+        }
+        note.set("text", prose.join("\n"));
+
+        if entry.source == Source::Sighting {
+            self.set_author(&mut note, entry, is_foreign);
+        }
+        if !is_foreign {
+            let writer = view.fields.get("status").and_then(|values| values.first()?.device.clone());
+            note.fields.entry("author_name".into()).or_insert_with(|| writer.unwrap_or_else(|| say!("product")));
+        }
+        // An imported note has its person's name and age, unless it came with its own, or has been corrected.
+        let own = [
+            ("name", entry.name.clone(), head.name.clone()),
+            ("age", age(entry, view), age(head, self.view(head))),
+            ("sex", entry.sex.clone(), head.sex.clone()),
+        ];
+        let is_own = |name: &str| !is_as_imported(view, name) || Version::of(view).revised.is_some();
+        let own = own.into_iter().filter(|(name, ours, theirs)| !ours.is_empty() && ours != theirs && is_own(name));
+        note.extra.seen_as = own.map(|(name, ours, _)| (name.into(), ours)).collect();
+        note
+    }
+
+    fn retraction(&self, entry: &Entry, person: &str, head: &Entry) -> Element {
+        let (mut note, _) = self.begin_note(entry, person, head);
+        note.fields.retain(|field, _| field.ends_with("_record_id") || field == "entry_date");
+        note.set("source_date", rfc_3339(self.revised));
+        note.set("author_name", say!("product"));
+        note.set("text", say!("exchange.retracted"));
+        note.extra.is_retracted = true;
+        note
+    }
 }
 
-fn note(mut note: Element, view: &RecordView, entry: &Entry, id: String, person: String, now: i64) -> Element {
-    note.is_note = true;
-    note.set("note_record_id", id);
-    note.set("person_record_id", person);
-    note.set("entry_date", rfc_3339(now));
-    note.set("source_date", rfc_3339(entry.at));
-    note.set("last_known_location", &entry.place);
-    note.set("text", field(view, "text"));
-    // Several of their statuses are one of ours, so the original is kept while it still holds.
-    if !STATUSES.contains(&(note.get("status"), entry.status())) {
-        note.set("status", STATUSES.iter().find(|status| status.1 == entry.status()).map_or("", |status| status.0));
+fn has_news(entry: &Entry) -> bool {
+    entry.status() != "unknown"
+}
+
+/// Whether this is an imported person to whom nobody has given a status.
+fn is_bare(entry: &Entry) -> bool {
+    entry.source == Source::Report && entry.is_as_imported()
+}
+
+/// Each of a field's concurrent values, once.
+fn all(view: &RecordView, field: &str) -> Vec<String> {
+    let mut met = BTreeSet::from([String::new()]);
+    let values = view.fields.get(field).into_iter().flatten().map(|value| text(&value.value));
+    values.filter(|value| met.insert(value.clone())).collect()
+}
+
+fn age(entry: &Entry, view: &RecordView) -> String {
+    match entry.ages {
+        Age::Years(lowest, highest) if lowest < highest => format!("{lowest}-{highest}"),
+        Age::Years(years, _) => years.to_string(),
+        Age::Unclear if entry.source == Source::Guest => "?".into(),
+        Age::Unclear | Age::Unknown => all(view, "age").join(" / "),
     }
-    let writer = view.fields.get("status").and_then(|values| values.first()?.device.clone());
-    note.fields.entry("author_name".into()).or_insert_with(|| writer.unwrap_or_else(|| say!("product")));
-    note.fields.entry("text".into()).or_insert_with(|| crate::words::term("status", entry.status()));
-    note
+}
+
+/// A report's place is where the person was last seen, or lived. It is not where they were found.
+fn place(entry: &Entry, view: &RecordView) -> String {
+    let is_known = !entry.place_is_stale && !(entry.source == Source::Report && is_as_imported(view, "place"));
+    if is_known { all(view, "place").join(" / ") } else { String::new() }
 }

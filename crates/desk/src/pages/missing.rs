@@ -29,7 +29,11 @@ async fn read(visit: &Visit, now: i64) -> Outcome<(List, Vec<Entry>)> {
         let list = List::read(&visit.device, Kind::Person, &query, ROWS, |_| true).await?;
         let reports: Vec<_> = list.records.iter().filter_map(|view| Entry::new(view.id.into(), view, now)).collect();
         let graph = Graph::around(&visit.device, reports.clone(), now).await?;
-        missing.extend(reports.into_iter().filter(|report| graph.person(&report.id).is_some_and(|it| it.is_missing())));
+        missing.extend(
+            reports.into_iter().filter(|report| {
+                graph.person(&report.id).is_some_and(|it| it.is_missing() && !it.is_duplicate(report))
+            }),
+        );
         batches += 1;
         match list.next.filter(|_| list.records.len() == ROWS && missing.len() < ROWS && batches < MAX_BATCHES) {
             Some(next) => _ = query.0.insert("after".into(), next.to_string()),

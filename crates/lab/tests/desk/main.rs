@@ -4,6 +4,7 @@ mod browser;
 mod care;
 mod exchange;
 mod laptop;
+mod pfif;
 mod plain;
 mod protecting;
 mod sheets;

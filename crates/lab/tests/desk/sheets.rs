@@ -1,6 +1,8 @@
 //! Rosters and supplies as CSV: no row is lost, no two guests become one, and importing again undoes nothing.
 
 use floodline_api::Kind;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 
 use crate::exchange::import;
@@ -183,5 +185,41 @@ fn imports_and_exports_keep_the_session_so_an_old_disk_is_noticed() {
     for command in [["export", "supplies"], ["export", "people"], ["search", "Ana Ruiz"]] {
         let output = laptop.run(&command);
         assert!(!output.status.success() && output.stdout.is_empty(), "{output:?}");
+    }
+}
+
+/// Plays a random history at one desk, and takes its exports to another fleet.
+#[test]
+fn random_histories_give_each_guest_and_stock_the_same_details_in_another_fleet() {
+    const NAMES: [&str; 4] = ["Ana Ruiz", "Anna Ruiz", "=Li Na", "Tomas Keller"];
+    for seed in 0..4 {
+        let (here, there, mut dice) = (Laptop::start(), Laptop::start(), ChaCha8Rng::seed_from_u64(seed));
+        let rosters = ["Gym", "Mill"].map(|place| here.create(Kind::Roster, json!({ "place": place })));
+        let supplies = ["Water", "Rice"]
+            .map(|item| here.create(Kind::Supply, json!({ "place": "Gym", "item": item, "quantity": 99 })));
+        for step in 1..=30 {
+            let (pick, guest) = (dice.random_range(0..2), dice.random_range(0..NAMES.len() * 2));
+            let age = [json!(34), json!("18 months"), Value::Null][dice.random_range(0..3)].clone();
+            let details = json!({ "name": NAMES[guest / 2], "age": age, "bed": dice.random_range(1..4) });
+            here.edit(rosters[pick], json!({ "set": { format!("guest/{guest}"): details } }));
+            here.edit(supplies[pick], json!({ "add": { "quantity": dice.random_range(1..9) } }));
+            if step % 6 != 0 {
+                continue;
+            }
+            for (subject, columns) in
+                [("rosters", ["place", "name", "age", "bed"]), ("supplies", ["place", "item", "quantity", "unit"])]
+            {
+                let exported = here.says(&["export", subject]);
+                counts(&there, subject, &exported);
+                assert_eq!(rows(&here, subject, &columns), rows(&there, subject, &columns), "seed {seed}, step {step}");
+                for laptop in [&here, &there] {
+                    assert_eq!(
+                        counts(laptop, subject, &exported).as_array().unwrap()[..2],
+                        [0, 0],
+                        "seed {seed}, step {step}"
+                    );
+                }
+            }
+        }
     }
 }

@@ -101,7 +101,9 @@ impl Replica {
         let asked: BTreeSet<_> = entries.iter().collect();
         for (one, other) in own.into_iter().flat_map(|mentions| mentions.links) {
             let pairs = [(one.clone(), other.clone()), (other, one)];
-            links.pairs.extend(pairs.into_iter().filter(|(from, to)| asked.contains(from) && from != to));
+            links
+                .pairs
+                .extend(pairs.into_iter().filter(|(from, to)| asked.contains(from) && from != to && !to.is_a_key()));
         }
         links
     }

@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{EntryId, MarkedEntry, WITHHELD, WITHHELD_AS, is_explicit_false};
+use floodline_api::{EntryId, IMPORT_KEY, MarkedEntry, WITHHELD, WITHHELD_AS, is_explicit_false};
 use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
 use floodline_record::{Action, Json, Record, RecordId, Slot, Target, Update};
@@ -72,6 +72,8 @@ impl Mentions {
         } else if let Some(entry) = EntryId::with_mark(id, field, WITHHELD_AS) {
             let name = value.and_then(|json| json.parse()[0].as_str().map(String::from));
             self.names.extend(name.map(|name| (entry, name)));
+        } else if field == IMPORT_KEY {
+            self.links.extend(value.and_then(|json| Some((id.into(), EntryId::imported_as(json.parse().as_str()?)))));
         } else if let Some(link) = EntryId::linked_by(id, field) {
             self.links.extend((!is_false()).then_some(link));
         }
@@ -141,12 +143,14 @@ impl LinkIndex {
             if self.marked.contains_key(&entry) {
                 continue;
             }
-            let (record, field) = (get(entry.record), entry.guest_field().unwrap_or("name".into()));
-            let names = record.iter().flat_map(|record| record.names_in(&field)).take(MAX_NAMES).collect();
+            let record = get(entry.record);
+            let names = record.iter().flat_map(Record::names);
+            let names = names.filter(|(field, _)| EntryId::of_field(entry.record, field) == entry);
+            let names = names.map(|(_, name)| name).take(MAX_NAMES).collect();
             let is_unidentified = record.is_none() && self.role != Role::Shelter && mentions.marked.contains(&entry);
             self.put(entry.clone(), &Marked { names, is_unidentified });
             if self.marked.contains_key(&entry) {
-                reached.extend(self.linked_to(disk, &entry));
+                reached.extend(self.rows_of(disk, &entry));
             }
         }
         for (entry, name) in mentions.names {
@@ -192,7 +196,14 @@ impl LinkIndex {
         self.marked.insert(entry, marked.clone());
     }
 
+    /// A link to an import's key is given as links to the other entries that have that key.
     pub fn linked_to(&self, disk: &dyn Disk, entry: &EntryId) -> BTreeSet<EntryId> {
+        let (keys, mut linked): (BTreeSet<_>, _) = self.rows_of(disk, entry).into_iter().partition(EntryId::is_a_key);
+        linked.extend(keys.iter().flat_map(|key| self.rows_of(disk, key)).filter(|twin| twin != entry));
+        linked
+    }
+
+    fn rows_of(&self, disk: &dyn Disk, entry: &EntryId) -> BTreeSet<EntryId> {
         let prefix = link_key(entry, None);
         let saved = disk.keys(Table::Names, &prefix);
         let unsaved = self.unsaved_links.range(prefix.clone()..).take_while(|key| key.starts_with(&prefix));

@@ -1,0 +1,111 @@
+//! What an entry says of the PFIF person or note that it was imported from.
+//!
+//! One person or note can have several records: twins, made by shelters that imported it before they met, and a copy
+//! of one of this fleet's own records, made from an export that came ahead of it. They are one person, and only one of
+//! them counts as news.
+
+use std::cmp::{Ordering, Reverse};
+
+use floodline_api::{EntryId, IMPORT_KEY, RecordView, UpdateId};
+
+use crate::entry::{Entry, SOURCE_DATE, instant};
+use crate::fields::{field, seen};
+
+/// The `source_date` of a person's latest version. That of the first stays as the time of "missing".
+pub const LATEST_DATE: &str = "pfif/date";
+/// For what a Floodline desk exported: when anything about the person had last changed, in seconds since 1970.
+pub const REVISED: &str = "pfif/revised";
+/// A list that holds the id of the entry that this is a copy of.
+pub const COPY_OF: &str = "pfif/copy";
+
+#[derive(Clone, Copy, Debug)]
+pub struct Version {
+    pub date: Option<i64>,
+    pub revised: Option<i64>,
+}
+
+impl Version {
+    pub fn of(view: &RecordView) -> Self {
+        let values = |name| view.fields.get(name).into_iter().flatten().map(|value| &value.value);
+        let date = |name| values(name).filter_map(|date| instant(date.as_str()?)).max();
+        Self {
+            date: date(LATEST_DATE).or(date(SOURCE_DATE)),
+            revised: values(REVISED).filter_map(|it| it.as_i64()).max(),
+        }
+    }
+
+    /// A note's date is that of its news, which a correction or a verdict does not change. So `revised` comes first.
+    pub fn compare(self, other: Self) -> Ordering {
+        match (self.revised, other.revised) {
+            (Some(ours), Some(theirs)) => ours.cmp(&theirs),
+            _ => (self.date, self.revised).cmp(&(other.date, other.revised)),
+        }
+    }
+
+    pub fn time(self) -> Option<i64> {
+        self.date.max(self.revised)
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Imported {
+    pub key: String,
+    pub version: Version,
+    pub by_shelter: bool,
+    /// Somebody has changed its status or its place since.
+    pub is_corrected: bool,
+    pub copy_of: Option<EntryId>,
+}
+
+impl Imported {
+    pub fn of(view: &RecordView) -> Option<Self> {
+        Some(Self {
+            by_shelter: view.fields.get(IMPORT_KEY)?.iter().all(|value| value.by_shelter),
+            key: field(view, IMPORT_KEY),
+            version: Version::of(view),
+            is_corrected: !is_as_imported(view, "status") || !is_as_imported(view, "place"),
+            copy_of: view.value(COPY_OF).and_then(|copy_of| copy_of[0].as_str()?.parse().ok()),
+        })
+    }
+}
+
+/// The updates of an imported record that are imports: the first and the latest. Each writes its key.
+pub fn imports_of(view: &RecordView) -> Vec<UpdateId> {
+    [seen(view, |name| name == IMPORT_KEY), vec![view.id]].concat()
+}
+
+/// Whether an import wrote all of this field's values.
+pub fn is_as_imported(view: &RecordView, field: &str) -> bool {
+    let (imports, writers) = (imports_of(view), seen(view, |name| name == field));
+    view.fields.contains_key(IMPORT_KEY) && writers.iter().all(|by| imports.contains(by))
+}
+
+impl Entry {
+    pub fn is_twin_of(&self, other: &Self) -> bool {
+        let keys = self.imported.as_ref().zip(other.imported.as_ref());
+        self.id != other.id && self.source == other.source && keys.is_some_and(|(ours, theirs)| ours.key == theirs.key)
+    }
+
+    /// Whether it says only what its file said.
+    pub fn is_as_imported(&self) -> bool {
+        self.imported.as_ref().is_some_and(|imported| !imported.is_corrected)
+    }
+
+    /// Whether the other entry adds nothing to this one.
+    pub fn supersedes(&self, other: &Self) -> bool {
+        let rank = |entry: &Self| {
+            entry.imported.as_ref().map(|it| (it.version.time(), it.is_corrected, Reverse(entry.id.record)))
+        };
+        let is_our_copy = other.imported.as_ref().is_some_and(|it| it.copy_of.as_ref() == Some(&self.id));
+        other.is_as_imported() && (is_our_copy || (self.is_twin_of(other) && rank(self) > rank(other)))
+    }
+
+    /// Whether this is a twin of the other that has had their withdrawal, at a shelter.
+    pub fn withdraws(&self, other: &Self) -> bool {
+        let is_later =
+            |(ours, theirs): (&Imported, &Imported)| ours.by_shelter && ours.version.time() >= theirs.version.time();
+        self.expired
+            && self.is_twin_of(other)
+            && self.imported.as_ref().zip(other.imported.as_ref()).is_some_and(is_later)
+    }
+}

@@ -1,0 +1,268 @@
+//! People as PFIF: later versions, several shelters, and what another fleet makes of an export.
+
+use floodline_api::{Kind, RecordId};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde_json::{Value, json};
+
+use crate::exchange::import;
+use crate::laptop::Laptop;
+use crate::until;
+
+fn element(tag: &str, day: u32, fields: &[(&str, &str)]) -> String {
+    let fields: String = fields.iter().map(|(name, text)| format!("<{name}>{text}</{name}>")).collect();
+    format!("<{tag}><source_date>2024-03-{day:02}T12:00:00Z</source_date>{fields}</{tag}>\n")
+}
+
+fn person(id: &str, day: u32, fields: &[(&str, &str)]) -> String {
+    element("person", day, &[&[("person_record_id", id)], fields].concat())
+}
+
+fn adult(id: &str, day: u32, name: &str) -> String {
+    person(id, day, &[("full_name", name), ("age", "34")])
+}
+
+fn withdrawal(id: &str, day: u32) -> String {
+    person(id, day, &[("expiry_date", "2024-03-01T00:00:00Z")])
+}
+
+fn note(id: &str, on: &str, day: u32, status: &str, place: &str) -> String {
+    let ids = [("note_record_id", id), ("person_record_id", on)];
+    element("note", day, &[&ids[..], &[("status", status), ("last_known_location", place)]].concat())
+}
+
+/// New, changed and already here, for a file with no bad rows.
+#[track_caller]
+fn load_file(laptop: &Laptop, file: &str) -> Value {
+    let (counts, bad) = import(laptop, "people", file);
+    assert_eq!(bad, [] as [Value; 0], "{file}");
+    counts
+}
+
+#[track_caller]
+fn load(laptop: &Laptop, elements: &[String]) -> Value {
+    load_file(laptop, &format!("<pfif>{}</pfif>", elements.concat()))
+}
+
+fn export(laptop: &Laptop) -> String {
+    laptop.says(&["export", "people"])
+}
+
+fn record_of(laptop: &Laptop, name: &str, kind: &str) -> RecordId {
+    let found: Value = serde_json::from_str(&laptop.says(&["search", name, "--json"])).unwrap();
+    let hit = found["hits"].as_array().unwrap().iter().find(|hit| hit["summary"]["kind"] == kind).unwrap();
+    hit["record"].as_str().unwrap().parse().unwrap()
+}
+
+fn correct(laptop: &Laptop, record: RecordId, typed: &[(&str, &str)]) {
+    laptop.page(&format!("/records/{record}/edit")).send("/edit", typed);
+}
+
+fn judge(laptop: &Laptop, one: impl ToString, other: impl ToString, same: bool) {
+    let (one, other) = (one.to_string(), other.to_string());
+    let page = laptop.record(&one);
+    if page.source.contains(&format!("name=\"other\" value=\"{other}\"")) {
+        page.judge(other, same);
+    } else {
+        let form =
+            [("key", &*floodline_client::fresh_key()), ("other", &other), ("same", if same { "yes" } else { "no" })];
+        laptop.client().submit(&format!("/records/{one}/link"), form).unwrap();
+    }
+}
+
+#[test]
+fn a_later_version_replaces_what_the_file_changed_and_is_no_news_of_its_person() {
+    let laptop = Laptop::start();
+    let first = [("full_name", "Ana Ruis"), ("age", "41"), ("sex", "male"), ("author_phone", "555 0101")];
+    load(&laptop, &[person("p", 1, &first), note("n", "p", 2, "believed_alive", "Stadium")]);
+    let ana = record_of(&laptop, "Ana Ruis", "person");
+    correct(&laptop, ana, &[("age", "43")]);
+    assert_eq!(load(&laptop, &[person("p", 3, &[("full_name", "Ana Ruiz"), ("age", "41")])]), json!([0, 1, 0]));
+    let now = ["name", "age", "sex", "contact"].map(|field| laptop.values(ana, field));
+    assert_eq!(json!(now), json!([["Ana Ruiz"], [43], [], []]));
+    assert!(laptop.kiosk("Ana Ruiz").contains("Stadium") && !laptop.lists_as_missing("Ana"));
+    assert!(export(&laptop).contains("<pfif:age>43<"));
+
+    // A note's new status stands beside a volunteer's correction.
+    let seen = record_of(&laptop, "Ana Ruis", "sighting");
+    correct(&laptop, seen, &[("status", "injured")]);
+    assert_eq!(load(&laptop, &[note("n", "p", 9, "believed_dead", "Stadium")]), json!([0, 1, 0]));
+    let statuses = laptop.values(seen, "status");
+    assert!(statuses.contains(&"dead".into()) && statuses.contains(&"injured".into()), "{statuses:?}");
+}
+
+#[test]
+fn every_name_of_a_person_finds_them_and_is_exported() {
+    let laptop = Laptop::start();
+    load(
+        &laptop,
+        &[person("p", 1, &[("full_name", "Helen Brandt\nWanjiru Kamau"), ("alternate_names", "Posy Okafor")])],
+    );
+    for name in ["Helen Brandt", "Wanjiru Kamau", "Posy Okafor"] {
+        assert!(laptop.page(&format!("/?q={name}")).text().contains("1 person Helen Brandt"), "{name}");
+        assert_eq!(export(&laptop).matches(name).count(), 1, "{name}");
+    }
+    load(&laptop, &[adult("p", 2, "Helen Brandt")]);
+    assert_eq!(laptop.hits("Posy Okafor"), 0);
+}
+
+#[test]
+fn a_note_takes_its_person_off_the_list_with_one_write_so_no_interruption_can_come_between() {
+    let laptop = Laptop::start();
+    load(&laptop, &[adult("p", 1, "Ana Ruiz"), note("n", "p", 2, "believed_alive", "Stadium")]);
+    assert!(!laptop.lists_as_missing("Ana"));
+    let report = laptop.page(&format!("/v1/records/{}", record_of(&laptop, "Ana Ruiz", "person"))).source;
+    assert_eq!(serde_json::from_str::<Value>(&report).unwrap()["version"]["updates"], 1);
+}
+
+#[test]
+fn a_withdrawn_person_stays_hidden_in_whichever_order_the_files_come() {
+    let laptop = Laptop::start();
+    let old = |id: &str, name| [adult(id, 1, name), note(&format!("{id}.{name}"), id, 2, "believed_alive", "Refuge")];
+    load(&laptop, &[withdrawal("p", 5)]);
+    load(&laptop, &old("p", "Ana Ruiz"));
+    load(&laptop, &old("q", "Helen Brandt"));
+    load(&laptop, &[withdrawal("q", 5)]);
+    load(&laptop, &[adult("q", 1, "Helen Brandt"), note("further", "q", 3, "believed_alive", "Refuge")]);
+    assert!(["Ana Ruiz", "Helen Brandt"].iter().all(|name| !laptop.kiosk(name).contains("Refuge")));
+    load(&laptop, &[adult("q", 6, "Helen Brandt")]);
+    assert!(laptop.kiosk("Helen Brandt").contains("Refuge"));
+}
+
+#[test]
+fn an_id_is_one_person_at_every_shelter_even_if_two_imported_it_before_they_met() {
+    let (north, mut south) = Laptop::two_camps();
+    let both =
+        [adult("a", 1, "Ana Ruiz"), adult("h", 1, "Helen Brandt"), note("n", "h", 2, "believed_alive", "Refuge")];
+    load(&north, &both);
+    load(&south, &both);
+    load(&north, &[withdrawal("h", 5), note("m", "a", 4, "believed_alive", "Stadium")]);
+    load(&north, &[adult("k", 1, "Kwame Mensah"), adult("t", 1, "Tomas Keller")]);
+    south.meet(&north);
+    until("the imports have crossed", || south.hits("Tomas Keller") == 1);
+    assert!(!south.lists_as_missing("Ana") && !south.kiosk("Helen Brandt").contains("Refuge"));
+    assert_eq!(load(&south, &[adult("k", 2, "Yaw Boateng"), withdrawal("t", 2)]), json!([0, 2, 0]));
+    let exported = export(&south);
+    let counts = ["Ana Ruiz", "Helen", "Kwame", "Yaw Boateng", "Tomas"].map(|name| exported.matches(name).count());
+    assert_eq!(counts, [1, 0, 0, 1, 0], "{exported}");
+}
+
+#[test]
+fn an_export_that_comes_ahead_of_its_records_gives_way_to_them() {
+    let (north, mut south) = Laptop::two_camps();
+    let ana = north.report(&[("name", "Ana Ruiz"), ("age", "34")]);
+    assert_eq!(load_file(&south, &export(&north)), json!([2, 0, 0]));
+    assert!(south.lists_as_missing("Ana"));
+    north.record(ana).send("/reunite", &[]);
+    south.meet(&north);
+    until("the report has crossed", || south.values(ana, "status") == ["reunited"]);
+    assert!(!south.lists_as_missing("Ana"));
+    assert_eq!(export(&south).matches("<pfif:person>").count(), 1);
+}
+
+#[test]
+fn an_export_gives_no_disputed_death_no_flooded_place_and_takes_back_a_mistake() {
+    let laptop = Laptop::start();
+    let disputed = laptop.create(Kind::Person, json!({ "name": "Ana Ruiz", "status": "dead" }));
+    laptop.edit(disputed, json!({ "set": { "status": "alive" }, "seen": [] }));
+    let found = laptop.report(&[("name", "Li Na"), ("place", "Mill road")]);
+    laptop.record(found).send("/reunite", &[]);
+    load(&laptop, &[adult("p", 1, "Helen Brandt")]);
+    let mistaken = record_of(&laptop, "Helen Brandt", "person");
+    correct(&laptop, mistaken, &[("status", "dead")]);
+    assert_eq!(export(&laptop).matches("believed_dead").count(), 1);
+    correct(&laptop, mistaken, &[("status", "missing")]);
+    let exported = export(&laptop);
+    let counts = ["believed_dead", "believed_missing", "Mill road"].map(|text| exported.matches(text).count());
+    assert_eq!(counts, [0, 1, 0], "{exported}");
+}
+
+#[test]
+fn text_that_an_export_lacked_is_made_good_by_a_whole_one_and_never_erased() {
+    let (here, there) = (Laptop::start(), Laptop::start());
+    here.create(Kind::Sighting, json!({ "name": "Ana Ruiz", "status": "alive", "text": "Needs insulin" }));
+    let whole = export(&here);
+    let partial = whole.replace("Needs insulin", "").replace("{\"revised\"", "{\"is_partial\":true,\"revised\"");
+    for (file, has_text) in [(&partial, false), (&whole, true), (&partial, true)] {
+        load_file(&there, file);
+        assert_eq!(export(&there).contains("Needs insulin"), has_text);
+    }
+}
+
+/// Unlike enough that a search for one finds no other.
+const NAMES: [&str; 4] = ["Ana Ruiz", "Helen Brandt", "Kwame Mensah", "Tomas Keller"];
+
+/// What a desk says of the person of a report: whether they are listed as missing, and unless accounts differ,
+/// their latest status, with the place if they were found there.
+fn news(laptop: &Laptop, name: &str) -> (bool, String) {
+    let page = laptop.page(&format!("/?q={name}")).source;
+    let is_theirs = |card: &&str| card.contains(&format!("<h3><bdi>{name}<"));
+    let card = page
+        .split("<article")
+        .filter(is_theirs)
+        .find(|card| card.contains("Report"))
+        .unwrap_or_else(|| panic!("{page}"));
+    let between = |text: &str, start, end| Some(text.split_once(start)?.1.split_once(end)?.0.to_owned());
+    let latest = card.split("class=\"entry\"").nth(1).unwrap();
+    let status = between(latest, "data-status=\"", "\"").unwrap_or_default().replace("sheltered", "alive");
+    let place = between(latest, "<bdi>", "<").filter(|place| place.starts_with("Camp")).unwrap_or_default();
+    (
+        laptop.lists_as_missing(name),
+        if card.contains("notice") { "accounts differ".into() } else { format!("{status} {place}") },
+    )
+}
+
+/// Plays a random history at one desk, and takes an export to another after every few steps.
+fn round_trip(seed: u64) {
+    let (here, there, mut dice) = (Laptop::start(), Laptop::start(), ChaCha8Rng::seed_from_u64(seed));
+    load(
+        &here,
+        &[adult("example.org/1", 1, NAMES[0]), note("example.org/2", "example.org/1", 2, "believed_alive", "Camp 0")],
+    );
+    let mut reports = vec![record_of(&here, NAMES[0], "person")];
+    reports.extend(NAMES[1..].iter().map(|name| here.report(&[("name", name), ("age", "34"), ("place", "Mill road")])));
+    let mut sightings = vec![record_of(&here, NAMES[0], "sighting")];
+    for step in 1..=24 {
+        let (report, sighting) =
+            (reports[dice.random_range(0..reports.len())], sightings[dice.random_range(0..sightings.len())]);
+        let (place, status) = (format!("Camp {step}"), ["alive", "injured", "dead"][dice.random_range(0..3)]);
+        let seen = [("name", "Unknown adult"), ("status", status), ("place", &place)];
+        match dice.random_range(0..11) {
+            0 => sightings.push(here.sighting_of(report, &seen)),
+            1 => sightings.push(here.sighting_of(sighting, &seen)),
+            2 => sightings.push(here.sighting_of("", &seen)),
+            3 | 4 => judge(&here, report, sighting, true),
+            5 => judge(&here, report, sighting, false),
+            6 => correct(&here, sighting, &[("place", &place)]),
+            7 => correct(&here, sighting, &[("status", status), ("text", &place)]),
+            8 => correct(&here, report, &[("status", ["missing", "reunited", "dead"][dice.random_range(0..3)])]),
+            9 => here.edit(sighting, json!({ "set": { "status": status }, "seen": [] })),
+            _ => {
+                let roster = here.create(Kind::Roster, json!({ "place": place, "guest/1": { "name": "Guest" } }));
+                judge(&here, report, format!("{roster}.1"), true);
+            }
+        }
+        if step % 4 == 0 {
+            let exported = export(&here);
+            load_file(&there, &exported);
+            assert_agree(&here, &there, &format!("seed {seed}, step {step}:\n{exported}"));
+        }
+    }
+    let (exported, fresh) = (export(&here), Laptop::start());
+    for laptop in [&here, &there] {
+        assert_eq!(load_file(laptop, &exported).as_array().unwrap()[..2], [0, 0], "seed {seed}");
+    }
+    load_file(&fresh, &export(&there));
+    assert_agree(&here, &fresh, &format!("seed {seed}, at second hand"));
+}
+
+fn assert_agree(here: &Laptop, there: &Laptop, context: &str) {
+    for name in NAMES {
+        assert_eq!(news(here, name), news(there, name), "{name}, {context}");
+    }
+}
+
+#[test]
+fn random_histories_give_each_person_the_same_status_and_place_in_another_fleet() {
+    (0..8).for_each(round_trip);
+}
