@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::str::FromStr;
 
-use floodline_record::BadId;
+use floodline_record::{BadId, DeviceId, Writer};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -26,6 +26,8 @@ pub const IMPORT_KEY: &str = "pfif/key";
 pub const MAX_LINKS_ASKED: usize = 500;
 
 const OF_GUEST: &str = "of/";
+/// No device writes this much, so no record has this id.
+const NO_RECORD: RecordId = RecordId { writer: Writer { device: DeviceId(0), incarnation: 0 }, seq: u32::MAX };
 
 /// Written as the record's id, followed for a guest by a dot and the guest's.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -41,13 +43,13 @@ impl EntryId {
         Self { record, guest: field.strip_prefix(GUEST).map(String::from) }
     }
 
-    /// Stands for an `IMPORT_KEY`: its links are the entries that have that key. No record has this id.
+    /// Stands for an `IMPORT_KEY`: its links are the entries that have that key.
     pub fn imported_as(key: &str) -> Self {
-        Self { record: RecordId::default(), guest: Some(key.into()) }
+        Self { record: NO_RECORD, guest: Some(key.into()) }
     }
 
     pub fn is_a_key(&self) -> bool {
-        self.record == RecordId::default()
+        self.record == NO_RECORD
     }
 
     /// The entry that has this field as its `mark`, if the field is such a mark.

@@ -100,9 +100,12 @@ pub fn fleet_mark(device: &Device) -> String {
 pub struct Extra {
     /// When anything about the person last changed, in seconds since 1970.
     pub revised: Option<i64>,
-    /// The mark of the fleet whose record this is.
+    /// The mark of the fleet that exported it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub fleet: Option<String>,
+    /// That fleet had imported it.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_relayed: bool,
     /// A note's status, where PFIF's would be read back as another.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub status: Option<String>,

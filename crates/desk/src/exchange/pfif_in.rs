@@ -68,7 +68,7 @@ pub async fn import(import: &Import, mut elements: Receiver<Outcome<Element>>) -
         match element {
             Err(problem) => unreadable = Some(problem),
             Ok(note) if note.is_note => {
-                if early_bytes < MAX_EARLY_BYTES && !people.find_subject(&note).await? {
+                if early_bytes < MAX_EARLY_BYTES && matches!(people.find_subject(&note).await, Ok(false)) {
                     early_bytes += note.bytes;
                     early.push(note);
                 } else {
@@ -301,7 +301,7 @@ impl People<'_> {
         let (indexed, mut views): (BTreeSet<_>, _) =
             (links.pairs.iter().map(|pair| pair.1.record).collect(), Vec::new());
         for &record in &indexed {
-            views.push(self.import.read(record).await?);
+            views.push(device.read(record).await?.ok_or_else(|| Problem::invalid(say!("exchange.record_not_here")))?);
         }
         if let Some(record) = made_here.filter(|record| !indexed.contains(record)) {
             views.extend(device.read(record).await?);
@@ -313,17 +313,14 @@ impl People<'_> {
     async fn write(&mut self, incoming: Incoming<'_>, subject: &Subject) -> Outcome<Fate> {
         let Import { device, dry_run, now, .. } = self.import;
         if let Some(own) = self.own_record(incoming.id).await? {
-            let differs =
-                |name: &&str| !incoming.is_silent_on(name) && field(&own, name) != get(&incoming.fields, name);
-            let is_passed_on = incoming.element.extra.fleet.as_deref() != Some(&fleet_mark(device));
-            if !incoming.element.is_note && is_passed_on && ["name", "age", "sex", "description"].iter().any(differs) {
-                self.import.remark(incoming.element.line, say!("exchange.own_record_differs", record = own.id));
-            }
-            return Ok(Fate::AlreadyHere);
+            return Ok(self.leave_alone(&incoming, &own));
         }
         let views = self.imported(&incoming.key).await?;
-        if views.is_empty() {
-            return self.add(incoming, subject).await;
+        let Some(first) = views.first() else { return self.add(incoming, subject).await };
+        // What this fleet has made of an import reaches this device as the records themselves.
+        let is_ours = incoming.element.extra.fleet == Some(fleet_mark(device));
+        if is_ours && (incoming.element.is_note || incoming.version.date <= Version::of(first).date) {
+            return Ok(self.leave_alone(&incoming, first));
         }
         let mut fate = if incoming.has_expired { Fate::Expired } else { Fate::AlreadyHere };
         for view in &views {
@@ -352,6 +349,22 @@ impl People<'_> {
         Ok(fate)
     }
 
+    /// A file never changes a record that it was exported from. It may only be older, but it may have been edited.
+    fn leave_alone(&self, incoming: &Incoming, own: &RecordView) -> Fate {
+        let compared =
+            if incoming.element.is_note { ["status", "place", "text"] } else { ["name", "sex", "description"] };
+        let differs = |name: &&str| {
+            let (ours, theirs) = (field(own, name), get(&incoming.fields, name));
+            !theirs.is_empty()
+                && !own.pending.iter().any(|it| it == name)
+                && (ours.is_empty() || !theirs.contains(&ours))
+        };
+        if own.kind != Some(Kind::Roster) && !incoming.has_expired && compared.iter().any(differs) {
+            self.import.remark(incoming.element.line, say!("exchange.own_record_differs", record = own.id));
+        }
+        Fate::AlreadyHere
+    }
+
     async fn add(&mut self, incoming: Incoming<'_>, subject: &Subject) -> Outcome<Fate> {
         let Import { device, dry_run, now, .. } = self.import;
         let Incoming { element, id, key, mut fields, has_expired, .. } = incoming;
@@ -376,8 +389,8 @@ impl People<'_> {
             fields.entry(name.clone()).or_insert_with(|| value.clone());
         }
         // This fleet's own export has come ahead of the record itself.
-        if let Some(source) = source_of(id).filter(|_| !has_expired && element.extra.fleet == Some(fleet_mark(device)))
-        {
+        let is_ours = !element.extra.is_relayed && element.extra.fleet == Some(fleet_mark(device));
+        if let Some(source) = source_of(id).filter(|_| is_ours && !has_expired) {
             fields
                 .extend([(COPY_OF.into(), vec![source.to_string()].into()), (format!("{SAME}{source}"), true.into())]);
         }

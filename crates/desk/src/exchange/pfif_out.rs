@@ -204,7 +204,8 @@ impl Dossier {
         let mut element = Element { is_note, fields, ..Element::default() };
         element.set("entry_date", rfc_3339(self.now));
         element.extra.revised = Some(self.revised);
-        element.extra.fleet = (!is_foreign).then(|| self.fleet.clone());
+        element.extra.fleet = Some(self.fleet.clone());
+        element.extra.is_relayed = is_foreign;
         element
     }
 

@@ -140,7 +140,9 @@ fn an_id_is_one_person_at_every_shelter_even_if_two_imported_it_before_they_met(
     load(&north, &[adult("k", 1, "Kwame Mensah"), adult("t", 1, "Tomas Keller")]);
     south.meet(&north);
     until("the imports have crossed", || south.hits("Tomas Keller") == 1);
-    assert!(!south.lists_as_missing("Ana") && !south.kiosk("Helen Brandt").contains("Refuge"));
+    assert!(!south.lists_as_missing("Ana"), "{}", south.page("/?q=Ana Ruiz").text());
+    let told = south.kiosk("Helen Brandt");
+    assert!(!told.contains("Refuge"), "{told}");
     assert_eq!(load(&south, &[adult("k", 2, "Yaw Boateng"), withdrawal("t", 2)]), json!([0, 2, 0]));
     let exported = export(&south);
     let counts = ["Ana Ruiz", "Helen", "Kwame", "Yaw Boateng", "Tomas"].map(|name| exported.matches(name).count());
@@ -196,11 +198,12 @@ const NAMES: [&str; 4] = ["Ana Ruiz", "Helen Brandt", "Kwame Mensah", "Tomas Kel
 /// their latest status, with the place if they were found there.
 fn news(laptop: &Laptop, name: &str) -> (bool, String) {
     let page = laptop.page(&format!("/?q={name}")).source;
-    let is_theirs = |card: &&str| card.contains(&format!("<h3><bdi>{name}<"));
+    let is_theirs = |card: &&str| card.contains(name);
     let card = page
         .split("<article")
+        .skip(1)
         .filter(is_theirs)
-        .find(|card| card.contains("Report"))
+        .find(|card| card.contains("Reported"))
         .unwrap_or_else(|| panic!("{page}"));
     let between = |text: &str, start, end| Some(text.split_once(start)?.1.split_once(end)?.0.to_owned());
     let latest = card.split("class=\"entry\"").nth(1).unwrap();
@@ -224,10 +227,10 @@ fn round_trip(seed: u64) {
     let mut sightings = vec![record_of(&here, NAMES[0], "sighting")];
     for step in 1..=24 {
         let (report, sighting) =
-            (reports[dice.random_range(0..reports.len())], sightings[dice.random_range(0..sightings.len())]);
-        let (place, status) = (format!("Camp {step}"), ["alive", "injured", "dead"][dice.random_range(0..3)]);
+            (reports[dice.gen_range(0..reports.len())], sightings[dice.gen_range(0..sightings.len())]);
+        let (place, status) = (format!("Camp {step}"), ["alive", "injured", "dead"][dice.gen_range(0..3)]);
         let seen = [("name", "Unknown adult"), ("status", status), ("place", &place)];
-        match dice.random_range(0..11) {
+        match dice.gen_range(0..11) {
             0 => sightings.push(here.sighting_of(report, &seen)),
             1 => sightings.push(here.sighting_of(sighting, &seen)),
             2 => sightings.push(here.sighting_of("", &seen)),
@@ -235,7 +238,7 @@ fn round_trip(seed: u64) {
             5 => judge(&here, report, sighting, false),
             6 => correct(&here, sighting, &[("place", &place)]),
             7 => correct(&here, sighting, &[("status", status), ("text", &place)]),
-            8 => correct(&here, report, &[("status", ["missing", "reunited", "dead"][dice.random_range(0..3)])]),
+            8 => correct(&here, report, &[("status", ["missing", "reunited", "dead"][dice.gen_range(0..3)])]),
             9 => here.edit(sighting, json!({ "set": { "status": status }, "seen": [] })),
             _ => {
                 let roster = here.create(Kind::Roster, json!({ "place": place, "guest/1": { "name": "Guest" } }));

@@ -198,11 +198,11 @@ fn random_histories_give_each_guest_and_stock_the_same_details_in_another_fleet(
         let supplies = ["Water", "Rice"]
             .map(|item| here.create(Kind::Supply, json!({ "place": "Gym", "item": item, "quantity": 99 })));
         for step in 1..=30 {
-            let (pick, guest) = (dice.random_range(0..2), dice.random_range(0..NAMES.len() * 2));
-            let age = [json!(34), json!("18 months"), Value::Null][dice.random_range(0..3)].clone();
-            let details = json!({ "name": NAMES[guest / 2], "age": age, "bed": dice.random_range(1..4) });
+            let (pick, guest) = (dice.gen_range(0..2), dice.gen_range(0..NAMES.len() * 2));
+            let age = [json!(34), json!("18 months"), Value::Null][dice.gen_range(0..3)].clone();
+            let details = json!({ "name": NAMES[guest / 2], "age": age, "bed": dice.gen_range(1..4) });
             here.edit(rosters[pick], json!({ "set": { format!("guest/{guest}"): details } }));
-            here.edit(supplies[pick], json!({ "add": { "quantity": dice.random_range(1..9) } }));
+            here.edit(supplies[pick], json!({ "add": { "quantity": dice.gen_range(1..9) } }));
             if step % 6 != 0 {
                 continue;
             }
