@@ -198,13 +198,14 @@ const NAMES: [&str; 4] = ["Ana Ruiz", "Helen Brandt", "Kwame Mensah", "Tomas Kel
 /// their latest status, with the place if they were found there.
 fn news(laptop: &Laptop, name: &str) -> (bool, String) {
     let page = laptop.page(&format!("/?q={name}")).source;
-    let is_theirs = |card: &&str| card.contains(name);
-    let card = page
-        .split("<article")
-        .skip(1)
-        .filter(is_theirs)
-        .find(|card| card.contains("Reported"))
-        .unwrap_or_else(|| panic!("{page}"));
+    // A card is headed by the name on one of its reports, and gives any other beside that report.
+    let is_theirs = |card: &&str| {
+        let is_headed = card.contains(&format!("<h3><bdi>{name}<"));
+        let mut reports = card.split("class=\"entry\"").filter(|entry| entry.contains("Reported") && !entry.contains("Not known"));
+        reports.any(|report| report.contains(name) || (is_headed && !report.contains("<small>")))
+    };
+    let card = page.split("<article").skip(1).find(is_theirs).unwrap_or_else(|| panic!("{page}"));
+    let card = card.split("</article>").next().unwrap();
     let between = |text: &str, start, end| Some(text.split_once(start)?.1.split_once(end)?.0.to_owned());
     let latest = card.split("class=\"entry\"").nth(1).unwrap();
     let status = between(latest, "data-status=\"", "\"").unwrap_or_default().replace("sheltered", "alive");
@@ -261,7 +262,8 @@ fn round_trip(seed: u64) {
 
 fn assert_agree(here: &Laptop, there: &Laptop, context: &str) {
     for name in NAMES {
-        assert_eq!(news(here, name), news(there, name), "{name}, {context}");
+        let pages = || [here, there].map(|laptop| laptop.page(&format!("/?q={name}")).text());
+        assert_eq!(news(here, name), news(there, name), "{name}: {:#?}, {context}", pages());
     }
 }
 
