@@ -135,7 +135,12 @@ pub async fn print(Extension(visit): Visitor, Path(id): Path<RecordId>) -> Outco
     let (roster, guests) = open(&visit, id, now).await?;
     let (shown, _) = Screen::default().public(&visit.device, guests, now).await?;
     let place = field(&roster, "place");
-    let body = html! { (list::print_heading(&place, now)) (table(&roster, &shown, now, false)) };
+    let absent = roster.pending.iter().filter(|field| field.starts_with(GUEST)).count();
+    let body = html! {
+        (list::print_heading(&place, now))
+        @if absent > 0 { p.notice.warning { (say!("rosters.print_lacks", count = absent)) } }
+        (table(&roster, &shown, now, false))
+    };
     Ok(visit.show(Page::new("rosters", place, body)).await)
 }
 

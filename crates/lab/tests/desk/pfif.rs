@@ -201,7 +201,8 @@ fn news(laptop: &Laptop, name: &str) -> (bool, String) {
     // A card is headed by the name on one of its reports, and gives any other beside that report.
     let is_theirs = |card: &&str| {
         let is_headed = card.contains(&format!("<h3><bdi>{name}<"));
-        let mut reports = card.split("class=\"entry\"").filter(|entry| entry.contains("Reported") && !entry.contains("Not known"));
+        let mut reports =
+            card.split("class=\"entry\"").filter(|entry| entry.contains("Reported") && !entry.contains("Not known"));
         reports.any(|report| report.contains(name) || (is_headed && !report.contains("<small>")))
     };
     let card = page.split("<article").skip(1).find(is_theirs).unwrap_or_else(|| panic!("{page}"));

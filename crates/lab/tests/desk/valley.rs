@@ -4,6 +4,7 @@ use floodline_api::{Create, Kind, Reading, RecordId, Reply, Request, Stage};
 use floodline_client::Client;
 use floodline_lab::demo::{Control, Demo, Member, Options};
 use floodline_lab::{Processes, find_program};
+use serde_json::{Value, json};
 
 use crate::browser::Browser;
 use crate::until;
@@ -28,6 +29,12 @@ impl Valley {
     /// Logs a sighting at each shelter, until one is lasting and yet another shelter has only its summary.
     /// Gives that shelter's desk, the record and its notes. Only an ask will now bring the notes there.
     fn only_a_summary(&self, name: &str) -> (String, RecordId, String) {
+        let (shelter, record, notes) =
+            self.only_a_summary_of(Kind::Sighting, name, |notes| json!({ "name": name, "text": notes }));
+        (shelter.url, record, notes)
+    }
+
+    fn only_a_summary_of(&self, kind: Kind, name: &str, fields: impl Fn(&str) -> Value) -> (Member, RecordId, String) {
         const SHELTERS: [&str; 4] = ["weir-laptop", "millpond-laptop", "ferry-laptop", "quarry-laptop"];
         let read = |shelter: &str, record| match self.ask(shelter, Request::Read(record)) {
             Reply::Reading(reading) => reading,
@@ -37,9 +44,8 @@ impl Valley {
             let logged = SHELTERS.map(|writer| {
                 let notes =
                     format!("Notes on {name} that travel apart from their summary, from {writer} in round {round}.");
-                let fields = [("name".into(), name.into()), ("text".into(), notes.clone().into())].into();
-                match self.ask(writer, Request::Create(Create { kind: Kind::Sighting, about: None, fields, key: None }))
-                {
+                let fields = serde_json::from_value(fields(&notes)).unwrap();
+                match self.ask(writer, Request::Create(Create { kind, about: None, fields, key: None })) {
                     Reply::Written(written) => (writer, written.record, notes),
                     other => panic!("{other:?}"),
                 }
@@ -52,7 +58,7 @@ impl Valley {
                 if let Some(shelter) =
                     SHELTERS.iter().find(|shelter| matches!(read(shelter, record), Reading::Partial(_)))
                 {
-                    return (self.device(shelter).url, record, notes);
+                    return (self.device(shelter), record, notes);
                 }
             }
         }
@@ -171,4 +177,27 @@ fn the_rest_of_a_record_comes_at_one_tap_or_unasked_for_a_standing_search() {
     desk.sees("Notes Not here yet");
     desk.press("Ask for the rest");
     desk.sees(&notes);
+}
+
+#[test]
+fn a_shelter_with_only_summaries_says_what_its_exports_lack() {
+    let valley = Valley::start();
+    let get = |shelter: &Member, path: &str| {
+        std::io::read_to_string(Client::new(&shelter.url, &shelter.token).download(path).unwrap()).unwrap()
+    };
+    let says_it_lacks = |shelter: &Member, subject: &str| {
+        let file = get(shelter, &format!("/exchange/{subject}?ticket=1"));
+        file.contains("export is incomplete") && get(shelter, "/exchange/exported?ticket=1").contains("is incomplete")
+    };
+    let (shelter, ..) =
+        valley.only_a_summary_of(Kind::Sighting, "Ana", |notes| json!({ "name": "Ana", "text": notes }));
+    assert!(says_it_lacks(&shelter, "people"));
+
+    let guest = |notes: &str| json!({ "place": "Gym", "guest/1": { "name": "Ana", "notes": notes.repeat(3) } });
+    let (shelter, roster, _) = valley.only_a_summary_of(Kind::Roster, "Ana", guest);
+    assert!(says_it_lacks(&shelter, "rosters"));
+    assert!(get(&shelter, &format!("/rosters/{roster}/print")).contains("list is incomplete"));
+
+    let (shelter, ..) = valley.only_a_summary_of(Kind::Supply, "water", |item| json!({ "item": item, "quantity": 5 }));
+    assert!(says_it_lacks(&shelter, "supplies"));
 }
