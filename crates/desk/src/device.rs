@@ -216,9 +216,10 @@ impl Every<'_> {
         while self.page.len() == 0 && !self.ended {
             let listing = self.device.list(self.kind, self.after).await?;
             match listing.coverage.scope {
-                Scope::OwnRecords => return Err(Problem::no_answer()),
-                Scope::Recent => self.scope = Scope::Recent,
                 Scope::AllArrived => {}
+                // A vehicle never lists more than its own records.
+                Scope::OwnRecords if !self.device.handle.claims().role.is_vehicle() => return Err(Problem::no_answer()),
+                narrower => self.scope = narrower,
             }
             (self.page, self.after, self.ended) = (listing.records.into_iter(), listing.next, listing.next.is_none());
         }

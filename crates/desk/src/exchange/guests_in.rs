@@ -13,7 +13,7 @@ use tokio::sync::mpsc::Receiver;
 use super::digests::{Digests, IMPORTED, digest};
 use super::sheet::Row;
 use super::{Fate, Import, label};
-use crate::entry::{EntryId, NOTES};
+use crate::entry::{EntryId, NOTES, SINCE};
 use crate::fields::{field, seen, text};
 use crate::people::keep_check_in;
 use crate::problem::{Outcome, Problem};
@@ -56,9 +56,9 @@ impl<'a> Guest<'a> {
     fn all_on(roster: &'a RecordView) -> impl Iterator<Item = Self> {
         let ids = roster.fields.keys().filter_map(|field| match field.starts_with(GUEST) {
             true => Some(EntryId::of_field(roster.id, field)),
-            false => EntryId::with_mark(roster.id, field, IMPORTED).filter(|id| id.guest.is_some()),
+            false => [IMPORTED, SINCE].iter().find_map(|mark| EntryId::with_mark(roster.id, field, mark)),
         });
-        ids.collect::<BTreeSet<_>>().into_iter().map(|id| Self::new(roster, id))
+        ids.filter(|id| id.guest.is_some()).collect::<BTreeSet<_>>().into_iter().map(|id| Self::new(roster, id))
     }
 
     fn field(&self) -> String {
@@ -119,6 +119,11 @@ impl Listed {
         (0..).map(|nth: u32| format!("{GUEST}{}", &fingerprint([&*self.identity, &nth.to_string()])[..10]))
     }
 
+    /// An earlier release left no digests, but named a guest's field for the row that it came from.
+    fn was_imported_as(&self, guest: &Guest) -> bool {
+        guest.imported.is_empty() && self.fields().next() == guest.id.guest_field()
+    }
+
     /// Whether each cell that the file has is as in `earlier`.
     fn repeats(&self, earlier: &Cells) -> bool {
         (0..CELLS.len()).all(|at| at == PLACE || !self.row.has(CELLS[at]) || self.cells.0[at] == earlier.0[at])
@@ -133,13 +138,11 @@ impl Listed {
     /// The positions of the cells that this row would change.
     fn changes(&self, guest: &Guest) -> Vec<usize> {
         let base = self.base(guest);
-        // An earlier release left no digests, but named the field for the row's name and age.
-        let is_from_this_row = self.fields().next() == Some(guest.field());
         let is_changed = |&at: &usize| {
             let cell = self.row.get(CELLS[at]);
             let is_new = match base {
                 Some(base) => self.row.has(CELLS[at]) && base.0[at] != self.cells.0[at],
-                None => !cell.is_empty() && (!is_from_this_row || at > AGE),
+                None => !cell.is_empty() && (!self.was_imported_as(guest) || (at > AGE && guest.details.is_some())),
             };
             is_new && cell != guest.current(CELLS[at])
         };
@@ -155,6 +158,9 @@ impl Listed {
             is_as_before(at) || (guest.details.is_some() && is_current())
         };
         let has_id = !row.get("id").is_empty();
+        if self.was_imported_as(guest) {
+            return true;
+        }
         if self.exported_from.as_ref() == Some(&guest.id) || (has_id && is_as_before(ID)) {
             let is_respelt = || is_same(AGE) && similarity(row.get("name"), &guest.current("name")) >= LIKELY;
             return is_same(NAME) || is_respelt();

@@ -390,6 +390,6 @@ fn age(entry: &Entry, view: &RecordView) -> String {
 
 /// A report's place is where the person was last seen, or lived. It is not where they were found.
 fn place(entry: &Entry, view: &RecordView) -> String {
-    let is_known = !entry.place_is_stale && !(entry.source == Source::Report && is_as_imported(view, "place"));
-    if is_known { all(view, "place").join(" / ") } else { String::new() }
+    let is_home = entry.source == Source::Report && is_as_imported(view, "place");
+    if entry.place_is_stale || is_home { String::new() } else { all(view, "place").join(" / ") }
 }

@@ -157,7 +157,7 @@ impl Supplies<'_> {
             }
         }
         let fate = if edit.set.is_empty() { Fate::AlreadyHere } else { Fate::Changed };
-        if !self.import.dry_run && !(is_old && edit.set.is_empty()) {
+        if !self.import.dry_run && (!is_old || !edit.set.is_empty()) {
             edit.set.insert(IMPORTED.into(), cells.to_value());
             let seen = seen(supply, |name| edit.set.contains_key(name));
             self.import.device.edit(supply.id, edit, seen, random_text()).await?;

@@ -223,3 +223,18 @@ fn random_histories_give_each_guest_and_stock_the_same_details_in_another_fleet(
         }
     }
 }
+
+#[test]
+fn a_guest_who_was_imported_with_no_digests_is_known_again() {
+    let laptop = Laptop::start();
+    let guests = "place,name,age,bed\nGym,Ana Ruiz,34,1\nGym,Helen Brant,17,2\n";
+    counts(&laptop, "rosters", guests);
+    for name in ["Ana Ruiz", "Helen Brant"] {
+        let id: floodline_api::EntryId = id_of(&laptop, name).parse().unwrap();
+        laptop.edit(id.record, json!({ "unset": [id.mark("imported")] }));
+    }
+    correct(&laptop, "Helen Brant", &[("name", "Helen Keller"), ("age", "71")]);
+    check_out(&laptop, "Ana Ruiz");
+    assert_eq!(counts(&laptop, "rosters", guests), json!([0, 0, 2]));
+    assert_eq!(rows(&laptop, "rosters", &["name", "age"]), ["Helen Keller|71"]);
+}
