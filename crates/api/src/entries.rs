@@ -22,6 +22,8 @@ pub const WITHHELD_AS: &str = "withheld/as";
 pub const SAME: &str = "same/";
 /// The most entries whose links one request may ask for.
 pub const MAX_LINKS_ASKED: usize = 500;
+/// The most links that a hub lists in one reply, so that it fits in a message.
+pub const MAX_LINKS_LISTED: usize = 10_000;
 
 const OF_GUEST: &str = "of/";
 

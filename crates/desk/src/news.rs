@@ -1,7 +1,7 @@
 //! A person's latest news. Every page, alert and export takes it from `Person`, so that none can disagree with another.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::entry::{Clock, DISPUTED, Entry, Source};
 
@@ -41,11 +41,11 @@ fn is_as_filed(entry: &Entry) -> bool {
 }
 
 /// The positions of the entries that the one at `start` was written in answer to, directly or not.
-fn followed(entries: &[Entry], start: usize) -> BTreeSet<usize> {
+fn followed(entries: &[Entry], positions: &BTreeMap<&str, usize>, start: usize) -> BTreeSet<usize> {
     let (mut reached, mut next) = (BTreeSet::new(), vec![start]);
     while let Some(at) = next.pop() {
         for label in &entries[at].follows {
-            let earlier = entries.iter().position(|entry| entry.label == *label);
+            let earlier = positions.get(&**label).copied();
             next.extend(earlier.filter(|&earlier| earlier != start && reached.insert(earlier)));
         }
     }
@@ -57,7 +57,8 @@ impl Person {
     /// only the rest, and only where they can be trusted to. If that leaves several, they are all the latest.
     pub fn new(entries: Vec<Entry>, now: i64) -> Self {
         let all = 0..entries.len();
-        let followed: Vec<_> = all.clone().map(|at| followed(&entries, at)).collect();
+        let positions = entries.iter().map(|entry| &*entry.label).zip(0..).collect();
+        let followed: Vec<_> = all.clone().map(|at| followed(&entries, &positions, at)).collect();
         let has_news = |at: &usize| entries[*at].status() != "unknown";
         let is_answered = |at: usize| all.clone().filter(has_news).any(|later| followed[later].contains(&at));
         let is_outdated = |at: usize| {
@@ -72,7 +73,8 @@ impl Person {
         let mut entries: Vec<_> = entries.into_iter().enumerate().collect();
         entries.sort_by_key(|(at, entry)| {
             let is_latest = latest.contains(at);
-            (!is_latest, is_latest && entry.says("dead"), Reverse(entry.at), entry.id.clone())
+            let is_misdated = entry.at > now.saturating_add(FUTURE_S);
+            (!is_latest, is_latest && entry.says("dead"), is_misdated, Reverse(entry.at), entry.id.clone())
         });
         Self { entries: entries.into_iter().map(|(_, entry)| entry).collect(), latest: latest.len() }
     }

@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{MAX_LINKS_ASKED, RecordId, RecordView, UpdateId, Written};
+use floodline_api::{MAX_LINKS_ASKED, MAX_LINKS_LISTED, RecordId, RecordView, UpdateId, Written};
 
 use crate::device::Device;
 use crate::entry::{Entry, EntryId, SAME, SINCE, Source, Verdict, check_in};
@@ -15,7 +15,7 @@ use crate::problem::Outcome;
 /// A match is offered to a volunteer with ages this far apart, since a responder can only guess at one.
 pub const YEARS_OUT_FOR_A_STRANGER: u32 = 12;
 /// How many entries may be read by following links: so many in any case, and so many more for each that is added.
-const MAX_FOLLOWED: (usize, usize) = (1000, 10);
+const MAX_FOLLOWED: (usize, usize) = (5000, 100);
 
 /// Some entries, and all that they are linked to by any route, whichever record the link is written on.
 pub struct Graph {
@@ -57,8 +57,13 @@ impl Graph {
             let ids: Vec<_> = std::mem::take(&mut next).into_iter().collect();
             self.read(device, ids.iter().collect()).await?;
             let mut found: BTreeMap<_, _> = ids.iter().map(|id| (id.clone(), self.own_links(id))).collect();
-            for ids in ids.chunks(MAX_LINKS_ASKED) {
-                let links = device.links(ids.to_vec()).await?;
+            let mut batches: Vec<_> = ids.chunks(MAX_LINKS_ASKED).collect();
+            while let Some(batch) = batches.pop() {
+                let links = device.links(batch.to_vec()).await?;
+                if links.cut_short && links.pairs.len() >= MAX_LINKS_LISTED && batch.len() > 1 {
+                    batches.extend(batch.chunks(batch.len().div_ceil(2)));
+                    continue;
+                }
                 self.cut_short |= links.cut_short;
                 for (id, other) in links.pairs {
                     found.entry(id).or_default().insert(other);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodline_api::RecordId;
+use floodline_api::{RecordId, Scope};
 use floodline_node::Event;
 use serde::{Deserialize, Serialize};
 use tokio::sync::broadcast::error::RecvError;
@@ -41,6 +41,9 @@ pub struct Watch {
     /// Its report says so. The search rests, and goes on if that is taken back.
     #[serde(default)]
     pub is_reunited: bool,
+    /// It has been put to a shelter, or sent out to one, for the news from before it began.
+    #[serde(default)]
+    pub has_asked_a_shelter: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -65,10 +68,9 @@ pub async fn alerts(device: &Device) -> Outcome<Vec<String>> {
 
 /// Starting the same one again changes nothing.
 pub async fn start(desk: &Desk, device: &Device, id: String, watch: Watch) -> Outcome<()> {
-    let name = watch.name.clone();
     change(device, id, |old| *old = old.take().or(Some(watch))).await?;
     desk.watches_changed.notify_one();
-    device.search(&name, 1, true).await.map(drop)
+    Ok(())
 }
 
 pub async fn stop(device: &Device, id: String) -> Outcome<()> {
@@ -166,6 +168,12 @@ async fn run(device: &Device, id: String, watch: Watch) -> Outcome<()> {
     }
     if is_reunited {
         return Ok(());
+    }
+    if !watch.has_asked_a_shelter {
+        let found = device.search(&watch.name, 1, true).await?;
+        if found.sent_out || found.coverage.scope == Scope::AllArrived {
+            change(device, id.clone(), |watch| watch.iter_mut().for_each(|it| it.has_asked_a_shelter = true)).await?;
+        }
     }
     // Whatever is linked to the report comes first, under any name.
     let graph = Graph::around(device, report.iter().cloned().collect(), now).await?;

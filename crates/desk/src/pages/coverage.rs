@@ -35,7 +35,11 @@ pub fn camps(news: &[CampNews]) -> Markup {
         ul.camps {
             @for camp in news {
                 li.old[camp.age_s.is_none_or(|age| age > OLD_NEWS_S)] {
-                    bdi { (camp.camp) } " " span { (camp.age_s.map_or_else(|| say!("coverage.never"), ago)) }
+                    bdi { (camp.camp) } " " span {
+                        @if let Some(age) = camp.age_s { (ago(age)) }
+                        @else if !camp.clock_suspect { (say!("coverage.never")) }
+                        @if camp.clock_suspect { " " (say!("coverage.clock_suspect")) }
+                    }
                 }
             }
         }

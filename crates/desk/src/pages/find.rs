@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use axum::http::StatusCode;
 use axum::response::Redirect;
 use axum::{Extension, Form};
 use floodline_api::{Found, Hit, Scope, Search};
@@ -17,7 +18,7 @@ use crate::entry::{CHECKED_OUT, Entry, EntryId};
 use crate::guard::{Visit, Visitor};
 use crate::news::Person;
 use crate::people::Graph;
-use crate::problem::Outcome;
+use crate::problem::{Outcome, Problem};
 use crate::words::term;
 
 const HITS: u32 = 60;
@@ -213,6 +214,9 @@ fn card(person: &Person, now: i64) -> Markup {
 }
 
 pub async fn send_out(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Outcome<Redirect> {
-    visit.device.search(typed.get("q"), HITS, true).await?;
+    let found = visit.device.search(typed.get("q"), HITS, true).await?;
+    if !found.sent_out && found.coverage.scope != Scope::AllArrived {
+        return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, say!("find.not_sent_out")));
+    }
     Ok(Redirect::to(&(visit.address_with("/", &[("q", typed.get("q"))]) + "&asked=1")))
 }

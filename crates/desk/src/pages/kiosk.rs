@@ -75,7 +75,7 @@ fn card(person: &PublicPerson, now: i64) -> Markup {
                 PublicNews::Safe { places, .. } => {
                     @for (place, at) in places { div.entry {
                         span.standing { (status("alive")) }
-                        span.where { bdi { (place) } }
+                        span.where { strong { bdi { (place) } } }
                         span.when { (since(*at, now)) }
                     } }
                     @if places.len() > 1 { p.aside { (say!("person.unknown_order")) } }

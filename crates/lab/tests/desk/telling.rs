@@ -274,3 +274,15 @@ fn what_a_browser_does_to_a_forms_text_is_no_change() {
     let form = laptop.page("/report");
     assert_eq!(form.send("/report", &[("name", "Ana Ruiz ")]), form.send("/report", &[("name", "Ana Ruiz")]));
 }
+
+#[test]
+fn a_page_of_reports_may_have_more_links_than_one_reply_lists() {
+    let laptop = Laptop::start();
+    for _ in 0..101 {
+        let report = laptop.create(Kind::Person, json!({ "name": "Ana Ruiz", "status": "missing" }));
+        // Links to records that have not arrived cost no more writes.
+        let links = (1..=100).map(|seq| (format!("same/99-00000001-{seq}"), Value::from(true)));
+        laptop.edit(report, json!({ "set": links.collect::<Value>() }));
+    }
+    assert_eq!(laptop.page("/missing/print").text().matches("Ana Ruiz").count(), 101);
+}

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use floodline_api::{Doubt, EntryId, Links, MarkedEntry, Marks, is_explicit_false};
+use floodline_api::{Doubt, EntryId, Links, MAX_LINKS_LISTED, MarkedEntry, Marks, is_explicit_false};
 use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
 use floodline_record::{DeviceId, Field, RecordId, Slot, Value};
@@ -15,7 +15,6 @@ use crate::rows::{Rows, decode, encode};
 /// Followed by a `Doubt`.
 const DOUBT: &[u8] = b"may lack marks ";
 /// So that an answer fits in a message.
-const MAX_PAIRS: usize = 10_000;
 const MAX_MARKS_SENT_BYTES: usize = 3 << 20;
 /// How many records of unidentified marks one question sends for.
 const MAX_SENT_FOR: usize = 8;
@@ -65,7 +64,7 @@ impl Replica {
             linked.into_iter().map(|other| (entry.clone(), other)).collect::<Vec<_>>()
         };
         let mut pairs = entries.iter().flat_map(pairs_of);
-        Links { pairs: pairs.by_ref().take(MAX_PAIRS).collect(), cut_short: pairs.next().is_some() }
+        Links { pairs: pairs.by_ref().take(MAX_LINKS_LISTED).collect(), cut_short: pairs.next().is_some() }
     }
 
     /// Answers from this device's own index.
