@@ -5,6 +5,7 @@ mod desk;
 mod drive;
 mod enrol;
 mod fleet;
+mod logging;
 mod output;
 mod reading;
 mod rulings;

@@ -13,6 +13,8 @@ use floodline_node::{Folder, Node, Setup};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::Level;
 
+use crate::logging::{Flusher, Log};
+
 const MAX_OPEN_FILES: u64 = 8192;
 
 #[derive(Args)]
@@ -41,13 +43,13 @@ enum LogFormat {
 
 impl Serve {
     pub fn run(self, data: &Path) -> Result<()> {
-        self.start_logging();
-        // A hub has a socket for each device of its camp, and the usual allowance would leave little for anything else.
-        let _ = rlimit::increase_nofile_limit(MAX_OPEN_FILES);
         let folder = Folder::open(data)?;
         if folder.enrolment()?.certificate.claims.role == Role::Handheld {
             give_memory_back();
         }
+        let _flusher = self.start_logging()?;
+        // A hub has a socket for each device of its camp, and the usual allowance would leave little for anything else.
+        let _ = rlimit::increase_nofile_limit(MAX_OPEN_FILES);
         let mut setup = Setup::new(folder)?;
         setup.config.api = self.api.unwrap_or(setup.config.api);
         setup.config.links = self.links.unwrap_or(setup.config.links);
@@ -65,12 +67,14 @@ impl Serve {
         Ok(())
     }
 
-    fn start_logging(&self) {
-        let logs = tracing_subscriber::fmt().with_max_level(self.log).with_writer(std::io::stderr);
+    fn start_logging(&self) -> Result<Flusher> {
+        let (log, flusher) = Log::start()?;
+        let logs = tracing_subscriber::fmt().with_max_level(self.log).with_writer(log);
         match self.log_format {
             LogFormat::Text => logs.with_target(false).with_ansi(std::io::stderr().is_terminal()).init(),
             LogFormat::Json => logs.json().flatten_event(true).init(),
         }
+        Ok(flusher)
     }
 }
 

@@ -78,7 +78,8 @@ impl Visit {
         if !matches!(*method, Method::GET | Method::HEAD) && origin != Some(text(headers, header::HOST)) {
             return Err(Problem::new(StatusCode::FORBIDDEN, say!("problem.other_site")));
         }
-        self.token = self.cookie(headers, "staff");
+        // The desk is plain HTTP, so anybody on the camp's Wi-Fi could copy a cookie that crossed it.
+        self.token = self.cookie(headers, "staff").filter(|_| self.address.is_loopback());
         self.staff = match &self.token {
             Some(token) => staff::signed_in_as(&self.device, token).await?,
             None => self.is_demonstration().then(|| say!("staff.demonstration")),

@@ -66,7 +66,7 @@ pub fn router(handle: Handle, admission: Admission) -> Router {
         hashing: Default::default(),
         import: Default::default(),
     });
-    tokio::spawn(watches::stand(desk.clone()));
+    desk.handle.spawn_vital(watches::stand(desk.clone()));
     pages::routes().layer(from_fn_with_state(desk, guard::admit)).merge(pages::assets())
 }
 

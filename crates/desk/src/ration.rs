@@ -1,7 +1,7 @@
 //! Slowing down whoever guesses at passwords or browses the kiosk.
 
 use std::collections::BTreeMap;
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv4Addr};
 use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -27,7 +27,10 @@ impl Ration {
         if spent.0.elapsed() > Duration::from_secs(60) {
             *spent = (Instant::now(), BTreeMap::new());
         }
-        if spent.1.len() >= Self::MAX_ADDRESSES || spent.1.get(&address) >= Some(&self.allowed) {
+        // Beyond the limit, new addresses share one ration, so that inventing addresses cannot lock the desk's own out.
+        let has_own = address.is_loopback() || spent.1.len() < Self::MAX_ADDRESSES || spent.1.contains_key(&address);
+        let address = if has_own { address } else { Ipv4Addr::UNSPECIFIED.into() };
+        if spent.1.get(&address) >= Some(&self.allowed) {
             return Err(Problem::new(StatusCode::TOO_MANY_REQUESTS, say!("problem.too_many")));
         }
         *spent.1.entry(address).or_default() += 1;
@@ -37,5 +40,17 @@ impl Ration {
     pub fn give_back(&self, address: IpAddr) {
         let mut spent = self.spent.lock().unwrap_or_else(PoisonError::into_inner);
         spent.1.entry(address).and_modify(|count| *count = count.saturating_sub(1));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn invented_addresses_lock_out_neither_this_computer_nor_a_known_browser() {
+        let (ration, address) = (Ration::per_minute(3), |n: u32| IpAddr::from(Ipv4Addr::from_bits(0x0a00_0000 + n)));
+        (0..5000).for_each(|n| _ = ration.take(address(n)));
+        assert!(ration.take(Ipv4Addr::LOCALHOST.into()).is_ok() && ration.take(address(0)).is_ok());
     }
 }

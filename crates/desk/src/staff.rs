@@ -95,20 +95,26 @@ async fn replace(device: &Device, name: &str, account: Option<Account>) -> Outco
     work.await
 }
 
-/// Gives the token for the browser to keep.
-pub async fn sign_in(desk: &Desk, device: &Device, name: &str, password: &str) -> Outcome<String> {
+/// Gives the account's name as it was spelt when it was made.
+pub async fn check_password(desk: &Desk, device: &Device, name: &str, password: &str) -> Outcome<String> {
     let key = account_key(name);
     let account: Account = device.rows(move |rows| Ok(rows.get(&key).unwrap_or_default())).await?;
     if blake3::Hash::from(hash(desk, password, &account.salt).await) != account.hash {
         return Err(Problem::new(StatusCode::UNAUTHORIZED, say!("staff.wrong")));
     }
+    Ok(account.name)
+}
+
+/// Gives the token for the browser to keep.
+pub async fn sign_in(desk: &Desk, device: &Device, name: &str, password: &str) -> Outcome<String> {
+    let name = check_password(desk, device, name, password).await?;
     let token = random_text();
     let key = sign_in_key(&token);
     let work = device.rows(move |rows| {
         for (token, _) in rows.all::<SignIn>(SIGN_IN).iter().filter(|sign_in| !sign_in.1.is_current()) {
             rows.delete(&format!("{SIGN_IN}{token}"));
         }
-        rows.put(&key, &SignIn { name: account.name, at: floodline_node::wall_clock().0 })
+        rows.put(&key, &SignIn { name, at: floodline_node::wall_clock().0 })
     });
     work.await.map(|()| token)
 }

@@ -29,6 +29,13 @@ impl SecretKey {
         Signature([*signature.r_bytes(), *signature.s_bytes()])
     }
 
+    /// A short message authentication code, for what this device alone will check.
+    pub fn tag(&self, purpose: &str, message: &[u8]) -> [u8; 8] {
+        let key = blake3::derive_key("floodline 1 tag key", &self.seed);
+        let tag = blake3::keyed_hash(&key, statement(purpose, message).as_bytes());
+        std::array::from_fn(|at| tag.as_bytes()[at])
+    }
+
     pub fn signing_key(&self) -> PublicKey {
         PublicKey(self.signing.verifying_key().to_bytes())
     }

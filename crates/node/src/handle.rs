@@ -135,6 +135,16 @@ impl Handle {
         self.errands.closed().await;
     }
 
+    /// Runs a task that the device cannot do without. If it panics the device stops, rather than run on looking healthy.
+    pub fn spawn_vital(&self, task: impl Future<Output = ()> + Send + 'static) {
+        let (task, handle) = (tokio::spawn(task), self.clone());
+        tokio::spawn(async move {
+            if task.await.is_err_and(|error| error.is_panic()) {
+                let _ = handle.send(Errand::Stop).await;
+            }
+        });
+    }
+
     pub(crate) async fn send(&self, errand: Errand) -> Result<(), Unavailable> {
         self.errands.send(errand).await.map_err(|_| Unavailable::Stopped)?;
         self.bell.ring();

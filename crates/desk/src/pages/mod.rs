@@ -26,6 +26,7 @@ mod waiting;
 
 use axum::Router;
 use axum::extract::FromRequestParts;
+use axum::extract::DefaultBodyLimit;
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::from_fn;
 use axum::response::IntoResponse;
@@ -40,6 +41,9 @@ use crate::problem::Problem;
 #[derive(FromRequestParts)]
 #[from_request(via(axum::extract::Path), rejection(Problem))]
 pub struct Path<T>(T);
+
+/// The most that somebody who has not signed in can make the device hold, for each connection.
+const MAX_PUBLIC_FORM_BYTES: usize = 16 << 10;
 
 pub fn routes() -> Router {
     let for_staff = Router::new()
@@ -78,7 +82,7 @@ pub fn routes() -> Router {
         .route_layer(from_fn(staff_only));
     Router::new()
         .route("/", get(find::page))
-        .route("/sign-in", get(sign_in::form).post(sign_in::submit))
+        .route("/sign-in", get(sign_in::form).post(sign_in::submit).layer(DefaultBodyLimit::max(MAX_PUBLIC_FORM_BYTES)))
         .route("/sign-out", post(sign_in::sign_out))
         .merge(for_staff)
         .fallback(async || Problem::no_such_page())

@@ -11,6 +11,8 @@ use crate::guard::Visitor;
 use crate::problem::Outcome;
 use crate::staff;
 
+const OWN_PASSWORD: &str = "own_password";
+
 pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
     let typed = &Typed::default();
     let names = staff::names(&visit.device).await?;
@@ -20,7 +22,16 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
         div.columns.even {
             section.card.sheet {
                 h2 { (say!("staff.add_title")) }
-                (form::post("/staff", typed, html! { (credentials(typed, true)) button.primary { (say!("form.save")) } }))
+                (form::post("/staff", typed, html! {
+                    (credentials(typed, true))
+                    @if visit.token.is_some() {
+                        div.fields { label.field {
+                            span.label { (say!("staff.own_password")) }
+                            input type="password" name=(OWN_PASSWORD) required autocomplete="off";
+                        } }
+                    }
+                    button.primary { (say!("form.save")) }
+                }))
             }
             @if !names.is_empty() {
                 table.card { tbody { @for name in &names { tr {
@@ -36,6 +47,13 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
 }
 
 pub async fn add(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Outcome<Redirect> {
+    // A desk that was left signed in must not give whoever finds it a lasting way in.
+    if let (Some(_), Some(name)) = (&visit.token, &visit.staff) {
+        let own_password = typed.0.get(OWN_PASSWORD).map_or("", String::as_str);
+        visit.desk.wrong_passwords.take(visit.address)?;
+        staff::check_password(&visit.desk, &visit.device, name, own_password).await?;
+        visit.desk.wrong_passwords.give_back(visit.address);
+    }
     staff::add(&visit.desk, &visit.device, typed.get("name"), password(&typed)).await?;
     Ok(Redirect::to("/staff"))
 }

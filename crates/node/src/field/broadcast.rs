@@ -40,7 +40,12 @@ pub fn send(socket: &UdpSocket, datagram: &[u8], mut to: SocketAddr) {
     if let (IpAddr::V4(ip), Ok(SocketAddr::V6(_))) = (to.ip(), socket.local_addr()) {
         to.set_ip(ip.to_ipv6_mapped().into());
     }
-    let _ = socket2::SockRef::from(socket).send_to(datagram, &to.into());
+    let sent = socket2::SockRef::from(socket).send_to(datagram, &to.into());
+    // Datagrams that are queued at an interface count against their socket, so one interface that has stopped sending
+    // fills the socket for all the others.
+    if sent.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock) {
+        let _ = ports::twin_of(socket).and_then(|twin| twin.send_to(datagram, &to.into()));
+    }
 }
 
 pub async fn receive(socket: &UdpSocket) -> (Vec<u8>, SocketAddr) {

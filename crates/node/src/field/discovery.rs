@@ -2,15 +2,15 @@
 //!
 //! A device with no beacon and no fixed peers, which is most handhelds, sends nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::future::pending;
-use std::net::{IpAddr, SocketAddr};
-use std::sync::Arc;
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use floodline_replica::Address;
-use tokio::net::{UdpSocket, lookup_host};
-use tokio::sync::{broadcast, watch};
+use tokio::net::UdpSocket;
+use tokio::sync::{broadcast, oneshot, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::announcement::{Announcement, Foreign, Seal};
@@ -27,6 +27,8 @@ const SEEK_EVERY: Duration = Duration::from_millis(100);
 const SILENCE: Duration = Duration::from_secs(4);
 /// Fixed peers may be at the end of a link that is paid for by the byte.
 const ASK_EVERY: Duration = Duration::from_secs(1);
+/// A fixed peer does not drive off, and on a slow link its beacon can queue behind a minute's worth of data.
+const FIXED_SILENCE: Duration = Duration::from_secs(90);
 const LOOK_UP_EVERY: Duration = Duration::from_secs(30);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(300);
 
@@ -39,6 +41,17 @@ struct Voice {
     seal: Seal,
     name: Address,
     beacon: watch::Receiver<Option<Vec<u8>>>,
+    /// The addresses that `peers` have stood for.
+    fixed: Arc<Mutex<BTreeSet<SocketAddr>>>,
+}
+
+/// Each look-up has a thread of its own, since one can hang for as long as a name server does. The runtime's few
+/// threads are needed to check passwords.
+async fn look_up(peer: String) -> Vec<SocketAddr> {
+    let (answer, answered) = oneshot::channel();
+    let work = move || drop(answer.send(peer.to_socket_addrs().into_iter().flatten().collect()));
+    let _ = std::thread::Builder::new().name("look-up".into()).spawn(work);
+    answered.await.unwrap_or_default()
 }
 
 impl Voice {
@@ -66,9 +79,18 @@ impl Voice {
         }
     }
 
+    fn fixed(&self) -> MutexGuard<'_, BTreeSet<SocketAddr>> {
+        self.fixed.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     async fn ask(self, peer: String) {
+        let mut found = Vec::new();
         loop {
-            let found: Vec<_> = lookup_host(&peer).await.into_iter().flatten().collect();
+            // A name server that has gone does not take the peer with it.
+            if let fresh @ [_, ..] = &look_up(peer.clone()).await[..] {
+                found = fresh.to_vec();
+                self.fixed().extend(fresh);
+            }
             let stale = Instant::now() + if found.is_empty() { ASK_EVERY } else { LOOK_UP_EVERY };
             while Instant::now() < stale {
                 found.iter().for_each(|to| self.say(*to, true));
@@ -99,14 +121,14 @@ impl Discovery {
         silenced: broadcast::Sender<IpAddr>,
     ) -> Self {
         let name = Address(u64::from_le_bytes(crate::random()));
-        let voice = Voice { socket: Arc::new(own), seal: Seal::of(handle.fleet()), name, beacon };
+        let voice = Voice { socket: Arc::new(own), seal: Seal::of(handle.fleet()), name, beacon, fixed: Arc::default() };
         let (earshot, in_range) = (Earshot::default(), watch::Sender::default());
         if config.discovery {
             let is_vehicle = handle.claims().role.is_vehicle();
-            tokio::spawn(voice.clone().broadcast(config.clone(), in_range.subscribe(), is_vehicle));
+            handle.spawn_vital(voice.clone().broadcast(config.clone(), in_range.subscribe(), is_vehicle));
         }
         for peer in &config.peers {
-            tokio::spawn(voice.clone().ask(peer.clone()));
+            handle.spawn_vital(voice.clone().ask(peer.clone()));
         }
         Self { voice, shared, earshot, in_range, silenced, handle, next_complaint: Instant::now() }
     }
@@ -141,7 +163,10 @@ impl Discovery {
         }
         match self.voice.seal.open(datagram) {
             Ok(Announcement { sender, wants_answer, beacon }) if sender != self.voice.name => {
-                let is_news = self.earshot.hear(sender, beacon, from, Instant::now() + SILENCE);
+                let is_fixed = wants_answer || self.voice.fixed().contains(&from);
+                let has_restarted = is_fixed && self.earshot.forget_others_at(from, sender);
+                let until = Instant::now() + if is_fixed { FIXED_SILENCE } else { SILENCE };
+                let is_news = self.earshot.hear(sender, beacon, from, until) || has_restarted;
                 // A newcomer need not wait for the next broadcast. And whoever this device dials will have heard
                 // its beacon, and so will notice when it has gone.
                 if wants_answer || (is_news && self.voice.beacon.borrow().is_some()) {

@@ -43,6 +43,11 @@ impl Earshot {
         new_route || new_beacon
     }
 
+    /// A device takes a new name at each start, so whoever else was heard by this route has gone. Says whether any was.
+    pub fn forget_others_at(&mut self, route: SocketAddr, sender: Address) -> bool {
+        self.0.extract_if(.., |other, device| *other != sender && device.routes.contains_key(&route)).count() > 0
+    }
+
     pub fn next_expiry(&self) -> Option<Instant> {
         self.0.values().flat_map(|device| device.routes.values()).min().copied()
     }

@@ -77,7 +77,7 @@ async fn carry(
     serial: Serial,
     reporter: &Reporter,
 ) -> io::Result<()> {
-    let (dialled, written, spoken) = (matches!(end, End::Dial(_)), Notify::new(), Notify::new());
+    let (written, spoken) = (Notify::new(), Notify::new());
     let stream = match end {
         End::Accepted(stream) => stream,
         End::Dial(routes) => timeout(CONNECT_WITHIN, connect(routes)).await??,
@@ -89,7 +89,7 @@ async fn carry(
     tokio::select! {
         ended = read(&stream, &spoken, serial, reporter) => ended,
         ended = write(&stream, chunks, [&written, &spoken], serial, reporter) => ended,
-        Err(error) = patience::watch(&stream, dialled, &written, silenced) => Err(error),
+        Err(error) = patience::watch(&stream, &written, silenced) => Err(error),
         never = pace::keep_sending(&stream) => match never {},
     }
 }
@@ -154,4 +154,44 @@ async fn write(
         reporter.report(super::Report::Link(serial, Report::Room)).await;
     }
     Ok(())
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::os::fd::{BorrowedFd, RawFd};
+
+    use tokio::net::TcpListener;
+
+    use super::*;
+    use crate::Bell;
+
+    /// How long this process's socket with that local address would trust a silent peer, once that has been set.
+    fn timeout_of(local: SocketAddr) -> Option<Duration> {
+        let names = std::fs::read_dir("/proc/self/fd").unwrap().flatten().map(|entry| entry.file_name());
+        names.filter_map(|name| name.to_str()?.parse::<RawFd>().ok()).find_map(|number| {
+            // SAFETY: it is only asked about, and a descriptor that has been closed meanwhile gives an error.
+            let descriptor = unsafe { BorrowedFd::borrow_raw(number) };
+            let socket = SockRef::from(&descriptor);
+            socket.local_addr().ok()?.as_socket().filter(|address| *address == local)?;
+            socket.tcp_user_timeout().ok()?
+        })
+    }
+
+    #[tokio::test]
+    async fn the_end_that_dialled_gives_up_on_a_dead_link_within_a_minute() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (reports, _reported) = mpsc::channel(1);
+        let (end, silenced) = (End::Dial(vec![listener.local_addr().unwrap()]), broadcast::Sender::new(1));
+        let _link = Link::spawn(end, Serial(1), Reporter { reports, bell: Bell::default() }, silenced.subscribe());
+        let (_accepted, dialler) = listener.accept().await.unwrap();
+        let set = async {
+            loop {
+                match timeout_of(dialler) {
+                    Some(timeout) => return timeout,
+                    None => sleep(Duration::from_millis(5)).await,
+                }
+            }
+        };
+        assert!(timeout(Duration::from_secs(90), set).await.unwrap() < Duration::from_secs(60));
+    }
 }

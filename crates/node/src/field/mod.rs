@@ -85,8 +85,8 @@ impl Field {
         let (beacon, silenced) = (watch::Sender::new(None), tokio::sync::broadcast::Sender::new(64));
         let discovery = Discovery::new(config, handle.clone(), own, shared, beacon.subscribe(), silenced.clone());
         let in_range = discovery.in_range();
-        tokio::spawn(discovery.run());
-        tokio::spawn(door::answer(listener, reporter.clone(), handle.clone()));
+        handle.spawn_vital(discovery.run());
+        handle.spawn_vital(door::answer(listener, reporter.clone(), handle.clone()));
         Ok(Self {
             started: Instant::now(),
             ticked: None,

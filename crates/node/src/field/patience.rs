@@ -20,9 +20,9 @@ struct Patience {
     give_up_after: u32,
 }
 
-/// The end that dialled can hear the other's beacon, so it has little to learn from a probe.
-const IDLE_DIALLED: Patience = Patience { probe_after: 300, give_up_after: 306 };
-const IDLE_ACCEPTED: Patience = Patience { probe_after: 45, give_up_after: 51 };
+/// Both ends probe. A beacon does not show that a link is alive: the other end may have given it up during a fade, or
+/// this end's address may have changed. A member must notice that in time to be a write's third disk within 2 minutes.
+const IDLE: Patience = Patience { probe_after: 45, give_up_after: 51 };
 /// It lapses before its probe is due, so only unacknowledged bytes can end the link.
 const SENDING: Patience = Patience { probe_after: 45, give_up_after: 10 };
 const DOUBTFUL: Patience = Patience { probe_after: 1, give_up_after: 3 };
@@ -47,18 +47,17 @@ impl Patience {
 /// Keeps the kernel's timeouts suited to the link. When they run out, reading from it fails.
 pub async fn watch(
     stream: &TcpStream,
-    dialled: bool,
     written: &Notify,
     mut silenced: broadcast::Receiver<IpAddr>,
 ) -> io::Result<Infallible> {
-    let (host, idle) = (stream.peer_addr()?.ip().to_canonical(), if dialled { IDLE_DIALLED } else { IDLE_ACCEPTED });
-    let mut patience = idle;
+    let host = stream.peer_addr()?.ip().to_canonical();
+    let mut patience = IDLE;
     patience.apply(stream)?;
     loop {
         let next = tokio::select! {
             () = async { while silenced.recv().await.is_ok_and(|silent| silent != host) {} } => DOUBTFUL,
             () = written.notified(), if patience != DOUBTFUL => SENDING,
-            () = patience.lapse(), if patience != idle => idle,
+            () = patience.lapse(), if patience != IDLE => IDLE,
         };
         if std::mem::replace(&mut patience, next) != next {
             patience.apply(stream)?;

@@ -3,7 +3,7 @@
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
-use socket2::{Domain, Socket, Type};
+use socket2::{Domain, SockRef, Socket, Type};
 use tokio::net::{TcpListener, UdpSocket};
 
 use crate::{Config, StartError};
@@ -51,6 +51,13 @@ fn pair(address: SocketAddr) -> io::Result<(TcpListener, UdpSocket)> {
 pub fn udp(address: SocketAddr, shared: bool) -> io::Result<UdpSocket> {
     let prepare = |socket: &Socket| socket.set_broadcast(true).and(socket.set_reuse_port(shared));
     UdpSocket::from_std(bind(address, Type::DGRAM, prepare)?.into())
+}
+
+/// Another socket with the same address, and a send buffer of its own. It must be dropped at once, since it would take
+/// the datagrams that arrive for the first.
+pub fn twin_of(socket: &UdpSocket) -> io::Result<Socket> {
+    SockRef::from(socket).set_reuse_address(true)?;
+    bind(socket.local_addr()?, Type::DGRAM, |twin| twin.set_broadcast(true).and(twin.set_reuse_address(true)))
 }
 
 /// `[::]` takes IPv4 too, and means `0.0.0.0` on a system without IPv6.

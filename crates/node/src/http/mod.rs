@@ -1,19 +1,20 @@
 //! The HTTP/JSON API.
 
+mod connections;
 mod freight;
 mod metrics;
 mod reply;
 mod request;
 mod routes;
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use axum::extract::{DefaultBodyLimit, Request, State};
+use axum::http::uri::Authority;
 use axum::http::{StatusCode, header};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use axum::serve::ListenerExt;
 use axum::{Json, Router};
 use tokio::net::TcpListener;
 
@@ -38,9 +39,7 @@ pub fn serve(config: &Config, handle: Handle, pages: Router) -> Result<SocketAdd
         false => api.route_layer(axum::middleware::from_fn(refuse_browsers)),
     };
     let api = api.route("/openapi.json", get(async || Json(openapi()))).layer(DefaultBodyLimit::max(MAX_BODY_BYTES));
-    let service = api.with_state(handle).merge(pages).into_make_service_with_connect_info::<SocketAddr>();
-    let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
-    tokio::spawn(axum::serve(listener, service).into_future());
+    handle.spawn_vital(connections::accept(listener, api.with_state(handle.clone()).merge(pages)));
     Ok(address)
 }
 
@@ -57,10 +56,14 @@ async fn require_token(State(handle): State<Handle>, request: Request, next: Nex
 /// With no token to stop it, any web page that is open on this computer could call the API.
 async fn refuse_browsers(request: Request, next: Next) -> Response {
     let agent = request.headers().get(header::USER_AGENT);
+    // A page can change its user agent, and can point its own name at this computer, but cannot change that name.
+    let host = request.headers().get(header::HOST).and_then(|host| host.to_str().ok()?.parse::<Authority>().ok());
+    let is_an_address = |host: &str| host == "localhost" || host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok();
     if request.headers().contains_key(header::ORIGIN)
+        || host.is_some_and(|host| !is_an_address(host.host()))
         || agent.is_some_and(|agent| agent.as_bytes().starts_with(b"Mozilla/"))
     {
-        let advice = "a browser may use the API only with a token: set `require_token = true` in floodline.toml";
+        let advice = "a browser, or a client that uses a host name, needs a token: set `require_token = true` in floodline.toml";
         return Problem::new(StatusCode::FORBIDDEN, "unauthorized", advice).into_response();
     }
     next.run(request).await

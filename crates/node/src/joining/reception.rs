@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::{Mutex, MutexGuard, PoisonError};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use floodline_fleet::{Delegation, Volunteer, is_good_name};
 use floodline_record::DeviceId;
@@ -44,13 +44,14 @@ pub struct Invitation {
 struct Issued {
     code: Code,
     delegation: Delegation,
-    expires: Instant,
+    /// By both clocks: the steady one stands still while a laptop sleeps, and the other can be set back.
+    expires: (Instant, SystemTime),
     used: bool,
 }
 
 impl Issued {
     fn verdict(&self) -> Verdict {
-        match (self.used, Instant::now() < self.expires) {
+        match (self.used, Instant::now() < self.expires.0 && SystemTime::now() < self.expires.1) {
             (true, _) => Verdict::Used,
             (_, false) => Verdict::Expired,
             _ => Verdict::Open,
@@ -76,7 +77,7 @@ impl Reception {
             return Err(InviteError::Lifetime);
         }
         let (code, mut codes) = (Code::draw(), self.codes());
-        codes.push_front(Issued { code, delegation, expires: Instant::now() + lifetime, used: false });
+        codes.push_front(Issued { code, delegation, expires: (Instant::now() + lifetime, SystemTime::now() + lifetime), used: false });
         codes.truncate(MAX_CODES);
         Ok(Invitation { code: code.to_string(), link: code.link(), expires_in_s: lifetime.as_secs() })
     }

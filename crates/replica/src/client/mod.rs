@@ -70,7 +70,7 @@ impl Replica {
     pub(crate) fn take_request(&mut self, request: Request, session: Option<&Session>) -> Ticket {
         self.clients.last_ticket += 1;
         let number = self.clients.last_ticket;
-        let token = session.filter(|session| !session.0.is_empty()).map(Token::parse).transpose();
+        let token = session.filter(|session| !session.0.is_empty()).map(|session| Token::parse(session, &self.enrolment.secret)).transpose();
         let admitted = token.and_then(|token| match &request {
             _ if self.clients.pending.len() >= MAX_PENDING => Err(Refusal::Busy),
             Request::Search(search) if search.name.len() > MAX_NAME_BYTES => {
@@ -86,7 +86,7 @@ impl Replica {
                 self.pursue(number);
             }
             Err(refusal) => {
-                let session = session.cloned().unwrap_or_else(|| self.token().session());
+                let session = session.cloned().unwrap_or_else(|| self.token().session(&self.enrolment.secret));
                 self.actions.push(Action::Respond {
                     ticket: Ticket(number),
                     response: Response { session, result: Err(refusal) },
@@ -218,7 +218,7 @@ impl Replica {
             self.note_shown(glimpses, reply);
             asked.into_iter().for_each(|record| self.note_fetching(record, fetch, reply));
         }
-        let session = token.filter(|_| behind).unwrap_or_else(|| self.token()).session();
+        let session = token.filter(|_| behind).unwrap_or_else(|| self.token()).session(&self.enrolment.secret);
         self.actions.push(Action::Respond { ticket: Ticket(number), response: Response { session, result } });
     }
 

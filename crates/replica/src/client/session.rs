@@ -3,7 +3,7 @@
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use floodline_api::{Refusal, Session};
-use floodline_fleet::Role;
+use floodline_fleet::{Role, SecretKey};
 use floodline_record::{DeviceId, UpdateId};
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +15,9 @@ use crate::timers::Timer;
 use crate::vector::{Heads, Vector};
 use crate::{LinkId, Millis, Replica};
 
+const TOKEN: &str = "session token";
+/// Room for thousands of streams, where a token usually names a few. It still fits in a request's headers.
+const MAX_TOKEN_BYTES: usize = 40 << 10;
 /// For this long after a start, whatever a shelter's camp has may be what the shelter had.
 const SUSPECT_AFTER_START: Millis = Millis::minutes(5);
 /// A hub that takes longer than this to catch up lets a keeper take over meanwhile.
@@ -32,11 +35,19 @@ pub(super) struct Token {
     moment: Option<Moment>,
     last_write: Option<UpdateId>,
     shown: u32,
+    /// This device issued it. Any other token, such as one from before tokens had tags, can make its own client wait,
+    /// and changes nothing on the device.
+    #[serde(skip)]
+    is_authentic: bool,
 }
 
 impl Token {
-    pub fn parse(session: &Session) -> Result<Self, Refusal> {
-        let token = URL_SAFE_NO_PAD.decode(&session.0).ok().and_then(|bytes| decode(&bytes));
+    pub fn parse(session: &Session, secret: &SecretKey) -> Result<Self, Refusal> {
+        let bytes = URL_SAFE_NO_PAD.decode(&session.0).ok().filter(|bytes| bytes.len() <= MAX_TOKEN_BYTES);
+        let token = bytes.and_then(|bytes| {
+            let is_authentic = bytes.split_last_chunk().is_some_and(|(body, tag)| secret.tag(TOKEN, body) == *tag);
+            Some(Self { is_authentic, ..decode(&bytes)? })
+        });
         token.ok_or_else(|| Refusal::Invalid("that is not a session token: send back the last one, or none".into()))
     }
 
@@ -45,8 +56,12 @@ impl Token {
         self.frontier = Vector::default();
     }
 
-    pub fn session(&self) -> Session {
-        Session(URL_SAFE_NO_PAD.encode(encode(self)))
+    pub fn session(&self, secret: &SecretKey) -> Session {
+        let mut bytes = encode(self);
+        if self.is_authentic {
+            bytes.extend(secret.tag(TOKEN, &bytes));
+        }
+        Session(URL_SAFE_NO_PAD.encode(bytes))
     }
 }
 
@@ -72,6 +87,7 @@ impl Replica {
             moment: self.sights.moment(),
             last_write: self.outbox.pen.last,
             shown: self.shown.count,
+            is_authentic: true,
         }
     }
 
@@ -82,6 +98,9 @@ impl Replica {
 
     /// What a client saw before the device lost its disk, the device has shown too, and its next write depends on.
     pub(super) fn inherit(&mut self, token: &Token, request: u64) {
+        if !token.is_authentic {
+            return;
+        }
         let forgot_write = token.last_write.is_some_and(|id| !self.outbox.pen.written.has(id));
         let forgot_moment = token.moment.is_some_and(|moment| !self.sights.includes(moment));
         if token.device == self.me.device && (forgot_write || forgot_moment || token.shown > self.shown.count) {

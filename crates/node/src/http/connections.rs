@@ -1,0 +1,83 @@
+//! Serving HTTP on a bounded number of connections, so that browsers cannot use up the sockets that links need.
+
+use std::collections::{HashMap, VecDeque};
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use axum::Router;
+use axum::extract::ConnectInfo;
+use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinHandle;
+
+/// The most connections from this computer, and from all others together.
+const MAX_LOCAL: usize = 1024;
+const MAX_REMOTE: usize = 256;
+/// The most that a connection buffers, which is also the most that a request's headers may take.
+const MAX_BUFFER_BYTES: usize = 64 << 10;
+/// Another computer must send each request's headers within this time. This also ends its idle connections.
+const HEADERS_WITHIN: Duration = Duration::from_secs(60);
+
+struct Connection {
+    peer: IpAddr,
+    /// A request is being answered.
+    is_busy: Arc<AtomicBool>,
+    task: JoinHandle<()>,
+}
+
+pub async fn accept(listener: TcpListener, router: Router) {
+    let (mut local, mut remote) = (VecDeque::new(), VecDeque::new());
+    loop {
+        let Ok((stream, peer)) = listener.accept().await else {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            continue;
+        };
+        let address = peer.ip().to_canonical();
+        let (open, most) = if address.is_loopback() { (&mut local, MAX_LOCAL) } else { (&mut remote, MAX_REMOTE) };
+        make_room(open, most).await;
+        let is_busy = Arc::default();
+        let task = tokio::spawn(serve(stream, peer, router.clone(), Arc::clone(&is_busy)));
+        open.push_back(Connection { peer: address, is_busy, task });
+    }
+}
+
+/// The address with the most connections gives up its oldest, and an idle one if it has any.
+async fn make_room(open: &mut VecDeque<Connection>, most: usize) {
+    if open.len() >= most {
+        open.retain(|connection| !connection.task.is_finished());
+    }
+    if open.len() < most {
+        return;
+    }
+    let mut counts = HashMap::<IpAddr, usize>::new();
+    open.iter().for_each(|connection| *counts.entry(connection.peer).or_default() += 1);
+    let rank = |at: &usize| (counts[&open[*at].peer], !open[*at].is_busy.load(Ordering::Relaxed));
+    if let Some(Connection { task, .. }) = (0..open.len()).rev().max_by_key(rank).and_then(|at| open.remove(at)) {
+        task.abort();
+        let _ = task.await;
+    }
+}
+
+async fn serve(stream: TcpStream, peer: SocketAddr, router: Router, is_busy: Arc<AtomicBool>) {
+    let _ = stream.set_nodelay(true);
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(|mut request| {
+        request.extensions_mut().insert(ConnectInfo(peer));
+        is_busy.store(true, Ordering::Relaxed);
+        let (response, is_busy) = (router.call(request), &is_busy);
+        async move {
+            let response = response.await;
+            is_busy.store(false, Ordering::Relaxed);
+            response
+        }
+    });
+    let mut http = http1::Builder::new();
+    let deadline = (!peer.ip().to_canonical().is_loopback()).then_some(HEADERS_WITHIN);
+    http.timer(TokioTimer::new()).header_read_timeout(deadline).max_buf_size(MAX_BUFFER_BYTES);
+    let _ = http.serve_connection(TokioIo::new(stream), service).await;
+}
