@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 struct Shelter {
     api: SocketAddr,
     token: String,
-    _node: Node,
+    node: Node,
     _home: tempfile::TempDir,
 }
 
@@ -28,7 +28,7 @@ impl Shelter {
         let mut setup = Setup::new(folder).unwrap();
         setup.config = Config::on_loopback(None);
         let node = setup.start().unwrap();
-        Self { api: node.addresses().api.unwrap(), token, _node: node, _home: home }
+        Self { api: node.addresses().api.unwrap(), token, node, _home: home }
     }
 
     fn request(&self, route: &str, session: &str, body: &str) -> Vec<u8> {
@@ -182,4 +182,13 @@ fn clients_that_stall_hold_up_nobody() {
     };
     let _stalled: Vec<_> = (0..300).map(stall).collect();
     shelter.create("Ana Ruiz");
+}
+
+#[test]
+fn the_device_stops_if_a_task_that_it_needs_panics() {
+    let Shelter { node, .. } = &Shelter::start();
+    node.block_on(async {
+        node.handle().spawn_vital(async { panic!("a fault in a task") });
+        tokio::time::timeout(Duration::from_secs(90), node.handle().stopped()).await.unwrap();
+    });
 }

@@ -6,5 +6,7 @@ mod drives;
 mod edits;
 mod enrolment;
 mod records;
+mod running;
 mod site;
 mod stranded;
+mod strangers;

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::io::Write;
 use std::net::UdpSocket;
 use std::path::PathBuf;
-use std::process::{Child, Command, ExitStatus};
+use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
 use floodline_node::{Addresses, Folder};
@@ -121,6 +122,18 @@ impl Site {
         });
     }
 
+    /// Starts a device whose log goes elsewhere.
+    pub fn serve_logging_to(&mut self, device: &str, line: &str, log: impl Into<Stdio>) {
+        File::create(self.path(&format!("{device}.log"))).unwrap();
+        self.running.insert(device.into(), self.command(device, line).stderr(log).spawn().unwrap());
+        until("it serves", || self.attempt(device, "status").is_ok());
+    }
+
+    /// For signals that it outlives.
+    pub fn notify(&self, device: &str, signal: &str) {
+        Command::new("sh").args(["-c", &format!("kill -{signal} {}", self.running[device].id())]).status().unwrap();
+    }
+
     pub fn log(&self, device: &str) -> String {
         fs::read_to_string(self.path(&format!("{device}.log"))).unwrap()
     }
@@ -150,4 +163,31 @@ impl Drop for Site {
             let _ = child.wait();
         }
     }
+}
+
+/// Runs the calling test again in network and mount namespaces of its own, after `script` has set them up. Returns true
+/// in there, and false outside once that run has passed.
+pub fn in_own_network(script: &str) -> bool {
+    const INSIDE: &str = "FLOODLINE_TEST_IN_OWN_NETWORK";
+    if std::env::var_os(INSIDE).is_some() {
+        return true;
+    }
+    let shell = |script: &str| {
+        let mut unshare = Command::new("unshare");
+        unshare.args(["--map-root-user", "--net", "--mount", "sh", "-ec", &format!("ip link set lo up\n{script}")]);
+        unshare.env("PATH", std::env::var("PATH").unwrap_or_default() + ":/usr/sbin:/sbin").env(INSIDE, "1");
+        unshare
+    };
+    let test = std::thread::current().name().unwrap().to_owned();
+    if !shell(script).output().is_ok_and(|trial| trial.status.success()) {
+        // Straight to the terminal, because the test runner hides what a passing test prints.
+        let notice = format!("SKIPPED: {test} needs network namespaces, `unshare` and iproute2\n");
+        std::io::stderr().write_all(notice.as_bytes()).unwrap();
+        return false;
+    }
+    let mut run = shell(&format!("{script}\nexec \"$0\" --exact {test}"));
+    let output = run.arg(std::env::current_exe().unwrap()).output().unwrap();
+    let printed = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success() && printed.contains("1 passed"), "{printed}");
+    false
 }

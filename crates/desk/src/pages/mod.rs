@@ -25,8 +25,8 @@ mod supplies;
 mod waiting;
 
 use axum::Router;
-use axum::extract::FromRequestParts;
 use axum::extract::DefaultBodyLimit;
+use axum::extract::FromRequestParts;
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::from_fn;
 use axum::response::IntoResponse;

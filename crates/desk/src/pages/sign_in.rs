@@ -1,5 +1,6 @@
 //! Signing in and out.
 
+use axum::http::StatusCode;
 use axum::response::{IntoResponse, Redirect, Response};
 use axum::{Extension, Form};
 use maud::{Markup, html};
@@ -7,7 +8,7 @@ use maud::{Markup, html};
 use super::form::{self, Input, Shape, Typed, hidden};
 use super::frame::Page;
 use crate::guard::{Visit, Visitor};
-use crate::problem::Outcome;
+use crate::problem::{Outcome, Problem};
 use crate::staff::{self, MIN_PASSWORD};
 
 /// Stands in for a sign-in's token in a browser that has been left to the public.
@@ -32,7 +33,18 @@ pub fn password(typed: &Typed) -> &str {
     typed.0.get("password").map_or("", String::as_str)
 }
 
-/// Whoever sets a device up is at the device, and becomes its first member of staff.
+/// Whoever sets a device up is at the device, and may make its first account in a browser. Once the device has any
+/// record to protect, being first at its keyboard is not enough, and it takes the command.
+async fn may_make_first_account(visit: &Visit) -> Outcome<bool> {
+    let device = &visit.device;
+    if !visit.is_local || !staff::names(device).await?.is_empty() {
+        return Ok(false);
+    }
+    let status = device.status().await?;
+    let is_alone = status.neighbours.is_empty() && status.news.iter().all(|news| news.age_s.is_none());
+    Ok(is_alone && status.entries == 0 && status.not_lasting == 0)
+}
+
 async fn sign_in_page(visit: &Visit, typed: &Typed) -> Outcome<Page> {
     let is_first = staff::names(&visit.device).await?.is_empty();
     let body = html! {
@@ -43,7 +55,9 @@ async fn sign_in_page(visit: &Visit, typed: &Typed) -> Outcome<Page> {
                 @if visit.is_demonstration() {
                     p { (say!("staff.demonstration_lead")) }
                     button.primary { (say!("staff.enter")) }
-                } @else if is_first && !visit.is_local {
+                } @else if !visit.address.is_loopback() {
+                    p { (say!("staff.not_here")) }
+                } @else if is_first && !may_make_first_account(visit).await? {
                     p { (say!("staff.none_yet")) }
                 } @else {
                     @if is_first { p { (say!("staff.first")) } }
@@ -67,8 +81,11 @@ pub async fn submit(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Outc
         if visit.is_demonstration() {
             return Ok(String::new());
         }
+        if !visit.address.is_loopback() {
+            return Err(Problem::new(StatusCode::FORBIDDEN, say!("staff.not_here")));
+        }
         desk.wrong_passwords.take(visit.address)?;
-        if visit.is_local && staff::names(device).await?.is_empty() {
+        if may_make_first_account(&visit).await? {
             staff::add(desk, device, name, password(&typed)).await?;
         }
         staff::sign_in(desk, device, name, password(&typed))

@@ -50,7 +50,6 @@ fn the_kiosk_finds_adults_and_gives_away_nothing_else() {
 #[test]
 fn only_staff_get_past_the_search_and_only_from_the_desks_own_pages() {
     let (laptop, browser) = (Laptop::start(), Browser::laptop());
-    let record = laptop.create(Kind::Person, json!({ "name": "Ana Ruiz", "status": "missing" }));
     let config = ureq::Agent::config_builder().http_status_as_error(false).max_redirects(0).proxy(None);
     let agent: ureq::Agent = config.build().into();
     let at = |path: &str| format!("{}{path}", laptop.url);
@@ -66,6 +65,9 @@ fn only_staff_get_past_the_search_and_only_from_the_desks_own_pages() {
     browser.sees("Nobody has an account");
     browser.fill(&[("Name", "Noor"), ("Password", PASSWORD)]);
     browser.press("Sign in");
+    browser.sees("Lock for public use");
+    let record = laptop.create(Kind::Person, json!({ "name": "Ana Ruiz", "status": "missing" }));
+    browser.go(&at("/missing"));
     browser.sees("Ana Ruiz");
 
     let record = format!("/records/{record}");

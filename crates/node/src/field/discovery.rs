@@ -121,7 +121,8 @@ impl Discovery {
         silenced: broadcast::Sender<IpAddr>,
     ) -> Self {
         let name = Address(u64::from_le_bytes(crate::random()));
-        let voice = Voice { socket: Arc::new(own), seal: Seal::of(handle.fleet()), name, beacon, fixed: Arc::default() };
+        let voice =
+            Voice { socket: Arc::new(own), seal: Seal::of(handle.fleet()), name, beacon, fixed: Arc::default() };
         let (earshot, in_range) = (Earshot::default(), watch::Sender::default());
         if config.discovery {
             let is_vehicle = handle.claims().role.is_vehicle();

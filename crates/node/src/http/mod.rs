@@ -63,7 +63,8 @@ async fn refuse_browsers(request: Request, next: Next) -> Response {
         || host.is_some_and(|host| !is_an_address(host.host()))
         || agent.is_some_and(|agent| agent.as_bytes().starts_with(b"Mozilla/"))
     {
-        let advice = "a browser, or a client that uses a host name, needs a token: set `require_token = true` in floodline.toml";
+        let advice =
+            "a browser, or a client that uses a host name, needs a token: set `require_token = true` in floodline.toml";
         return Problem::new(StatusCode::FORBIDDEN, "unauthorized", advice).into_response();
     }
     next.run(request).await

@@ -49,9 +49,13 @@ struct Issued {
     used: bool,
 }
 
+fn is_ahead((steady, wall): (Instant, SystemTime)) -> bool {
+    Instant::now() < steady && SystemTime::now() < wall
+}
+
 impl Issued {
     fn verdict(&self) -> Verdict {
-        match (self.used, Instant::now() < self.expires.0 && SystemTime::now() < self.expires.1) {
+        match (self.used, is_ahead(self.expires)) {
             (true, _) => Verdict::Used,
             (_, false) => Verdict::Expired,
             _ => Verdict::Open,
@@ -77,7 +81,12 @@ impl Reception {
             return Err(InviteError::Lifetime);
         }
         let (code, mut codes) = (Code::draw(), self.codes());
-        codes.push_front(Issued { code, delegation, expires: (Instant::now() + lifetime, SystemTime::now() + lifetime), used: false });
+        codes.push_front(Issued {
+            code,
+            delegation,
+            expires: (Instant::now() + lifetime, SystemTime::now() + lifetime),
+            used: false,
+        });
         codes.truncate(MAX_CODES);
         Ok(Invitation { code: code.to_string(), link: code.link(), expires_in_s: lifetime.as_secs() })
     }
@@ -138,4 +147,16 @@ async fn fresh_number(delegation: &Delegation, handle: &Handle) -> io::Result<De
         }
     });
     noted.await.map_err(io::Error::other)?.map_err(io::Error::other)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_code_ages_while_the_steady_clock_stands_still() {
+        let steady = Instant::now() + MAX_LIFETIME;
+        assert!(is_ahead((steady, SystemTime::now() + MAX_LIFETIME)));
+        assert!(!is_ahead((steady, SystemTime::now() - MAX_LIFETIME)));
+    }
 }

@@ -70,7 +70,10 @@ impl Replica {
     pub(crate) fn take_request(&mut self, request: Request, session: Option<&Session>) -> Ticket {
         self.clients.last_ticket += 1;
         let number = self.clients.last_ticket;
-        let token = session.filter(|session| !session.0.is_empty()).map(|session| Token::parse(session, &self.enrolment.secret)).transpose();
+        let token = session
+            .filter(|session| !session.0.is_empty())
+            .map(|session| Token::parse(session, &self.enrolment.secret))
+            .transpose();
         let admitted = token.and_then(|token| match &request {
             _ if self.clients.pending.len() >= MAX_PENDING => Err(Refusal::Busy),
             Request::Search(search) if search.name.len() > MAX_NAME_BYTES => {
