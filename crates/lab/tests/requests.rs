@@ -108,6 +108,34 @@ fn an_edit_replaces_a_value_that_was_shown_though_the_device_has_no_copy_of_it()
     assert!(!valley.finds("s0", "Ana Ruiz") && !valley.finds("s0", "Bo Chen"));
 }
 
+/// A search shows the phone a count of 163 on a long roster. It restarts out of range, and counts 150.
+fn count_after_a_stocktake_with_no_copy() -> Value {
+    let story = format!(
+        "{CAMP}\ncreate s0 hall roster cots=200\nwait 1m\nedit s0 hall cots+=-37\nwait 20m\nmove h3\ncrash h3 1s
+         wait 20m\nmove h3 north\nwait 1h"
+    );
+    let mut valley = Played::until(5, &story);
+    let hall = valley.0.record("hall").unwrap();
+    valley.edit("s0", hall, json!({"set": guests(0, 30, |n| json!({"name": odd_name(n)}))})).unwrap();
+    valley.wait(1);
+    assert!(valley.finds("h3", &odd_name(0)));
+    valley.wait(20);
+    valley.edit("h3", hall, json!({"set": {"cots": 150}, "seen": [hall]})).unwrap();
+    valley.wait(30);
+    valley.values("s0", hall, "cots")
+}
+
+#[test]
+fn a_stocktake_with_no_copy_is_never_shown_alone_with_old_amounts_taken_off() {
+    assert_ne!(count_after_a_stocktake_with_no_copy(), json!([113]));
+}
+
+#[test]
+#[should_panic(expected = "the stocktake is in dispute")]
+fn known_bug_a_stocktake_with_no_copy_replaces_the_count_that_was_shown() {
+    assert!(count_after_a_stocktake_with_no_copy() == json!([150]), "the stocktake is in dispute");
+}
+
 #[test]
 fn a_search_gets_past_namesakes_who_have_left_and_says_when_it_stops_short() {
     let story =
@@ -230,6 +258,18 @@ fn a_search_that_is_sent_out_is_not_crowded_out_by_one_roster() {
     }
     valley.wait(70);
     assert!(valley.finds("h9", &odd_name(0)) && valley.finds("h9", "Ana Ruiz"));
+}
+
+#[test]
+fn a_search_for_a_name_that_is_less_alike_comes_back_beside_a_long_roster() {
+    let rest = format!("{ROUND_TRIPS}\nwait 1h\n{ROUND_TRIPS}\nwait 1h");
+    let mut valley = shelter_of_many_names("camp north s0\ncamp east h9", &rest);
+    valley.wait(40);
+    for name in [&*odd_name(0), &odd_name(2000), "Ana Maria Ruiz Delgado"] {
+        assert!(valley.search_with("h9", name, 10, true).sent_out);
+    }
+    valley.wait(70);
+    assert!(valley.finds("h9", "Ana Ruiz"));
 }
 
 #[test]

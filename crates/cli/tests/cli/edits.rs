@@ -65,7 +65,8 @@ fn a_key_answers_only_the_write_that_it_was_used_for() {
 fn a_check_out_by_name_can_be_sent_again() {
     let site = shelter();
     let roster = site.write("desk", "roster create Hall");
-    site.write("desk", &format!("roster check-in {roster} 'Ana Ruiz'"));
+    site.write("desk", &format!("roster check-in {roster} 'Ana Ruiz' --key form-81"));
+    site.refuses("desk", &format!("roster check-out {roster} 'Ana Ruis' --key form-81"), "nobody of that name");
     let check_out = format!("roster check-out {roster} 'Ana Ruiz' --key form-82");
     site.shows("desk", &check_out, &["Saved"]);
     site.shows("desk", &check_out, &["Already saved"]);

@@ -5,6 +5,7 @@ mod freight;
 mod metrics;
 mod reply;
 mod request;
+mod roll;
 mod routes;
 
 use std::net::{IpAddr, SocketAddr};
