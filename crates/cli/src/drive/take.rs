@@ -45,8 +45,9 @@ pub fn run(boxes: &Boxes, device: &Client, me: &Certificate, trust_revoked: bool
     let mut taking = Taking { boxes, device, me, trust_revoked, sound, pieces, desks, report };
     taking.take_freight()?;
     taking.take_desks()?;
-    device.post_packed::<()>("/v1/freight/finish", &())?;
     let report = Report { damaged_files: boxes.count_lost(&taking.sound, &taking.pieces), ..taking.report };
+    let Unloaded { early, no_room, refused, .. } = report.pieces;
+    device.post_packed::<()>("/v1/freight/finish", &(early + no_room + refused + report.damaged_files == 0))?;
     output.show(&report, || report.describe())?;
     let left_out = report.left_out();
     ensure!(left_out.is_empty(), "not everything was taken in:\n  {}", left_out.join("\n  "));

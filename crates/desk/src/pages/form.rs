@@ -9,8 +9,9 @@ use serde::Deserialize;
 use serde_json::Value;
 
 use super::frame::Page;
-use crate::entry::EntryId;
+use crate::entry::{EntryId, FOLLOWS};
 use crate::guard::Visit;
+use crate::news::Person;
 use crate::problem::{Outcome, Problem};
 use crate::words::term;
 use crate::{fingerprint, random_text, sent};
@@ -30,12 +31,20 @@ impl Typed {
 
     /// The same for a form that is sent again, so that it is written once, but not if it was changed in between.
     pub fn key(&self) -> String {
-        fingerprint(self.0.iter().flat_map(|(name, text)| [name.as_str(), text]))
+        // A form that is shown again has its text trimmed, and an empty choice ticked.
+        let filled = self.0.keys().filter(|name| !self.get(name).is_empty());
+        fingerprint(filled.flat_map(|name| [name.as_str(), self.get(name)]))
     }
 
     /// The values that were on the screen when the form was.
     pub fn seen(&self) -> Vec<UpdateId> {
         self.get("seen").split_whitespace().filter_map(|update| update.parse().ok()).collect()
+    }
+
+    /// The field to write with a new status, which says what news of its person was on the screen.
+    pub fn follows(&self) -> Option<(String, Value)> {
+        let labels: Vec<String> = serde_json::from_str(self.get(FOLLOWS)).ok()?;
+        Some((FOLLOWS.into(), labels.into()))
     }
 
     /// The inputs that were filled in.
@@ -104,6 +113,12 @@ impl Input {
         }))
     }
 
+    /// A browser drops the line breaks from an input of one line, and rewrites those of any other.
+    pub fn is_unchanged(&self, shown: &str, sent: &str) -> bool {
+        let dropped: &[char] = if matches!(self.shape, Shape::Prose) { &['\r'] } else { &['\r', '\n'] };
+        shown.replace(dropped, "") == sent.replace(dropped, "")
+    }
+
     pub fn show(&self, typed: &Typed) -> Markup {
         let Self { field, required, .. } = *self;
         let value = typed.get(field);
@@ -165,6 +180,10 @@ pub fn hidden(name: &str, value: &str) -> Markup {
 
 pub fn seen_text(seen: &[UpdateId]) -> String {
     seen.iter().map(UpdateId::to_string).collect::<Vec<_>>().join(" ")
+}
+
+pub fn follows_text(person: &Person) -> String {
+    Value::from(person.labels()).to_string()
 }
 
 impl Visit {

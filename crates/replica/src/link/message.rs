@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use floodline_api::{List, Scope, Search};
+use floodline_api::{EntryId, Links, List, Marks, Scope, Search};
 use floodline_fleet::Certificate;
 use floodline_record::{Body, DeviceId, Digest, Record, RecordId, Timestamp, Update, UpdateId, deflate, inflate};
 use serde::{Deserialize, Serialize};
@@ -392,6 +392,10 @@ pub(crate) enum Query {
     Horizon(u64),
     Search(Search),
     List(List),
+    Links(Vec<EntryId>),
+    Marks {
+        known: Option<u32>,
+    },
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -419,6 +423,8 @@ pub(crate) enum Answer {
     },
     /// What you asked me to keep is the id of an edit, and so of no record.
     IsAnEdit,
+    Links(Links),
+    Marks(Marks),
 }
 
 impl Answer {
@@ -431,6 +437,7 @@ impl Answer {
             }
             Self::Page { records, .. } => records.iter().map(|(id, record)| (*id, record, true)).collect(),
             Self::Nothing | Self::Vouched | Self::Known(_) | Self::Horizon(_) | Self::IsAnEdit => Vec::new(),
+            Self::Links(_) | Self::Marks(_) => Vec::new(),
         }
     }
 }
