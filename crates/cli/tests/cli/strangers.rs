@@ -120,7 +120,7 @@ fn a_forged_session_token_changes_nothing_on_the_device() {
     // Device 1, with no frontier, which claims to have seen 100 streams.
     let streams = (0..100).flat_map(|incarnation| [100, incarnation, 0, 0, 0, 1]);
     let forged: Vec<u8> = [1, 0, 100].into_iter().chain(streams).chain([0; 4]).collect();
-    let search = Request::Search(Search { name: "Ana".into(), limit: 1, send_out: false });
+    let search = Request::Search(Search { name: "Ana".into(), limit: 1, ..Search::default() });
     client.session = Some(Session(base64::engine::general_purpose::URL_SAFE_NO_PAD.encode(forged)));
     assert!(client.ask(&search).unwrap().result.is_ok());
     client.session = None;
