@@ -65,7 +65,7 @@ fn only_staff_get_past_the_search_and_only_from_the_desks_own_pages() {
     browser.sees("Nobody has an account");
     browser.fill(&[("Name", "Noor"), ("Password", PASSWORD)]);
     browser.press("Sign in");
-    browser.sees("Lock for public use");
+    browser.sees("Missing people");
     let record = laptop.create(Kind::Person, json!({ "name": "Ana Ruiz", "status": "missing" }));
     browser.go(&at("/missing"));
     browser.sees("Ana Ruiz");
