@@ -12,6 +12,7 @@ mod parts;
 mod questions;
 mod shortfall;
 mod subscription;
+mod unshown;
 mod waiting;
 mod watchers;
 
@@ -29,6 +30,7 @@ use self::keepers::Muster;
 use self::parts::Outgoing;
 use self::shortfall::Shortfall;
 use self::subscription::Subscription;
+pub(crate) use self::unshown::StandIns;
 pub(crate) use self::waiting::Waiting;
 use self::watchers::Watchers;
 use crate::client::HorizonSource;
@@ -180,7 +182,7 @@ impl Replica {
         if walker {
             self.scores.learn(&reach, self.now);
         }
-        if laden || walker || role == Role::Shelter {
+        if laden || walker || role == Role::Shelter || self.depend_on_one_shelter(&self.hub.keepers) {
             self.appoint(false);
         }
         if laden {
@@ -236,6 +238,7 @@ impl Replica {
             ToHub::Again(handed) => self.take_again(id, &handed)?,
             ToHub::Subscribe(subscribe) => self.subscribe(id, subscribe)?,
             ToHub::Watch(record) => self.watch(id, record)?,
+            ToHub::WatchNew(record) => self.watch_new(id, record)?,
             ToHub::Return(loans) => self.take_back(id, loans)?,
             ToHub::Fetch(record) => self.wish_for(record),
             ToHub::Query(number, query) => self.query(id, number, &query)?,

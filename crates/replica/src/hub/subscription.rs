@@ -196,6 +196,7 @@ impl Replica {
         self.retry_parked(true);
         // A short disk may not keep them for long.
         self.refresh_members(false);
+        self.list_own_records_again();
         self.actions.push(crate::Action::News);
     }
 
@@ -242,6 +243,17 @@ impl Replica {
                 self.hub.watchers.insert((record, id));
             }
             _ => return Err(Fault::Overloaded),
+        }
+        Ok(())
+    }
+
+    /// A copy would hide the first edits in it, and a member may one day have to write those again one by one.
+    pub(super) fn watch_new(&mut self, id: LinkId, record: RecordId) -> Result<(), Fault> {
+        self.watch(id, record)?;
+        let is_unheard_of = !self.log.is_early(record) && !self.log.writers().may_have(record);
+        if is_unheard_of && let Subscription::Live(feed) = self.subscription(id)? {
+            feed.owed.remove(&record);
+            self.send(id, ToMember::Confirmed(record));
         }
         Ok(())
     }

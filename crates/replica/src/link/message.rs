@@ -5,11 +5,12 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use floodline_api::{EntryId, Links, List, Marks, Scope, Search};
+use floodline_api::{EntryId, HeldBack, Links, List, Marks, Scope, Search};
 use floodline_fleet::Certificate;
 use floodline_record::{Body, DeviceId, Digest, Record, RecordId, Timestamp, Update, UpdateId, deflate, inflate};
 use serde::{Deserialize, Serialize};
 
+use super::tunnel::Tunnel;
 use crate::board::{Notice, Versions};
 use crate::client::{HorizonChanges, Known, Seen};
 use crate::custody::{Receipt, Standing};
@@ -37,6 +38,10 @@ pub(crate) enum Message {
     /// Say something, so that I know that you are running.
     Ping,
     Pong,
+    /// Between a repeater and its hub.
+    Tunnel(Tunnel),
+    /// On a link through a repeater: how many of your bytes have come.
+    Received(u64),
 }
 
 /// A shorter message gains too little from packing. A longer one has more than a write in it.
@@ -267,6 +272,8 @@ pub(crate) enum ToHub {
     Subscribe(Subscribe),
     /// I now keep this record too, and may not have all of it.
     Watch(RecordId),
+    /// I have just created this record, so I need a copy only if you have had an edit to it already.
+    WatchNew(RecordId),
     /// I no longer have these loans. Each is named with its last answer, in case another is on its way.
     Return(Vec<(RecordId, u64)>),
     /// Send for this record, as I asked an earlier hub to.
@@ -449,6 +456,8 @@ pub(crate) struct Answered {
     pub answer: Answer,
     /// What its records are about, and so on. The reader may well open those next.
     pub subjects: Vec<(RecordId, Record)>,
+    /// With a search or a list.
+    pub held_back: Option<HeldBack>,
 }
 
 impl Answered {
@@ -486,6 +495,8 @@ pub(crate) enum ToMember {
     Forsaken(Vec<Span>),
     /// The camp has too many loans. Keep only this many of yours.
     Recall(usize),
+    /// I had no update to that new record of yours, and will send you each as it comes.
+    Confirmed(RecordId),
     Part(Part),
     Written(WrittenPage),
     /// Those that I have of the bodies that you asked for.

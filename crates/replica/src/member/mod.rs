@@ -1,5 +1,6 @@
 //! A device's own side: its writes, the records that it keeps, and its dealings with its hub.
 
+mod amounts;
 mod loans;
 mod outbox;
 mod outdated;
@@ -15,6 +16,7 @@ mod tail;
 use floodline_fleet::Role;
 use floodline_record::{Record, RecordId, UpdateId};
 
+pub(crate) use self::amounts::LostEdits;
 pub(crate) use self::loans::FIRM_LOANS;
 pub(crate) use self::outbox::Outbox;
 pub(crate) use self::outdated::Outdated;
@@ -185,13 +187,14 @@ impl Replica {
         while let Some(handed) = self.outbox.next_to_hand(&*self.disk) {
             let age = self.age_if_fresh(handed.write.update.id);
             self.send(hub, ToHub::Hand(Box::new(handed), age));
+            self.expect_hub();
         }
         self.outbox.newly_held_up().into_iter().for_each(|id| self.mention_if_fresh(id, None));
     }
 
     /// Whether its hub has long had no room for its writes, or has lacked what they need.
     pub(crate) fn has_stuck_writes(&self) -> bool {
-        let patience = if self.is_sequencing() { Millis(0) } else { STUCK_AFTER };
+        let patience = if self.is_sequencing() || self.is_without_hub() { Millis(0) } else { STUCK_AFTER };
         self.now - self.unplaced_since >= patience && self.outbox.unplaced().next().is_some()
     }
 
@@ -246,12 +249,19 @@ impl Replica {
             ToMember::Unserved(lack) => self.note_unserved(lack),
             ToMember::Forsaken(places) => self.loss.places = places,
             ToMember::Recall(count) => self.take_recall(count),
+            ToMember::Confirmed(id) => {
+                if self.subscribed && self.pocket.grip(id) == Some(Grip::Unconfirmed) {
+                    self.pocket.regrip(&mut *self.disk, id, Grip::Exact);
+                }
+            }
             ToMember::Part(part) => self.take_part(part)?,
             ToMember::Written(page) => self.take_written(page),
             ToMember::Bodies(bodies) => self.take_own_bodies(bodies),
             ToMember::Answer(answered) => {
                 self.borrow(answered.number, answered.loans());
+                self.clients.held_back_at_hub = answered.held_back;
                 self.take_reply(answered.number, answered.answer);
+                self.clients.held_back_at_hub = None;
             }
         }
         Ok(())
