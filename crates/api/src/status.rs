@@ -13,7 +13,7 @@ pub struct Status {
     pub name: String,
     pub role: String,
     pub camp: Option<String>,
-    /// `hub`, `keeper`, `member`, `carrier`, or `searching` for a hub.
+    /// `hub`, `keeper`, `member`, `carrier`, `searching` for a hub, or `read_only` while its disk is full.
     pub duty: String,
     pub catching_up: bool,
     /// It has shown updates that its hub has given up for lost. It shows only its own records until told to carry on.
@@ -36,6 +36,12 @@ pub struct Status {
     pub not_lasting: u64,
     /// Those of them that follow a write lost to disk damage, whether or not they have been written again.
     pub stranded: u64,
+    /// At least this many of this device's writes were lost to disk damage, and no other device has brought them back.
+    #[serde(default)]
+    pub lost_writes: u64,
+    /// Disk damage may have taken its newest writes at the time, and it cannot tell.
+    #[serde(default)]
+    pub may_have_lost_more: bool,
     /// Since this start: own writes, and others' updates, refused for lack of room.
     pub refused_writes: u64,
     pub refused_carries: u64,

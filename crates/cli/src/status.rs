@@ -31,6 +31,7 @@ fn identity(status: &Status) -> String {
         "hub" => "It is its camp's hub.",
         "keeper" => "It is linked to its camp's hub, and keeps copies for the camp.",
         "member" => "It is linked to its camp's hub.",
+        "read_only" => "Its DISK IS FULL, so it only answers reads: free some space, or raise its `capacity`.",
         "searching" => "It is looking for a hub.",
         _ => "It carries between camps.",
     };
@@ -61,6 +62,15 @@ fn writes(status: &Status) -> String {
     ];
     if status.stranded > 0 {
         rows.push(["STRANDED by disk damage".into(), format!("{}: see `floodline stranded`", status.stranded)]);
+    }
+    if status.lost_writes > 0 {
+        rows.push([
+            "LOST to disk damage".into(),
+            format!("{} or more: check, and enter them again", status.lost_writes),
+        ]);
+    }
+    if status.may_have_lost_more {
+        rows.push(["PERHAPS LOST to disk damage".into(), "the last ones before its repair: check them".into()]);
     }
     titled("Writes", table(rows))
 }

@@ -21,17 +21,20 @@ pub struct Verify {
 impl Verify {
     pub fn run(self, data: &Path, output: Output) -> Result<()> {
         let folder = Folder::open(data)?;
-        let check = || folder.store().and_then(|store| Ok(store.verify().map_err(OpenError::from)?));
-        match check() {
+        crate::desk::load_wording(data)?;
+        match folder.verify() {
             Ok(rows) => output.show(&json!({"sound": true, "rows": rows}), || {
                 format!("Sound: the key, the settings, and every page of the store's {}.", count(rows, "row"))
             }),
-            Err(FolderError::Store(OpenError::Disk(DiskError::Damaged(damage)))) => {
+            Err(FolderError::Store(OpenError::Disk(DiskError::Failed(failure)))) if !self.repair => {
+                bail!("the store cannot be read ({failure}): check the drive, or run `floodline verify --repair`")
+            }
+            Err(FolderError::Store(OpenError::Disk(DiskError::Damaged(damage) | DiskError::Failed(damage)))) => {
                 if !self.repair {
                     bail!("the store is damaged ({damage}): run `floodline verify --repair`");
                 }
                 let rescued = folder.repair()?;
-                check()?;
+                folder.verify()?;
                 output.show(
                     &json!({"sound": true, "damage": damage, "rescued": rescued.rows, "gaps": rescued.gaps}),
                     || {

@@ -61,6 +61,11 @@ pub async fn names(device: &Device) -> Outcome<Vec<String>> {
     device.rows(|rows| Ok(rows.all::<Account>(STAFF).into_iter().map(|account| account.1.name).collect())).await
 }
 
+/// Whether it is known never to have had staff. After damage, an empty list does not show that.
+pub async fn is_new_desk(device: &Device) -> Outcome<bool> {
+    device.rows(|rows| Ok(rows.all::<Account>(STAFF).is_empty() && !rows.0.may_have_lost_some())).await
+}
+
 /// For someone who has an account, this sets a new password and signs them out everywhere.
 pub async fn add(desk: &Desk, device: &Device, name: &str, password: &str) -> Outcome<()> {
     if !(1..=MAX_NAME).contains(&name.chars().count()) {

@@ -77,6 +77,39 @@ impl Table {
         Self::Parity,
         Self::Pasts,
     ];
+
+    /// Whether a repair copies the table's intact rows. It drops the other tables, which are worked out or fetched again.
+    pub fn outlives_a_repair(self) -> bool {
+        match self {
+            // No other device may have these.
+            Self::Outbox | Self::Parity | Self::Retries | Self::Desk => true,
+            Self::Waiting | Self::Loose | Self::Parcels | Self::Slices | Self::Pasts | Self::Notices => true,
+            // These say what the device had written, shown and kept. The replica keeps what it can still rely on.
+            Self::State | Self::Pocket | Self::PocketJournal | Self::PocketBodies => true,
+            Self::Shelf | Self::Manifest | Self::BodyIndex | Self::Records | Self::Names | Self::Answers => false,
+        }
+    }
+
+    /// Those that outlive a repair.
+    pub fn repaired() -> Vec<Self> {
+        Self::ALL.into_iter().filter(|table| table.outlives_a_repair()).collect()
+    }
+}
+
+/// What a repair knows of the rows that it could not copy.
+#[derive(Clone, Debug, Default)]
+pub struct Damage {
+    /// What [`Disk::bytes`] was for each table, by its number. It is empty if that was lost too.
+    pub bytes_before: Vec<u64>,
+    /// The newest commits are gone, and nothing says what was in them.
+    pub took_commits: bool,
+}
+
+impl Damage {
+    /// Whether the repaired disk certainly has all of the table's rows.
+    pub fn has_spared(&self, disk: &dyn Disk, table: Table) -> bool {
+        !self.took_commits && self.bytes_before.get(table as usize) == Some(&disk.bytes(table))
+    }
 }
 
 #[derive(Clone, Debug, thiserror::Error, PartialEq, Eq, serde::Serialize, serde::Deserialize)]

@@ -1,11 +1,24 @@
 //! The part of the store that is lent to the desk.
 
-use floodline_disk::{Disk, DiskError, Table};
+use floodline_disk::{Damage, Disk, DiskError, Table};
+
+const DAMAGED: &[u8] = b"\0damaged";
 
 /// The rows of [`Table::Desk`], which leave this device only in a [`crate::DeskBackup`].
 pub struct DeskRows<'a>(pub(crate) &'a mut dyn Disk);
 
 impl DeskRows<'_> {
+    pub(crate) fn note_repair(&mut self, damage: &Damage) {
+        if !damage.has_spared(self.0, Table::Desk) {
+            self.0.put(Table::Desk, DAMAGED, &[]);
+        }
+    }
+
+    /// Whether a repair may have lost rows, so that a row's absence proves nothing.
+    pub fn may_have_lost_some(&self) -> bool {
+        self.get(DAMAGED).is_some()
+    }
+
     pub fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
         self.0.get(Table::Desk, key)
     }

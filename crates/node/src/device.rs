@@ -1,119 +1,271 @@
 //! The thread that owns the replica.
 
 use std::collections::HashMap;
-use std::ops::ControlFlow;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::{Duration, Instant};
 
-use floodline_api::Response;
-use floodline_disk::DiskError;
-use floodline_fleet::Enrolment;
+use floodline_api::{Request, Session};
+use floodline_disk::{Disk, DiskError, Table};
 use floodline_replica::{Action, Options, Replica, Ticket};
-use floodline_store::{OpenError, Settings, Store};
+use floodline_store::{OpenError, Store};
 use tokio::sync::{broadcast, mpsc};
 
 use crate::handle::{AfterSync, Answer, Errand};
-use crate::{Bell, Event, Surroundings, Unavailable, recovery};
+use crate::recovery::StoreFolder;
+use crate::unsaved::Unsaved;
+use crate::{Bell, Event, Surroundings};
 
 /// How many clients may wait for the next turn, and so how many one sync can serve.
 pub const MAX_ERRANDS: usize = 256;
 /// A disk that has failed is not tried more often than this.
 const REOPEN_EVERY: Duration = Duration::from_secs(1);
+/// Each time that a disk which seemed to have room is full again at once, the wait doubles, up to this.
+const LONGEST_WAIT_FOR_ROOM: Duration = Duration::from_secs(16);
+/// A failure is persistent once it has come this many times, over at least this long, with no longer break than that.
+const PERSISTENT: (u32, Duration, Duration) = (5, Duration::from_secs(600), Duration::from_secs(3600));
 
 pub struct Device {
-    pub folder: PathBuf,
-    pub settings: Settings,
-    pub enrolment: Enrolment,
+    pub folder: StoreFolder,
     pub options: Options,
     pub surroundings: Box<dyn Surroundings>,
     pub bell: Bell,
     pub clock_ahead: Arc<AtomicI64>,
     pub errands: mpsc::Receiver<Errand>,
     pub events: broadcast::Sender<Event>,
+    /// Reads that one replica did not answer, for the next.
+    pub carried_over: Vec<Errand>,
+    pub is_stopping: bool,
+}
+
+struct Client {
+    answer: Answer<floodline_api::Response>,
+    /// Its number, if it is one of the lab's calls.
+    call: Option<u64>,
+    /// The request, if it only reads, and so can be made again.
+    read: Option<(Request, Option<Session>)>,
 }
 
 /// The clients that one replica has yet to answer.
 #[derive(Default)]
 struct Clients {
-    requests: HashMap<Ticket, (Answer<Response>, Option<u64>)>,
+    requests: HashMap<Ticket, Client>,
     work: Vec<AfterSync>,
+}
+
+fn only_reads(request: &Request) -> bool {
+    use Request::{Fetch, List, Read, Search, Stage, Status, Stranded};
+    matches!(request, Read(_) | Fetch(_) | Search(_) | List(_) | Stage(_) | Stranded { .. } | Status)
+}
+
+impl Clients {
+    fn ask(&mut self, replica: &mut Replica, request: Request, session: Option<Session>, client: Client) {
+        let read = only_reads(&request).then(|| (request.clone(), session.clone()));
+        self.requests.insert(replica.request(request, session.as_ref()), Client { read, ..client });
+    }
+}
+
+/// A run of failures of one kind.
+struct Streak {
+    kind: std::mem::Discriminant<DiskError>,
+    count: u32,
+    first: Instant,
+    last: Instant,
+}
+
+impl Streak {
+    /// Returns whether the failure is persistent. If so, the count starts again.
+    fn note(streak: &mut Option<Self>, failure: &DiskError, now: Instant) -> bool {
+        let kind = std::mem::discriminant(failure);
+        let earlier = streak.take().filter(|it| it.kind == kind && now - it.last <= PERSISTENT.2);
+        let (count, first) = earlier.map_or((1, now), |it| (it.count + 1, it.first));
+        *streak =
+            (count < PERSISTENT.0 || now - first < PERSISTENT.1).then_some(Self { kind, count, first, last: now });
+        streak.is_none()
+    }
+}
+
+fn failure_of(error: OpenError) -> DiskError {
+    match error {
+        OpenError::Disk(failure) => failure,
+        other => DiskError::Failed(other.to_string()),
+    }
 }
 
 impl Device {
     /// Runs until it is told to stop. A disk that fails costs the replica, and another is opened.
-    pub fn run(mut self, store: Store) {
-        let mut opened = Ok(store);
+    /// `store` is absent if the disk is full.
+    pub fn run(mut self, store: Option<Store>) {
+        let (mut had_store, mut opened) = (false, store.ok_or(DiskError::Full));
+        let (mut unsaved, mut streak, mut wait_for_room) = (Unsaved::default(), None, Duration::ZERO);
         loop {
             let since = Instant::now();
-            let failure = match opened.map(|store| self.serve(store)) {
-                Ok(Ok(())) => return,
-                Ok(Err(failure)) | Err(OpenError::Disk(failure)) => failure,
-                Err(other) => DiskError::Failed(other.to_string()),
-            };
+            had_store |= opened.is_ok();
+            let Err(mut failure) = opened.and_then(|store| self.serve(store, &mut unsaved)) else { return };
             tracing::error!(%failure, "the disk has failed");
             self.surroundings.reset(&failure);
-            if self.refuse_until(since + REOPEN_EVERY, &failure).is_break() {
-                return;
-            }
-            opened = recovery::reopen(&self.folder, self.settings, &failure);
-        }
-    }
-
-    fn serve(&mut self, store: Store) -> Result<(), DiskError> {
-        let (enrolment, options, now) = (self.enrolment.clone(), self.options.clone(), self.surroundings.now());
-        let mut replica = Replica::open(enrolment, Box::new(store), options, crate::random(), now)?;
-        let mut clients = Clients::default();
-        loop {
-            match self.turn(&mut replica, &mut clients) {
-                Ok(ControlFlow::Continue(())) => self.bell.wait(self.surroundings.patience(replica.next_wake())),
-                Ok(ControlFlow::Break(())) => return Ok(()),
-                Err(failure) => {
-                    let unavailable = Unavailable::Disk(failure.clone());
-                    clients.requests.into_values().for_each(|(answer, _)| drop(answer.send(Err(unavailable.clone()))));
-                    clients.work.into_iter().for_each(|tell| tell(Err(unavailable.clone())));
-                    return Err(failure);
+            let mut has_served_reads = false;
+            if failure == DiskError::Full && self.surroundings.has_own_clock() && !self.is_stopping {
+                let is_again = since.elapsed() < LONGEST_WAIT_FOR_ROOM;
+                wait_for_room = (wait_for_room * 2 * u32::from(is_again)).clamp(REOPEN_EVERY, LONGEST_WAIT_FOR_ROOM);
+                match self.serve_reads(&unsaved, wait_for_room, had_store) {
+                    Ok(()) => has_served_reads = true,
+                    Err(worse) => failure = worse,
                 }
             }
+            if failure != DiskError::Full {
+                // A repair may change the rows that these were made from.
+                unsaved = Unsaved::default();
+            }
+            if !has_served_reads || self.is_stopping {
+                self.refuse_until(since + REOPEN_EVERY, &failure);
+            }
+            if self.is_stopping {
+                return;
+            }
+            let is_persistent = Streak::note(&mut streak, &failure, Instant::now());
+            let reopened = self.check_present(had_store).and_then(|()| self.folder.reopen(&failure, is_persistent));
+            opened = reopened.map_err(failure_of);
         }
     }
 
-    fn turn(&mut self, replica: &mut Replica, clients: &mut Clients) -> Result<ControlFlow<()>, DiskError> {
-        let mut flow = ControlFlow::Continue(());
+    /// If its drive has been unmounted, an empty store would be made in the folder beneath.
+    fn check_present(&self, had_store: bool) -> Result<(), OpenError> {
+        if had_store && !floodline_store::exists(&self.folder.path)? {
+            return Err(DiskError::Failed(format!("the store has gone from {}", self.folder.path.display())).into());
+        }
+        Ok(())
+    }
+
+    fn open_replica(&mut self, disk: impl Disk + 'static, is_read_only: bool) -> Result<Replica, DiskError> {
+        let (options, now) = (Options { is_read_only, ..self.options.clone() }, self.surroundings.now());
+        Replica::open(self.folder.enrolment.clone(), Box::new(disk), options, crate::random(), now)
+    }
+
+    fn serve(&mut self, mut store: Store, unsaved: &mut Unsaved) -> Result<(), DiskError> {
+        unsaved.apply_to(&mut store);
+        let (mut replica, mut clients) = (self.open_replica(store, false)?, Clients::default());
+        *unsaved = Unsaved::default();
+        loop {
+            if let Err(failure) = self.turn(&mut replica, &mut clients) {
+                self.dismiss(clients, &failure);
+                return Err(failure);
+            } else if self.is_stopping {
+                return Ok(());
+            }
+            self.bell.wait(self.surroundings.patience(replica.next_wake()));
+        }
+    }
+
+    /// Answers reads from a full disk, with no links, for at least `least` and until the drive has some room.
+    fn serve_reads(&mut self, unsaved: &Unsaved, least: Duration, had_store: bool) -> Result<(), DiskError> {
+        let mut next_look = Instant::now() + least;
+        'opening: loop {
+            let store =
+                self.check_present(had_store).and_then(|()| self.folder.open_read_only()).map_err(failure_of)?;
+            let (mut replica, mut clients) = (self.open_replica(unsaved.over(store), true)?, Clients::default());
+            loop {
+                let turned = self.read_only_turn(&mut replica, &mut clients, unsaved);
+                if turned != Ok(true) {
+                    self.dismiss(clients, turned.as_ref().err().unwrap_or(&DiskError::Full));
+                    turned?;
+                    continue 'opening;
+                }
+                let is_due = Instant::now() >= next_look;
+                if self.is_stopping || (is_due && floodline_store::has_space(&self.folder.path)) {
+                    self.dismiss(clients, &DiskError::Full);
+                    return Ok(());
+                } else if is_due {
+                    next_look = Instant::now() + REOPEN_EVERY;
+                }
+                let now = self.surroundings.now().steady;
+                let wake = replica.next_wake().map(|wake| Duration::from_millis(wake.0.saturating_sub(now.0)));
+                self.bell.wait(Some(wake.unwrap_or(Duration::MAX).min(next_look - Instant::now())));
+            }
+        }
+    }
+
+    /// Returns false if the replica must be dropped, since it has made a change that its disk refused.
+    fn read_only_turn(
+        &mut self,
+        replica: &mut Replica,
+        clients: &mut Clients,
+        unsaved: &Unsaved,
+    ) -> Result<bool, DiskError> {
+        replica.tick(self.surroundings.now());
+        for _ in 0..self.carried_over.len() + self.errands.len() {
+            match self.carried_over.pop().or_else(|| self.errands.try_recv().ok()) {
+                Some(Errand::Request(request, session, answer, call)) if only_reads(&request) => {
+                    clients.ask(replica, request, session, Client { answer, call, read: None });
+                }
+                Some(Errand::Work(work)) => match unsaved.refuse_during(|| work(Ok(replica))) {
+                    (tell, refused) if refused.is_empty() => clients.work.extend(tell),
+                    (tell, refused) => {
+                        tell.into_iter().for_each(|tell| tell(Err(DiskError::Full.into())));
+                        if refused != [Table::Desk].into() {
+                            return Ok(false);
+                        }
+                    }
+                },
+                errand => errand.into_iter().for_each(|errand| self.refuse(errand, &DiskError::Full)),
+            }
+        }
+        let actions = replica.poll()?;
+        self.act(actions.into_iter().filter(|action| matches!(action, Action::Respond { .. })), clients);
+        Ok(true)
+    }
+
+    /// A full disk fails only writes, so reads wait for the next replica.
+    fn dismiss(&mut self, clients: Clients, failure: &DiskError) {
+        for Client { answer, call, read } in clients.requests.into_values() {
+            match read.filter(|_| *failure == DiskError::Full) {
+                Some((request, session)) => self.carried_over.push(Errand::Request(request, session, answer, call)),
+                None => drop(answer.send(Err(failure.clone().into()))),
+            }
+        }
+        clients.work.into_iter().for_each(|tell| tell(Err(failure.clone().into())));
+    }
+
+    fn turn(&mut self, replica: &mut Replica, clients: &mut Clients) -> Result<(), DiskError> {
         if self.errands.is_empty() || !self.surroundings.gives_way() {
             self.surroundings.deliver(replica);
         }
         self.clock_ahead.store(self.surroundings.clock_ahead(), Ordering::Relaxed);
         // Whoever sends an errand rings afterwards, so any that come later get a turn of their own.
-        let (mut waiting, mut calls_due) = (self.errands.len(), self.surroundings.calls_due());
+        let (mut waiting, mut calls_due) =
+            (self.carried_over.len() + self.errands.len(), self.surroundings.calls_due());
         while let Some(errand) = match (waiting, calls_due) {
             (0, 0) => None,
-            (_, 0) => self.errands.try_recv().ok(),
+            (_, 0) => self.carried_over.pop().or_else(|| self.errands.try_recv().ok()),
             _ => self.errands.blocking_recv(),
         } {
             waiting = waiting.saturating_sub(1);
             match errand {
                 Errand::Request(request, session, answer, call) => {
                     calls_due = calls_due.saturating_sub(call.iter().len());
-                    clients.requests.insert(replica.request(request, session.as_ref()), (answer, call));
+                    clients.ask(replica, request, session, Client { answer, call, read: None });
                 }
                 Errand::TurnedAway(call) => {
                     calls_due = calls_due.saturating_sub(1);
                     self.surroundings.answered(call);
                 }
                 Errand::Work(work) => clients.work.extend(work(Ok(replica))),
-                Errand::Stop => flow = ControlFlow::Break(()),
+                Errand::Stop => self.is_stopping = true,
             }
         }
 
         let actions = replica.poll()?;
+        self.act(actions, clients);
+        self.surroundings.transmit(replica)
+    }
 
+    /// The disk has been synced.
+    fn act(&mut self, actions: impl IntoIterator<Item = Action>, clients: &mut Clients) {
         clients.work.drain(..).for_each(|tell| tell(Ok(())));
         for action in actions {
             match action {
                 Action::Respond { ticket, response } => {
-                    if let Some((answer, call)) = clients.requests.remove(&ticket) {
+                    if let Some(Client { answer, call, .. }) = clients.requests.remove(&ticket) {
                         let _ = answer.send(Ok(response));
                         call.into_iter().for_each(|call| self.surroundings.answered(call));
                     }
@@ -125,23 +277,25 @@ impl Device {
             }
             self.surroundings.act(action);
         }
-        self.surroundings.transmit(replica)?;
-        Ok(flow)
     }
 
-    fn refuse_until(&mut self, deadline: Instant, failure: &DiskError) -> ControlFlow<()> {
+    fn refuse(&mut self, errand: Errand, failure: &DiskError) {
+        match errand {
+            Errand::Request(_, _, answer, _) => drop(answer.send(Err(failure.clone().into()))),
+            Errand::TurnedAway(_) => {}
+            Errand::Work(work) => drop(work(Err(failure.clone().into()))),
+            Errand::Stop => self.is_stopping = true,
+        }
+    }
+
+    fn refuse_until(&mut self, deadline: Instant, failure: &DiskError) {
         loop {
-            while let Ok(errand) = self.errands.try_recv() {
-                match errand {
-                    Errand::Request(_, _, answer, _) => drop(answer.send(Err(failure.clone().into()))),
-                    Errand::TurnedAway(_) => {}
-                    Errand::Work(work) => drop(work(Err(failure.clone().into()))),
-                    Errand::Stop => return ControlFlow::Break(()),
-                }
+            while let Some(errand) = self.carried_over.pop().or_else(|| self.errands.try_recv().ok()) {
+                self.refuse(errand, failure);
             }
             match deadline.checked_duration_since(Instant::now()) {
-                Some(left) => self.bell.wait(Some(left)),
-                None => return ControlFlow::Continue(()),
+                Some(left) if !self.is_stopping => self.bell.wait(Some(left)),
+                _ => return,
             }
         }
     }

@@ -1,17 +1,19 @@
 //! A device's data folder: who it is, its settings, and its store.
 
 use std::fs::{self, DirBuilder};
+use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use floodline_fleet::{Certificate, Delegation, Enrolment, Fleet, SecretKey};
-use floodline_store::{OpenError, Rescued, Settings, Store};
+use floodline_store::{OpenError, Rescued, Settings, Store, Unreadable};
 use serde::{Deserialize, Serialize};
 
+use crate::recovery::StoreFolder;
 use crate::stamped::{self, FileError};
-use crate::{Config, config, recovery};
+use crate::{Config, config};
 
 /// The same on every device that was enrolled at the same time.
 const FLEET: &str = "fleet";
@@ -22,6 +24,7 @@ const CONFIG: &str = "floodline.toml";
 const DELEGATION: &str = "delegation";
 const TOKEN: &str = "token";
 const ADDRESSES: &str = "addresses.json";
+const ADDRESSES_DRAFT: &str = "addresses.draft";
 
 #[derive(Debug, thiserror::Error)]
 pub enum FolderError {
@@ -64,10 +67,16 @@ impl Folder {
 
     /// Makes sure that `create` will find the folder there and free, and returns any settings that are already in it.
     pub fn prepare(path: &Path) -> Result<Config, FolderError> {
-        if path.join(KEY).exists() {
+        if path.join(KEY).try_exists().map_err(FileError::at(path))? {
             return Err(FolderError::Taken(path.to_owned()));
         }
+        let is_new = |folder: &&Path| !folder.as_os_str().is_empty() && !folder.exists();
+        let new: Vec<_> = path.ancestors().take_while(is_new).collect();
         DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(FileError::at(path))?;
+        // A folder's name is kept in its parent.
+        for parent in new.into_iter().map(|folder| folder.join("..")) {
+            fs::File::open(&parent).and_then(|parent| parent.sync_all()).map_err(FileError::at(&parent))?;
+        }
         Self(path.to_owned()).config()
     }
 
@@ -97,8 +106,8 @@ impl Folder {
         if sibling.is_none_or(|sibling| fs::hard_link(sibling.0.join(FLEET), path.join(FLEET)).is_err()) {
             stamped::write(&path.join(FLEET), "fleet", &*enrolment.fleet)?;
         }
-        if !path.join(CONFIG).exists() {
-            fs::write(path.join(CONFIG), config::template(capacity)).map_err(FileError::at(&path))?;
+        if !path.join(CONFIG).try_exists().map_err(FileError::at(&path))? {
+            stamped::replace(&path.join(CONFIG), config::template(capacity).as_bytes())?;
         }
         Self(path.clone()).ensure_token()?;
         // Last, because it is what makes the folder a device's.
@@ -191,8 +200,15 @@ impl Folder {
     /// Makes a token if there is none, so deleting the file and restarting changes it. Clients never do this:
     /// one that raced with a starting device would leave the two with different tokens.
     pub(crate) fn ensure_token(&self) -> Result<String, FolderError> {
-        if self.token().is_ok_and(|token| !token.is_empty()) {
-            return self.token();
+        match self.token() {
+            Ok(token) if !token.is_empty() => return Ok(token),
+            // An error that passes must not lock the device's clients out.
+            Err(FolderError::File(FileError::Io { path, cause }))
+                if ![io::ErrorKind::NotFound, io::ErrorKind::InvalidData].contains(&cause.kind()) =>
+            {
+                return Err(FileError::Io { path, cause }.into());
+            }
+            _ => {}
         }
         let token = format!("{:032x}", u128::from_le_bytes(crate::random()));
         stamped::replace(&self.0.join(TOKEN), token.as_bytes())?;
@@ -203,22 +219,43 @@ impl Folder {
         serde_json::from_slice(&fs::read(self.0.join(ADDRESSES)).ok()?).ok()
     }
 
+    /// Opening the store may take the last of a full drive, and commands must still be able to find the device.
+    pub(crate) fn keep_room_for_addresses(&self) {
+        let _ = fs::write(self.0.join(ADDRESSES_DRAFT), " ");
+    }
+
+    /// It writes over a block that a file already has, so it works on a full drive.
     pub(crate) fn note_addresses(&self, addresses: Addresses) -> Result<(), FolderError> {
         let (path, text) = (self.0.join(ADDRESSES), serde_json::to_vec(&addresses).expect("addresses always encode"));
-        Ok(fs::write(&path, text).map_err(FileError::at(&path))?)
+        let write = |path: &Path| {
+            let mut file = fs::File::options().write(true).create(true).truncate(false).open(path)?;
+            file.write_all(&text).and_then(|()| file.set_len(text.len() as u64))
+        };
+        let draft = self.0.join(ADDRESSES_DRAFT);
+        let written = write(&draft).and_then(|()| fs::rename(&draft, &path)).or_else(|_| write(&path));
+        Ok(written.map_err(FileError::at(&path))?)
     }
 
     /// The store of a device that is not running.
     pub fn store(&self) -> Result<Store, FolderError> {
-        Ok(Store::open(&self.0, self.store_settings()?)?)
+        Ok(Store::open(&self.0, self.store_folder()?.settings)?)
     }
 
-    /// Rebuilds the store from what is intact in it. A device does this by itself when it meets damage.
+    /// Checks the files that the device needs, and changes nothing. Returns how many rows its store has.
+    pub fn verify(&self) -> Result<u64, FolderError> {
+        self.delegation()?;
+        Ok(self.store_folder()?.verify()?)
+    }
+
+    /// Rebuilds the store from what is intact in it. A device does this by itself when it meets damage, but it is slower
+    /// to give up a block that the drive cannot read.
     pub fn repair(&self) -> Result<Rescued, FolderError> {
-        Ok(recovery::repair(&self.0, self.store_settings()?)?)
+        Ok(self.store_folder()?.recover(Unreadable::GiveUp)?)
     }
 
-    fn store_settings(&self) -> Result<Settings, FolderError> {
-        Ok(Settings::capped(self.config()?.capacity_for(self.enrolment()?.certificate.claims.role)))
+    fn store_folder(&self) -> Result<StoreFolder, FolderError> {
+        let enrolment = self.enrolment()?;
+        let settings = Settings::capped(self.config()?.capacity_for(enrolment.certificate.claims.role));
+        Ok(StoreFolder { path: self.0.clone(), settings, enrolment })
     }
 }

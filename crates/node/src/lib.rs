@@ -19,6 +19,7 @@ mod node;
 mod recovery;
 pub mod stamped;
 mod surroundings;
+mod unsaved;
 
 pub use config::Config;
 pub use desk_backup::DeskBackup;
@@ -32,7 +33,6 @@ pub use handle::{Event, Handle, Unavailable};
 pub use http::openapi;
 pub use joining::{Code, Invitation, InviteError, JoinError, join, rejoin};
 pub use node::{Node, Setup, StartError};
-pub use recovery::IRREPLACEABLE;
 pub use surroundings::{Bell, Surroundings};
 
 /// Fresh randomness from the operating system.

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 
 use axum::Router;
+use floodline_disk::DiskError;
 use floodline_replica::{Options, Policy};
 use floodline_store::{OpenError, Settings, Syncing};
 use tokio::runtime::Runtime;
@@ -17,7 +18,8 @@ use crate::driven::Driven;
 use crate::field::Field;
 use crate::handle::Errand;
 use crate::joining::Reception;
-use crate::{Addresses, Bell, Config, Folder, FolderError, Handle, Surroundings, http, recovery};
+use crate::recovery::StoreFolder;
+use crate::{Addresses, Bell, Config, Folder, FolderError, Handle, Surroundings, http};
 
 /// How far a subscriber may fall behind before it is told that it has lagged.
 const MAX_EVENTS: usize = 1024;
@@ -97,7 +99,13 @@ impl Setup {
         let (folder, config) = (&self.folder, &self.config);
         let enrolment = folder.enrolment()?;
         let settings = Settings { cap: config.capacity_for(enrolment.certificate.claims.role), syncing: self.syncing };
-        let store = recovery::open(folder.path(), settings)?;
+        let store_folder = StoreFolder { path: folder.path().to_owned(), settings, enrolment: enrolment.clone() };
+        folder.keep_room_for_addresses();
+        let store = match store_folder.open() {
+            // It can still answer reads.
+            Err(OpenError::Disk(DiskError::Full)) => store_folder.open_read_only().map(|_| None)?,
+            opened => Some(opened?),
+        };
         let token = folder.ensure_token()?.into();
         folder.make_private();
 
@@ -134,17 +142,16 @@ impl Setup {
             tracing::warn!(%error, "commands will look for this device at `api` in floodline.toml");
         }
 
-        let (folder, options, clock_ahead) = (folder.path().to_owned(), self.options, handle.clock_ahead.clone());
         let device = Device {
-            folder,
-            settings,
-            enrolment,
-            options,
+            folder: store_folder,
+            options: self.options,
             surroundings,
             bell,
-            clock_ahead,
+            clock_ahead: handle.clock_ahead.clone(),
             errands: errands_to_run,
             events,
+            carried_over: Vec::new(),
+            is_stopping: false,
         };
         let thread = std::thread::Builder::new().name("replica".into()).spawn(move || device.run(store));
         Ok(Node { handle, addresses, thread: Some(thread.map_err(StartError::Thread)?), sockets })

@@ -1,62 +1,107 @@
 //! Getting a usable store out of a data folder, whatever has happened to it.
 
-use std::path::Path;
+use std::path::PathBuf;
 
-use floodline_disk::{DiskError, Table};
-use floodline_store::{OpenError, Rescued, Settings, Store};
+use floodline_disk::{Damage, Disk, DiskError, Table};
+use floodline_fleet::{Enrolment, Role};
+use floodline_store::{OpenError, Rescued, Settings, Store, Unreadable};
 
-/// What a repair keeps, most precious first. All else is rebuilt from it, or fetched again.
-pub const IRREPLACEABLE: [Table; 9] = [
-    Table::Outbox,
-    Table::Parity,
-    Table::Retries,
-    Table::Desk,
-    Table::Waiting,
-    Table::Loose,
-    Table::Parcels,
-    Table::Slices,
-    Table::Pasts,
-];
+use crate::DeskRows;
 
-/// Puts the store back just as it was if that can be done, and otherwise starts again from what is intact.
-pub fn repair(folder: &Path, settings: Settings) -> Result<Rescued, OpenError> {
-    if floodline_store::mend(folder, settings)? > 0 {
-        match Store::open(folder, settings).and_then(|store| Ok(store.verify()?)) {
-            Err(OpenError::Disk(DiskError::Damaged(_))) => {}
-            verified => return verified.map(|rows| Rescued { rows, gaps: 0 }),
+/// A device's store, while it is not open.
+#[derive(Clone)]
+pub struct StoreFolder {
+    pub path: PathBuf,
+    pub settings: Settings,
+    pub enrolment: Enrolment,
+}
+
+fn rebuild(disk: &mut dyn Disk, damage: &Damage) {
+    DeskRows(disk).note_repair(damage);
+    floodline_replica::salvage(disk, damage);
+}
+
+impl StoreFolder {
+    /// Recovers the store first, if it cannot be opened as it is.
+    pub fn open(&self) -> Result<Store, OpenError> {
+        match self.open_as_it_is() {
+            Err(OpenError::Disk(failure @ (DiskError::Damaged(_) | DiskError::Failed(_)))) => {
+                self.recover_from(&failure, Unreadable::Keep)
+            }
+            opened => opened,
         }
     }
-    salvage(folder, settings)
-}
 
-fn salvage(folder: &Path, settings: Settings) -> Result<Rescued, OpenError> {
-    floodline_store::repair(folder, settings, &IRREPLACEABLE, floodline_replica::salvage)
-}
-
-pub fn open(folder: &Path, settings: Settings) -> Result<Store, OpenError> {
-    match Store::open(folder, settings) {
-        Err(OpenError::Disk(failure @ DiskError::Damaged(_))) => reopen(folder, settings, &failure),
-        opened => opened,
+    pub fn open_read_only(&self) -> Result<Store, OpenError> {
+        self.claim(Store::open_read_only(&self.path, self.settings)?)
     }
-}
 
-/// A large store is not read through when it is opened, so damage that has been met must be repaired unasked.
-pub fn reopen(folder: &Path, settings: Settings, failure: &DiskError) -> Result<Store, OpenError> {
-    let DiskError::Damaged(damage) = failure else { return open(folder, settings) };
-    tracing::error!(damage, "the store is damaged, and is being repaired");
-    let Rescued { rows, gaps } = repair(folder, settings)?;
-    tracing::warn!(rows, gaps, "the store is repaired; other holders will supply anything that is missing");
-    Store::open(folder, settings)
+    /// Changes nothing, and returns how many rows there are.
+    pub fn verify(&self) -> Result<u64, OpenError> {
+        Ok(self.claim(Store::open_to_verify(&self.path, self.settings)?)?.verify()?)
+    }
+
+    /// Opens the store again after it has failed. A large store is not read through when it is opened, so damage that
+    /// has been met must be repaired unasked. Only a failure that `is_persistent` is worth losing anything to end.
+    pub fn reopen(&self, failure: &DiskError, is_persistent: bool) -> Result<Store, OpenError> {
+        match failure {
+            DiskError::Damaged(_) if is_persistent => {
+                // It is in some part of the file that `verify` does not read.
+                self.recover(Unreadable::GiveUp)?;
+                self.salvage()?;
+                self.open_as_it_is()
+            }
+            DiskError::Damaged(_) => self.recover_from(failure, Unreadable::Keep),
+            DiskError::Failed(_) if is_persistent => self.recover_from(failure, Unreadable::GiveUp),
+            DiskError::Failed(_) | DiskError::Full => self.open(),
+        }
+    }
+
+    /// Puts the store back just as it was if that can be done, and otherwise starts again from what is intact.
+    pub fn recover(&self, unreadable: Unreadable) -> Result<Rescued, OpenError> {
+        floodline_store::recover(&self.path, self.settings, unreadable, &self.tables(), rebuild)
+    }
+
+    fn salvage(&self) -> Result<Rescued, OpenError> {
+        floodline_store::repair(&self.path, self.settings, &self.tables(), rebuild)
+    }
+
+    /// A handheld's index is small enough to copy, so it forgets nothing if the damage turns out to have taken no row.
+    fn tables(&self) -> Vec<Table> {
+        if self.enrolment.certificate.claims.role == Role::Handheld { Table::ALL.to_vec() } else { Table::repaired() }
+    }
+
+    fn recover_from(&self, failure: &DiskError, unreadable: Unreadable) -> Result<Store, OpenError> {
+        tracing::error!(%failure, "the store is being checked, and repaired if need be");
+        let Rescued { rows, gaps } = self.recover(unreadable)?;
+        tracing::warn!(rows, gaps, "the store is repaired; other holders will supply anything that is missing");
+        self.open_as_it_is()
+    }
+
+    fn open_as_it_is(&self) -> Result<Store, OpenError> {
+        self.claim(Store::open(&self.path, self.settings)?)
+    }
+
+    /// Another fleet's store would take writes that no peer accepts.
+    fn claim(&self, mut store: Store) -> Result<Store, OpenError> {
+        // A store of format 7 does not say whose it is.
+        if !store.has_owner()? && floodline_replica::is_another_devices(&store, &self.enrolment) {
+            return Err(OpenError::ForeignStore(self.path.clone()));
+        }
+        let (fleet, device) = (&self.enrolment.fleet.root.0, self.enrolment.certificate.claims.device.0);
+        store.claim(&[&fleet[..], &device.to_be_bytes()].concat())?;
+        Ok(store)
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeMap;
     use std::fs;
+    use std::path::Path;
 
     use floodline_api::{Create, Kind, Request};
-    use floodline_disk::Disk;
-    use floodline_fleet::{Applicant, Authority, Role};
+    use floodline_fleet::{Applicant, Authority};
     use floodline_replica::{Now, Options, Replica};
     use floodline_store::Syncing;
 
@@ -65,12 +110,16 @@ mod tests {
     const SETTINGS: Settings = Settings { cap: 64_000_000, syncing: Syncing::Simulated };
     const PAGE_BYTES: usize = 1024;
     const BLOCK_BYTES: usize = 4096;
-    /// Every key hangs from the first of these pages, and every long value from the second.
-    const ROOTS: [usize; 2] = [1, 2];
+
+    fn phone(folder: &Path) -> StoreFolder {
+        let applicant = Applicant { name: "phone".into(), role: Role::Handheld, camp: None, seed: [1; 32] };
+        let enrolment = Authority::found("valley", Default::default(), [2; 32]).enrol([applicant]).remove(0);
+        StoreFolder { path: folder.to_owned(), settings: SETTINGS, enrolment }
+    }
 
     fn outbox(folder: &Path) -> Vec<Vec<u8>> {
         let mut rows = Vec::new();
-        open(folder, SETTINGS).unwrap().scan(Table::Outbox, &[], &mut |_, row| {
+        phone(folder).open().unwrap().scan(Table::Outbox, &[], &mut |_, row| {
             rows.push(row.to_vec());
             true
         });
@@ -79,46 +128,59 @@ mod tests {
 
     /// Its clock stands still, so it is still listening for a hub, and has given no write a place.
     fn write_alone(folder: &Path, count: usize) {
-        let applicant = Applicant { name: "phone".into(), role: Role::Handheld, camp: None, seed: [1; 32] };
-        let enrolment = Authority::found("valley", Default::default(), [2; 32]).enrol([applicant]).remove(0);
-        let store = Box::new(open(folder, SETTINGS).unwrap());
-        let mut phone = Replica::open(enrolment, store, Options::default(), [3; 32], Now::default()).unwrap();
+        let enrolment = phone(folder).enrolment;
+        let store = Box::new(phone(folder).open().unwrap());
+        let mut replica = Replica::open(enrolment, store, Options::default(), [3; 32], Now::default()).unwrap();
         for number in 0..count {
             let fields = [("text".into(), "seen ".repeat(number * 7 % 300).into())].into();
-            phone.request(Request::Create(Create { kind: Kind::Sighting, about: None, fields, key: None }), None);
-            phone.poll().unwrap();
+            replica.request(Request::Create(Create { kind: Kind::Sighting, about: None, fields, key: None }), None);
+            replica.poll().unwrap();
         }
-        drop(phone);
-        open(folder, SETTINGS).unwrap().close().unwrap();
+        drop(replica);
+        phone(folder).open().unwrap().close().unwrap();
     }
 
     #[test]
-    fn writes_that_are_on_one_disk_only_outlive_the_loss_of_any_page_but_a_root() {
+    fn writes_that_are_on_one_disk_only_outlive_the_loss_of_any_page() {
         let original = tempfile::tempdir().unwrap();
         write_alone(original.path(), 80);
         let (written, sound) = (outbox(original.path()), fs::read(original.path().join("store.db")).unwrap());
         assert_eq!(written.len(), 80);
 
-        for page in (0..sound.len() / PAGE_BYTES).filter(|page| !ROOTS.contains(page)) {
+        for page in 0..sound.len() / PAGE_BYTES {
             let (folder, mut damaged) = (tempfile::tempdir().unwrap(), sound.clone());
             damaged[page * PAGE_BYTES..][..PAGE_BYTES].fill(0xaa);
             fs::write(folder.path().join("store.db"), damaged).unwrap();
             // As if the damage were more than can be mended.
-            salvage(folder.path(), SETTINGS).unwrap();
+            phone(folder.path()).salvage().unwrap();
             assert!(outbox(folder.path()) == written, "page {page}");
         }
+    }
+
+    /// The damage is more than parity can mend, and takes no row.
+    #[test]
+    fn a_handheld_forgets_nothing_in_a_repair_that_finds_every_row_intact() {
+        let folder = tempfile::tempdir().unwrap();
+        write_alone(folder.path(), 20);
+        let (written, path) = (all_rows(folder.path()), folder.path().join("store.db"));
+        let mut bytes = fs::read(&path).unwrap();
+        bytes[8 << 10..24 << 10].fill(0xaa);
+        bytes.last_chunk_mut::<2>().unwrap().iter_mut().for_each(|byte| *byte ^= 0xff);
+        fs::write(&path, bytes).unwrap();
+        assert!(phone(folder.path()).verify().is_err() && all_rows(folder.path()) == written);
+    }
+
+    fn all_rows(folder: &Path) -> BTreeMap<(Table, Vec<u8>), Vec<u8>> {
+        let (store, mut rows) = (phone(folder).open().unwrap(), BTreeMap::new());
+        for table in Table::ALL {
+            store.scan(table, &[], &mut |key, row| rows.insert((table, key.to_vec()), row.to_vec()).is_none());
+        }
+        rows
     }
 
     /// So the device shows what it showed, and knows what it knew, though it is alone.
     #[test]
     fn no_row_of_any_table_is_lost_with_a_block() {
-        let all_rows = |folder: &Path| {
-            let (store, mut rows) = (open(folder, SETTINGS).unwrap(), BTreeMap::new());
-            for table in Table::ALL {
-                store.scan(table, &[], &mut |key, row| rows.insert((table, key.to_vec()), row.to_vec()).is_none());
-            }
-            rows
-        };
         let original = tempfile::tempdir().unwrap();
         write_alone(original.path(), 80);
         let (written, sound) = (all_rows(original.path()), fs::read(original.path().join("store.db")).unwrap());

@@ -12,6 +12,11 @@ pub trait Surroundings: Send {
     /// The time at which to open a replica.
     fn now(&mut self) -> Now;
 
+    /// Whether `now` may be asked at any time. The lab's clock moves only with its orders.
+    fn has_own_clock(&self) -> bool {
+        true
+    }
+
     /// How many seconds this device's clock is ahead of the computer's. Only the lab's ever is.
     fn clock_ahead(&self) -> i64 {
         0

@@ -150,6 +150,15 @@ impl Board {
         board
     }
 
+    /// After damage, keeps only who is in the fleet, which no other device may know. The rest is said afresh.
+    pub fn salvage(disk: &mut dyn Disk) {
+        for key in disk.keys(Table::Notices, &[]) {
+            if !decode(&key).is_some_and(|(topic, _): Pin| topic.is_about_the_roll()) {
+                disk.delete(Table::Notices, &key);
+            }
+        }
+    }
+
     pub fn save(disk: &mut dyn Disk, notice: &Notice) {
         disk.save(Table::Notices, &encode(&notice.pin), notice);
     }

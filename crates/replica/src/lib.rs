@@ -25,6 +25,7 @@ mod hub;
 mod index;
 mod link;
 mod log;
+mod lost_writes;
 mod member;
 mod pasts;
 mod port;
@@ -75,7 +76,7 @@ use crate::room::Room;
 use crate::rows::Rows;
 pub use crate::rulings::{Annulment, Enrolled, Ruled};
 use crate::salvage::Strays;
-pub use crate::salvage::salvage;
+pub use crate::salvage::{is_another_devices, salvage};
 use crate::score::Scores;
 use crate::timers::{Timer, Timers};
 pub use crate::undoing::{Undoing, Undone};
@@ -98,6 +99,7 @@ pub struct Replica {
     /// Where it places its camp's writes.
     stream: Stream,
     policy: Policy,
+    is_read_only: bool,
     rng: ChaCha20Rng,
     disk: Box<dyn Disk>,
 
@@ -211,6 +213,7 @@ impl Replica {
             stream: Stream(writer),
             foundering: Foundering::default(),
             policy: options.policy,
+            is_read_only: options.is_read_only,
             wall: now.wall,
             now: started,
             started,
@@ -280,6 +283,11 @@ impl Replica {
     }
 
     fn start(&mut self) {
+        if self.is_read_only {
+            // No hub will answer, so requests do not wait for one.
+            self.subscribed = false;
+            return;
+        }
         if !self.has_pocket() {
             self.save_sights();
         }
@@ -403,6 +411,7 @@ impl Replica {
 
     fn ring(&mut self, timer: Timer) {
         match timer {
+            _ if self.is_read_only && timer != Timer::Requests => {}
             Timer::Greeting(link) | Timer::Overflow(link) => self.drop_link(link, Fault::Overloaded),
             Timer::Follow(link) => self.review_following(link),
             Timer::Duty => self.choose_duty(),

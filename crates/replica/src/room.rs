@@ -81,6 +81,10 @@ pub(crate) fn has_room_to_index(disk: &dyn Disk, bytes: u64) -> bool {
     disk.room() >= share(disk, Use::Carry.leaves()) + bytes
 }
 
+pub(crate) fn has_room_for_names(disk: &dyn Disk) -> bool {
+    disk.room() >= share(disk, Use::Notice.leaves())
+}
+
 impl Replica {
     fn share(&self, percent: u64) -> u64 {
         share(&*self.disk, percent)
@@ -98,6 +102,7 @@ impl Replica {
     /// Whether there is room as things are.
     pub(crate) fn fits(&self, what: Use, bytes: u64) -> bool {
         let is_least = what.least().is_some_and(|(table, least)| self.disk.bytes(table) + bytes < self.share(least));
+        let bytes = bytes.saturating_add(self.index.owed_bytes());
         let leaving = |what: Use| self.share(if is_least { Use::OwnWrite } else { what }.leaves()) + self.promised();
         let kept = match what {
             Use::Refresh => self.share(what.leaves()),
@@ -125,6 +130,10 @@ impl Replica {
 
     /// As `fits`, but lets go of what it may before saying no.
     pub(crate) fn has_room(&mut self, what: Use, bytes: u64) -> bool {
+        if what != Use::Spare && !self.fits(what, bytes) && self.index.owed_bytes() > 0 {
+            // What the index owes is only an estimate, and a generous one.
+            self.index.fold_all(&mut *self.disk, &self.log, self.now);
+        }
         // Looking for something to let go is slow, and finds nothing new until receipts have come.
         let has_looked =
             self.room_made.is_some_and(|(when, wanted)| when == self.now && wanted >= self.wanted_for(bytes));

@@ -7,23 +7,27 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::Doubt;
-use floodline_disk::{Disk, Table};
-use floodline_fleet::Role;
+use floodline_disk::{Damage, Disk, Table};
+use floodline_fleet::{Enrolment, Role};
 use floodline_record::{DeviceId, Record, UpdateId};
 
+use crate::board::{Board, Notice};
 use crate::cargo::{Hold, Parcel, Provenance};
 use crate::client::{Sights, raise_doubt};
 use crate::custody::Standing;
+use crate::fault::Fault;
 use crate::holdings::{Holdings, Lot};
 use crate::link::LOCAL;
-use crate::log::{Entry, Position, Sealed, Slice};
+use crate::log::{Entry, Handed, Position, Sealed, Slice};
+use crate::lost_writes::LostWrites;
 use crate::member::{Grip, Outbox, Pocket};
 use crate::pasts::Pasts;
+use crate::roll::Roll;
 use crate::room::Use;
 use crate::rows::{Rows, decode, encode, number_in};
 use crate::timers::Timer;
 use crate::vector::{Span, Stream, Vector};
-use crate::{Millis, Replica};
+use crate::{Checks, Millis, Replica};
 
 const STRAY_SLICE: &[u8] = b"stray slice ";
 const STRAY_PARCEL: &[u8] = b"stray parcel ";
@@ -32,19 +36,49 @@ const STRAY_FRESH: &[u8] = b"stray fresh ";
 /// About this much is taken back in one poll, so that clients are served meanwhile.
 const BATCH_BYTES: usize = 256 << 10;
 
-/// Makes a disk that has only the intact rows of its irreplaceable tables into one that a replica can open.
-/// It may be run again on its own result. The caller commits.
-pub fn salvage(disk: &mut dyn Disk) {
+/// Makes a disk that has only the intact rows of the tables that outlive a repair into one that a replica can open.
+/// The caller commits.
+pub fn salvage(disk: &mut dyn Disk, damage: &Damage) {
+    Outbox::rebuild_rows(disk);
+    if Table::ALL.into_iter().all(|table| table == Table::Parity || damage.has_spared(disk, table)) {
+        return;
+    }
+    LostWrites::note(disk, damage);
+    let mut own_records: BTreeSet<_> = Pocket::open(disk, DeviceId::default()).records().collect();
+
+    // These must agree with each other, and with rows that may be gone.
+    let pocket = [Table::State, Table::Pocket, Table::PocketJournal, Table::PocketBodies];
+    let derived = Table::ALL.into_iter().filter(|table| !table.outlives_a_repair());
+    derived.chain(pocket).for_each(|table| disk.clear(table, &[]));
+    Board::salvage(disk);
     seal_loose(disk);
     Strays::set_aside(disk);
     Sights::void(disk);
     raise_doubt(disk, Doubt::Repaired);
 
     // The next hub is asked for copies of these.
+    own_records.extend(Outbox::salvage(disk));
     let mut pocket = Pocket::open(disk, DeviceId::default());
-    for record in Outbox::salvage(disk) {
+    for record in own_records {
         pocket.keep(disk, record, Grip::Blind, &Record::default());
     }
+}
+
+/// Whether a disk has a write or a notice that shows it to be another device's, or another fleet's.
+pub fn is_another_devices(disk: &dyn Disk, enrolment: &Enrolment) -> bool {
+    let (roll, me) = (Roll::new(enrolment, Checks::default()), enrolment.certificate.claims.device);
+    let mut is_foreign = false;
+    disk.scan(Table::Outbox, &[], &mut |_, row| {
+        is_foreign = decode(row).is_some_and(|Handed { write, .. }| {
+            write.update.id.writer.device != me
+                || write.proof.verify_writes(&roll, write.update.id, write.head()).is_err()
+        });
+        false
+    });
+    disk.each(Table::Notices, &[], |_, notice: Notice| {
+        is_foreign |= notice.pin.1 == me && matches!(notice.verify(&roll), Err(Fault::Forged));
+    });
+    is_foreign
 }
 
 fn seal_loose(disk: &mut dyn Disk) {
@@ -259,3 +293,6 @@ impl Replica {
         Some(bytes.map_or(0, |bytes| bytes.len()))
     }
 }
+
+#[cfg(test)]
+mod tests;

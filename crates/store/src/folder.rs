@@ -1,19 +1,50 @@
-//! The store's files in a folder: their names, the lock, and the room that other files leave them.
+//! The store's files in a folder: their names, and the lock.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{File, TryLockError};
 use std::io;
 use std::path::Path;
 
-use floodline_disk::DiskError;
+use crate::drive::{Drive, probe};
+use crate::{OpenError, Syncing};
 
-use crate::plan::Plan;
-use crate::{OpenError, drive_error};
+/// The names of a database's files, which differ only in their endings.
+#[derive(Clone, Copy)]
+pub struct Names(pub &'static str);
 
-/// A database is `NAME.db`, with SQLite's journals and its mark beside it.
-pub const LIVE: &str = "store";
+pub const LIVE: Names = Names("store");
 /// Exists only while a repair is under way.
-pub const REPAIRED: &str = "store-repaired";
-const ENDINGS: [&str; 4] = ["db", "db-wal", "db-journal", "mark"];
+pub const REPAIRED: Names = Names("store-repaired");
+
+impl Names {
+    pub fn with(self, ending: &str) -> String {
+        format!("{}.{ending}", self.0)
+    }
+
+    pub fn database(self) -> String {
+        self.with("db")
+    }
+
+    pub fn log(self) -> String {
+        self.with("db-wal")
+    }
+
+    pub fn mark(self) -> String {
+        self.with("mark")
+    }
+
+    /// The database goes first, so that no power cut can leave it without its log.
+    pub fn remove(self, drive: &Drive) -> io::Result<()> {
+        drive.remove(&self.database())?;
+        drive.sync()?;
+        self.remove_all_but_the_database(drive)
+    }
+
+    pub fn remove_all_but_the_database(self, drive: &Drive) -> io::Result<()> {
+        let endings = ["db-wal", "db-journal", "mark"];
+        endings.into_iter().try_for_each(|ending| drive.remove(&self.with(ending)))?;
+        drive.sync()
+    }
+}
 
 /// A folder's lock. Closing it would not be enough to release it: a child that another thread is starting
 /// shares every open file until it runs its program.
@@ -26,43 +57,29 @@ impl Drop for Lock {
 }
 
 pub fn lock(folder: &Path) -> Result<Lock, OpenError> {
-    let file = File::open(folder).map_err(drive_error)?;
+    let file = File::open(folder)?;
     match file.try_lock() {
         Ok(()) => Ok(Lock(file)),
         Err(TryLockError::WouldBlock) => Err(OpenError::InUse(folder.to_owned())),
-        Err(TryLockError::Error(error)) => Err(drive_error(error).into()),
+        Err(TryLockError::Error(error)) => Err(error.into()),
     }
-}
-
-/// Shares out what the cap leaves after every file that is not part of the database `name`.
-pub fn plan(folder: &Path, name: &str, cap: u64) -> Result<Plan, OpenError> {
-    Plan::new(cap, bytes_beside(folder, name).map_err(drive_error)?)
-}
-
-fn bytes_beside(folder: &Path, name: &str) -> io::Result<u64> {
-    let mut bytes = 0;
-    for entry in fs::read_dir(folder)? {
-        let entry = entry?;
-        if entry.file_type()?.is_dir() {
-            bytes += bytes_beside(&entry.path(), "")?;
-        } else if entry.path().file_stem().is_none_or(|stem| stem != name) {
-            bytes += entry.metadata()?.len();
-        }
-    }
-    Ok(bytes)
-}
-
-pub fn remove(folder: &Path, name: &str) -> Result<(), DiskError> {
-    ENDINGS.iter().try_for_each(|ending| match fs::remove_file(folder.join(name).with_extension(ending)) {
-        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(drive_error(error)),
-        _ => Ok(()),
-    })
 }
 
 /// Removes the store from a folder, and leaves its other files.
 pub fn erase(folder: &Path) -> Result<(), OpenError> {
-    let _lock = lock(folder)?;
-    Ok(remove(folder, LIVE).and(remove(folder, REPAIRED))?)
+    let (_lock, drive) = (lock(folder)?, Drive::writable(folder, Syncing::Real));
+    Ok(LIVE.remove(&drive).and(REPAIRED.remove(&drive)).and(crate::repair::forget_moves(&drive))?)
+}
+
+/// Whether the folder has a store, or one that is being repaired.
+pub fn exists(folder: &Path) -> Result<bool, OpenError> {
+    let drive = Drive::read_only(folder);
+    Ok(drive.find(&LIVE.database())?.or(drive.find(&REPAIRED.database())?).is_some())
+}
+
+/// Whether the folder's drive has room for another block.
+pub fn has_space(folder: &Path) -> bool {
+    probe(folder).is_ok()
 }
 
 #[cfg(test)]

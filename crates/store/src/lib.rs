@@ -9,16 +9,25 @@
 //! | `engine` | The tables and the two ways to commit |
 //! | `plan` | How the cap is shared out |
 //! | `folder` | The files' names, and the lock |
-//! | `files`, `vfs` | What lies under SQLite: the cap |
+//! | `vfs`, `files` | What lies under SQLite: the cap, and the checks on all that it reads |
+//! | `drive`, `held` | The files themselves: real, with the lab's power cuts, or read-only |
+//! | `system` | The calls to the operating system, each of which `sweep` fails in turn |
 //! | `pages` | Page checksums, and undoing a flipped bit |
 //! | `stripes` | Parity for a small store's pages |
 //! | `log` | Parity for the write-ahead log |
-//! | `held` | The lab's power cuts |
 //! | `mark` | Noticing that the newest commits have been cut off |
 //! | `scrub` | Reading a large store through in the background |
 //! | `mend` | Putting damaged pages back as they were |
 //! | `repair` | Rescuing the rows of a store that cannot be mended |
+//!
+//! Three rules hold throughout:
+//!
+//! - An error is not damage, and only `NotFound` means absent.
+//! - Nothing is written over or removed until what replaces it has been verified and synced.
+//! - Nothing is acknowledged on top of bytes that may not be on the drive, and nothing gets a fresh checksum
+//!   without having passed its old one.
 
+mod drive;
 mod engine;
 mod files;
 mod folder;
@@ -32,15 +41,19 @@ mod repair;
 mod scrub;
 mod store;
 mod stripes;
+#[cfg(test)]
+mod sweep;
+mod system;
 mod vfs;
 
+use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 
 use floodline_disk::DiskError;
-pub use folder::erase;
-pub use mend::mend;
+pub use folder::{erase, exists, has_space};
+pub use mend::{Unreadable, mend};
 pub use plan::MIN_CAP;
-pub use repair::{Rescued, repair};
+pub use repair::{Rescued, recover, repair};
 pub use store::Store;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -71,21 +84,52 @@ pub enum OpenError {
     #[error("the data folder {} is in use: stop the floodline that is running on it, or name another folder", .0.display())]
     InUse(PathBuf),
     #[error(
-        "the store is in format {found}, and this floodline knows only format {}: nothing was changed; \
+        "the store is in format {found}, and this floodline knows only formats {} and {}: nothing was changed; \
          run the version of floodline that wrote it, or a later one",
-        engine::FORMAT
+        engine::FORMATS[0],
+        engine::FORMATS[1]
     )]
     UnknownFormat { found: u32 },
     #[error("a capacity of {cap} bytes is too small: give the device at least {needed}")]
     CapTooSmall { cap: u64, needed: u64 },
+    #[error(
+        "store.db is missing from {}, though the store's other files are there: nothing was changed; put it back, \
+         or remove store.db-wal and store.mark to start again with nothing",
+        .0.display()
+    )]
+    Missing(PathBuf),
+    #[error(
+        "store.db-wal in {} was not written with the store.db beside it: nothing was changed; put back the store.db \
+         that it came with, or move store.db-wal and store.mark away to go on from this store.db alone",
+        .0.display()
+    )]
+    ForeignLog(PathBuf),
+    #[error(
+        "the store in {} belongs to another fleet or another device than the key beside it: put that device's key and \
+         fleet file back, or move the files whose names start with `store` away",
+        .0.display()
+    )]
+    ForeignStore(PathBuf),
+    #[error(
+        "the store is damaged, and its repair needs more room; nothing more has been lost: have {more} bytes free on \
+         the drive, and start the device with a `capacity` of at least {cap}"
+    )]
+    NoRoomToRepair { more: u64, cap: u64 },
     #[error(transparent)]
     Disk(#[from] DiskError),
 }
 
-/// Says what a failure of the drive means for the store.
-fn drive_error(error: std::io::Error) -> DiskError {
-    match error.kind() {
-        std::io::ErrorKind::StorageFull | std::io::ErrorKind::QuotaExceeded => DiskError::Full,
-        _ => DiskError::Failed(error.to_string()),
+impl From<io::Error> for OpenError {
+    fn from(error: io::Error) -> Self {
+        drive_error(error).into()
     }
+}
+
+fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge)
+}
+
+/// Says what a failure of the drive means for the store.
+fn drive_error(error: io::Error) -> DiskError {
+    if is_full(&error) { DiskError::Full } else { DiskError::Failed(error.to_string()) }
 }

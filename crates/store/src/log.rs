@@ -4,15 +4,13 @@
 //! so any one block can be put back, and the commit still takes one sync. The head has two slots, used in turn:
 //! if a power cut interrupts a sync, the other slot still speaks for all that was acknowledged.
 
-use std::collections::BTreeSet;
-use std::fs::{File, OpenOptions};
-use std::io::{self, BufReader, Read};
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
 
-use crate::files::read_below;
-use crate::pages::{BLOCK_BYTES, PAGE_SUM_BYTES, page_is_summed, page_sum, summed};
+use crate::Unreadable;
+use crate::drive::DriveFile;
+use crate::pages::{BLOCK_BYTES, PAGE_SUM_BYTES, STRIDE_BYTES, page_is_summed, page_sum, summed};
 use crate::stripes::{FINGERPRINT_BYTES, fingerprint, xor};
 
 /// Whole blocks, so that none of them has both parity and commits.
@@ -20,10 +18,9 @@ pub const HEAD_BYTES: u64 = 3 * BLOCK_BYTES;
 const SLOTS: [u64; 2] = [0, HEAD_BYTES / 2];
 const BLOCK: usize = BLOCK_BYTES as usize;
 const SLOT_BYTES: usize = size_of::<u64>() + BLOCK + FINGERPRINT_BYTES + PAGE_SUM_BYTES;
-
-pub fn path_beside(database: &Path) -> PathBuf {
-    database.with_extension("db-wal")
-}
+/// SQLite's format: a header, and then frames that are each a header and a page.
+const HEADER_BYTES: usize = 32;
+pub const FRAME_HEADER_BYTES: usize = 24;
 
 /// Of the log's first `length` bytes.
 #[derive(Clone, PartialEq, Eq)]
@@ -50,32 +47,29 @@ impl Parity {
         summed(&[&length[..], &self.contents, &self.fingerprints, &[0; PAGE_SUM_BYTES]].concat(), slot)
     }
 
-    fn read(log: &File, slot: u64) -> Option<Self> {
-        let mut bytes = [0; SLOT_BYTES];
-        log.read_exact_at(&mut bytes, slot).ok().filter(|()| page_is_summed(&bytes, slot))?;
-        let (length, rest) = bytes.split_first_chunk()?;
+    fn decode(bytes: &[u8], slot: u64) -> Option<Self> {
+        let (length, rest) = bytes.split_first_chunk().filter(|_| page_is_summed(bytes, slot))?;
         let (contents, rest) = rest.split_first_chunk()?;
         Some(Self { length: u64::from_le_bytes(*length), contents: *contents, fingerprints: *rest.first_chunk()? })
     }
 
+    fn block(&self, log: &DriveFile, offset: u64) -> io::Result<(Block, usize)> {
+        let (mut block, length) = ([0; size_of::<Block>()], BLOCK_BYTES.min(self.length - offset) as usize);
+        log.read_around_lost_blocks(&mut block[..length], HEAD_BYTES + offset).map(|()| (block, length))
+    }
+
     /// Makes the log just what this is the parity of, if it differs in one block at most. Says whether it now is.
-    fn restore(&self, log: &File) -> io::Result<bool> {
-        let present = log.metadata()?.len();
-        let blocks = || {
-            (0..self.length).step_by(BLOCK).map(|offset| {
-                let (mut block, length) = ([0; size_of::<Block>()], BLOCK_BYTES.min(self.length - offset) as usize);
-                // What the drive cannot read is as good as wrong.
-                let _ = read_below(log, present, &mut block[..length], HEAD_BYTES + offset);
-                (block, length, offset)
-            })
-        };
+    fn restore(&self, log: &DriveFile) -> io::Result<bool> {
         let mut difference = Self { length: 0, ..*self };
-        blocks().for_each(|(block, _, offset)| difference.toggle(&block, offset));
+        for offset in (0..self.length).step_by(BLOCK) {
+            difference.toggle(&self.block(log, offset)?.0, offset);
+        }
         if difference == Self::OF_NOTHING {
             // It may have been cut short by nothing but zeros.
-            return log.set_len(present.max(HEAD_BYTES + self.length)).map(|()| true);
+            return log.set_length(log.length().max(HEAD_BYTES + self.length)).map(|()| true);
         }
-        for (found, length, offset) in blocks() {
+        for offset in (0..self.length).step_by(BLOCK) {
+            let (found, length) = self.block(log, offset)?;
             let (mut rebuilt, mut rest) = (found, difference.clone());
             xor(&mut rebuilt, &difference.contents);
             [found, rebuilt].iter().for_each(|block| rest.toggle(block, offset));
@@ -85,8 +79,11 @@ impl Parity {
                 if offset == 0 && restarts(&found) > restarts(&rebuilt) {
                     return Ok(false);
                 }
-                log.write_all_at(&rebuilt[..length], HEAD_BYTES + offset)?;
-                return log.sync_data().map(|()| true);
+                // A lost block can only be written whole.
+                let is_lost = log.lost_blocks().contains(&(HEAD_BYTES + offset));
+                let whole = BLOCK_BYTES.min(log.length().saturating_sub(HEAD_BYTES + offset)) as usize;
+                log.write(&rebuilt[..if is_lost { whole.max(length) } else { length }], HEAD_BYTES + offset)?;
+                return Ok(true);
             }
         }
         Ok(false)
@@ -109,17 +106,35 @@ fn restarts(log: &[u8]) -> Option<u32> {
 }
 
 /// Puts back a block that has been damaged. What a power cut interrupted may be finished too, or undone.
-pub fn mend(path: &Path) -> io::Result<()> {
-    let log = match OpenOptions::new().read(true).write(true).open(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
-        opened => opened?,
-    };
-    let mut slots: Vec<_> = SLOTS.into_iter().filter_map(|slot| Parity::read(&log, slot)).collect();
+pub fn mend(log: &DriveFile, unreadable: Unreadable) -> io::Result<()> {
+    let mut slots = Vec::new();
+    for slot in SLOTS {
+        let mut bytes = [0; SLOT_BYTES];
+        log.read_around_lost_blocks(&mut bytes, slot)?;
+        slots.extend(Parity::decode(&bytes, slot));
+    }
+    // The commits are not in the head.
+    log.give_up_lost_blocks()?;
     slots.sort_by_key(|parity| parity.length);
     while let Some(newest) = slots.pop()
-        && !newest.restore(&log)?
-    {}
-    Ok(())
+        && !newest.restore(log)?
+    {
+        unreadable.settle(log)?;
+    }
+    rewrite(log, unreadable)
+}
+
+/// After a sync has failed, the operating system may show bytes that it will never put on the drive. Whoever wrote the
+/// log may have met that, so all of it is written again before anything rests on it.
+fn rewrite(log: &DriveFile, unreadable: Unreadable) -> io::Result<()> {
+    let mut stride = vec![0; STRIDE_BYTES as usize];
+    for start in (0..log.length()).step_by(stride.len()) {
+        let stride = &mut stride[..STRIDE_BYTES.min(log.length() - start) as usize];
+        log.read_around_lost_blocks(stride, start)?;
+        unreadable.settle(log)?;
+        log.write(stride, start)?;
+    }
+    log.sync()
 }
 
 /// Follows the writes to an open log.
@@ -174,24 +189,59 @@ impl Head {
         Ok(slots.iter().map(|&slot| (slot, parity.encode(slot))).collect())
     }
 
-    fn length(&self) -> u64 {
+    /// How much of the log has been synced since it was last started.
+    pub fn length(&self) -> u64 {
         self.full.length + self.rest.len() as u64
     }
 }
 
-/// The offsets of the database's pages that a folding of this log will replace.
-pub fn pages(path: &Path, page_size: usize) -> BTreeSet<u64> {
-    // SQLite's format: a header with a salt, then frames of a header and a page. Stale frames have another salt.
-    let (mut header, mut frame) = ([0; 32], vec![0; 24 + page_size]);
-    let (mut committed, mut uncommitted) = (BTreeSet::new(), Vec::new());
-    let Ok(mut log) = File::open(path).map(BufReader::new) else { return committed };
-    let is_begun = log.seek_relative(HEAD_BYTES as i64).and_then(|()| log.read_exact(&mut header)).is_ok();
-    while is_begun && log.read_exact(&mut frame).is_ok() && frame[8..16] == header[16..24] {
-        let [page, pages_if_last] = [0, 1].map(|word| u32::from_be_bytes(frame.as_chunks().0[word]));
-        uncommitted.extend(page.checked_sub(1).map(|before| u64::from(before) * page_size as u64));
-        if pages_if_last > 0 {
-            committed.extend(uncommitted.drain(..));
-        }
+/// What SQLite would recover from a log.
+#[derive(Default)]
+pub struct Commits {
+    /// The offsets of the database's pages that a folding will replace, each with its newest copy's in the log's file.
+    pub pages: BTreeMap<u64, u64>,
+    /// What the database's first page will then be, if it is one of those.
+    pub first_page: Option<Vec<u8>>,
+}
+
+impl Commits {
+    pub fn offsets(&self) -> BTreeSet<u64> {
+        self.pages.keys().copied().collect()
     }
-    committed
+
+    pub fn of(log: Option<&DriveFile>, page_size: usize) -> io::Result<Self> {
+        let (mut committed, mut uncommitted, mut header) = (Self::default(), Self::default(), [0; HEADER_BYTES]);
+        let Some(log) = log else { return Ok(committed) };
+        log.read(&mut header, HEAD_BYTES)?;
+        if restarts(&header).is_none() {
+            return Ok(committed);
+        }
+        let word = |bytes: &[u8], number: usize| u32::from_be_bytes(bytes.as_chunks().0[number]);
+        let (is_big_endian, mut sum) = (word(&header, 0) & 1 == 1, [word(&header, 6), word(&header, 7)]);
+        let frame_bytes = FRAME_HEADER_BYTES + page_size;
+        let mut frames = vec![0; 16 * frame_bytes];
+        for start in (HEAD_BYTES + HEADER_BYTES as u64..log.length()).step_by(frames.len()) {
+            log.read(&mut frames, start)?;
+            for (frame, at) in frames.chunks(frame_bytes).zip((start..).step_by(frame_bytes)) {
+                let page = &frame[FRAME_HEADER_BYTES..];
+                sum = checksum(checksum(sum, &frame[..8], is_big_endian), page, is_big_endian);
+                // Stale frames have another salt.
+                if frame[8..16] != header[16..24] || sum != [word(frame, 4), word(frame, 5)] || word(frame, 0) == 0 {
+                    return Ok(committed);
+                }
+                uncommitted
+                    .pages
+                    .insert(u64::from(word(frame, 0) - 1) * page_size as u64, at + FRAME_HEADER_BYTES as u64);
+                if word(frame, 0) == 1 {
+                    uncommitted.first_page = Some(page.to_vec());
+                }
+                // The last frame of a commit has the database's length.
+                if word(frame, 1) > 0 {
+                    committed.pages.extend(std::mem::take(&mut uncommitted.pages));
+                    committed.first_page = uncommitted.first_page.take().or(committed.first_page);
+                }
+            }
+        }
+        Ok(committed)
+    }
 }

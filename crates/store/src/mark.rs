@@ -4,10 +4,10 @@
 //! opens an earlier state. The mark tells the two apart. It is written after each commit and never synced,
 //! so it may lag behind the database but is never ahead of a sound one.
 
-use std::fs::{File, OpenOptions};
 use std::io;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::path::Path;
+
+use crate::drive::{Drive, DriveFile};
+use crate::folder::Names;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Progress {
@@ -15,24 +15,25 @@ pub struct Progress {
     pub database_length: u64,
 }
 
-pub struct Mark(File);
+pub struct Mark(DriveFile);
 
 impl Mark {
-    pub fn open(path: &Path) -> io::Result<Self> {
-        OpenOptions::new().read(true).write(true).create(true).truncate(false).mode(0o600).open(path).map(Self)
+    pub fn open(drive: &Drive, names: Names) -> io::Result<Self> {
+        drive.open(&names.mark()).map(Self)
     }
 
     /// A mark that is itself damaged claims nothing.
-    pub fn read(&self) -> Progress {
+    pub fn read(&self) -> io::Result<Progress> {
         let mut words = [[0; 8]; 3];
-        let whole = self.0.read_exact_at(words.as_flattened_mut(), 0).is_ok();
+        self.0.read(words.as_flattened_mut(), 0)?;
         let [commits, database_length, _] = words.map(u64::from_le_bytes);
         let progress = Progress { commits, database_length };
-        if whole && encode(progress) == words { progress } else { Progress::default() }
+        Ok(if encode(progress) == words { progress } else { Progress::default() })
     }
 
     pub fn write(&self, progress: Progress) -> io::Result<()> {
-        self.0.write_all_at(encode(progress).as_flattened(), 0)
+        self.0.write(encode(progress).as_flattened(), 0)?;
+        self.0.flush()
     }
 }
 

@@ -1,11 +1,13 @@
 //! The checksum at the end of each page, which notices damage and can undo the least of it.
 
-use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
+
+use crate::drive::DriveFile;
 
 /// The least that a drive loses at once.
 pub const BLOCK_BYTES: u64 = 4096;
+/// How much is read at once when a file is read through.
+pub const STRIDE_BYTES: u64 = 16 * BLOCK_BYTES;
 /// SQLite is told to leave this much free at the end of each page.
 pub const PAGE_SUM_BYTES: usize = 4;
 /// CRC-32's, with its lowest power first.
@@ -33,15 +35,13 @@ pub fn page_is_sound(page: &[u8], offset: u64) -> bool {
     page_is_summed(page, offset) || page.iter().all(|byte| *byte == 0)
 }
 
-/// Visits each whole page of a file, with its offset. Those that the drive cannot read come as pages that are not sound.
-pub fn each_page(file: &File, size: usize, mut visit: impl FnMut(&mut [u8], u64) -> io::Result<()>) -> io::Result<()> {
-    let (length, mut block) = (file.metadata()?.len(), [0; BLOCK_BYTES as usize]);
-    for start in (0..length).step_by(block.len()) {
-        let block = &mut block[..BLOCK_BYTES.min(length - start) as usize];
-        if file.read_exact_at(block, start).is_err() {
-            block.fill(0xff);
-        }
-        block.chunks_exact_mut(size).zip((start..).step_by(size)).try_for_each(|(page, offset)| visit(page, offset))?;
+/// Visits each whole page of a file, with its offset. Those in lost blocks come as pages that are not sound.
+pub fn each_page(file: &DriveFile, size: usize, mut visit: impl FnMut(&mut [u8], u64)) -> io::Result<()> {
+    let (length, mut stride) = (file.length(), vec![0; STRIDE_BYTES as usize]);
+    for start in (0..length).step_by(stride.len()) {
+        let stride = &mut stride[..STRIDE_BYTES.min(length - start) as usize];
+        file.read_around_lost_blocks(stride, start)?;
+        stride.chunks_exact_mut(size).zip((start..).step_by(size)).for_each(|(page, offset)| visit(page, offset));
     }
     Ok(())
 }

@@ -8,6 +8,8 @@ const MIB: u64 = 1024 * KIB;
 
 /// The least that the store's own files can work in.
 pub const MIN_CAP: u64 = 256 * KIB;
+/// The least that a repair can start a fresh store in, beside the damaged one.
+const MIN_FOR_REPAIR: u64 = 48 * KIB;
 /// For small files that appear or grow while the store is open.
 const LOOSE_CHANGE: u64 = 8 * KIB;
 /// Small pages waste less room and journal less. Large ones make a tree of millions of rows shallower.
@@ -22,17 +24,39 @@ pub struct Plan {
     /// The part of the budget that is never offered to rows. A commit needs its old and its new pages at once.
     reserve: u64,
     small: bool,
+    /// For a database that has yet to be made.
+    page_size: u64,
 }
 
 impl Plan {
-    pub fn new(cap: u64, other_files: u64) -> Result<Self, OpenError> {
-        let taken = other_files + LOOSE_CHANGE + HEAD_BYTES;
-        let budget = cap.saturating_sub(taken);
-        if budget < MIN_CAP {
-            return Err(OpenError::CapTooSmall { cap, needed: MIN_CAP + taken });
+    /// `database` is the length that the database's file already has.
+    pub fn new(cap: u64, other_files: u64, database: u64) -> Result<Self, OpenError> {
+        let plan = Self::sharing(cap, other_files);
+        if plan.budget < MIN_CAP.max(database) {
+            let needed = MIN_CAP.max(database * 3 / 2) + other_files + LOOSE_CHANGE + HEAD_BYTES;
+            return Err(OpenError::CapTooSmall { cap, needed });
         }
+        Ok(plan)
+    }
+
+    /// Nothing if there is no room at all.
+    pub fn for_repair(cap: u64, other_files: u64, page_size: u64) -> Option<Self> {
+        Some(Self { page_size, ..Self::sharing(cap, other_files) }).filter(|plan| plan.budget >= MIN_FOR_REPAIR)
+    }
+
+    /// For a read-only drive, where whatever is written takes no room.
+    pub fn unbounded(cap: u64, page_size: u64) -> Self {
+        Self { budget: u64::MAX / 4, page_size, ..Self::sharing(cap, 0) }
+    }
+
+    fn sharing(cap: u64, other_files: u64) -> Self {
+        let budget = cap.saturating_sub(other_files + LOOSE_CHANGE + HEAD_BYTES);
         let reserve = (budget / 8).max((budget / 3).min(2 * MIB)).min(1024 * MIB);
-        Ok(Self { budget, reserve, small: cap <= SMALL_DEVICE })
+        Self { budget, reserve, small: cap <= SMALL_DEVICE, page_size: Self::page_size_for(cap) }
+    }
+
+    pub fn page_size_for(cap: u64) -> u64 {
+        PAGE_SIZES[usize::from(cap > SMALL_DEVICE)]
     }
 
     /// The most that the database's file and its journal's may add up to.
@@ -61,7 +85,7 @@ impl Plan {
     }
 
     pub fn page_size(self) -> u64 {
-        PAGE_SIZES[usize::from(!self.small)]
+        self.page_size
     }
 
     pub fn cache_bytes(self) -> u64 {

@@ -6,17 +6,22 @@ use std::path::Path;
 
 use floodline_disk::{Disk, DiskError, Table};
 
-use crate::engine::{Batch, Change, Direction, Engine, bad_row};
-use crate::folder::{LIVE, Lock, REPAIRED, lock, plan, remove};
+use crate::drive::Drive;
+use crate::engine::{Batch, Change, Engine, Folding, bad_row};
+use crate::folder::{LIVE, Lock, Names, lock};
 use crate::mark::{Mark, Progress};
 use crate::plan::Plan;
 use crate::scrub::Scrub;
-use crate::{OpenError, Settings, drive_error};
+use crate::system::bytes_beside;
+use crate::{OpenError, Settings, repair};
 
-/// Every other key starts with its table's number.
-const TALLY_KEY: [u8; 1] = [0xff];
+/// The store's own rows. Every other key starts with its table's number.
+pub const OWNER_KEY: [u8; 1] = [0xfd];
+pub const REPAIR_KEY: [u8; 1] = [0xfe];
+pub const TALLY_KEY: [u8; 1] = [0xff];
 
 pub struct Store {
+    drive: Drive,
     engine: Engine,
     mark: Mark,
     scrub: Option<Scrub>,
@@ -33,13 +38,13 @@ pub struct Store {
 
 /// Committed along with every batch, so that nothing has to be counted at a start.
 #[derive(Default)]
-struct Tally {
-    commits: u64,
-    bytes: Vec<u64>,
+pub struct Tally {
+    pub commits: u64,
+    pub bytes: Vec<u64>,
 }
 
 impl Tally {
-    fn decode(row: &[u8]) -> Self {
+    pub fn decode(row: &[u8]) -> Self {
         let mut words = row.as_chunks().0.iter().map(|word| u64::from_le_bytes(*word));
         let commits = words.next().unwrap_or(0);
         Self { commits, bytes: words.chain(std::iter::repeat(0)).take(Table::ALL.len()).collect() }
@@ -61,48 +66,104 @@ fn footprint(bytes: usize) -> u64 {
 
 impl Store {
     /// Opens the store in `folder`, or makes an empty one, and locks the folder until it is dropped.
-    /// If the error is [`DiskError::Damaged`], [`crate::mend`] is the way on, or failing that [`crate::repair`].
+    /// If the error is [`DiskError::Damaged`] or [`DiskError::Failed`], [`crate::recover`] may be the way on.
     pub fn open(folder: &Path, settings: Settings) -> Result<Self, OpenError> {
-        let lock = lock(folder)?;
-        if folder.join(REPAIRED).with_extension("db").exists() {
+        Self::open_locking(Drive::writable(folder, settings.syncing), settings)
+    }
+
+    /// As `open`, but nothing in the folder changes, so it works on a full drive. A commit saves nothing: its changes
+    /// are seen until the store is dropped.
+    pub fn open_read_only(folder: &Path, settings: Settings) -> Result<Self, OpenError> {
+        Self::open_locking(Drive::read_only(folder), settings)
+    }
+
+    /// Opens a store that must be there read-only. One that has never been made counts as empty.
+    pub fn open_to_verify(folder: &Path, settings: Settings) -> Result<Self, OpenError> {
+        let (store, drive) = (Self::open_read_only(folder, settings)?, Drive::read_only(folder));
+        if drive.find(&LIVE.database())?.is_none() && drive.length_of(&LIVE.mark())? > 0 {
+            return Err(OpenError::Missing(folder.to_owned()));
+        }
+        Ok(store)
+    }
+
+    fn open_locking(drive: Drive, settings: Settings) -> Result<Self, OpenError> {
+        let lock = lock(drive.folder())?;
+        if repair::is_under_way(&drive)? {
             return Err(DiskError::Damaged("a repair was interrupted".into()).into());
         }
-        let mut store = Self::open_locked(folder, LIVE, settings)?;
+        let mut store = Self::open_live(drive, settings)?;
         store._lock = Some(lock);
         Ok(store)
     }
 
-    pub(crate) fn open_locked(folder: &Path, name: &str, settings: Settings) -> Result<Self, OpenError> {
-        let path = folder.join(name).with_extension("db");
-        let length = match path.metadata() {
-            Ok(file) => file.len(),
-            Err(_) => remove(folder, name).map(|()| 0)?,
-        };
-        let mark = Mark::open(&path.with_extension("mark")).map_err(drive_error)?;
-        let marked = mark.read();
-        if length < marked.database_length {
+    pub(crate) fn open_live(drive: Drive, settings: Settings) -> Result<Self, OpenError> {
+        let plan = Plan::new(settings.cap, bytes_beside(drive.folder(), LIVE.0)?, drive.length_of(&LIVE.database())?)?;
+        let engines = if drive.is_read_only() { Plan::unbounded(settings.cap, plan.page_size()) } else { plan };
+        let mut store = Self::open_named(drive, LIVE, engines)?;
+        store.plan = plan;
+        if !plan.checks_at_start() && !store.drive.is_read_only() {
+            store.scrub = Some(store.engine.start_scrub()?);
+        }
+        Ok(store)
+    }
+
+    pub(crate) fn open_named(drive: Drive, names: Names, plan: Plan) -> Result<Self, OpenError> {
+        if drive.find(&names.database())?.is_none() {
+            if drive.length_of(&names.log())? > 0 {
+                return Err(OpenError::Missing(drive.folder().to_owned()));
+            }
+            names.remove_all_but_the_database(&drive)?;
+        }
+        let mark = Mark::open(&drive, names)?;
+        let marked = mark.read()?;
+        if drive.length_of(&names.database())? < marked.database_length {
             return Err(DiskError::Damaged("the database has been cut short".into()).into());
         }
-        let plan = plan(folder, name, settings.cap)?;
-        let engine = Engine::open(&path, plan, settings.syncing)?;
-        let tally = Tally::decode(&engine.get(&TALLY_KEY)?.unwrap_or_default());
+        let engine = Engine::open(&drive, names, plan)?;
+        // Before the log is folded and gone.
+        let tally = engine.get_pending(&TALLY_KEY)?.map_or_else(|| engine.get(&TALLY_KEY), |row| Ok(Some(row)))?;
+        let tally = Tally::decode(&tally.unwrap_or_default());
         if tally.commits < marked.commits {
             return Err(DiskError::Damaged("the newest commits are missing from the log".into()).into());
         }
-        let scrub = match plan.checks_at_start() {
-            true => engine.check_pages(0..u64::MAX).and_then(|()| engine.restripe()).map(|()| None)?,
-            false => Some(engine.start_scrub()?),
-        };
-        let used = engine.used()?;
-        Ok(Self { engine, mark, scrub, plan, batch: Batch::new(), tally, used, failure: OnceCell::new(), _lock: None })
+        engine.fold(Folding::Emptying)?;
+        engine.work_off_pending()?;
+        if plan.checks_at_start() {
+            engine.check_pages(0..u64::MAX)?;
+            engine.restripe()?;
+        }
+        let (used, batch, failure) = (engine.used()?, Batch::new(), OnceCell::new());
+        Ok(Self { drive, engine, mark, scrub: None, plan, batch, tally, used, failure, _lock: None })
+    }
+
+    /// Refuses a store that has another owner. One that has none is this owner's from the next commit on.
+    pub fn claim(&mut self, owner: &[u8]) -> Result<(), OpenError> {
+        match self.committed(&OWNER_KEY)? {
+            Some(found) if found == owner => {}
+            Some(_) => return Err(OpenError::ForeignStore(self.drive.folder().to_owned())),
+            None => self.set(OWNER_KEY.to_vec(), Some(owner.to_vec())),
+        }
+        Ok(())
+    }
+
+    pub fn has_owner(&self) -> Result<bool, DiskError> {
+        Ok(self.committed(&OWNER_KEY)?.is_some())
+    }
+
+    pub(crate) fn fold(&self) -> Result<(), DiskError> {
+        self.engine.fold(Folding::InPlace)
+    }
+
+    pub(crate) fn committed(&self, key: &[u8]) -> Result<Option<Vec<u8>>, DiskError> {
+        self.engine.get(key)
     }
 
     /// Reads every page and every row from the drive, and returns how many rows there are.
     pub fn verify(&self) -> Result<u64, DiskError> {
         self.engine.check_pages(0..u64::MAX)?;
         let (mut rows, mut sound) = (0, true);
-        self.engine.scan(&[], Direction::Up, &mut |key, value| {
-            rows += u64::from(key != TALLY_KEY);
+        self.engine.scan(&[], &mut |key, value| {
+            rows += u64::from(key < &OWNER_KEY[..]);
             sound = value.is_some();
             sound
         })?;
@@ -112,7 +173,9 @@ impl Store {
     /// Commits, and leaves the whole store in `store.db`, which can then be copied on its own.
     pub fn close(mut self) -> Result<(), DiskError> {
         self.commit()?;
-        self.engine.close()
+        let closed = self.engine.close();
+        self.note(closed.clone());
+        closed
     }
 
     fn note<T: Default>(&self, result: Result<T, DiskError>) -> T {
@@ -136,12 +199,15 @@ impl Store {
         }
     }
 
-    fn change(&mut self, table: Table, key: &[u8], value: Option<&[u8]>) {
-        let old = self.replace(row_key(table, key), value.map(<[u8]>::to_vec));
-        let old = self.note(old).map(|length| key.len() + length);
-        let new = value.map(|value| key.len() + value.len());
-        let bytes = &mut self.tally.bytes[table as usize];
-        *bytes = (*bytes + new.unwrap_or(0) as u64).saturating_sub(old.unwrap_or(0) as u64);
+    /// `key` starts with its table's number, unless the row is the store's own.
+    pub(crate) fn set(&mut self, key: Vec<u8>, value: Option<Vec<u8>>) {
+        let (table, key_length) = (usize::from(key[0]), key.len() - 1);
+        let new = value.as_ref().map(|value| key_length + value.len());
+        let old = self.replace(key, value);
+        let old = self.note(old).map(|length| key_length + length);
+        if let Some(bytes) = self.tally.bytes.get_mut(table) {
+            *bytes = (*bytes + new.unwrap_or(0) as u64).saturating_sub(old.unwrap_or(0) as u64);
+        }
         self.used = (self.used + new.map_or(0, footprint)).saturating_sub(old.map_or(0, footprint));
     }
 
@@ -154,6 +220,15 @@ impl Store {
         // A mark that lags does no harm, and the batch is already safe.
         let _ = self.mark.write(Progress { commits: self.tally.commits, database_length: self.engine.file_length() });
         Ok(())
+    }
+}
+
+impl Drop for Store {
+    fn drop(&mut self) {
+        // If this fails, the log stays for the next start.
+        if self.failure.get().is_none() && !self.drive.is_read_only() {
+            let _ = self.engine.close();
+        }
     }
 }
 
@@ -171,7 +246,7 @@ impl Disk for Store {
         let mut changes = self.batch.range(from.clone()..end.clone()).peekable();
         let mut offer = |key: &[u8], value: Option<&[u8]>| value.is_none_or(|value| visit(&key[1..], value));
         let mut wanted = true;
-        self.note(self.engine.scan(&from, Direction::Up, &mut |key, value| {
+        self.note(self.engine.scan(&from, &mut |key, value| {
             if value.is_none() {
                 self.failure.get_or_init(bad_row);
                 return false;
@@ -193,18 +268,18 @@ impl Disk for Store {
     }
 
     fn put(&mut self, table: Table, key: &[u8], value: &[u8]) {
-        self.change(table, key, Some(value));
+        self.set(row_key(table, key), Some(value.to_vec()));
     }
 
     fn delete(&mut self, table: Table, key: &[u8]) {
-        self.change(table, key, None);
+        self.set(row_key(table, key), None);
     }
 
     fn commit(&mut self) -> Result<(), DiskError> {
         if let Some(offset) = self.scrub.as_ref().and_then(Scrub::suspect) {
             self.note(self.engine.check_pages(offset..offset + 1));
         }
-        if self.failure.get().is_none() && !self.batch.is_empty() {
+        if self.failure.get().is_none() && !self.batch.is_empty() && !self.drive.is_read_only() {
             let written = self.write_batch();
             self.note(written);
         }

@@ -11,11 +11,10 @@
 //! a fingerprint of its pages, which a rebuilt page must complete.
 
 use std::collections::BTreeSet;
-use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 
+use crate::drive::DriveFile;
 use crate::pages::{BLOCK_BYTES, PAGE_SUM_BYTES, each_page, page_is_summed, page_sum, summed, unflip};
 use crate::plan::PAGE_SIZES;
 
@@ -58,11 +57,11 @@ impl Stripes {
     }
 
     /// What a database's file has, if it has any.
-    pub fn read(database: &File) -> Option<Self> {
+    pub fn read(database: &DriveFile) -> io::Result<Option<Self>> {
         let mut pages = [[0; STRIPED_PAGE_BYTES]; AREA_PAGES];
-        database.read_exact_at(pages.as_flattened_mut(), AREA.start).ok()?;
+        database.read_around_lost_blocks(pages.as_flattened_mut(), AREA.start)?;
         let contents = pages.map(|page| page[..CONTENT_BYTES].to_vec()).concat();
-        contents.ends_with(LABEL).then_some(Self(contents))
+        Ok(contents.ends_with(LABEL).then_some(Self(contents)))
     }
 
     /// What to write at the start of the area.
@@ -111,9 +110,19 @@ pub struct Survey {
 
 impl Survey {
     /// `logged` are the pages that the log has.
-    pub fn of(database: &File, logged: &BTreeSet<u64>) -> io::Result<Self> {
+    pub fn of(database: &DriveFile, logged: &BTreeSet<u64>) -> io::Result<Self> {
+        Self::with_absent(database, logged, Vec::new())
+    }
+
+    /// As `of`, for a file that may have lost its last few pages.
+    pub fn past_the_end(database: &DriveFile, logged: &BTreeSet<u64>) -> io::Result<Self> {
+        let end = (database.length() / STRIPED_PAGE_BYTES as u64 * STRIPED_PAGE_BYTES as u64).max(AREA.end);
+        Self::with_absent(database, logged, (end..).step_by(STRIPED_PAGE_BYTES).take(STRIPES).collect())
+    }
+
+    fn with_absent(database: &DriveFile, logged: &BTreeSet<u64>, mut absent: Vec<u64>) -> io::Result<Self> {
         let (mut actual, mut of_logged) = (Stripes::of_nothing(), Stripes::of_nothing());
-        let (mut absent, mut rebuilt) = (Vec::new(), Vec::new());
+        let mut rebuilt = Vec::new();
         each_page(database, STRIPED_PAGE_BYTES, |page, offset| {
             if !actual.toggle(page, offset) && !AREA.contains(&offset) {
                 unflip(page, offset);
@@ -122,11 +131,10 @@ impl Survey {
             if logged.contains(&offset) {
                 of_logged.toggle(page, offset);
             }
-            Ok(())
         })?;
         let mut unlogged = actual.clone();
         xor(&mut unlogged.0, &of_logged.0);
-        if let Some(kept) = Stripes::read(database) {
+        if let Some(kept) = Stripes::read(database)? {
             let rebuild = |offset| kept.rebuild(&[&actual, &unlogged], offset);
             rebuilt.extend(absent.into_iter().filter_map(|offset| Some((offset, rebuild(offset)?))));
         }
@@ -137,6 +145,7 @@ impl Survey {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::drive::Drive;
 
     #[test]
     fn parity_that_is_out_of_step_rebuilds_nothing() {
@@ -163,14 +172,15 @@ mod tests {
             offsets.iter().for_each(|&offset| assert!(stripes.toggle(&page(offset), offset)));
             stripes.pages()
         };
+        let folder = tempfile::tempdir().unwrap();
         let versions = [parity(unlogged), parity(&offsets)];
         // Each of the area's four blocks is from either version.
         for (mixture, &lost) in (0..16).flat_map(|mixture| unlogged.iter().map(move |lost| (mixture, lost))) {
             let mut bytes = vec![0; AREA.start as usize];
             (0..4).for_each(|block| bytes.extend(&versions[mixture >> block & 1][block * 4096..][..4096]));
             bytes.extend(offsets.iter().flat_map(|&at| if at == lost { vec![0xaa; 1024] } else { page(at) }));
-            let database = tempfile::tempfile().unwrap();
-            database.write_all_at(&bytes, 0).unwrap();
+            let database = Drive::read_only(folder.path()).open("store.db").unwrap();
+            database.write(&bytes, 0).unwrap();
             let survey = Survey::of(&database, &logged.iter().copied().collect()).unwrap();
             assert!(survey.rebuilt == [(lost, page(lost))], "page {lost}, blocks {mixture:04b}");
         }

@@ -5,9 +5,7 @@
 //! Every callback relies on SQLite's contract: pointers are valid for the stated lengths, a file's methods
 //! are called only between a successful `open` and `close`, and never from two threads at once.
 
-use std::ffi::{CStr, CString, OsStr, c_char, c_int, c_void};
-use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
+use std::ffi::{CStr, CString, c_char, c_int, c_void};
 use std::sync::Arc;
 use std::{io, ptr, slice};
 
@@ -29,7 +27,7 @@ unsafe impl Send for Vfs {}
 impl Vfs {
     pub fn register(files: Arc<Files>) -> Self {
         let name = CString::new(format!("floodline-{files:p}")).expect("an address has no zero bytes");
-        // SAFETY: the default file system always exists. Its paths, time and randomness keep no state in the
+        // SAFETY: the default file system always exists. Its time and randomness keep no state in the
         // table, so they work in a copy. The name and the data are on the heap, and live until `drop`.
         let table = unsafe {
             let table = Box::into_raw(Box::new(ffi::sqlite3_vfs {
@@ -39,6 +37,8 @@ impl Vfs {
                 pAppData: Arc::as_ptr(&files).cast_mut().cast(),
                 xOpen: Some(open),
                 xDelete: Some(delete),
+                xAccess: Some(access),
+                xFullPathname: Some(full_name),
                 ..*ffi::sqlite3_vfs_find(ptr::null())
             }));
             ffi::sqlite3_vfs_register(table, 0);
@@ -106,18 +106,18 @@ static METHODS: ffi::sqlite3_io_methods = ffi::sqlite3_io_methods {
 };
 
 fn code(result: io::Result<()>, otherwise: c_int) -> c_int {
-    match result.map_err(|error| error.kind()) {
+    match result {
         Ok(()) => ffi::SQLITE_OK,
-        Err(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded | io::ErrorKind::FileTooLarge) => {
-            ffi::SQLITE_FULL
+        Err(error) if crate::is_full(&error) => ffi::SQLITE_FULL,
+        Err(error) if matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof) => {
+            ffi::SQLITE_IOERR_DATA
         }
-        Err(io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof) => ffi::SQLITE_IOERR_DATA,
         Err(_) => otherwise,
     }
 }
 
-unsafe fn named<'a>(vfs: *mut ffi::sqlite3_vfs, name: *const c_char) -> (&'a Files, &'a Path) {
-    unsafe { (&*(*vfs).pAppData.cast(), Path::new(OsStr::from_bytes(CStr::from_ptr(name).to_bytes()))) }
+unsafe fn named<'a>(vfs: *mut ffi::sqlite3_vfs, name: *const c_char) -> (&'a Files, &'a str) {
+    unsafe { (&*(*vfs).pAppData.cast(), CStr::from_ptr(name).to_str().expect("the store names its own files")) }
 }
 
 unsafe fn opened<'a>(slot: *mut ffi::sqlite3_file) -> &'a mut OpenFile {
@@ -137,13 +137,13 @@ unsafe extern "C" fn open(
         if name.is_null() {
             return ffi::SQLITE_CANTOPEN;
         }
-        let (files, path) = named(vfs, name);
+        let (files, name) = named(vfs, name);
         let purpose = match flags & (ffi::SQLITE_OPEN_MAIN_DB | ffi::SQLITE_OPEN_WAL) {
             ffi::SQLITE_OPEN_MAIN_DB => Purpose::Database,
             ffi::SQLITE_OPEN_WAL => Purpose::Log,
             _ => Purpose::Journal,
         };
-        let result = files.open(path, purpose).map(|file| {
+        let result = files.open(name, purpose).map(|file| {
             let base = ffi::sqlite3_file { pMethods: &METHODS };
             slot.cast::<Slot>().write(Slot { base, file: Box::into_raw(Box::new(file)) });
             if !granted.is_null() {
@@ -155,11 +155,22 @@ unsafe extern "C" fn open(
 }
 
 unsafe extern "C" fn delete(vfs: *mut ffi::sqlite3_vfs, name: *const c_char, _sync: c_int) -> c_int {
-    let (files, path) = unsafe { named(vfs, name) };
-    match files.remove(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => ffi::SQLITE_OK,
-        result => code(result, ffi::SQLITE_IOERR_DELETE),
+    let (files, name) = unsafe { named(vfs, name) };
+    code(files.remove(name), ffi::SQLITE_IOERR_DELETE)
+}
+
+/// SQLite's own would take an error for a journal that is absent. An empty file counts as absent there too.
+unsafe extern "C" fn access(vfs: *mut ffi::sqlite3_vfs, name: *const c_char, _: c_int, exists: *mut c_int) -> c_int {
+    unsafe {
+        let (files, name) = named(vfs, name);
+        code(files.drive.length_of(name).map(|length| *exists = c_int::from(length > 0)), ffi::SQLITE_IOERR_ACCESS)
     }
+}
+
+/// Names are within the drive's folder, and far shorter than the buffer.
+unsafe extern "C" fn full_name(_: *mut ffi::sqlite3_vfs, name: *const c_char, _: c_int, full: *mut c_char) -> c_int {
+    unsafe { ptr::copy_nonoverlapping(name, full, CStr::from_ptr(name).count_bytes() + 1) };
+    ffi::SQLITE_OK
 }
 
 unsafe extern "C" fn close(slot: *mut ffi::sqlite3_file) -> c_int {

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use floodline_disk::{Disk, DiskError, MemoryDisk, Table};
+use floodline_disk::{Damage, Disk, DiskError, MemoryDisk, Table};
 use floodline_store::{OpenError, Settings, Store, Syncing, mend, repair};
 use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
@@ -197,7 +197,7 @@ fn a_folder_has_one_user_at_a_time() {
     let folder = tempdir().unwrap();
     let first = Store::open(folder.path(), settings(MB)).unwrap();
     assert!(matches!(Store::open(folder.path(), settings(MB)), Err(OpenError::InUse(_))));
-    assert!(matches!(repair(folder.path(), settings(MB), &[], |_| {}), Err(OpenError::InUse(_))));
+    assert!(matches!(repair(folder.path(), settings(MB), &[], |_, _| {}), Err(OpenError::InUse(_))));
     drop(first);
     Store::open(folder.path(), settings(MB)).unwrap();
 }
@@ -241,7 +241,7 @@ fn is_damaged(folder: &Path, cap: u64) -> bool {
 
 /// Repairs the store, and returns how many of `before` it has lost. It must have nothing else.
 fn lost_in_repair(folder: &Path, cap: u64, before: &Rows) -> usize {
-    repair(folder, settings(cap), &TABLES, |_| {}).unwrap();
+    repair(folder, settings(cap), &TABLES, |_, _| {}).unwrap();
     let store = Store::open(folder, settings(cap)).unwrap();
     store.verify().unwrap();
     let after = rows(&store);
@@ -526,7 +526,7 @@ fn heavier_damage_to_the_log_is_not_taken_for_a_power_cut() {
 fn an_interrupted_repair_is_finished_by_the_next() {
     static INTERRUPT: AtomicBool = AtomicBool::new(true);
     let (folder, before) = filled(4 * MB, 0.3);
-    let rebuild = |disk: &mut dyn Disk| {
+    let rebuild = |disk: &mut dyn Disk, _: &Damage| {
         assert!(!INTERRUPT.swap(false, Ordering::SeqCst), "the battery dies");
         disk.put(Table::State, b"rebuilt", b"yes");
     };
@@ -560,4 +560,94 @@ fn a_commit_may_touch_every_page_of_a_full_store() {
         assert!(rows(&store) == after);
     });
     assert!(peak <= 24 * MB);
+}
+
+#[test]
+fn a_block_of_the_log_that_is_lost_while_the_store_is_open_is_never_folded_in() {
+    for cap in [64 * MB, 1000 * MB] {
+        let blocks = fs::metadata(logged(cap).0.path().join("store.db-wal")).unwrap().len() as usize / 4096;
+        for block in 0..blocks {
+            let (folder, store) = logged(cap);
+            let before = rows(&store);
+            alter(&folder.path().join("store.db-wal"), |bytes| bytes[block * 4096..][..4096].fill(0));
+            drop(store);
+            assert!(is_mended(folder.path(), cap, &before), "block {block}");
+        }
+    }
+}
+
+#[test]
+fn a_log_is_used_only_with_its_own_database() {
+    let (folder, store) = logged(64 * MB);
+    let (database, log) = (folder.path().join("store.db"), folder.path().join("store.db-wal"));
+    drop(store);
+    let backup = fs::read(&database).unwrap();
+    let write_and_die = |key: &[u8]| {
+        let mut store = Store::open(folder.path(), settings(64 * MB)).unwrap();
+        store.put(Table::Desk, key, b"newer");
+        store.commit().unwrap();
+        (copy(folder.path()), rows(&store))
+    };
+    let (next, later) = (write_and_die(b"next"), write_and_die(b"later"));
+    let restored = |(crashed, _): &(TempDir, Rows)| {
+        fs::write(crashed.path().join("store.db"), &backup).unwrap();
+        fs::remove_file(crashed.path().join("store.mark")).unwrap();
+        Store::open(crashed.path(), settings(64 * MB))
+    };
+    assert!(rows(&restored(&next).unwrap()) == next.1);
+    let leftover = fs::read(later.0.path().join("store.db-wal")).unwrap();
+    assert!(matches!(restored(&later), Err(OpenError::ForeignLog(_))));
+    assert!(fs::read(later.0.path().join("store.db-wal")).unwrap() == leftover);
+
+    fs::remove_file(&database).unwrap();
+    fs::write(&log, &leftover).unwrap();
+    assert!(matches!(Store::open(folder.path(), settings(64 * MB)), Err(OpenError::Missing(_))));
+    assert!(fs::read(&log).unwrap() == leftover && !database.exists());
+}
+
+#[test]
+fn the_first_page_is_mended_whatever_the_capacity_has_become() {
+    for (made_with, cap) in [(2 * MB, 1000 * MB), (1000 * MB, 64 * MB)] {
+        let (folder, before) = filled(made_with, MB as f64 / made_with as f64 / 2.0);
+        alter(&folder.path().join("store.db"), |bytes| bytes[700] ^= 4);
+        assert!(is_mended(folder.path(), cap, &before));
+    }
+}
+
+/// A large store has no parity. Some rows were removed or replaced, and are still to be found in its free pages.
+#[test]
+fn a_lost_block_costs_only_the_rows_that_are_in_it_even_if_it_is_a_root() {
+    let (original, mut before) = filled(1000 * MB, 0.001);
+    let mut store = Store::open(original.path(), settings(1000 * MB)).unwrap();
+    for (table, key) in before.keys().take(before.len() / 2).cloned().collect::<Vec<_>>() {
+        store.delete(table, &key);
+        before.remove(&(table, key));
+    }
+    store.close().unwrap();
+    let sound = fs::read(original.path().join("store.db")).unwrap();
+    for blocks in [0..1, 1..2, 2..3, 0..5] {
+        let (folder, bytes) = (copy(original.path()), blocks.start * 4096..blocks.end * 4096);
+        alter(&folder.path().join("store.db"), |file| file[bytes.clone()].fill(0xaa));
+        let is_in_it = |key: &[u8]| sound[bytes.clone()].windows(key.len()).any(|window| window == key);
+        let there = before.keys().filter(|(_, key)| is_in_it(key)).count();
+        assert!(there < 30 && lost_in_repair(folder.path(), 1000 * MB, &before) <= there, "{blocks:?}");
+    }
+}
+
+#[test]
+fn a_full_store_with_large_pages_is_repaired_inside_its_cap() {
+    let (folder, before) = filled(1000 * MB, 0.02);
+    let cap = fs::metadata(folder.path().join("store.db")).unwrap().len() * 5 / 4;
+    let peak = peak_during(folder.path(), || assert_eq!(lost_in_repair(folder.path(), cap, &before), 0));
+    assert!(peak <= cap);
+}
+
+#[test]
+fn the_last_block_of_a_small_store_is_put_back_when_it_has_been_cut_off() {
+    let (original, before) = filled(MB, 0.5);
+    for cut in [1, 1024, 4096, 10_000] {
+        let folder = copy(original.path());
+        alter(&folder.path().join("store.db"), |bytes| bytes.truncate(bytes.len() - cut));
+        assert!(is_damaged(folder.path(), MB) && is_mended(folder.path(), MB, &before), "{cut} bytes");
+    }
 }

@@ -9,4 +9,5 @@ mod keys;
 mod records;
 mod rulings;
 mod site;
+mod store;
 mod stranded;

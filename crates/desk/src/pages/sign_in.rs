@@ -35,6 +35,7 @@ pub fn password(typed: &Typed) -> &str {
 /// Whoever sets a device up is at the device, and becomes its first member of staff.
 async fn sign_in_page(visit: &Visit, typed: &Typed) -> Outcome<Page> {
     let is_first = staff::names(&visit.device).await?.is_empty();
+    let is_lost = is_first && !staff::is_new_desk(&visit.device).await?;
     let body = html! {
         h1 { (say!("staff.sign_in")) }
         div.card.sheet {
@@ -43,6 +44,8 @@ async fn sign_in_page(visit: &Visit, typed: &Typed) -> Outcome<Page> {
                 @if visit.is_demonstration() {
                     p { (say!("staff.demonstration_lead")) }
                     button.primary { (say!("staff.enter")) }
+                } @else if is_lost {
+                    p { (say!("staff.lost")) }
                 } @else if is_first && !visit.is_local {
                     p { (say!("staff.none_yet")) }
                 } @else {
@@ -68,7 +71,7 @@ pub async fn submit(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Outc
             return Ok(String::new());
         }
         desk.wrong_passwords.take(visit.address)?;
-        if visit.is_local && staff::names(device).await?.is_empty() {
+        if visit.is_local && staff::is_new_desk(device).await? {
             staff::add(desk, device, name, password(&typed)).await?;
         }
         staff::sign_in(desk, device, name, password(&typed))

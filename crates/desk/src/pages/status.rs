@@ -32,6 +32,8 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
             @if status.has_shown_lost { (held_up(&say!("device.has_shown_lost"), "/status/carry-on")) }
             @if let Some(why) = may_lack_marks.filter(|_| !is_vehicle) { (kiosk_closed(why, &status)) }
             @if status.stranded > 0 { p.notice.danger { (icon("warning")) (say!("device.stranded", n = status.stranded)) } }
+            @if status.lost_writes > 0 { p.notice.danger { (icon("warning")) (say!("device.lost_writes", n = status.lost_writes)) } }
+            @if status.may_have_lost_more { p.notice.danger { (icon("warning")) (say!("device.may_have_lost_more")) } }
             @if is_vehicle { (driver_advice(&status)) }
             dl.figures.card {
                 div { dt { (say!("device.in_range")) } dd { (status.neighbours.len()) } }

@@ -125,7 +125,7 @@ impl Process {
         let settings = floodline_store::Settings { cap: self.cap.saturating_mul(2), syncing: Syncing::Simulated };
         match Store::open(copy, settings) {
             Err(OpenError::Disk(DiskError::Damaged(_))) => {
-                floodline_store::repair(copy, settings, &Table::ALL, |_| {})?;
+                floodline_store::repair(copy, settings, &Table::ALL, |_, _| {})?;
                 Ok(Store::open(copy, settings)?)
             }
             opened => Ok(opened?),

@@ -5,8 +5,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use floodline_api::DeviceId;
-use floodline_disk::{Disk, DiskError, Table};
-use floodline_node::IRREPLACEABLE;
+use floodline_disk::{Damage, Disk, DiskError, Table};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
@@ -173,12 +172,16 @@ impl SimDisk {
     pub fn repair_if_found_damaged(&self) {
         if self.state.lock().found_damaged {
             let (damaged, mut fresh) = (self.image(), Self::new(u64::MAX, self.values.clone()));
-            for table in IRREPLACEABLE {
+            for table in Table::repaired() {
                 for (key, cell) in damaged.rows(table, &[]).filter(|(_, cell)| matches!(cell, Cell::Value(_))) {
                     fresh.change(table, key, cell.clone());
                 }
             }
-            floodline_replica::salvage(&mut fresh);
+            // A damaged row's length is not kept here, and any will do.
+            let lost =
+                |table| damaged.rows(table, &[]).filter(|(_, cell)| matches!(cell, Cell::Damaged)).count() as u64;
+            let bytes_before = Table::ALL.map(|table| damaged.bytes[table as usize] + lost(table)).to_vec();
+            floodline_replica::salvage(&mut fresh, &Damage { bytes_before, took_commits: false });
             self.restore(std::mem::take(&mut fresh.state.lock().image));
         }
     }

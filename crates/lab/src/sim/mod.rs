@@ -26,7 +26,7 @@ impl Host for Simulator {
         let mut common = SimDisk::new(u64::MAX, values.clone());
         founding.staging.fill_common_to_shelters(&mut common);
         let common = common.into_shared_image();
-        let options = Options { policy: settings.policy, checks: Checks::remembering() };
+        let options = Options { policy: settings.policy, checks: Checks::remembering(), is_read_only: false };
         let members: Vec<_> = founding.members.iter().zip(&founding.specs).collect();
         let devices = settings.map(&members, |&(enrolment, spec)| {
             let id = enrolment.certificate.claims.device;

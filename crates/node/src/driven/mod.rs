@@ -102,6 +102,10 @@ impl Surroundings for Driven {
         self.next_order().now
     }
 
+    fn has_own_clock(&self) -> bool {
+        false
+    }
+
     fn deliver(&mut self, replica: &mut Replica) {
         // The order that opened the replica has yet to be answered.
         self.report_turn(None);

@@ -59,6 +59,7 @@ fn render(status: &Status) -> String {
     out.single("oldest_uncustodied_seconds", "The age of the oldest.", status.oldest_uncustodied_s.unwrap_or(0));
     out.single("not_lasting_writes", "This device's writes that are not yet lasting.", status.not_lasting);
     out.single("stranded_writes", "Those that follow a write lost to disk damage.", status.stranded);
+    out.single("lost_writes", "This device's writes that disk damage has taken, at least.", status.lost_writes);
     out.single("refused_writes_total", "Own writes refused for lack of room.", status.refused_writes);
     out.single("refused_carries_total", "Others' updates refused for lack of room.", status.refused_carries);
     let received = [purposes("contact", status.contact_traffic), purposes("camp", status.camp_traffic)];

@@ -7,6 +7,7 @@ use floodline_disk::Table;
 
 use crate::custody::Standing;
 use crate::duty::Duty;
+use crate::lost_writes::LostWrites;
 use crate::{Millis, Replica};
 
 /// Counts since this start.
@@ -55,7 +56,9 @@ impl Replica {
             ended_s_ago: (self.now - *ended).as_seconds(),
             ..contact.clone()
         };
+        let lost = LostWrites::open(&*self.disk);
         let duty = match self.duty {
+            _ if self.is_read_only => "read_only",
             Duty::Searching { .. } => "searching",
             Duty::Hub => "hub",
             Duty::Member { .. } if self.keeper => "keeper",
@@ -80,6 +83,8 @@ impl Replica {
             oldest_uncustodied_s: short_of(Standing::Custodied).map(|own| self.age_of(own.at)).max(),
             not_lasting: short_of(Standing::Lasting).count() as u64,
             stranded: self.outbox.stranded(self.view_heads()).len() as u64,
+            lost_writes: self.count_lost(&lost),
+            may_have_lost_more: lost.are_uncounted,
             refused_writes: self.tally.refused_writes,
             refused_carries: self.tally.refused_carries,
             contact_traffic: self.tally.contact,

@@ -106,6 +106,7 @@ impl Replica {
         let key = key.map(|key| (key, digest_of(target, &draft)));
         if let Some((key, digest)) = &key
             && let Some(earlier) = Retries::recall(&*self.disk, key, *digest)?
+            && self.still_stands(earlier.update, &draft)?
         {
             return Ok(earlier);
         }

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use floodline_api::{Doubt, EntryId, MAX_RESULTS, MarkedEntry, Scope, Search};
-use floodline_disk::Disk;
+use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
 use floodline_names::{Mention, NameIndex};
 use floodline_record::{DeviceId, Field, GUEST, HEADLINE_FIELDS, Kind, Record, RecordId, Update};
@@ -22,6 +22,7 @@ use self::records::Records;
 use crate::Millis;
 use crate::client::raise_doubt;
 use crate::log::Log;
+use crate::room::has_room_for_names;
 use crate::rows::encode;
 
 /// With more updates than this in memory, on a shelter and on anything else, a device folds as many as it takes in.
@@ -54,17 +55,26 @@ pub(crate) struct Index {
     names: NameIndex,
     /// On disk as of the same batch.
     links: LinkIndex,
+    /// About the room that the batch which is being folded will take, and that the updates since will.
+    owed: (u64, u64),
+}
+
+/// About the most that an update adds to an index: its names, and to a complete one its part of a record.
+pub(crate) fn index_bytes(update: &Update, is_complete: bool) -> u64 {
+    let names: usize = update.names().map(|(field, name)| 24 + field.len() + 2 * name.len()).sum();
+    (names + if is_complete { update.weight() } else { 0 }) as u64
 }
 
 impl Index {
     pub fn open(disk: &dyn Disk, log: &mut Log, role: Role, device: DeviceId) -> Self {
         let (records, recent) = Records::open(disk, log, role, device);
+        let folding = records.folding().map(|update| index_bytes(update, role == Role::Shelter)).sum();
         let mut links = LinkIndex::open(disk, role, &|id| records.get(disk, id));
         // An older store has no rows of links for the batch that it was folding, either.
         for update in records.folding().filter(|_| !role.is_vehicle()) {
             links.add(disk, Mentions::in_update(update), &|id| records.get(disk, id));
         }
-        let mut index = Self { role, records, names: NameIndex::open(disk), links };
+        let mut index = Self { role, records, names: NameIndex::open(disk), links, owed: (folding, 0) };
         recent.into_iter().for_each(|update| index.gather(disk, log, &Arc::new(update)));
         index
     }
@@ -92,6 +102,7 @@ impl Index {
                 && self.records.get(disk, record).is_none_or(|roster| roster.names_in(field).any(|old| old == name))
         };
         if !self.role.is_vehicle() {
+            self.owed.1 += index_bytes(update, self.is_complete());
             for (field, name) in update.names().filter(|(field, name)| !is_stale(field, name)) {
                 self.names.add(Mention { record, field: field.into(), name });
             }
@@ -133,11 +144,25 @@ impl Index {
 
     pub fn fold_some(&mut self, disk: &mut dyn Disk, log: &Log, now: Millis) {
         if self.records.is_between_batches() {
+            let before = disk.bytes(Table::Names);
             self.names.flush(disk);
             self.links.flush(disk);
+            // A handheld may read slices that it has no room for, and its older names then make way.
+            if !self.is_complete() && !has_room_for_names(disk) {
+                self.names.trim(disk, before);
+            }
             self.records.begin_batch(disk, log.vector());
+            self.owed = (if self.is_complete() { self.owed.1 } else { 0 }, 0);
         }
         self.records.step(disk, now);
+        if self.records.is_between_batches() {
+            self.owed.0 = 0;
+        }
+    }
+
+    /// About the room that it needs for what the log already has.
+    pub fn owed_bytes(&self) -> u64 {
+        self.owed.0 + self.owed.1
     }
 
     /// Afterwards the index needs nothing of what the log now has.
@@ -207,6 +232,7 @@ impl Index {
     /// The log has skipped ahead, so no record is exact any more, and any name may have been corrected.
     pub fn start_over(&mut self, disk: &mut dyn Disk, log: &Log) {
         self.records.clear(disk, log);
+        self.owed = (0, 0);
         self.links.flush(disk);
         raise_doubt(disk, Doubt::Trimmed);
         self.names.trim(disk, 0);

@@ -7,13 +7,14 @@ use floodline_record::{MAX_PACKED, MAX_PACKED_WEIGHT, Update, UpdateId, Writer, 
 use serde::{Deserialize, Serialize};
 
 use super::entry::{Chain, Entry, Proof};
+use crate::index::index_bytes;
 use crate::rows::{decode, encode};
 use crate::vector::{Span, Vector};
 
 /// Ordinary summaries stay far below this. Bulky ones are split, so that a nearly full device can take some.
 const MAX_SLICE_BYTES: usize = 64 << 10;
-/// About what an update adds to the shelf and to the index of names.
-const NAME_BYTES: usize = 48;
+/// Even an update that adds nothing to the index adds about this much to the shelf.
+const LEAST_BYTES: u64 = 48;
 
 /// A slice as it is stored and sent. It proves itself: no other slice is needed to verify it.
 #[derive(Serialize, Deserialize)]
@@ -132,8 +133,8 @@ impl Slice {
 
     /// About the most that taking it needs. Only a complete index must have room for all its records.
     pub fn bytes_on_disk(&self, sealed: &[u8], complete: bool) -> u64 {
-        let creates = self.updates.iter().filter(|update| complete && update.is_create());
-        (sealed.len() + NAME_BYTES * self.updates.len() + creates.map(|update| update.weight()).sum::<usize>()) as u64
+        let growth = |update| index_bytes(update, complete).max(LEAST_BYTES);
+        sealed.len() as u64 + self.updates.iter().map(|update| growth(update)).sum::<u64>()
     }
 
     /// Each update with its place's number.

@@ -160,9 +160,17 @@ impl Outbox {
         Settled::note(disk, 1, last);
     }
 
-    /// Rebuilds what rows it can, and starts a new pen after them all. Returns the records that they write to.
-    pub fn salvage(disk: &mut dyn Disk) -> BTreeSet<RecordId> {
+    /// The device's last write, if any, unless the pen's row is absent.
+    pub fn last_written(disk: &dyn Disk) -> Option<Option<UpdateId>> {
+        disk.load(Table::State, PEN).map(|pen: Pen| pen.last)
+    }
+
+    pub fn rebuild_rows(disk: &mut dyn Disk) {
         Parity::rebuild(disk);
+    }
+
+    /// Starts a new pen after all the rows. Returns the records that they write to.
+    pub fn salvage(disk: &mut dyn Disk) -> BTreeSet<RecordId> {
         let (mut count, mut records) = (0, BTreeSet::new());
         disk.each(Table::Outbox, &[], |key, Handed { write, .. }| {
             count = number_in(key) + 1;

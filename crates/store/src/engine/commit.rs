@@ -8,7 +8,7 @@
 use floodline_disk::{DiskError, Table};
 use rusqlite::params;
 
-use super::{Batch, Engine, row_sum};
+use super::{Batch, Engine, Folding, row_sum};
 
 /// How many pending rows to move at once, if the log has room for that many.
 const ROWS_A_STEP: u64 = 1024;
@@ -31,15 +31,20 @@ impl Engine {
         match self.transact(limit, || self.apply(batch, IN_PLACE)) {
             // A batch that has been staged cannot be refused any more, so it must be sure to fit.
             Err(DiskError::Full) if estimate <= limit => {}
+            // A log that is far longer than usual would leave a repair no room.
+            Ok(()) if self.vfs.files().logged_bytes() > 2 * self.plan.log_limit() => {
+                return self.fold_if_there_is_room(Folding::Emptying);
+            }
             done => return done,
         }
-        self.run("PRAGMA journal_mode = TRUNCATE")?;
-        let staged = self.transact(limit, || self.apply(batch, STAGED));
-        staged.and(self.run("PRAGMA journal_mode = WAL"))?;
+        self.fold(Folding::Emptying)?;
+        self.set_journal_mode("truncate")?;
+        self.transact(limit, || self.apply(batch, STAGED))?;
+        self.set_journal_mode("wal")?;
         self.work_off_pending()
     }
 
-    pub(super) fn work_off_pending(&self) -> Result<(), DiskError> {
+    pub fn work_off_pending(&self) -> Result<(), DiskError> {
         let mut rows = ROWS_A_STEP;
         while let first @ 1.. = self.number("SELECT ifnull(min(rowid), 0) FROM pending")? {
             let step = || {
@@ -54,7 +59,7 @@ impl Engine {
             match self.transact(self.plan.last_resort(), step) {
                 Err(DiskError::Full) if rows > 1 => {
                     rows /= 2;
-                    self.run("PRAGMA wal_checkpoint(TRUNCATE)")?;
+                    self.fold(Folding::Emptying)?;
                 }
                 done => done?,
             }
@@ -62,11 +67,25 @@ impl Engine {
         Ok(())
     }
 
+    /// On a drive that is nearly full, the log may still take commits.
+    fn fold_if_there_is_room(&self, folding: Folding) -> Result<(), DiskError> {
+        match self.fold(folding) {
+            Err(DiskError::Full) => Ok(()),
+            done => done,
+        }
+    }
+
     /// Fails as full if `work` grows the database past `limit`, or the journal past the cap.
     fn transact(&self, limit: u64, work: impl FnOnce() -> Result<(), DiskError>) -> Result<(), DiskError> {
+        if self.vfs.files().logged_bytes() > self.plan.log_limit() && !self.is_folded.get() {
+            self.fold_if_there_is_room(Folding::InPlace)?;
+        }
         let before = self.length()?;
         let attempt = || {
             self.execute("BEGIN", [])?;
+            if self.is_folded.get() {
+                self.begin_epoch()?;
+            }
             work()?;
             let after = self.length()?;
             if after > limit.max(before) || !self.vfs.files().promise(after) {
@@ -75,7 +94,9 @@ impl Engine {
             self.execute("COMMIT", [])
         };
         let done = attempt();
-        if done.is_err() {
+        if done.is_ok() {
+            self.is_folded.set(false);
+        } else {
             self.vfs.files().promise(before);
             if !self.connection.is_autocommit() {
                 self.run("ROLLBACK")?;

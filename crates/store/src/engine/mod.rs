@@ -2,29 +2,34 @@
 
 mod commit;
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{File, OpenOptions};
-use std::io::{BufReader, Read, Seek, SeekFrom};
+use std::fs::File;
+use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
 
 use floodline_disk::DiskError;
 use rusqlite::config::DbConfig;
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, ffi};
 
+use crate::drive::{Drive, DriveFile};
 use crate::files::Files;
-use crate::pages::page_is_sound;
+use crate::folder::Names;
+use crate::log::{self, Commits};
+use crate::pages::{STRIDE_BYTES, page_is_sound, page_is_summed};
 use crate::plan::{PAGE_SIZES, Plan};
 use crate::scrub::Scrub;
 use crate::stripes::{AREA, STRIPED_PAGE_BYTES, Stripes, Survey};
 use crate::vfs::{Vfs, reserve_page_sums};
-use crate::{OpenError, Syncing, drive_error, log};
+use crate::{OpenError, Unreadable, drive_error};
 
-pub const FORMAT: u32 = 7;
-/// Where SQLite's first page has it.
-const USER_VERSION_WORD: usize = 15;
+/// The formats that can be opened. The first commit makes a store one of the last, which earlier programs refuse.
+pub const FORMATS: [u32; 2] = [7, 8];
+const FORMAT: u32 = FORMATS[1];
+/// Where SQLite's first page has its `user_version`, which is the format, and its `application_id`, which is the epoch.
+const FORMAT_WORD: usize = 15;
+const EPOCH_WORD: usize = 17;
 
 /// A short value sits beside its key, so that finding it walks one tree. A long one would make that tree deep
 /// and every comparison slow, so it goes in `long`, and `value` holds its id.
@@ -53,12 +58,6 @@ pub struct Change {
 
 pub type Batch = BTreeMap<Vec<u8>, Change>;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Direction {
-    Up,
-    Down,
-}
-
 /// Is shown each row's key and value, until it returns false. A damaged row has no value.
 type Visitor<'a> = dyn FnMut(&[u8], Option<&[u8]>) -> bool + 'a;
 
@@ -66,9 +65,19 @@ pub struct Engine {
     // Dropped in this order: the connection uses the file system.
     connection: Connection,
     vfs: Vfs,
-    path: PathBuf,
+    database: DriveFile,
     page_size: u64,
     plan: Plan,
+    /// The database's file has every commit, so the next one starts a new log.
+    is_folded: Cell<bool>,
+}
+
+/// What becomes of the log's file once it has been folded into the database.
+#[derive(Clone, Copy)]
+pub enum Folding {
+    /// The next commits write over it, which is quicker than growing it.
+    InPlace,
+    Emptying,
 }
 
 fn disk_error(error: rusqlite::Error) -> DiskError {
@@ -76,13 +85,13 @@ fn disk_error(error: rusqlite::Error) -> DiskError {
     match (failure.code, failure.extended_code.get()) {
         (ErrorCode::DiskFull, _) => DiskError::Full,
         (_, ffi::SQLITE_IOERR_DATA) => DiskError::Damaged("a page fails its checksum".into()),
-        (ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase | ErrorCode::Unknown, _)
+        (ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase | ErrorCode::TooBig | ErrorCode::Unknown, _)
         | (_, ffi::SQLITE_IOERR_SHORT_READ) => DiskError::Damaged(error.to_string()),
         _ => DiskError::Failed(error.to_string()),
     }
 }
 
-fn row_sum(key: &[u8], value: &[u8]) -> i32 {
+pub fn row_sum(key: &[u8], value: &[u8]) -> i32 {
     let mut hasher = crc32fast::Hasher::new_with_initial(key.len() as u32);
     hasher.update(key);
     hasher.update(value);
@@ -93,18 +102,47 @@ pub fn bad_row() -> DiskError {
     DiskError::Damaged("a row fails its checksum".into())
 }
 
-/// A database's first page, if it has one and that is sound. Its length is the page size.
-pub fn first_page(path: &Path) -> Option<Vec<u8>> {
-    let file = File::open(path).ok()?;
-    PAGE_SIZES.into_iter().find_map(|size| {
-        let mut page = vec![0; size as usize];
-        file.read_exact_at(&mut page, 0).ok()?;
-        (page[16..18] == (size as u16).to_be_bytes() && page_is_sound(&page, 0)).then_some(page)
-    })
+fn word(first_page: &[u8], number: usize) -> u32 {
+    u32::from_be_bytes(first_page.as_chunks().0[number])
 }
 
-fn page_size_of(path: &Path, plan: Plan) -> u64 {
-    first_page(path).map_or(plan.page_size(), |page| page.len() as u64)
+/// A database's first page, if it has one and that is sound. Its length is the page size.
+fn first_page(database: &DriveFile) -> io::Result<Option<Vec<u8>>> {
+    let mut block = vec![0; PAGE_SIZES[1] as usize];
+    database.read_around_lost_blocks(&mut block, 0)?;
+    let mut pages = PAGE_SIZES.into_iter().map(|size| &block[..size as usize]);
+    Ok(pages.find(|page| page[16..18] == (page.len() as u16).to_be_bytes() && page_is_summed(page, 0)).map(Vec::from))
+}
+
+/// The size at which the first sound page passes its checksum. The capacity may have changed since the store was made.
+pub fn page_size_of(database: &DriveFile) -> io::Result<Option<u64>> {
+    let mut block = vec![0; PAGE_SIZES[1] as usize];
+    for start in (0..database.length()).step_by(block.len()) {
+        database.read_around_lost_blocks(&mut block, start)?;
+        let fits = |size: &u64| {
+            let mut pages = block.chunks(*size as usize).zip((start..).step_by(*size as usize));
+            pages.any(|(page, offset)| page_is_summed(page, offset))
+        };
+        if let Some(size) = PAGE_SIZES.into_iter().find(fits) {
+            return Ok(Some(size));
+        }
+    }
+    Ok(None)
+}
+
+/// Another format's files may be laid out otherwise, so this comes before anything that could change them.
+pub fn check_format(database: &DriveFile) -> Result<(), OpenError> {
+    match first_page(database)?.map(|page| word(&page, FORMAT_WORD)) {
+        Some(found) if found != 0 && !FORMATS.contains(&found) => Err(OpenError::UnknownFormat { found }),
+        _ => Ok(()),
+    }
+}
+
+/// Each log's first commit adds one to the epoch. So a log's epoch is one more than its database's, or the same once
+/// its folding has begun. Any other log has only some of the pages that differ, and would make a mixture of two states.
+fn belongs(log: &Commits, database: &DriveFile) -> io::Result<bool> {
+    let (Some(logged), Some(own)) = (&log.first_page, first_page(database)?) else { return Ok(true) };
+    Ok(word(logged, EPOCH_WORD).wrapping_sub(word(&own, EPOCH_WORD)) <= 1)
 }
 
 fn is_striped(page_size: u64) -> bool {
@@ -112,9 +150,8 @@ fn is_striped(page_size: u64) -> bool {
 }
 
 /// The parity of a database's pages, unless some need mending. Zeros pass their checksum, but not this.
-fn survey(path: &Path, logged: &BTreeSet<u64>) -> Result<Stripes, DiskError> {
-    let Survey { actual, rebuilt } =
-        File::open(path).and_then(|file| Survey::of(&file, logged)).map_err(drive_error)?;
+fn survey(database: &DriveFile, logged: &BTreeSet<u64>) -> Result<Stripes, DiskError> {
+    let Survey { actual, rebuilt } = Survey::of(database, logged).map_err(drive_error)?;
     match rebuilt.first() {
         Some((offset, _)) => Err(DiskError::Damaged(format!("the page at byte {offset} is not as it was written"))),
         None => Ok(actual),
@@ -122,58 +159,72 @@ fn survey(path: &Path, logged: &BTreeSet<u64>) -> Result<Stripes, DiskError> {
 }
 
 impl Engine {
-    /// Makes the database if there is none.
-    pub fn open(path: &Path, plan: Plan, syncing: Syncing) -> Result<Self, OpenError> {
-        // Another format's log may be laid out otherwise, and SQLite discards one that it cannot read.
-        let format = first_page(path).map(|page| u32::from_be_bytes(page.as_chunks().0[USER_VERSION_WORD]));
-        if let Some(found) = format.filter(|found| ![0, FORMAT].contains(found)) {
-            return Err(OpenError::UnknownFormat { found });
+    /// Makes the database if there is none. The log is recovered, and not yet folded.
+    pub fn open(drive: &Drive, names: Names, plan: Plan) -> Result<Self, OpenError> {
+        let database = drive.open(&names.database())?;
+        check_format(&database)?;
+        let page_size = page_size_of(&database)?.unwrap_or(plan.page_size());
+        let log = drive.find(&names.log())?.filter(|log| log.length() > 0);
+        if log.is_some() && database.length() == 0 {
+            // SQLite would remove the log.
+            return Err(DiskError::Damaged("the database has been cut short".into()).into());
         }
-        let page_size = page_size_of(path, plan);
-        log::mend(&log::path_beside(path)).map_err(drive_error)?;
+        if database.length() == 0 {
+            // SQLite removes the journal of an empty database, which must then stay empty through a power cut.
+            database.sync()?;
+        }
+        log.iter().try_for_each(|log| log::mend(log, Unreadable::Keep))?;
+        let logged = Commits::of(log.as_ref(), page_size as usize)?;
+        if !belongs(&logged, &database)? {
+            return Err(OpenError::ForeignLog(drive.folder().to_owned()));
+        }
         // Damage must be found before anything is written, or the parity that could mend it may be spoilt.
-        let logged = is_striped(page_size).then(|| log::pages(&log::path_beside(path), STRIPED_PAGE_BYTES));
-        let actual = logged.filter(|pages| !pages.is_empty()).map(|pages| survey(path, &pages)).transpose()?;
-        let engine = Self::connect(path, plan, syncing, true)?;
+        let surveys = is_striped(page_size) && !logged.pages.is_empty();
+        let actual = surveys.then(|| survey(&database, &logged.offsets())).transpose()?;
+        let engine = Self::connect(drive, names, plan, page_size)?;
         actual.into_iter().for_each(|actual| engine.vfs.files().restripe(actual));
         match engine.number("PRAGMA user_version")? as u32 {
             0 if engine.number("PRAGMA page_count")? <= 1 => engine.create()?,
-            FORMAT => {}
+            // Every store has had a format since its first commit.
+            0 => return Err(DiskError::Damaged("the first page is blank".into()).into()),
+            found if FORMATS.contains(&found) => {}
             found => return Err(OpenError::UnknownFormat { found }),
         }
+        engine.set_journal_mode("wal")?;
         engine.run(&format!(
-            "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA secure_delete = OFF;
-             PRAGMA cache_size = -{};
-             PRAGMA wal_autocheckpoint = {}; PRAGMA journal_size_limit = {};",
+            "PRAGMA synchronous = FULL; PRAGMA secure_delete = OFF; PRAGMA cache_size = -{};
+             PRAGMA wal_autocheckpoint = 0; PRAGMA journal_size_limit = {};",
             plan.cache_bytes() / 1024,
-            plan.log_limit() / engine.page_size,
             plan.log_limit() * 5 / 4,
         ))?;
+        engine.is_folded.set(logged.pages.is_empty());
         engine.vfs.files().promise(engine.length()?);
-        engine.work_off_pending()?;
         Ok(engine)
     }
 
-    /// Opens a damaged database, to read whatever can be read.
-    pub fn open_damaged(path: &Path, plan: Plan) -> Result<Self, DiskError> {
-        let engine = Self::connect(path, plan, Syncing::Real, false)?;
-        for setting in [DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, DbConfig::SQLITE_DBCONFIG_WRITABLE_SCHEMA] {
-            engine.connection.set_db_config(setting, true).map_err(disk_error)?;
+    /// Has SQLite undo an interrupted commit from its journal, which it does before it meets any damage.
+    pub fn roll_back(drive: &Drive, names: Names, page_size: u64) -> Result<(), DiskError> {
+        let engine = Self::connect(drive, names, Plan::unbounded(0, page_size), page_size);
+        match engine.and_then(|engine| engine.number("PRAGMA user_version")) {
+            Ok(_) | Err(DiskError::Damaged(_)) => Ok(()),
+            Err(error) => Err(error),
         }
-        engine.run("PRAGMA cell_size_check = ON")?;
-        Ok(engine)
     }
 
-    fn connect(path: &Path, plan: Plan, syncing: Syncing, checks_pages: bool) -> Result<Self, DiskError> {
-        let page_size = page_size_of(path, plan);
-        let vfs = Vfs::register(Files::new(plan.files_limit(), page_size, syncing, checks_pages));
+    fn connect(drive: &Drive, names: Names, plan: Plan, page_size: u64) -> Result<Self, DiskError> {
+        let database = drive.open(&names.database()).map_err(drive_error)?;
+        let vfs = Vfs::register(Files::new(drive.clone(), names, plan.files_limit(), page_size));
         let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_CREATE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
-        let connection = Connection::open_with_flags_and_vfs(path, flags, vfs.name()).map_err(disk_error)?;
+        let connection =
+            Connection::open_with_flags_and_vfs(names.database(), flags, vfs.name()).map_err(disk_error)?;
         connection.set_prepared_statement_cache_capacity(32);
-        let engine = Self { connection, vfs, path: path.to_owned(), page_size, plan };
+        // After a failure, the files must stay as they are. Only `close` lets SQLite remove the log.
+        connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true).map_err(disk_error)?;
+        let engine = Self { connection, vfs, database, page_size, plan, is_folded: Cell::new(false) };
         engine.run("PRAGMA locking_mode = EXCLUSIVE; PRAGMA temp_store = MEMORY;")?;
         engine.run(&format!("PRAGMA page_size = {page_size}"))?;
-        if path.metadata().map_err(drive_error)?.len() == 0 {
+        // A database whose making was interrupted is about to be rolled back to nothing.
+        if engine.database.length() == 0 || drive.length_of(&names.with("db-journal")).map_err(drive_error)? > 0 {
             reserve_page_sums(&engine.connection);
         }
         Ok(engine)
@@ -183,8 +234,38 @@ impl Engine {
         // A new database's pages are handed out in order, so this value lies over the area.
         let area = format!("CREATE TABLE stripes (area); INSERT INTO stripes VALUES (zeroblob({AREA_VALUE_BYTES}));");
         let area = if is_striped(self.page_size) { area.as_str() } else { "" };
-        self.run(&format!("BEGIN; {SCHEMA} {area} PRAGMA user_version = {FORMAT}; COMMIT;"))?;
+        // So that no other store's log belongs to it.
+        let epoch = self.number("SELECT random()")? as i32;
+        self.run(&format!(
+            "BEGIN; {SCHEMA} {area} PRAGMA user_version = {FORMAT}; PRAGMA application_id = {epoch}; COMMIT;"
+        ))?;
         assert!(!is_striped(self.page_size) || self.length()? == AREA.end, "rows would lie where the parity goes");
+        Ok(())
+    }
+
+    fn begin_epoch(&self) -> Result<(), DiskError> {
+        let epoch = (self.number("PRAGMA application_id")? as i32).wrapping_add(1);
+        self.run(&format!("PRAGMA user_version = {FORMAT}; PRAGMA application_id = {epoch};"))
+    }
+
+    /// SQLite answers with the old mode, and no error, if it could not change it.
+    fn set_journal_mode(&self, mode: &str) -> Result<(), DiskError> {
+        let mut pragma = self.connection.prepare(&format!("PRAGMA journal_mode = {mode}")).map_err(disk_error)?;
+        let answers: Result<Vec<String>, _> = pragma.query_map([], |row| row.get(0)).map_err(disk_error)?.collect();
+        if answers.map_err(disk_error)? != [mode] {
+            return Err(DiskError::Failed("the journal could not be changed".into()));
+        }
+        self.is_folded.set(true);
+        Ok(())
+    }
+
+    /// Copies the log's commits into the database's file, and syncs that.
+    pub fn fold(&self, folding: Folding) -> Result<(), DiskError> {
+        self.run(match folding {
+            Folding::InPlace => "PRAGMA wal_checkpoint(RESTART)",
+            Folding::Emptying => "PRAGMA wal_checkpoint(TRUNCATE)",
+        })?;
+        self.is_folded.set(true);
         Ok(())
     }
 
@@ -193,10 +274,12 @@ impl Engine {
         if !is_striped(self.page_size) {
             return Ok(());
         }
-        let database = OpenOptions::new().read(true).write(true).open(&self.path).map_err(drive_error)?;
-        let actual = survey(&self.path, &BTreeSet::new())?;
-        if Stripes::read(&database).as_ref() != Some(&actual) {
-            database.write_all_at(&actual.pages(), AREA.start).map_err(drive_error)?;
+        let actual = survey(&self.database, &BTreeSet::new())?;
+        if Stripes::read(&self.database).map_err(drive_error)?.as_ref() != Some(&actual) {
+            self.database
+                .write(&actual.pages(), AREA.start)
+                .and_then(|()| self.database.sync())
+                .map_err(drive_error)?;
         }
         self.vfs.files().restripe(actual);
         Ok(())
@@ -215,21 +298,26 @@ impl Engine {
     }
 
     pub fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, DiskError> {
+        self.select_one("SELECT key, sum, value FROM rows WHERE key = ?", key)
+    }
+
+    /// As `get`, before a large commit has been moved into place.
+    pub fn get_pending(&self, key: &[u8]) -> Result<Option<Vec<u8>>, DiskError> {
+        self.select_one("SELECT key, sum, value FROM pending WHERE key = ?", key)
+    }
+
+    /// Visits the rows from `from` up.
+    pub fn scan(&self, from: &[u8], visit: &mut Visitor) -> Result<(), DiskError> {
+        self.select("SELECT key, sum, value FROM rows WHERE key >= ? ORDER BY key", from, visit)
+    }
+
+    fn select_one(&self, sql: &str, key: &[u8]) -> Result<Option<Vec<u8>>, DiskError> {
         let mut found = Ok(None);
-        self.select("SELECT key, sum, value FROM rows WHERE key = ?", key, &mut |_, value| {
+        self.select(sql, key, &mut |_, value| {
             found = value.map(|value| Some(value.to_vec())).ok_or_else(bad_row);
             false
         })?;
         found
-    }
-
-    /// Visits the rows from `from` up, or those below it.
-    pub fn scan(&self, from: &[u8], direction: Direction, visit: &mut Visitor) -> Result<(), DiskError> {
-        let sql = match direction {
-            Direction::Up => "SELECT key, sum, value FROM rows WHERE key >= ? ORDER BY key",
-            Direction::Down => "SELECT key, sum, value FROM rows WHERE key < ? ORDER BY key DESC",
-        };
-        self.select(sql, from, visit)
     }
 
     fn select(&self, sql: &str, key: &[u8], visit: &mut Visitor) -> Result<(), DiskError> {
@@ -276,12 +364,14 @@ impl Engine {
     /// Reads from the drive the pages that start within `offsets`.
     pub fn check_pages(&self, offsets: Range<u64>) -> Result<(), DiskError> {
         // A power cut may have torn a page that the log is about to replace.
-        self.run("PRAGMA wal_checkpoint(TRUNCATE)")?;
-        let mut file = BufReader::with_capacity(1 << 16, File::open(&self.path).map_err(drive_error)?);
-        file.seek(SeekFrom::Start(offsets.start)).map_err(drive_error)?;
-        let mut page = vec![0; self.page_size as usize];
-        for offset in (offsets.start..offsets.end.min(self.file_length())).step_by(page.len()) {
-            if file.read_exact(&mut page).is_err() || !page_is_sound(&page, offset) {
+        self.fold(Folding::Emptying)?;
+        let (size, end) = (self.page_size as usize, offsets.end.min(self.database.length()));
+        let mut stride = vec![0; STRIDE_BYTES as usize];
+        for start in (offsets.start..end).step_by(stride.len()) {
+            let stride = &mut stride[..STRIDE_BYTES.min(end - start).next_multiple_of(self.page_size) as usize];
+            self.database.read(stride, start).map_err(drive_error)?;
+            let mut pages = stride.chunks(size).zip((start..).step_by(size));
+            if let Some((_, offset)) = pages.find(|(page, offset)| !page_is_sound(page, *offset)) {
                 return Err(DiskError::Damaged(format!("the page at byte {offset} fails its checksum")));
             }
         }
@@ -289,12 +379,15 @@ impl Engine {
     }
 
     pub fn start_scrub(&self) -> Result<Scrub, DiskError> {
-        File::open(&self.path).and_then(|file| Scrub::start(file, self.page_size as usize)).map_err(drive_error)
+        let files = self.vfs.files();
+        let file = File::open(files.drive.folder().join(files.names.database()));
+        file.and_then(|file| Scrub::start(file, self.page_size as usize)).map_err(drive_error)
     }
 
-    /// Leaves the whole database in its one file.
-    pub fn close(self) -> Result<(), DiskError> {
-        self.run("PRAGMA wal_checkpoint(TRUNCATE)")
+    /// Leaves the whole database in its one file, once it is dropped.
+    pub fn close(&self) -> Result<(), DiskError> {
+        self.fold(Folding::Emptying)?;
+        self.connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, false).map(drop).map_err(disk_error)
     }
 
     fn length(&self) -> Result<u64, DiskError> {

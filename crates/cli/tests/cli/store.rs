@@ -1,0 +1,197 @@
+//! A device's folder when its drive fills or goes, when its files do not belong together, and after an upgrade.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use crate::site::{Site, until};
+
+fn files_of(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+}
+
+fn copy_files(from: &Path, to: &Path, prefix: &str) {
+    for (path, bytes) in files_of(from) {
+        let name = path.file_name().unwrap().to_str().unwrap();
+        if name.starts_with(prefix) {
+            fs::write(to.join(name), bytes).unwrap();
+        }
+    }
+}
+
+/// The program of commit 0d8df1a made it. It logged Ana Ruiz and was stopped, and then logged Bo Chen and was killed.
+fn old_folder(device: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/format-7").join(device)
+}
+
+#[test]
+fn a_folder_of_format_7_keeps_all_its_data_and_becomes_one_that_the_old_program_refuses() {
+    let mut site = Site::with(&["other,handheld,North"]);
+    for (device, records) in [("desk", ["1-c7f00ffc-1", "1-251ee24e-2"]), ("phone", ["2-85cf86d2-1", "2-cb457dec-2"])] {
+        let folder = site.path(&format!("devices/{device}"));
+        site.configure(device, "discovery = false");
+        copy_files(&old_folder(device), &folder, "");
+        let format = || fs::read(folder.join("store.db")).unwrap()[63];
+        site.shows(device, "verify", &["Sound"]);
+        assert_eq!(format(), 7);
+        site.serve(device);
+        for (record, name) in records.into_iter().zip(["Ana Ruiz", "Bo Chen"]) {
+            site.shows(device, &format!("read {record}"), &[name, "left the mill by boat"]);
+        }
+        site.run(device, "sighting 'Ife Okoro'");
+        assert!(site.finds(device, "Ana Ruiz") && !site.log(device).contains("repaired"));
+        site.signal(device, "TERM");
+        assert_eq!(format(), 8);
+    }
+}
+
+#[test]
+fn a_store_of_another_fleet_or_device_is_refused() {
+    let rows = ["desk,shelter,North", "phone,handheld,North"];
+    let (mut drill, site) = (Site::with(&rows), Site::with(&rows));
+    drill.serve("desk");
+    drill.signal("desk", "TERM");
+    let used = drill.path("devices/desk");
+    for (store, site, device) in
+        [(&used, &site, "desk"), (&used, &drill, "phone"), (&old_folder("phone"), &site, "phone")]
+    {
+        copy_files(store, &site.path(&format!("devices/{device}")), "store");
+        site.refuses(device, "verify", "belongs to another fleet or another device");
+        site.refuses(device, "serve", "belongs to another fleet or another device");
+    }
+}
+
+#[test]
+fn verify_changes_nothing_and_passes_no_folder_that_cannot_be_served() {
+    let mut site = Site::with(&["desk,shelter,North"]);
+    let folder = site.path("devices/desk");
+    site.serve("desk");
+    site.run("desk", "sighting 'Ana Ruiz'");
+    site.signal("desk", "KILL");
+    let before = files_of(&folder);
+    site.shows("desk", "verify", &["Sound"]);
+    for name in ["delegation", "words.toml"] {
+        fs::write(folder.join(name), "damaged").unwrap();
+        site.refuses("desk", "verify", name);
+        fs::remove_file(folder.join(name)).unwrap();
+    }
+    fs::rename(folder.join("store.db"), site.path("aside")).unwrap();
+    for line in ["verify", "verify --repair", "serve"] {
+        site.refuses("desk", line, "store.db is missing");
+    }
+    fs::rename(site.path("aside"), folder.join("store.db")).unwrap();
+    fs::remove_file(folder.join("addresses.draft")).unwrap();
+    assert!(files_of(&folder) == before);
+
+    site.serve("desk");
+    assert!(site.finds("desk", "Ana Ruiz"));
+    site.signal("desk", "TERM");
+    fs::remove_file(folder.join("store.db")).unwrap();
+    site.refuses("desk", "verify", "store.db is missing");
+}
+
+/// Serves with no file allowed to pass this many sectors, and returns the process's id.
+fn serve_limited(site: &mut Site, device: &str, sectors: &str) -> String {
+    let script = format!("echo $$ > pid; trap '' XFSZ; ulimit -S -f {sectors}; exec \"$0\" serve");
+    let mut limited = Command::new("sh");
+    limited.args(["-c", &script, env!("CARGO_BIN_EXE_floodline")]).current_dir(site.path(""));
+    limited.env("FLOODLINE_DATA", format!("devices/{device}"));
+    site.serve_by(device, limited);
+    fs::read_to_string(site.path("pid")).unwrap().trim().into()
+}
+
+#[cfg(target_os = "linux")]
+fn limit_files(pid: &str, bytes: u64) {
+    rlimit::prlimit(pid.parse().unwrap(), rlimit::Resource::FSIZE, Some((bytes, rlimit::INFINITY)), None).unwrap();
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_full_drive_fails_only_writes_even_after_a_restart() {
+    let mut site = Site::with(&["desk,shelter,North", "phone,handheld,North"]);
+    for device in ["desk", "phone"] {
+        let pid = serve_limited(&mut site, device, "unlimited");
+        let record = site.write(device, "sighting 'Ana Ruiz'");
+        let answers = |site: &Site| {
+            site.refuses(device, "sighting 'Bo Chen'", "the disk is full");
+            for _ in 0..5 {
+                site.shows(device, &format!("read {record}"), &["Ana Ruiz"]);
+                assert!(site.finds(device, "Ana Ruiz") && !site.finds(device, "Bo Chen"));
+                site.run(device, "status");
+            }
+        };
+        // The log's commits start at this byte.
+        limit_files(&pid, 12_288);
+        answers(&site);
+        assert!(site.signal(device, "TERM").success());
+
+        let pid = serve_limited(&mut site, device, "12");
+        answers(&site);
+        limit_files(&pid, rlimit::INFINITY);
+        until("it writes again", || site.attempt(device, "sighting 'Ife Okoro'").is_ok());
+        assert!(site.finds(device, "Ana Ruiz") && site.finds(device, "Ife Okoro"));
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn no_store_is_made_beneath_a_drive_that_has_gone() {
+    let mut site = Site::with(&["desk,shelter,North"]);
+    let (pid, folder) = (serve_limited(&mut site, "desk", "unlimited"), site.path("devices/desk"));
+    site.run("desk", "sighting 'Ana Ruiz'");
+    fs::rename(&folder, site.path("unplugged")).unwrap();
+    // Only so that commands still find the device.
+    fs::create_dir(&folder).unwrap();
+    copy_files(&site.path("unplugged"), &folder, "");
+    floodline_store::erase(&folder).unwrap();
+    limit_files(&pid, 12_288);
+    assert!(site.attempt("desk", "sighting 'Bo Chen'").is_err());
+    limit_files(&pid, rlimit::INFINITY);
+    until("it says so", || site.attempt("desk", "status --new-session").is_err_and(|said| said.contains("has gone")));
+    assert!(!folder.join("store.db").exists());
+}
+
+#[test]
+fn a_capacity_below_what_the_store_holds_is_refused() {
+    let site = Site::with(&["desk,shelter,North"]);
+    let mut store = site.folder("desk").store().unwrap();
+    floodline_disk::Disk::put(&mut store, floodline_disk::Table::Answers, b"filler", &vec![1; 2_000_000]);
+    store.close().unwrap();
+    fs::write(site.path("devices/desk/floodline.toml"), "capacity = 1500000").unwrap();
+    site.refuses("desk", "serve", "too small: give the device at least 3");
+}
+
+#[test]
+fn a_visitor_cannot_become_staff_once_damage_has_taken_the_list() {
+    let mut site = Site::with(&["desk,shelter,North"]);
+    let signs_in = |site: &Site, name: &str| {
+        let (address, form) = (site.addresses("desk").api.unwrap(), format!("name={name}&password=correct+horse"));
+        let (mut stream, mut reply) = (TcpStream::connect(address).unwrap(), String::new());
+        let head = format!("Host: {address}\r\nOrigin: http://{address}\r\nContent-Length: {}", form.len());
+        let kind = "Content-Type: application/x-www-form-urlencoded\r\nConnection: close";
+        write!(stream, "POST /sign-in HTTP/1.1\r\n{head}\r\n{kind}\r\n\r\n{form}").unwrap();
+        stream.read_to_string(&mut reply).unwrap();
+        reply.starts_with("HTTP/1.1 303")
+    };
+    site.serve("desk");
+    assert!(signs_in(&site, "Marisol"));
+    site.signal("desk", "TERM");
+    fs::File::options().write(true).open(site.path("devices/desk/store.db")).unwrap().set_len(4096).unwrap();
+    site.serve("desk");
+    assert!(!signs_in(&site, "Stranger"));
+    site.shows("desk", "status", &["PERHAPS LOST"]);
+}
+
+/// That is, by way of a draft that is synced. No test here can cut the power, so this one blocks the draft.
+#[test]
+fn the_settings_are_written_as_the_key_is() {
+    let site = Site::with(&["desk,shelter,North"]);
+    fs::create_dir_all(site.path("devices/phone/floodline.draft")).unwrap();
+    let made =
+        floodline_node::Folder::create(site.path("devices/phone"), &site.folder("desk").enrolment().unwrap(), 1 << 22);
+    assert!(made.unwrap_err().to_string().contains("floodline.toml"));
+}

@@ -1,0 +1,242 @@
+//! Reading the intact rows of a damaged store, a step at a time, without changing it.
+//!
+//! It goes by pages, and not by searching the trees, so a damaged page costs only the rows that were in it. Each row
+//! has a checksum of its own, which says whether it is intact.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::path::Path;
+
+use super::btree::{Cell, Column, Page, Tree, columns, is_long_value};
+use crate::drive::{Drive, DriveFile, Layout};
+use crate::engine::{Engine, row_sum};
+use crate::folder::LIVE;
+use crate::log::{self, Commits};
+use crate::pages::{page_is_summed, unflip};
+use crate::store::TALLY_KEY;
+use crate::{OpenError, Unreadable};
+
+/// The roots of `rows` and of `pending`, which are the same in every store. Pending changes replace rows.
+const ROOTS: [(u32, Tree); 2] = [(1, Tree::Index), (4, Tree::Table)];
+const PAGES_A_READ: usize = 64;
+
+/// A row's key, with its table's number, and its value. No value means a removal.
+pub type Row = (Vec<u8>, Option<Vec<u8>>);
+
+/// How far a rescue has got.
+#[derive(Clone, Default)]
+pub struct Cursor {
+    /// How many of the pages to rescue are done, and how many cells of the next.
+    pub pages: u64,
+    pub cells: u64,
+    pub rows: u64,
+    pub gaps: u64,
+    /// The damaged store's tally, or nothing if that has not been found.
+    pub tally: Vec<u8>,
+}
+
+pub struct Rescue<'a> {
+    database: DriveFile,
+    log: Option<DriveFile>,
+    /// Where the log has its pages, by their offsets in the database.
+    logged: BTreeMap<u64, u64>,
+    page_size: u64,
+    page_count: u32,
+    /// The first byte of each table's keys.
+    tables: &'a [u8],
+    /// Each id of `long` or `apart` with a page that has it, in order. Free pages are among them, and do no harm.
+    long_values: Vec<(i64, u32)>,
+    /// The pages that have been of use.
+    used: BTreeSet<u32>,
+}
+
+impl<'a> Rescue<'a> {
+    pub fn open(folder: &Path, layout: &Layout, tables: &'a [u8]) -> Result<Self, OpenError> {
+        let (drive, page_size) = (Drive::read_only(folder), layout.page_size);
+        let database = drive.open(&LIVE.database())?;
+        database.follow(layout.clone());
+        if drive.length_of(&LIVE.with("db-journal"))? > 0 {
+            Engine::roll_back(&drive, LIVE, page_size)?;
+        }
+        let used = database.pages_read();
+        let log = drive.find(&LIVE.log())?;
+        log.iter().try_for_each(|log| log::mend(log, Unreadable::Keep))?;
+        let logged = Commits::of(log.as_ref(), page_size as usize)?.pages;
+        let length = database.length().max(logged.last_key_value().map_or(0, |(offset, _)| offset + 1));
+        let page_count = length.div_ceil(page_size) as u32;
+        let mut rescue = Self { database, log, logged, page_size, page_count, tables, long_values: Vec::new(), used };
+        for first in (0..page_count).step_by(PAGES_A_READ) {
+            let mut bytes = vec![0; PAGES_A_READ * page_size as usize];
+            rescue.database.read(&mut bytes, u64::from(first) * page_size)?;
+            for (bytes, number) in bytes.chunks(page_size as usize).zip(first..page_count) {
+                let page = rescue.page_from(bytes.to_vec(), number)?;
+                let values = page.cells().filter(|cell| cell.rowid > 0 && is_long_value(cell.local));
+                rescue.long_values.extend(values.map(|cell| (cell.rowid, number)));
+            }
+        }
+        rescue.long_values.sort_unstable();
+        Ok(rescue)
+    }
+
+    /// The pages that the steps so far have needed.
+    pub fn into_used_pages(self) -> BTreeSet<u32> {
+        self.used
+    }
+
+    fn page(&self, number: u32) -> io::Result<Page> {
+        let mut bytes = vec![0; self.page_size as usize];
+        self.database.read(&mut bytes, u64::from(number) * self.page_size)?;
+        self.page_from(bytes, number)
+    }
+
+    /// `bytes` are what the database's file has for it.
+    fn page_from(&self, mut bytes: Vec<u8>, number: u32) -> io::Result<Page> {
+        let offset = u64::from(number) * self.page_size;
+        if let Some((log, &at)) = self.log.as_ref().zip(self.logged.get(&offset)) {
+            return log.read(&mut bytes, at).map(|()| Page { bytes, is_sound: true });
+        }
+        if !page_is_summed(&bytes, offset) {
+            unflip(&mut bytes, offset);
+        }
+        Ok(Page { is_sound: page_is_summed(&bytes, offset), bytes })
+    }
+
+    fn use_page(&mut self, number: u32) -> io::Result<Page> {
+        if number < self.page_count && !self.logged.contains_key(&(u64::from(number) * self.page_size)) {
+            self.used.insert(number);
+        }
+        self.page(number)
+    }
+
+    /// The free pages, which still have rows that were removed or replaced. Nothing if some cannot be told.
+    fn free_pages(&self) -> io::Result<Option<BTreeSet<u32>>> {
+        let (first, mut free) = (self.page(0)?, BTreeSet::new());
+        if !first.is_sound {
+            // A page that only looks like a trunk can do no more than hide a page that has lost its parent.
+            for number in 1..self.page_count {
+                free.extend(self.page(number)?.as_trunk(self.page_count).into_iter().flat_map(|(_, listed)| listed));
+            }
+            return Ok(Some(free));
+        }
+        let (mut next, count) = first.free_list();
+        while let Some(trunk) = next.filter(|&trunk| free.insert(trunk)) {
+            let Some((after, listed)) = self.page(trunk)?.as_trunk(u32::MAX) else { return Ok(None) };
+            free.extend(listed);
+            next = after;
+        }
+        Ok(Some(free).filter(|free| free.len() == count))
+    }
+
+    /// The pages that have rows to rescue, in the order in which to take them, and how many pages of the trees are
+    /// damaged. It must be asked while the damaged store is still whole.
+    pub fn survey(&self) -> io::Result<(Vec<u32>, u64)> {
+        let (free, mut pages, mut gaps) = (self.free_pages()?, Vec::new(), 0);
+        let is_free = |number| free.as_ref().is_some_and(|free| free.contains(&number));
+        for (root, tree) in ROOTS {
+            let (mut reached, mut ahead, gaps_before) = (BTreeSet::new(), vec![root], gaps);
+            while let Some(number) = ahead.pop() {
+                let page = self.page(number)?;
+                gaps += u64::from(!page.is_sound);
+                if page.tree() == Some(tree) && reached.insert(number) {
+                    pages.extend(self.has_rows(&page).then_some(number));
+                    ahead.extend(page.children().into_iter().rev().filter(|&child| page.is_sound || !is_free(child)));
+                }
+            }
+            // Any page of this kind that is not free is in the tree, beneath a damaged one.
+            for number in (1..self.page_count).filter(|_| gaps > gaps_before && free.is_some()) {
+                if !reached.contains(&number) && !is_free(number) {
+                    let page = self.page(number)?;
+                    pages.extend((page.tree() == Some(tree) && self.has_rows(&page)).then_some(number));
+                }
+            }
+        }
+        Ok((pages, gaps))
+    }
+
+    fn is_wanted(&self, key: &[u8]) -> bool {
+        key == TALLY_KEY || key.first().is_some_and(|table| self.tables.contains(table))
+    }
+
+    /// Whether a cell may be a row of a table that is being rescued.
+    fn may_be_wanted(&self, cell: &Cell) -> bool {
+        match columns(cell.local).first() {
+            Some(Column::Blob(key)) => self.is_wanted(key),
+            // A long key runs on into another page.
+            first => first.is_none() && cell.overflow.is_some(),
+        }
+    }
+
+    fn has_rows(&self, page: &Page) -> bool {
+        page.cells().any(|cell| self.may_be_wanted(&cell))
+    }
+
+    /// Returns about `bytes` more of the rows in `pages`, or nothing at their end.
+    pub fn step(&mut self, pages: &[u32], cursor: &mut Cursor, bytes: usize) -> io::Result<Option<Vec<Row>>> {
+        let (mut rows, mut taken) = (Vec::new(), 0);
+        while let Some(&number) = pages.get(cursor.pages as usize) {
+            let page = self.use_page(number)?;
+            for cell in page.cells().skip(cursor.cells as usize) {
+                if taken >= bytes {
+                    return Ok(Some(rows));
+                }
+                cursor.cells += 1;
+                if !self.may_be_wanted(&cell) {
+                    continue;
+                }
+                match self.row(&cell, page.is_sound)? {
+                    Some((key, value)) if key == TALLY_KEY => cursor.tally = value.unwrap_or_default(),
+                    Some((key, value)) if self.is_wanted(&key) => {
+                        cursor.rows += u64::from(value.is_some());
+                        taken += key.len() + value.as_ref().map_or(0, Vec::len);
+                        rows.push((key, value));
+                    }
+                    Some(_) => {}
+                    None => cursor.gaps += 1,
+                }
+            }
+            (cursor.pages, cursor.cells) = (cursor.pages + 1, 0);
+        }
+        Ok(Some(rows).filter(|rows| !rows.is_empty()))
+    }
+
+    /// Nothing if it is damaged.
+    fn row(&mut self, cell: &Cell, is_sound: bool) -> io::Result<Option<Row>> {
+        let record = self.record(cell)?;
+        let (key, sum, value) = match columns(&record)[..] {
+            [Column::Blob(key), Column::Integer(sum), value] => (key, sum, value),
+            // A pending removal has no checksum but its page's.
+            [Column::Blob(key), Column::Null, Column::Null] if is_sound => return Ok(Some((key.to_vec(), None))),
+            _ => return Ok(None),
+        };
+        let intact =
+            |value: &[u8]| (i64::from(row_sum(key, value)) == sum).then(|| (key.to_vec(), Some(value.to_vec())));
+        let id = match value {
+            Column::Blob(value) => return Ok(intact(value)),
+            Column::Integer(id) => id.wrapping_abs(),
+            Column::Null => return Ok(None),
+        };
+        let first = self.long_values.partition_point(|&(other, _)| other < id);
+        let holders: Vec<_> = self.long_values[first..].iter().take_while(|(other, _)| *other == id).copied().collect();
+        for (_, number) in holders {
+            for cell in self.use_page(number)?.cells().filter(|cell| cell.rowid == id) {
+                if let [_, Column::Blob(value)] = columns(&self.record(&cell)?)[..]
+                    && let Some(row) = intact(value)
+                {
+                    return Ok(Some(row));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    fn record(&mut self, cell: &Cell) -> io::Result<Vec<u8>> {
+        let (mut record, mut next, mut seen) = (cell.local.to_vec(), cell.overflow, BTreeSet::new());
+        while let Some(number) = next.filter(|&number| record.len() < cell.length && seen.insert(number)) {
+            let page = self.use_page(number)?;
+            let (after, part) = page.as_overflow();
+            record.extend(&part[..part.len().min(cell.length - record.len())]);
+            next = after;
+        }
+        Ok(record)
+    }
+}

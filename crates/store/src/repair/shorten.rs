@@ -1,0 +1,103 @@
+//! Giving back the room of a damaged store's pages, once their rows are safe in the fresh store.
+//!
+//! The pages that are still needed move from the end of the file into the places of those that are not, and the end is
+//! cut off. Each is on the drive in its new place, and the list of moves too, before its old place goes.
+
+use std::collections::BTreeSet;
+use std::io;
+
+use floodline_disk::DiskError;
+
+use crate::OpenError;
+use crate::drive::{Drive, Layout};
+use crate::folder::{LIVE, REPAIRED};
+
+/// What a repair must remember of a damaged store once it has begun to shorten it.
+pub struct Remains {
+    pub layout: Layout,
+    /// The pages that have rows to rescue, in order.
+    pub pages: Vec<u32>,
+}
+
+impl Remains {
+    /// The most that two copies of its file can take. No more than half of a file's pages are ever out of place.
+    pub fn room(&self) -> u64 {
+        (self.layout.length / self.layout.page_size + self.pages.len() as u64) * 8 + 4096
+    }
+
+    /// How much to copy in one commit.
+    pub fn step_bytes(&self) -> usize {
+        (self.layout.length / 32).clamp(8 << 10, 1 << 20) as usize
+    }
+
+    /// The fresh store may fill the drive, so the room for saving this is taken first, as a draft.
+    pub fn keep_room(&self, drive: &Drive) -> io::Result<()> {
+        let missing = self.room().saturating_sub(drive.length_of(&REPAIRED.with("moves"))?);
+        let draft = drive.open(&REPAIRED.with("draft"))?;
+        draft.write(&vec![0xff; missing as usize], 0)?;
+        draft.set_length(missing)?;
+        draft.flush()
+    }
+
+    /// Nothing if the damaged store has not been shortened.
+    pub fn read(drive: &Drive) -> Result<Option<Self>, OpenError> {
+        let Some(file) = drive.find(&REPAIRED.with("moves"))? else { return Ok(None) };
+        let mut bytes = vec![0; file.length() as usize];
+        file.read(&mut bytes, 0)?;
+        let damaged = || DiskError::Failed("the files of an unfinished repair are damaged too".into()).into();
+        Self::decode(&bytes).map(Some).ok_or_else(damaged)
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let (summed, _) =
+            bytes.split_last_chunk().filter(|(rest, sum)| crc32fast::hash(rest).to_le_bytes() == **sum)?;
+        let words: Vec<_> = summed.as_chunks().0.iter().map(|&word| u32::from_le_bytes(word)).collect();
+        let (&[page_size, high, low, count], rest) = words.split_first_chunk()?;
+        let (pages, moves) = rest.split_at_checked(count as usize)?;
+        let moved = moves.as_chunks().0.iter().map(|&[page, place]| (page, place)).collect();
+        let layout = Layout { page_size: page_size.into(), length: u64::from(high) << 32 | u64::from(low), moved };
+        Some(Self { layout, pages: pages.to_vec() })
+    }
+
+    fn save(&self, drive: &Drive) -> io::Result<()> {
+        let Layout { page_size, length, moved } = &self.layout;
+        let head = [*page_size as u32, (length >> 32) as u32, *length as u32, self.pages.len() as u32];
+        let words = head.iter().chain(&self.pages).chain(moved.iter().flat_map(|(page, place)| [page, place]));
+        let mut bytes: Vec<u8> = words.flat_map(|word| word.to_le_bytes()).collect();
+        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        drive.remove(&REPAIRED.with("draft"))?;
+        let draft = drive.open(&REPAIRED.with("draft"))?;
+        draft.write(&bytes, 0)?;
+        draft.sync()?;
+        drive.rename(&REPAIRED.with("draft"), &REPAIRED.with("moves"))?;
+        drive.sync()
+    }
+}
+
+/// Leaves only the `needed` pages in the damaged store's file. Returns whether that made it shorter.
+pub fn shorten(drive: &Drive, remains: &mut Remains, needed: &BTreeSet<u32>) -> io::Result<bool> {
+    let (database, size) = (drive.open(&LIVE.database())?, remains.layout.page_size);
+    let end = needed.len() as u32;
+    if u64::from(end) * size >= database.length() {
+        return Ok(false);
+    }
+    remains.layout.moved.retain(|page, _| needed.contains(page));
+    // From here on the fresh store has the only copy of some rows, which the list's presence says. It also puts on the
+    // drive any list that an interrupted repair had not synced, and which the moves below rely on.
+    remains.save(drive)?;
+
+    let place_of = |page: &u32| *remains.layout.moved.get(page).unwrap_or(page);
+    let taken: BTreeSet<u32> = needed.iter().map(place_of).collect();
+    let free = (0..end).filter(|place| !taken.contains(place));
+    let moves: Vec<_> = needed.iter().copied().filter(|page| place_of(page) >= end).zip(free).collect();
+    let mut bytes = vec![0; size as usize];
+    for (page, place) in &moves {
+        database.read(&mut bytes, u64::from(place_of(page)) * size)?;
+        database.write(&bytes, u64::from(*place) * size)?;
+    }
+    database.sync()?;
+    remains.layout.moved.extend(moves);
+    remains.save(drive)?;
+    database.set_length(u64::from(end) * size)?;
+    database.sync().map(|()| true)
+}

@@ -1,0 +1,117 @@
+//! Every call that the store makes on its files, so that the tests can fail each one in turn.
+
+use std::fs::{self, File, OpenOptions};
+use std::io;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+
+#[cfg(test)]
+use crate::sweep::faults::{self, Call};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Opening {
+    Read,
+    Write,
+    Create,
+}
+
+pub struct SystemFile {
+    file: File,
+    #[cfg(test)]
+    number: usize,
+}
+
+impl SystemFile {
+    pub fn open(path: &Path, opening: Opening) -> io::Result<Self> {
+        #[cfg(test)]
+        faults::before(if opening == Opening::Create { Call::Create(path) } else { Call::Look })?;
+        let mut options = OpenOptions::new();
+        options.read(true).write(opening != Opening::Read).create(opening == Opening::Create).mode(0o600);
+        Ok(Self {
+            file: options.open(path)?,
+            #[cfg(test)]
+            number: faults::number_of(path),
+        })
+    }
+
+    pub fn length(&self) -> io::Result<u64> {
+        #[cfg(test)]
+        faults::before(Call::Look)?;
+        Ok(self.file.metadata()?.len())
+    }
+
+    pub fn read(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        #[cfg(test)]
+        faults::before(Call::Read(self.number, offset..offset + buffer.len() as u64))?;
+        self.file.read_exact_at(buffer, offset)
+    }
+
+    pub fn write(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        #[cfg(test)]
+        faults::before(Call::Write(self.number, &self.file, bytes, offset))?;
+        self.file.write_all_at(bytes, offset)
+    }
+
+    pub fn set_length(&self, length: u64) -> io::Result<()> {
+        #[cfg(test)]
+        faults::before(Call::SetLength(self.number, length))?;
+        self.file.set_len(length)
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        #[cfg(test)]
+        if faults::are_watching() {
+            return faults::before(Call::Sync(self.number));
+        }
+        self.file.sync_data()
+    }
+}
+
+pub fn remove(path: &Path) -> io::Result<()> {
+    #[cfg(test)]
+    faults::before(Call::Remove(path))?;
+    fs::remove_file(path)
+}
+
+pub fn rename(from: &Path, to: &Path) -> io::Result<()> {
+    #[cfg(test)]
+    faults::before(Call::Rename(from, to))?;
+    fs::rename(from, to)
+}
+
+pub fn sync_folder(folder: &Path) -> io::Result<()> {
+    #[cfg(test)]
+    if faults::are_watching() {
+        return faults::before(Call::SyncFolder);
+    }
+    File::open(folder)?.sync_all()
+}
+
+/// The bytes of all the files under `folder`, except those in it that are called `stem`, with any ending.
+pub fn bytes_beside(folder: &Path, stem: &str) -> io::Result<u64> {
+    #[cfg(test)]
+    faults::before(Call::List(folder))?;
+    let mut bytes = 0;
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
+        if entry.file_type()?.is_dir() {
+            bytes += match bytes_beside(&entry.path(), "") {
+                // Such as `lost+found`, which is not the device's.
+                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => 0,
+                counted => unless_absent(counted)?.unwrap_or(0),
+            };
+        } else if entry.path().file_stem().is_none_or(|found| found != stem) {
+            // A draft may have been renamed since the folder was listed.
+            bytes += unless_absent(entry.metadata())?.map_or(0, |file| file.len());
+        }
+    }
+    Ok(bytes)
+}
+
+/// Only `NotFound` means that a file is absent. After any other error, nothing is known of it.
+pub fn unless_absent<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
