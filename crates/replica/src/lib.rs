@@ -78,7 +78,7 @@ use crate::repeater::Repeating;
 use crate::roll::Roll;
 use crate::room::Room;
 use crate::rows::Rows;
-pub use crate::rulings::{Annulment, Enrolled, Ruled};
+pub use crate::rulings::{Annulment, Enrolled, Readers, Ruled};
 use crate::salvage::Strays;
 pub use crate::salvage::{is_another_devices, salvage};
 use crate::score::Scores;
