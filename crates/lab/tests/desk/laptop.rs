@@ -84,8 +84,13 @@ impl Laptop {
     /// Does to the stopped laptop's store what a repair does when damage cannot be mended.
     pub fn salvage(&self) {
         let settings = floodline_store::Settings { cap: 1 << 30, syncing: floodline_store::Syncing::Simulated };
-        floodline_store::repair(&self.folder(), settings, &floodline_node::IRREPLACEABLE, floodline_replica::salvage)
-            .unwrap();
+        floodline_store::repair(
+            &self.folder(),
+            settings,
+            &floodline_disk::Table::repaired(),
+            floodline_replica::salvage,
+        )
+        .unwrap();
     }
 
     /// Copies the store of the stopped laptop, or with `back` puts that copy in its place.
