@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::CampNews;
+use crate::{CampNews, HeldBack};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
@@ -42,6 +42,9 @@ pub struct Status {
     /// Disk damage may have taken its newest writes at the time, and it cannot tell.
     #[serde(default)]
     pub may_have_lost_more: bool,
+    /// Writes that this device holds, and does not show until what they depend on arrives.
+    #[serde(default)]
+    pub held_back: Option<HeldBack>,
     /// Since this start: own writes, and others' updates, refused for lack of room.
     pub refused_writes: u64,
     pub refused_carries: u64,

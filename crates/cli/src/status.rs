@@ -72,6 +72,10 @@ fn writes(status: &Status) -> String {
     if status.may_have_lost_more {
         rows.push(["PERHAPS LOST to disk damage".into(), "the last ones before its repair: check them".into()]);
     }
+    if let Some(held) = &status.held_back {
+        let awaited = held.waits_for.join(", ");
+        rows.push(["HELD BACK".into(), format!("{}, for news from {awaited}: see `floodline held-back`", held.writes)]);
+    }
     titled("Writes", table(rows))
 }
 

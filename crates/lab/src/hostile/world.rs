@@ -35,7 +35,7 @@ pub struct Draw {
     /// Give handhelds and drones 0.4 to 2 MB of disk in every world, and not just one in five.
     #[arg(long)]
     pub tiny_disks: bool,
-    /// Heal for nine days, so that hubs give up on what was lost. Then play another burst, and heal again.
+    /// Heal for nine days, which is past every timer. Then play another burst, and heal again.
     #[arg(long)]
     pub aftermath: bool,
     /// Draw worlds of another kind: bursts of heavy writes on one camp's slow radio. No harm comes, unless given.

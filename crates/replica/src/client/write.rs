@@ -6,6 +6,7 @@ use rand_chacha::rand_core::RngCore;
 
 use super::Seen;
 use super::retries::{Retries, digest_of};
+use super::view::add_twins;
 use crate::Replica;
 use crate::link::message::{Answer, ToHub};
 use crate::log::{Handed, Tie, Write};
@@ -136,6 +137,9 @@ impl Replica {
                 Record::default()
             }
         };
+        if let Some(seen) = &mut draft.seen {
+            add_twins(&current, seen);
+        }
         let (update, body) = draft.into_update(id, self.wall, target, &current).map_err(|error| match error {
             BadWrite::TooLarge(_) | BadWrite::TooManyFields(_) => Refusal::TooLarge(error.to_string()),
             _ => Refusal::Invalid(error.to_string()),
@@ -154,7 +158,7 @@ impl Replica {
         if self.has_pocket() && self.pocket.grip(record).is_none() {
             let grip = if record == id { Grip::Unconfirmed } else { Grip::Blind };
             self.pocket.keep(&mut *self.disk, record, grip, &Record::default());
-            self.tell_hub(ToHub::Watch(record));
+            self.tell_hub(if record == id { ToHub::WatchNew(record) } else { ToHub::Watch(record) });
         }
         self.note_if_forgotten(record);
 
