@@ -10,5 +10,6 @@ mod records;
 mod rulings;
 mod running;
 mod site;
+mod store;
 mod stranded;
 mod strangers;

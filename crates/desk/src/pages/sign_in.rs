@@ -37,7 +37,7 @@ pub fn password(typed: &Typed) -> &str {
 /// record to protect, being first at its keyboard is not enough, and it takes the command.
 async fn may_make_first_account(visit: &Visit) -> Outcome<bool> {
     let device = &visit.device;
-    if !visit.is_local || !staff::names(device).await?.is_empty() {
+    if !visit.is_local || !staff::is_new_desk(device).await? {
         return Ok(false);
     }
     let status = device.status().await?;
@@ -47,6 +47,7 @@ async fn may_make_first_account(visit: &Visit) -> Outcome<bool> {
 
 async fn sign_in_page(visit: &Visit, typed: &Typed) -> Outcome<Page> {
     let is_first = staff::names(&visit.device).await?.is_empty();
+    let is_lost = is_first && !staff::is_new_desk(&visit.device).await?;
     let body = html! {
         h1 { (say!("staff.sign_in")) }
         div.card.sheet {
@@ -57,6 +58,8 @@ async fn sign_in_page(visit: &Visit, typed: &Typed) -> Outcome<Page> {
                     button.primary { (say!("staff.enter")) }
                 } @else if !visit.address.is_loopback() {
                     p { (say!("staff.not_here")) }
+                } @else if is_lost {
+                    p { (say!("staff.lost")) }
                 } @else if is_first && !may_make_first_account(visit).await? {
                     p { (say!("staff.none_yet")) }
                 } @else {
