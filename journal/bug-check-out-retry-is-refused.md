@@ -8,5 +8,6 @@ clients.
 **Cause.** The name was looked up before the key.
 
 **Fix.** An edit with only a key gets the first answer back, and the command asks that when it finds nobody.
+A test of that fix found that the key of any other write to the roster was taken for it, so the key now includes the guest.
 
 **Test.** `a_check_out_by_name_can_be_sent_again` in `crates/cli/tests/cli/edits.rs`.

@@ -8,5 +8,8 @@ mod enrolment;
 mod keys;
 mod records;
 mod rulings;
+mod running;
 mod site;
+mod store;
 mod stranded;
+mod strangers;

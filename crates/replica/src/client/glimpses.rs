@@ -12,8 +12,8 @@ use crate::vector::Heads;
 
 /// The most fields in all glimpses together. The latest is kept whatever its size.
 const MAX_FIELDS: usize = 512;
-/// The most writers that are remembered to have been shown, which takes about 200 KB.
-const MAX_WRITERS: usize = 8192;
+/// The most writers, and the most records, that are remembered to have been shown. Each takes about 200 KB.
+const MAX_REMEMBERED: usize = 8192;
 
 pub(super) struct Glimpse {
     id: RecordId,
@@ -28,12 +28,22 @@ pub(super) struct Glimpses {
     copies: VecDeque<Glimpse>,
     /// Each writer's last update that had a value in any copy, including the copies that are no longer kept.
     writers: Heads,
+    /// The records whose last copy had no amounts.
+    without_amounts: BTreeSet<RecordId>,
 }
 
 impl Glimpses {
     fn add(&mut self, glimpse: Glimpse) {
-        if self.writers.len() > MAX_WRITERS {
+        if self.writers.len() > MAX_REMEMBERED {
             self.writers = Heads::default();
+        }
+        if self.without_amounts.len() > MAX_REMEMBERED {
+            self.without_amounts.clear();
+        }
+        if glimpse.record.fields.values().all(|field| field.added == 0) {
+            self.without_amounts.insert(glimpse.id);
+        } else {
+            self.without_amounts.remove(&glimpse.id);
         }
         glimpse.record.fields.values().flat_map(|field| &field.values).for_each(|value| self.writers.add(value.by));
         self.take(glimpse.id);
@@ -48,6 +58,10 @@ impl Glimpses {
 
     pub fn take(&mut self, id: RecordId) -> Option<Glimpse> {
         self.copies.remove(self.copies.iter().position(|glimpse| glimpse.id == id)?)
+    }
+
+    pub fn may_have_shown_amounts(&self, id: RecordId) -> bool {
+        !self.without_amounts.contains(&id)
     }
 
     /// Whether that update is in the past of a copy that was shown.
