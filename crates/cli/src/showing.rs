@@ -103,6 +103,9 @@ pub fn reading(reading: &Reading, sent_for: bool) -> String {
     if view.fields.values().any(|values| values.len() > 1) {
         text += "Writers disagreed, and every value is shown. `floodline edit` settles it.\n";
     }
+    if view.revoked {
+        text += "A device that has since been revoked has changed this record.\n";
+    }
     if view.outdated {
         text += "This device has no room for a later version. `floodline release` makes room.\n";
     } else if matches!(reading, Reading::Partial(_)) {
@@ -170,6 +173,10 @@ fn coverage(coverage: &Coverage) -> String {
     };
     let by = coverage.copy_of.as_ref().map(|neighbour| format!(", as {neighbour} has them")).unwrap_or_default();
     let mut text = format!("This covers {scope}{by}.");
+    if let Some(held) = &coverage.held_back {
+        let awaited = held.waits_for.join(", ");
+        text += &format!(" It leaves out news that is held back until earlier news from {awaited} arrives.");
+    }
     if let Some((age, camp)) = coverage.news.iter().filter_map(|news| Some((news.age_s?, &news.camp))).max() {
         text += &format!(" The oldest news, from {camp}, is {} old.", span(age));
     }
@@ -184,7 +191,9 @@ fn coverage(coverage: &Coverage) -> String {
         .collect::<Vec<_>>()[..]
     {
         [] => text,
-        ref camps @ ([_] | [_, _] | [_, _, _]) => format!("{text} Nothing has come from {}.", camps.join(", ")),
-        ref camps => format!("{text} Nothing has come from {} camps.", camps.len()),
+        ref camps @ ([_] | [_, _] | [_, _, _]) => {
+            format!("{text} The news of {} as a whole has not arrived.", camps.join(", "))
+        }
+        ref camps => format!("{text} The news of {} camps as a whole has not arrived.", camps.len()),
     }
 }

@@ -19,12 +19,13 @@ mod node;
 mod recovery;
 pub mod stamped;
 mod surroundings;
+mod unsaved;
 
 pub use config::Config;
 pub use desk_backup::DeskBackup;
 pub use desk_rows::DeskRows;
 pub use floodline_replica::{
-    Annulment, Bookmark, Consignment, Enrolled, Freight, Loaded, Ruled, Source, Undone, Unloaded,
+    Annulment, Bookmark, Consignment, Enrolled, Freight, Loaded, Readers, Ruled, Source, Undone, Unloaded,
 };
 pub use floodline_store::Syncing;
 pub use folder::{Addresses, Folder, FolderError};
@@ -32,7 +33,6 @@ pub use handle::{Event, Handle, Unavailable};
 pub use http::openapi;
 pub use joining::{Code, Invitation, InviteError, JoinError, join, rejoin};
 pub use node::{Node, Setup, StartError};
-pub use recovery::IRREPLACEABLE;
 pub use surroundings::{Bell, Surroundings};
 
 /// Fresh randomness from the operating system.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::json::{MAX_DEPTH, is_storable};
 use crate::update::{MAX_FIELD_NAME_BYTES, MAX_REPLACED, is_field_name, name_in};
 use crate::{
-    Action, Body, Change, Field, Json, MAX_FIELDS, MAX_WRITE_BYTES, Record, Target, Timestamp, Update, UpdateId,
+    Action, Body, Change, Field, GUEST, Json, MAX_FIELDS, MAX_WRITE_BYTES, Record, Target, Timestamp, Update, UpdateId,
 };
 
 /// Text up to this many characters is a short value. More is prose, and travels in the body.
@@ -55,6 +55,11 @@ pub enum BadWrite {
 }
 
 impl Draft {
+    /// Whether it sets or unsets a field that may be a count.
+    pub fn may_recount(&self) -> bool {
+        self.set.values().any(serde_json::Value::is_i64) || self.unset.iter().any(|field| !field.starts_with(GUEST))
+    }
+
     /// Makes the update, given the record as its writer sees it.
     pub fn into_update(
         self,
@@ -101,7 +106,9 @@ impl Draft {
         let body = (!long.is_empty()).then_some(Body(long));
         let digest = body.as_ref().map(|body| body.digest(id));
         let replaces = replaces.into_iter().take(MAX_REPLACED).collect();
-        Ok((Update { id, at, target, changes, replaces, body: digest }, body))
+        let mut update = Update { id, at, target, changes, replaces, body: digest };
+        crate::again::restate(&mut update);
+        Ok((update, body))
     }
 }
 
@@ -155,7 +162,7 @@ fn check(actions: &[(String, Action)], current: &Record) -> Result<(), BadWrite>
 
 fn is_long(field: &str, json: &Json) -> bool {
     let limit = match json.0.as_bytes().first() {
-        _ if HEADLINE_FIELDS.contains(&field) => HEADLINE_CHARS,
+        _ if HEADLINE_FIELDS.contains(&field) || field.starts_with(crate::AGAIN) => HEADLINE_CHARS,
         Some(b'"') => SHORT_TEXT_CHARS + 2,
         _ => SHORT_OBJECT_CHARS,
     };

@@ -101,8 +101,12 @@ impl Laptop {
     /// Does to the stopped laptop's store what a repair does when damage cannot be mended.
     pub fn salvage(&self) {
         let settings = floodline_store::Settings { cap: 1 << 30, syncing: floodline_store::Syncing::Simulated };
-        floodline_store::repair(&self.folder(), settings, &floodline_node::IRREPLACEABLE, floodline_replica::salvage)
-            .unwrap();
+        let tables = floodline_disk::Table::repaired();
+        // As if nothing were known of what the damage took.
+        floodline_store::repair(&self.folder(), settings, &tables, |disk, _| {
+            floodline_replica::salvage(disk, &Default::default())
+        })
+        .unwrap();
     }
 
     /// Copies the store of the stopped laptop, or with `back` puts that copy in its place.

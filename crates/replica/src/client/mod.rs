@@ -16,7 +16,7 @@ mod write;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use floodline_api::{MAX_LINKS_ASKED, Reading, Refusal, Reply, Request, Response, Session, Stage};
+use floodline_api::{HeldBack, MAX_LINKS_ASKED, Reading, Refusal, Reply, Request, Response, Session, Stage};
 use floodline_record::{RecordId, UpdateId};
 
 pub(crate) use self::carrying_on::Loss;
@@ -54,6 +54,8 @@ pub(crate) struct Clients {
     /// A hub has answered since this start, so an old disk would have been noticed.
     vouched_for: bool,
     glimpses: Glimpses,
+    /// What came with the hub's answer that is being dealt with.
+    pub held_back_at_hub: Option<HeldBack>,
     /// Records that have been sent for, and not yet read whole. Each new hub is asked for them.
     fetching: VecDeque<RecordId>,
 }
@@ -70,7 +72,10 @@ impl Replica {
     pub(crate) fn take_request(&mut self, request: Request, session: Option<&Session>) -> Ticket {
         self.clients.last_ticket += 1;
         let number = self.clients.last_ticket;
-        let token = session.filter(|session| !session.0.is_empty()).map(Token::parse).transpose();
+        let token = session
+            .filter(|session| !session.0.is_empty())
+            .map(|session| Token::parse(session, &self.enrolment.secret))
+            .transpose();
         let admitted = token.and_then(|token| match &request {
             _ if self.clients.pending.len() >= MAX_PENDING => Err(Refusal::Busy),
             Request::Search(search) if search.name.len() > MAX_NAME_BYTES => {
@@ -91,7 +96,7 @@ impl Replica {
                 self.pursue(number);
             }
             Err(refusal) => {
-                let session = session.cloned().unwrap_or_else(|| self.token().session());
+                let session = session.cloned().unwrap_or_else(|| self.token().session(&self.enrolment.secret));
                 self.actions.push(Action::Respond {
                     ticket: Ticket(number),
                     response: Response { session, result: Err(refusal) },
@@ -211,6 +216,7 @@ impl Replica {
             Request::Status => Ok(Reply::Status(Box::new(self.status(behind || self.is_listing_own_records())))),
             // A client that made those writes finds the device behind for good.
             Request::Stranded { from } => Ok(Reply::Stranded(self.stranded(from))),
+            Request::HeldBack { from } => self.list_held_back(from).map(Reply::Stranded),
             // A ruling shows nothing and depends on nothing, and it is after a flood that one is needed.
             Request::DeclareLost(device) => self.declare(device, false),
             Request::Revoke(device) => self.declare(device, true),
@@ -234,7 +240,7 @@ impl Replica {
             self.note_shown(glimpses, reply);
             asked.into_iter().for_each(|record| self.note_fetching(record, fetch, reply));
         }
-        let session = token.filter(|_| behind).unwrap_or_else(|| self.token()).session();
+        let session = token.filter(|_| behind).unwrap_or_else(|| self.token()).session(&self.enrolment.secret);
         self.actions.push(Action::Respond { ticket: Ticket(number), response: Response { session, result } });
     }
 

@@ -7,6 +7,7 @@ use floodline_disk::Table;
 
 use crate::custody::Standing;
 use crate::duty::Duty;
+use crate::lost_writes::LostWrites;
 use crate::{Millis, Replica};
 
 /// Counts since this start.
@@ -55,7 +56,9 @@ impl Replica {
             ended_s_ago: (self.now - *ended).as_seconds(),
             ..contact.clone()
         };
+        let lost = LostWrites::open(&*self.disk);
         let duty = match self.duty {
+            _ if self.is_read_only => "read_only",
             Duty::Searching { .. } => "searching",
             Duty::Hub => "hub",
             Duty::Member { .. } if self.keeper => "keeper",
@@ -68,7 +71,7 @@ impl Replica {
             role: self.me.role.name().into(),
             camp: self.me.camp.map(|camp| self.roll.camp_name(camp)),
             duty: duty.into(),
-            catching_up: catching_up || self.is_restoring(),
+            catching_up,
             shared_numbers: self.roll.shared_numbers().map(|it| (it.to_string(), self.roll.name(it))).collect(),
             has_shown_lost: !self.loss.places.is_empty() && !self.loss.is_accepted(),
             entries: self.log.vector().total(),
@@ -79,7 +82,10 @@ impl Replica {
             uncustodied: short_of(Standing::Custodied).count() as u64,
             oldest_uncustodied_s: short_of(Standing::Custodied).map(|own| self.age_of(own.at)).max(),
             not_lasting: short_of(Standing::Lasting).count() as u64,
-            stranded: self.outbox.stranded(self.view_heads()).len() as u64,
+            stranded: self.stranded_numbers().len() as u64,
+            held_back: self.held_back(),
+            lost_writes: self.count_lost(&lost),
+            may_have_lost_more: lost.are_uncounted,
             refused_writes: self.tally.refused_writes,
             refused_carries: self.tally.refused_carries,
             contact_traffic: self.tally.contact,
