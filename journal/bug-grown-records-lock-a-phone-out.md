@@ -6,6 +6,6 @@ Status: fixed
 
 **Cause.** Its refresh was one message, and longer than a link may queue.
 
-**Fix.** A refresh or answer of over 1 MB goes in parts, which the member asks for one at a time (`hub/parts.rs`). It declines one that is longer than its disk, and its writes still flow.
+**Fix.** A refresh or answer of over 1 MB goes in parts, which the member asks for one at a time (`hub/parts.rs`). It declines one that is longer than its disk, and its writes still flow. The story `refresh-longer-than-the-disk` shows that.
 
 **Test.** The story `crates/lab/tests/stories/mended/swollen-record-comes-in-parts.story`, which fails at `0d8df1a`.

@@ -296,22 +296,19 @@ And passing light writes round sooner did not mend the burst on a slow radio, wh
 - Survivors of such a flood wait until somebody declares the witnesses lost.
 - With fewer than three shelters and vehicles, a handheld may never drop a summary. Once the log outgrows it, its writes may stay
   *saved*: what they depend on is then on two disks only.
-- If a laptop is lost while no handheld in its camp has room even for summaries, what they write next waits the 7 days.
+- If a laptop is lost while no handheld in its camp has room even for summaries, what they write next is held back until a person rules on it.
 - A handheld that edits a record with no hub in range says "unavailable here" for it, and lists its edits, if it has shown the record and has had no room to keep it, or its hub could not feed it. After a lost disk it says "catching up".
-- A device that has shown the updates of more than 16 writers since its last write can name its past only by places. So where no third device has room, a mark can be withheld that would have been safe.
+- A device that has shown the updates of more than 256 writers since its last write can name its past only by places. So where no third device has room, a mark can be withheld that would have been safe.
 - A handheld that has shown an update which is then lost from every log within reach shows only its own pocket, [until a person has it carry on](carrying-on.md). Meanwhile its copies may
   differ from the shelters', and a record that it edited blind stays partial if the lost places may have an edit to it. That breaks `Identical`.
   Seed 90084093 is one: a laptop and two trucks were lost, and the only log that still has the record's create is a revoked drone's. In 93023010, after five losses, a handheld shows one update more than the shelter. In 97072557 it shows one fewer, and has caught up eight days later.
-- The writes of a slice behind a lost place stay where they are if three or more losses leave it only on a damaged vehicle or in other camps, or wait 7 days if they name their past by places. [More](blocked-slices.md#what-it-does-not-mend).
+- The writes of a slice behind a lost place stay where they are if three or more losses leave it only on a damaged vehicle or in other camps, or are held back if they name their past by places. [More](blocked-slices.md#what-it-does-not-mend).
   Seed 97078010 waits those 7 days, after a laptop crashed just after a write, its only keeper was destroyed, and its store was cut short. Played eight days longer, its write is marked without the lost one, which breaks `Survives`. Seed 90009641 is one too: a truck's contact was cut between three slices and their pasts, its disk was damaged, and all three devices of the camp lost theirs.
 - A wiped laptop's next write depends on all that it wrote before, and it has forgotten which of those were marked. With fewer than three shelters and full handhelds, one of them may be on no third disk, or only
   after a hole in its log. Then the new writes stay *saved*, though they are whole on three disks. That breaks `Running`, and loses nothing: seeds 90078516 and 93037591. Only the lost outbox could show that a mark would be safe.
 - With one laptop and full handhelds, a write can take days to find a third disk, and hours more to be marked. Seed 97044874 ends in between, and passes with a second healing. In 98016734, after a handheld is wiped, one stays *saved* through that too. We have not traced it.
 - A sighting depends on its subject if its device had a copy, shown or not. So where no third device has room for the subject, its mark is withheld.
-- A shelter that loses power within 5 seconds of a read or a write takes its whole log as shown. If it is then wiped and some of that is lost, a client with that token finds it "catching up" for good.
 - A drone lets go only when three trucks or shelters have a thing. In a fleet with fewer, and no other carrier, a drone that fills up carries no more.
 - Writes stranded behind one that even its parity cannot rebuild wait for a person. Once written again, the old ones still take room on their device and at its hub.
 - A shelter that edits another camp's record does not send for the rest of it.
-- When a hub gives up on a place, a write that depended on it is shown, and even marked, without it. The checker objects if that place is still on a revoked device, if the write becomes lasting,
-  or if it took fewer than 3 losses and the 7 days.
 - Worlds drawn with only tiny disks and many losses still fail, far more often than ordinary ones. We have not traced all of those.

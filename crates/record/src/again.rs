@@ -169,4 +169,46 @@ mod tests {
         let count = &record.fields["quantity"];
         assert_eq!((count.count(&count.values[0]), stand_in.at), (Some(50), original.at));
     }
+
+    fn hand_out(amount: i64) -> Draft {
+        Draft { add: [("quantity".into(), -amount)].into(), ..Draft::default() }
+    }
+
+    #[test]
+    #[should_panic(expected = "the record has forgotten that it has the original")]
+    fn known_bug_a_stand_in_that_comes_many_restarts_after_its_original_counts_again() {
+        let (edit, mut record) = (Target::Edit(UpdateId::default()), Record::default());
+        let original = update(1, edit, hand_out(30));
+        record.apply(&original);
+        for run in 1..=4 {
+            let id = UpdateId { writer: Writer { incarnation: run, ..original.id.writer }, seq: 1 + run };
+            record.apply(&Update { id, ..update(1, edit, hand_out(1)) });
+        }
+        record.apply(&update(2, edit, Draft { set: Original::of(&original).markers(), ..Draft::default() }));
+        assert_eq!(record.fields["quantity"].added, -34, "the record has forgotten that it has the original");
+    }
+
+    #[test]
+    #[should_panic(expected = "the recount is out by the lost amount")]
+    fn known_bug_a_recount_that_absorbed_a_lost_amount_is_out_by_it() {
+        let (edit, mut record) = (Target::Edit(UpdateId::default()), Record::default());
+        record.apply(&update(1, edit, hand_out(5)));
+        let (mut with_lost, id) = (record.clone(), update(3, edit, hand_out(1)).id);
+        with_lost.apply(&update(2, edit, hand_out(10)));
+        let mut recount = Draft { set: [("quantity".into(), json!(80))].into(), ..Draft::default() };
+        let (original, _) = recount.clone().into_update(id, Timestamp(0), edit, &with_lost).unwrap();
+
+        recount.set.extend(Original::of(&original).markers());
+        record.apply(&recount.into_update(UpdateId { seq: 2, ..id }, Timestamp(0), edit, &record).unwrap().0);
+        let count = &record.fields["quantity"];
+        assert_eq!(count.count(&count.values[0]), Some(80), "the recount is out by the lost amount");
+    }
+
+    #[test]
+    #[should_panic(expected = "it cannot tell which edits it has")]
+    fn known_bug_a_record_with_over_a_thousand_editors_cannot_name_them() {
+        let (edit, mut record) = (Target::Edit(UpdateId::default()), Record::default());
+        (0..1025).for_each(|device| record.apply(&update(device, edit, hand_out(1))));
+        assert!(record.last_edits().is_some(), "it cannot tell which edits it has");
+    }
 }

@@ -305,6 +305,7 @@ impl Replica {
         if !self.has_pocket() {
             self.save_sights();
         }
+        self.shown.note_start(&mut *self.disk, self.now);
         self.outbox.cover_unplaced(&mut *self.disk);
         self.trim_parity();
         self.clear_outbox_soon();

@@ -11,11 +11,12 @@ use crate::member::Grip;
 use crate::room::Use;
 use crate::rows::{Rows, encode, fingerprint};
 use crate::vector::Prefixes;
-use crate::{Millis, Replica};
+use crate::{Millis, Replica, SAVE_CLOCK_EVERY};
 
 const SHOWN: &[u8] = b"shown ";
 const SHOWN_COUNT: &[u8] = b"shown";
 const KNOWN: &[u8] = b"known";
+const RESTARTS: &[u8] = b"restarts in doubt";
 /// A copy that has not come in this long may never come.
 const COPY_DUE: Millis = Millis::hours(24);
 
@@ -45,11 +46,33 @@ pub(crate) struct Shown {
     asked: Option<u64>,
     /// When it last learnt of such a disk, or edited with no copy a record that one may have shown.
     doubted: Millis,
+    /// How often the device has started since then. Each start may have lost some of its count of running time.
+    #[serde(skip)]
+    restarts: u64,
 }
 
 impl Shown {
     pub fn open(disk: &dyn Disk) -> Self {
         disk.load(Table::State, SHOWN_COUNT).unwrap_or_default()
+    }
+
+    pub fn note_start(&mut self, disk: &mut dyn Disk, now: Millis) {
+        self.restarts = disk.load(Table::State, RESTARTS).unwrap_or_default();
+        if self.is_in_doubt(now) {
+            self.restarts += 1;
+            disk.save(Table::State, RESTARTS, &self.restarts);
+        }
+    }
+
+    fn doubt(&mut self, disk: &mut dyn Disk, now: Millis) {
+        (self.doubted, self.restarts) = (now, 0);
+        disk.save(Table::State, SHOWN_COUNT, self);
+        disk.delete(Table::State, RESTARTS);
+    }
+
+    /// Whether a copy of a record that a lost disk may have shown is still worth waiting for.
+    fn is_in_doubt(&self, now: Millis) -> bool {
+        self.incomplete && now - self.doubted + Millis(self.restarts * SAVE_CLOCK_EVERY.0) < COPY_DUE
     }
 
     /// The row's key and contents, unless they stand for the record already.
@@ -91,8 +114,8 @@ impl Replica {
     /// was shown there, and all that those writes depend on, so the hub's log has too.
     pub(crate) fn note_forgotten_records(&mut self, request: u64) {
         if self.has_pocket() {
-            (self.shown.incomplete, self.shown.asked, self.shown.doubted) = (true, Some(request), self.now);
-            self.disk.save(Table::State, SHOWN_COUNT, &self.shown);
+            (self.shown.incomplete, self.shown.asked) = (true, Some(request));
+            self.shown.doubt(&mut *self.disk, self.now);
             self.disk.delete(Table::State, KNOWN);
             self.tell_hub(ToHub::Query(request, Query::Known));
         }
@@ -106,15 +129,14 @@ impl Replica {
 
     pub(crate) fn note_if_forgotten(&mut self, id: RecordId) {
         if self.has_forgotten(id) {
-            self.shown.doubted = self.now;
-            self.disk.save(Table::State, SHOWN_COUNT, &self.shown);
+            self.shown.doubt(&mut *self.disk, self.now);
         }
     }
 
     /// As to that record, it may still be behind its clients.
     pub(super) fn is_catching_up_on(&self, id: RecordId) -> bool {
         let has_edits = || self.own_copy(id).is_some_and(|copy| copy.version.updates > 0);
-        self.now - self.shown.doubted < COPY_DUE && self.has_forgotten(id) && (self.recovery.awaits(id) || has_edits())
+        self.shown.is_in_doubt(self.now) && self.has_forgotten(id) && (self.recovery.awaits(id) || has_edits())
     }
 
     pub(super) fn take_known(&mut self, number: u64, known: &Known) {

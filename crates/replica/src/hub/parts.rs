@@ -3,7 +3,9 @@
 //! Both grow with the records in them, which others can make as large as they like. The member asks for one part at a
 //! time, so receipts are not held up behind them, and it can decline what it could not keep.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
+
+use floodline_record::RecordId;
 
 use crate::fault::Fault;
 use crate::link::message::{Part, ToMember};
@@ -20,23 +22,29 @@ const MAX_BACKLOG_BYTES: usize = 16 << 20;
 /// The encoded messages that a member has yet to be sent the end of. A part of the first is always on its way.
 #[derive(Default)]
 pub(super) struct Outgoing {
-    /// Each with whether it is a refresh.
-    messages: VecDeque<(Vec<u8>, bool)>,
+    /// Each with the records that it changes, if it is a refresh that has not been begun.
+    messages: VecDeque<(Vec<u8>, Option<Vec<RecordId>>)>,
     /// How much of the first has been sent.
     sent: usize,
 }
 
 impl Outgoing {
     fn next_part(&mut self) -> Option<Part> {
-        let (message, is_refresh) = self.messages.front()?;
+        let (message, changed) = self.messages.front_mut()?;
         let bytes = message[self.sent..message.len().min(self.sent + PART_BYTES)].to_vec();
         self.sent += bytes.len();
-        Some(Part { bytes, total: message.len() as u64, is_refresh: *is_refresh })
+        Some(Part { bytes, total: message.len() as u64, changed: changed.take() })
     }
 
     fn backlog(&self) -> usize {
         self.messages.iter().skip(1).map(|(message, _)| message.len()).sum()
     }
+}
+
+fn records_changed_by(message: &ToMember) -> Option<Vec<RecordId>> {
+    let ToMember::Refresh(refresh) = message else { return None };
+    let records = refresh.updates.iter().map(|update| update.record()).chain(refresh.copies.iter().map(|&(id, _)| id));
+    Some(records.collect::<BTreeSet<_>>().into_iter().collect())
 }
 
 impl Replica {
@@ -50,7 +58,7 @@ impl Replica {
         if is_idle && bytes.len() <= MAX_WHOLE_BYTES {
             return self.send(id, message);
         }
-        outgoing.messages.push_back((bytes, matches!(message, ToMember::Refresh(_))));
+        outgoing.messages.push_back((bytes, records_changed_by(&message)));
         if outgoing.backlog() > MAX_BACKLOG_BYTES {
             self.drop_link(id, Fault::Overloaded);
         } else if is_idle && let Some(part) = outgoing.next_part() {

@@ -510,7 +510,8 @@ pub(crate) struct Part {
     pub bytes: Vec<u8>,
     /// The length of the whole message.
     pub total: u64,
-    pub is_refresh: bool,
+    /// With the first part of a refresh: the records that it changes.
+    pub changed: Option<Vec<RecordId>>,
 }
 
 /// Some of the records that a member has written to.

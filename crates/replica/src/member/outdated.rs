@@ -38,6 +38,11 @@ impl Outdated {
         }
     }
 
+    /// These records were in a refresh that was too long to read, so any of their fields may have changed.
+    pub(super) fn note_unread(&mut self, records: impl Iterator<Item = RecordId>) {
+        records.for_each(|id| _ = self.0.entry(id).or_default());
+    }
+
     /// Nothing if the record is not known to have changed.
     pub fn fields(&self, id: RecordId) -> Option<&BTreeSet<Box<str>>> {
         self.0.get(&id)

@@ -80,11 +80,12 @@ impl Replica {
     }
 
     /// Puts together a long refresh or answer, unless it is longer than this device could keep.
-    pub(super) fn take_part(&mut self, Part { bytes, total, is_refresh }: Part) -> Result<(), Fault> {
+    pub(super) fn take_part(&mut self, Part { bytes, total, changed }: Part) -> Result<(), Fault> {
         let wants_the_rest = total <= self.disk.capacity().max(LONG_MESSAGE_BYTES);
         self.tell_hub(ToHub::NextPart { wants_the_rest });
         if !wants_the_rest {
-            if is_refresh {
+            if let Some(changed) = changed {
+                self.outdated.note_unread(changed.into_iter().filter(|&id| self.pocket.grip(id).is_some()));
                 (self.subscribed, self.refused_refresh) = (false, Some((self.now, total)));
                 self.timers.set(Timer::Resubscribe, self.now + LOOK_FOR_ROOM);
             }
