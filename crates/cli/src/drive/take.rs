@@ -218,8 +218,8 @@ impl Report {
         }
         if self.locked_files > 0 {
             reasons.push(format!(
-                "this device cannot open {}, which a device filled that had revoked this one or not yet heard of it. \
-                 Name the fleet's key with --fleet, and add --trust-revoked if this one has been reinstated",
+                "this device cannot open {}, whose filler had revoked it or not yet heard of it. \
+                 Name the fleet's key with --fleet, and add --trust-revoked if this device has been reinstated",
                 count(self.locked_files, "file")
             ));
         }
