@@ -70,6 +70,23 @@ fn a_fixed_peer_is_kept_while_its_beacon_is_late() {
 }
 
 #[test]
+fn a_fixed_peer_on_the_same_network_is_soon_missed() {
+    let (mut site, radio) = (Site::with(&["desk,shelter,North", "phone,handheld,North"]), radio());
+    site.tune(&["desk"], radio);
+    site.serve("desk");
+    let desk = site.addresses("desk").links.unwrap();
+    site.configure("phone", &format!("discovery_port = {radio}\npeers = ['{desk}']"));
+    site.serve("phone");
+    let open_s = || site.json("phone", "status")["neighbours"][0]["open_s"].as_u64();
+    until("it has had time to hear a broadcast", || open_s() >= Some(3));
+    site.notify("desk", "STOP");
+    let before = open_s().unwrap_or(0);
+    until("the phone has left", || {
+        open_s().inspect(|&now| assert!(now < before + 60, "it is still waiting")).is_none()
+    });
+}
+
+#[test]
 fn an_interface_that_has_stopped_sending_does_not_silence_the_others() {
     let stuck = "ip link add usb0 type veth peer name far; ip address add 10.0.0.1/24 dev usb0
         ip link set far up; ip link set usb0 arp off up; tc qdisc add dev usb0 root tbf rate 8bit burst 1600 limit 1500000";

@@ -144,8 +144,8 @@ impl Discovery {
             // Datagrams come first, so that a device that was frozen does not take its own silence for others'.
             let changed = tokio::select! {
                 biased;
-                (datagram, from) = receive(&self.voice.socket) => self.hear(&datagram, from),
-                (datagram, from) = receive_if_any(self.shared.as_ref()) => self.hear(&datagram, from),
+                (datagram, from) = receive(&self.voice.socket) => self.hear(&datagram, from, false),
+                (datagram, from) = receive_if_any(self.shared.as_ref()) => self.hear(&datagram, from, true),
                 () = sleep_until(expiry.unwrap_or_else(Instant::now)), if expiry.is_some() => {
                     self.earshot.expire(Instant::now()).into_iter().for_each(|host| drop(self.silenced.send(host)));
                     true
@@ -158,7 +158,7 @@ impl Discovery {
         }
     }
 
-    fn hear(&mut self, datagram: &[u8], from: SocketAddr) -> bool {
+    fn hear(&mut self, datagram: &[u8], from: SocketAddr, is_broadcast: bool) -> bool {
         if datagram == KNOCK && self.handle.reception.answers_knocks() {
             send(&self.voice.socket, ANSWER, from);
         }
@@ -166,8 +166,13 @@ impl Discovery {
             Ok(Announcement { sender, wants_answer, beacon }) if sender != self.voice.name => {
                 let is_fixed = wants_answer || self.voice.fixed().contains(&from);
                 let has_restarted = is_fixed && self.earshot.forget_others_at(from, sender);
-                let until = Instant::now() + if is_fixed { FIXED_SILENCE } else { SILENCE };
+                // A peer whose broadcasts are heard is on this network, and its camp must soon notice if it has gone.
+                let is_far = is_fixed && !is_broadcast && !self.earshot.is_near(sender);
+                let until = Instant::now() + if is_far { FIXED_SILENCE } else { SILENCE };
                 let is_news = self.earshot.hear(sender, beacon, from, until) || has_restarted;
+                if is_broadcast {
+                    self.earshot.note_near(sender, until);
+                }
                 // A newcomer need not wait for the next broadcast. And whoever this device dials will have heard
                 // its beacon, and so will notice when it has gone.
                 if wants_answer || (is_news && self.voice.beacon.borrow().is_some()) {

@@ -24,6 +24,8 @@ struct Device {
     beacon: Vec<u8>,
     /// Each with the time at which it will have been silent too long.
     routes: BTreeMap<SocketAddr, Instant>,
+    /// One of its broadcasts has been heard.
+    is_near: bool,
 }
 
 impl Earshot {
@@ -41,6 +43,18 @@ impl Earshot {
         let new_beacon = device.beacon != beacon;
         device.beacon = beacon;
         new_route || new_beacon
+    }
+
+    pub fn is_near(&self, sender: Address) -> bool {
+        self.0.get(&sender).is_some_and(|device| device.is_near)
+    }
+
+    /// From now on, none of the device's routes is trusted beyond `until` without being heard again.
+    pub fn note_near(&mut self, sender: Address, until: Instant) {
+        if let Some(device) = self.0.get_mut(&sender) {
+            device.is_near = true;
+            device.routes.values_mut().for_each(|expiry| *expiry = until.min(*expiry));
+        }
     }
 
     /// A device takes a new name at each start, so whoever else was heard by this route has gone. Says whether any was.
