@@ -205,6 +205,10 @@ impl Replica {
             self.timers.cancel(Timer::Requests);
         }
         let behind = self.is_behind(token.as_ref());
+        let recovering = token.as_ref().is_some_and(|token| self.awaits_recovery(token));
+        if recovering {
+            self.hurry_recovery();
+        }
         let asked = match request {
             Request::Read(record) | Request::Fetch(record) => Some(record),
             _ => None,
@@ -213,7 +217,9 @@ impl Replica {
         let glimpses = self.glimpses_in(&answer);
         token.iter().filter(|_| !behind).for_each(|token| self.inherit(token, number));
         let result = match request {
-            Request::Status => Ok(Reply::Status(Box::new(self.status(behind || self.is_listing_own_records())))),
+            Request::Status => {
+                Ok(Reply::Status(Box::new(self.status(behind || recovering || self.is_listing_own_records()))))
+            }
             // A client that made those writes finds the device behind for good.
             Request::Stranded { from } => Ok(Reply::Stranded(self.stranded(from))),
             Request::HeldBack { from } => self.list_held_back(from).map(Reply::Stranded),
@@ -223,7 +229,7 @@ impl Replica {
             _ if behind => Err(Refusal::CatchingUp),
             Request::Create(create) => self.create(create, &answer).map(Reply::Written),
             Request::Edit(record, edit) => self.edit(record, edit, &answer).map(Reply::Written),
-            Request::Read(record) | Request::Fetch(record) => self.read(record, answer).map(Reply::Reading),
+            Request::Read(record) | Request::Fetch(record) => self.read(record, answer, recovering).map(Reply::Reading),
             Request::Search(search) => Ok(Reply::Found(self.search(&search, answer))),
             Request::List(list) => Ok(Reply::Listing(self.list(&list, answer))),
             Request::Links(entries) => Ok(Reply::Links(self.links(&entries, answer))),
@@ -240,7 +246,8 @@ impl Replica {
             self.note_shown(glimpses, reply);
             asked.into_iter().for_each(|record| self.note_fetching(record, fetch, reply));
         }
-        let session = token.filter(|_| behind).unwrap_or_else(|| self.token()).session(&self.enrolment.secret);
+        let token = token.filter(|_| behind).unwrap_or_else(|| self.token().awaiting_recovery(recovering));
+        let session = token.session(&self.enrolment.secret);
         self.actions.push(Action::Respond { ticket: Ticket(number), response: Response { session, result } });
     }
 

@@ -49,7 +49,8 @@ impl Replica {
             && (self.shown.may_have(disk, id) || !is_beyond_past())
     }
 
-    pub(super) fn read(&mut self, id: RecordId, answer: Answer) -> Result<Reading, Refusal> {
+    /// `recovering` is for a session that wrote on a lost disk, and must not be shown its own values as pending.
+    pub(super) fn read(&mut self, id: RecordId, answer: Answer, recovering: bool) -> Result<Reading, Refusal> {
         let (theirs, mut bodies) = match answer {
             Answer::Copy { record, bodies, .. } => (record.map(|(_, record)| record), bodies),
             _ => (None, BTreeMap::new()),
@@ -71,6 +72,10 @@ impl Replica {
             if !bodies.contains_key(&by) {
                 bodies.extend(self.own_body(id, by, digest).map(|body| (by, body)));
             }
+        }
+        let is_own_and_missing = |by: &UpdateId| by.writer.device == self.me.device && !bodies.contains_key(by);
+        if recovering && self.recovery.awaits(id) && record.bodies().keys().any(is_own_and_missing) {
+            return Err(Refusal::CatchingUp);
         }
         let view = self.view(id, &record, &bodies, copy_of);
         let is_whole = view.kind.is_some() && view.pending.is_empty() && !view.outdated;

@@ -39,14 +39,20 @@ pub(super) struct Token {
     /// and changes nothing on the device.
     #[serde(skip)]
     is_authentic: bool,
+    /// The session goes back to a lost disk, and the device has yet to take back all that it wrote there. This is one
+    /// more byte before the tag, so that tokens from before it can still be read.
+    #[serde(skip)]
+    awaits_recovery: bool,
 }
 
 impl Token {
     pub fn parse(session: &Session, secret: &SecretKey) -> Result<Self, Refusal> {
         let bytes = URL_SAFE_NO_PAD.decode(&session.0).ok().filter(|bytes| bytes.len() <= MAX_TOKEN_BYTES);
         let token = bytes.and_then(|bytes| {
-            let is_authentic = bytes.split_last_chunk().is_some_and(|(body, tag)| secret.tag(TOKEN, body) == *tag);
-            Some(Self { is_authentic, ..decode(&bytes)? })
+            let token: Self = decode(&bytes)?;
+            let signed = bytes.split_last_chunk().filter(|(body, tag)| secret.tag(TOKEN, body) == **tag);
+            let awaits_recovery = signed.is_some_and(|(body, _)| body.len() > encode(&token).len());
+            Some(Self { is_authentic: signed.is_some(), awaits_recovery, ..token })
         });
         token.ok_or_else(|| Refusal::Invalid("that is not a session token: send back the last one, or none".into()))
     }
@@ -56,9 +62,14 @@ impl Token {
         self.frontier = Vector::default();
     }
 
+    pub fn awaiting_recovery(self, awaits_recovery: bool) -> Self {
+        Self { awaits_recovery, ..self }
+    }
+
     pub fn session(&self, secret: &SecretKey) -> Session {
         let mut bytes = encode(self);
         if self.is_authentic {
+            bytes.extend(self.awaits_recovery.then_some(1));
             bytes.extend(secret.tag(TOKEN, &bytes));
         }
         Session(URL_SAFE_NO_PAD.encode(bytes))
@@ -88,7 +99,14 @@ impl Replica {
             last_write: self.outbox.pen.last,
             shown: self.shown.count,
             is_authentic: true,
+            awaits_recovery: false,
         }
+    }
+
+    /// Whether the session's own writes may still lack their bodies here. A new session is shown such records as partial.
+    pub(super) fn awaits_recovery(&self, token: &Token) -> bool {
+        let forgot_write = token.last_write.is_some_and(|id| !self.outbox.pen.written.has(id));
+        token.device == self.me.device && (token.awaits_recovery || forgot_write) && self.is_recovering()
     }
 
     /// Another device's token says nothing.

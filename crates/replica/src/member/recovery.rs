@@ -29,6 +29,10 @@ const MAX_SENT_FOR: usize = 256;
 /// What a record takes in a pocket and here, besides its own bytes.
 const ROW_OVERHEAD_BYTES: u64 = 128;
 const ROUND_EVERY: Millis = Millis::minutes(30);
+/// While a client is waiting.
+const HURRIED_ROUND_EVERY: Millis = Millis::seconds(2);
+/// A body that has not come in this long may be gone for good. It is still asked for, but no client waits for it.
+const WAIT_FOR: Millis = Millis::hours(24);
 
 #[derive(Default)]
 pub(crate) struct Recovery {
@@ -43,6 +47,8 @@ pub(crate) struct Recovery {
     /// The bodies that have been asked for in this round, and have not come.
     sent_for: usize,
     awaits_hub: bool,
+    /// When a record was last listed, if that was in this run.
+    last_listed: Option<Millis>,
     /// On a hub: the writes in the gaps of its log that shelters have been asked about.
     inquired: Heads,
 }
@@ -103,6 +109,15 @@ impl Replica {
         !self.accounted_for().covers(&self.view_heads().of(self.me.device))
     }
 
+    /// Whether some of its own records still lack a copy or a body that is worth waiting for.
+    pub(crate) fn is_recovering(&self) -> bool {
+        !self.recovery.incomplete.is_empty() && self.now - self.recovery.last_listed.unwrap_or(self.started) < WAIT_FOR
+    }
+
+    pub(crate) fn hurry_recovery(&mut self) {
+        self.timers.set(Timer::RecoveryRound, self.now + HURRIED_ROUND_EVERY);
+    }
+
     /// Takes the next step, unless the hub has yet to answer the last.
     pub(crate) fn recover(&mut self) {
         if self.recovery.awaits_hub || self.upstream.is_none() {
@@ -151,6 +166,7 @@ impl Replica {
 
     fn take_back_record(&mut self, id: RecordId) {
         self.recovery.add(&mut *self.disk, id);
+        self.recovery.last_listed = Some(self.now);
         if self.pocket.grip(id).is_some() {
             self.keep_loan(id);
         } else if self.has_pocket() {
