@@ -78,7 +78,7 @@ impl Table {
         Self::Pasts,
     ];
 
-    /// Whether a repair copies the table's intact rows. It drops the other tables, which are worked out or fetched again.
+    /// Whether a repair must copy the table's intact rows. The other tables can be worked out or fetched again.
     pub fn outlives_a_repair(self) -> bool {
         match self {
             // No other device may have these.
@@ -89,12 +89,10 @@ impl Table {
             Self::Shelf | Self::Manifest | Self::BodyIndex | Self::Records | Self::Names | Self::Answers => false,
         }
     }
-
-    /// Those that outlive a repair.
-    pub fn repaired() -> Vec<Self> {
-        Self::ALL.into_iter().filter(|table| table.outlives_a_repair()).collect()
-    }
 }
+
+/// Starts the keys, in [`Table::State`], under which a repair leaves the intact values whose own keys are lost.
+pub const KEYLESS: &[u8] = b"keyless ";
 
 /// What a repair knows of the rows that it could not copy.
 #[derive(Clone, Debug, Default)]

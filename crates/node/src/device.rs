@@ -54,8 +54,12 @@ struct Clients {
 }
 
 fn only_reads(request: &Request) -> bool {
-    use Request::{Fetch, List, Read, Search, Stage, Status, Stranded};
-    matches!(request, Read(_) | Fetch(_) | Search(_) | List(_) | Stage(_) | Stranded { .. } | Status)
+    use Request::*;
+    match request {
+        Read(_) | Fetch(_) | Search(_) | List(_) | Links(_) | Marks { .. } => true,
+        Stage(_) | Stranded { .. } | HeldBack { .. } | Status => true,
+        Create(_) | Edit(..) | AcceptMarks | Release(_) | CarryOn | DeclareLost(_) | Revoke(_) => false,
+    }
 }
 
 impl Clients {
@@ -298,5 +302,20 @@ impl Device {
                 _ => return,
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_failure_is_persistent_only_once_it_has_kept_coming_for_ten_minutes() {
+        let (start, failed) = (Instant::now(), DiskError::Failed(String::new()));
+        let first_persistent = |seconds_apart: u64| {
+            let mut streak = None;
+            (0..1000).find(|n| Streak::note(&mut streak, &failed, start + Duration::from_secs(n * seconds_apart)))
+        };
+        assert_eq!([1, 600, 4000].map(first_persistent), [Some(600), Some(4), None]);
     }
 }

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use floodline_disk::{Damage, Disk, DiskError, Table};
-use floodline_fleet::{Enrolment, Role};
+use floodline_fleet::Enrolment;
 use floodline_store::{OpenError, Rescued, Settings, Store, Unreadable};
 
 use crate::DeskRows;
@@ -66,9 +66,8 @@ impl StoreFolder {
         floodline_store::repair(&self.path, self.settings, &self.tables(), rebuild)
     }
 
-    /// A handheld's index is small enough to copy, so it forgets nothing if the damage turns out to have taken no row.
     fn tables(&self) -> Vec<Table> {
-        if self.enrolment.certificate.claims.role == Role::Handheld { Table::ALL.to_vec() } else { Table::repaired() }
+        floodline_replica::tables_to_salvage(self.enrolment.certificate.claims.role)
     }
 
     fn recover_from(&self, failure: &DiskError, unreadable: Unreadable) -> Result<Store, OpenError> {
@@ -101,7 +100,7 @@ mod tests {
     use std::path::Path;
 
     use floodline_api::{Create, Kind, Request};
-    use floodline_fleet::{Applicant, Authority};
+    use floodline_fleet::{Applicant, Authority, Role};
     use floodline_replica::{Now, Options, Replica};
     use floodline_store::Syncing;
 

@@ -152,6 +152,7 @@ impl Board {
 
     /// After damage, keeps only who is in the fleet, which no other device may know. The rest is said afresh.
     pub fn salvage(disk: &mut dyn Disk) {
+        disk.clear(Table::State, FORGOTTEN);
         for key in disk.keys(Table::Notices, &[]) {
             if !decode(&key).is_some_and(|(topic, _): Pin| topic.is_about_the_roll()) {
                 disk.delete(Table::Notices, &key);

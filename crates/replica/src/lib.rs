@@ -80,7 +80,7 @@ use crate::room::Room;
 use crate::rows::Rows;
 pub use crate::rulings::{Annulment, Enrolled, Readers, Ruled};
 use crate::salvage::Strays;
-pub use crate::salvage::{is_another_devices, salvage};
+pub use crate::salvage::{is_another_devices, salvage, tables_to_salvage};
 use crate::score::Scores;
 use crate::timers::{Timer, Timers};
 pub use crate::undoing::{Undoing, Undone};

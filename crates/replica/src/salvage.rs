@@ -7,9 +7,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::Doubt;
-use floodline_disk::{Damage, Disk, Table};
+use floodline_disk::{Damage, Disk, KEYLESS, Table};
 use floodline_fleet::{Enrolment, Role};
 use floodline_record::{DeviceId, Record, UpdateId};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use crate::board::{Board, Notice};
 use crate::cargo::{Hold, Parcel, Provenance};
@@ -20,7 +22,7 @@ use crate::holdings::{Holdings, Lot};
 use crate::link::LOCAL;
 use crate::log::{Entry, Handed, Position, Sealed, Slice};
 use crate::lost_writes::LostWrites;
-use crate::member::{Grip, Outbox, Pocket};
+use crate::member::{Grip, Outbox, Pocket, Recovery};
 use crate::pasts::Pasts;
 use crate::roll::Roll;
 use crate::room::Use;
@@ -36,14 +38,20 @@ const STRAY_FRESH: &[u8] = b"stray fresh ";
 /// About this much is taken back in one poll, so that clients are served meanwhile.
 const BATCH_BYTES: usize = 256 << 10;
 
-/// Makes a disk that has only the intact rows of the tables that outlive a repair into one that a replica can open.
+/// The tables that a repair copies. A handheld's index is small enough to copy too, so that it need not always start again.
+pub fn tables_to_salvage(role: Role) -> Vec<Table> {
+    Table::ALL.into_iter().filter(|table| role == Role::Handheld || table.outlives_a_repair()).collect()
+}
+
+/// Makes a disk that has only the intact rows of those tables into one that a replica can open.
 /// The caller commits.
 pub fn salvage(disk: &mut dyn Disk, damage: &Damage) {
     Outbox::rebuild_rows(disk);
-    if Table::ALL.into_iter().all(|table| table == Table::Parity || damage.has_spared(disk, table)) {
-        return;
-    }
     LostWrites::note(disk, damage);
+    if can_go_on(disk, damage) {
+        return go_on(disk, damage);
+    }
+    place_keyless(disk);
     let mut own_records: BTreeSet<_> = Pocket::open(disk, DeviceId::default()).records().collect();
 
     // These must agree with each other, and with rows that may be gone.
@@ -61,6 +69,48 @@ pub fn salvage(disk: &mut dyn Disk, damage: &Damage) {
     let mut pocket = Pocket::open(disk, DeviceId::default());
     for record in own_records {
         pocket.keep(disk, record, Grip::Blind, &Record::default());
+    }
+}
+
+/// Entries, slices and parcels say what they are, so they can do without their keys. As strays, they need no position
+/// in particular.
+fn place_keyless(disk: &mut dyn Disk) {
+    fn exactly<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+        decode(bytes).filter(|value| encode(value) == bytes)
+    }
+    let keys = disk.keys(Table::State, KEYLESS);
+    let used = [Table::Slices, Table::Loose].map(|table| disk.keys(table, &[]).last().map_or(0, |key| number_in(key)));
+    for (key, position) in keys.iter().zip(used[0].max(used[1]) + 1..) {
+        let value = disk.get(Table::State, key).unwrap_or_default();
+        if exactly::<Entry>(&value).is_some() {
+            disk.put(Table::Loose, &position.to_be_bytes(), &value);
+        } else if exactly::<Sealed>(&value).is_some() && Slice::reopen(&value).is_some() {
+            disk.put(Table::Slices, &position.to_be_bytes(), &value);
+        } else if let Some(parcel) = exactly::<Parcel>(&value).filter(|parcel| parcel.open().is_some())
+            && disk.get(Table::Parcels, &encode(&parcel.lot)).is_none()
+        {
+            disk.put(Table::Parcels, &encode(&parcel.lot), &value);
+        }
+    }
+}
+
+/// Whether the rows that are left still agree with each other, so that the device can show all that it showed.
+fn can_go_on(disk: &dyn Disk, damage: &Damage) -> bool {
+    let is_needed = |table| match table {
+        Table::Parity | Table::Retries | Table::Desk | Table::PocketBodies | Table::Notices | Table::Answers => false,
+        Table::Outbox => !Outbox::has_all_beyond(disk, &Pocket::open(disk, DeviceId::default()).cut.heads),
+        _ => true,
+    };
+    Table::ALL.into_iter().all(|table| damage.has_spared(disk, table) || !is_needed(table))
+}
+
+fn go_on(disk: &mut dyn Disk, damage: &Damage) {
+    if !damage.has_spared(disk, Table::Notices) {
+        Board::salvage(disk);
+    }
+    if !damage.has_spared(disk, Table::Outbox) || !damage.has_spared(disk, Table::PocketBodies) {
+        let pocket = Pocket::open(disk, DeviceId::default());
+        pocket.records().for_each(|record| Recovery::default().add(disk, record));
     }
 }
 
@@ -82,14 +132,13 @@ pub fn is_another_devices(disk: &dyn Disk, enrolment: &Enrolment) -> bool {
 }
 
 fn seal_loose(disk: &mut dyn Disk) {
-    let mut streams = BTreeMap::<Stream, (Vec<Vec<u8>>, Vec<Entry>)>::new();
+    let mut streams = BTreeMap::<Stream, BTreeMap<u32, (Vec<u8>, Entry)>>::new();
     disk.each(Table::Loose, &[], |key, entry: Entry| {
-        let (keys, entries) = streams.entry(entry.place.stream).or_default();
-        keys.push(key.to_vec());
-        entries.push(entry);
+        streams.entry(entry.place.stream).or_default().insert(entry.place.n, (key.to_vec(), entry));
     });
     let mut pasts = Pasts::open(disk);
-    for (keys, entries) in streams.values() {
+    for stream in streams.into_values() {
+        let (keys, entries): (Vec<_>, Vec<_>) = stream.into_values().unzip();
         let mut from = 0;
         while from < entries.len() {
             let (count, slice) = Slice::seal_next(&entries[from..]);

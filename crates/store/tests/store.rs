@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use floodline_disk::{Damage, Disk, DiskError, MemoryDisk, Table};
+use floodline_disk::{Damage, Disk, DiskError, KEYLESS, MemoryDisk, Table};
 use floodline_store::{OpenError, Settings, Store, Syncing, mend, repair};
 use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
@@ -650,4 +650,22 @@ fn the_last_block_of_a_small_store_is_put_back_when_it_has_been_cut_off() {
         alter(&folder.path().join("store.db"), |bytes| bytes.truncate(bytes.len() - cut));
         assert!(is_damaged(folder.path(), MB) && is_mended(folder.path(), MB, &before), "{cut} bytes");
     }
+}
+
+#[test]
+fn long_values_whose_keys_are_lost_are_handed_to_whoever_rebuilds_the_store() {
+    let (folder, before) = filled(1000 * MB, 0.001);
+    alter(&folder.path().join("store.db"), |file| file[4096..8192].fill(0xaa));
+    repair(folder.path(), settings(1000 * MB), &[&TABLES[..], &[Table::State]].concat(), |_, _| {}).unwrap();
+    let (store, mut keyless) = (Store::open(folder.path(), settings(1000 * MB)).unwrap(), Vec::new());
+    store.scan(Table::State, KEYLESS, &mut |_, value| {
+        keyless.push(value.to_vec());
+        true
+    });
+    let after = rows(&store);
+    let lost = before.into_iter().filter(|(key, value)| !after.contains_key(key) && key.1.len() + value.len() > 984);
+    let mut lost: Vec<_> = lost.map(|(_, value)| value).collect();
+    lost.sort();
+    keyless.sort();
+    assert!(!lost.is_empty() && keyless == lost);
 }

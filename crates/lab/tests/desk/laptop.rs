@@ -84,7 +84,7 @@ impl Laptop {
     /// Does to the stopped laptop's store what a repair does when damage cannot be mended.
     pub fn salvage(&self) {
         let settings = floodline_store::Settings { cap: 1 << 30, syncing: floodline_store::Syncing::Simulated };
-        let tables = floodline_disk::Table::repaired();
+        let tables = floodline_replica::tables_to_salvage(floodline_fleet::Role::Shelter);
         // As if nothing were known of what the damage took.
         floodline_store::repair(&self.folder(), settings, &tables, |disk, _| {
             floodline_replica::salvage(disk, &Default::default())

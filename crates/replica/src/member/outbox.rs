@@ -165,6 +165,18 @@ impl Outbox {
         disk.load(Table::State, PEN).map(|pen: Pen| pen.last)
     }
 
+    /// Whether it has a row for each of its latest writes that are not `included`.
+    pub fn has_all_beyond(disk: &dyn Disk, included: &Heads) -> bool {
+        let mut earlier = BTreeMap::new();
+        disk.each(Table::Outbox, &[], |_, Handed { write, after, .. }| _ = earlier.insert(write.update.id, after));
+        let mut next = Self::last_written(disk).flatten();
+        while let Some(id) = next.filter(|&id| !included.has(id)) {
+            let Some(after) = earlier.remove(&id) else { return false };
+            next = after;
+        }
+        true
+    }
+
     pub fn rebuild_rows(disk: &mut dyn Disk) {
         Parity::rebuild(disk);
     }

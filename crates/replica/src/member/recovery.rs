@@ -79,7 +79,8 @@ impl Recovery {
         self.incomplete.contains(&id)
     }
 
-    fn add(&mut self, disk: &mut dyn Disk, id: RecordId) {
+    /// Any of its own bodies that the record lacks will be fetched.
+    pub fn add(&mut self, disk: &mut dyn Disk, id: RecordId) {
         self.incomplete.insert(id);
         self.due.insert(id);
         disk.save(Table::State, &key(id), &true);

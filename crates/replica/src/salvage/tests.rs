@@ -1,4 +1,4 @@
-use floodline_api::{Create, Edit, Kind, Refusal, Reply, Request, Status, Written};
+use floodline_api::{Create, Edit, Kind, Reading, Refusal, Reply, Request, Status, Written};
 use floodline_disk::MemoryDisk;
 use floodline_fleet::{Applicant, Authority};
 
@@ -50,6 +50,12 @@ impl Device {
         }
     }
 
+    fn wait(&mut self, seconds: u64) {
+        self.now.steady = self.now.steady + Millis::seconds(seconds);
+        self.replica.tick(self.now);
+        self.replica.poll().unwrap();
+    }
+
     fn write(&mut self, request: Request) -> Written {
         let Ok(Reply::Written(written)) = self.ask(request) else { panic!("the write was refused") };
         written
@@ -63,7 +69,7 @@ impl Device {
     /// Starts again after a repair that could not copy the rows that are `lost`.
     fn repaired(self, lost: impl Fn(Table, &[u8]) -> bool) -> Self {
         let mut fresh = MemoryDisk::new(self.disk.capacity());
-        for table in Table::repaired() {
+        for table in tables_to_salvage(self.replica.me.role) {
             self.disk.scan(table, &[], &mut |key, value| {
                 if !lost(table, value) {
                     fresh.put(table, key, value);
@@ -130,4 +136,77 @@ fn a_handheld_goes_on_keeping_its_records_whose_writes_have_left_its_outbox() {
     let record = phone.write(sighting("Ana Ruiz")).record;
     let phone = phone.repaired(|table, _| table != Table::Pocket);
     assert!(phone.replica.pocket.owns(record));
+}
+
+/// A phone that has placed two writes as its own hub, and the first one's record.
+fn phone_with_two_writes() -> (Device, Written) {
+    let (mut phone, _) = Device::new(Role::Handheld);
+    let (first, second) = (phone.write(sighting("Ana Ruiz")), phone.write(sighting("Bo Chen")));
+    while !phone.replica.view_heads().has(second.update) {
+        phone.wait(1);
+        assert!(phone.ask(Request::Read(first.record)).is_ok() && phone.now.steady < Millis::minutes(10));
+    }
+    (phone, first)
+}
+
+#[test]
+fn a_handheld_shows_its_records_at_once_if_the_damage_has_spared_them() {
+    let (phone, first) = phone_with_two_writes();
+    let mut phone =
+        phone.repaired(|table, row| table == Table::Notices || (table == Table::Outbox && has(row, "Bo Chen")));
+    assert!(matches!(phone.ask(Request::Read(first.record)), Ok(Reply::Reading(Reading::Whole(_)))));
+    phone.write(sighting("Ife Okoro"));
+    assert_eq!(phone.status().lost_writes, 0);
+}
+
+#[test]
+#[should_panic(expected = "an intact write is hidden")]
+fn known_bug_a_handheld_whose_cache_is_damaged_hides_its_intact_writes_until_it_meets_a_hub() {
+    let (mut phone, _) = Device::new(Role::Handheld);
+    // It has been shown another device's update, which its next write depends on.
+    let writer = floodline_record::Writer { device: DeviceId(2), incarnation: 7 };
+    phone.replica.note_seen(&Vector::default(), Some([UpdateId { writer, seq: 1 }]));
+    phone.replica.pocket.cut.frontier.raise(Stream(writer), 1);
+    let written = phone.write(sighting("Ana Ruiz"));
+    let is_shown =
+        |phone: &mut Device| matches!(phone.ask(Request::Read(written.record)), Ok(Reply::Reading(Reading::Whole(_))));
+    assert!(is_shown(&mut phone));
+
+    let mut phone = phone.repaired(|table, _| table == Table::Pocket);
+    let is_shown_again = (0..60).any(|_| {
+        phone.wait(1);
+        is_shown(&mut phone)
+    });
+    assert!(is_shown_again, "an intact write is hidden");
+}
+
+#[test]
+fn entries_slices_and_parcels_are_taken_back_without_their_keys() {
+    let (mut shelter, _) = Device::new(Role::Shelter);
+    let mut records = Vec::new();
+    for number in 0..6 {
+        let fields = [("name".into(), "Ana Ruiz".into()), ("text".into(), "seen ".repeat(100).into())].into();
+        records.push(
+            shelter.write(Request::Create(Create { kind: Kind::Sighting, about: None, fields, key: None })).record,
+        );
+        while !shelter.replica.log.heads().has(records[number]) {
+            shelter.wait(1);
+        }
+        if number < 3 {
+            shelter.replica.seal_all();
+        }
+    }
+    shelter.wait(0);
+    for table in [Table::Loose, Table::Slices, Table::Parcels] {
+        let key = shelter.disk.keys(table, &[]).swap_remove(1);
+        let value = shelter.disk.get(table, &key).unwrap();
+        shelter.disk.delete(table, &key);
+        shelter.disk.put(Table::State, &[KEYLESS, &[table as u8]].concat(), &value);
+    }
+    let mut shelter =
+        shelter.repaired(|table, row| table == Table::Outbox || (table == Table::State && row.len() < 40));
+    (0..30).for_each(|_| shelter.wait(1));
+    for record in records {
+        assert!(matches!(shelter.ask(Request::Read(record)), Ok(Reply::Reading(Reading::Whole(_)))), "{record}");
+    }
 }

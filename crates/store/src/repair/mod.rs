@@ -122,8 +122,8 @@ impl Repair<'_> {
         REPAIRED.remove(&drive)?;
         let page_size = page_size_of(&database)?.unwrap_or(Plan::page_size_for(self.settings.cap));
         let layout = Layout { page_size, length: database.length(), ..Layout::default() };
-        let (pages, gaps) = Rescue::open(self.folder, &layout, &self.tables)?.survey()?;
-        Ok(Some((Remains { layout, pages }, gaps)))
+        let (work, gaps) = Rescue::open(self.folder, &layout, &self.tables)?.survey()?;
+        Ok(Some((Remains { layout, work }, gaps)))
     }
 
     fn open_fresh(&self, page_size: u64, kept_back: u64) -> Result<Store, OpenError> {
@@ -163,7 +163,7 @@ impl Repair<'_> {
         let mut progress = Progress::of(&fresh)?.unwrap_or(first);
         let mut rescue = Rescue::open(self.folder, &remains.layout, &self.tables)?;
         loop {
-            let rows = rescue.step(&remains.pages, &mut progress.cursor, remains.step_bytes())?;
+            let rows = rescue.step(&remains.work, &mut progress.cursor, remains.step_bytes())?;
             let is_over = rows.is_none();
             rows.into_iter().flatten().for_each(|(key, value)| fresh.set(key, value));
             fresh.set(REPAIR_KEY.to_vec(), Some(progress.encode()));
@@ -181,7 +181,7 @@ impl Repair<'_> {
     fn make_room(&self, remains: &mut Remains) -> Result<bool, OpenError> {
         let mut cursor = self.synced_cursor(remains.layout.page_size)?;
         let mut rescue = Rescue::open(self.folder, &remains.layout, &self.tables)?;
-        while rescue.step(&remains.pages, &mut cursor, remains.step_bytes())?.is_some() {}
+        while rescue.step(&remains.work, &mut cursor, remains.step_bytes())?.is_some() {}
         Ok(shorten(&self.drive(), remains, &rescue.into_used_pages())?)
     }
 

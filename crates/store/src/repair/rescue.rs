@@ -7,6 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
 
+use floodline_disk::{KEYLESS, Table};
+
 use super::btree::{Cell, Column, Page, Tree, columns, is_long_value};
 use crate::drive::{Drive, DriveFile, Layout};
 use crate::engine::{Engine, row_sum};
@@ -18,15 +20,26 @@ use crate::{OpenError, Unreadable};
 
 /// The roots of `rows` and of `pending`, which are the same in every store. Pending changes replace rows.
 const ROOTS: [(u32, Tree); 2] = [(1, Tree::Index), (4, Tree::Table)];
+/// The replica finds places for values without keys in one commit, which is held in memory.
+const MAX_KEYLESS_BYTES: usize = 256 << 20;
 const PAGES_A_READ: usize = 64;
 
 /// A row's key, with its table's number, and its value. No value means a removal.
 pub type Row = (Vec<u8>, Option<Vec<u8>>);
 
+/// What there is to rescue, in order.
+#[derive(Default)]
+pub struct Work {
+    /// The pages that have rows.
+    pub pages: Vec<u32>,
+    /// The long values to which no row leads, each as a page and one of its cells. A page has the keys of many.
+    pub keyless: Vec<[u32; 2]>,
+}
+
 /// How far a rescue has got.
 #[derive(Clone, Default)]
 pub struct Cursor {
-    /// How many of the pages to rescue are done, and how many cells of the next.
+    /// How many of the pages, and then of the keyless values, are done, and how many cells of the next page.
     pub pages: u64,
     pub cells: u64,
     pub rows: u64,
@@ -48,6 +61,14 @@ pub struct Rescue<'a> {
     long_values: Vec<(i64, u32)>,
     /// The pages that have been of use.
     used: BTreeSet<u32>,
+}
+
+/// The ids of the long values that a page's rows lead to.
+fn long_ids(page: &Page) -> impl Iterator<Item = i64> {
+    page.cells().filter_map(|cell| match columns(cell.local)[..] {
+        [Column::Blob(_), _, Column::Integer(id)] => Some(id),
+        _ => None,
+    })
 }
 
 impl<'a> Rescue<'a> {
@@ -127,9 +148,9 @@ impl<'a> Rescue<'a> {
         Ok(Some(free).filter(|free| free.len() == count))
     }
 
-    /// The pages that have rows to rescue, in the order in which to take them, and how many pages of the trees are
-    /// damaged. It must be asked while the damaged store is still whole.
-    pub fn survey(&self) -> io::Result<(Vec<u32>, u64)> {
+    /// Also returns how many pages of the trees are damaged. It must be asked while the damaged store is still whole.
+    pub fn survey(&self) -> io::Result<(Work, u64)> {
+        let mut keyed = BTreeSet::new();
         let (free, mut pages, mut gaps) = (self.free_pages()?, Vec::new(), 0);
         let is_free = |number| free.as_ref().is_some_and(|free| free.contains(&number));
         for (root, tree) in ROOTS {
@@ -139,6 +160,7 @@ impl<'a> Rescue<'a> {
                 gaps += u64::from(!page.is_sound);
                 if page.tree() == Some(tree) && reached.insert(number) {
                     pages.extend(self.has_rows(&page).then_some(number));
+                    keyed.extend(long_ids(&page));
                     ahead.extend(page.children().into_iter().rev().filter(|&child| page.is_sound || !is_free(child)));
                 }
             }
@@ -146,11 +168,24 @@ impl<'a> Rescue<'a> {
             for number in (1..self.page_count).filter(|_| gaps > gaps_before && free.is_some()) {
                 if !reached.contains(&number) && !is_free(number) {
                     let page = self.page(number)?;
-                    pages.extend((page.tree() == Some(tree) && self.has_rows(&page)).then_some(number));
+                    if page.tree() == Some(tree) {
+                        pages.extend(self.has_rows(&page).then_some(number));
+                        keyed.extend(long_ids(&page));
+                    }
                 }
             }
         }
-        Ok((pages, gaps))
+        let (mut keyless, mut bytes) = (Vec::new(), 0);
+        if gaps > 0 && free.is_some() && self.tables.contains(&(Table::State as u8)) {
+            for &(id, number) in self.long_values.iter().filter(|(id, number)| !keyed.contains(id) && !is_free(*number))
+            {
+                for (cell, at) in self.page(number)?.cells().zip(0..).filter(|(cell, _)| cell.rowid == id) {
+                    bytes += cell.length;
+                    keyless.extend((bytes <= MAX_KEYLESS_BYTES).then_some([number, at]));
+                }
+            }
+        }
+        Ok((Work { pages, keyless }, gaps))
     }
 
     fn is_wanted(&self, key: &[u8]) -> bool {
@@ -170,10 +205,10 @@ impl<'a> Rescue<'a> {
         page.cells().any(|cell| self.may_be_wanted(&cell))
     }
 
-    /// Returns about `bytes` more of the rows in `pages`, or nothing at their end.
-    pub fn step(&mut self, pages: &[u32], cursor: &mut Cursor, bytes: usize) -> io::Result<Option<Vec<Row>>> {
+    /// Returns about `bytes` more of the rows, or nothing at their end.
+    pub fn step(&mut self, work: &Work, cursor: &mut Cursor, bytes: usize) -> io::Result<Option<Vec<Row>>> {
         let (mut rows, mut taken) = (Vec::new(), 0);
-        while let Some(&number) = pages.get(cursor.pages as usize) {
+        while let Some(&number) = work.pages.get(cursor.pages as usize) {
             let page = self.use_page(number)?;
             for cell in page.cells().skip(cursor.cells as usize) {
                 if taken >= bytes {
@@ -196,12 +231,30 @@ impl<'a> Rescue<'a> {
             }
             (cursor.pages, cursor.cells) = (cursor.pages + 1, 0);
         }
+        while let Some(&[number, at]) =
+            work.keyless.get(cursor.pages as usize - work.pages.len()).filter(|_| taken < bytes)
+        {
+            cursor.pages += 1;
+            let page = self.use_page(number)?;
+            let Some(cell) = page.cells().nth(at as usize) else { continue };
+            // With no key there is no row's checksum, so each of its pages must pass its own.
+            if let (record, true) = self.record(&cell)?
+                && let [Column::Null, Column::Blob(value)] = columns(&record)[..]
+                && page.is_sound
+            {
+                taken += value.len();
+                rows.push((
+                    [&[Table::State as u8], KEYLESS, &cursor.pages.to_be_bytes()].concat(),
+                    Some(value.to_vec()),
+                ));
+            }
+        }
         Ok(Some(rows).filter(|rows| !rows.is_empty()))
     }
 
     /// Nothing if it is damaged.
     fn row(&mut self, cell: &Cell, is_sound: bool) -> io::Result<Option<Row>> {
-        let record = self.record(cell)?;
+        let (record, _) = self.record(cell)?;
         let (key, sum, value) = match columns(&record)[..] {
             [Column::Blob(key), Column::Integer(sum), value] => (key, sum, value),
             // A pending removal has no checksum but its page's.
@@ -219,7 +272,7 @@ impl<'a> Rescue<'a> {
         let holders: Vec<_> = self.long_values[first..].iter().take_while(|(other, _)| *other == id).copied().collect();
         for (_, number) in holders {
             for cell in self.use_page(number)?.cells().filter(|cell| cell.rowid == id) {
-                if let [_, Column::Blob(value)] = columns(&self.record(&cell)?)[..]
+                if let [_, Column::Blob(value)] = columns(&self.record(&cell)?.0)[..]
                     && let Some(row) = intact(value)
                 {
                     return Ok(Some(row));
@@ -229,14 +282,16 @@ impl<'a> Rescue<'a> {
         Ok(None)
     }
 
-    fn record(&mut self, cell: &Cell) -> io::Result<Vec<u8>> {
+    /// Also says whether all the further pages that it lies in are sound.
+    fn record(&mut self, cell: &Cell) -> io::Result<(Vec<u8>, bool)> {
+        let mut is_sound = true;
         let (mut record, mut next, mut seen) = (cell.local.to_vec(), cell.overflow, BTreeSet::new());
         while let Some(number) = next.filter(|&number| record.len() < cell.length && seen.insert(number)) {
             let page = self.use_page(number)?;
             let (after, part) = page.as_overflow();
             record.extend(&part[..part.len().min(cell.length - record.len())]);
-            next = after;
+            (next, is_sound) = (after, is_sound && page.is_sound);
         }
-        Ok(record)
+        Ok((record, is_sound))
     }
 }

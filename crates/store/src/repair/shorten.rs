@@ -8,6 +8,7 @@ use std::io;
 
 use floodline_disk::DiskError;
 
+use super::rescue::Work;
 use crate::OpenError;
 use crate::drive::{Drive, Layout};
 use crate::folder::{LIVE, REPAIRED};
@@ -15,14 +16,14 @@ use crate::folder::{LIVE, REPAIRED};
 /// What a repair must remember of a damaged store once it has begun to shorten it.
 pub struct Remains {
     pub layout: Layout,
-    /// The pages that have rows to rescue, in order.
-    pub pages: Vec<u32>,
+    pub work: Work,
 }
 
 impl Remains {
     /// The most that two copies of its file can take. No more than half of a file's pages are ever out of place.
     pub fn room(&self) -> u64 {
-        (self.layout.length / self.layout.page_size + self.pages.len() as u64) * 8 + 4096
+        (self.layout.length / self.layout.page_size + (self.work.pages.len() + 2 * self.work.keyless.len()) as u64) * 8
+            + 4096
     }
 
     /// How much to copy in one commit.
@@ -52,17 +53,20 @@ impl Remains {
         let (summed, _) =
             bytes.split_last_chunk().filter(|(rest, sum)| crc32fast::hash(rest).to_le_bytes() == **sum)?;
         let words: Vec<_> = summed.as_chunks().0.iter().map(|&word| u32::from_le_bytes(word)).collect();
-        let (&[page_size, high, low, count], rest) = words.split_first_chunk()?;
-        let (pages, moves) = rest.split_at_checked(count as usize)?;
+        let (&[page_size, high, low, pages, keyless], rest) = words.split_first_chunk()?;
+        let (pages, rest) = rest.split_at_checked(pages as usize)?;
+        let (keyless, moves) = rest.split_at_checked(2 * keyless as usize)?;
         let moved = moves.as_chunks().0.iter().map(|&[page, place]| (page, place)).collect();
         let layout = Layout { page_size: page_size.into(), length: u64::from(high) << 32 | u64::from(low), moved };
-        Some(Self { layout, pages: pages.to_vec() })
+        Some(Self { layout, work: Work { pages: pages.to_vec(), keyless: keyless.as_chunks().0.to_vec() } })
     }
 
     fn save(&self, drive: &Drive) -> io::Result<()> {
         let Layout { page_size, length, moved } = &self.layout;
-        let head = [*page_size as u32, (length >> 32) as u32, *length as u32, self.pages.len() as u32];
-        let words = head.iter().chain(&self.pages).chain(moved.iter().flat_map(|(page, place)| [page, place]));
+        let Work { pages, keyless } = &self.work;
+        let head = [*page_size as u32, (length >> 32) as u32, *length as u32, pages.len() as u32, keyless.len() as u32];
+        let moves = moved.iter().flat_map(|(page, place)| [page, place]);
+        let words = head.iter().chain(pages).chain(keyless.as_flattened()).chain(moves);
         let mut bytes: Vec<u8> = words.flat_map(|word| word.to_le_bytes()).collect();
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
         drive.remove(&REPAIRED.with("draft"))?;
