@@ -78,8 +78,8 @@ The store's own tests lose each block of a full store in turn, roots and parity 
 
 ## What it does not
 
-- Two damaged blocks of the log cost the commits from the first on, which can be a megabyte of pages. The mark notices that, unless a power cut has taken it back as well.
-- Nor is a file that has been cut short mended, or two lost pages of one stripe, or a lost block of a large store's `store.db`.
+- Two damaged blocks of the log are not mended. A repair [rescues the rows that follow them](bug-two-lost-blocks-of-the-log.md).
+- Nor is a file that has lost more than its last 14 KB mended, or two lost pages of one stripe, or a lost block of a large store's `store.db`.
 - A block can still be past mending if it goes together with a kill in the middle of a [staged commit](storage-engine.md#commits-that-are-larger-than-the-room-for-them).
 - If a running device writes over a damaged page before it has read it, that stripe is out of step until the next start.
 - After any of those, a full handheld that is alone still shows nothing until it meets a hub.

@@ -11,7 +11,7 @@ A repair copies a damaged store's intact rows into a fresh one. The two must fit
 
 ## How it works
 
-1. `repair/rescue.rs` lists the pages that have rows to rescue. It follows the trees from their roots, and where one is broken it adds the pages of that kind that are not free.
+1. `repair/rescue.rs` lists the pages that have rows to rescue. It follows the trees from their roots, and where one is broken it adds the pages of that kind that are not free. It also lists the log's frames that follow damage, and the long values whose keys are lost.
 2. It copies their rows in steps. Each commit of the fresh store includes the position in that list.
 3. When a commit fails for lack of room, it rehearses the remaining steps, and so learns which pages are still needed.
 4. `repair/shorten.rs` copies those from the end of the file over pages that are not needed, syncs, saves the list of moves in `store-repaired.moves`, and only then cuts the file short.

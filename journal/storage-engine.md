@@ -32,19 +32,17 @@ A 24-byte mark, written after each commit and never synced, tells worse damage f
 
 ## Repair inside the cap
 
-A damaged store that is nearly full cannot be copied beside itself. The most precious tables are copied first, into the
-reserve. What does not fit waits in memory (256 MB at most) until the damaged file has gone. So a repair can briefly
-pass a handheld's 32 MB of memory, and a power cut at that moment loses those last rows.
+A damaged store that is nearly full cannot be copied beside itself. It [gives up its pages as their rows are copied](repairing-in-little-room.md).
 
 Of 400 single flipped bits, every one is noticed (`tests/store.rs`). We thought that a repair then lost a row or a page at
 most. That was the luck of the test's seed: when a new table moved the pages, one of its flips made a cell of an *inner* page
 overrun, SQLite refused the page, and the 162 rows beneath it, of 481, were lost. Two ways to mend that:
 
 - *Read the orphaned leaves ourselves.* It would also outlive an inner page that is lost whole. But it takes a reader of SQLite's
-  format and its log, and a free page has old rows with good checksums, which must not come back. Not built.
-- *Put the bit back*, which is what we do. A page's CRC says which single bit has changed, so a repair loses nothing to one.
+  format and its log, and a free page has old rows with good checksums, which must not come back. We built it [later](bug-one-block-empties-a-shelter.md).
+- *Put the bit back*, which we did first. A page's CRC says which single bit has changed, so a repair loses nothing to one.
 
-Such a bit, and on a small store a whole block, is now [mended in place](mending-in-place.md), with no copying. Heavier damage to an inner page still costs the rows beneath it. Other holders supply those.
+Such a bit, and on a small store a whole block, is now [mended in place](mending-in-place.md), with no copying.
 A small store is read through at every start. A large one is read by a thread at 4 MB a second, once a day.
 
 ## Figures

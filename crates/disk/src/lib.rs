@@ -89,6 +89,11 @@ impl Table {
             Self::Shelf | Self::Manifest | Self::BodyIndex | Self::Records | Self::Names | Self::Answers => false,
         }
     }
+
+    /// Whether a row is worth keeping from a commit of which other rows are lost.
+    pub fn has_independent_rows(self) -> bool {
+        matches!(self, Self::Outbox | Self::Retries | Self::Desk | Self::Waiting | Self::Notices)
+    }
 }
 
 /// Starts the keys, in [`Table::State`], under which a repair leaves the intact values whose own keys are lost.

@@ -202,6 +202,11 @@ pub struct Commits {
     pub pages: BTreeMap<u64, u64>,
     /// What the database's first page will then be, if it is one of those.
     pub first_page: Option<Vec<u8>>,
+    /// The frames after the last sound commit, which SQLite drops: each one's page, and its offset in the
+    /// log's file.
+    pub dropped: Vec<(u32, u64)>,
+    /// How many of those end a commit.
+    dropped_commits: usize,
 }
 
 impl Commits {
@@ -209,39 +214,55 @@ impl Commits {
         self.pages.keys().copied().collect()
     }
 
+    /// A power cut can spoil only the commit that was being synced.
+    pub fn is_damaged(&self) -> bool {
+        self.dropped_commits > 1
+    }
+
     pub fn of(log: Option<&DriveFile>, page_size: usize) -> io::Result<Self> {
-        let (mut committed, mut uncommitted, mut header) = (Self::default(), Self::default(), [0; HEADER_BYTES]);
-        let Some(log) = log else { return Ok(committed) };
+        let (mut commits, mut header) = (Self::default(), [0; HEADER_BYTES]);
+        let Some(log) = log else { return Ok(commits) };
         log.read(&mut header, HEAD_BYTES)?;
         if restarts(&header).is_none() {
-            return Ok(committed);
+            return Ok(commits);
         }
         let word = |bytes: &[u8], number: usize| u32::from_be_bytes(bytes.as_chunks().0[number]);
         let (is_big_endian, mut sum) = (word(&header, 0) & 1 == 1, [word(&header, 6), word(&header, 7)]);
-        let frame_bytes = FRAME_HEADER_BYTES + page_size;
+        let (frame_bytes, mut uncommitted, mut is_broken) = (FRAME_HEADER_BYTES + page_size, Self::default(), false);
         let mut frames = vec![0; 16 * frame_bytes];
         for start in (HEAD_BYTES + HEADER_BYTES as u64..log.length()).step_by(frames.len()) {
             log.read(&mut frames, start)?;
-            for (frame, at) in frames.chunks(frame_bytes).zip((start..).step_by(frame_bytes)) {
-                let page = &frame[FRAME_HEADER_BYTES..];
-                sum = checksum(checksum(sum, &frame[..8], is_big_endian), page, is_big_endian);
+            for (frame, at) in
+                frames.chunks(frame_bytes).zip((start + FRAME_HEADER_BYTES as u64..).step_by(frame_bytes))
+            {
+                // The last frame of a commit has the database's length.
+                let (number, ends_commit, page) = (word(frame, 0), word(frame, 1) > 0, &frame[FRAME_HEADER_BYTES..]);
+                let before = std::mem::replace(&mut sum, [word(frame, 4), word(frame, 5)]);
                 // Stale frames have another salt.
-                if frame[8..16] != header[16..24] || sum != [word(frame, 4), word(frame, 5)] || word(frame, 0) == 0 {
-                    return Ok(committed);
+                if frame[8..16] != header[16..24] || number == 0 {
+                    is_broken = true;
+                    continue;
                 }
-                uncommitted
-                    .pages
-                    .insert(u64::from(word(frame, 0) - 1) * page_size as u64, at + FRAME_HEADER_BYTES as u64);
-                if word(frame, 0) == 1 {
+                is_broken |= checksum(checksum(before, &frame[..8], is_big_endian), page, is_big_endian) != sum;
+                if is_broken {
+                    commits.dropped.push((number - 1, at));
+                    commits.dropped_commits += usize::from(ends_commit);
+                    continue;
+                }
+                uncommitted.pages.insert(u64::from(number - 1) * page_size as u64, at);
+                if number == 1 {
                     uncommitted.first_page = Some(page.to_vec());
                 }
-                // The last frame of a commit has the database's length.
-                if word(frame, 1) > 0 {
-                    committed.pages.extend(std::mem::take(&mut uncommitted.pages));
-                    committed.first_page = uncommitted.first_page.take().or(committed.first_page);
+                if ends_commit {
+                    commits.pages.extend(std::mem::take(&mut uncommitted.pages));
+                    commits.first_page = uncommitted.first_page.take().or(commits.first_page);
                 }
             }
         }
-        Ok(committed)
+        // The sound frames of the commit in which the damage starts.
+        let started = uncommitted.pages.into_iter().map(|(offset, at)| ((offset / page_size as u64) as u32, at));
+        commits.dropped.extend(started);
+        commits.dropped.sort_by_key(|&(_, at)| at);
+        Ok(commits)
     }
 }

@@ -669,3 +669,24 @@ fn long_values_whose_keys_are_lost_are_handed_to_whoever_rebuilds_the_store() {
     keyless.sort();
     assert!(!lost.is_empty() && keyless == lost);
 }
+
+/// Even if a power cut has taken the mark too.
+#[test]
+fn two_lost_blocks_of_the_log_cost_only_the_rows_that_were_in_them() {
+    for cap in [64 * MB, 1000 * MB] {
+        let (original, mut dice) = (tempdir().unwrap(), Dice::new(10));
+        let mut store = Store::open(original.path(), settings(cap)).unwrap();
+        for key in 0..30 {
+            store.put(Table::Outbox, &[key], &dice.bytes(5000));
+            store.commit().unwrap();
+        }
+        let blocks = fs::metadata(original.path().join("store.db-wal")).unwrap().len() as usize / 4096;
+        for block in 4..blocks / 2 {
+            let folder = copy(original.path());
+            alter(&folder.path().join("store.db-wal"), |bytes| bytes[block * 4096..][..8192].fill(0xaa));
+            fs::remove_file(folder.path().join("store.mark")).unwrap();
+            assert!(is_damaged(folder.path(), cap));
+            assert!(lost_in_repair(folder.path(), cap, &rows(&store)) <= 2, "block {block}");
+        }
+    }
+}

@@ -118,11 +118,13 @@ fn a_full_drive_fails_only_writes_even_after_a_restart() {
         let record = site.write(device, "sighting 'Ana Ruiz'");
         let answers = |site: &Site| {
             site.refuses(device, "sighting 'Bo Chen'", "the disk is full");
+            if device == "desk" {
+                site.run(device, "held-back");
+            }
             for _ in 0..3 {
                 site.shows(device, &format!("read {record}"), &["Ana Ruiz"]);
                 assert!(site.finds(device, "Ana Ruiz") && !site.finds(device, "Bo Chen"));
                 site.run(device, "status");
-                site.run(device, "held-back");
             }
         };
         // The log's commits start at this byte.

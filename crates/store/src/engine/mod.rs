@@ -178,6 +178,9 @@ impl Engine {
         if !belongs(&logged, &database)? {
             return Err(OpenError::ForeignLog(drive.folder().to_owned()));
         }
+        if logged.is_damaged() {
+            return Err(DiskError::Damaged("the log has more damage than its parity can undo".into()).into());
+        }
         // Damage must be found before anything is written, or the parity that could mend it may be spoilt.
         let surveys = is_striped(page_size) && !logged.pages.is_empty();
         let actual = surveys.then(|| survey(&database, &logged.offsets())).transpose()?;

@@ -17,7 +17,6 @@ use self::shorten::{Remains, shorten};
 use crate::drive::{Drive, DriveFile, Layout};
 use crate::engine::{check_format, page_size_of};
 use crate::folder::{LIVE, REPAIRED, lock};
-use crate::mark::Mark;
 use crate::mend::mend_locked;
 use crate::plan::Plan;
 use crate::store::{OWNER_KEY, REPAIR_KEY, Tally};
@@ -158,10 +157,10 @@ impl Repair<'_> {
     fn copy(&self, remains: &Remains, gaps: u64) -> Result<(), OpenError> {
         remains.keep_room(&self.drive())?;
         let mut fresh = self.open_fresh(remains.layout.page_size, remains.room())?;
-        let marked_commits = Mark::open(&Drive::read_only(self.folder), LIVE)?.read()?.commits;
-        let first = Progress { cursor: Cursor { gaps, ..Cursor::default() }, marked_commits, is_rebuilt: false };
-        let mut progress = Progress::of(&fresh)?.unwrap_or(first);
         let mut rescue = Rescue::open(self.folder, &remains.layout, &self.tables)?;
+        let cursor = Cursor { gaps, ..Cursor::default() };
+        let first = Progress { cursor, marked_commits: rescue.commits, is_rebuilt: false };
+        let mut progress = Progress::of(&fresh)?.unwrap_or(first);
         loop {
             let rows = rescue.step(&remains.work, &mut progress.cursor, remains.step_bytes())?;
             let is_over = rows.is_none();
@@ -224,7 +223,8 @@ impl Progress {
 
     fn damage(&self) -> Damage {
         let tally = (!self.cursor.tally.is_empty()).then(|| Tally::decode(&self.cursor.tally));
-        let took_commits = tally.as_ref().is_some_and(|tally| tally.commits < self.marked_commits);
+        let took_commits =
+            tally.as_ref().map_or(self.marked_commits == u64::MAX, |it| it.commits < self.marked_commits);
         Damage { bytes_before: tally.map(|tally| tally.bytes).unwrap_or_default(), took_commits }
     }
 }

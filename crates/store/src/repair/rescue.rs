@@ -14,14 +14,17 @@ use crate::drive::{Drive, DriveFile, Layout};
 use crate::engine::{Engine, row_sum};
 use crate::folder::LIVE;
 use crate::log::{self, Commits};
+use crate::mark::Mark;
 use crate::pages::{page_is_summed, unflip};
-use crate::store::TALLY_KEY;
+use crate::store::{TALLY_KEY, Tally};
 use crate::{OpenError, Unreadable};
 
 /// The roots of `rows` and of `pending`, which are the same in every store. Pending changes replace rows.
 const ROOTS: [(u32, Tree); 2] = [(1, Tree::Index), (4, Tree::Table)];
 /// The replica finds places for values without keys in one commit, which is held in memory.
 const MAX_KEYLESS_BYTES: usize = 256 << 20;
+/// The log's dropped frames count as further pages, numbered from here.
+const FIRST_DROPPED: u32 = 1 << 31;
 const PAGES_A_READ: usize = 64;
 
 /// A row's key, with its table's number, and its value. No value means a removal.
@@ -53,6 +56,10 @@ pub struct Rescue<'a> {
     log: Option<DriveFile>,
     /// Where the log has its pages, by their offsets in the database.
     logged: BTreeMap<u64, u64>,
+    /// The frames that follow damage to the log, each as its page and its offset. Their intact rows are newer still.
+    dropped: Vec<(u32, u64)>,
+    /// The damaged store is known to have made at least this many.
+    pub commits: u64,
     page_size: u64,
     page_count: u32,
     /// The first byte of each table's keys.
@@ -82,21 +89,51 @@ impl<'a> Rescue<'a> {
         let used = database.pages_read();
         let log = drive.find(&LIVE.log())?;
         log.iter().try_for_each(|log| log::mend(log, Unreadable::Keep))?;
-        let logged = Commits::of(log.as_ref(), page_size as usize)?.pages;
+        let found = Commits::of(log.as_ref(), page_size as usize)?;
+        let commits = if found.is_damaged() { u64::MAX } else { Mark::open(&drive, LIVE)?.read()?.commits };
+        let (logged, dropped) = (found.pages, found.dropped);
         let length = database.length().max(logged.last_key_value().map_or(0, |(offset, _)| offset + 1));
         let page_count = length.div_ceil(page_size) as u32;
-        let mut rescue = Self { database, log, logged, page_size, page_count, tables, long_values: Vec::new(), used };
+        let mut rescue = Self {
+            database,
+            log,
+            logged,
+            dropped,
+            commits,
+            page_size,
+            page_count,
+            tables,
+            long_values: Vec::new(),
+            used,
+        };
         for first in (0..page_count).step_by(PAGES_A_READ) {
             let mut bytes = vec![0; PAGES_A_READ * page_size as usize];
             rescue.database.read(&mut bytes, u64::from(first) * page_size)?;
             for (bytes, number) in bytes.chunks(page_size as usize).zip(first..page_count) {
-                let page = rescue.page_from(bytes.to_vec(), number)?;
-                let values = page.cells().filter(|cell| cell.rowid > 0 && is_long_value(cell.local));
-                rescue.long_values.extend(values.map(|cell| (cell.rowid, number)));
+                rescue.note_long_values(&rescue.page_from(bytes.to_vec(), number)?, number);
             }
+        }
+        for number in rescue.dropped_pages() {
+            rescue.note_long_values(&rescue.page(number)?, number);
         }
         rescue.long_values.sort_unstable();
         Ok(rescue)
+    }
+
+    fn note_long_values(&mut self, page: &Page, number: u32) {
+        let values = page.cells().filter(|cell| cell.rowid > 0 && is_long_value(cell.local));
+        self.long_values.extend(values.map(|cell| (cell.rowid, number)));
+    }
+
+    fn dropped_pages(&self) -> std::ops::Range<u32> {
+        FIRST_DROPPED..FIRST_DROPPED + self.dropped.len() as u32
+    }
+
+    /// Which page a chain goes on to, if it starts in `origin`. A commit's frames are next to each other.
+    fn follow(&self, origin: u32, next: u32) -> u32 {
+        let frames = self.dropped_pages().zip(&self.dropped).filter(|(_, (page, _))| *page == next);
+        let nearest = || frames.map(|(number, _)| number).min_by_key(|number| number.abs_diff(origin));
+        (origin >= FIRST_DROPPED).then(nearest).flatten().unwrap_or(next)
     }
 
     /// The pages that the steps so far have needed.
@@ -106,6 +143,10 @@ impl<'a> Rescue<'a> {
 
     fn page(&self, number: u32) -> io::Result<Page> {
         let mut bytes = vec![0; self.page_size as usize];
+        if let Some(log) = self.log.as_ref().filter(|_| self.dropped_pages().contains(&number)) {
+            log.read(&mut bytes, self.dropped[(number - FIRST_DROPPED) as usize].1)?;
+            return Ok(Page { bytes, is_sound: false });
+        }
         self.database.read(&mut bytes, u64::from(number) * self.page_size)?;
         self.page_from(bytes, number)
     }
@@ -175,9 +216,16 @@ impl<'a> Rescue<'a> {
                 }
             }
         }
+        for number in self.dropped_pages() {
+            let page = self.page(number)?;
+            pages.extend((page.tree() == Some(Tree::Index) && self.has_rows(&page)).then_some(number));
+        }
         let (mut keyless, mut bytes) = (Vec::new(), 0);
         if gaps > 0 && free.is_some() && self.tables.contains(&(Table::State as u8)) {
-            for &(id, number) in self.long_values.iter().filter(|(id, number)| !keyed.contains(id) && !is_free(*number))
+            for &(id, number) in self
+                .long_values
+                .iter()
+                .filter(|(id, number)| !keyed.contains(id) && !is_free(*number) && *number < FIRST_DROPPED)
             {
                 for (cell, at) in self.page(number)?.cells().zip(0..).filter(|(cell, _)| cell.rowid == id) {
                     bytes += cell.length;
@@ -190,6 +238,11 @@ impl<'a> Rescue<'a> {
 
     fn is_wanted(&self, key: &[u8]) -> bool {
         key == TALLY_KEY || key.first().is_some_and(|table| self.tables.contains(table))
+    }
+
+    fn is_independent(&self, key: &[u8]) -> bool {
+        let table = key.first().and_then(|&number| Table::ALL.get(usize::from(number)));
+        self.is_wanted(key) && table.is_some_and(|table| table.has_independent_rows())
     }
 
     /// Whether a cell may be a row of a table that is being rescued.
@@ -218,7 +271,15 @@ impl<'a> Rescue<'a> {
                 if !self.may_be_wanted(&cell) {
                     continue;
                 }
-                match self.row(&cell, page.is_sound)? {
+                match self.row(number, &cell, page.is_sound)? {
+                    row if number >= FIRST_DROPPED => {
+                        // If no commit is missing, these frames were never acknowledged.
+                        let is_due = Tally::decode(&cursor.tally).commits < self.commits;
+                        if let Some((key, Some(value))) = row.filter(|(key, _)| is_due && self.is_independent(key)) {
+                            taken += key.len() + value.len();
+                            rows.push((key, Some(value)));
+                        }
+                    }
                     Some((key, value)) if key == TALLY_KEY => cursor.tally = value.unwrap_or_default(),
                     Some((key, value)) if self.is_wanted(&key) => {
                         cursor.rows += u64::from(value.is_some());
@@ -238,7 +299,7 @@ impl<'a> Rescue<'a> {
             let page = self.use_page(number)?;
             let Some(cell) = page.cells().nth(at as usize) else { continue };
             // With no key there is no row's checksum, so each of its pages must pass its own.
-            if let (record, true) = self.record(&cell)?
+            if let (record, true) = self.record(number, &cell)?
                 && let [Column::Null, Column::Blob(value)] = columns(&record)[..]
                 && page.is_sound
             {
@@ -253,8 +314,8 @@ impl<'a> Rescue<'a> {
     }
 
     /// Nothing if it is damaged.
-    fn row(&mut self, cell: &Cell, is_sound: bool) -> io::Result<Option<Row>> {
-        let (record, _) = self.record(cell)?;
+    fn row(&mut self, page: u32, cell: &Cell, is_sound: bool) -> io::Result<Option<Row>> {
+        let (record, _) = self.record(page, cell)?;
         let (key, sum, value) = match columns(&record)[..] {
             [Column::Blob(key), Column::Integer(sum), value] => (key, sum, value),
             // A pending removal has no checksum but its page's.
@@ -272,7 +333,7 @@ impl<'a> Rescue<'a> {
         let holders: Vec<_> = self.long_values[first..].iter().take_while(|(other, _)| *other == id).copied().collect();
         for (_, number) in holders {
             for cell in self.use_page(number)?.cells().filter(|cell| cell.rowid == id) {
-                if let [_, Column::Blob(value)] = columns(&self.record(&cell)?.0)[..]
+                if let [_, Column::Blob(value)] = columns(&self.record(number, &cell)?.0)[..]
                     && let Some(row) = intact(value)
                 {
                     return Ok(Some(row));
@@ -283,11 +344,11 @@ impl<'a> Rescue<'a> {
     }
 
     /// Also says whether all the further pages that it lies in are sound.
-    fn record(&mut self, cell: &Cell) -> io::Result<(Vec<u8>, bool)> {
+    fn record(&mut self, origin: u32, cell: &Cell) -> io::Result<(Vec<u8>, bool)> {
         let mut is_sound = true;
         let (mut record, mut next, mut seen) = (cell.local.to_vec(), cell.overflow, BTreeSet::new());
         while let Some(number) = next.filter(|&number| record.len() < cell.length && seen.insert(number)) {
-            let page = self.use_page(number)?;
+            let page = self.use_page(self.follow(origin, number))?;
             let (after, part) = page.as_overflow();
             record.extend(&part[..part.len().min(cell.length - record.len())]);
             (next, is_sound) = (after, is_sound && page.is_sound);
