@@ -667,7 +667,7 @@ fn long_values_whose_keys_are_lost_are_handed_to_whoever_rebuilds_the_store() {
     let mut lost: Vec<_> = lost.map(|(_, value)| value).collect();
     lost.sort();
     keyless.sort();
-    assert!(!lost.is_empty() && keyless == lost);
+    assert!(!lost.is_empty() && keyless == lost, "{} values of {}", keyless.len(), lost.len());
 }
 
 /// Even if a power cut has taken the mark too.
