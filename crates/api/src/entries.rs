@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::str::FromStr;
 
-use floodline_record::BadId;
+use floodline_record::{BadId, DeviceId, Writer};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -20,10 +20,16 @@ pub const WITHHELD: &str = "withheld";
 pub const WITHHELD_AS: &str = "withheld/as";
 /// Followed by another entry's id: whether that entry is the same person.
 pub const SAME: &str = "same/";
+/// The fingerprint of the id under which a record was imported. Entries with the same one count as linked.
+pub const IMPORT_KEY: &str = "pfif/key";
 /// The most entries whose links one request may ask for.
 pub const MAX_LINKS_ASKED: usize = 500;
+/// The most links that a hub lists in one reply, so that it fits in a message.
+pub const MAX_LINKS_LISTED: usize = 10_000;
 
 const OF_GUEST: &str = "of/";
+/// No device writes this much, so no record has this id.
+const NO_RECORD: RecordId = RecordId { writer: Writer { device: DeviceId(0), incarnation: 0 }, seq: u32::MAX };
 
 /// Written as the record's id, followed for a guest by a dot and the guest's.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -37,6 +43,15 @@ impl EntryId {
     /// The entry whose name is in this field.
     pub fn of_field(record: RecordId, field: &str) -> Self {
         Self { record, guest: field.strip_prefix(GUEST).map(String::from) }
+    }
+
+    /// Stands for an `IMPORT_KEY`: its links are the entries that have that key.
+    pub fn imported_as(key: &str) -> Self {
+        Self { record: NO_RECORD, guest: Some(key.into()) }
+    }
+
+    pub fn is_a_key(&self) -> bool {
+        self.record == NO_RECORD
     }
 
     /// The entry that has this field as its `mark`, if the field is such a mark.

@@ -191,7 +191,9 @@ fn coverage(coverage: &Coverage) -> String {
         .collect::<Vec<_>>()[..]
     {
         [] => text,
-        ref camps @ ([_] | [_, _] | [_, _, _]) => format!("{text} Nothing has come from {}.", camps.join(", ")),
-        ref camps => format!("{text} Nothing has come from {} camps.", camps.len()),
+        ref camps @ ([_] | [_, _] | [_, _, _]) => {
+            format!("{text} The news of {} as a whole has not arrived.", camps.join(", "))
+        }
+        ref camps => format!("{text} The news of {} camps as a whole has not arrived.", camps.len()),
     }
 }

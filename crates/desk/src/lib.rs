@@ -12,6 +12,7 @@ mod entry;
 mod exchange;
 mod fields;
 mod guard;
+mod imported;
 mod news;
 mod pages;
 mod people;
@@ -30,7 +31,7 @@ use axum::Router;
 use axum::middleware::from_fn_with_state;
 use floodline_node::Handle;
 
-pub use exchange::{BadRow, Progress};
+pub use exchange::{BadRow, Exported, Progress};
 pub use words::{BadWording, ENGLISH, translate};
 
 use crate::device::KnownMarks;
@@ -62,6 +63,7 @@ struct Desk {
     hashing: tokio::sync::Mutex<()>,
     /// The import that is under way, or else the last one.
     import: Mutex<Progress>,
+    exports: exchange::Exports,
 }
 
 /// The desk's routes, for `Setup::with_pages`. It also starts the task that runs the standing searches.
@@ -77,8 +79,9 @@ pub fn router(handle: Handle, admission: Admission) -> Router {
         wrong_passwords: Ration::per_minute(10),
         hashing: Default::default(),
         import: Default::default(),
+        exports: Default::default(),
     });
-    tokio::spawn(watches::stand(desk.clone()));
+    desk.handle.spawn_vital(watches::stand(desk.clone()));
     pages::routes().layer(from_fn_with_state(desk, guard::admit)).merge(pages::assets())
 }
 

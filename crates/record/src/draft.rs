@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::json::{MAX_DEPTH, is_storable};
 use crate::update::{MAX_FIELD_NAME_BYTES, MAX_REPLACED, is_field_name, name_in};
 use crate::{
-    Action, Body, Change, Field, Json, MAX_FIELDS, MAX_WRITE_BYTES, Record, Target, Timestamp, Update, UpdateId,
+    Action, Body, Change, Field, GUEST, Json, MAX_FIELDS, MAX_WRITE_BYTES, Record, Target, Timestamp, Update, UpdateId,
 };
 
 /// Text up to this many characters is a short value. More is prose, and travels in the body.
@@ -55,6 +55,11 @@ pub enum BadWrite {
 }
 
 impl Draft {
+    /// Whether it sets or unsets a field that may be a count.
+    pub fn may_recount(&self) -> bool {
+        self.set.values().any(serde_json::Value::is_i64) || self.unset.iter().any(|field| !field.starts_with(GUEST))
+    }
+
     /// Makes the update, given the record as its writer sees it.
     pub fn into_update(
         self,

@@ -97,6 +97,16 @@ fn a_stale_edit_disagrees_with_a_removal_that_it_missed() {
 }
 
 #[test]
+#[should_panic(expected = "the check-out has been undone")]
+fn known_bug_a_stale_edit_disagrees_with_the_removal_of_one_of_several_values() {
+    let guests = ["guest/1", "guest/2"].map(|field| (field.into(), json!({"name": "Ana", "bed": 1})));
+    let start = created(Draft { set: guests.into(), ..Draft::default() });
+    let record = merged(start.clone(), [&edit(id(1, 1), unset("guest/1"), &start)]);
+    let moved = Draft { seen: Some(vec![RECORD]), ..set("guest/1", json!({"name": "Ana", "bed": 2})) };
+    assert!(edit(id(2, 1), moved, &record).replaces.is_empty(), "the check-out has been undone");
+}
+
+#[test]
 fn amounts_show_even_where_the_field_is_no_longer_a_count() {
     for value in [json!("150"), json!(1.5), json!(i64::MIN), json!("long ".repeat(20))] {
         let start = created(set("quantity", json!(200)));
@@ -184,6 +194,19 @@ fn bad_writes_are_refused() {
     assert!(matches!(refusal(set("a", json!("x".repeat(MAX_WRITE_BYTES)))), BadWrite::TooLarge(_)));
 }
 
+/// As `into_update`, but with amounts of any size, as an older or a faulty writer may have made them.
+fn unbounded(mut draft: Draft, id: UpdateId, at: i64, target: Target, seen: &Record) -> Option<Update> {
+    let amounts = draft.add.clone();
+    draft.add.values_mut().for_each(|amount| *amount = 0);
+    let (mut update, _) = draft.into_update(id, Timestamp(at), target, seen).ok()?;
+    for change in &mut update.changes {
+        if let Action::Add(amount) = &mut change.action {
+            *amount = amounts[&*change.field];
+        }
+    }
+    Some(update)
+}
+
 fn any_value() -> impl Strategy<Value = Value> {
     let leaf = prop_oneof![
         Just(Value::Null),
@@ -202,12 +225,10 @@ fn any_value() -> impl Strategy<Value = Value> {
 }
 
 fn any_draft(fields: &'static str) -> impl Strategy<Value = Draft> {
-    (fields, any_value(), -1_000_000_000_000..=1_000_000_000_000_i64, 0..3).prop_map(|(field, value, amount, which)| {
-        match which {
-            0 => set(&field, value),
-            1 => add(&field, amount),
-            _ => unset(&field),
-        }
+    (fields, any_value(), any::<i64>(), 0..3).prop_map(|(field, value, amount, which)| match which {
+        0 => set(&field, value),
+        1 => add(&field, amount),
+        _ => unset(&field),
     })
 }
 
@@ -220,7 +241,7 @@ proptest! {
         for (device, seq, at, target, draft) in writes {
             let about = Some(About { record: id(device, 3), seen: seq % 2 == 0 }).filter(|_| target == 1);
             let target = if target == 0 { Target::Edit(id(1, seq)) } else { Target::Create { kind: Kind::Roster, about } };
-            if let Ok((update, _)) = draft.into_update(id(device, seq), Timestamp(at), target, &record) {
+            if let Some(update) = unbounded(draft, id(device, seq), at, target, &record) {
                 record.apply(&update);
                 updates.push(update);
             }
@@ -231,7 +252,7 @@ proptest! {
 
     #[test]
     fn damaged_columns_never_panic(draft in any_draft("[a-c]{1,3}"), damage in prop::collection::vec(any::<(usize, u8)>(), 1..4)) {
-        let packed = pack([edit(id(1, 1), draft, &Record::default())].iter());
+        let packed = pack([unbounded(draft, id(1, 1), 0, Target::Edit(RECORD), &Record::default()).unwrap()].iter());
         let mut columns = inflate(&packed, 1 << 20).unwrap();
         let length = columns.len();
         damage.into_iter().for_each(|(at, byte)| columns[at % length] = byte);
@@ -250,8 +271,8 @@ proptest! {
         };
         for ((from, to, draft), seq) in steps.into_iter().zip(1..) {
             let seen = merged(Record::default(), &logs[from]);
-            let update = draft.into_update(id(from as u32 + 1, seq), Timestamp(-i64::from(seq)), Target::Edit(RECORD), &seen);
-            logs[from].extend(update.map(|(update, _)| update));
+            let update = unbounded(draft, id(from as u32 + 1, seq), -i64::from(seq), Target::Edit(RECORD), &seen);
+            logs[from].extend(update);
             sync(&mut logs, from, to);
         }
         [(0, 1), (1, 2), (2, 0), (0, 1)].into_iter().for_each(|(from, to)| sync(&mut logs, from, to));

@@ -127,7 +127,10 @@ impl Replica {
         let current = match target {
             Target::Edit(record) => {
                 let (copy, lacking) = self.copy_to_edit(record, draft.seen.as_deref().unwrap_or_default());
-                if !lacking.is_empty() {
+                // A stocktake must say which amounts it takes the place of, and only a copy can tell. Without one it
+                // would have them taken off again, so the count that it names stays beside it for a person to settle.
+                let is_unsure = draft.may_recount() && self.clients.glimpses.may_have_shown_amounts(record);
+                if !lacking.is_empty() && !is_unsure {
                     draft.seen_elsewhere = self.surely_shown(&lacking);
                 }
                 copy
