@@ -654,7 +654,12 @@ fn the_last_block_of_a_small_store_is_put_back_when_it_has_been_cut_off() {
 
 #[test]
 fn long_values_whose_keys_are_lost_are_handed_to_whoever_rebuilds_the_store() {
-    let (folder, before) = filled(1000 * MB, 0.001);
+    let (folder, mut dice) = (tempdir().unwrap(), Dice::new(11));
+    let mut store = Store::open(folder.path(), settings(1000 * MB)).unwrap();
+    (0..600u64).for_each(|key| store.put(Table::Slices, &key.to_be_bytes(), &dice.bytes(1500 + 10 * key)));
+    let before = rows(&store);
+    store.close().unwrap();
+    // The root, which has a few of the keys.
     alter(&folder.path().join("store.db"), |file| file[4096..8192].fill(0xaa));
     repair(folder.path(), settings(1000 * MB), &[&TABLES[..], &[Table::State]].concat(), |_, _| {}).unwrap();
     let (store, mut keyless) = (Store::open(folder.path(), settings(1000 * MB)).unwrap(), Vec::new());
@@ -663,7 +668,7 @@ fn long_values_whose_keys_are_lost_are_handed_to_whoever_rebuilds_the_store() {
         true
     });
     let after = rows(&store);
-    let lost = before.into_iter().filter(|(key, value)| !after.contains_key(key) && key.1.len() + value.len() > 984);
+    let lost = before.into_iter().filter(|(key, _)| !after.contains_key(key));
     let mut lost: Vec<_> = lost.map(|(_, value)| value).collect();
     lost.sort();
     keyless.sort();
