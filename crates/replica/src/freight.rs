@@ -13,16 +13,16 @@ use floodline_record::{DeviceId, UpdateId};
 use serde::{Deserialize, Serialize};
 
 use crate::board::{Notice, Topic};
-use crate::cargo::{Hold, Provenance};
+use crate::cargo::{Hold, Parcel, Provenance};
 use crate::client::{raise_doubt, settle_doubt};
 use crate::fault::Fault;
 use crate::holdings::Lot;
 use crate::hub::Waiting;
 use crate::link::LOCAL;
 use crate::link::message::{Load, Offer, Urgency};
-use crate::log::{Handed, Position, Slice};
+use crate::log::{Entry, Handed, Position, Slice};
 use crate::room::Use;
-use crate::rows::{decode, encode};
+use crate::rows::{Rows, decode, encode};
 use crate::rulings::Ruling;
 use crate::timers::Timer;
 use crate::vector::{Span, Vector};
@@ -219,13 +219,17 @@ impl Replica {
                 Next::StrayParcelAfter(Some(lot))
             }
             Next::SliceFrom(from) => {
-                if self.log.items_from(from).next().is_some_and(|(_, item)| !item.sealed) {
+                if !self.is_read_only && self.log.items_from(from).next().is_some_and(|(_, item)| !item.sealed) {
                     self.seal_all();
                 }
                 let Some((position, item)) = self.log.items_from(from).next() else {
                     return Some(Next::ParcelAfter(None, self.log.vector().clone()));
                 };
-                freight.extend(self.load_slice(position, item.span));
+                if item.sealed {
+                    freight.extend(self.load_slice(position, item.span));
+                } else {
+                    freight.extend(self.load_loose(position));
+                }
                 Next::SliceFrom(position + 1)
             }
             Next::ParcelAfter(last, loaded) => {
@@ -242,7 +246,9 @@ impl Replica {
                 Next::Bodies(successor(key))
             }
             Next::Receipts => {
-                self.publish_holdings();
+                if !self.is_read_only {
+                    self.publish_holdings();
+                }
                 // Devices may have joined since the start, and signed some of what has been loaded.
                 freight.extend(self.notices(true).chain(self.notices(false)));
                 return None;
@@ -270,6 +276,15 @@ impl Replica {
     fn has_logged(&self, handed: &Handed) -> bool {
         let update = &handed.write.update;
         self.log.heads().has(update.id) && (update.body.is_none() || self.hold.has_body(&*self.disk, update.id))
+    }
+
+    /// A device whose disk is full cannot seal its log, so each loose entry goes as a slice of its own.
+    fn load_loose(&self, position: Position) -> Vec<Freight> {
+        let Some(entry) = self.disk.load::<Entry>(Table::Loose, &position.to_be_bytes()) else { return Vec::new() };
+        let (span, entries) = (entry.place.into(), [entry]);
+        let parcels =
+            Parcel::wrap_entries(&entries).into_iter().map(|parcel| Piece::Parcel(parcel.lot, encode(&parcel)));
+        [Piece::Slice(span, Slice::seal_next(&entries).1)].into_iter().chain(parcels).map(Freight::from).collect()
     }
 
     fn load_slice(&self, position: Position, span: Span) -> Option<Freight> {

@@ -69,7 +69,10 @@ pub fn run(boxes: &mut Boxes, device: &Client, me: &Certificate, global: &Global
         progress.inc(open_bytes as u64);
     }
 
-    if let Some(desk) = device.post_packed::<Option<DeskBackup>>("/v1/freight/desk/load", &())? {
+    let desk = device.post_packed::<Option<DeskBackup>>("/v1/freight/desk/load", &()).map_err(|error| {
+        anyhow!("the drive has every record, but the desk's staff and standing searches were left out: {error}")
+    })?;
+    if let Some(desk) = desk {
         let bytes = encode(&desk);
         ensure!(
             bytes.len() <= DeskBackup::MAX_BYTES,

@@ -142,6 +142,23 @@ fn a_full_drive_fails_only_writes_even_after_a_restart() {
 
 #[cfg(target_os = "linux")]
 #[test]
+fn a_device_whose_drive_is_full_can_be_backed_up() {
+    let mut site = Site::with(&["north,shelter,North", "south,shelter,South"]);
+    let pid = serve_limited(&mut site, "north", "unlimited");
+    let text = "She is asking for her brother. ".repeat(20);
+    let record = site.write("north", &format!("sighting 'Ana Ruiz' --text '{text}'"));
+    limit_files(&pid, 12_288);
+    site.refuses("north", "sighting 'Bo Chen'", "the disk is full");
+    fs::create_dir(site.path("usb")).unwrap();
+    // The device tries its disk again now and then, and a command that meets that moment fails.
+    until("the drive is filled", || site.attempt("north", "drive fill usb").is_ok());
+    site.serve("south");
+    site.run("south", "drive take usb");
+    site.shows("south", &format!("read {record}"), &["Ana Ruiz", "asking for her brother"]);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
 fn no_store_is_made_beneath_a_drive_that_has_gone() {
     let mut site = Site::with(&["desk,shelter,North"]);
     let (pid, folder) = (serve_limited(&mut site, "desk", "unlimited"), site.path("devices/desk"));
