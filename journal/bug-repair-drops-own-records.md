@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**How it showed.** An independent test of disk faults repaired a handheld whose writes were all lasting. Away from its camp again, it could not read its own 20 sightings. Once, too, a full 1.5 MB shelter could not read 36 of its 42 records after a repair, which we have not traced.
+**How it showed.** An independent test of disk faults repaired a handheld whose writes were all lasting. Away from its camp again, it could not read its own 20 sightings.
 
 **Cause.** The list of its own records was rebuilt only from the outbox, which lasting writes have left.
 

@@ -297,6 +297,7 @@ impl Replica {
     }
 
     fn start(&mut self) {
+        self.restore_own_writes();
         if self.is_read_only {
             // No hub will answer, so requests do not wait for one.
             self.subscribed = false;

@@ -196,6 +196,9 @@ impl Replica {
             true => Room::Tight,
             false => Room::Full,
         });
+        if self.is_full() {
+            self.restore_own_writes();
+        }
         self.publish_anchor();
         let resumable: Vec<_> = self.exchanges.keys().copied().filter(|&id| self.may_resume(id)).collect();
         resumable.into_iter().for_each(|id| self.review_following(id));

@@ -219,6 +219,13 @@ impl Strays {
 }
 
 impl Replica {
+    /// A full shelter has no room to place its salvaged writes. It showed them before the damage, and does so again.
+    pub(crate) fn restore_own_writes(&mut self) {
+        if !self.has_pocket() {
+            self.outbox.restore(&*self.disk, self.log.vector(), self.log.heads());
+        }
+    }
+
     pub(crate) fn review_strays(&mut self) {
         if !self.strays.is_empty() {
             self.timers.set(Timer::Reclaim, self.now + Millis(1));

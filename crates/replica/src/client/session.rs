@@ -127,7 +127,7 @@ impl Replica {
 
     /// Whether a write from a lost disk is back in the view, and the device knows which records it wrote there.
     fn has_recovered(&self, write: UpdateId) -> bool {
-        self.view_heads().has(write) && !self.is_listing_own_records()
+        (self.view_heads().has(write) || self.outbox.is_restored(write)) && !self.is_listing_own_records()
     }
 
     /// Whether this device's view is behind what it is known to have had.

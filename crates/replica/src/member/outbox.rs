@@ -85,6 +85,8 @@ pub(crate) struct Outbox {
     beyond_bytes: u64,
     /// Salvaged writes that the view does not include yet. They are not shown meanwhile.
     salvaged: BTreeMap<UpdateId, Salvaged>,
+    /// Those of them that a shelter shows all the same, in order, since it has all that they depend on.
+    restored: Vec<Update>,
     /// For the present hub, by number.
     unsent: BTreeMap<u64, UpdateId>,
     /// With their bytes.
@@ -283,7 +285,26 @@ impl Outbox {
     }
 
     pub fn beyond(&self) -> impl Iterator<Item = &Update> {
-        self.beyond.iter()
+        self.restored.iter().chain(&self.beyond)
+    }
+
+    pub fn is_restored(&self, id: UpdateId) -> bool {
+        self.restored.iter().any(|update| update.id == id)
+    }
+
+    /// Shows the salvaged writes that wait only for a place in this log, which is the view.
+    pub fn restore(&mut self, disk: &dyn Disk, vector: &Vector, included: &Heads) {
+        let mut shown: BTreeSet<_> = self.restored.iter().map(|update| update.id).collect();
+        let hidden = self.salvaged.keys().filter(|&&id| !shown.contains(&id) && !included.has(id));
+        let numbers: BTreeSet<_> = hidden.filter_map(|&id| Some(self.get(id)?.number)).collect();
+        for Handed { write, needs, seen, after, .. } in numbers.into_iter().filter_map(|number| Self::row(disk, number))
+        {
+            let mut past = after.into_iter().chain(seen.updates.lasts());
+            if vector.covers(&needs) && past.all(|id| included.has(id) || shown.contains(&id)) {
+                shown.insert(write.update.id);
+                self.restored.push(write.update);
+            }
+        }
     }
 
     /// Starts afresh with another hub. Returns the writes that some hub has placed before.
@@ -366,6 +387,7 @@ impl Outbox {
     /// The device's view has moved on to include these writes.
     pub fn note_included(&mut self, included: &Heads) {
         self.salvaged.retain(|&id, _| !included.has(id));
+        self.restored.retain(|update| !included.has(update.id));
         while let Some(update) = self.beyond.pop_front_if(|update| included.has(update.id)) {
             self.beyond_bytes -= pocket_bytes(&update);
             self.leaving
