@@ -1,6 +1,6 @@
 //! How a scenario is played.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed};
 
@@ -25,8 +25,9 @@ pub struct Settings {
     pub careful_edits: bool,
     /// The devices, by index, that were enrolled after the fleet set out, so that no other knows of them at first.
     pub latecomers: BTreeSet<usize>,
-    /// Pairs of devices, by index, of which the first never hears the second, even in one camp or contact.
-    pub deaf: BTreeSet<(usize, usize)>,
+    /// Pairs of devices, by index, of which the first does not hear the second, even in one camp or contact. Each has
+    /// the time at which that ends, if it does.
+    pub deaf: BTreeMap<(usize, usize), Option<Time>>,
     /// How many writes of each sort to time on their way to every shelter, besides the probes.
     pub samples: usize,
     /// Devices are asked for their counters as each pass of under 2 seconds begins and ends.
@@ -47,7 +48,7 @@ impl Default for Settings {
             ragged: false,
             careful_edits: false,
             latecomers: BTreeSet::new(),
-            deaf: BTreeSet::new(),
+            deaf: BTreeMap::new(),
             samples: 0,
             meters_short_passes: false,
             observer: None,

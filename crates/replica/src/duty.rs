@@ -26,6 +26,8 @@ const STAY: Millis = Millis::seconds(45);
 const STEP_DOWN_WITHIN: Millis = Millis::seconds(3);
 /// A hub that is heard through a repeater may be about to be heard directly.
 const DIRECT_FIRST: Millis = Millis(500);
+/// A device that has dialled a hub looks for another if not a byte has come back in this long.
+const FIRST_WORD_WITHIN: Millis = Millis::seconds(8);
 /// So that a beacon fits in a small datagram.
 const MAX_LINKED: usize = 16;
 
@@ -164,7 +166,15 @@ impl Replica {
         let is_its =
             |hub: &&Beacon| self.peer(link).is_none_or(|peer| (peer.device, peer.role) == (hub.device, hub.role));
         let Some(hub) = self.hub_beacon().filter(is_its) else { return self.hang_up(link) };
-        if self.keeper && self.beacon().merit() > hub.merit() && self.has_caught_up_with(link) {
+        let (device, merit) = (hub.device, hub.merit());
+        if let Some(dialled) = self.links.get(&link).filter(|link| link.received == 0).map(|link| link.opened) {
+            if self.now - dialled < FIRST_WORD_WITHIN {
+                return self.timers.set(Timer::Duty, dialled + FIRST_WORD_WITHIN);
+            }
+            // The dial goes on, and the device still joins that hub if it answers after all.
+            self.doubt(device);
+            self.search_for_hub();
+        } else if self.keeper && self.beacon().merit() > merit && self.has_caught_up_with(link) {
             self.hang_up_all();
             self.claim();
         }

@@ -100,6 +100,10 @@ impl Island<'_> {
             }
         }
         self.listen_soon();
+        let (now, end) = (self.now, self.spell.to);
+        for &until in self.shared.settings.deaf.values().flatten().filter(|&&until| now < until && until < end) {
+            self.put(until, Item::Listen);
+        }
     }
 
     /// Whatever has crossed by now is delivered, so a link that does not last is cut in mid-message.
@@ -166,7 +170,11 @@ impl Island<'_> {
     }
 
     fn is_deaf(&self, listener: usize, speaker: usize) -> bool {
-        self.shared.settings.deaf.contains(&(listener, speaker))
+        self.shared
+            .settings
+            .deaf
+            .get(&(listener, speaker))
+            .is_some_and(|until| until.is_none_or(|until| self.now < until))
     }
 
     /// The medium that joins two devices, if both are on the air and in range, and the peer's slot.

@@ -92,9 +92,13 @@ impl Teller {
             [verb @ ("deaf" | "apart"), one, ref others @ ..] => {
                 for other in others {
                     let (one, other) = (self.index(one)?, self.index(other)?);
-                    self.settings.deaf.insert((one, other));
-                    self.settings.deaf.extend((verb == "apart").then_some((other, one)));
+                    self.settings.deaf.insert((one, other), None);
+                    self.settings.deaf.extend((verb == "apart").then_some(((other, one), None)));
                 }
+            }
+            ["hears", one, other] => {
+                let pair = (self.index(one)?, self.index(other)?);
+                *self.settings.deaf.get_mut(&pair).ok_or("no `deaf` or `apart` line has those two")? = Some(self.now);
             }
             ["wait", span] => self.now = self.now + words::span(span)?.max(Time::ZERO),
             ["pass", a, b] => self.pass(a, b),
