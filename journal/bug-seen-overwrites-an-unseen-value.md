@@ -9,7 +9,8 @@ and a new contact, and "alive" disappeared. It was found by an independent test 
 was put on the list unasked, and that also took its value in the other field.
 
 **Fix.** An update goes on the list only if the writer named it, or if all that it would lose are removals. A removal is also left
-standing when a value that the writer saw has gone since, so a stale form no longer undoes a check-out in silence. A list for each
+standing when a value that the writer saw has gone since, which covers
+[some stale edits but not all](bug-stale-edit-undoes-a-check-out.md). A list for each
 field would have changed the encoding of signed updates, and is not needed.
 
 **Cost.** An edit from a stale form may show a disagreement with a removal that its writer did know of.

@@ -289,18 +289,19 @@ impl Command {
                 Request::Edit(roster, Edit { set, key: Some(key), ..Edit::default() })
             }
             Self::Roster(Roster::CheckOut { roster, guest, retry }) => {
-                // Once the guest has gone, their name leads to no field. An edit with only the key finds the first try.
-                let inquiry = Request::Edit(roster, Edit { key: retry.key.clone(), ..Edit::default() });
+                // Once the guest has gone, their name leads to no field. An edit with only the key finds the first try,
+                // so the key must say which guest it was for.
+                let suffix = format!("-out-{:.8}", blake3::hash(guest.to_lowercase().as_bytes()).to_hex());
+                let key = retry.key.map(|key| format!("{}{suffix}", key.trim_end_matches(&suffix)));
+                let inquiry = Request::Edit(roster, Edit { key: key.clone(), ..Edit::default() });
                 let unset = match guest_field(device, roster, guest) {
                     Ok(field) => vec![field],
-                    Err(error)
-                        if error.is::<NoSuchGuest>() && retry.key.is_some() && device.ask(inquiry.clone()).is_ok() =>
-                    {
+                    Err(error) if error.is::<NoSuchGuest>() && key.is_some() && device.ask(inquiry.clone()).is_ok() => {
                         return Ok(inquiry);
                     }
                     Err(error) => return Err(error),
                 };
-                Request::Edit(roster, Edit { unset, key: retry.key, ..Edit::default() })
+                Request::Edit(roster, Edit { unset, key, ..Edit::default() })
             }
             Self::Supply(Supply::Create { item, quantity, place, more }) => {
                 more.create(Kind::Supply, None, [json!({"item": item, "quantity": quantity, "place": place})])?

@@ -160,9 +160,17 @@ impl Outbox {
         Settled::note(disk, 1, last);
     }
 
-    /// Rebuilds what rows it can, and starts a new pen after them all. Returns the records that they write to.
-    pub fn salvage(disk: &mut dyn Disk) -> BTreeSet<RecordId> {
+    /// The device's last write, if any, unless the pen's row is absent.
+    pub fn last_written(disk: &dyn Disk) -> Option<Option<UpdateId>> {
+        disk.load(Table::State, PEN).map(|pen: Pen| pen.last)
+    }
+
+    pub fn rebuild_rows(disk: &mut dyn Disk) {
         Parity::rebuild(disk);
+    }
+
+    /// Starts a new pen after all the rows. Returns the records that they write to.
+    pub fn salvage(disk: &mut dyn Disk) -> BTreeSet<RecordId> {
         let (mut count, mut records) = (0, BTreeSet::new());
         disk.each(Table::Outbox, &[], |key, Handed { write, .. }| {
             count = number_in(key) + 1;
@@ -172,15 +180,18 @@ impl Outbox {
         records
     }
 
-    /// If a write that has left the outbox is not `included`, those after it are stranded, and new ones must not follow them.
-    pub fn write_off_lost(&mut self, disk: &mut dyn Disk, included: &Heads) {
-        let is_due = |(id, own): &(&UpdateId, &Own)| own.number >= self.pen.salvaged && !included.has(**id);
-        // Writes do not settle in order, so the gap may come after any of them.
-        let followed = self.writes.iter().filter(is_due).filter_map(|(_, own)| Self::row(disk, own.number)?.after);
-        if followed.chain(self.pen.last).any(|id| !included.has(id) && self.get(id).is_none()) {
+    /// The writes that are not `included` may wait for good, so they are no longer shown, and new ones do not follow them.
+    pub fn write_off(&mut self, disk: &mut dyn Disk, included: &Heads) {
+        if self.pen.last.is_some_and(|last| !included.has(last)) {
             (self.pen.last, self.pen.salvaged) = (None, self.pen.count);
             disk.save(Table::State, PEN, &self.pen);
         }
+    }
+
+    /// The writes from before the device last carried on that its view still lacks, with their numbers.
+    pub fn written_off(&self) -> impl Iterator<Item = (UpdateId, u64)> {
+        let numbered = self.salvaged.keys().filter_map(|&id| Some((id, self.get(id)?.number)));
+        numbered.filter(|&(_, number)| number < self.left.from)
     }
 
     pub fn get(&self, id: UpdateId) -> Option<&Own> {
@@ -410,13 +421,14 @@ mod tests {
             let (needs, witnesses, seen) = Default::default();
             outbox.add(&mut disk, Handed { write, needs, witnesses, seen, after: outbox.pen.last }, Millis(0));
         }
-        outbox.write_off_lost(&mut disk, &nothing);
-        let second = outbox.pen.last.expect("both can still be handed in");
+        let second = outbox.pen.last.unwrap();
+        outbox.write_off(&mut disk, &outbox.pen.written.clone());
+        assert_eq!(outbox.pen.last, Some(second), "the log has both");
 
         let written = outbox.pen.written.clone();
         outbox.advance(&mut disk, second, Standing::Settled, &written);
         outbox.take_settled(&mut disk).unwrap();
-        outbox.write_off_lost(&mut disk, &nothing);
+        outbox.write_off(&mut disk, &nothing);
         assert_eq!(outbox.pen.last, None);
     }
 }
