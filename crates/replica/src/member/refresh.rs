@@ -35,7 +35,7 @@ impl Replica {
             return Ok(());
         }
         // A loan may have been edited since the hub was told that it could lapse.
-        let is_complete = !refresh.lapsed.iter().any(|&id| self.pocket.owns(id));
+        let is_complete = !refresh.lapsed.iter().any(|&id| self.pocket.owns(id)) && !self.is_overtaken(&refresh);
         // A pocket that cannot follow stays as it is, and the device shows nothing newer than it.
         if self.subscribed {
             self.subscribed = is_complete
@@ -77,6 +77,22 @@ impl Replica {
             self.timers.set(Timer::Resubscribe, self.now + LOOK_FOR_ROOM);
         }
         Ok(())
+    }
+
+    /// Whether a write has reached the hub by way of a vehicle, ahead of the request to watch its record. The refresh
+    /// then counts the write and does not bring it, nor any other update to that record.
+    fn is_overtaken(&self, refresh: &Refresh) -> bool {
+        let Some(joined) = self.upstream.and_then(|hub| self.links.get(&hub)).map(|link| link.opened) else {
+            return false;
+        };
+        let is_recent = |id| self.outbox.get(id).and_then(|own| own.made).is_some_and(|made| made >= joined);
+        let mut counted = self.outbox.beyond().take_while(|own| refresh.heads.has(own.id)).peekable();
+        if counted.peek().is_none() {
+            return false;
+        }
+        let updated = refresh.updates.iter().map(|update| update.record());
+        let brought: BTreeSet<_> = updated.chain(refresh.copies.iter().map(|&(id, _)| id)).collect();
+        counted.any(|own| is_recent(own.id) && self.pocket.owns(own.record()) && !brought.contains(&own.record()))
     }
 
     /// Puts together a long refresh or answer, unless it is longer than this device could keep.
