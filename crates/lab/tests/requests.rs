@@ -284,3 +284,26 @@ fn a_phone_that_has_just_left_its_laptop_sends_a_search_out() {
     valley.wait(40);
     assert!(valley.finds("h9", "Ana Ruiz"));
 }
+
+#[test]
+fn a_phone_lists_hundreds_of_rosters_in_pages_that_its_radio_carries_in_time() {
+    let mut valley = Played::until(5, &format!("{CAMP}\nwait 1h"));
+    for batch in 0..300 {
+        let guests = guests(batch, 50, |n| json!({"name": format!("Guest Number {n}"), "age": 30, "bed": n}));
+        let roster = Create { kind: Kind::Roster, about: None, fields: guests.into_iter().collect(), key: None };
+        valley.ask("s0", Request::Create(roster)).unwrap();
+    }
+    valley.wait(10);
+    let (mut listed, mut after) = (0, None);
+    loop {
+        let list = floodline_api::List { kind: Kind::Roster, after, limit: 250 };
+        let Ok(Reply::Listing(page)) = valley.ask("h3", Request::List(list)) else { panic!("no listing") };
+        // A roster has over 3 KB, and 2 Mbps carries 250 KB in a second.
+        assert!(page.coverage.scope == Scope::AllArrived && page.records.len() < 80, "{}", page.records.len());
+        (listed, after) = (listed + page.records.len(), page.next);
+        if after.is_none() {
+            break;
+        }
+    }
+    assert_eq!(listed, 300);
+}

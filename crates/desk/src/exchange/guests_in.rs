@@ -172,6 +172,12 @@ impl Listed {
         is_same(NAME) && is_same(AGE) && agrees(SEX) && (!has_id || agrees(BED))
     }
 
+    /// Whether the name is all that this row has in common with a guest who has another bed.
+    fn shares_only_a_name(&self, guest: &Guest, changes: &[usize]) -> bool {
+        let has_no_traits = self.row.get("id").is_empty() && self.row.get("age").is_empty();
+        has_no_traits && changes.contains(&BED) && !guest.current("bed").is_empty()
+    }
+
     fn value(&self, cell: &str) -> Value {
         let text = self.row.get(cell);
         let number = text.parse::<u32>().ok().filter(|number| cell != "name" && number.to_string() == text);
@@ -210,6 +216,8 @@ struct Rosters<'a> {
     ids_met: BTreeSet<String>,
     /// The places that this file has been said to share a name with another camp's.
     kept_apart: BTreeSet<String>,
+    /// Some row was already here, so the file is a new version of a list, and not a list of other people.
+    is_a_known_list: bool,
 }
 
 pub async fn import(import: &Import, mut rows: Receiver<Outcome<Row>>) -> Outcome<()> {
@@ -218,8 +226,14 @@ pub async fn import(import: &Import, mut rows: Receiver<Outcome<Row>>) -> Outcom
         let roster = import.device.filled_in(roster, |field| field == "place").await?;
         by_place.entry(label([&*field(&roster, "place")])).or_default().push(roster.id);
     }
-    let mut rosters =
-        Rosters { import, by_place, claimed: BTreeSet::new(), ids_met: BTreeSet::new(), kept_apart: BTreeSet::new() };
+    let mut rosters = Rosters {
+        import,
+        by_place,
+        claimed: BTreeSet::new(),
+        ids_met: BTreeSet::new(),
+        kept_apart: BTreeSet::new(),
+        is_a_known_list: false,
+    };
     let (mut waiting, mut bytes) = (Vec::<Listed>::new(), 0);
     loop {
         let row = match rows.recv().await {
@@ -306,6 +320,7 @@ impl Rosters<'_> {
         match (closest, elsewhere) {
             (Some((changes, guest)), _) if changes.is_empty() => {
                 self.claimed.insert(guest.id.clone());
+                self.is_a_known_list = true;
                 self.confirm(listed, &guest).await?;
                 Ok(Some(Fate::AlreadyHere))
             }
@@ -316,6 +331,10 @@ impl Rosters<'_> {
                 Ok(Some(Fate::AlreadyHere))
             }
             (Some(_), None) if !file_has_ended => Ok(None),
+            (Some((changes, guest)), None) if !self.is_a_known_list && listed.shares_only_a_name(&guest, &changes) => {
+                self.import.remark(line, say!("exchange.namesake", bed = guest.current("bed")));
+                self.add(listed, ours.first(), None).await.map(Some)
+            }
             (Some((changes, guest)), None) => {
                 self.claimed.insert(guest.id.clone());
                 self.change(listed, &guest, &changes).await.map(Some)

@@ -107,11 +107,12 @@ impl Dossier {
         &self.views[&entry.id.record]
     }
 
-    /// When an entry was last changed, here or before it was imported. Importing it is no change.
+    /// When an entry was last changed, here or before it was imported. Importing it is no change, unless it had no date.
     fn revised_at(&self, entry: &Entry) -> i64 {
         let (view, marks, guest) = (self.view(entry), entry.id.mark(""), entry.id.guest_field());
         let is_own = |field: &String| field == "place" || field.starts_with(&marks) || Some(field) == guest.as_ref();
-        let imports = if entry.imported.is_some() { imports_of(view) } else { Vec::new() };
+        let imports =
+            if Version::of(view).time().is_some() && entry.imported.is_some() { imports_of(view) } else { Vec::new() };
         let values = view.fields.iter().filter(|(field, _)| is_own(field)).flat_map(|(_, values)| values);
         let local = values.filter(|value| value.by.is_none_or(|by| !imports.contains(&by))).map(|value| value.at);
         local.chain(Version::of(view).time()).max().unwrap_or_default().min(self.now)

@@ -92,6 +92,13 @@ fn a_later_version_replaces_what_the_file_changed_and_is_no_news_of_its_person()
 }
 
 #[test]
+fn a_person_with_no_date_is_exported_with_that_of_their_import() {
+    let laptop = Laptop::start();
+    load(&laptop, &["<person><person_record_id>p</person_record_id><full_name>Ana</full_name></person>".into()]);
+    assert!(export(&laptop).contains("<pfif:source_date>2"));
+}
+
+#[test]
 fn every_name_of_a_person_finds_them_and_is_exported() {
     let laptop = Laptop::start();
     load(

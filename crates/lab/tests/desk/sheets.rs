@@ -59,6 +59,9 @@ fn namesakes_stay_two_guests_and_an_id_follows_its_own_guest() {
     let first = id_of(&laptop, "Li Na");
     assert_eq!(counts(&laptop, "rosters", "place,name,bed\nMill,Li Na,2\nMill,Li Na,1\n"), json!([1, 0, 1]));
     assert!(rows(&laptop, "rosters", &["id", "bed"]).contains(&format!("{first}|1")));
+    // Another bed is a move in a new version of the list, and a namesake in a list of its own.
+    assert_eq!(counts(&laptop, "rosters", "place,name,bed\nMill,Li Na,7\nMill,Li Na,1\n"), json!([0, 1, 1]));
+    assert_eq!(counts(&laptop, "rosters", "place,name,bed\nMill,Li Na,40\n"), json!([1, 0, 0]));
 }
 
 #[test]

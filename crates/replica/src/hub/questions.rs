@@ -17,6 +17,8 @@ use crate::{LinkId, Replica};
 
 /// An answer brings about this much of what its records are about. The rest must be asked for.
 const MAX_SUBJECT_BYTES: usize = 64 << 10;
+/// A page for a member takes about half a second at 2 Mbps, so that it arrives while the member is still waiting.
+const MAX_SENT_PAGE_BYTES: usize = 128 << 10;
 
 impl Replica {
     pub(super) fn query(&mut self, id: LinkId, number: u64, query: &Query) -> Result<(), Fault> {
@@ -33,7 +35,7 @@ impl Replica {
         }
         self.refresh(id);
         let is_too_large = matches!(query, Query::Marks { .. }) && !self.can_send_marks();
-        let answer = if is_too_large { Answer::Nothing } else { self.answer(query) };
+        let answer = if is_too_large { Answer::Nothing } else { shortened(self.answer(query), MAX_SENT_PAGE_BYTES) };
         self.lend(id, Answered { number, answer, subjects: Vec::new(), held_back })
     }
 
@@ -93,21 +95,27 @@ impl Replica {
             Query::Links(entries) => Answer::Links(self.links_in_index(&entries[..entries.len().min(MAX_LINKS_ASKED)])),
             Query::Marks { known } => Answer::Marks(self.marks_in_index(*known)),
             Query::List(list) => {
-                let (mut records, mut next) = self.index.list(disk, list.kind, list.after, limit(list.limit));
-                let mut bytes = 0;
-                let fits = |(_, record): &&(RecordId, Record)| {
-                    let fits = bytes < MAX_ANSWER_BYTES;
-                    bytes += crate::rows::encode(record).len();
-                    fits
-                };
-                if let fit = records.iter().take_while(fits).count()
-                    && fit < records.len()
-                {
-                    records.truncate(fit);
-                    next = records.last().map(|&(id, _)| id);
-                }
-                Answer::Page { records, next, scope }
+                let (records, next) = self.index.list(disk, list.kind, list.after, limit(list.limit));
+                shortened(Answer::Page { records, next, scope }, MAX_ANSWER_BYTES)
             }
         }
     }
+}
+
+/// Ends a page with the record that takes it past `most` bytes. Any other answer is left as it is.
+fn shortened(mut answer: Answer, most: usize) -> Answer {
+    if let Answer::Page { records, next, .. } = &mut answer {
+        let mut bytes = 0;
+        let fits = |(_, record): &&(RecordId, Record)| {
+            let fits = bytes < most;
+            bytes += crate::rows::encode(record).len();
+            fits
+        };
+        let fit = records.iter().take_while(fits).count();
+        if fit < records.len() {
+            records.truncate(fit);
+            *next = records.last().map(|&(id, _)| id);
+        }
+    }
+    answer
 }
