@@ -43,7 +43,7 @@ impl Replica {
     /// Anything that another device wrote may depend on those, so the edits alone could be an older version.
     fn may_lack_its_past(&self, id: RecordId) -> bool {
         let disk = &*self.disk;
-        let is_beyond_past = || self.horizon.excludes(disk, id) || self.whole_past().is_only_of(self.me.device);
+        let is_beyond_past = || self.horizon.excludes(disk, id) || self.shown_past().is_only_of(self.me.device);
         self.has_pocket()
             && !self.pocket.grip(id).is_some_and(Grip::follows)
             && (self.shown.may_have(disk, id) || !is_beyond_past())

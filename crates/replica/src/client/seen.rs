@@ -166,11 +166,20 @@ impl Replica {
 
     /// All that this device has shown or written, or cannot go back on.
     pub(crate) fn whole_past(&self) -> Seen {
+        let mut past = self.shown_past();
+        if !self.loss.is_accepted() {
+            past.merge(&self.sights.pinned);
+        }
+        past
+    }
+
+    /// Just what it has shown or written.
+    pub(super) fn shown_past(&self) -> Seen {
         if self.loss.is_accepted() {
             return self.surviving_past();
         }
         let mut past = self.sights.seen.clone();
-        self.outbox.pasts().chain([&self.sights.pinned]).for_each(|more| past.merge(more));
+        self.outbox.pasts().for_each(|more| past.merge(more));
         past.updates.merge(&self.pocket.cut.heads.beyond(&self.outbox.pen.written));
         self.outbox.pen.last.into_iter().for_each(|id| past.updates.add(id));
         past
