@@ -41,7 +41,7 @@ pub struct Undone {
 }
 
 impl Undoing {
-    /// For the edits that the device, or a revoked volunteer that it enrolled, stamped with that time or later.
+    /// For the edits that the device itself stamped with that time or later.
     pub fn new(device: DeviceId, since: Timestamp) -> Self {
         let (suspect, histories, collected, undone) = Default::default();
         Self { device, since, passes: [Some(0); 2], suspect, histories, collected, undone }
@@ -65,10 +65,8 @@ impl Replica {
             let roll = &self.roll;
             self.log.visit(&*self.disk, span, |_, update| {
                 let writer = update.id.writer.device;
-                let is_its_volunteer =
-                    || roll.certificate(writer).is_some_and(|it| it.sponsor() == Some(search.device));
                 if pass == 0 {
-                    let is_its = roll.is_revoked(writer) && (writer == search.device || is_its_volunteer());
+                    let is_its = writer == search.device && roll.is_revoked(writer);
                     if is_its && !update.is_create() && update.at >= search.since {
                         search.suspect.insert(update.id);
                         search.histories.entry(update.record()).or_default();
