@@ -149,7 +149,7 @@ impl Device {
     fn serve(&mut self, mut store: Store, unsaved: &mut Unsaved) -> Result<(), DiskError> {
         unsaved.apply_to(&mut store);
         let (mut replica, mut clients) = (self.open_replica(store, false)?, Clients::default());
-        *unsaved = Unsaved::default();
+        std::mem::take(unsaved).lower_flag(&self.folder.path, &mut replica).map_err(failure_of)?;
         loop {
             if let Err(failure) = self.turn(&mut replica, &mut clients) {
                 self.dismiss(clients, &failure);
@@ -167,6 +167,7 @@ impl Device {
         'opening: loop {
             let store =
                 self.check_present(had_store).and_then(|()| self.folder.open_read_only()).map_err(failure_of)?;
+            unsaved.raise_flag(&self.folder.path).map_err(|error| failure_of(error.into()))?;
             let (mut replica, mut clients) = (self.open_replica(unsaved.over(store), true)?, Clients::default());
             loop {
                 let turned = self.read_only_turn(&mut replica, &mut clients, unsaved);

@@ -1,13 +1,21 @@
 //! The disk of a device that cannot write, because its drive or its store is full.
 //!
 //! Even a read changes a few rows, since later writes depend on what was shown. Those changes wait in memory, and are
-//! the first to be committed once there is room.
+//! the first to be committed once there is room. In case the process ends first, an empty file says that there were
+//! some. The next process then assumes that all that the device has was shown.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::io;
+use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use floodline_disk::{Disk, DiskError, Table};
-use floodline_store::Store;
+use floodline_replica::Replica;
+use floodline_store::{OpenError, Store};
+
+/// It is empty, so it takes no block of the drive.
+const FLAG: &str = "store-unsaved";
 
 /// Clones share the changes, which outlive any one opening of the store.
 #[derive(Clone, Default)]
@@ -18,11 +26,34 @@ struct Changes {
     rows: BTreeMap<(Table, Vec<u8>), Option<Vec<u8>>>,
     /// While changes are being refused, the tables for which any have been.
     refused: Option<BTreeSet<Table>>,
+    /// These are all the changes since the flag was raised.
+    is_complete: bool,
 }
 
 impl Unsaved {
     fn changes(&self) -> MutexGuard<'_, Changes> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Nothing may be shown from a read-only store until this has succeeded.
+    pub fn raise_flag(&self, folder: &Path) -> io::Result<()> {
+        if !folder.join(FLAG).try_exists()? {
+            File::create(folder.join(FLAG))?;
+            self.changes().is_complete = true;
+        }
+        File::open(folder)?.sync_all()
+    }
+
+    /// `replica` has just been opened for writing, with these changes applied.
+    pub fn lower_flag(self, folder: &Path, replica: &mut Replica) -> Result<(), OpenError> {
+        if folder.join(FLAG).try_exists()? {
+            if !self.changes().is_complete {
+                replica.assume_all_was_shown();
+                replica.disk().commit()?;
+            }
+            fs::remove_file(folder.join(FLAG))?;
+        }
+        Ok(())
     }
 
     pub fn apply_to(&self, store: &mut Store) {

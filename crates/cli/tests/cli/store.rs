@@ -131,12 +131,15 @@ fn a_full_drive_fails_only_writes_even_after_a_restart() {
         limit_files(&pid, 12_288);
         answers(&site);
         assert!(site.signal(device, "TERM").success());
+        // It says that the device has shown more than its store knows.
+        let flag = site.path(&format!("devices/{device}/store-unsaved"));
+        assert!(flag.exists());
 
         let pid = serve_limited(&mut site, device, "12");
         answers(&site);
         limit_files(&pid, rlimit::INFINITY);
         until("it writes again", || site.attempt(device, "sighting 'Ife Okoro'").is_ok());
-        assert!(site.finds(device, "Ana Ruiz") && site.finds(device, "Ife Okoro"));
+        assert!(site.finds(device, "Ana Ruiz") && site.finds(device, "Ife Okoro") && !flag.exists());
     }
 }
 

@@ -124,6 +124,13 @@ impl Replica {
         }
     }
 
+    /// For a disk that was read while it could not record what was shown. Later writes depend on the whole view.
+    pub fn assume_all_was_shown(&mut self) {
+        let mut seen = self.sights.seen.clone();
+        seen.base.merge(self.view_frontier());
+        self.replace_seen(seen);
+    }
+
     fn extended(&self, mut seen: Seen, updates: Option<impl IntoIterator<Item = UpdateId>>) -> Seen {
         // Its last write implies its earlier ones.
         let is_named = updates.is_some();

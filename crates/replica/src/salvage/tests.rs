@@ -210,3 +210,18 @@ fn entries_slices_and_parcels_are_taken_back_without_their_keys() {
         assert!(matches!(shelter.ask(Request::Read(record)), Ok(Reply::Reading(Reading::Whole(_)))), "{record}");
     }
 }
+
+#[test]
+fn a_write_depends_on_the_whole_view_once_that_is_assumed_to_have_been_shown() {
+    let (mut phone, _) = Device::new(Role::Handheld);
+    let anothers = Stream(floodline_record::Writer { device: DeviceId(2), incarnation: 7 });
+    phone.replica.pocket.cut.frontier.raise(anothers, 5);
+    let depends_on = |phone: &mut Device, name| {
+        let id = phone.write(sighting(name)).update;
+        phone.replica.outbox.handed(&phone.disk, id).unwrap().seen.base.get(anothers)
+    };
+    assert_eq!(depends_on(&mut phone, "Ana Ruiz"), 0);
+    phone.replica.pocket.cut.frontier.raise(anothers, 5);
+    phone.replica.assume_all_was_shown();
+    assert_eq!(depends_on(&mut phone, "Bo Chen"), 5);
+}
