@@ -12,7 +12,7 @@ use floodline_record::BadId;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{GUEST, RecordId};
+use crate::{GUEST, RecordId, UpdateId};
 
 /// The mark "do not disclose".
 pub const WITHHELD: &str = "withheld";
@@ -20,6 +20,8 @@ pub const WITHHELD: &str = "withheld";
 pub const WITHHELD_AS: &str = "withheld/as";
 /// Followed by another entry's id: whether that entry is the same person.
 pub const SAME: &str = "same/";
+/// Followed by the name of a field that the same update puts back: the `Stamp` of the value's first writing.
+pub const RESTORED: &str = "restored/";
 /// The most entries whose links one request may ask for.
 pub const MAX_LINKS_ASKED: usize = 500;
 /// The most links that a hub lists in one reply, so that it fits in a message.
@@ -101,6 +103,15 @@ impl TryFrom<String> for EntryId {
     fn try_from(text: String) -> Result<Self, BadId> {
         text.parse()
     }
+}
+
+/// When something was written, and by which update.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Stamp {
+    /// Seconds since 1970, by the writer's clock.
+    pub at: i64,
+    #[schema(value_type = String)]
+    pub by: UpdateId,
 }
 
 /// Whether a value of a link or a mark says "no". The command line writes it as text.

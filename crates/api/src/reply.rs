@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use utoipa::ToSchema;
 
-use crate::{Create, Edit, GUEST, Kind, Links, Marks, RecordId, Request, Session, Status, UpdateId};
+use crate::{Create, Edit, GUEST, Kind, Links, Marks, RecordId, Request, Session, Stamp, Status, UpdateId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Response {
@@ -157,6 +157,9 @@ pub struct RecordView {
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     #[schema(value_type = BTreeMap<String, Vec<String>>)]
     pub withheld: BTreeMap<String, Vec<UpdateId>>,
+    /// The fields of guests who have checked out, each with the update that unset it.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub departed: BTreeMap<String, Stamp>,
     /// A neighbour has a later version, for which this device has no room until some record is released.
     /// The fields that have changed are `pending`, unless this device wrote their values.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]

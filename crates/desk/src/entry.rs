@@ -5,8 +5,8 @@
 use std::collections::BTreeMap;
 
 pub use floodline_api::{EntryId, SAME, WITHHELD};
-use floodline_api::{GUEST, Hit, Kind, RecordId, RecordView, UpdateId, ValueView, is_explicit_false};
-use serde::{Deserialize, Serialize};
+use floodline_api::{GUEST, Hit, Kind, RESTORED, RecordId, RecordView, Stamp, UpdateId, ValueView, is_explicit_false};
+use serde::Deserialize;
 
 use crate::age::Age;
 use crate::device::Device;
@@ -19,7 +19,7 @@ pub const EXPIRES: &str = "expires";
 pub const SOURCE_DATE: &str = "source_date";
 /// Written with a status: the labels of the accounts that its writer had been shown, and that it is later than.
 pub const FOLLOWS: &str = "follows";
-/// A guest's mark: their `CheckIn`. A correction or a check-out replaces the value that would otherwise tell.
+/// A guest's mark: the `Stamp` of their check-in. A correction or a check-out replaces the value that would otherwise tell.
 pub const SINCE: &str = "since";
 
 /// The status of an entry whose concurrent statuses differ.
@@ -31,12 +31,6 @@ pub enum Source {
     Report,
     Sighting,
     Guest,
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct CheckIn {
-    pub at: i64,
-    pub by: UpdateId,
 }
 
 /// Whose clock dated an entry's status.
@@ -93,6 +87,8 @@ pub struct Entry {
     /// When the status was written. Correcting anything else does not change it.
     pub at: i64,
     pub clock: Clock,
+    /// When a guest was checked out. `at` stays the time of the check-in, since a roster is often tidied long after.
+    pub left: Option<Stamp>,
     /// How other entries refer to this one's present status, in what they `follow`.
     pub label: String,
     pub follows: Vec<String>,
@@ -110,6 +106,12 @@ pub struct Entry {
 
 fn values<'a>(view: &'a RecordView, field: &str) -> impl Iterator<Item = &'a ValueView> + use<'a> {
     view.fields.get(field).into_iter().flatten().filter(|value| !value.removed)
+}
+
+/// When a value was written. If it has been put back after vandalism, that is when it was first written.
+fn stamp(view: &RecordView, field: &str, value: &ValueView) -> Option<Stamp> {
+    let restored = values(view, &format!("{RESTORED}{field}")).find(|it| it.by == value.by && it.by_shelter);
+    restored.and_then(|it| Stamp::deserialize(&it.value).ok()).or(Some(Stamp { at: value.at, by: value.by? }))
 }
 
 fn distinct(texts: impl Iterator<Item = String>) -> Vec<String> {
@@ -177,6 +179,7 @@ impl Entry {
             sex: String::new(),
             at: now.saturating_sub_unsigned(view.age.seconds),
             clock: Clock::Unknown,
+            left: guest.as_ref().and_then(|guest| view.departed.get(guest).copied()),
             label: id.to_string(),
             follows: Vec::new(),
             about: view.about.filter(|_| guest.is_none()),
@@ -208,7 +211,7 @@ impl Entry {
         self.sex = undisputed(values().map(|value| text(&value.value["sex"])));
         self.disputed |= is_disputed(view, guest);
         self.has_trusted_traits = values().all(|value| value.by_shelter || value.by == Some(view.id));
-        if let Some(CheckIn { at, by }) = check_in(view, &self.id) {
+        if let Some(Stamp { at, by }) = check_in(view, &self.id) {
             (self.at, self.clock) = (at, Clock::Writer(by));
         }
     }
@@ -226,15 +229,16 @@ impl Entry {
         let mut traits = values(view, "age").chain(values(view, "sex"));
         self.has_trusted_traits = traits.all(|value| value.by_shelter || value.by == Some(view.id));
 
-        let status = values(view, "status").max_by_key(|value| value.at);
-        let original = || view.fields.values().flatten().find(|value| value.by == Some(view.id));
-        let Some((at, Some(by))) = status.or_else(original).map(|value| (value.at, value.by)) else { return };
-        let is_earlier = |place: &ValueView| match place.by {
-            Some(other) if other.writer.device == by.writer.device => other.seq < by.seq,
-            other => other == Some(view.id) || place.at <= at,
+        let stamps = |field| values(view, field).filter_map(move |value| stamp(view, field, value));
+        let original = view.fields.values().flatten().find(|value| value.by == Some(view.id));
+        let original = original.map(|value| Stamp { at: value.at, by: view.id });
+        let Some(Stamp { at, by }) = stamps("status").max_by_key(|stamp| stamp.at).or(original) else { return };
+        let is_earlier = |place: Stamp| match place.by.writer.device == by.writer.device {
+            true => place.by.seq < by.seq,
+            false => place.by == view.id || place.at <= at,
         };
         self.place_is_stale =
-            self.source == Source::Report && self.status() != "missing" && values(view, "place").any(is_earlier);
+            self.source == Source::Report && self.status() != "missing" && stamps("place").any(is_earlier);
         let written_with_it = |field| values(view, field).filter(move |value| value.by == Some(by));
         if let Some(date) = written_with_it(SOURCE_DATE).find_map(|date| instant(&text(&date.value))) {
             (self.at, self.clock) = (date, Clock::Foreign);
@@ -327,11 +331,11 @@ impl Entry {
 }
 
 /// When a guest was checked in, as nearly as the roster tells.
-pub fn check_in(view: &RecordView, guest: &EntryId) -> Option<CheckIn> {
-    let noted = values(view, &guest.mark(SINCE)).filter_map(|value| CheckIn::deserialize(&value.value).ok());
+pub fn check_in(view: &RecordView, guest: &EntryId) -> Option<Stamp> {
+    let noted = values(view, &guest.mark(SINCE)).filter_map(|value| Stamp::deserialize(&value.value).ok());
     let current = || {
-        let first = values(view, &guest.guest_field()?).min_by_key(|value| value.at)?;
-        Some(CheckIn { at: first.at, by: first.by? })
+        let field = guest.guest_field()?;
+        values(view, &field).filter_map(|value| stamp(view, &field, value)).min_by_key(|stamp| stamp.at)
     };
     noted.min_by_key(|check_in| check_in.at).or_else(current)
 }

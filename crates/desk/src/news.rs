@@ -22,6 +22,9 @@ pub struct Person {
 
 /// Whether `one` was written after `other`, going by what is known of their clocks.
 fn is_dated_later(one: &Entry, other: &Entry, now: i64) -> bool {
+    if ends(one, other) || ends(other, one) {
+        return ends(one, other);
+    }
     match (one.clock, other.clock) {
         (Clock::Unknown, _) | (_, Clock::Unknown) => false,
         (Clock::Writer(a), Clock::Writer(b)) if a.writer.device == b.writer.device && a.seq != b.seq => {
@@ -31,13 +34,41 @@ fn is_dated_later(one: &Entry, other: &Entry, now: i64) -> bool {
         _ if one.at > now.saturating_add(FUTURE_S) => false,
         // A report as it was filed says only that the family had no news yet.
         _ if is_as_filed(other) && !one.says("missing") => one.at >= other.at,
+        // The answer does not say which of the entry's statuses its writer had seen.
+        _ if one.about.is_some_and(|about| other.id == about.into()) && one.at > other.at => true,
         (Clock::Foreign, Clock::Foreign) => one.at > other.at,
         _ => one.at > other.at.saturating_add(CLOCKS_AGREE_WITHIN_S),
     }
 }
 
+/// A stay is not one moment. It answers a report that was filed during it, and its end is the end of any sighting
+/// that was logged at the same place meanwhile. It says nothing of other news from that time.
+fn ends(guest: &Entry, other: &Entry) -> bool {
+    let Some(left) = guest.left else { return guest.status() == "sheltered" && is_as_filed(other) };
+    let is_before_it = match other.clock {
+        Clock::Writer(by) if by.writer == left.by.writer => by.seq < left.by.seq,
+        _ => other.at <= left.at || other.follows.contains(&guest.label),
+    };
+    let is_there = other.source == Source::Sighting
+        && other.status() == "alive"
+        && other.place.to_lowercase() == guest.place.to_lowercase();
+    is_before_it && (is_as_filed(other) || is_there)
+}
+
 fn is_as_filed(entry: &Entry) -> bool {
     entry.source == Source::Report && entry.status() == "missing" && entry.label == entry.id.to_string()
+}
+
+/// A sighting at a guest's shelter may have been logged in answer to their check-in, and yet their check-out ends it.
+fn put_check_outs_last(entries: &mut [Entry]) {
+    for guest in 0..entries.len() {
+        let is_ended = |at: &usize| entries[*at].source == Source::Sighting && ends(&entries[guest], &entries[*at]);
+        for at in (0..entries.len()).filter(is_ended).collect::<Vec<_>>() {
+            let (check_in, sighting) = (entries[guest].label.clone(), entries[at].label.clone());
+            entries[at].follows.retain(|label| *label != check_in);
+            entries[guest].follows.push(sighting);
+        }
+    }
 }
 
 /// The positions of the entries that the one at `start` was written in answer to, directly or not.
@@ -55,7 +86,8 @@ fn followed(entries: &[Entry], positions: &BTreeMap<&str, usize>, start: usize) 
 impl Person {
     /// Decides the latest news. An entry is later than whatever it answers, whatever the clocks say. Clocks decide
     /// only the rest, and only where they can be trusted to. If that leaves several, they are all the latest.
-    pub fn new(entries: Vec<Entry>, now: i64) -> Self {
+    pub fn new(mut entries: Vec<Entry>, now: i64) -> Self {
+        put_check_outs_last(&mut entries);
         let all = 0..entries.len();
         let positions = entries.iter().map(|entry| &*entry.label).zip(0..).collect();
         let followed: Vec<_> = all.clone().map(|at| followed(&entries, &positions, at)).collect();

@@ -96,7 +96,7 @@ impl Screen {
     fn shares_protection(&self, graph: &Graph, id: &EntryId, other: &EntryId) -> bool {
         let marked: Vec<_> = graph.possibly(other).into_iter().filter(|id| self.is_marked(graph, id)).collect();
         let could_be = match (graph.get(id), graph.get(other)) {
-            (Some(entry), Some(other)) if other.has_trusted_traits => {
+            (Some(entry), Some(other)) if entry.has_trusted_traits && other.has_trusted_traits => {
                 entry.could_be(other.ages, &other.sex, YEARS_OUT_FOR_A_STRANGER)
             }
             _ => true,

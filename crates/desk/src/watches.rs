@@ -203,6 +203,8 @@ async fn run(device: &Device, id: String, watch: Watch) -> Outcome<()> {
         }
     }
     let mut known: BTreeSet<_> = watch.matches.into_iter().map(|found| found.entry).collect();
+    // A report is no match for itself.
+    known.extend(watch.report.map(EntryId::from));
     let arrivals: Vec<_> = fitting.into_iter().filter(|entry| known.insert(entry.clone())).collect();
     if arrivals.is_empty() {
         return Ok(());

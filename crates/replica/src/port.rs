@@ -75,6 +75,7 @@ pub struct Ticket(pub u64);
 
 /// What the host must do. Everything that an action rests on is already synced to disk.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "actions are handed over at once, and never kept")]
 pub enum Action {
     /// From now on, announce these bytes to everyone in range, or nothing.
     Beacon(Option<Vec<u8>>),

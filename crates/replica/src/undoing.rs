@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::Edit;
+use floodline_api::{Edit, EntryId, GUEST, RESTORED, Stamp, WITHHELD, WITHHELD_AS};
 use floodline_record::{Action, DeviceId, Field, Record, RecordId, Slot, Timestamp, Update, UpdateId, Value};
 use serde::{Deserialize, Serialize};
 
@@ -14,8 +14,8 @@ use crate::log::Position;
 
 /// The items of the log, or the records, that one step deals with.
 const STEP: usize = 32;
-/// The field that marks a person "do not disclose".
-const MARK: &str = "withheld";
+/// The longest name of a field that leaves room for `RESTORED` before it.
+const MAX_DATED_FIELD_BYTES: usize = 80;
 
 /// A search that is under way.
 pub struct Undoing {
@@ -98,13 +98,18 @@ impl Replica {
 
         for (name, field) in &now.fields {
             let (bad, good): (Vec<_>, Vec<_>) = field.values.iter().partition(|value| suspect.contains(&value.by));
-            // A mark may have been set in good faith, and only a person should lift it.
-            let is_mark = |value: &&Value| &**name == MARK && value.slot != Slot::Removed && !is_false(value);
-            if bad.is_empty() || bad.iter().any(is_mark) {
+            // A mark may have been set in good faith, and only a person should lift it. A revoked device cannot have
+            // lifted one, whereas anything that a shelter wrote in its place could.
+            let is_mark = [WITHHELD, WITHHELD_AS].iter().any(|mark| EntryId::with_mark(id, name, mark).is_some());
+            if bad.is_empty() || is_mark {
                 continue;
             }
             let seen: Vec<_> = bad.iter().map(|value| value.by).collect();
-            let overwritten = overwritten_by(&seen, name, history, suspect);
+            // An honest update that replaced a suspect value has also replaced whatever that had overwritten.
+            let is_honest = |it: &&Update| !suspect.contains(&it.id) && it.changes.iter().any(|it| it.field == *name);
+            let corrected: Vec<_> = history.iter().filter(is_honest).flat_map(|it| it.replaces.clone()).collect();
+            let overwritten =
+                &overwritten_by(&seen, name, history, suspect) - &overwritten_by(&corrected, name, history, suspect);
             let before = clean.fields.get(name).cloned().unwrap_or_default();
             let earlier: Vec<_> =
                 before.values.iter().filter(|it| overwritten.contains(&it.by) && it.slot != Slot::Removed).collect();
@@ -120,7 +125,8 @@ impl Replica {
             match wanted.iter().map(|value| self.json_of(source, value)).collect::<Option<Vec<_>>>() {
                 Some(values) => undone.edits.extend(wanted.iter().zip(values).map(|(old, value)| {
                     let seen = Some(seen.iter().copied().chain([old.by]).collect());
-                    (id, Edit { set: [(name.to_string(), value)].into(), seen, ..Edit::default() })
+                    let set = [(name.to_string(), value)].into_iter().chain(first_writing(&clean, name, old)).collect();
+                    (id, Edit { set, seen, ..Edit::default() })
                 })),
                 None => undone.elsewhere.push((id, name.to_string())),
             }
@@ -139,8 +145,17 @@ impl Replica {
     }
 }
 
-fn is_false(value: &Value) -> bool {
-    matches!(&value.slot, Slot::Short(json) if json.parse() == false)
+/// News that is put back must not pass for new, so it goes with a field that says when it was first written.
+fn first_writing(record: &Record, field: &str, value: &Value) -> Option<(String, serde_json::Value)> {
+    let is_news =
+        ["status", "place"].contains(&field) || (field.starts_with(GUEST) && field.len() <= MAX_DATED_FIELD_BYTES);
+    let name = is_news.then(|| format!("{RESTORED}{field}"))?;
+    let earlier = record.fields.get(&*name).and_then(|stamps| stamps.values.iter().find(|it| it.by == value.by));
+    let stamp = match earlier.map(|stamp| &stamp.slot) {
+        Some(Slot::Short(stamp)) => stamp.parse(),
+        _ => serde_json::json!(Stamp { at: value.at.0, by: value.by }),
+    };
+    Some((name, stamp))
 }
 
 /// The updates whose values of `field` were replaced by those in `bad`, directly or through other suspect updates.

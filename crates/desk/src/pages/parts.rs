@@ -70,7 +70,10 @@ pub fn what_and_when(entry: &Entry, now: i64) -> String {
     match entry.source {
         Source::Report => say!("person.reported", when = when),
         Source::Sighting => say!("person.sighted", when = when),
-        Source::Guest => say!("person.checked_in", when = when),
+        Source::Guest => match entry.left {
+            Some(left) => say!("person.left", when = since(left.at, now)),
+            None => say!("person.checked_in", when = when),
+        },
     }
 }
 

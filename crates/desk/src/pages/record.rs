@@ -2,7 +2,7 @@
 
 use axum::Extension;
 use axum::response::Redirect;
-use floodline_api::{GUEST, Kind, RecordView, UpdateId, WITHHELD_AS};
+use floodline_api::{GUEST, Kind, RESTORED, RecordView, UpdateId, WITHHELD_AS};
 use maud::{Markup, html};
 use serde_json::Value;
 
@@ -108,7 +108,7 @@ fn is_shown(id: &EntryId, field: &str) -> bool {
         Some(guest) => field == guest || field == "place",
         None => {
             ![WITHHELD, WITHHELD_AS, SOURCE_DATE, FOLLOWS].contains(&field)
-                && ![SAME, "of/", "pfif/"].iter().any(|mark| field.starts_with(mark))
+                && ![SAME, RESTORED, "of/", "pfif/"].iter().any(|mark| field.starts_with(mark))
         }
     }
 }

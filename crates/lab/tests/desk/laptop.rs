@@ -114,6 +114,13 @@ impl Laptop {
         self.serve(&api);
     }
 
+    /// A laptop listens for links on another port after each start.
+    pub fn start_again_near(&mut self, laptop: &Self) {
+        let links = Folder::open(laptop.folder()).unwrap().addresses().unwrap().links.unwrap();
+        self.peers = format!("peers = ['{links}']");
+        self.start_again();
+    }
+
     fn command(&self, arguments: &[&str]) -> Command {
         let mut command = Command::new(find_program().unwrap());
         command.args(arguments).current_dir(self.scratch.path());

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use floodline_api::RecordId;
+use floodline_api::{Kind, RecordId};
 use floodline_node::Folder;
-use serde_json::Value;
+use serde_json::{Value, json};
 use ureq::http::Response;
 
 use crate::laptop::Laptop;
+use crate::until;
 
 pub type Values<'a> = &'a [(&'a str, &'a str)];
 
@@ -69,6 +70,19 @@ impl Laptop {
     /// Logs a sighting from that entry's page.
     pub fn sighting_of(&self, entry: impl std::fmt::Display, typed: Values) -> RecordId {
         self.page(&format!("/sighting?about={entry}")).send("/sighting", typed).parse().unwrap()
+    }
+
+    /// Has the phone make an edit to a record that has a place or a name, and waits until it has arrived here.
+    pub fn takes_edit_from(&self, phone: &Self, record: RecordId, edit: Value) {
+        until("the phone has the record", || ["name", "place"].iter().any(|it| !phone.values(record, it).is_empty()));
+        phone.edit(record, edit);
+        let marker = phone.create(Kind::Supply, json!({ "item": "soap" }));
+        until("the laptop has the edit", || !self.values(marker, "item").is_empty());
+    }
+
+    pub fn revoke_and_undo(&self, phone: &Self) {
+        let status: Value = serde_json::from_str(&phone.page("/v1/status").source).unwrap();
+        self.says(&["revoke", &status["device"].to_string(), "--yes", "--undo-since", "3h"]);
     }
 
     pub fn values(&self, record: RecordId, field: &str) -> Vec<Value> {

@@ -130,12 +130,7 @@ fn an_export_leaves_out_news_of_a_marked_person_that_comes_while_it_runs() {
 #[test]
 fn nothing_that_a_handheld_writes_lifts_a_mark_or_hides_a_report() {
     let (laptop, phone) = Laptop::with_phone();
-    let arrives = |record: RecordId, edit: Value| {
-        until("the phone has the record", || !phone.values(record, "status").is_empty());
-        phone.edit(record, edit);
-        let marker = phone.create(Kind::Supply, json!({ "item": "soap" }));
-        until("the laptop has the edit", || !laptop.values(marker, "item").is_empty());
-    };
+    let arrives = |record, edit| laptop.takes_edit_from(&phone, record, edit);
     for (name, edit) in [
         ("Lucia Ferreira", json!({ "set": { "withheld": false } })),
         ("Mariam Haddad", json!({ "unset": ["withheld"] })),
@@ -147,6 +142,7 @@ fn nothing_that_a_handheld_writes_lifts_a_mark_or_hides_a_report() {
     }
     let (report, sighting) = (marked(&laptop, "Selma Okoye", 30), sighted(&laptop, "Selma Okoye", 30, REFUGE));
     arrives(report, json!({ "set": { format!("same/{sighting}"): false }, "unset": ["withheld"] }));
+    arrives(sighting, json!({ "set": { "sex": "m" } }));
     assert!(!laptop.kiosk("Selma Okoye").contains(REFUGE) && !phone.kiosk("Selma Okoye").contains(REFUGE));
     assert_eq!(phone.record(report).post("/withhold", &[("withheld", "no")]).status(), 403);
     laptop.record(report).send("/withhold", &[("withheld", "no")]);
@@ -170,8 +166,10 @@ fn the_kiosk_gives_no_place_that_a_revoked_device_wrote() {
 #[test]
 fn a_phone_whose_laptop_does_not_answer_gives_no_places() {
     let (laptop, phone) = Laptop::with_phone();
-    let report = marked(&laptop, "Mariam Haddad", 30);
-    until("the phone is linked", || !phone.values(report, "name").is_empty());
+    marked(&laptop, "Mariam Haddad", 30);
+    // Reading her report would put a copy of it on the phone.
+    let later = laptop.create(Kind::Supply, json!({ "item": "soap" }));
+    until("the phone is linked", || !phone.values(later, "item").is_empty());
     sighted(&phone, "Mariam Haddad", 30, REFUGE);
     laptop.signal("STOP");
     let told = phone.kiosk("Mariam Haddad");
@@ -266,4 +264,17 @@ fn a_browsers_history_keeps_no_name_and_cannot_show_the_last_visitors_search() {
     until("the list is filtered", || desk.run("return location.search != ''") == true);
     desk.sees("Mariam Haddad");
     keeps_no_name(&desk);
+}
+
+#[test]
+fn undoing_a_thiefs_edits_lifts_no_mark() {
+    let (laptop, phone) = Laptop::with_phone();
+    let hers = sighted(&laptop, "Mariam Haddad", 30, REFUGE);
+    let roster =
+        laptop.create(Kind::Roster, json!({ "place": REFUGE, "guest/1": { "name": "Selma Okoye", "age": 30 } }));
+    laptop.takes_edit_from(&phone, hers, json!({ "set": { "withheld": true } }));
+    laptop.takes_edit_from(&phone, hers, json!({ "set": { "withheld": false } }));
+    laptop.takes_edit_from(&phone, roster, json!({ "set": { "of/1/withheld": true } }));
+    laptop.revoke_and_undo(&phone);
+    assert!(["Mariam Haddad", "Selma Okoye"].iter().all(|name| laptop.kiosk(name).contains("No match")));
 }

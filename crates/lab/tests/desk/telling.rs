@@ -286,3 +286,75 @@ fn a_page_of_reports_may_have_more_links_than_one_reply_lists() {
     }
     assert_eq!(laptop.page("/missing/print").text().matches("Ana Ruiz").count(), 101);
 }
+
+#[test]
+fn a_stay_answers_a_report_filed_during_it_and_its_end_is_the_end_of_sightings_there() {
+    let laptop = Laptop::start();
+    let (roster, guest) = check_in(&laptop, "North gym", json!({ "name": "Ana Ruiz", "age": 34 }));
+    let report = laptop.report(&[("name", "Ana Ruiz"), ("age", "34")]);
+    laptop.record(report).judge(&guest, true);
+    assert!(!laptop.lists_as_missing("Ana Ruiz") && laptop.kiosk("Ana Ruiz").contains("North gym"));
+
+    laptop.sighting_of(&guest, &[("name", "Ana Ruiz"), ("status", "alive"), ("place", "north gym")]);
+    laptop.page(&format!("/rosters/{roster}")).send("/check-out", &[]);
+    assert!(!laptop.lists_as_missing("Ana Ruiz") && laptop.kiosk("Ana Ruiz").contains("Ana Ruiz Ask at the desk"));
+}
+
+#[test]
+fn a_late_check_out_hides_no_news_from_elsewhere_and_answers_no_later_report() {
+    let laptop = Laptop::start();
+    let (roster, guest) = check_in(&laptop, "North gym", json!({ "name": "Ana Ruiz", "age": 34 }));
+    laptop.sighting_of(&guest, &[("name", "Ana Ruiz"), ("status", "alive"), ("place", "Hill farm")]);
+    laptop.page(&format!("/rosters/{roster}")).send("/check-out", &[]);
+    assert!(laptop.kiosk("Ana Ruiz").contains("Hill farm"));
+    let report = laptop.report(&[("name", "Ana Ruiz"), ("age", "34")]);
+    laptop.record(report).judge(&guest, true);
+    assert!(laptop.lists_as_missing("Ana Ruiz"));
+}
+
+#[test]
+fn an_answer_from_another_device_answers_a_report_whose_status_has_been_edited() {
+    let (laptop, phone) = Laptop::with_phone();
+    let report = laptop.report(&[("name", "Ana Ruiz"), ("age", "34")]);
+    laptop.edit(report, json!({ "set": { "status": "missing" } }));
+    let second = || std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let edited = second();
+    until("the clock has moved on", || second() > edited);
+    let answer = phone.create_about(report, seen("Ana Ruiz", 34, "alive", "Stadium"));
+    until("the answer has arrived", || !laptop.values(answer, "place").is_empty());
+    assert!(!laptop.lists_as_missing("Ana Ruiz"));
+}
+
+#[test]
+fn news_that_is_put_back_after_vandalism_is_as_old_as_it_was() {
+    let (laptop, phone) = Laptop::with_phone();
+    let found = laptop.report(&[("name", "Ana Ruiz"), ("age", "34")]);
+    laptop.create_about(found, seen("Ana Ruiz", 34, "alive", "Stadium"));
+    laptop.takes_edit_from(&phone, found, json!({ "set": { "status": "dead" } }));
+
+    let alive = laptop.report(&[("name", "Helen Brandt"), ("age", "70"), ("place", "Mill road")]);
+    laptop.edit(alive, json!({ "set": { "status": "alive" } }));
+    laptop.takes_edit_from(&phone, alive, json!({ "set": { "place": "Old quarry" } }));
+
+    laptop.revoke_and_undo(&phone);
+    assert!(!laptop.lists_as_missing("Ana Ruiz") && laptop.kiosk("Ana Ruiz").contains("Stadium"));
+    assert_eq!(laptop.values(alive, "place"), ["Mill road"]);
+    assert!(!laptop.kiosk("Helen Brandt").contains("Mill road"));
+}
+
+#[test]
+fn undoing_does_not_bring_back_what_staff_have_since_corrected() {
+    let (mut laptop, mut phone) = Laptop::with_phone();
+    let report = laptop.report(&[("name", "Bo Chen")]);
+    laptop.takes_edit_from(&phone, report, json!({ "set": { "status": "dead" } }));
+    // The thief's second edit is made out of range, so that it is concurrent with the correction.
+    laptop.kill();
+    phone.edit(report, json!({ "set": { "status": "injured" } }));
+    phone.kill();
+    laptop.start_again();
+    laptop.edit(report, json!({ "set": { "status": "reunited" } }));
+    phone.start_again_near(&laptop);
+    until("the second edit has arrived", || laptop.values(report, "status").len() == 2);
+    laptop.revoke_and_undo(&phone);
+    assert!(laptop.values(report, "status").iter().all(|status| status == "reunited"));
+}

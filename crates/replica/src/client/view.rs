@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{Age, CampNews, Coverage, Edit, EntryId, RecordView, Scope, ValueView, VersionView, WITHHELD};
+use floodline_api::{
+    Age, CampNews, Coverage, Edit, EntryId, GUEST, RecordView, Scope, Stamp, ValueView, VersionView, WITHHELD,
+};
 use floodline_fleet::{CampId, Role};
 use floodline_record::{Body, DeviceId, Field, Record, RecordId, Slot, Timestamp, UpdateId, Value};
 
@@ -59,6 +61,10 @@ impl Replica {
             .filter(|(_, field)| self.is_in_force(id, field))
             .map(|(name, field)| (name.to_string(), field.values.iter().map(|value| value.by).collect()))
             .collect();
+        let gone = record.fields.iter().filter(|(name, field)| name.starts_with(GUEST) && field.is_gone());
+        let removal =
+            |field: &Field| field.values.iter().map(|it| Stamp { at: it.at.0, by: it.by }).max_by_key(|it| it.at);
+        let departed = gone.filter_map(|(name, field)| Some((name.to_string(), removal(field)?))).collect();
         let (written, by) = record.latest;
         let founded = Timestamp(self.roll.fleet.founded.0.saturating_sub(FOUNDING_SLACK_S));
         let not_before = record.origin.map_or(founded, |origin| origin.at.max(founded));
@@ -75,6 +81,7 @@ impl Replica {
             fields,
             pending,
             withheld,
+            departed,
             outdated: outdated.is_some(),
             revoked: self.bears_on_revoked(record),
         }
