@@ -108,7 +108,7 @@ fn an_answer_is_later_than_what_it_answers_whatever_the_clocks_say() {
     let told = laptop.kiosk("Ana Ruiz");
     assert!(["Stadium", "The ford", "not known which"].iter().all(|words| told.contains(words)), "{told}");
 
-    laptop.sighting_of(report, &[("name", "Ana Ruiz"), ("status", "alive"), ("place", "Hill farm")]);
+    laptop.sighting_of(report, &[("name", "Ana Ruiz"), ("age", "34"), ("status", "alive"), ("place", "Hill farm")]);
     let told = laptop.kiosk("Ana Ruiz");
     assert!(told.contains("Hill farm") && !told.contains("The ford") && !told.contains("Stadium"), "{told}");
 }
@@ -304,7 +304,7 @@ fn a_stay_answers_a_report_filed_during_it_and_its_end_is_the_end_of_sightings_t
 fn a_late_check_out_hides_no_news_from_elsewhere_and_answers_no_later_report() {
     let laptop = Laptop::start();
     let (roster, guest) = check_in(&laptop, "North gym", json!({ "name": "Ana Ruiz", "age": 34 }));
-    laptop.sighting_of(&guest, &[("name", "Ana Ruiz"), ("status", "alive"), ("place", "Hill farm")]);
+    laptop.sighting_of(&guest, &[("name", "Ana Ruiz"), ("age", "34"), ("status", "alive"), ("place", "Hill farm")]);
     laptop.page(&format!("/rosters/{roster}")).send("/check-out", &[]);
     assert!(laptop.kiosk("Ana Ruiz").contains("Hill farm"));
     let report = laptop.report(&[("name", "Ana Ruiz"), ("age", "34")]);
