@@ -4,6 +4,7 @@
 mod entries;
 mod reply;
 mod request;
+pub mod schema;
 mod status;
 
 pub use entries::*;

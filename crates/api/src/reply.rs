@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use utoipa::ToSchema;
 
+use crate::schema::{Id, KindName};
 use crate::{Create, Edit, GUEST, Kind, Links, Marks, RecordId, Request, Session, Status, UpdateId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -97,13 +98,13 @@ pub enum Stage {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Written {
-    #[schema(value_type = String)]
+    #[schema(value_type = Id)]
     pub record: RecordId,
-    #[schema(value_type = String)]
+    #[schema(value_type = Id)]
     pub update: UpdateId,
     /// The updates whose values this one took the place of. Where the device has no copy of those values, these are
     /// the updates in `seen` that it knows itself to have shown.
-    #[schema(value_type = Vec<String>)]
+    #[schema(value_type = Vec<Id>)]
     pub replaced: Vec<UpdateId>,
     /// The key had been used for the same write: this is the earlier write, and nothing new was written.
     pub retried: bool,
@@ -135,12 +136,12 @@ impl Reading {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct RecordView {
-    #[schema(value_type = String)]
+    #[schema(value_type = Id)]
     pub id: RecordId,
     /// Missing until the record's create has arrived.
-    #[schema(value_type = Option<String>)]
+    #[schema(value_type = Option<KindName>)]
     pub kind: Option<Kind>,
-    #[schema(value_type = Option<String>)]
+    #[schema(value_type = Option<Id>)]
     pub about: Option<RecordId>,
     /// The home camp of the device that made the record. A vehicle may have none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -158,7 +159,7 @@ pub struct RecordView {
     /// The fields whose mark of "do not disclose" is in force, each with the updates that a shelter must name as
     /// `seen` to lift it. A mark that a handheld has overwritten or unset is still in force.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    #[schema(value_type = BTreeMap<String, Vec<String>>)]
+    #[schema(value_type = BTreeMap<String, Vec<Id>>)]
     pub withheld: BTreeMap<String, Vec<UpdateId>>,
     /// A neighbour has a later version, for which this device has no room until some record is released.
     /// The fields that have changed are `pending`, unless this device wrote their values.
@@ -187,6 +188,7 @@ pub struct VersionView {
     pub updates: u32,
     /// Tells apart versions with as many updates: the wrapping sum, over the updates' ids, of the first
     /// four bytes (little-endian) of the BLAKE3 hash of the id's three numbers as big-endian 32-bit words.
+    #[schema(format = Int64, maximum = 4_294_967_295_u32)]
     pub digest: u32,
 }
 
@@ -207,7 +209,7 @@ pub struct ValueView {
     pub removed: bool,
     /// The update that set it. Null for a sum of amounts that has no number to be added to: the field has only been
     /// added to, or its other values are not whole numbers.
-    #[schema(value_type = Option<String>)]
+    #[schema(value_type = Option<Id>)]
     pub by: Option<UpdateId>,
     /// The name of that update's device.
     pub device: Option<String>,
@@ -240,7 +242,7 @@ pub struct Found {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Hit {
-    #[schema(value_type = String)]
+    #[schema(value_type = Id)]
     pub record: RecordId,
     /// `name`, or a roster's `guest/ID`.
     pub field: String,
@@ -298,7 +300,7 @@ pub struct Listing {
     /// Short values only: long ones are `pending`. A page may be short, or empty, before the end.
     pub records: Vec<RecordView>,
     /// Where the next page starts, unless this is the last.
-    #[schema(value_type = Option<String>)]
+    #[schema(value_type = Option<Id>)]
     pub next: Option<RecordId>,
     pub coverage: Coverage,
 }
@@ -314,14 +316,14 @@ pub struct Stranded {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct StrandedWrite {
-    #[schema(value_type = String)]
+    #[schema(value_type = Id)]
     pub update: UpdateId,
-    #[schema(value_type = String)]
+    #[schema(value_type = Id)]
     pub record: RecordId,
     /// Missing for an edit.
-    #[schema(value_type = Option<String>)]
+    #[schema(value_type = Option<KindName>)]
     pub kind: Option<Kind>,
-    #[schema(value_type = Option<String>)]
+    #[schema(value_type = Option<Id>)]
     pub about: Option<RecordId>,
     /// Seconds since 1970, by its writer's clock.
     pub at: i64,
@@ -331,7 +333,7 @@ pub struct StrandedWrite {
     /// those count once if this write is ever shown.
     pub again: Edit,
     /// The write that stands in for it, if this device knows of one.
-    #[schema(value_type = Option<String>)]
+    #[schema(value_type = Option<Id>)]
     pub written_again: Option<UpdateId>,
 }
 

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use utoipa::ToSchema;
 
+use crate::schema::{Id, KindName};
 use crate::{DeviceId, EntryId, Kind, RecordId, UpdateId};
 
 /// Names what a client has seen of a device. Every reply carries one, and the client sends the
@@ -60,11 +61,11 @@ pub enum Request {
 #[serde(deny_unknown_fields)]
 pub struct Create {
     /// `person`, `sighting`, `roster` or `supply`.
-    #[schema(value_type = String)]
+    #[schema(value_type = KindName)]
     pub kind: Kind,
     /// The record that this one refers to.
     #[serde(default)]
-    #[schema(value_type = Option<String>)]
+    #[schema(value_type = Option<Id>)]
     pub about: Option<RecordId>,
     pub fields: BTreeMap<String, Value>,
     /// Any text that the client picks. A retry with the same key does not apply twice.
@@ -81,12 +82,12 @@ pub struct Edit {
     /// Settles counts that differ: for each field, the `by` of the one to keep. Unlike setting it to the number that was
     /// read, this loses no amount that is added in between.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    #[schema(value_type = BTreeMap<String, String>)]
+    #[schema(value_type = BTreeMap<String, Id>)]
     pub keep: BTreeMap<String, UpdateId>,
     /// The `by` of each value that the person saw. Any other value stays beside the new one.
     /// So does a value that this device has never shown or received. The reply lists what was replaced.
     /// Without it, the edit replaces the values that the device has now, and the reply lists them.
-    #[schema(value_type = Option<Vec<String>>)]
+    #[schema(value_type = Option<Vec<Id>>)]
     pub seen: Option<Vec<UpdateId>>,
     /// Any text that the client picks. A retry with the same key does not apply twice.
     pub key: Option<String>,
@@ -114,9 +115,9 @@ pub const MAX_RESULTS: u32 = 2000;
 /// A page of the records of one kind, in id order.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct List {
-    #[schema(value_type = String)]
+    #[schema(value_type = KindName)]
     pub kind: Kind,
-    #[schema(value_type = Option<String>)]
+    #[schema(value_type = Option<Id>)]
     pub after: Option<RecordId>,
     /// At most `MAX_RESULTS`.
     pub limit: u32,

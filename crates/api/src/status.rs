@@ -9,6 +9,7 @@ use crate::{CampNews, HeldBack};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
+    #[schema(format = Int64, maximum = 4_294_967_295_u32)]
     pub device: u32,
     pub name: String,
     pub role: String,

@@ -61,6 +61,8 @@ struct Global {
     #[arg(long, global = true)]
     json: bool,
     /// Forget what the device has shown before, and accept its answers even if it has lost some of that
+    // It ends "catching up" at once, which is all that it gains. It is off because records may then go back to older
+    // versions. Use it when what the device lost is gone for good. See journal/carrying-on.md.
     #[arg(long, global = true)]
     new_session: bool,
 }

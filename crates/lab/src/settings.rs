@@ -19,9 +19,11 @@ pub struct Settings {
     pub policy: Policy,
     /// One way, on every link.
     pub latency: Time,
-    /// Simulated devices hand over their bytes in small pieces of random sizes.
+    /// Simulated devices hand over their bytes in small pieces of random sizes. That tests framing, and the gain was
+    /// not measured. It is off because real links do not behave so. Turn it on in fault tests (journal/the-lab.md).
     pub ragged: bool,
-    /// An edit names the values that its person read, and replaces only those.
+    /// An edit names the values that its person read, and replaces only those. That tests `seen`, and the gain was not
+    /// measured. It is off because the scenarios' edits name nothing. Turn it on to test disputes (journal/the-lab.md).
     pub careful_edits: bool,
     /// The devices, by index, that were enrolled after the fleet set out, so that no other knows of them at first.
     pub latecomers: BTreeSet<usize>,
@@ -29,7 +31,9 @@ pub struct Settings {
     pub deaf: BTreeSet<(usize, usize)>,
     /// How many writes of each sort to time on their way to every shelter, besides the probes.
     pub samples: usize,
-    /// Devices are asked for their counters as each pass of under 2 seconds begins and ends.
+    /// Devices are asked for their counters as each pass of under 2 seconds begins and ends. That shows where
+    /// such a pass's bytes go. It is off because it adds requests, at a cost that was not measured. Turn it on to study
+    /// short passes (journal/short-contacts.md).
     pub meters_short_passes: bool,
     pub observer: Option<Arc<dyn Observer>>,
     pub progress: Arc<Progress>,

@@ -101,16 +101,22 @@ pub enum Action {
     News,
 }
 
-/// How bodies choose their carriers. All but the first are there to be compared with it.
+/// How bodies choose their carriers. Devices in the field always use the first. Turn another on, with the lab's
+/// `--policy`, only to compare it with that. The figures are for `valley-1000` in ordinary traffic at commit 43e5b8c,
+/// where the score took 53.3 hours to call a write lasting (p95) and moved 2,362 MB: see journal/routing-bodies.md.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Policy {
     #[default]
     Score,
+    /// Gains 5.5 hours. It is off because it moves 3,336 MB.
     Flood,
+    /// Gains 4.9 hours. It is off because it moves 3,313 MB, and is 3% slower when every update is large.
     Random,
+    /// Gains 1.4 hours. It is off because it moves 2% more, and is 2% slower when every update is large.
     Spray,
-    /// Spraying, with the first carrier charged as the score would charge it.
+    /// Spraying, with the first carrier charged as the score would charge it. It gains 2.1 hours, and ties when every
+    /// update is large. It is off because it moves 2% more.
     Charge,
 }
 

@@ -98,6 +98,11 @@ fn the_api_describes_itself_and_has_metrics() {
     for reference in text.split("\"$ref\":\"#").skip(1).map(|rest| rest.split('"').next().unwrap()) {
         assert!(description.pointer(reference).is_some(), "{reference} is not described");
     }
+    let schemas = &description["components"]["schemas"];
+    assert_eq!(schemas["VersionView"]["properties"]["digest"]["format"], "int64");
+    assert_eq!(schemas["Create"]["properties"]["kind"]["$ref"], "#/components/schemas/Kind");
+    assert_eq!(schemas["Kind"]["enum"], serde_json::json!(["person", "sighting", "roster", "supply"]));
+    assert!(schemas["Id"]["pattern"].is_string());
     for (path, operations) in description["paths"].as_object().unwrap() {
         for method in ["GET", "POST", "PATCH"] {
             let served = !call(method, path.replace(['{', '}'], "").as_str()).contains("no_such_route");

@@ -33,15 +33,23 @@ pub struct Draw {
     #[arg(long)]
     pub harm: Option<Harm>,
     /// Give handhelds and drones 0.4 to 2 MB of disk in every world, and not just one in five.
+    // It reaches full devices five times as often; how many more bugs that finds was not measured. It is off so that a
+    // seed keeps its world. Turn it on after a change to room or eviction. See journal/blocked-slices.md.
     #[arg(long)]
     pub tiny_disks: bool,
     /// Heal for nine days, which is past every timer. Then play another burst, and heal again.
+    // It finds what goes wrong only after days: with tiny disks, 1 of 1,500 worlds with many losses. It is off because
+    // each world takes longer. Turn it on after a change to timers or to losses. See journal/carrying-on.md.
     #[arg(long)]
     pub aftermath: bool,
     /// Draw worlds of another kind: bursts of heavy writes on one camp's slow radio. No harm comes, unless given.
+    // It finds late third copies, which other worlds rarely have. It is off because it draws nothing else. Turn it on
+    // after a change to how a camp shares its radio. journal/three-disks-in-two-minutes.md has the counts.
     #[arg(long, conflicts_with_all = ["tiny_disks", "aftermath"])]
     pub crowded_radio: bool,
     /// Add partial range, devices that were enrolled late, vehicles that write, and devices that hang.
+    // It tests repeaters and late certificates; how many more bugs that finds was not measured. It is off so that a seed
+    // keeps its world. Turn it on after a change to links. See journal/bug-sightings-stop-at-the-edge-of-a-camp.md.
     #[arg(long, conflicts_with = "crowded_radio")]
     pub patchy: bool,
 }

@@ -6,6 +6,7 @@ use axum::Router;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::routing::{get, post};
+use floodline_api::schema::{Id, KindName};
 use floodline_api::{
     Create, DeviceId, Edit, EntryId, Found, Kind, Links, List, Listing, Marks, Reading, RecordId, Request, Search,
     Status, Stranded, UpdateId, Written,
@@ -49,7 +50,7 @@ pub fn v1() -> Router<Handle> {
 #[openapi(
     info(title = "Floodline", description = "One device's view of the valley's records."),
     paths(create, list, read, edit, fetch, release, search, links, marks, accept_marks, stage, stranded, held_back, carry_on, lost, revoke, invite, status),
-    components(schemas(Problem)),
+    components(schemas(Problem, Id, KindName)),
     security(("token" = []))
 )]
 struct Description;
@@ -92,10 +93,10 @@ async fn create(client: Client, Body(create): Body<Create>) -> Outcome {
 #[into_params(parameter_in = Query)]
 struct Page {
     /// `person`, `sighting`, `roster` or `supply`.
-    #[param(value_type = String)]
+    #[param(value_type = KindName)]
     kind: Kind,
     /// The `next` of the page before.
-    #[param(value_type = Option<String>)]
+    #[param(value_type = Option<Id>)]
     after: Option<RecordId>,
     /// 100 if left out.
     limit: Option<u32>,
@@ -110,14 +111,14 @@ async fn list(client: Client, Query(Page { kind, after, limit }): Query<Page>) -
 /// Read a record
 ///
 /// It is whole, partial or unavailable here. The last says nothing of whether it exists, and so is not a 404.
-#[utoipa::path(get, path = "/v1/records/{id}", params(("id" = String, Path)), responses((status = OK, body = Answer<Reading>)))]
+#[utoipa::path(get, path = "/v1/records/{id}", params(("id" = Id, Path)), responses((status = OK, body = Answer<Reading>)))]
 async fn read(client: Client, Path(id): Path<RecordId>) -> Outcome {
     client.ask(Request::Read(id)).await
 }
 
 /// Set, unset or add to some fields of a record
 #[utoipa::path(
-    patch, path = "/v1/records/{id}", params(("id" = String, Path)), request_body = Edit,
+    patch, path = "/v1/records/{id}", params(("id" = Id, Path)), request_body = Edit,
     responses((status = OK, body = Answer<Written>))
 )]
 async fn edit(client: Client, Path(id): Path<RecordId>, Body(edit): Body<Edit>) -> Outcome {
@@ -125,13 +126,13 @@ async fn edit(client: Client, Path(id): Path<RecordId>, Body(edit): Body<Edit>) 
 }
 
 /// Read a record, and send for whatever is missing
-#[utoipa::path(post, path = "/v1/records/{id}/fetch", params(("id" = String, Path)), responses((status = OK, body = Answer<Reading>)))]
+#[utoipa::path(post, path = "/v1/records/{id}/fetch", params(("id" = Id, Path)), responses((status = OK, body = Answer<Reading>)))]
 async fn fetch(client: Client, Path(id): Path<RecordId>) -> Outcome {
     client.ask(Request::Fetch(id)).await
 }
 
 /// Stop keeping a record that this device wrote, once it is safe elsewhere
-#[utoipa::path(post, path = "/v1/records/{id}/release", params(("id" = String, Path)), responses((status = OK, body = Answer<Done>)))]
+#[utoipa::path(post, path = "/v1/records/{id}/release", params(("id" = Id, Path)), responses((status = OK, body = Answer<Done>)))]
 async fn release(client: Client, Path(id): Path<RecordId>) -> Outcome {
     client.ask(Request::Release(id)).await
 }
@@ -174,7 +175,7 @@ async fn accept_marks(client: Client) -> Outcome {
 }
 
 /// Ask how safe one of this device's writes is
-#[utoipa::path(get, path = "/v1/updates/{id}/stage", params(("id" = String, Path)), responses((status = OK, body = Answer<StageNow>)))]
+#[utoipa::path(get, path = "/v1/updates/{id}/stage", params(("id" = Id, Path)), responses((status = OK, body = Answer<StageNow>)))]
 async fn stage(client: Client, Path(id): Path<UpdateId>) -> Outcome {
     client.ask(Request::Stage(id)).await
 }
@@ -211,13 +212,13 @@ async fn carry_on(client: Client) -> Outcome {
 }
 
 /// At a shelter: declare a device gone for good, so that its copies are made again
-#[utoipa::path(post, path = "/v1/devices/{number}/lost", params(("number" = u32, Path)), responses((status = OK, body = Answer<Done>)))]
+#[utoipa::path(post, path = "/v1/devices/{number}/lost", params(("number" = u32, Path, format = Int64, maximum = 4_294_967_295_u32)), responses((status = OK, body = Answer<Done>)))]
 async fn lost(client: Client, Path(number): Path<u32>) -> Outcome {
     client.ask(Request::DeclareLost(DeviceId(number))).await
 }
 
 /// At a shelter: declare a device lost, and have every device refuse its links and receipts
-#[utoipa::path(post, path = "/v1/devices/{number}/revoke", params(("number" = u32, Path)), responses((status = OK, body = Answer<Done>)))]
+#[utoipa::path(post, path = "/v1/devices/{number}/revoke", params(("number" = u32, Path, format = Int64, maximum = 4_294_967_295_u32)), responses((status = OK, body = Answer<Done>)))]
 async fn revoke(client: Client, Path(number): Path<u32>) -> Outcome {
     client.ask(Request::Revoke(DeviceId(number))).await
 }
