@@ -213,3 +213,18 @@ fn a_camps_copies_do_not_all_depend_on_one_shelters_volunteers() {
     site.serve("phone");
     until("the coordinator's phone keeps copies too", || site.json("phone", "status")["duty"] == "keeper");
 }
+
+#[test]
+fn undoing_a_shelters_edits_leaves_its_volunteers_alone() {
+    let mut site = Site::with(&["north,shelter,North", "south,shelter,South"]);
+    site.tune(&["south", "ana"], radio());
+    site.run("", "delegate north");
+    ["north", "south"].into_iter().for_each(|shelter| site.serve(shelter));
+    site.run("ana", &format!("{} --name Ana", site.invite("north")));
+    site.serve("ana");
+    let roster = site.write("ana", "roster create Hall");
+    site.run("ana", &format!("roster check-in {roster} 'Bo Chen'"));
+    until("the check-in has arrived", || site.run("south", &format!("read {roster}")).contains("Bo Chen"));
+    assert!(site.json("south", "revoke north --yes --undo-since always")["undone"] == 0);
+    site.shows("south", &format!("read {roster}"), &["Bo Chen"]);
+}

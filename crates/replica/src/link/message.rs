@@ -417,6 +417,8 @@ pub(crate) enum Answer {
         bodies: BTreeMap<UpdateId, Body>,
     },
     Matches {
+        /// The fingerprint of the search as the hub took it. Matches for any other would be passed off as complete.
+        search: [u8; 8],
         matches: Vec<Match>,
         scope: Scope,
         /// The search stopped short.
