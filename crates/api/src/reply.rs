@@ -152,6 +152,9 @@ pub struct RecordView {
     pub fields: BTreeMap<String, Vec<ValueView>>,
     /// Fields with a value still on its way. They are left out of `fields`.
     pub pending: Vec<String>,
+    /// In a read, the values of each field that is `pending` only because some long value has not arrived.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub pending_values: BTreeMap<String, PendingValues>,
     /// The fields whose mark of "do not disclose" is in force, each with the updates that a shelter must name as
     /// `seen` to lift it. A mark that a handheld has overwritten or unset is still in force.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -213,6 +216,26 @@ pub struct ValueView {
     /// That device is a shelter, and has not been revoked.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub by_shelter: bool,
+}
+
+/// The concurrent values of a field that cannot be shown whole. A missing value may never come, so it hides no other.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct PendingValues {
+    pub here: Vec<ValueView>,
+    pub awaited: Vec<AwaitedValue>,
+}
+
+/// A long value of which only the summary has arrived. An edit that names it in `seen` replaces it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct AwaitedValue {
+    #[schema(value_type = String)]
+    pub by: UpdateId,
+    /// The name of that update's device.
+    pub device: String,
+    /// Seconds since 1970, by that device's clock.
+    pub at: i64,
+    /// That device has been declared lost or revoked, so the value comes only if another device has a copy.
+    pub lost: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

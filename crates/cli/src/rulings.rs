@@ -21,7 +21,14 @@ pub enum Command {
     /// List the devices that this one knows of, and which are lost or revoked
     Devices,
     /// At a shelter: a device has been destroyed, so have the copies that it held made again
-    Lost(Subject),
+    Lost {
+        #[command(flatten)]
+        subject: Subject,
+        /// Also give up its long values that have not arrived here, and write again what they replaced. It is off
+        /// because another device may still have them: use it once `fetch` has failed to bring them
+        #[arg(long)]
+        restore: bool,
+    },
     /// At a shelter: a device may be in the wrong hands, so do that and also have every device refuse it
     Revoke {
         #[command(flatten)]
@@ -82,7 +89,7 @@ impl Command {
         roll.devices = roll.call("devices", &())?;
         match self {
             Self::Devices => roll.list(),
-            Self::Lost(subject) => roll.rule(&subject, false, None),
+            Self::Lost { subject, restore } => roll.rule(&subject, false, restore.then_some(i64::MIN)),
             Self::Revoke { subject, undo_since } => roll.rule(&subject, true, undo_since),
             Self::Reinstate { subject, its_victims, key } => roll.reinstate(&subject, its_victims, &key),
         }
@@ -143,6 +150,10 @@ impl Roll<'_> {
                 names.join(", ")
             );
         }
+        ensure!(
+            revoke || undo_since.is_none() || self.known(device).all(|it| !it.revoked),
+            "{name} has been revoked: use `floodline revoke --undo-since` to put back what it overwrote"
+        );
         let (verb, request) =
             if revoke { ("revoke", Request::Revoke(device)) } else { ("declare lost", Request::DeclareLost(device)) };
         subject.confirm(&format!("Only the fleet's key can undo this.{notes}\nReally {verb} {name}?"))?;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use floodline_api::{
-    Coverage, Edit, Found, Hit, Kind, Listing, Reading, RecordView, Scope, Stage, UpdateId, ValueView,
+    Coverage, Edit, Found, Hit, Kind, Listing, PendingValues, Reading, RecordView, Scope, Stage, UpdateId, ValueView,
 };
 use floodline_names::LIKELY;
 
@@ -34,6 +34,19 @@ fn age(view: &RecordView) -> String {
 fn value(value: &ValueView) -> String {
     let text = if value.removed { "(removed)".into() } else { plain(&value.value) };
     if value.revoked { text + " (from a device since revoked)" } else { text }
+}
+
+/// A line for each value, with the update that `--seen` would name.
+fn pending_values(values: &PendingValues) -> Vec<String> {
+    let here = values.here.iter().map(|one| match one.by {
+        Some(by) => format!("{}  [{}, {by}]", value(one), one.device.as_deref().unwrap_or("?")),
+        None => value(one),
+    });
+    let awaited = values.awaited.iter().map(|one| {
+        let state = if one.lost { "not here, and its device is lost" } else { "on its way" };
+        format!("({state})  [{}, {}]", one.device, one.by)
+    });
+    here.chain(awaited).collect()
 }
 
 /// Every value of a field on one line.
@@ -98,7 +111,10 @@ pub fn reading(reading: &Reading, sent_for: bool) -> String {
             _ => [field.clone(), value(one)],
         }));
     }
-    rows.extend(view.pending.iter().map(|field| [field.clone(), "(on its way)".into()]));
+    for field in &view.pending {
+        let values = view.pending_values.get(field).map_or_else(|| vec!["(on its way)".into()], pending_values);
+        rows.extend(values.into_iter().map(|text| [field.clone(), text]));
+    }
     text += &table(rows);
     if view.fields.values().any(|values| values.len() > 1) {
         text += "Writers disagreed, and every value is shown. `floodline edit` settles it.\n";

@@ -1,6 +1,6 @@
 //! Reading a record's fields as text, and editing them without overwriting anything unseen.
 
-use floodline_api::{Edit, RecordView, UpdateId};
+use floodline_api::{Edit, RecordView, UpdateId, ValueView};
 use serde_json::Value;
 
 /// The updates that wrote what a view shows of these fields.
@@ -10,6 +10,12 @@ pub fn seen(view: &RecordView, wanted: impl Fn(&str) -> bool) -> Vec<UpdateId> {
     seen.sort();
     seen.dedup();
     seen
+}
+
+/// A field's values, or those that have arrived if it is pending.
+pub fn values_here<'a>(view: &'a RecordView, field: &str) -> &'a [ValueView] {
+    let arrived = || view.pending_values.get(field).map(|values| &values.here);
+    view.fields.get(field).or_else(arrived).map_or(&[], Vec::as_slice)
 }
 
 /// An edit that sets one field.

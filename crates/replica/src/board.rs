@@ -19,7 +19,7 @@ use crate::volumes::Volume;
 
 const NOTICE: &str = "notice";
 const FORGOTTEN: &[u8] = b"forgotten ";
-const MAX_NOTICE_BYTES: usize = 512 << 10;
+pub(crate) const MAX_NOTICE_BYTES: usize = 512 << 10;
 
 /// In the order in which they are passed on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -32,6 +32,8 @@ pub(crate) enum Topic {
     /// Part of a shelter's or a vehicle's receipt for all that it holds, or a handheld's for what they are short of.
     Holdings(Volume),
     Anchor,
+    /// Its author has been declared lost, and is running all the same. It has no content.
+    Found,
 }
 
 impl Topic {
@@ -74,6 +76,7 @@ pub(crate) enum Content {
     Asks(Asks),
     Holdings(Holdings),
     Anchor(Anchor),
+    Found,
 }
 
 impl Notice {
@@ -98,6 +101,7 @@ impl Notice {
             Topic::Asks => Content::Asks(decode(&self.content)?),
             Topic::Holdings(_) => Content::Holdings(decode(&self.content)?),
             Topic::Anchor => Content::Anchor(decode(&self.content)?),
+            Topic::Found => Content::Found,
         })
     }
 
@@ -114,7 +118,7 @@ impl Notice {
                     decode::<Annulment>(&self.content).is_some_and(|it| it.is_genuine(&roll.fleet.root))
                 }
                 (Topic::Ruling(_), role) => role == Role::Shelter,
-                (Topic::Enrolled | Topic::Asks | Topic::Holdings(_) | Topic::Anchor, _) => true,
+                (Topic::Enrolled | Topic::Asks | Topic::Holdings(_) | Topic::Anchor | Topic::Found, _) => true,
             };
             if !entitled || self.content.len() > MAX_NOTICE_BYTES {
                 return Err(Fault::Forged);
@@ -181,7 +185,7 @@ impl Board {
                 self.asks.insert(author, asks);
                 false
             }
-            (Content::Holdings(_) | Content::Anchor(_), _) => false,
+            (Content::Holdings(_) | Content::Anchor(_) | Content::Found, _) => false,
         }
     }
 

@@ -141,7 +141,7 @@ impl Replica {
     fn outbid(&mut self, topic: Topic, version: u64, remembered: Content) {
         match remembered {
             Content::Enrolled(old) => self.publish_above(version, topic, &self.certificates_with(old)),
-            Content::Ruling(_) => self.publish_above(version, topic, &()),
+            Content::Ruling(_) | Content::Found => self.publish_above(version, topic, &()),
             Content::Annulment(annulment) => self.publish_above(version, topic, &annulment),
             Content::Asks(_) => self.publish_above(version, topic, &self.wishes.asks()),
             Content::Anchor(_) => self.publish_above(version, topic, &self.anchor()),
@@ -183,6 +183,7 @@ impl Replica {
         }
         if let Topic::Ruling(_) = pin.0 {
             self.await_again();
+            self.review_wishes();
             self.replace_lost_keepers();
         }
         if let Topic::Ruling(Ruling::Readmitted(..) | Ruling::Annulled(_)) = pin.0 {

@@ -69,7 +69,7 @@ impl Replica {
             }
             self.disk.save(Table::State, KEY, hollow);
         }
-        self.give_receipts(self.hold.held().streams().collect());
+        self.give_latest_receipts();
         self.review_all_awaited();
         self.publish_holdings();
     }

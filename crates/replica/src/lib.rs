@@ -37,6 +37,8 @@ mod score;
 mod scrub;
 mod sheltered;
 pub mod staging;
+#[cfg(test)]
+mod testbed;
 mod timers;
 mod undoing;
 mod vector;

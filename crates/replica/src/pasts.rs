@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
+use floodline_record::Update;
 
 use crate::cargo::Parcel;
 use crate::client::Seen;
@@ -132,7 +133,16 @@ impl Replica {
     }
 
     /// The writes of a slice, as if their writers had just handed them in. Some may lack their bodies.
-    pub(crate) fn unseal(&self, Slice { span, mut needs, updates, .. }: Slice) -> Vec<Handed> {
+    pub(crate) fn unseal(&self, slice: Slice) -> Vec<Handed> {
+        self.unseal_only(slice, |_| true).collect()
+    }
+
+    /// The same for some of them. Each signature is checked only when its write is taken from the iterator.
+    pub(crate) fn unseal_only(
+        &self,
+        Slice { span, mut needs, updates, .. }: Slice,
+        is_wanted: impl Fn(&Update) -> bool,
+    ) -> impl Iterator<Item = Handed> {
         let rows = self.pasts.within(span).filter_map(|row| Some((row.first..).zip(Pasts::load(&*self.disk, row)?)));
         let mut pasts: BTreeMap<_, _> = rows.flatten().collect();
         let overlaps =
@@ -140,7 +150,8 @@ impl Replica {
         let lots = self.hold.parcels.keys().chain(self.strays.parcels()).filter(overlaps);
         let parcels = lots.filter_map(|lot| self.disk.load::<Parcel>(Table::Parcels, &encode(lot))?.open());
         let mut bodies: BTreeMap<_, _> = parcels.flatten().collect();
-        let writes = (span.first..=span.last).zip(updates).filter_map(|(n, update)| {
+        let wanted = (span.first..=span.last).zip(updates).filter(move |(_, update)| is_wanted(update));
+        wanted.filter_map(move |(n, update)| {
             let ((proof, seen), body) = (pasts.remove(&n)?, bodies.remove(&update.id));
             let (write, witnesses) =
                 (Write { update: Arc::unwrap_or_clone(update), body, proof }, vec![span.stream.0.device]);
@@ -148,7 +159,6 @@ impl Replica {
             let verdict =
                 if write.body.is_some() { write.verify(&self.roll) } else { write.verify_summary(&self.roll) };
             verdict.is_ok().then(|| Handed { write, needs: needs.clone(), witnesses, seen, after: None })
-        });
-        writes.collect()
+        })
     }
 }

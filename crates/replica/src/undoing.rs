@@ -1,4 +1,5 @@
-//! Finding what a revoked device overwrote, so that a person can write it again.
+//! Finding what a revoked device overwrote, so that a person can write it again. For a device that is only lost, that
+//! is just what it overwrote with long values that never arrived.
 //!
 //! A record keeps no history, but a shelter's log does. It is read twice: for the device's edits, and then for every
 //! update to the records that they touched.
@@ -63,13 +64,17 @@ impl Replica {
         search.passes[pass] = items.last().map(|(position, _)| position + 1);
         for (_, span) in items {
             let roll = &self.roll;
+            let has_body = |id| self.hold.has_body(&*self.disk, id);
             self.log.visit(&*self.disk, span, |_, update| {
                 let writer = update.id.writer.device;
                 let is_its_volunteer =
                     || roll.certificate(writer).is_some_and(|it| it.sponsor() == Some(search.device));
                 if pass == 0 {
                     let is_its = roll.is_revoked(writer) && (writer == search.device || is_its_volunteer());
-                    if is_its && !update.is_create() && update.at >= search.since {
+                    let is_unreadable = || {
+                        writer == search.device && roll.is_lost(writer) && update.body.is_some() && !has_body(update.id)
+                    };
+                    if (is_its || is_unreadable()) && !update.is_create() && update.at >= search.since {
                         search.suspect.insert(update.id);
                         search.histories.entry(update.record()).or_default();
                     }
@@ -87,17 +92,21 @@ impl Replica {
         let (mut now, mut clean, mut counts) = (Record::default(), Record::default(), BTreeSet::new());
         for update in history {
             now.apply(update);
-            if suspect.contains(&update.id) {
+            if !suspect.contains(&update.id) {
+                clean.apply(update);
+            } else if self.roll.is_revoked(update.id.writer.device) {
                 let amounts = update.changes.iter().filter(|change| matches!(change.action, Action::Add(_)));
                 counts.extend(amounts.map(|change| change.field.to_string()));
-            } else {
-                clean.apply(update);
             }
         }
         undone.counts.extend(counts.into_iter().map(|field| (id, field)));
 
         for (name, field) in &now.fields {
-            let (bad, good): (Vec<_>, Vec<_>) = field.values.iter().partition(|value| suspect.contains(&value.by));
+            let is_bad = |value: &&Value| {
+                let is_unreadable = || value.slot != Slot::Removed && self.json_of(field, value).is_none();
+                suspect.contains(&value.by) && (self.roll.is_revoked(value.by.writer.device) || is_unreadable())
+            };
+            let (bad, good): (Vec<_>, Vec<_>) = field.values.iter().partition(is_bad);
             // A mark may have been set in good faith, and only a person should lift it.
             let is_mark = |value: &&Value| &**name == MARK && value.slot != Slot::Removed && !is_false(value);
             if bad.is_empty() || bad.iter().any(is_mark) {

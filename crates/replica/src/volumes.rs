@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use floodline_fleet::Role;
 use serde::{Deserialize, Serialize};
 
-use crate::board::{Content, Pin, Versions};
+use crate::board::{Content, MAX_NOTICE_BYTES, Pin, Topic, Versions};
 use crate::custody::{COPIES, Standing};
 use crate::duty::Duty;
 use crate::holdings::{Holdings, Lane, Lot};
@@ -16,6 +16,8 @@ use crate::link::message::Trade;
 use crate::{Millis, Replica};
 
 const WEEK: Millis = Millis::hours(7 * 24);
+/// A lot takes at most 23 bytes, if it is the only one of its stream.
+const MAX_LOTS: usize = MAX_NOTICE_BYTES / 24;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Volume(u16);
@@ -26,17 +28,31 @@ impl Volume {
     }
 }
 
+/// Moves what would not fit in one notice on to the next volume.
+fn bounded(mut volumes: BTreeMap<Volume, Holdings>) -> BTreeMap<Volume, Holdings> {
+    let mut fitting = BTreeMap::new();
+    while let Some((volume, mut held)) = volumes.pop_first() {
+        if let Some(next) = volume.0.checked_add(1).filter(|_| held.lots().nth(MAX_LOTS).is_some()) {
+            let next = volumes.entry(Volume(next)).or_default();
+            held.lots().skip(MAX_LOTS).for_each(|lot| next.insert(lot));
+            held = held.lots().take(MAX_LOTS).collect();
+        }
+        fitting.insert(volume, held);
+    }
+    fitting
+}
+
 impl Replica {
     /// What this device pledges to the whole valley.
     pub(crate) fn pledged_volumes(&self) -> BTreeMap<Volume, Holdings> {
         if self.me.role == Role::Handheld {
-            return [(Volume::default(), self.stopgaps())].into();
+            return bounded([(Volume::default(), self.stopgaps())].into());
         }
         let parcels = self.hold.parcels.iter().map(|(&lot, manifest)| (manifest.arrived, lot));
         let loose = self.log.loose_spans().flat_map(Lot::both).map(|lot| (self.now, lot));
         let mut volumes = BTreeMap::<_, Holdings>::new();
         parcels.chain(loose).for_each(|(arrived, lot)| volumes.entry(Volume::at(arrived)).or_default().insert(lot));
-        volumes.into_iter().map(|(volume, held)| (volume, self.whole(&held))).collect()
+        bounded(volumes.into_iter().map(|(volume, held)| (volume, self.whole(&held))).collect())
     }
 
     /// A handheld forgets the volumes that are wholly below its floor, and vehicles' that shelters have taken over. If
@@ -74,6 +90,12 @@ impl Replica {
     /// The log of a member that was once a keeper stands still, and it begins no volume that is wholly beyond that.
     pub(crate) fn has_use_for(&self, pin @ (_, author): Pin, content: &Content) -> bool {
         let Content::Holdings(volume) = content else { return true };
+        // A handheld pledges only a few parcels, so a further volume of its own could only be padding.
+        if pin.0 != Topic::Holdings(Volume::default())
+            && self.roll.get(author).is_some_and(|it| it.role == Role::Handheld)
+        {
+            return false;
+        }
         let is_idle = matches!(self.duty, Duty::Member { .. }) && !self.keeper;
         let is_further = self.board.version(pin) == 0 && self.board.volumes_of(author).next().is_some();
         !(is_idle && is_further) || volume.lots().any(|lot| self.log.vector().get(lot.span.stream) >= lot.span.first)
@@ -86,5 +108,26 @@ impl Replica {
         for id in ahead.map(|(&id, _)| id).collect::<Vec<_>>() {
             self.send(id, Trade::Recall(self.board.versions(false)));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_record::{DeviceId, Writer};
+
+    use super::*;
+    use crate::rows::encode;
+    use crate::vector::{Span, Stream};
+
+    #[test]
+    fn a_week_of_very_many_streams_is_pledged_whole_in_notices_that_peers_accept() {
+        let lot = |n| {
+            let stream = Stream(Writer { device: DeviceId(u32::MAX - n), incarnation: u32::MAX });
+            Lot { lane: Lane::Edits, span: Span { stream, first: 1 << 29, last: 1 << 30 } }
+        };
+        let weeks = [(Volume(3), (0..70_000).map(lot).collect()), (Volume(4), (70_000..70_010).map(lot).collect())];
+        let volumes = bounded(weeks.into());
+        assert!(volumes.values().all(|volume| encode(volume).len() <= MAX_NOTICE_BYTES));
+        assert_eq!(volumes.values().flat_map(Holdings::lots).collect::<Holdings>(), (0..70_010).map(lot).collect());
     }
 }

@@ -59,5 +59,6 @@ fn view(id: UpdateId, create: &Update) -> RecordView {
         copy_of: None,
         fields: create.set.iter().map(|(field, value)| (field.clone(), shown(value.clone()))).collect(),
         pending: Vec::new(),
+        pending_values: Default::default(),
     }
 }

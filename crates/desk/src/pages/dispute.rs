@@ -2,7 +2,7 @@
 
 use axum::response::Redirect;
 use axum::{Extension, Form};
-use floodline_api::{Edit, GUEST, RecordView, ValueView};
+use floodline_api::{AwaitedValue, Edit, GUEST, PendingValues, RecordView, ValueView};
 use maud::{Markup, html};
 
 use super::form::{self, Typed, hidden, seen_text};
@@ -10,31 +10,49 @@ use super::icons::icon;
 use super::parts::{field_label, field_value};
 use super::{Path, address};
 use crate::entry::EntryId;
-use crate::fields::{seen, setting};
+use crate::fields::{setting, values_here};
 use crate::guard::Visitor;
 use crate::problem::{Outcome, Problem};
 use crate::words::since;
 
 pub fn show(id: &EntryId, view: &RecordView, field: &str, now: i64) -> Markup {
+    sides(id, field, &view.fields[field], &[], now)
+}
+
+/// The same for a field of which only some values have arrived. Keeping one gives up the others unread.
+pub fn show_pending(id: &EntryId, field: &str, values: &PendingValues, now: i64) -> Markup {
+    sides(id, field, &values.here, &values.awaited, now)
+}
+
+fn sides(id: &EntryId, field: &str, values: &[ValueView], awaited: &[AwaitedValue], now: i64) -> Markup {
     let by = |value: &ValueView| value.by.map(|by| by.to_string()).unwrap_or_default();
+    let seen: Vec<_> = values.iter().filter_map(|value| value.by).chain(awaited.iter().map(|value| value.by)).collect();
+    // A value that can still be sent for should be read before anybody decides against it.
+    let may_settle = awaited.iter().all(|value| value.lost);
     html! {
         section.card.dispute {
             h2 { (icon("warning")) (say!("record.dispute_title", field = field_label(field))) }
-            p { (say!("record.dispute_why")) }
+            p { @if may_settle { (say!("record.dispute_why")) } @else { (say!("record.dispute_waits")) } }
             div.sides {
-                @for value in &view.fields[field] {
+                @for value in values {
                     (form::action(&(address(id) + "/resolve"), html! {
                         (hidden("field", field))
                         (hidden("keep", &by(value)))
-                        (hidden("seen", &seen_text(&seen(view, |name| name == field))))
+                        (hidden("seen", &seen_text(&seen)))
                         div.value {
                             @if !value.removed { (field_value(field, &value.value)) }
                             @else if field.starts_with(GUEST) { (say!("record.checked_out")) }
                             @else { (say!("record.removed")) }
                         }
                         p.aside { (say!("record.by", device = value.device.as_deref().unwrap_or("?"), when = since(value.at, now))) }
-                        button { (say!("record.keep")) }
+                        @if may_settle { button { (say!("record.keep")) } }
                     }))
+                }
+                @for value in awaited {
+                    div {
+                        div.value.pending { @if value.lost { (say!("record.writer_lost")) } @else { (say!("record.on_its_way")) } }
+                        p.aside { (say!("record.by", device = &value.device, when = since(value.at, now))) }
+                    }
                 }
             }
         }
@@ -49,7 +67,7 @@ pub async fn resolve(
 ) -> Outcome<Redirect> {
     let view = visit.device.read(id.record).await?.ok_or_else(Problem::not_here)?;
     let (field, keep) = (typed.get("field"), typed.get("keep").parse().ok());
-    let kept = view.fields.get(field).into_iter().flatten().find(|value| value.by == keep);
+    let kept = values_here(&view, field).iter().find(|value| value.by == keep);
     let edit = match kept.ok_or_else(|| Problem::invalid(say!("record.already_resolved")))? {
         kept if kept.removed => Edit { unset: vec![field.into()], ..Edit::default() },
         &ValueView { by: Some(by), ref value, .. } if value.is_i64() => {

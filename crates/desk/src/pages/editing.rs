@@ -2,7 +2,7 @@
 
 use axum::response::{Redirect, Response};
 use axum::{Extension, Form};
-use floodline_api::{Edit, RecordView};
+use floodline_api::{Edit, PendingValues, RecordView};
 use maud::{Markup, html};
 use serde_json::{Map, Value};
 
@@ -13,7 +13,7 @@ use super::frame::Page;
 use super::icons::icon;
 use super::{Path, address, dispute, rosters};
 use crate::entry::{CHECKED_OUT, Entry, EntryId, FOLLOWS, Source};
-use crate::fields::{is_disputed, seen, setting, text};
+use crate::fields::{is_disputed, seen, setting, text, values_here};
 use crate::guard::Visitor;
 use crate::people::{Graph, keep_check_in};
 use crate::problem::{Outcome, Problem};
@@ -77,9 +77,10 @@ pub async fn form(Extension(visit): Visitor, Path(id): Path<EntryId>) -> Outcome
     let (mut typed, mut shown) = (Typed::default(), Vec::new());
     for input in inputs(entry.source) {
         let field = field_of(&entry, input);
-        // A value that is still on its way cannot be corrected.
-        if !view.pending.contains(&field) {
-            let value = view.value(&field).map(|value| match value {
+        // A value that is still on its way cannot be corrected. If it may never come, a new one goes beside it.
+        let is_given_up = |values: &PendingValues| id.guest.is_none() && values.awaited.iter().all(|value| value.lost);
+        if !view.pending.contains(&field) || view.pending_values.get(&field).is_some_and(is_given_up) {
+            let value = values_here(&view, &field).first().map(|first| &first.value).map(|value| match value {
                 // A guest may be written as a name alone.
                 Value::String(_) if input.field == "name" => value,
                 _ if id.guest.is_some() => &value[input.field],
@@ -90,6 +91,7 @@ pub async fn form(Extension(visit): Visitor, Path(id): Path<EntryId>) -> Outcome
         }
     }
     let mut seen = seen(&view, |field| field == FOLLOWS || shown.iter().any(|shown| shown == field));
+    seen.extend(shown.iter().filter_map(|field| view.pending_values.get(field)?.here.first()?.by));
     if let Some(field) = id.guest_field() {
         // A guest is one value. Saving replaces only the one that fills the form, since another may have other details.
         let guest = view.fields.get(&field).and_then(|values| values.first());

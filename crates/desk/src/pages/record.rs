@@ -122,6 +122,9 @@ fn contents(visit: &Visit, id: &EntryId, view: &RecordView, now: i64) -> Markup 
     let writer = fields.iter().flat_map(|field| &view.fields[*field]).max_by_key(|value| value.at);
     html! {
         @for field in fields.iter().filter(|field| is_disputed(view, field)) { (dispute::show(id, view, field, now)) }
+        @for (field, values) in view.pending_values.iter().filter(|(field, values)| is_shown(id, field) && !values.here.is_empty()) {
+            (dispute::show_pending(id, field, values, now))
+        }
         @if !view.pending.is_empty() || view.kind.is_none() { (ask_for(visit, id, say!("record.partial"), say!("record.fetch"))) }
         div.card {
             dl.facts {

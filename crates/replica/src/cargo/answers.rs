@@ -10,7 +10,7 @@ use floodline_record::{Body, DeviceId, MAX_WRITE_BYTES, Record, RecordId, Update
 use serde::{Deserialize, Serialize};
 
 use super::wishes::{MAX_INQUIRY_NAMES, MAX_INQUIRY_RECORDS};
-use crate::board::Inquiry;
+use crate::board::{Inquiry, Topic};
 use crate::exchange::Exchange;
 use crate::fault::Fault;
 use crate::link::message::{Bond, Load, Offer, Urgency};
@@ -101,7 +101,7 @@ impl Replica {
         // A report that is older than its asker's log cannot be brought up to date, and the ask came ahead of that log.
         let reports = self.index.is_complete() && self.exchanges.get(&id).is_some_and(Exchange::has_had_its_chance);
         let (mut sizes, mut unreported) = (BTreeMap::new(), Vec::new());
-        for (&asker, asks) in askers.filter(|&(&asker, _)| !self.roll.is_lost(asker)) {
+        for (&asker, asks) in askers.filter(|&(&asker, _)| self.is_worth_answering(asker)) {
             for &id in &asks.bodies {
                 let held = || self.hold.has_body(&*self.disk, id).then_some(TYPICAL_BODY_BYTES);
                 sizes.extend(
@@ -120,6 +120,12 @@ impl Replica {
             sizes.extend(self.report(load, &inquiry).map(|size| (load, size)));
         }
         sizes.into_iter().map(|(load, bytes)| Offer::new(Urgency::Asked, load, bytes)).collect()
+    }
+
+    /// A destroyed device never takes its asks down, so a lost one is answered only if it has spoken since the ruling.
+    fn is_worth_answering(&self, asker: DeviceId) -> bool {
+        let is_found = || self.board.get((Topic::Found, asker)).is_some() && !self.roll.is_revoked(asker);
+        !self.roll.is_lost(asker) || is_found()
     }
 
     fn report(&mut self, load: Load, inquiry: &Inquiry) -> Option<u32> {

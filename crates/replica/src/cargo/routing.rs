@@ -115,6 +115,7 @@ impl Replica {
         let (native, homeless) = (manifest.provenance == Provenance::Native, sites.is_empty());
         // A member counts only itself: its hub declines what the camp has enough of.
         let in_camp = 1 + self.members_holding(case.lot).count();
+        let handed_to = || manifest.handed_to.iter().filter(|&&device| !self.roll.is_lost(device));
         let seeks_holders = self.duty == Duty::Hub || (self.duty == Duty::Carrier && peer.bond == Bond::Far);
         if peer.bond == Bond::Camp {
             // The camp keeps three copies of what it wrote, until firmer holders have taken over.
@@ -127,11 +128,17 @@ impl Replica {
             if is_ours && !case.holders.relieve(Role::Handheld) && (in_camp < COPIES || peer.role == Role::Shelter) {
                 return Some(Urgency::Custody);
             }
-        } else if native && seeks_holders && in_camp + manifest.handed_to.len() < COPIES {
+        } else if native && seeks_holders && in_camp + handed_to().count() < COPIES {
             // Whoever else is in range makes up the number.
             return Some(Urgency::Custody);
         }
-        if !homeless && !case.holders.is_custodied() && self.now - manifest.arrived >= SHORT_AFTER {
+        // No further shelter will make the third copy, so there is nothing to wait for. Those that it was handed to may
+        // have let go since, and only their receipts count.
+        let falls_to_vehicles = peer.role.is_vehicle() && case.holders.is_spread();
+        if !homeless
+            && !case.holders.is_custodied()
+            && (falls_to_vehicles || self.now - manifest.arrived >= SHORT_AFTER)
+        {
             return Some(Urgency::Delivery);
         }
         if peer.role == Role::Shelter {
@@ -162,7 +169,7 @@ impl Replica {
         // It may have been lasting, heard of or not, and then no carrier that had it has it now.
         let fallen = self.hold.is_set_back(manifest) && worth > 0.0;
         let impatient = fallen || self.now - manifest.moved >= if worth > 0.0 { RESTLESS } else { PATIENCE };
-        let first = native && manifest.handed_to.is_empty();
+        let first = native && !handed_to().any(|&device| self.may_carry(device));
         let chosen = match self.policy {
             Policy::Flood => true,
             Policy::Random => crate::rows::fingerprint(&(luck, case.lot))[0] < 128,
@@ -180,6 +187,11 @@ impl Replica {
             (true, _) => Urgency::Race,
             (false, _) => Urgency::Spare,
         })
+    }
+
+    /// A shelter is where a parcel is going. One that happens to be visiting is not counted on to take it further.
+    fn may_carry(&self, device: DeviceId) -> bool {
+        self.roll.get(device).is_some_and(|device| device.role != Role::Shelter)
     }
 
     fn worth(&self, reach: &Reach, sites: &BTreeSet<Site>) -> f32 {
@@ -207,6 +219,7 @@ impl Replica {
         if peer.bond != Bond::Camp && lot.lane != Lane::Remains && !manifest.is_lasting {
             let (device, worth): (DeviceId, _) =
                 (peer.device, self.worth(&peer.reach, &self.case(lot, manifest, self.board.holders(lot)).sites));
+            let worth = if self.may_carry(device) { worth } else { 0.0 };
             self.hold.note_handed(&mut *self.disk, lot, device, worth, self.now);
         }
     }

@@ -130,6 +130,9 @@ impl Replica {
             self.disk.save(Table::State, KEY, &self.wishes);
         }
         let asks = self.wishes.asks();
+        if asks != Asks::default() && self.roll.is_lost(self.me.device) {
+            self.publish(Topic::Found, &());
+        }
         if asks != Asks::default() || self.board.version((Topic::Asks, self.me.device)) > 0 {
             self.publish(Topic::Asks, &asks);
         }

@@ -4,6 +4,7 @@ mod carrying_on;
 mod glimpses;
 mod horizon;
 mod marks;
+mod pending;
 mod read;
 mod retries;
 mod seen;

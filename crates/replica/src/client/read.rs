@@ -72,7 +72,8 @@ impl Replica {
                 bodies.extend(self.own_body(id, by, digest).map(|body| (by, body)));
             }
         }
-        let view = self.view(id, &record, &bodies, copy_of);
+        let mut view = self.view(id, &record, &bodies, copy_of);
+        view.pending_values = self.pending_values(id, &record, &bodies);
         let is_whole = view.kind.is_some() && view.pending.is_empty() && !view.outdated;
         Ok(if is_whole { Reading::Whole(view) } else { Reading::Partial(view) })
     }

@@ -53,6 +53,7 @@ impl Replica {
             copy_of,
             fields,
             pending,
+            pending_values: BTreeMap::new(),
             withheld,
             outdated: outdated.is_some(),
         }

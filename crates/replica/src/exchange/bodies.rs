@@ -98,6 +98,11 @@ impl Loading {
         self.stale = true;
     }
 
+    /// The peer is to offer again what it has offered, once nothing else is on its way.
+    pub fn put_off(&mut self) {
+        self.has_put_off = true;
+    }
+
     pub fn stop_expecting(&mut self, load: Load) {
         self.expected.remove(&load);
     }
@@ -269,7 +274,7 @@ impl Replica {
             // What is on its way may turn out to need less room, if two peers have cut the same writes into different parcels.
             let is_put_off = may_put_off && !(coming.is_empty() && expected.is_empty());
             if is_put_off && (in_camp || offer.urgency == Urgency::Custody) {
-                self.exchanges.entry(id).and_modify(|exchange| exchange.loading.has_put_off = true);
+                self.exchanges.entry(id).and_modify(|exchange| exchange.loading.put_off());
             }
             // To say that it is full would set off a change of keepers, or of hubs, before it had taken anything.
             if !(is_put_off && in_camp) {

@@ -7,6 +7,7 @@ mod backfill;
 mod blocked;
 mod bodies;
 mod carrying;
+mod overtaking;
 mod pieces;
 mod summaries;
 mod turns;
@@ -26,7 +27,7 @@ use crate::board::{Pin, Topic, Versions};
 use crate::fault::Fault;
 use crate::link::Shared;
 use crate::link::message::{Bond, Message, Trade, Urgency};
-use crate::log::Verifying;
+use crate::log::{Handed, Verifying};
 use crate::member::{Outbox, STUCK_AFTER};
 use crate::pasts::Pasts;
 use crate::timers::Timer;
@@ -39,6 +40,9 @@ const MAX_STARVED_CONTACTS: u32 = 3;
 
 /// A contact that has lasted this long can spare a moment for the notices, however many summaries are left.
 const NOTICES_AFTER: Millis = Millis::seconds(5);
+
+/// Any member can sign notices of any length, so only this much of them goes ahead of a backlog of summaries.
+const MAX_EARLY_NOTICE_BYTES: usize = 2 << 20;
 
 /// A vehicle gives the hub this long before it takes summaries from a member, which has mostly the same ones.
 const HUB_FIRST: Millis = Millis::seconds(10);
@@ -93,6 +97,10 @@ pub(crate) struct Exchange {
     /// Known once the summaries are through.
     stuck: Option<VecDeque<Stuck>>,
     unblocking: Unblocking,
+    /// Writes that go ahead of a flood of summaries.
+    overtakers: VecDeque<Handed>,
+    /// The bytes of notices that have gone ahead of summaries.
+    early_notice_bytes: usize,
     /// The rows of pasts for the slices that the peer has been sent.
     pasts_due: VecDeque<Span>,
     /// Those that a vehicle only hands on. They guard against a third loss, so they wait until no body is left to cross.
@@ -181,6 +189,8 @@ impl Replica {
             is_backfilling: false,
             stuck: None,
             unblocking: Unblocking::default(),
+            overtakers: VecDeque::new(),
+            early_notice_bytes: 0,
             pasts_due: VecDeque::new(),
             pasts_spare: VecDeque::new(),
             outgoing: None,
@@ -307,6 +317,7 @@ impl Replica {
             Trade::Unplaced(writes) => self.answer_unplaced(id, writes),
             Trade::WillCarry(writes) => self.queue_carried(id, writes),
             Trade::Carried(handed) => self.take_carried(id, *handed)?,
+            Trade::Overtaking(handed) => self.take_overtaker(id, *handed)?,
             Trade::WantReceipts(streams) => self.share_receipts(id, streams)?,
             Trade::Receipt(receipt) => self.take_far_receipt(id, receipt)?,
             Trade::Withdrawn(load) => exchange.loading.stop_expecting(load),
@@ -369,9 +380,13 @@ impl Replica {
         if !exchange.carried_due.is_empty() {
             return self.next_carried(id).or_else(|| self.next_bulk(id));
         }
+        if !exchange.overtakers.is_empty() {
+            return self.next_overtaker(id);
+        }
         // Once the backlog is through, what is new is small, and a receipt should not wait behind it.
         let is_long = self.links.get(&id).is_some_and(|link| self.now - link.opened >= NOTICES_AFTER);
-        if (is_long || exchange.overdue || exchange.drained || self.has_asks_due(id))
+        let may_be_early = exchange.early_notice_bytes < MAX_EARLY_NOTICE_BYTES;
+        if (exchange.drained || (may_be_early && (is_long || exchange.overdue || self.has_asks_due(id))))
             && let Some(notice) = self.next_notice(id)
         {
             return Some(notice);
@@ -460,7 +475,9 @@ impl Replica {
     fn next_notice(&mut self, id: LinkId) -> Option<Message> {
         let pin = self.due_notice(id)?;
         let notice = self.board.get(pin)?.clone();
-        self.exchanges.get_mut(&id)?.their_notices.as_mut()?.insert(pin, notice.version);
+        let exchange = self.exchanges.get_mut(&id)?;
+        exchange.their_notices.as_mut()?.insert(pin, notice.version);
+        exchange.early_notice_bytes += if exchange.drained { 0 } else { notice.bytes() };
         Some(Message::Notice(notice))
     }
 

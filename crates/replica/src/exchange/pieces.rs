@@ -35,6 +35,8 @@ pub(super) struct Incoming {
     bytes: Vec<u8>,
     /// What the bytes so far took on links.
     cost: u64,
+    /// Its first bytes are not this peer's. Two carriers may have compressed one load differently.
+    is_resumed: bool,
 }
 
 /// Loads that were cut short, the latest first.
@@ -87,18 +89,14 @@ impl Replica {
         let mut incoming = match (piece.start, exchange.incoming.take()) {
             (None, Some(incoming)) => incoming,
             (Some((_, length, _)), None) if length > MAX_LOAD_BYTES => return Err(Fault::Overloaded),
-            (Some((load, length, offset)), None) => match self.partials.take(load) {
-                _ if offset == 0 => Incoming { load, length, bytes: Vec::new(), cost: 0 },
-                Some(mut partial) if partial.length == length && partial.bytes.len() >= offset as usize => {
-                    partial.bytes.truncate(offset as usize);
-                    partial
-                }
-                // Another contact has finished it meanwhile. What comes is of no use, but keeps the link in step.
-                _ if matches!(load, Load::Slice(span) if self.log.vector().has(span)) && offset <= length => {
-                    Incoming { load, length, bytes: vec![0; offset as usize], cost: 0 }
-                }
-                _ => return Err(Fault::OutOfTurn),
-            },
+            (Some((_, length, offset)), None) if offset > length => return Err(Fault::Garbled),
+            (Some((load, length, offset)), None) => {
+                // With no start to join it to, what comes is of no use, but reading it keeps the link in step.
+                let partial = self.partials.take(load).filter(|partial| offset > 0 && partial.length == length);
+                let (mut bytes, cost) = partial.map(|partial| (partial.bytes, partial.cost)).unwrap_or_default();
+                bytes.resize(offset as usize, 0);
+                Incoming { load, length, bytes, cost, is_resumed: offset > 0 }
+            }
             _ => return Err(Fault::OutOfTurn),
         };
         incoming.bytes.extend(piece.bytes);
@@ -110,10 +108,13 @@ impl Replica {
         let useful = match incoming.load {
             Load::Slice(span) if self.log.vector().has(span) && !self.wants_again(span) => false,
             Load::Slice(_) => {
-                let verification = Verifying::begin(&incoming.bytes, &self.roll)?;
+                let verification = Verifying::begin(&incoming.bytes, &self.roll);
                 return self.take_if_verified(id, incoming, verification);
             }
-            load => self.take_load(id, load, &incoming.bytes)?,
+            load => match self.take_load(id, load, &incoming.bytes) {
+                Err(fault) => return self.ask_again_if_resumed(id, &incoming, fault),
+                Ok(useful) => useful,
+            },
         };
         self.count_load(id, &incoming, useful);
         Ok(())
@@ -127,19 +128,41 @@ impl Replica {
     pub(crate) fn verify_some(&mut self, id: LinkId) -> Result<(), Fault> {
         let unfinished = self.exchanges.get_mut(&id).and_then(|exchange| exchange.verifying.take());
         let Some((incoming, verifying)) = unfinished else { return Ok(()) };
-        let verification = verifying.step(&incoming.bytes, &self.roll)?;
+        let verification = verifying.step(&incoming.bytes, &self.roll);
         self.take_if_verified(id, incoming, verification)
     }
 
-    fn take_if_verified(&mut self, id: LinkId, incoming: Incoming, verification: Verification) -> Result<(), Fault> {
+    fn take_if_verified(
+        &mut self,
+        id: LinkId,
+        incoming: Incoming,
+        verification: Result<Verification, Fault>,
+    ) -> Result<(), Fault> {
         match verification {
-            Verification::Unfinished(verifying) => {
+            Err(fault) => self.ask_again_if_resumed(id, &incoming, fault)?,
+            Ok(Verification::Unfinished(verifying)) => {
                 self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?.verifying = Some((incoming, verifying));
             }
-            Verification::Passed(slice) => {
+            Ok(Verification::Passed(slice)) => {
                 let useful = self.take_slice(id, &slice, &incoming.bytes)?;
                 self.count_load(id, &incoming, useful);
             }
+        }
+        Ok(())
+    }
+
+    /// A load that fails its checks is this peer's fault only if all of it came from this peer.
+    fn ask_again_if_resumed(&mut self, id: LinkId, incoming: &Incoming, fault: Fault) -> Result<(), Fault> {
+        if !incoming.is_resumed || !matches!(fault, Fault::Garbled | Fault::Forged) {
+            return Err(fault);
+        }
+        self.count_load(id, incoming, false);
+        let Some(exchange) = self.exchanges.get_mut(&id) else { return Ok(()) };
+        // A slice's parcels may have been declined for want of it.
+        exchange.loading.put_off();
+        if matches!(incoming.load, Load::Slice(_)) && exchange.following.is_some() {
+            let follow = self.follow(id);
+            self.send(id, Trade::Follow(follow));
         }
         Ok(())
     }
@@ -169,5 +192,36 @@ impl Replica {
             keep
         });
         self.traffic(id).cut += wasted;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_fleet::Role::{Shelter, Truck};
+    use serde_json::{Map, json};
+
+    use super::*;
+    use crate::testbed::{Testbed, noise};
+
+    /// Cuts a contact within a load, and changes the part that came, as if another carrier's compressor had made it.
+    fn resume_after(is_the_load: fn(Load) -> bool, change: fn(&mut Incoming)) {
+        let mut bed = Testbed::new(&[Shelter, Truck]);
+        let mut fields: Map<_, _> = (0..450).map(|n| (format!("f{n}"), noise(n, 40))).collect();
+        fields.insert("text".into(), noise(999, 35_000));
+        let record = bed.create(0, json!(fields));
+        bed.meet_until(1, 0, |devices| {
+            devices[1].exchanges.values().any(|it| it.incoming.as_ref().is_some_and(|it| is_the_load(it.load)))
+        });
+        change(&mut bed.devices[1].partials.0[0]);
+        bed.meet(1, 0);
+        assert!(bed.devices[1].hold.has_body(&*bed.devices[1].disk, record));
+    }
+
+    #[test]
+    fn a_load_whose_start_was_compressed_otherwise_is_sent_again_in_the_same_contact() {
+        let (is_slice, is_parcel) = (|load| matches!(load, Load::Slice(_)), |load| matches!(load, Load::Parcel(_)));
+        resume_after(is_slice, |partial| partial.bytes[500..].fill(7));
+        resume_after(is_slice, |partial| partial.length += 1);
+        resume_after(is_parcel, |partial| partial.bytes[500..].fill(7));
     }
 }

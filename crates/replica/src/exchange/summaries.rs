@@ -15,8 +15,8 @@ use crate::timers::Timer;
 use crate::vector::{Span, Vector};
 use crate::{LinkId, Millis, Replica};
 
-/// The most streams that a peer may claim to have.
-const MAX_STREAMS: usize = 1 << 16;
+/// The most streams that a peer may claim to have. A vector of so many is about all that one pass can carry.
+const MAX_STREAMS: usize = 1 << 19;
 /// A small device that has had no slice for this long may skip what its carriers no longer have.
 const SKIP_AFTER: Millis = Millis::hours(48);
 /// A new keeper is sent about this much, which takes half a minute of the camp's radio.
@@ -61,9 +61,6 @@ impl Replica {
             ),
             _ => (exchange.bond == Bond::Camp || self.now - self.last_slice >= SKIP_AFTER).then_some(u64::MAX),
         };
-        if let Some(link) = self.links.get_mut(&id).filter(|_| at_most.is_some()) {
-            link.expect_long_messages();
-        }
         exchange.following = Some(Following {
             told: vector.clone(),
             version: self.log.version(),
@@ -174,7 +171,10 @@ impl Replica {
             }
         }
         follow.again.iter().for_each(|place| sent.lower(place.stream, place.n.saturating_sub(1)));
+        let is_first = self.exchanges[&id].feeding.is_none();
+        let overtakers = if is_first { self.find_overtakers(id, &sent) } else { Default::default() };
         if let Some(exchange) = self.exchanges.get_mut(&id) {
+            exchange.overtakers = overtakers;
             exchange.feeding =
                 Some(Feeding { sent, from: 0, idle_at: None, lean: follow.lean, partial: follow.partial });
         }
@@ -384,5 +384,28 @@ impl Replica {
             self.log_grew(&[]);
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_fleet::Role::{Shelter, Truck};
+    use floodline_record::{DeviceId, Writer};
+
+    use super::*;
+    use crate::testbed::Testbed;
+    use crate::vector::Stream;
+
+    #[test]
+    fn a_peer_that_has_had_very_many_streams_keeps_its_link() {
+        let mut bed = Testbed::new(&[Shelter, Truck]);
+        let contact = bed.connect(1, 0);
+        bed.run(contact, Millis::seconds(1), |_| false);
+        let streams =
+            (0..200_000).map(|n| (Stream(Writer { device: DeviceId(n % 4000), incarnation: u32::MAX - n }), 1));
+        bed.devices[1].send(contact.0[0].1, Trade::Have(streams.collect()));
+        let has_come = |devices: &[Replica]| devices[0].exchanges.values().any(|it| it.confirmed.len() == 200_000);
+        bed.run(contact, Millis::seconds(30), has_come);
+        assert!(has_come(&bed.devices));
     }
 }

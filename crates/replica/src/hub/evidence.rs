@@ -21,7 +21,10 @@ use crate::{LinkId, Millis, Replica};
 /// A new hub hears from its keepers before it concludes that nobody holds a write.
 pub(super) const ROUNDUP_DELAY: Millis = Millis::seconds(10);
 const MAX_AWAITED: usize = 1 << 18;
+/// The most streams for which receipts are kept though the hub's log has nothing of them, and nobody awaits them.
 pub(super) const MAX_RECEIPTS: usize = 1 << 12;
+/// Every run of a hub leaves a stream for good, so a member that joins gives receipts for only this many unasked.
+const MAX_UNASKED: usize = 1 << 10;
 
 type Key = (Lane, Place, LinkId);
 
@@ -35,6 +38,8 @@ pub(super) struct Ledger {
     receipts: BTreeMap<Stream, BTreeMap<DeviceId, Receipt>>,
     /// From these places on, more may be held than when they were last looked at.
     unreviewed: BTreeMap<Stream, u32>,
+    /// The members that give receipts for older streams only when asked, each with the streams asked for so far.
+    asked: BTreeMap<LinkId, BTreeSet<Stream>>,
 }
 
 impl Ledger {
@@ -45,6 +50,12 @@ impl Ledger {
 
     pub fn awaited(&self) -> impl Iterator<Item = Lot> {
         self.awaited.keys().map(|&(lane, place, _)| Lot { lane, span: place.into() })
+    }
+
+    fn awaits(&self, stream: Stream) -> bool {
+        let key = |lane, n, writer| (lane, Place { stream, n }, LinkId(writer));
+        let within = |lane| self.awaited.range(key(lane, 0, 0)..=key(lane, u32::MAX, u64::MAX)).next();
+        Lane::BOTH.into_iter().any(|lane| within(lane).is_some())
     }
 
     /// The places of the writes that have no mark yet.
@@ -63,6 +74,7 @@ impl Ledger {
 
     pub fn forget(&mut self, link: LinkId, device: DeviceId) {
         self.awaited.retain(|&(.., writer), _| writer != link);
+        self.asked.remove(&link);
         self.forget_receipts(device);
     }
 
@@ -85,6 +97,49 @@ impl Replica {
         }
     }
 
+    /// A member's receipts for the latest streams that it holds. Its hub asks for any other that a writer awaits.
+    pub(crate) fn give_latest_receipts(&mut self) {
+        let mut streams: BTreeSet<_> = self.hold.held().streams().collect();
+        if streams.len() > MAX_UNASKED {
+            let (held, mut latest_first) = (std::mem::take(&mut streams), self.log.items_from(0).rev());
+            while streams.len() < MAX_UNASKED
+                && let Some((_, item)) = latest_first.next()
+            {
+                streams.extend(held.get(&item.span.stream));
+            }
+            drop(latest_first);
+            self.tell_hub(ToHub::MoreReceipts);
+        }
+        self.give_receipts(streams);
+    }
+
+    pub(crate) fn give_asked_receipts(&mut self, streams: Vec<Stream>) {
+        let is_held = |&stream: &Stream| self.hold.has_any_of(Span { stream, first: 1, last: u32::MAX });
+        self.give_receipts(streams.into_iter().filter(is_held).collect());
+    }
+
+    pub(super) fn note_more_receipts(&mut self, member: LinkId) {
+        if member != LOCAL {
+            self.hub.ledger.asked.insert(member, BTreeSet::new());
+            self.review_all_awaited();
+        }
+    }
+
+    /// Asks for the receipts that members have left out, and that the writes about to be reviewed may need.
+    fn ask_members_for_receipts(&mut self) {
+        let ledger = &self.hub.ledger;
+        if ledger.asked.is_empty() {
+            return;
+        }
+        let needed: Vec<_> = ledger.unreviewed.keys().copied().filter(|&stream| ledger.awaits(stream)).collect();
+        let unasked = self.hub.ledger.asked.iter_mut().map(|(&member, asked)| {
+            (member, needed.iter().copied().filter(|&stream| asked.insert(stream)).collect::<Vec<_>>())
+        });
+        for (member, streams) in unasked.filter(|(_, streams)| !streams.is_empty()).collect::<Vec<_>>() {
+            self.send(member, ToMember::WantReceipts(streams));
+        }
+    }
+
     pub(super) fn own_receipt(&self, stream: Stream) -> Receipt {
         Receipt::sign(&self.enrolment.secret, self.me.device, self.pledgeable(&self.hold.held().within(stream)))
     }
@@ -93,11 +148,13 @@ impl Replica {
         if self.hub.members.get(&from).is_none_or(|member| member.device != receipt.holder) {
             return Err(Fault::Forged);
         }
-        let ledger = &mut self.hub.ledger;
+        let ledger = &self.hub.ledger;
         let Some(stream) = receipt.holdings.streams().next() else {
             return Ok(());
         };
-        if ledger.receipts.len() >= MAX_RECEIPTS && !ledger.receipts.contains_key(&stream) {
+        let is_known =
+            self.log.vector().get(stream) > 0 || ledger.receipts.contains_key(&stream) || ledger.awaits(stream);
+        if ledger.receipts.len() >= MAX_RECEIPTS && !is_known {
             return Ok(());
         }
         // A false one would make the writer drop this hub.
@@ -275,6 +332,7 @@ impl Replica {
     }
 
     pub(crate) fn send_evidence(&mut self) {
+        self.ask_members_for_receipts();
         let mut proofs: BTreeMap<LinkId, (Evidence, BTreeSet<(DeviceId, Stream)>)> = BTreeMap::new();
         for (stream, from) in std::mem::take(&mut self.hub.ledger.unreviewed) {
             for lane in Lane::BOTH {

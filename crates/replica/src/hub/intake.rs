@@ -74,6 +74,10 @@ impl Replica {
         self.is_sequencing() && in_turn && (self.meets(needs) || seen.is_within(heads, |base| self.meets(base)))
     }
 
+    pub(crate) fn can_place_now(&self, handed: &Handed) -> bool {
+        self.can_place(handed.write.update.id, &Wait::of(handed))
+    }
+
     pub(crate) fn place_waiting(&mut self) {
         loop {
             // The rest waits for the next commit.

@@ -186,6 +186,7 @@ impl Replica {
         if laden {
             self.start_exchange(id, Shared::default());
         }
+        self.question_empty_pledgers();
         if !self.hub.is_keeper(id) {
             self.send(id, ToMember::Appoint(false));
         }
@@ -243,6 +244,7 @@ impl Replica {
             ToHub::ListWritten(listed) => self.list_written(id, &listed),
             ToHub::SendBodies(wanted) => self.send_bodies(id, &wanted)?,
             ToHub::Receipt(receipt) => self.take_receipt(id, receipt)?,
+            ToHub::MoreReceipts => self.note_more_receipts(id),
             ToHub::Room(room) => {
                 member.room = room;
                 if !member.is_full() {

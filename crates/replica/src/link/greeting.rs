@@ -67,12 +67,10 @@ impl Replica {
         }
         let Some(link) = self.links.get_mut(&id) else { return Ok(()) };
         link.certified = Some((device, role));
+        link.expect_long_messages();
         link.shared.keep_matching(introduction.fingerprints);
         match link.bond {
-            Some(Bond::Camp) => {
-                link.expect_long_messages();
-                self.say_hello(id, Bond::Camp);
-            }
+            Some(Bond::Camp) => self.say_hello(id, Bond::Camp),
             // A pass is short, so the exchange is opened without waiting to hear that it is welcome.
             Some(bond) => {
                 self.say_hello(id, bond);

@@ -167,6 +167,8 @@ pub(crate) enum Trade {
     WillCarry(Vec<UpdateId>),
     /// One of those.
     Carried(Box<Handed>),
+    /// This write is behind a flood in my log. Place it, if you have all that it depends on.
+    Overtaking(Box<Handed>),
     /// Send me your camp's receipts for these streams, now and as they grow.
     WantReceipts(Vec<Stream>),
     Receipt(Receipt),
@@ -282,6 +284,8 @@ pub(crate) enum ToHub {
     ListWritten(Heads),
     /// Send me these bodies, which I wrote, or send for them.
     SendBodies(Vec<(RecordId, UpdateId, Digest)>),
+    /// I hold more streams than I am giving receipts for.
+    MoreReceipts,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -490,6 +494,8 @@ pub(crate) enum ToMember {
     Written(WrittenPage),
     /// Those that I have of the bodies that you asked for.
     Bodies(Vec<(RecordId, UpdateId, Body)>),
+    /// Give me your receipts for these streams, if you hold any of them.
+    WantReceipts(Vec<Stream>),
 }
 
 /// The next bytes of an encoded refresh or answer.

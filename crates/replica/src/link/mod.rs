@@ -30,7 +30,7 @@ const MAX_LINKS: usize = 1024;
 /// Links that have not yet proved who they are. The oldest makes way for a newer one.
 const MAX_UNPROVEN: usize = 300;
 const GREETING_TIME: Millis = Millis::seconds(20);
-/// The most that may be queued for a peer that is not reading, and the longest message from one's own hub.
+/// The most that may be queued for a peer that is not reading, and the longest message from a member of the fleet.
 const MAX_QUEUED_BYTES: usize = 8 << 20;
 const MAX_RECENT_CONTACTS: usize = 16;
 
@@ -55,7 +55,7 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    /// A refresh or a base grows with the fleet, so only a peer that has been asked for one may send that much.
+    /// Vectors grow with the age of the fleet, so a peer that has proved who it is may send long messages.
     pub fn expect_long_messages(&mut self) {
         self.channel.max_message_bytes = MAX_QUEUED_BYTES;
     }
@@ -228,9 +228,9 @@ impl Replica {
                 traffic.handshakes += bytes - scores;
             }
             Message::Notice(_) => traffic.receipts += bytes,
-            Message::Exchange(Trade::Entry(_) | Trade::Waiting(_) | Trade::Hold(_) | Trade::Carried(_)) => {
-                traffic.bodies += bytes
-            }
+            Message::Exchange(
+                Trade::Entry(_) | Trade::Waiting(_) | Trade::Hold(_) | Trade::Carried(_) | Trade::Overtaking(_),
+            ) => traffic.bodies += bytes,
             Message::Ping | Message::Pong => traffic.bookkeeping += bytes,
             Message::Exchange(_) | Message::RollVersions(_) | Message::Packed(_) => traffic.bookkeeping += bytes,
             Message::ToHub(_) | Message::ToMember(_) => traffic.lookups += bytes,

@@ -203,6 +203,12 @@ impl Log {
         self.items.range(position..).map(|(&position, item)| (position, item))
     }
 
+    /// The devices whose updates were new in the item at that position.
+    pub fn writers_at(disk: &dyn Disk, position: Position) -> BTreeSet<DeviceId> {
+        let shelved = disk.load::<Shelved>(Table::Shelf, &position.to_be_bytes());
+        shelved.iter().flat_map(|shelved| shelved.heads.iter()).map(|(writer, _)| writer.device).collect()
+    }
+
     /// The places that updates were given again.
     pub fn repeats(&self) -> impl Iterator<Item = (Place, UpdateId)> {
         let items = self.items.values();

@@ -108,7 +108,7 @@ impl Replica {
             self.send(hub, ToHub::Subscribe(subscription));
         }
         self.subscribed = true;
-        self.give_receipts(self.hold.held().streams().collect());
+        self.give_latest_receipts();
         placed.iter().for_each(|write| self.mention_if_fresh(write.id, Some(write.place)));
         // One of its own is awaited already, at the stage that it has really reached.
         placed.extend(self.waiting.awaited().filter(|write| self.outbox.get(write.id).is_none()));
@@ -246,6 +246,7 @@ impl Replica {
             ToMember::Unserved(lack) => self.note_unserved(lack),
             ToMember::Forsaken(places) => self.loss.places = places,
             ToMember::Recall(count) => self.take_recall(count),
+            ToMember::WantReceipts(streams) => self.give_asked_receipts(streams),
             ToMember::Part(part) => self.take_part(part)?,
             ToMember::Written(page) => self.take_written(page),
             ToMember::Bodies(bodies) => self.take_own_bodies(bodies),

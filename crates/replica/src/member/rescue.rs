@@ -70,7 +70,6 @@ impl Replica {
             let contents = is_ahead.then(|| self.pocket.contents(&*self.disk)).flatten();
             let pocket = self.pocket_to_rescue();
             (self.rescue.is_wanted, self.rescue.asked) = (false, Some((id, fingerprint(&pocket))));
-            self.links.entry(id).and_modify(|link| link.expect_long_messages());
             self.exchanges.entry(id).and_modify(|exchange| exchange.pleaded_at = Some(confirmed));
             self.send(id, Trade::Stale(Box::new(Plea { pocket, contents, tail: self.pocket.cut.tail.clone() })));
         }

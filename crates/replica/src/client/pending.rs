@@ -1,0 +1,104 @@
+//! What can be shown of a field while the body of one of its values is missing.
+//!
+//! Summaries travel ahead of bodies, so a body can be lost with its writer after its summary has spread everywhere.
+
+use std::collections::BTreeMap;
+
+use floodline_api::{AwaitedValue, PendingValues};
+use floodline_record::{Body, Field, Record, RecordId, Slot, UpdateId, Value};
+
+use crate::Replica;
+
+impl Replica {
+    /// The fields that lack a body. A field that is known to have changed in a later version shows only own values.
+    pub(super) fn pending_values(
+        &self,
+        id: RecordId,
+        record: &Record,
+        bodies: &BTreeMap<UpdateId, Body>,
+    ) -> BTreeMap<String, PendingValues> {
+        let is_missing = |value: &Value| matches!(value.slot, Slot::Long { .. }) && !bodies.contains_key(&value.by);
+        let mut pending = BTreeMap::new();
+        for (name, field) in record.fields.iter().filter(|(_, field)| field.values.iter().any(is_missing)) {
+            let (awaited, mut values): (Vec<_>, Vec<_>) = field.values.iter().cloned().partition(is_missing);
+            if self.outdated.fields(id).is_some_and(|stale| stale.contains(name)) {
+                values.retain(|value| value.by.writer.device == self.me.device);
+            }
+            let rest = (!values.is_empty()).then_some(Field { values, added: field.added });
+            let here = rest.and_then(|rest| self.values(record, &rest, bodies)).unwrap_or_default();
+            let awaited = awaited.iter().map(|value| self.awaited_value(value)).collect();
+            pending.insert(name.to_string(), PendingValues { here, awaited });
+        }
+        pending
+    }
+
+    fn awaited_value(&self, value: &Value) -> AwaitedValue {
+        let device = value.by.writer.device;
+        AwaitedValue { by: value.by, device: self.roll.name(device), at: value.at.0, lost: self.roll.is_lost(device) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_api::{RecordId, Request};
+    use floodline_fleet::Role::{Handheld, Shelter};
+    use floodline_record::Timestamp;
+    use serde_json::{Value, json};
+
+    use crate::Undoing;
+    use crate::testbed::{Testbed, noise};
+
+    const DESK: usize = 0;
+    const PHONE: usize = 1;
+
+    /// The phone replaces a report's text, and is lost after a contact that took only the summary of that edit.
+    fn lose_a_body(meanwhile: impl Fn(&mut Testbed, RecordId)) -> (Testbed, RecordId) {
+        let mut bed = Testbed::new(&[Shelter, Handheld]);
+        let report = bed.create(DESK, json!({"name": "Ana Ruiz", "text": noise(0, 100)}));
+        bed.meet(PHONE, DESK);
+        bed.read(PHONE, report).unwrap();
+        let lost = bed.edit(PHONE, report, json!({"set": {"text": noise(1, 30_000), "place": "Mill"}})).update;
+        meanwhile(&mut bed, report);
+        bed.meet_until(PHONE, DESK, |devices| devices[DESK].log.heads().has(lost));
+        bed.ask(DESK, Request::DeclareLost(lost.writer.device));
+        (bed, report)
+    }
+
+    fn texts(values: &[floodline_api::ValueView]) -> Vec<Value> {
+        values.iter().map(|one| one.value.clone()).collect()
+    }
+
+    #[test]
+    fn a_lost_body_hides_no_other_value_and_can_be_replaced_by_name() {
+        let (mut bed, report) =
+            lose_a_body(|bed, report| drop(bed.edit(DESK, report, json!({"set": {"text": noise(2, 100)}}))));
+        let view = bed.read(DESK, report).unwrap();
+        let values = &view.pending_values["text"];
+        assert_eq!((&view.pending[..], texts(&values.here)), (&["text".to_owned()][..], vec![noise(2, 100)]));
+        assert!(matches!(&values.awaited[..], [only] if only.lost && only.device == "handheld-1"));
+
+        bed.edit(DESK, report, json!({"set": {"text": noise(3, 100)}, "seen": [values.here[0].by]}));
+        let values = bed.read(DESK, report).unwrap().pending_values.remove("text").unwrap();
+        assert_eq!((texts(&values.here), values.awaited.len()), (vec![noise(3, 100)], 1));
+
+        let seen = [values.here[0].by, Some(values.awaited[0].by)];
+        bed.edit(DESK, report, json!({"set": {"text": noise(3, 100)}, "seen": seen}));
+        let view = bed.read(DESK, report).unwrap();
+        assert!(view.pending.is_empty() && view.pending_values.is_empty());
+        assert_eq!(texts(&view.fields["text"]), [noise(3, 100)]);
+    }
+
+    #[test]
+    fn the_text_that_a_lost_body_replaced_can_be_restored_without_undoing_the_rest_of_its_edit() {
+        let (mut bed, report) = lose_a_body(|_, _| {});
+        assert!(bed.read(DESK, report).unwrap().pending_values["text"].here.is_empty());
+        let mut search = Undoing::new(bed.devices[PHONE].me.device, Timestamp(i64::MIN));
+        while bed.devices[DESK].go_on_undoing(&mut search) {}
+        search.undone.edits.into_iter().for_each(|(record, edit)| drop(bed.ask(DESK, Request::Edit(record, edit))));
+        let view = bed.read(DESK, report).unwrap();
+        assert_eq!(
+            (texts(&view.fields["text"]), texts(&view.fields["place"])),
+            (vec![noise(0, 100)], vec![json!("Mill")])
+        );
+    }
+}

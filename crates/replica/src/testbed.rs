@@ -1,0 +1,130 @@
+//! A few replicas on one thread, for tests that must reach inside them or stop a contact at an exact point.
+//!
+//! They hear no beacons, so each is its own hub, and two meet only when a test says so.
+
+use floodline_api::{Create, Edit, Kind, RecordView, Reply, Request, Written};
+use floodline_disk::MemoryDisk;
+use floodline_fleet::{Applicant, Authority, Role};
+use floodline_record::{RecordId, Timestamp};
+use serde_json::{Value, json};
+
+use crate::link::message::Bond;
+use crate::{Action, Address, LinkId, Millis, Now, Options, Replica};
+
+const STEP: Millis = Millis(10);
+/// What crosses a link in one step, each way. It is about the radio's speed.
+const STEP_BYTES: usize = 2500;
+
+pub(crate) struct Testbed {
+    pub devices: Vec<Replica>,
+    now: Millis,
+}
+
+/// The two ends of a link, each with its device's index.
+#[derive(Clone, Copy)]
+pub(crate) struct Contact(pub [(usize, LinkId); 2]);
+
+impl Testbed {
+    /// Each device that is not a vehicle has a camp of its own.
+    pub fn new(roles: &[Role]) -> Self {
+        let applicants = roles.iter().zip(0_u8..).map(|(&role, n)| {
+            let camp = (!role.is_vehicle()).then(|| format!("camp {n}"));
+            Applicant { name: format!("{}-{n}", role.name()), role, camp, seed: [n; 32] }
+        });
+        let enrolments = Authority::found("valley", Timestamp(0), [255; 32]).enrol(applicants);
+        let open = |(enrolment, n)| {
+            let disk = Box::new(MemoryDisk::new(1 << 30));
+            Replica::open(enrolment, disk, Options::default(), [n; 32], Now::default()).unwrap()
+        };
+        let mut bed = Self { devices: enrolments.into_iter().zip(0_u8..).map(open).collect(), now: Millis(0) };
+        bed.wait(Millis::minutes(1));
+        bed
+    }
+
+    fn step(&mut self) -> Vec<Action> {
+        self.now = self.now + STEP;
+        let now = Now { wall: Timestamp(self.now.as_seconds() as i64), steady: self.now };
+        self.devices.iter_mut().for_each(|device| device.tick(now));
+        self.devices.iter_mut().flat_map(|device| device.poll().unwrap()).collect()
+    }
+
+    pub fn wait(&mut self, span: Millis) {
+        (0..span.0 / STEP.0).for_each(|_| drop(self.step()));
+    }
+
+    pub fn ask(&mut self, device: usize, request: Request) -> Reply {
+        self.devices[device].request(request, None);
+        loop {
+            for action in self.step() {
+                if let Action::Respond { response, .. } = action {
+                    return response.result.unwrap();
+                }
+            }
+        }
+    }
+
+    fn write(&mut self, device: usize, request: Request) -> Written {
+        let Reply::Written(written) = self.ask(device, request) else { panic!("not a write") };
+        written
+    }
+
+    pub fn create(&mut self, device: usize, fields: Value) -> RecordId {
+        let fields = serde_json::from_value(fields).unwrap();
+        self.write(device, Request::Create(Create { kind: Kind::Sighting, about: None, fields, key: None })).record
+    }
+
+    pub fn edit(&mut self, device: usize, record: RecordId, edit: Value) -> Written {
+        self.write(device, Request::Edit(record, serde_json::from_value::<Edit>(edit).unwrap()))
+    }
+
+    pub fn read(&mut self, device: usize, record: RecordId) -> Option<RecordView> {
+        let Reply::Reading(reading) = self.ask(device, Request::Read(record)) else { panic!("not a reading") };
+        reading.view().cloned()
+    }
+
+    pub fn connect(&mut self, dialler: usize, other: usize) -> Contact {
+        let link = self.devices[dialler].open_link(Some((Address(other as u64), Bond::Far)));
+        Contact([(dialler, link), (other, self.devices[other].accept())])
+    }
+
+    /// Moves bytes for that long, or until `is_done`. Neither end may hang up.
+    pub fn run(&mut self, Contact([a, b]): Contact, span: Millis, is_done: impl Fn(&[Replica]) -> bool) {
+        for _ in 0..span.0 / STEP.0 {
+            for ((from, sending), (to, receiving)) in [(a, b), (b, a)] {
+                self.devices[from].poll().unwrap();
+                let bytes = self.devices[from].transmit(sending, STEP_BYTES).unwrap();
+                if !bytes.is_empty() {
+                    self.devices[to].receive(receiving, &bytes);
+                }
+            }
+            self.step();
+            let is_open = |&(device, link): &(usize, LinkId)| self.devices[device].links.contains_key(&link);
+            assert!([a, b].iter().all(is_open), "the link was dropped");
+            if is_done(&self.devices) {
+                return;
+            }
+        }
+    }
+
+    pub fn cut(&mut self, contact: Contact) {
+        contact.0.into_iter().for_each(|(device, link)| self.devices[device].closed(link));
+    }
+
+    /// A pass of 30 seconds, which ends early if `is_done`.
+    pub fn meet_until(&mut self, dialler: usize, other: usize, is_done: impl Fn(&[Replica]) -> bool) {
+        let contact = self.connect(dialler, other);
+        self.run(contact, Millis::seconds(30), is_done);
+        self.cut(contact);
+    }
+
+    pub fn meet(&mut self, dialler: usize, other: usize) {
+        self.meet_until(dialler, other, |_| false);
+    }
+}
+
+/// Text that is the same for the same seed, and hardly compresses.
+pub(crate) fn noise(seed: usize, bytes: usize) -> Value {
+    let mut random = vec![0; bytes];
+    blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof().fill(&mut random);
+    json!(random.iter().map(|byte| char::from(b'0' + byte % 40)).collect::<String>())
+}
