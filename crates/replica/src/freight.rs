@@ -28,8 +28,6 @@ use crate::timers::Timer;
 use crate::vector::{Span, Vector};
 use crate::{Millis, Replica};
 
-/// The row that exists from the first piece of a restore until its end.
-const RESTORING: &[u8] = b"restoring";
 /// About how much one call loads.
 const LOAD_BYTES: usize = 512 << 10;
 
@@ -40,6 +38,18 @@ pub struct Freight(#[serde(with = "serde_bytes")] Vec<u8>);
 impl Freight {
     pub fn bytes(&self) -> &[u8] {
         &self.0
+    }
+
+    /// Whether it has certificates or a ruling.
+    pub fn is_about_the_roll(&self) -> bool {
+        matches!(decode(&self.0), Some(Piece::Notice(notice)) if notice.pin.0.is_about_the_roll())
+    }
+
+    /// The device that it claims to revoke. That is checked only when it is taken in.
+    pub fn revokes(&self) -> Option<DeviceId> {
+        let Piece::Notice(notice) = decode(&self.0)? else { return None };
+        let Topic::Ruling(ruling) = notice.pin.0 else { return None };
+        ruling.against().filter(|&(_, revoked)| revoked).map(|(device, _)| device)
     }
 
     /// Whether it has any part of a write, or says who is in the fleet. Other pieces are soon out of date.
@@ -309,9 +319,6 @@ impl Replica {
         if unloaded.new > 0 {
             // The rest of the drive may have a mark of "do not disclose" on somebody whom this part has brought.
             raise_doubt(&mut *self.disk, Doubt::Restoring);
-            if source == Source::Own {
-                self.disk.put(Table::State, RESTORING, &[0]);
-            }
             self.cargo_changed();
             self.review_wishes();
             self.timers.set(Timer::PublishHoldings, self.now + Millis::seconds(1));
@@ -327,12 +334,6 @@ impl Replica {
         } else if took_some {
             raise_doubt(&mut *self.disk, Doubt::PartOfADrive);
         }
-        self.disk.delete(Table::State, RESTORING);
-    }
-
-    /// Whether this device has taken back part of its own backup, and not yet the rest.
-    pub(crate) fn is_restoring(&self) -> bool {
-        self.disk.get(Table::State, RESTORING).is_some()
     }
 
     /// Whether the piece would add nothing.
