@@ -1,6 +1,8 @@
 //! A few replicas on one thread, for tests that must reach inside them or stop a contact at an exact point.
 //!
-//! They hear no beacons, so each is its own hub, and two meet only when a test says so.
+//! Each is its own hub, and two meet only when a test says so, until it gathers them all in one place.
+
+use std::collections::BTreeMap;
 
 use floodline_api::{Create, Edit, Kind, RecordView, Reply, Request, Written};
 use floodline_disk::MemoryDisk;
@@ -9,7 +11,7 @@ use floodline_record::{RecordId, Timestamp};
 use serde_json::{Value, json};
 
 use crate::link::message::Bond;
-use crate::{Action, Address, LinkId, Millis, Now, Options, Replica};
+use crate::{Action, Address, Heard, LinkId, Millis, Now, Options, Replica};
 
 const STEP: Millis = Millis(10);
 /// What crosses a link in one step, each way. It is about the radio's speed.
@@ -18,6 +20,9 @@ const STEP_BYTES: usize = 2500;
 pub(crate) struct Testbed {
     pub devices: Vec<Replica>,
     now: Millis,
+    beacons: BTreeMap<Address, Vec<u8>>,
+    /// The links that the devices have dialled since they were gathered.
+    gathered: Option<Vec<Contact>>,
 }
 
 /// The two ends of a link, each with its device's index.
@@ -25,10 +30,10 @@ pub(crate) struct Testbed {
 pub(crate) struct Contact(pub [(usize, LinkId); 2]);
 
 impl Testbed {
-    /// Each device that is not a vehicle has a camp of its own.
+    /// The devices that are not vehicles are all of one camp.
     pub fn new(roles: &[Role]) -> Self {
         let applicants = roles.iter().zip(0_u8..).map(|(&role, n)| {
-            let camp = (!role.is_vehicle()).then(|| format!("camp {n}"));
+            let camp = (!role.is_vehicle()).then(|| "north".into());
             Applicant { name: format!("{}-{n}", role.name()), role, camp, seed: [n; 32] }
         });
         let enrolments = Authority::found("valley", Timestamp(0), [255; 32]).enrol(applicants);
@@ -36,7 +41,8 @@ impl Testbed {
             let disk = Box::new(MemoryDisk::new(1 << 30));
             Replica::open(enrolment, disk, Options::default(), [n; 32], Now::default()).unwrap()
         };
-        let mut bed = Self { devices: enrolments.into_iter().zip(0_u8..).map(open).collect(), now: Millis(0) };
+        let devices = enrolments.into_iter().zip(0_u8..).map(open).collect();
+        let mut bed = Self { devices, now: Millis(0), beacons: BTreeMap::new(), gathered: None };
         bed.wait(Millis::minutes(1));
         bed
     }
@@ -45,7 +51,61 @@ impl Testbed {
         self.now = self.now + STEP;
         let now = Now { wall: Timestamp(self.now.as_seconds() as i64), steady: self.now };
         self.devices.iter_mut().for_each(|device| device.tick(now));
-        self.devices.iter_mut().flat_map(|device| device.poll().unwrap()).collect()
+        let mut actions = Vec::new();
+        for contact in self.gathered.clone().unwrap_or_default() {
+            actions.extend(self.carry(contact));
+        }
+        actions.extend((0..self.devices.len()).flat_map(|device| self.poll(device)));
+        actions
+    }
+
+    fn poll(&mut self, device: usize) -> Vec<Action> {
+        let actions = self.devices[device].poll().unwrap();
+        for action in &actions {
+            match (action, &mut self.gathered) {
+                (Action::Beacon(beacon), _) => {
+                    self.beacons.remove(&Address(device as u64));
+                    self.beacons.extend(beacon.clone().map(|beacon| (Address(device as u64), beacon)));
+                    self.spread_beacons();
+                }
+                (&Action::Dial { link, address }, Some(contacts)) => {
+                    let other = address.0 as usize;
+                    contacts.push(Contact([(device, link), (other, self.devices[other].accept())]));
+                }
+                (&Action::Close(link), Some(contacts)) => {
+                    let closed = contacts.extract_if(.., |contact| contact.0.contains(&(device, link))).next();
+                    closed.into_iter().for_each(|contact| self.cut(contact));
+                }
+                _ => {}
+            }
+        }
+        actions
+    }
+
+    /// Moves one step's bytes each way.
+    fn carry(&mut self, Contact([a, b]): Contact) -> Vec<Action> {
+        let mut actions = Vec::new();
+        for ((from, sending), (to, receiving)) in [(a, b), (b, a)] {
+            actions.extend(self.poll(from));
+            let bytes = self.devices[from].transmit(sending, STEP_BYTES).unwrap();
+            if !bytes.is_empty() {
+                self.devices[to].receive(receiving, &bytes);
+            }
+        }
+        actions
+    }
+
+    fn spread_beacons(&mut self) {
+        for (device, own) in self.devices.iter_mut().zip(0..).filter(|_| self.gathered.is_some()) {
+            let others = self.beacons.iter().filter(|(address, _)| address.0 != own);
+            device.hear(others.map(|(&address, beacon)| Heard { address, beacon: beacon.clone() }).collect());
+        }
+    }
+
+    /// From now on every device hears every other.
+    pub fn gather(&mut self) {
+        self.gathered = Some(Vec::new());
+        self.spread_beacons();
     }
 
     pub fn wait(&mut self, span: Millis) {
@@ -90,13 +150,7 @@ impl Testbed {
     /// Moves bytes for that long, or until `is_done`. Neither end may hang up.
     pub fn run(&mut self, Contact([a, b]): Contact, span: Millis, is_done: impl Fn(&[Replica]) -> bool) {
         for _ in 0..span.0 / STEP.0 {
-            for ((from, sending), (to, receiving)) in [(a, b), (b, a)] {
-                self.devices[from].poll().unwrap();
-                let bytes = self.devices[from].transmit(sending, STEP_BYTES).unwrap();
-                if !bytes.is_empty() {
-                    self.devices[to].receive(receiving, &bytes);
-                }
-            }
+            self.carry(Contact([a, b]));
             self.step();
             let is_open = |&(device, link): &(usize, LinkId)| self.devices[device].links.contains_key(&link);
             assert!([a, b].iter().all(is_open), "the link was dropped");

@@ -390,3 +390,33 @@ impl Replica {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use floodline_api::{Reply, Request, Stage};
+    use floodline_fleet::Role::{Handheld, Shelter};
+    use floodline_record::Writer;
+    use serde_json::json;
+
+    use super::*;
+    use crate::testbed::Testbed;
+
+    #[test]
+    fn writes_are_marked_in_a_camp_whose_two_laptops_hold_very_many_streams() {
+        let mut bed = Testbed::new(&[Shelter, Shelter, Handheld]);
+        let mut old = Vec::new();
+        for incarnation in 0..MAX_RECEIPTS as u32 + 100 {
+            // A restart would do the same, far more slowly.
+            let laptop = &mut bed.devices[1];
+            (laptop.stream, laptop.hub.chain) = (Stream(Writer { incarnation, ..laptop.writer }), Default::default());
+            old.push(bed.create(1, json!({"status": "seen"})));
+        }
+        bed.gather();
+        bed.wait(Millis::seconds(40));
+        let new = bed.create(2, json!({"name": "Ana Ruiz"}));
+        bed.wait(Millis::seconds(5));
+        for (device, write) in [(2, new), (1, old[0])] {
+            assert_eq!(bed.ask(device, Request::Stage(write)), Reply::Stage(Stage::Lasting));
+        }
+    }
+}

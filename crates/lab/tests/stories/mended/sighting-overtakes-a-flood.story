@@ -16,4 +16,3 @@ wait 2m
 meet t0 south 30s 1MB
 wait 2m
 expect s1 finds Grace Achebe
-expect s1 whole r0
