@@ -168,6 +168,7 @@ pub struct Replica {
     outdated: Outdated,
     /// The parts that have come of a long message from its hub.
     incoming: Vec<u8>,
+    incoming_since: Millis,
     rescue: Rescue,
     recovery: Recovery,
 
@@ -260,6 +261,7 @@ impl Replica {
             refused_refresh: None,
             outdated: Outdated::default(),
             incoming: Vec::new(),
+            incoming_since: started,
             rescue: Rescue::default(),
             recovery: Recovery::open(&*disk),
             duty: Duty::Carrier,

@@ -39,7 +39,7 @@ use crate::timers::Timer;
 use crate::{Action, Millis, Replica, Ticket};
 
 /// After this long without a neighbour's answer, the device answers from its own disk.
-const PATIENCE: Millis = Millis::seconds(3);
+pub(crate) const PATIENCE: Millis = Millis::seconds(3);
 /// A shelter that has just started gives its camp this long to say whether its disk is old.
 const FIRST_WORD: Millis = Millis(1200);
 /// The number of a query that no client is waiting on. Tickets count from 1.

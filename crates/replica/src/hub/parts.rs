@@ -3,7 +3,9 @@
 //! Both grow with the records in them, which others can make as large as they like. The member asks for one part at a
 //! time, so receipts are not held up behind them, and it can decline what it could not keep.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use floodline_record::{Body, Record, UpdateId};
 
 use crate::fault::Fault;
 use crate::link::message::{Part, ToMember};
@@ -16,6 +18,8 @@ const MAX_WHOLE_BYTES: usize = 1 << 20;
 const PART_BYTES: usize = 256 << 10;
 /// A member that lets more than this gather behind the message that it is being sent is dropped.
 const MAX_BACKLOG_BYTES: usize = 16 << 20;
+/// The most bodies in one answer, and the most once the member has given up waiting for one. The rest read as pending.
+const MAX_BODY_BYTES: (usize, usize) = (4 << 20, PART_BYTES);
 
 /// The encoded messages that a member has yet to be sent the end of. A part of the first is always on its way.
 #[derive(Default)]
@@ -24,6 +28,8 @@ pub(super) struct Outgoing {
     messages: VecDeque<(Vec<u8>, bool)>,
     /// How much of the first has been sent.
     sent: usize,
+    /// The member has declined the rest of an answer.
+    is_slow: bool,
 }
 
 impl Outgoing {
@@ -32,6 +38,18 @@ impl Outgoing {
         let bytes = message[self.sent..message.len().min(self.sent + PART_BYTES)].to_vec();
         self.sent += bytes.len();
         Some(Part { bytes, total: message.len() as u64, is_refresh: *is_refresh })
+    }
+
+    /// Leaves out the bodies that this member's link could not bring in time. The latest are kept.
+    pub fn trim(&self, bodies: &mut BTreeMap<UpdateId, Body>, record: &Record) {
+        let mut room = if self.is_slow { MAX_BODY_BYTES.1 } else { MAX_BODY_BYTES.0 };
+        let values = record.fields.values().flat_map(|field| &field.values);
+        for (_, id) in values.map(|value| (value.at, value.by)).collect::<BTreeSet<_>>().into_iter().rev() {
+            match room.checked_sub(bodies.get(&id).map_or(0, Body::bytes)) {
+                Some(left) => room = left,
+                None => drop(bodies.remove(&id)),
+            }
+        }
     }
 
     fn backlog(&self) -> usize {
@@ -62,6 +80,7 @@ impl Replica {
     pub(super) fn send_next_part(&mut self, id: LinkId, wants_the_rest: bool) {
         let Some(outgoing) = self.hub.members.get_mut(&id).map(|member| &mut member.outgoing) else { return };
         let sent = outgoing.sent;
+        outgoing.is_slow |= !wants_the_rest && outgoing.messages.front().is_some_and(|(_, is_refresh)| !is_refresh);
         if outgoing.messages.pop_front_if(|(message, _)| !wants_the_rest || sent == message.len()).is_some() {
             outgoing.sent = 0;
         }

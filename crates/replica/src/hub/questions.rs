@@ -12,6 +12,7 @@ use super::subscription::{MAX_WATCHED, Subscription};
 use crate::client::Known;
 use crate::fault::Fault;
 use crate::index::MAX_ANSWER_BYTES;
+use crate::link::LOCAL;
 use crate::link::message::{Answer, Answered, Query, ToMember};
 use crate::{LinkId, Replica};
 
@@ -32,7 +33,13 @@ impl Replica {
         }
         self.refresh(id);
         let is_too_large = matches!(query, Query::Marks { .. }) && !self.can_send_marks();
-        let answer = if is_too_large { Answer::Nothing } else { self.answer(query) };
+        let mut answer = if is_too_large { Answer::Nothing } else { self.answer(query) };
+        if let (Query::Read { record, .. }, Answer::Copy { bodies, .. }) = (query, &mut answer)
+            && let Some(member) = self.hub.members.get(&id).filter(|_| id != LOCAL && bodies.len() > 1)
+            && let Some(record) = self.index.get(&*self.disk, *record)
+        {
+            member.outgoing.trim(bodies, &record);
+        }
         self.lend(id, Answered { number, answer, subjects: Vec::new() })
     }
 

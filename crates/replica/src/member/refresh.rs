@@ -79,11 +79,18 @@ impl Replica {
         Ok(())
     }
 
-    /// Puts together a long refresh or answer, unless it is longer than this device could keep.
+    /// Puts together a long refresh or answer, unless it is longer than this device could keep or wait for.
     pub(super) fn take_part(&mut self, Part { bytes, total, is_refresh }: Part) -> Result<(), Fault> {
-        let wants_the_rest = total <= self.disk.capacity().max(LONG_MESSAGE_BYTES);
+        if self.incoming.is_empty() {
+            self.incoming_since = self.now;
+        }
+        // Its request has been answered without it by now, and the rest would hold up the next ones.
+        let is_too_late = !is_refresh && self.now - self.incoming_since > crate::client::PATIENCE;
+        let is_last = (self.incoming.len() + bytes.len()) as u64 >= total;
+        let wants_the_rest = total <= self.disk.capacity().max(LONG_MESSAGE_BYTES) && (is_last || !is_too_late);
         self.tell_hub(ToHub::NextPart { wants_the_rest });
         if !wants_the_rest {
+            self.incoming = Vec::new();
             if is_refresh {
                 (self.subscribed, self.refused_refresh) = (false, Some((self.now, total)));
                 self.timers.set(Timer::Resubscribe, self.now + LOOK_FOR_ROOM);
