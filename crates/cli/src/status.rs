@@ -31,6 +31,7 @@ fn identity(status: &Status) -> String {
         "hub" => "It is its camp's hub.",
         "keeper" => "It is linked to its camp's hub, and keeps copies for the camp.",
         "member" => "It is linked to its camp's hub.",
+        "read_only" => "Its DISK IS FULL, so it only answers reads: free some space, or raise its `capacity`.",
         "searching" => "It is looking for a hub.",
         _ => "It carries between camps.",
     };
@@ -61,6 +62,19 @@ fn writes(status: &Status) -> String {
     ];
     if status.stranded > 0 {
         rows.push(["STRANDED by disk damage".into(), format!("{}: see `floodline stranded`", status.stranded)]);
+    }
+    if status.lost_writes > 0 {
+        rows.push([
+            "LOST to disk damage".into(),
+            format!("{} or more: check, and enter them again", status.lost_writes),
+        ]);
+    }
+    if status.may_have_lost_more {
+        rows.push(["PERHAPS LOST to disk damage".into(), "the last ones before its repair: check them".into()]);
+    }
+    if let Some(held) = &status.held_back {
+        let awaited = held.waits_for.join(", ");
+        rows.push(["HELD BACK".into(), format!("{}, for news from {awaited}: see `floodline held-back`", held.writes)]);
     }
     titled("Writes", table(rows))
 }

@@ -2,6 +2,7 @@
 //!
 //! Nothing here knows of devices meeting, disks or clocks.
 
+mod again;
 mod columns;
 mod compact;
 mod compression;
@@ -13,10 +14,13 @@ mod pack;
 mod template;
 mod update;
 
+pub use again::{AGAIN, Original};
 pub use compression::{deflate, inflate};
 pub use draft::{BadWrite, Draft, HEADLINE_FIELDS};
 pub use id::{BadId, DeviceId, RecordId, Timestamp, UpdateId, Writer};
 pub use json::{Inexact, check_exact};
 pub use merge::{Field, Origin, Record, Slot, Value, Version};
 pub use pack::{MAX_PACKED, MAX_PACKED_WEIGHT, Malformed, pack, unpack};
-pub use update::{About, Action, Body, Change, Digest, GUEST, Json, Kind, MAX_FIELDS, MAX_WRITE_BYTES, Target, Update};
+pub use update::{
+    ALIAS, About, Action, Body, Change, Digest, GUEST, Json, Kind, MAX_FIELDS, MAX_WRITE_BYTES, Target, Update,
+};

@@ -26,6 +26,7 @@ mod hub;
 mod index;
 mod link;
 mod log;
+mod lost_writes;
 mod member;
 mod pasts;
 mod port;
@@ -66,7 +67,7 @@ use crate::foundering::Foundering;
 pub use crate::freight::{Bookmark, Consignment, Freight, Loaded, Source, Unloaded};
 use crate::hearing::Hearing;
 use crate::hollow::Hollow;
-use crate::hub::{Forsaken, Hub, Waiting};
+use crate::hub::{Forsaken, Hub, StandIns, Waiting};
 use crate::index::Index;
 pub use crate::link::WIRE_VERSION;
 use crate::link::message::Message;
@@ -81,7 +82,7 @@ use crate::room::Room;
 use crate::rows::Rows;
 pub use crate::rulings::{Annulment, Enrolled, Readers, Ruled};
 use crate::salvage::Strays;
-pub use crate::salvage::salvage;
+pub use crate::salvage::{is_another_devices, salvage};
 use crate::score::Scores;
 use crate::timers::{Timer, Timers};
 pub use crate::undoing::{Undoing, Undone};
@@ -104,6 +105,7 @@ pub struct Replica {
     /// Where it places its camp's writes.
     stream: Stream,
     policy: Policy,
+    is_read_only: bool,
     rng: ChaCha20Rng,
     disk: Box<dyn Disk>,
 
@@ -130,6 +132,7 @@ pub struct Replica {
     placed_from_waiting: u64,
     strays: Strays,
     pasts: Pasts,
+    stand_ins: StandIns,
     forsaken: Forsaken,
     loss: Loss,
     foundering: Foundering,
@@ -223,6 +226,7 @@ impl Replica {
             stream: Stream(writer),
             foundering: Foundering::default(),
             policy: options.policy,
+            is_read_only: options.is_read_only,
             wall: now.wall,
             now: started,
             started,
@@ -237,6 +241,7 @@ impl Replica {
             waiting: Waiting::open(&*disk),
             placed_from_waiting: 0,
             pasts: Pasts::open(&*disk),
+            stand_ins: StandIns::open(&*disk),
             forsaken: Forsaken::open(&*disk),
             loss: Loss::default(),
             answers: Answers::open(&*disk),
@@ -296,6 +301,11 @@ impl Replica {
     }
 
     fn start(&mut self) {
+        if self.is_read_only {
+            // No hub will answer, so requests do not wait for one.
+            self.subscribed = false;
+            return;
+        }
         if !self.has_pocket() {
             self.save_sights();
         }
@@ -423,6 +433,7 @@ impl Replica {
 
     fn ring(&mut self, timer: Timer) {
         match timer {
+            _ if self.is_read_only && timer != Timer::Requests => {}
             Timer::Greeting(link) | Timer::Overflow(link) => self.drop_link(link, Fault::Overloaded),
             Timer::Follow(link) => self.review_following(link),
             Timer::Duty | Timer::Unanswered(_) => self.choose_duty(),

@@ -75,6 +75,7 @@ pub struct Ticket(pub u64);
 
 /// What the host must do. Everything that an action rests on is already synced to disk.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "the host takes actions as they are made, so few are ever held")]
 pub enum Action {
     /// From now on, announce these bytes to everyone in range, or nothing.
     Beacon(Option<Vec<u8>>),
@@ -118,4 +119,7 @@ pub struct Options {
     pub policy: Policy,
     /// Replicas in one process may share this, to check each signature once between them.
     pub checks: Checks,
+    /// For a disk whose commits save nothing. The replica shows what the disk has, and starts nothing of its own. The
+    /// host must give it no links, and only requests that read.
+    pub is_read_only: bool,
 }

@@ -21,7 +21,8 @@ use crate::{LinkId, Millis, Replica};
 
 const REPORT: &str = "report";
 const MAX_REPORT_BYTES: usize = 2 << 20;
-/// Names that are less alike fill a report only this far. Their rosters could push the likely ones off a small disk.
+/// Names that are less alike, other than a best match, get this much of a report.
+/// Their rosters could push the likely ones off a small disk.
 const MAX_UNLIKELY_BYTES: usize = 128 << 10;
 /// A report has this many matches for a name, and more only if they are its namesakes: any of those may be the one.
 const MATCHES_PER_NAME: (usize, usize) = (20, 250);
@@ -141,11 +142,11 @@ impl Replica {
             let search = Search { name: name.clone(), limit: MATCHES_PER_NAME.1 as u32, ..Search::default() };
             let ranked = self.index.search(disk, &search).0.into_iter().enumerate();
             let kept = ranked.filter(|(rank, found)| *rank < MATCHES_PER_NAME.0 || found.score == 1.0);
-            named.extend(kept.map(|(rank, found)| (found.score < LIKELY, rank, found.record, Some(name))));
+            named.extend(kept.map(|(rank, found)| (rank > 0 && found.score < LIKELY, rank, found.record, Some(name))));
         }
         // If the report fills, it is the commonest names that are cut short.
         named.sort();
-        let (mut records, mut bytes) = (BTreeMap::new(), 0);
+        let (mut records, mut bytes, mut unlikely_bytes) = (BTreeMap::new(), 0, 0);
         let (mut too_large, mut unanswered) = (BTreeSet::new(), Vec::new());
         for (is_unlikely, rank, id, name) in asked().map(|id| (false, 0, id, None)).chain(named) {
             if !records.contains_key(&id)
@@ -155,16 +156,17 @@ impl Replica {
                 let mut group = self.index.subjects(disk, &record).unwrap_or_default();
                 group.retain(|(id, _)| !records.contains_key(id));
                 group.push((id, record));
-                match bytes + encode(&group).len() {
-                    total if total < if is_unlikely { MAX_UNLIKELY_BYTES } else { MAX_REPORT_BYTES / 2 } => {
-                        bytes = total;
-                        records.extend(group);
-                    }
-                    _ => _ = too_large.insert(id),
+                let size = encode(&group).len();
+                let unlikely_size = if is_unlikely { size } else { 0 };
+                if bytes + size < MAX_REPORT_BYTES / 2 && unlikely_bytes + unlikely_size < MAX_UNLIKELY_BYTES {
+                    (bytes, unlikely_bytes) = (bytes + size, unlikely_bytes + unlikely_size);
+                    records.extend(group);
+                } else {
+                    too_large.insert(id);
                 }
             }
             // A record that does not fit an empty report is not asked for again, or the asking would never end.
-            if rank == 0 && !is_unlikely && too_large.contains(&id) && !records.is_empty() {
+            if rank == 0 && too_large.contains(&id) && !records.is_empty() {
                 unanswered.extend(name.cloned());
             }
         }

@@ -115,7 +115,9 @@ impl Replica {
 
     pub(super) fn search(&mut self, search: &Search, answer: Answer) -> Found {
         let (mut matches, scope, mut more, sent_out) = match answer {
-            Answer::Matches { matches, scope, more, sent_out } => (matches, scope, more, sent_out),
+            Answer::Matches { asked, matches, scope, more, sent_out } if asked == crate::rows::fingerprint(search) => {
+                (matches, scope, more, sent_out)
+            }
             // A hub that cannot yet answer its own pocket can still send a search out.
             _ => {
                 let is_hub = self.upstream == Some(LOCAL);

@@ -6,6 +6,7 @@ use rand_chacha::rand_core::RngCore;
 
 use super::Seen;
 use super::retries::{Retries, digest_of};
+use super::view::add_twins;
 use crate::Replica;
 use crate::link::message::{Answer, ToHub};
 use crate::log::{Handed, Tie, Write};
@@ -106,6 +107,7 @@ impl Replica {
         let key = key.map(|key| (key, digest_of(target, &draft)));
         if let Some((key, digest)) = &key
             && let Some(earlier) = Retries::recall(&*self.disk, key, *digest)?
+            && self.still_stands(earlier.update, &draft)?
         {
             return Ok(earlier);
         }
@@ -125,7 +127,10 @@ impl Replica {
         let current = match target {
             Target::Edit(record) => {
                 let (copy, lacking) = self.copy_to_edit(record, draft.seen.as_deref().unwrap_or_default());
-                if !lacking.is_empty() {
+                // A stocktake must say which amounts it takes the place of, and only a copy can tell. Without one it
+                // would have them taken off again, so the count that it names stays beside it for a person to settle.
+                let is_unsure = draft.may_recount() && self.clients.glimpses.may_have_shown_amounts(record);
+                if !lacking.is_empty() && !is_unsure {
                     draft.seen_elsewhere = self.surely_shown(&lacking);
                 }
                 copy
@@ -135,6 +140,9 @@ impl Replica {
                 Record::default()
             }
         };
+        if let Some(seen) = &mut draft.seen {
+            add_twins(&current, seen);
+        }
         let (update, body) = draft.into_update(id, self.wall, target, &current).map_err(|error| match error {
             BadWrite::TooLarge(_) | BadWrite::TooManyFields(_) => Refusal::TooLarge(error.to_string()),
             _ => Refusal::Invalid(error.to_string()),
@@ -153,7 +161,7 @@ impl Replica {
         if self.has_pocket() && self.pocket.grip(record).is_none() {
             let grip = if record == id { Grip::Unconfirmed } else { Grip::Blind };
             self.pocket.keep(&mut *self.disk, record, grip, &Record::default());
-            self.tell_hub(ToHub::Watch(record));
+            self.tell_hub(if record == id { ToHub::WatchNew(record) } else { ToHub::Watch(record) });
         }
         self.note_if_forgotten(record);
 

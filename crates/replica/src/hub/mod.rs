@@ -12,6 +12,7 @@ mod parts;
 mod questions;
 mod shortfall;
 mod subscription;
+mod unshown;
 mod waiting;
 mod watchers;
 
@@ -29,6 +30,7 @@ use self::keepers::Muster;
 use self::parts::Outgoing;
 use self::shortfall::Shortfall;
 use self::subscription::Subscription;
+pub(crate) use self::unshown::StandIns;
 pub(crate) use self::waiting::Waiting;
 use self::watchers::Watchers;
 use crate::client::HorizonSource;
@@ -237,6 +239,7 @@ impl Replica {
             ToHub::Again(handed) => self.take_again(id, &handed)?,
             ToHub::Subscribe(subscribe) => self.subscribe(id, subscribe)?,
             ToHub::Watch(record) => self.watch(id, record)?,
+            ToHub::WatchNew(record) => self.watch_new(id, record)?,
             ToHub::Return(loans) => self.take_back(id, loans)?,
             ToHub::Fetch(record) => self.wish_for(record),
             ToHub::Query(number, query) => self.query(id, number, &query)?,
@@ -254,5 +257,32 @@ impl Replica {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use floodline_fleet::Role::{Handheld, Shelter};
+
+    use super::*;
+    use crate::board::{Notice, Topic};
+    use crate::holdings::Holdings;
+    use crate::testbed::Testbed;
+    use crate::vector::Place;
+
+    #[test]
+    fn a_wiped_handheld_takes_back_its_receipt_as_soon_as_it_joins() {
+        let mut bed = Testbed::new(&[Shelter, Handheld, Handheld, Handheld, Handheld]);
+        let wiped = &bed.devices[4];
+        let lots = Lot::both(Place { stream: wiped.stream, n: 1 });
+        let pin = (Topic::Holdings(Default::default()), wiped.me.device);
+        let receipt = Notice::sign(&wiped.enrolment.secret, pin, 1, &Holdings::from_iter(lots));
+        bed.devices[0].take_notice(LOCAL, Arc::new(receipt)).unwrap();
+        assert_eq!(bed.devices[0].holders_of(lots[0]).count(), 1);
+        bed.gather();
+        bed.wait(Millis::minutes(1));
+        assert_eq!(bed.devices[0].holders_of(lots[0]).count(), 0);
     }
 }

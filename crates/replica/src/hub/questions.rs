@@ -22,8 +22,9 @@ const MAX_SUBJECT_BYTES: usize = 64 << 10;
 impl Replica {
     pub(super) fn query(&mut self, id: LinkId, number: u64, query: &Query) -> Result<(), Fault> {
         let live = matches!(self.subscription(id)?, Subscription::Live(_));
+        let held_back = matches!(query, Query::Search(_) | Query::List(_)).then(|| self.held_back()).flatten();
         if !live || self.is_catching_up() {
-            self.send(id, ToMember::Answer(Answered { number, ..Answered::default() }));
+            self.send(id, ToMember::Answer(Answered { number, held_back, ..Answered::default() }));
             return Ok(());
         }
         match query {
@@ -40,7 +41,7 @@ impl Replica {
         {
             member.outgoing.trim(bodies, &record);
         }
-        self.lend(id, Answered { number, answer, subjects: Vec::new() })
+        self.lend(id, Answered { number, answer, subjects: Vec::new(), held_back })
     }
 
     fn lend(&mut self, id: LinkId, mut answered: Answered) -> Result<(), Fault> {
@@ -94,7 +95,7 @@ impl Replica {
             Query::Search(search) => {
                 let (matches, more) = self.index.search(disk, search);
                 let sent_out = search.send_out && !self.index.is_complete() && self.inquire_after_name(&search.name);
-                Answer::Matches { matches, scope, more, sent_out }
+                Answer::Matches { asked: crate::rows::fingerprint(search), matches, scope, more, sent_out }
             }
             Query::Links(entries) => Answer::Links(self.links_in_index(&entries[..entries.len().min(MAX_LINKS_ASKED)])),
             Query::Marks { known } => Answer::Marks(self.marks_in_index(*known)),
