@@ -291,7 +291,7 @@ And passing light writes round sooner did not mend the burst on a slow radio, wh
 
 - A handheld sets aside the room that its own writes will take in its pocket. While many of them wait for a past that the camp lacks, it is full with its disk under half used,
   and is no third disk for anyone. That breaks `ThreeDisks`: seeds 90007808 and 90041759, and by their stories 98014080 and 98019529. Cut down, each of the first two has 45% of a disk of under half a megabyte used, and 52% or more set aside. To lend that room could leave its own writes unable to leave the outbox.
-- A wiped handheld's receipt is counted until it joins a hub that has that receipt, and for up to 30 minutes more.
+- A wiped handheld's receipt is counted until it joins a hub that has that receipt.
 - A stray slice is taken back by copying it, so on a disk with less room than that slice it stays a stray.
 - Survivors of such a flood wait until somebody declares the witnesses lost.
 - With fewer than three shelters and vehicles, a handheld may never drop a summary. Once the log outgrows it, its writes may stay
