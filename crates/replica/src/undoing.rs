@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::Edit;
+use floodline_api::{Edit, EntryId, GUEST, RESTORED, Stamp, WITHHELD, WITHHELD_AS};
 use floodline_record::{Action, DeviceId, Field, Record, RecordId, Slot, Timestamp, Update, UpdateId, Value};
 use serde::{Deserialize, Serialize};
 
@@ -15,8 +15,8 @@ use crate::log::Position;
 
 /// The items of the log, or the records, that one step deals with.
 const STEP: usize = 32;
-/// The field that marks a person "do not disclose".
-const MARK: &str = "withheld";
+/// The longest name of a field that leaves room for `RESTORED` before it.
+const MAX_DATED_FIELD_BYTES: usize = 80;
 
 /// A search that is under way.
 pub struct Undoing {
@@ -42,7 +42,7 @@ pub struct Undone {
 }
 
 impl Undoing {
-    /// For the edits that the device, or a revoked volunteer that it enrolled, stamped with that time or later.
+    /// For the edits that the device itself stamped with that time or later.
     pub fn new(device: DeviceId, since: Timestamp) -> Self {
         let (suspect, histories, collected, undone) = Default::default();
         Self { device, since, passes: [Some(0); 2], suspect, histories, collected, undone }
@@ -67,14 +67,10 @@ impl Replica {
             let has_body = |id| self.hold.has_body(&*self.disk, id);
             self.log.visit(&*self.disk, span, |_, update| {
                 let writer = update.id.writer.device;
-                let is_its_volunteer =
-                    || roll.certificate(writer).is_some_and(|it| it.sponsor() == Some(search.device));
                 if pass == 0 {
-                    let is_its = roll.is_revoked(writer) && (writer == search.device || is_its_volunteer());
-                    let is_unreadable = || {
-                        writer == search.device && roll.is_lost(writer) && update.body.is_some() && !has_body(update.id)
-                    };
-                    if (is_its || is_unreadable()) && !update.is_create() && update.at >= search.since {
+                    let is_unreadable = || roll.is_lost(writer) && update.body.is_some() && !has_body(update.id);
+                    let is_its = writer == search.device && (roll.is_revoked(writer) || is_unreadable());
+                    if is_its && !update.is_create() && update.at >= search.since {
                         search.suspect.insert(update.id);
                         search.histories.entry(update.record()).or_default();
                     }
@@ -107,13 +103,18 @@ impl Replica {
                 suspect.contains(&value.by) && (self.roll.is_revoked(value.by.writer.device) || is_unreadable())
             };
             let (bad, good): (Vec<_>, Vec<_>) = field.values.iter().partition(is_bad);
-            // A mark may have been set in good faith, and only a person should lift it.
-            let is_mark = |value: &&Value| &**name == MARK && value.slot != Slot::Removed && !is_false(value);
-            if bad.is_empty() || bad.iter().any(is_mark) {
+            // A mark may have been set in good faith, and only a person should lift it. A revoked device cannot have
+            // lifted one, whereas anything that a shelter wrote in its place could.
+            let is_mark = [WITHHELD, WITHHELD_AS].iter().any(|mark| EntryId::with_mark(id, name, mark).is_some());
+            if bad.is_empty() || is_mark {
                 continue;
             }
             let seen: Vec<_> = bad.iter().map(|value| value.by).collect();
-            let overwritten = overwritten_by(&seen, name, history, suspect);
+            // An honest update that replaced a suspect value has also replaced whatever that had overwritten.
+            let is_honest = |it: &&Update| !suspect.contains(&it.id) && it.changes.iter().any(|it| it.field == *name);
+            let corrected: Vec<_> = history.iter().filter(is_honest).flat_map(|it| it.replaces.clone()).collect();
+            let overwritten =
+                &overwritten_by(&seen, name, history, suspect) - &overwritten_by(&corrected, name, history, suspect);
             let before = clean.fields.get(name).cloned().unwrap_or_default();
             let earlier: Vec<_> =
                 before.values.iter().filter(|it| overwritten.contains(&it.by) && it.slot != Slot::Removed).collect();
@@ -129,7 +130,8 @@ impl Replica {
             match wanted.iter().map(|value| self.json_of(source, value)).collect::<Option<Vec<_>>>() {
                 Some(values) => undone.edits.extend(wanted.iter().zip(values).map(|(old, value)| {
                     let seen = Some(seen.iter().copied().chain([old.by]).collect());
-                    (id, Edit { set: [(name.to_string(), value)].into(), seen, ..Edit::default() })
+                    let set = [(name.to_string(), value)].into_iter().chain(first_writing(&clean, name, old)).collect();
+                    (id, Edit { set, seen, ..Edit::default() })
                 })),
                 None => undone.elsewhere.push((id, name.to_string())),
             }
@@ -148,8 +150,17 @@ impl Replica {
     }
 }
 
-fn is_false(value: &Value) -> bool {
-    matches!(&value.slot, Slot::Short(json) if json.parse() == false)
+/// News that is put back must not pass for new, so it goes with a field that says when it was first written.
+fn first_writing(record: &Record, field: &str, value: &Value) -> Option<(String, serde_json::Value)> {
+    let is_news =
+        ["status", "place"].contains(&field) || (field.starts_with(GUEST) && field.len() <= MAX_DATED_FIELD_BYTES);
+    let name = is_news.then(|| format!("{RESTORED}{field}"))?;
+    let earlier = record.fields.get(&*name).and_then(|stamps| stamps.values.iter().find(|it| it.by == value.by));
+    let stamp = match earlier.map(|stamp| &stamp.slot) {
+        Some(Slot::Short(stamp)) => stamp.parse(),
+        _ => serde_json::json!(Stamp { at: value.at.0, by: value.by }),
+    };
+    Some((name, stamp))
 }
 
 /// The updates whose values of `field` were replaced by those in `bad`, directly or through other suspect updates.

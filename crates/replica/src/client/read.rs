@@ -11,6 +11,7 @@ use crate::index::{Match, headline, is_listed};
 use crate::link::LOCAL;
 use crate::link::message::Answer;
 use crate::member::{Grip, Pocket, list};
+use crate::rows::fingerprint;
 
 impl Replica {
     /// The neighbour whose answers this device shows.
@@ -43,7 +44,7 @@ impl Replica {
     /// Anything that another device wrote may depend on those, so the edits alone could be an older version.
     fn may_lack_its_past(&self, id: RecordId) -> bool {
         let disk = &*self.disk;
-        let is_beyond_past = || self.horizon.excludes(disk, id) || self.whole_past().is_only_of(self.me.device);
+        let is_beyond_past = || self.horizon.excludes(disk, id) || self.shown_past().is_only_of(self.me.device);
         self.has_pocket()
             && !self.pocket.grip(id).is_some_and(Grip::follows)
             && (self.shown.may_have(disk, id) || !is_beyond_past())
@@ -115,7 +116,7 @@ impl Replica {
 
     pub(super) fn search(&mut self, search: &Search, answer: Answer) -> Found {
         let (mut matches, scope, mut more, sent_out) = match answer {
-            Answer::Matches { asked, matches, scope, more, sent_out } if asked == crate::rows::fingerprint(search) => {
+            Answer::Matches { search: answered, matches, scope, more, sent_out } if answered == fingerprint(search) => {
                 (matches, scope, more, sent_out)
             }
             // A hub that cannot yet answer its own pocket can still send a search out.

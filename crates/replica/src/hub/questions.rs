@@ -18,6 +18,8 @@ use crate::{LinkId, Replica};
 
 /// An answer brings about this much of what its records are about. The rest must be asked for.
 const MAX_SUBJECT_BYTES: usize = 64 << 10;
+/// A page for a member takes about half a second at 2 Mbps, so that it arrives while the member is still waiting.
+const MAX_SENT_PAGE_BYTES: usize = 128 << 10;
 
 impl Replica {
     pub(super) fn query(&mut self, id: LinkId, number: u64, query: &Query) -> Result<(), Fault> {
@@ -34,7 +36,8 @@ impl Replica {
         }
         self.refresh(id);
         let is_too_large = matches!(query, Query::Marks { .. }) && !self.can_send_marks();
-        let mut answer = if is_too_large { Answer::Nothing } else { self.answer(query) };
+        let mut answer =
+            if is_too_large { Answer::Nothing } else { shortened(self.answer(query), MAX_SENT_PAGE_BYTES) };
         if let (Query::Read { record, .. }, Answer::Copy { bodies, .. }) = (query, &mut answer)
             && let Some(member) = self.hub.members.get(&id).filter(|_| id != LOCAL && bodies.len() > 1)
             && let Some(record) = self.index.get(&*self.disk, *record)
@@ -95,26 +98,32 @@ impl Replica {
             Query::Search(search) => {
                 let (matches, more) = self.index.search(disk, search);
                 let sent_out = search.send_out && !self.index.is_complete() && self.inquire_after_name(&search.name);
-                Answer::Matches { asked: crate::rows::fingerprint(search), matches, scope, more, sent_out }
+                Answer::Matches { search: crate::rows::fingerprint(search), matches, scope, more, sent_out }
             }
             Query::Links(entries) => Answer::Links(self.links_in_index(&entries[..entries.len().min(MAX_LINKS_ASKED)])),
             Query::Marks { known } => Answer::Marks(self.marks_in_index(*known)),
             Query::List(list) => {
-                let (mut records, mut next) = self.index.list(disk, list.kind, list.after, limit(list.limit));
-                let mut bytes = 0;
-                let fits = |(_, record): &&(RecordId, Record)| {
-                    let fits = bytes < MAX_ANSWER_BYTES;
-                    bytes += crate::rows::encode(record).len();
-                    fits
-                };
-                if let fit = records.iter().take_while(fits).count()
-                    && fit < records.len()
-                {
-                    records.truncate(fit);
-                    next = records.last().map(|&(id, _)| id);
-                }
-                Answer::Page { records, next, scope }
+                let (records, next) = self.index.list(disk, list.kind, list.after, limit(list.limit));
+                shortened(Answer::Page { records, next, scope }, MAX_ANSWER_BYTES)
             }
         }
     }
+}
+
+/// Ends a page with the record that takes it past `most` bytes. Any other answer is left as it is.
+fn shortened(mut answer: Answer, most: usize) -> Answer {
+    if let Answer::Page { records, next, .. } = &mut answer {
+        let mut bytes = 0;
+        let fits = |(_, record): &&(RecordId, Record)| {
+            let fits = bytes < most;
+            bytes += crate::rows::encode(record).len();
+            fits
+        };
+        let fit = records.iter().take_while(fits).count();
+        if fit < records.len() {
+            records.truncate(fit);
+            *next = records.last().map(|&(id, _)| id);
+        }
+    }
+    answer
 }

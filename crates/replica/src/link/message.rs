@@ -421,8 +421,8 @@ pub(crate) enum Answer {
         bodies: BTreeMap<UpdateId, Body>,
     },
     Matches {
-        /// The fingerprint of the search, as I have it. The hits of any other would cover less than `scope` claims.
-        asked: [u8; 8],
+        /// The fingerprint of the search as the hub took it. Matches for any other would be passed off as complete.
+        search: [u8; 8],
         matches: Vec<Match>,
         scope: Scope,
         /// The search stopped short.
