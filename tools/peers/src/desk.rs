@@ -62,5 +62,6 @@ fn view(id: UpdateId, create: &Update) -> RecordView {
         outdated: false,
         revoked: false,
         pending: Vec::new(),
+        pending_values: Default::default(),
     }
 }

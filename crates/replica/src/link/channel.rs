@@ -25,6 +25,8 @@ const PATTERN: &str = "Noise_XXpsk0_25519_ChaChaPoly_BLAKE2s";
 /// The most plaintext in a frame, and so the most that a cut wastes.
 pub(crate) const FRAME_BYTES: usize = 8192;
 const TAG_BYTES: usize = 16;
+/// Vectors grow with the age of the fleet. A peer that cannot prove who it is gets dropped long before it has sent this much.
+const MAX_MESSAGE_BYTES: usize = 8 << 20;
 
 enum State {
     Shaking(Box<HandshakeState>),
@@ -50,7 +52,6 @@ pub(crate) struct Channel {
     uncharged: usize,
     plain_out: VecDeque<u8>,
     frames_out: VecDeque<u8>,
-    pub max_message_bytes: usize,
 }
 
 impl Channel {
@@ -71,7 +72,6 @@ impl Channel {
             uncharged: 0,
             plain_out: VecDeque::new(),
             frames_out: [WIRE_VERSION].into(),
-            max_message_bytes: 1 << 20,
         };
         if dialled {
             channel.shake(&[]);
@@ -152,7 +152,7 @@ impl Channel {
         let mut rest = &self.plain_in[..];
         loop {
             let (length, body) = match postcard::take_from_bytes::<u32>(rest) {
-                Ok((length, _)) if length as usize > self.max_message_bytes => return Err(Fault::Overloaded),
+                Ok((length, _)) if length as usize > MAX_MESSAGE_BYTES => return Err(Fault::Overloaded),
                 Ok((length, body)) => (length as usize, body),
                 Err(postcard::Error::DeserializeUnexpectedEnd) => break,
                 Err(_) => return Err(Fault::Garbled),

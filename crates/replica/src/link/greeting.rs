@@ -74,7 +74,6 @@ impl Replica {
         link.shared.keep_matching(introduction.fingerprints);
         match link.address.zip(link.bond) {
             Some((address, Bond::Camp)) => {
-                link.expect_long_messages();
                 self.join(id, address)?;
                 self.say_hello(id, Bond::Camp);
             }

@@ -172,6 +172,8 @@ pub(crate) enum Trade {
     WillCarry(Vec<UpdateId>),
     /// One of those.
     Carried(Box<Handed>),
+    /// This write is behind a flood in my log. Place it, if you have all that it depends on.
+    Overtaking(Box<Handed>),
     /// Send me your camp's receipts for these streams, now and as they grow.
     WantReceipts(Vec<Stream>),
     Receipt(Receipt),
@@ -289,6 +291,8 @@ pub(crate) enum ToHub {
     ListWritten(Heads),
     /// Send me these bodies, which I wrote, or send for them.
     SendBodies(Vec<(RecordId, UpdateId, Digest)>),
+    /// I hold more streams than I am giving receipts for.
+    MoreReceipts,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -503,6 +507,8 @@ pub(crate) enum ToMember {
     Written(WrittenPage),
     /// Those that I have of the bodies that you asked for.
     Bodies(Vec<(RecordId, UpdateId, Body)>),
+    /// Give me your receipts for these streams, if you hold any of them.
+    WantReceipts(Vec<Stream>),
 }
 
 /// The next bytes of an encoded refresh or answer.
