@@ -181,7 +181,7 @@ impl Device {
 
     /// Every record of a kind, a page at a time. It fails if the hub does not answer.
     pub fn every(&self, kind: Kind) -> Every<'_> {
-        Every { device: self, kind, page: Vec::new().into_iter(), after: None, ended: false, scope: Scope::AllArrived }
+        Every { device: self, kind, page: Vec::new().into_iter(), after: None, ended: false, gaps: Gaps::default() }
     }
 
     pub async fn stage(&self, update: UpdateId) -> Outcome<Stage> {
@@ -201,14 +201,21 @@ impl Device {
     }
 }
 
+/// Why a list, as far as it has been read, may lack some of what has reached the camp.
+#[derive(Clone, Copy, Default)]
+pub struct Gaps {
+    /// This device, or its hub, keeps only some records.
+    pub is_narrow: bool,
+    pub has_held_back: bool,
+}
+
 pub struct Every<'a> {
     device: &'a Device,
     kind: Kind,
     page: std::vec::IntoIter<RecordView>,
     after: Option<RecordId>,
     ended: bool,
-    /// The narrowest of any page so far.
-    pub scope: Scope,
+    pub gaps: Gaps,
 }
 
 impl Every<'_> {
@@ -219,8 +226,9 @@ impl Every<'_> {
                 Scope::AllArrived => {}
                 // A vehicle never lists more than its own records.
                 Scope::OwnRecords if !self.device.handle.claims().role.is_vehicle() => return Err(Problem::no_answer()),
-                narrower => self.scope = narrower,
+                _ => self.gaps.is_narrow = true,
             }
+            self.gaps.has_held_back |= listing.coverage.held_back.is_some();
             (self.page, self.after, self.ended) = (listing.records.into_iter(), listing.next, listing.next.is_none());
         }
         Ok(self.page.next())

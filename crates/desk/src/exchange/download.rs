@@ -5,14 +5,14 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use axum::body::Body;
 use axum::http::StatusCode;
-use floodline_api::{RecordId, Scope, Session};
+use floodline_api::{RecordId, Session};
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
 use super::{ROWS_AHEAD, Subject, pfif_out, sheet_out};
 use crate::Desk;
-use crate::device::Device;
+use crate::device::{Device, Gaps};
 use crate::problem::{Outcome, Problem};
 
 /// How many exports' outcomes are remembered, and how many records each names for one lack.
@@ -57,6 +57,10 @@ pub(super) struct Download {
 }
 
 impl Download {
+    fn new(pieces: mpsc::Sender<Outcome<String>>) -> Self {
+        Self { pieces, beginning: String::new(), lacking: BTreeMap::new(), lacks: Vec::new() }
+    }
+
     pub fn begin_with(&mut self, text: String) {
         self.beginning = text;
     }
@@ -75,9 +79,12 @@ impl Download {
     }
 
     /// Ends the file with what it lacks, each as `notice` writes it, and then `foot`.
-    pub async fn end(&mut self, scope: Scope, notice: fn(&str) -> String, foot: &str) -> Outcome<()> {
-        if scope != Scope::AllArrived {
+    pub async fn end(&mut self, gaps: &[Gaps], notice: fn(&str) -> String, foot: &str) -> Outcome<()> {
+        if gaps.iter().any(|gaps| gaps.is_narrow) {
             self.lacks.push(say!("exchange.lacks_older"));
+        }
+        if gaps.iter().any(|gaps| gaps.has_held_back) {
+            self.lacks.push(say!("exchange.lacks_held_back"));
         }
         for (lack, (count, named)) in &self.lacking {
             let records = named.iter().map(RecordId::to_string).collect::<Vec<_>>().join(" ");
@@ -94,8 +101,7 @@ impl Download {
 pub(crate) async fn export(desk: Arc<Desk>, device: Device, subject: Subject, ticket: String) -> Outcome<Body> {
     let (sender, mut pieces) = mpsc::channel(ROWS_AHEAD);
     tokio::spawn(async move {
-        let mut download =
-            Download { pieces: sender, beginning: String::new(), lacking: BTreeMap::new(), lacks: Vec::new() };
+        let mut download = Download::new(sender);
         let outcome = match subject {
             Subject::People => pfif_out::export(&device, &mut download).await,
             Subject::Rosters => sheet_out::rosters(&device, &mut download).await,
@@ -111,4 +117,22 @@ pub(crate) async fn export(desk: Arc<Desk>, device: Device, subject: Subject, ti
     });
     let first = pieces.recv().await.ok_or_else(Problem::no_answer)??;
     Ok(Body::from_stream(stream::iter([Ok(first)]).chain(stream::poll_fn(move |context| pieces.poll_recv(context)))))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_file_ends_with_each_gap_in_its_lists() {
+        for (is_narrow, has_held_back, lacks) in
+            [(false, false, 0), (true, false, 1), (false, true, 1), (true, true, 2)]
+        {
+            let (sender, mut pieces) = mpsc::channel(1);
+            let (mut download, gaps) = (Download::new(sender), [Gaps::default(), Gaps { is_narrow, has_held_back }]);
+            download.end(&gaps, |lack| lack.into(), "").await.unwrap();
+            let ending = pieces.recv().await.unwrap().unwrap();
+            assert_eq!((ending.matches("is incomplete").count(), download.lacks.len()), (lacks, lacks));
+        }
+    }
 }

@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{ALIAS, IMPORT_KEY, Kind, RecordId, RecordView, Scope};
+use floodline_api::{ALIAS, IMPORT_KEY, Kind, RecordId, RecordView};
 
 use super::download::{Download, Lack};
 use super::pfif::{
@@ -27,7 +27,7 @@ use crate::problem::{Outcome, Problem};
 use crate::words::term;
 
 pub async fn export(device: &Device, download: &mut Download) -> Outcome<()> {
-    let (now, mut screen, mut scope) = (device.now(), Screen::open(device).await?, Scope::AllArrived);
+    let (now, mut screen, mut gaps) = (device.now(), Screen::open(device).await?, Vec::new());
     // Links can change while this runs, so it keeps track of what it has written.
     let mut written = BTreeSet::<RecordId>::new();
     download.begin_with(HEAD.into());
@@ -46,11 +46,9 @@ pub async fn export(device: &Device, download: &mut Download) -> Outcome<()> {
                 }
             }
         }
-        if records.scope != Scope::AllArrived {
-            scope = records.scope;
-        }
+        gaps.push(records.gaps);
     }
-    download.end(scope, |lack| format!("  <!-- {} -->\n", lack.replace("--", "- -")), FOOT).await
+    download.end(&gaps, |lack| format!("  <!-- {} -->\n", lack.replace("--", "- -")), FOOT).await
 }
 
 /// All that goes into one person's elements.

@@ -32,7 +32,7 @@ pub async fn rosters(device: &Device, download: &mut Download) -> Outcome<()> {
             }
         }
     }
-    download.end(rosters.scope, |lack| line([lack.into()]), "").await
+    download.end(&[rosters.gaps], |lack| line([lack.into()]), "").await
 }
 
 /// A field's values other than the one that fills its cell.
@@ -85,5 +85,5 @@ pub async fn supplies(device: &Device, download: &mut Download) -> Outcome<()> {
             download.write(line(cells)).await?;
         }
     }
-    download.end(supplies.scope, |lack| line([lack.into()]), "").await
+    download.end(&[supplies.gaps], |lack| line([lack.into()]), "").await
 }
