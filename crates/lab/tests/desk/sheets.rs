@@ -241,3 +241,14 @@ fn a_guest_who_was_imported_with_no_digests_is_known_again() {
     assert_eq!(counts(&laptop, "rosters", guests), json!([0, 0, 2]));
     assert_eq!(rows(&laptop, "rosters", &["name", "age"]), ["Helen Keller|71"]);
 }
+
+#[test]
+#[should_panic(expected = "the old stocktake has undone a hand-out")]
+fn known_bug_a_sheet_from_before_the_upgrade_replaces_later_changes_once() {
+    let laptop = Laptop::start();
+    // As an earlier release imported it, with no digests.
+    let supply = laptop.create(Kind::Supply, json!({ "place": "Gym", "item": "Water", "quantity": 500 }));
+    laptop.edit(supply, json!({ "add": { "quantity": -30 } }));
+    counts(&laptop, "supplies", "place,item,quantity\nGym,Water,500\n");
+    assert_eq!(laptop.values(supply, "quantity"), [470], "the old stocktake has undone a hand-out");
+}
