@@ -307,3 +307,16 @@ fn a_phone_lists_hundreds_of_rosters_in_pages_that_its_radio_carries_in_time() {
     }
     assert_eq!(listed, 300);
 }
+
+#[test]
+fn a_member_whose_hub_does_not_answer_says_that_it_may_lack_marks() {
+    let story = format!("{CAMP}\ncreate s0 her person name=Ana_Ruiz withheld=yes\nwait 5m\nhang s0 10m\nwait 1h");
+    let mut valley = Played::until(3, &story);
+    let marks = |valley: &mut Played| match valley.ask("h3", Request::Marks { known: None }) {
+        Ok(Reply::Marks(marks)) => (marks.entries.unwrap().len(), marks.doubt),
+        other => panic!("{other:?}"),
+    };
+    assert_eq!(marks(&mut valley), (1, None));
+    valley.0.run_until(Time::seconds(6 * 60 + 1)).unwrap();
+    assert_eq!(marks(&mut valley), (0, Some(floodline_api::Doubt::NoAnswer)));
+}
