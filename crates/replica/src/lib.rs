@@ -40,6 +40,8 @@ mod score;
 mod scrub;
 mod sheltered;
 pub mod staging;
+#[cfg(test)]
+mod testbed;
 mod timers;
 mod undoing;
 mod vector;
@@ -169,6 +171,7 @@ pub struct Replica {
     outdated: Outdated,
     /// The parts that have come of a long message from its hub.
     incoming: Vec<u8>,
+    incoming_since: Millis,
     rescue: Rescue,
     recovery: Recovery,
 
@@ -263,6 +266,7 @@ impl Replica {
             refused_refresh: None,
             outdated: Outdated::default(),
             incoming: Vec::new(),
+            incoming_since: started,
             rescue: Rescue::default(),
             recovery: Recovery::open(&*disk),
             duty: Duty::Carrier,

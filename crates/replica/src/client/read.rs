@@ -11,6 +11,7 @@ use crate::index::{Match, headline, is_listed};
 use crate::link::LOCAL;
 use crate::link::message::Answer;
 use crate::member::{Grip, Pocket, list};
+use crate::rows::fingerprint;
 
 impl Replica {
     /// The neighbour whose answers this device shows.
@@ -72,7 +73,8 @@ impl Replica {
                 bodies.extend(self.own_body(id, by, digest).map(|body| (by, body)));
             }
         }
-        let view = self.view(id, &record, &bodies, copy_of);
+        let mut view = self.view(id, &record, &bodies, copy_of);
+        view.pending_values = self.pending_values(id, &record, &bodies);
         let is_whole = view.kind.is_some() && view.pending.is_empty() && !view.outdated;
         Ok(if is_whole { Reading::Whole(view) } else { Reading::Partial(view) })
     }
@@ -114,7 +116,9 @@ impl Replica {
 
     pub(super) fn search(&mut self, search: &Search, answer: Answer) -> Found {
         let (mut matches, scope, mut more, sent_out) = match answer {
-            Answer::Matches { matches, scope, more, sent_out } => (matches, scope, more, sent_out),
+            Answer::Matches { search: answered, matches, scope, more, sent_out } if answered == fingerprint(search) => {
+                (matches, scope, more, sent_out)
+            }
             // A hub that cannot yet answer its own pocket can still send a search out.
             _ => {
                 let is_hub = self.upstream == Some(LOCAL);

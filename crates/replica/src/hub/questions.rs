@@ -12,6 +12,7 @@ use super::subscription::{MAX_WATCHED, Subscription};
 use crate::client::Known;
 use crate::fault::Fault;
 use crate::index::MAX_ANSWER_BYTES;
+use crate::link::LOCAL;
 use crate::link::message::{Answer, Answered, Query, ToMember};
 use crate::{LinkId, Replica};
 
@@ -35,7 +36,14 @@ impl Replica {
         }
         self.refresh(id);
         let is_too_large = matches!(query, Query::Marks { .. }) && !self.can_send_marks();
-        let answer = if is_too_large { Answer::Nothing } else { shortened(self.answer(query), MAX_SENT_PAGE_BYTES) };
+        let mut answer =
+            if is_too_large { Answer::Nothing } else { shortened(self.answer(query), MAX_SENT_PAGE_BYTES) };
+        if let (Query::Read { record, .. }, Answer::Copy { bodies, .. }) = (query, &mut answer)
+            && let Some(member) = self.hub.members.get(&id).filter(|_| id != LOCAL && bodies.len() > 1)
+            && let Some(record) = self.index.get(&*self.disk, *record)
+        {
+            member.outgoing.trim(bodies, &record);
+        }
         self.lend(id, Answered { number, answer, subjects: Vec::new(), held_back })
     }
 
@@ -90,7 +98,7 @@ impl Replica {
             Query::Search(search) => {
                 let (matches, more) = self.index.search(disk, search);
                 let sent_out = search.send_out && !self.index.is_complete() && self.inquire_after_name(&search.name);
-                Answer::Matches { matches, scope, more, sent_out }
+                Answer::Matches { search: crate::rows::fingerprint(search), matches, scope, more, sent_out }
             }
             Query::Links(entries) => Answer::Links(self.links_in_index(&entries[..entries.len().min(MAX_LINKS_ASKED)])),
             Query::Marks { known } => Answer::Marks(self.marks_in_index(*known)),
