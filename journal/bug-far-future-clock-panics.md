@@ -1,12 +1,13 @@
-# A clock past the year 9999 made every request panic
+# A clock past the year 9999 makes every request panic
 
-Status: fixed
+Status: not a bug
 
-**How it showed.** With the clock set that far on, the device dropped each HTTP connection. It was found by an independent test of
-the API.
+**How it showed.** With the process's clock faked that far on, the device dropped each HTTP connection. It was found by an
+independent test of the API.
 
-**Cause.** The HTTP library cannot write such a time in its `Date` header.
+**Cause.** The HTTP library formats the time for its `Date` header, and cannot write such a year.
 
-**Fix.** Replies have no `Date` header, as HTTP allows for a server that cannot trust its clock.
+**Fix.** None. Turning the header off was tried, and the library still formats the time. Linux refuses to set its clock later than
+the year 2232 or before 1970, so no device can have such a clock.
 
-**Test.** `a_reply_has_no_date_since_a_wrong_clock_cannot_be_written_as_one` in `crates/cli/tests/cli/running.rs`.
+**Test.** None, since it takes a library that fakes the time.

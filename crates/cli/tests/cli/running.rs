@@ -126,13 +126,3 @@ fn a_silent_name_server_does_not_hold_up_passwords() {
     until("the account is made", || adding.try_wait().unwrap().is_some());
     assert!(adding.wait().unwrap().success());
 }
-
-#[test]
-fn a_reply_has_no_date_since_a_wrong_clock_cannot_be_written_as_one() {
-    let mut site = Site::with(&["desk,shelter,North"]);
-    site.serve("desk");
-    let mut stream = TcpStream::connect(site.addresses("desk").api.unwrap()).unwrap();
-    stream.write_all(b"GET /desk.css HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n").unwrap();
-    let reply = std::io::read_to_string(stream).unwrap();
-    assert!(reply.starts_with("HTTP/1.1 200") && !reply.contains("\r\ndate: "));
-}

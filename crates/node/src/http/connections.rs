@@ -79,7 +79,5 @@ async fn serve(stream: TcpStream, peer: SocketAddr, router: Router, is_busy: Arc
     let mut http = http1::Builder::new();
     let deadline = (!peer.ip().to_canonical().is_loopback()).then_some(HEADERS_WITHIN);
     http.timer(TokioTimer::new()).header_read_timeout(deadline).max_buf_size(MAX_BUFFER_BYTES);
-    // Making this header panics if the clock is before 1970 or after the year 9999.
-    http.auto_date_header(false);
     let _ = http.serve_connection(TokioIo::new(stream), service).await;
 }
