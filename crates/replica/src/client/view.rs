@@ -81,6 +81,7 @@ impl Replica {
             copy_of,
             fields,
             pending,
+            pending_values: BTreeMap::new(),
             withheld,
             departed,
             outdated: outdated.is_some(),

@@ -36,7 +36,7 @@ const MAX_LINKS: usize = 1024;
 /// Links that have not yet proved who they are. The oldest makes way for a newer one.
 const MAX_UNPROVEN: usize = 300;
 const GREETING_TIME: Millis = Millis::seconds(20);
-/// The most that may be queued for a peer that is not reading, and the longest message from one's own hub.
+/// The most that may be queued for a peer that is not reading.
 const MAX_QUEUED_BYTES: usize = 8 << 20;
 const MAX_RECENT_CONTACTS: usize = 16;
 
@@ -77,11 +77,6 @@ impl Link {
 
     pub fn is_far(&self) -> bool {
         self.peer.as_ref().map(|peer| peer.bond).or(self.bond) == Some(Bond::Far)
-    }
-
-    /// A refresh or a base grows with the fleet, so only a peer that has been asked for one may send that much.
-    pub fn expect_long_messages(&mut self) {
-        self.channel.max_message_bytes = MAX_QUEUED_BYTES;
     }
 }
 
@@ -291,9 +286,9 @@ impl Replica {
                 traffic.handshakes += bytes - scores;
             }
             Message::Notice(_) => traffic.receipts += bytes,
-            Message::Exchange(Trade::Entry(_) | Trade::Waiting(_) | Trade::Hold(_) | Trade::Carried(_)) => {
-                traffic.bodies += bytes
-            }
+            Message::Exchange(
+                Trade::Entry(_) | Trade::Waiting(_) | Trade::Hold(_) | Trade::Carried(_) | Trade::Overtaking(_),
+            ) => traffic.bodies += bytes,
             Message::Ping | Message::Pong | Message::Received(_) => traffic.bookkeeping += bytes,
             // Its bytes are counted on the link that they make.
             Message::Tunnel(_) => {}
