@@ -284,3 +284,39 @@ fn a_phone_that_has_just_left_its_laptop_sends_a_search_out() {
     valley.wait(40);
     assert!(valley.finds("h9", "Ana Ruiz"));
 }
+
+#[test]
+fn a_phone_lists_hundreds_of_rosters_in_pages_that_its_radio_carries_in_time() {
+    let mut valley = Played::until(5, &format!("{CAMP}\nwait 1h"));
+    for batch in 0..300 {
+        let guests = guests(batch, 50, |n| json!({"name": format!("Guest Number {n}"), "age": 30, "bed": n}));
+        let roster = Create { kind: Kind::Roster, about: None, fields: guests.into_iter().collect(), key: None };
+        valley.ask("s0", Request::Create(roster)).unwrap();
+    }
+    valley.wait(10);
+    let (mut listed, mut after) = (0, None);
+    loop {
+        let list = floodline_api::List { kind: Kind::Roster, after, limit: 250 };
+        let Ok(Reply::Listing(page)) = valley.ask("h3", Request::List(list)) else { panic!("no listing") };
+        // A roster has over 3 KB, and 2 Mbps carries 250 KB in a second.
+        assert!(page.coverage.scope == Scope::AllArrived && page.records.len() < 80, "{}", page.records.len());
+        (listed, after) = (listed + page.records.len(), page.next);
+        if after.is_none() {
+            break;
+        }
+    }
+    assert_eq!(listed, 300);
+}
+
+#[test]
+fn a_member_whose_hub_does_not_answer_says_that_it_may_lack_marks() {
+    let story = format!("{CAMP}\ncreate s0 her person name=Ana_Ruiz withheld=yes\nwait 5m\nhang s0 10m\nwait 1h");
+    let mut valley = Played::until(3, &story);
+    let marks = |valley: &mut Played| match valley.ask("h3", Request::Marks { known: None }) {
+        Ok(Reply::Marks(marks)) => (marks.entries.unwrap().len(), marks.doubt),
+        other => panic!("{other:?}"),
+    };
+    assert_eq!(marks(&mut valley), (1, None));
+    valley.0.run_until(Time::seconds(6 * 60 + 1)).unwrap();
+    assert_eq!(marks(&mut valley), (0, Some(floodline_api::Doubt::NoAnswer)));
+}

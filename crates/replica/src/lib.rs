@@ -40,6 +40,8 @@ mod score;
 mod scrub;
 mod sheltered;
 pub mod staging;
+#[cfg(test)]
+mod testbed;
 mod timers;
 mod undoing;
 mod vector;
@@ -80,7 +82,7 @@ use crate::room::Room;
 use crate::rows::Rows;
 pub use crate::rulings::{Annulment, Enrolled, Readers, Ruled};
 use crate::salvage::Strays;
-pub use crate::salvage::{is_another_devices, salvage};
+pub use crate::salvage::{is_another_devices, salvage, tables_to_salvage};
 use crate::score::Scores;
 use crate::timers::{Timer, Timers};
 pub use crate::undoing::{Undoing, Undone};
@@ -169,6 +171,7 @@ pub struct Replica {
     outdated: Outdated,
     /// The parts that have come of a long message from its hub.
     incoming: Vec<u8>,
+    incoming_since: Millis,
     rescue: Rescue,
     recovery: Recovery,
 
@@ -263,6 +266,7 @@ impl Replica {
             refused_refresh: None,
             outdated: Outdated::default(),
             incoming: Vec::new(),
+            incoming_since: started,
             rescue: Rescue::default(),
             recovery: Recovery::open(&*disk),
             duty: Duty::Carrier,
@@ -297,6 +301,7 @@ impl Replica {
     }
 
     fn start(&mut self) {
+        self.restore_own_writes();
         if self.is_read_only {
             // No hub will answer, so requests do not wait for one.
             self.subscribed = false;

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use floodline_disk::{Damage, Disk, DiskError, MemoryDisk, Table};
+use floodline_disk::{Damage, Disk, DiskError, KEYLESS, MemoryDisk, Table};
 use floodline_store::{OpenError, Settings, Store, Syncing, mend, repair};
 use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
@@ -649,5 +649,49 @@ fn the_last_block_of_a_small_store_is_put_back_when_it_has_been_cut_off() {
         let folder = copy(original.path());
         alter(&folder.path().join("store.db"), |bytes| bytes.truncate(bytes.len() - cut));
         assert!(is_damaged(folder.path(), MB) && is_mended(folder.path(), MB, &before), "{cut} bytes");
+    }
+}
+
+#[test]
+fn long_values_whose_keys_are_lost_are_handed_to_whoever_rebuilds_the_store() {
+    let (folder, mut dice) = (tempdir().unwrap(), Dice::new(11));
+    let mut store = Store::open(folder.path(), settings(1000 * MB)).unwrap();
+    (0..600u64).for_each(|key| store.put(Table::Slices, &key.to_be_bytes(), &dice.bytes(1500 + 10 * key)));
+    let before = rows(&store);
+    store.close().unwrap();
+    // The root, which has a few of the keys.
+    alter(&folder.path().join("store.db"), |file| file[4096..8192].fill(0xaa));
+    repair(folder.path(), settings(1000 * MB), &[&TABLES[..], &[Table::State]].concat(), |_, _| {}).unwrap();
+    let (store, mut keyless) = (Store::open(folder.path(), settings(1000 * MB)).unwrap(), Vec::new());
+    store.scan(Table::State, KEYLESS, &mut |_, value| {
+        keyless.push(value.to_vec());
+        true
+    });
+    let after = rows(&store);
+    let lost = before.into_iter().filter(|(key, _)| !after.contains_key(key));
+    let mut lost: Vec<_> = lost.map(|(_, value)| value).collect();
+    lost.sort();
+    keyless.sort();
+    assert!(!lost.is_empty() && keyless == lost, "{} values of {}", keyless.len(), lost.len());
+}
+
+/// Even if a power cut has taken the mark too.
+#[test]
+fn two_lost_blocks_of_the_log_cost_only_the_rows_that_were_in_them() {
+    for cap in [64 * MB, 1000 * MB] {
+        let (original, mut dice) = (tempdir().unwrap(), Dice::new(10));
+        let mut store = Store::open(original.path(), settings(cap)).unwrap();
+        for key in 0..30 {
+            store.put(Table::Outbox, &[key], &dice.bytes(5000));
+            store.commit().unwrap();
+        }
+        let blocks = fs::metadata(original.path().join("store.db-wal")).unwrap().len() as usize / 4096;
+        for block in 4..blocks / 2 {
+            let folder = copy(original.path());
+            alter(&folder.path().join("store.db-wal"), |bytes| bytes[block * 4096..][..8192].fill(0xaa));
+            fs::remove_file(folder.path().join("store.mark")).unwrap();
+            assert!(is_damaged(folder.path(), cap));
+            assert!(lost_in_repair(folder.path(), cap, &rows(&store)) <= 2, "block {block}");
+        }
     }
 }

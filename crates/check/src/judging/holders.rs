@@ -19,6 +19,8 @@ pub struct Hold {
     rows: [u8; 3],
     /// It held the write when it lost a disk. Nobody else need know yet, so its receipt may still be relied on.
     pub lost: bool,
+    /// When it last came to have the summary.
+    since: Duration,
 }
 
 impl Hold {
@@ -79,12 +81,19 @@ impl Holders {
         self.holds[number].iter().any(|hold| hold.device == device && hold.has_summary())
     }
 
-    fn hold(&mut self, device: DeviceId, number: WriteNo) -> &mut Hold {
+    pub fn has_summary_since(&self, number: WriteNo, device: DeviceId, then: Duration) -> bool {
+        self.holds[number].iter().any(|hold| hold.device == device && hold.has_summary() && hold.since <= then)
+    }
+
+    fn hold(&mut self, device: DeviceId, number: WriteNo, now: Duration) -> &mut Hold {
         let holds = &mut self.holds[number];
         let at = holds.iter().position(|hold| hold.device == device).unwrap_or_else(|| {
-            holds.push(Hold { device, rows: [0; 3], lost: false });
+            holds.push(Hold { device, rows: [0; 3], lost: false, since: Duration::ZERO });
             holds.len() - 1
         });
+        if !holds[at].has_summary() {
+            holds[at].since = now;
+        }
         &mut holds[at]
     }
 
@@ -136,7 +145,7 @@ impl Judge<'_> {
         for (rows, is_gain) in [(gained, true), (dropped, false)] {
             for piece in rows.iter().flat_map(|row| &self.history.rows[*row as usize]) {
                 let Some(&number) = self.ledger.by_id.get(&piece.id) else { continue };
-                let hold = self.holders.hold(device, number);
+                let hold = self.holders.hold(device, number, self.now);
                 let was_whole = hold.is_whole();
                 let copies = &mut hold.rows[piece.part as usize];
                 *copies = if is_gain { copies.saturating_add(1) } else { copies.saturating_sub(1) };

@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{ALIAS, IMPORT_KEY, Kind, RecordId, RecordView, Scope};
+use floodline_api::{ALIAS, IMPORT_KEY, Kind, RecordId, RecordView};
 
 use super::download::{Download, Lack};
 use super::pfif::{
@@ -27,7 +27,7 @@ use crate::problem::{Outcome, Problem};
 use crate::words::term;
 
 pub async fn export(device: &Device, download: &mut Download) -> Outcome<()> {
-    let (now, mut screen, mut scope) = (device.now(), Screen::open(device).await?, Scope::AllArrived);
+    let (now, mut screen, mut gaps) = (device.now(), Screen::open(device).await?, Vec::new());
     // Links can change while this runs, so it keeps track of what it has written.
     let mut written = BTreeSet::<RecordId>::new();
     download.begin_with(HEAD.into());
@@ -46,11 +46,9 @@ pub async fn export(device: &Device, download: &mut Download) -> Outcome<()> {
                 }
             }
         }
-        if records.scope != Scope::AllArrived {
-            scope = records.scope;
-        }
+        gaps.push(records.gaps);
     }
-    download.end(scope, |lack| format!("  <!-- {} -->\n", lack.replace("--", "- -")), FOOT).await
+    download.end(&gaps, |lack| format!("  <!-- {} -->\n", lack.replace("--", "- -")), FOOT).await
 }
 
 /// All that goes into one person's elements.
@@ -107,11 +105,12 @@ impl Dossier {
         &self.views[&entry.id.record]
     }
 
-    /// When an entry was last changed, here or before it was imported. Importing it is no change.
+    /// When an entry was last changed, here or before it was imported. Importing it is no change, unless it had no date.
     fn revised_at(&self, entry: &Entry) -> i64 {
         let (view, marks, guest) = (self.view(entry), entry.id.mark(""), entry.id.guest_field());
         let is_own = |field: &String| field == "place" || field.starts_with(&marks) || Some(field) == guest.as_ref();
-        let imports = if entry.imported.is_some() { imports_of(view) } else { Vec::new() };
+        let imports =
+            if Version::of(view).time().is_some() && entry.imported.is_some() { imports_of(view) } else { Vec::new() };
         let values = view.fields.iter().filter(|(field, _)| is_own(field)).flat_map(|(_, values)| values);
         let local = values.filter(|value| value.by.is_none_or(|by| !imports.contains(&by))).map(|value| value.at);
         local.chain(Version::of(view).time()).max().unwrap_or_default().min(self.now)

@@ -2,7 +2,7 @@
 
 use axum::Extension;
 use axum::response::Redirect;
-use floodline_api::{GUEST, Kind, RecordView, UpdateId, WITHHELD_AS};
+use floodline_api::{GUEST, Kind, RESTORED, RecordView, UpdateId, WITHHELD_AS};
 use maud::{Markup, html};
 use serde_json::Value;
 
@@ -109,7 +109,7 @@ fn is_shown(id: &EntryId, field: &str) -> bool {
         Some(guest) => field == guest || field == "place" || field == id.mark(NOTES),
         None => {
             ![WITHHELD, WITHHELD_AS, SOURCE_DATE, FOLLOWS, IMPORTED].contains(&field)
-                && ![SAME, "of/", "pfif/"].iter().any(|mark| field.starts_with(mark))
+                && ![SAME, RESTORED, "of/", "pfif/"].iter().any(|mark| field.starts_with(mark))
         }
     }
 }
@@ -123,6 +123,9 @@ fn contents(visit: &Visit, id: &EntryId, view: &RecordView, now: i64) -> Markup 
     let writer = fields.iter().flat_map(|field| &view.fields[*field]).max_by_key(|value| value.at);
     html! {
         @for field in fields.iter().filter(|field| is_disputed(view, field)) { (dispute::show(id, view, field, now)) }
+        @for (field, values) in view.pending_values.iter().filter(|(field, values)| is_shown(id, field) && !values.here.is_empty()) {
+            (dispute::show_pending(id, field, values, now))
+        }
         @if !view.pending.is_empty() || view.kind.is_none() { (ask_for(visit, id, say!("record.partial"), say!("record.fetch"))) }
         div.card {
             dl.facts {

@@ -59,6 +59,9 @@ fn namesakes_stay_two_guests_and_an_id_follows_its_own_guest() {
     let first = id_of(&laptop, "Li Na");
     assert_eq!(counts(&laptop, "rosters", "place,name,bed\nMill,Li Na,2\nMill,Li Na,1\n"), json!([1, 0, 1]));
     assert!(rows(&laptop, "rosters", &["id", "bed"]).contains(&format!("{first}|1")));
+    // Another bed is a move in a new version of the list, and a namesake in a list of its own.
+    assert_eq!(counts(&laptop, "rosters", "place,name,bed\nMill,Li Na,7\nMill,Li Na,1\n"), json!([0, 1, 1]));
+    assert_eq!(counts(&laptop, "rosters", "place,name,bed\nMill,Li Na,40\n"), json!([1, 0, 0]));
 }
 
 #[test]
@@ -237,4 +240,15 @@ fn a_guest_who_was_imported_with_no_digests_is_known_again() {
     check_out(&laptop, "Ana Ruiz");
     assert_eq!(counts(&laptop, "rosters", guests), json!([0, 0, 2]));
     assert_eq!(rows(&laptop, "rosters", &["name", "age"]), ["Helen Keller|71"]);
+}
+
+#[test]
+#[should_panic(expected = "the old stocktake has undone a hand-out")]
+fn known_bug_a_sheet_from_before_the_upgrade_replaces_later_changes_once() {
+    let laptop = Laptop::start();
+    // As an earlier release imported it, with no digests.
+    let supply = laptop.create(Kind::Supply, json!({ "place": "Gym", "item": "Water", "quantity": 500 }));
+    laptop.edit(supply, json!({ "add": { "quantity": -30 } }));
+    counts(&laptop, "supplies", "place,item,quantity\nGym,Water,500\n");
+    assert_eq!(laptop.values(supply, "quantity"), [470], "the old stocktake has undone a hand-out");
 }

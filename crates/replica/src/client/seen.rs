@@ -124,6 +124,13 @@ impl Replica {
         }
     }
 
+    /// For a disk that was read while it could not record what was shown. Later writes depend on the whole view.
+    pub fn assume_all_was_shown(&mut self) {
+        let mut seen = self.sights.seen.clone();
+        seen.base.merge(self.view_frontier());
+        self.replace_seen(seen);
+    }
+
     fn extended(&self, mut seen: Seen, updates: Option<impl IntoIterator<Item = UpdateId>>) -> Seen {
         // Its last write implies its earlier ones.
         let is_named = updates.is_some();
@@ -166,11 +173,20 @@ impl Replica {
 
     /// All that this device has shown or written, or cannot go back on.
     pub(crate) fn whole_past(&self) -> Seen {
+        let mut past = self.shown_past();
+        if !self.loss.is_accepted() {
+            past.merge(&self.sights.pinned);
+        }
+        past
+    }
+
+    /// Just what it has shown or written.
+    pub(super) fn shown_past(&self) -> Seen {
         if self.loss.is_accepted() {
             return self.surviving_past();
         }
         let mut past = self.sights.seen.clone();
-        self.outbox.pasts().chain([&self.sights.pinned]).for_each(|more| past.merge(more));
+        self.outbox.pasts().for_each(|more| past.merge(more));
         past.updates.merge(&self.pocket.cut.heads.beyond(&self.outbox.pen.written));
         self.outbox.pen.last.into_iter().for_each(|id| past.updates.add(id));
         past

@@ -172,6 +172,8 @@ pub(crate) enum Trade {
     WillCarry(Vec<UpdateId>),
     /// One of those.
     Carried(Box<Handed>),
+    /// This write is behind a flood in my log. Place it, if you have all that it depends on.
+    Overtaking(Box<Handed>),
     /// Send me your camp's receipts for these streams, now and as they grow.
     WantReceipts(Vec<Stream>),
     Receipt(Receipt),
@@ -289,6 +291,8 @@ pub(crate) enum ToHub {
     ListWritten(Heads),
     /// Send me these bodies, which I wrote, or send for them.
     SendBodies(Vec<(RecordId, UpdateId, Digest)>),
+    /// I hold more streams than I am giving receipts for.
+    MoreReceipts,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -417,6 +421,8 @@ pub(crate) enum Answer {
         bodies: BTreeMap<UpdateId, Body>,
     },
     Matches {
+        /// The fingerprint of the search as the hub took it. Matches for any other would be passed off as complete.
+        search: [u8; 8],
         matches: Vec<Match>,
         scope: Scope,
         /// The search stopped short.
@@ -501,6 +507,8 @@ pub(crate) enum ToMember {
     Written(WrittenPage),
     /// Those that I have of the bodies that you asked for.
     Bodies(Vec<(RecordId, UpdateId, Body)>),
+    /// Give me your receipts for these streams, if you hold any of them.
+    WantReceipts(Vec<Stream>),
 }
 
 /// The next bytes of an encoded refresh or answer.
@@ -510,8 +518,9 @@ pub(crate) struct Part {
     pub bytes: Vec<u8>,
     /// The length of the whole message.
     pub total: u64,
+    pub is_refresh: bool,
     /// With the first part of a refresh: the records that it changes.
-    pub changed: Option<Vec<RecordId>>,
+    pub changed: Vec<RecordId>,
 }
 
 /// Some of the records that a member has written to.

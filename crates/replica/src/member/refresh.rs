@@ -35,7 +35,7 @@ impl Replica {
             return Ok(());
         }
         // A loan may have been edited since the hub was told that it could lapse.
-        let is_complete = !refresh.lapsed.iter().any(|&id| self.pocket.owns(id));
+        let is_complete = !refresh.lapsed.iter().any(|&id| self.pocket.owns(id)) && !self.is_overtaken(&refresh);
         // A pocket that cannot follow stays as it is, and the device shows nothing newer than it.
         if self.subscribed {
             self.subscribed = is_complete
@@ -79,12 +79,35 @@ impl Replica {
         Ok(())
     }
 
-    /// Puts together a long refresh or answer, unless it is longer than this device could keep.
-    pub(super) fn take_part(&mut self, Part { bytes, total, changed }: Part) -> Result<(), Fault> {
-        let wants_the_rest = total <= self.disk.capacity().max(LONG_MESSAGE_BYTES);
+    /// Whether a write has reached the hub by way of a vehicle, ahead of the request to watch its record. The refresh
+    /// then counts the write and does not bring it, nor any other update to that record.
+    fn is_overtaken(&self, refresh: &Refresh) -> bool {
+        let Some(joined) = self.upstream.and_then(|hub| self.links.get(&hub)).map(|link| link.opened) else {
+            return false;
+        };
+        let is_recent = |id| self.outbox.get(id).and_then(|own| own.made).is_some_and(|made| made >= joined);
+        let mut counted = self.outbox.beyond().take_while(|own| refresh.heads.has(own.id)).peekable();
+        if counted.peek().is_none() {
+            return false;
+        }
+        let updated = refresh.updates.iter().map(|update| update.record());
+        let brought: BTreeSet<_> = updated.chain(refresh.copies.iter().map(|&(id, _)| id)).collect();
+        counted.any(|own| is_recent(own.id) && self.pocket.owns(own.record()) && !brought.contains(&own.record()))
+    }
+
+    /// Puts together a long refresh or answer, unless it is longer than this device could keep or wait for.
+    pub(super) fn take_part(&mut self, Part { bytes, total, is_refresh, changed }: Part) -> Result<(), Fault> {
+        if self.incoming.is_empty() {
+            self.incoming_since = self.now;
+        }
+        // Its request has been answered without it by now, and the rest would hold up the next ones.
+        let is_too_late = !is_refresh && self.now - self.incoming_since > crate::client::PATIENCE;
+        let is_last = (self.incoming.len() + bytes.len()) as u64 >= total;
+        let wants_the_rest = total <= self.disk.capacity().max(LONG_MESSAGE_BYTES) && (is_last || !is_too_late);
         self.tell_hub(ToHub::NextPart { wants_the_rest });
         if !wants_the_rest {
-            if let Some(changed) = changed {
+            self.incoming = Vec::new();
+            if is_refresh {
                 self.outdated.note_unread(changed.into_iter().filter(|&id| self.pocket.grip(id).is_some()));
                 (self.subscribed, self.refused_refresh) = (false, Some((self.now, total)));
                 self.timers.set(Timer::Resubscribe, self.now + LOOK_FOR_ROOM);
