@@ -7,7 +7,7 @@ all of this may take 1% of a camp's 2 Mbit/s, with 200 devices and no configurat
 minutes, so a vehicle that is never told that it has come in range would be heard late. We did not build it. Instead only hubs and vehicles
 announce, every 400 ms (a vehicle that hears nobody, every 100), by IPv4 broadcast and by IPv6 link-local multicast, which needs no DHCP server. Interfaces are listed afresh for each announcement,
 so there is no need to be told of changes. A fixed peer is sent the same datagram once a second and answers with its own, so the
-replica sees one kind of neighbour, as it does in the lab.
+replica sees one kind of neighbour, as it does in the lab. Members have since come to announce too, but only while they are [repeaters](repeaters.md).
 
 **Silence.** What we tried, by `floodline-lab field --crowd 200`, which counts every Ethernet frame of the idle camp for a minute:
 

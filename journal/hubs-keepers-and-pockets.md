@@ -35,7 +35,8 @@ have confirmed the log that it rests on. That is normally one round trip. After 
 answers from its pocket after 3 seconds.
 
 **Only hubs and vehicles beacon.** Electing the best of 200 would need 200 beacons. Instead a device that hears no hub waits, for
-longer the worse a hub it would make, and then claims the job. Nothing promised depends on there being only one.
+longer the worse a hub it would make, and then claims the job. Nothing promised depends on there being only one. A member beacons
+only as a [repeater](repeaters.md), and then with its hub's beacon.
 
 **A camp with no laptop** has the same code with a smaller index. Where the keeper has had to forget a record, a name that passed by
 is still listed, as a *lead* with no values, because showing an edit without the rest of its record would break the order promise.

@@ -25,6 +25,12 @@ then at growing intervals, up to about 2 hours under a handheld and a day under 
 of the lesser hub moves, and its old hub follows through it. If neither hub can join the other, one member dials the other and
 the two hubs get a link through both.
 
+## What was measured
+
+In `gorge --sprawl`, seed 1, a camp is a chain of up to three clumps, and a vehicle passes only one. In the simulator, all 1,850
+finds and 300 opens happened, and the time to find was 1.000 times its physical limit at the median, at p95 and at worst.
+`valley-1000 --sprawl`, which was 2.3 times its limit and broke two clauses before repeaters, has not been played to its end since.
+
 ## What it does not do
 
 A repeater forwards only while it has a hub. A device with no hub, or with one that is not answering, deals with a vehicle
