@@ -228,3 +228,36 @@ fn undoing_a_shelters_edits_leaves_its_volunteers_alone() {
     assert!(site.json("south", "revoke north --yes --undo-since always")["undone"] == 0);
     site.shows("south", &format!("read {roster}"), &["Bo Chen"]);
 }
+
+#[test]
+#[should_panic(expected = "it now counts as a shelter's")]
+fn known_bug_a_handhelds_verdict_stays_a_handhelds_when_it_is_put_back() {
+    let mut site = Site::with(&["north,shelter,North", "honest,handheld,North", "stolen,handheld,North"]);
+    site.tune(&["north", "honest", "stolen"], radio());
+    ["north", "honest", "stolen"].into_iter().for_each(|device| site.serve(device));
+    let report = site.write("north", "report 'Ana Ruiz'");
+    let verdict = |device| site.json(device, &format!("read {report}"))["fields"]["same/9-00000001-1"].clone();
+    for (phone, value) in [("honest", false), ("stolen", true)] {
+        until("the phone is up to date", || site.has_whole(phone, &report) && verdict(phone) == verdict("north"));
+        site.run(phone, &format!("edit {report} --set same/9-00000001-1:={value}"));
+        until("the shelter has it", || verdict("north")[0]["value"] == value);
+    }
+    site.run("north", "revoke stolen --yes --undo-since always");
+    assert_eq!(verdict("north")[0]["value"], false);
+    assert!(verdict("north")[0]["by_shelter"] != true, "it now counts as a shelter's");
+}
+
+#[test]
+#[should_panic(expected = "its status does not say so")]
+fn known_bug_a_volunteer_is_told_of_being_cut_off() {
+    let mut site = Site::with(&["north,shelter,North", "south,shelter,South"]);
+    site.tune(&["south", "ana"], radio());
+    site.run("", "delegate north");
+    ["north", "south"].into_iter().for_each(|shelter| site.serve(shelter));
+    site.run("ana", &format!("{} --name Ana", site.invite("north")));
+    site.signal("north", "KILL");
+    site.run("south", "revoke north --yes");
+    site.serve("ana");
+    until("she has been turned away", || site.revoked("south").contains(&"Ana".into()));
+    assert!(site.run("ana", "status").contains("revoked"), "its status does not say so");
+}

@@ -1,0 +1,278 @@
+# Journal
+
+Each bug that has been found since commit `0d8df1a` has a file here: how it showed, its cause, its fix and its test. [Earlier bugs](bugs.md) are in one table.
+
+## Open: tried, and not wholly fixed
+
+- [A sheet from before the upgrade replaces later changes, once](bug-sheet-from-before-the-upgrade.md)
+- [A stale edit through the API can undo a check-out](bug-stale-edit-undoes-a-check-out.md)
+- [A stocktake on a phone with no copy takes old hand-outs off again](bug-stocktake-with-no-copy.md)
+- [A stray phone made a silent camp's news look fresh](bug-stray-phone-freshens-a-silent-camp.md)
+
+## Open: not yet tried
+
+- [A count vanishes if amounts cancel after it was unset](bug-count-vanishes-at-zero.md)
+- [A volunteer's phone does not say that it has been cut off](bug-cut-off-volunteer-is-not-told.md)
+- [A drone in a small fleet fills for good](bug-drone-fills-for-good.md)
+- [A revoked device's amounts are not flagged on a record with over 1,024 editors](bug-revoked-amounts-among-many-editors.md)
+- [A phone that is under half full takes no third copy](bug-room-set-aside-takes-no-third-copy.md)
+- [Undoing a thief's edit makes a handheld's earlier value a shelter's](bug-undo-vouches-for-a-handheld.md)
+
+## Shown not to be bugs
+
+- [A clock past the year 9999 makes every request panic](bug-far-future-clock-panics.md)
+
+## Fixed
+
+- [A guest's stay was taken for one moment](bug-a-stay-is-taken-for-one-moment.md)
+- [A hand-out was shown nowhere once its count had become text](bug-amount-vanishes-under-a-text-count.md)
+- [A sighting did not answer a report whose status had been edited](bug-answer-misses-an-edited-report.md)
+- [A sighting about a report never reached it](bug-answer-to-a-report-is-never-shown.md)
+- [A handheld passed off the answer to an altered search as complete](bug-answer-to-another-search.md)
+- [After a repair, `fill` left out the writes behind the gap](bug-backup-after-repair-leaves-out-strays.md)
+- [After a restore, nobody watched for the waiting families](bug-backup-lacks-standing-searches.md)
+- [A backup under a leftover log showed a mixture of two states](bug-backup-over-a-leftover-log.md)
+- [Cut or misaligned files imported with no complaint](bug-bad-files-import-clean.md)
+- [A lone edit was shown as a version of its record](bug-blind-edit-shown-as-version.md)
+- [A cookie, the history or another site betrayed a name](bug-browser-betrays-a-name.md)
+- [After a flood, a count with many editors stayed stale on a phone](bug-busy-count-stays-stale.md)
+- [A stolen device could not be revoked until it had been met](bug-cannot-revoke-unmet-device.md)
+- [A power cut after `enrol` lost the device's capacity](bug-capacity-lost-with-the-power.md)
+- [A device whose capacity was below what it held failed every request](bug-capacity-lowered.md)
+- [Carrying on dropped the last copy of an amount](bug-carry-on-drops-amounts.md)
+- [A check-out left standing the value that it named as seen](bug-check-out-leaves-what-it-saw.md)
+- [A check-out by name failed when it was sent again with its key](bug-check-out-retry-is-refused.md)
+- [A check-out by name took the wrong one of two namesakes](bug-check-out-takes-the-wrong-namesake.md)
+- [A wrong clock, or a correction, decided the latest news](bug-clocks-decide-the-latest-news.md)
+- [`edit` replaced news without a word](bug-command-overwrites-unseen-news.md)
+- [`release` and `check-out` of unknown ids exited 0, and a long item was listed as blank](bug-commands-accept-unknown-ids.md)
+- [A wrong clock at `fleet create` made right clocks suspect](bug-coordinators-time-zone.md)
+- [A lost copy was not made again for 8 hours, though empty trucks called](bug-copy-is-not-made-again-for-8-hours.md)
+- [Importing a sheet again undid the work of the desk](bug-csv-again-undoes-the-desks-work.md)
+- [A copied row replaced the guest that it was copied from](bug-csv-id-overrides-the-row.md)
+- [Two guests of one name became one](bug-csv-namesake-overwrites-a-guest.md)
+- [One odd cell kept a guest off the roster](bug-csv-odd-cell-drops-a-guest.md)
+- [One camp's sheet overwrote the stock and guests of another](bug-csv-overwrites-another-camps-place.md)
+- [A stray quotation mark swallowed the rest of a sheet](bug-csv-stray-quote-swallows-rows.md)
+- [The next of kin was checked in, in place of the guest](bug-csv-takes-the-wrong-column.md)
+- [Of two rows for one supply, only the last was kept](bug-csv-two-rows-for-one-item.md)
+- [Columns that were not known vanished](bug-csv-unknown-column-vanishes.md)
+- [A sheet with CR line ends imported nothing](bug-csv-with-cr-line-ends.md)
+- [An older backup of the desk passed for a damaged later one](bug-damaged-desk-backup-called-whole.md)
+- [One flipped bit in `device.key` locked away unsent writes](bug-damaged-device-key.md)
+- [A device made a new store beneath an unmounted drive](bug-data-drive-drops-out.md)
+- [A camp went without a hub for 90 seconds when its listed laptop died](bug-dead-fixed-peer-stalls-the-camp.md)
+- [A phone trusted a dead link for five minutes](bug-dead-link-is-trusted.md)
+- [A silent name server held up the desk](bug-dead-name-server-stalls-the-desk.md)
+- [A dispute between dead and alive was shown and exported as dead](bug-disputed-death-is-shown-as-a-death.md)
+- [A link on a drive destroyed the laptop's store](bug-drive-link-overwrites-store.md)
+- [One odd file on a drive used all memory, or all of the drive](bug-drive-odd-files.md)
+- [The edit form rewrote a place that had a line break](bug-edit-form-rewrites-an-untouched-place.md)
+- [An edit to the id of an edit was acknowledged and shown nowhere](bug-edit-to-an-updates-id.md)
+- [Edits to records that do not exist filled other phones for good](bug-edits-to-nothing-fill-phones.md)
+- [A failed `enrol` used up names](bug-enrol-cannot-be-repeated.md)
+- [An export from an old disk gave somebody who had since been protected](bug-export-goes-back-on-an-old-disk.md)
+- [An export gave news of a protected person that came while it ran](bug-export-misses-news-of-the-withheld.md)
+- [A phone's export was empty, and exited with 0](bug-export-on-a-phone-is-silently-empty.md)
+- [A vehicle that heard a camp before it could reach it wasted the pass](bug-failed-dials-waste-the-pass.md)
+- [A power cut took the writes acknowledged after a failed sync](bug-failed-sync-then-power-cut.md)
+- [A fast clock made a silent camp's news look fresh](bug-fast-clock-freshens-a-silent-camp.md)
+- [A drive lacked acknowledged writes](bug-fill-leaves-out-writes.md)
+- [`fill` wrote over another shelter's backup](bug-fill-overwrites-backups.md)
+- [The first visitor to a desk with no account became staff](bug-first-at-the-keyboard.md)
+- [One flipped bit lost everything after the capacity had been raised](bug-flipped-bit-after-more-capacity.md)
+- [One phone's flood kept another's sighting off a pass](bug-flood-takes-the-pass.md)
+- [A forged session token disabled the desk](bug-forged-session-cookie.md)
+- [A hub that was declared lost, and turned up, never had its fetches answered](bug-found-hub-is-never-answered.md)
+- [A phone that was declared lost, and turned up, stopped its camp's marks](bug-found-phone-stops-custody.md)
+- [A full drive stopped reads, searches and status](bug-full-drive-stops-reads.md)
+- [A full phone beside its laptop showed an old count as whole](bug-full-phone-stale-count.md)
+- [A phone whose records had grown was dropped at every join](bug-grown-records-lock-a-phone-out.md)
+- [A guest who came and went between two passes left no news](bug-guest-between-two-passes-alerts-nobody.md)
+- [Saving a guest's form erased a bed that it showed](bug-guest-edit-drops-what-the-form-showed.md)
+- [Any handheld could lift a mark or hide a report, and the kiosk believed a revoked one](bug-handheld-lifts-a-mark.md)
+- [A handheld uncovered a withheld person by editing her sighting](bug-handheld-uncovers-a-namesake.md)
+- [Phones stayed with a hub that had hung](bug-hub-hangs-with-its-beacon-on.md)
+- [Idle connections to the desk kept phones from linking](bug-idle-browsers-stop-links.md)
+- [A rollback after an import went unnoticed](bug-import-leaves-no-session.md)
+- [One long row took all of a device's memory](bug-import-takes-all-memory.md)
+- [One interrupted `fill` made a drive look damaged for good](bug-interrupted-fill-spoils-the-drive.md)
+- [`join --at` forgot the address](bug-join-forgets-the-address.md)
+- [Settling a count absorbed a hand-out](bug-keep-this-one-swallows-a-hand-out.md)
+- [A kill during the repair of a store that was over half full lost intact writes](bug-killed-during-a-repair.md)
+- [The kiosk sent a family to the place where she went missing](bug-kiosk-gives-the-flooded-place.md)
+- [The kiosk showed a stranger in place of the person sought](bug-kiosk-hides-one-of-two-people.md)
+- [A wiped laptop said "catching up" for good](bug-laptop-catching-up-for-good.md)
+- [A small store's last block was not mended if it was cut off](bug-last-block-cut-off.md)
+- [A write was called lasting at one shelter of three](bug-lasting-at-one-of-three-shelters.md)
+- [A camp that was added later was missing from status and from searches](bug-later-camp-never-listed.md)
+- [A block of the log that was lost while the device ran was folded into the database](bug-log-damaged-while-running.md)
+- [A log that could not be written stopped the device](bug-log-stops-the-device.md)
+- [A very long name broke its page](bug-long-name-breaks-its-page.md)
+- [A long outbox locked a second laptop out of its camp](bug-long-outbox-locks-laptop-out.md)
+- [A phone showed a sighting and not the one that it was about](bug-long-trail-hides-the-subject.md)
+- [Damage took a write, and nothing said so](bug-loss-goes-unsaid.md)
+- [`lost+found` in the data folder stopped a device](bug-lost-and-found.md)
+- [A hand-out whose answer was lost counted twice](bug-lost-answer-counts-twice.md)
+- [One lost body hid every other value of its field](bug-lost-body-hides-a-lasting-value.md)
+- [After a lost disk, a device caught up without its own records](bug-lost-disk-forgets-own-records.md)
+- [Somebody with over 50 linked notes stayed on the list of the missing](bug-many-notes-keep-the-found-missing.md)
+- [A valley that had had many runs of hubs stopped marking writes](bug-many-streams-stop-the-marks.md)
+- [Mending the log corrupted a sound database](bug-mending-the-log-spoils-the-database.md)
+- [The list of the missing was wrong in both directions](bug-missing-list-is-wrong.md)
+- [Namesakes exposed a protected person](bug-namesakes-expose-the-withheld.md)
+- [A narrowed search denied a sighting](bug-narrowed-search-denies-a-sighting.md)
+- [One deeply nested value stopped a shelter's searches and lists](bug-nested-value-breaks-every-search.md)
+- ["Same person" overruled a concurrent "Not them"](bug-not-them-is-overruled.md)
+- [Long numbers and one odd key came back changed](bug-odd-numbers-come-back-changed.md)
+- [A token from nine restarts ago made a sound phone say "catching up"](bug-old-token-makes-a-phone-catch-up.md)
+- [An older copy of a store did not get its standing searches back](bug-older-store-skips-the-desk.md)
+- [The loss of a root page emptied a shelter](bug-one-block-empties-a-shelter.md)
+- [One failed read of the log lost every write in it](bug-one-failed-read-of-the-log.md)
+- [One failed read made a handheld rebuild a sound store](bug-one-failed-read-rebuilds-the-store.md)
+- [One failed `stat` deleted a sound store](bug-one-failed-stat.md)
+- [One roster made a shelter run out of memory](bug-one-roster-exhausts-shelter.md)
+- [Only JSON true counted as "do not disclose"](bug-only-json-true-is-a-mark.md)
+- [The OpenAPI description was inexact](bug-openapi-is-inexact.md)
+- [A busy camp ended a returning phone's cached copies](bug-own-edit-unavailable.md)
+- [An export that came ahead of its records left a twin who was missing for good](bug-own-export-ahead-of-the-truck.md)
+- [A desk that was left signed in gave away its account](bug-password-changed-without-old.md)
+- [Corrections and verdicts never reached an importer](bug-pfif-corrections-never-cross.md)
+- [An export gave "Alive" in place of notes that had not arrived](bug-pfif-export-makes-up-absent-notes.md)
+- [A disputed death was exported as a death](bug-pfif-exports-a-disputed-death.md)
+- [An export followed only one direct link](bug-pfif-exports-the-found-as-missing.md)
+- [An interrupted import left a found person missing for good](bug-pfif-interrupted-import-stays-wrong.md)
+- [A note's later status was dropped after a correction](bug-pfif-later-status-is-dropped.md)
+- [A sighting's new place never reached an importer](bug-pfif-new-place-never-crosses.md)
+- [An older file put a withdrawn person back on the kiosk](bug-pfif-older-file-revives-the-withdrawn.md)
+- [A person's other names were dropped, or found nobody](bug-pfif-other-names-are-not-found.md)
+- [A reunited person was exported as being where she went missing](bug-pfif-reunited-at-the-flooded-place.md)
+- [A second shelter ignored an imported person's id](bug-pfif-second-shelter-ignores-the-id.md)
+- [Somebody who was found was imported as missing](bug-pfif-the-found-arrive-as-missing.md)
+- [Two shelters that imported one file split each person in two](bug-pfif-twin-imports-split-a-person.md)
+- [A new version kept what its source had taken out](bug-pfif-update-keeps-what-was-taken-out.md)
+- [A new version of a person made them missing again](bug-pfif-update-makes-the-found-missing.md)
+- [A phone beside its laptop could not list 300 rosters](bug-phone-cannot-list-rosters.md)
+- [A phone's kiosk forgot a mark, or gave up on one](bug-phone-kiosk-loses-a-mark.md)
+- [A phone that could not hear the hub gave its writes to nobody](bug-phone-out-of-the-hubs-range.md)
+- ["Do not disclose" lapsed with no attacker](bug-protection-is-narrower-than-matching.md)
+- [A repair took read errors for damage](bug-reads-fail-during-a-repair.md)
+- [Reading a record with over 8 MB of bodies dropped a phone's link](bug-record-with-many-bodies-drops-the-link.md)
+- [A report form that failed after its write was written again](bug-refused-report-is-written-twice.md)
+- [A body that the family had rejected stayed her headline](bug-rejected-death-stays-the-headline.md)
+- [A repair forgot certificates and revocations](bug-repair-forgets-the-roll.md)
+- [A repair or a restore showed somebody whose mark it lacked](bug-repair-lifts-a-mark.md)
+- [Repairing a large store that was over half full threw most of it away](bug-repair-of-a-large-store.md)
+- [One lost block stopped a shelter whose drive was over half full](bug-repair-on-a-tight-drive.md)
+- [After a repair, any visitor could become staff](bug-repair-opens-the-desk.md)
+- [A nearly full phone said "catching up" for ever after a repair](bug-repaired-phone-has-no-room-to-catch-up.md)
+- [A device that had shown nothing called its own lone edit unavailable](bug-replaced-text-counts-as-shown.md)
+- [What came from a drive was not copied on](bug-restore-makes-no-copies.md)
+- [A restore left out texts that had fitted before](bug-restore-refuses-what-fitted.md)
+- [A restored shelter refused every request](bug-restored-shelter-is-mute.md)
+- [A cut transfer could be finished only from identical compressed bytes](bug-resumed-load-assumes-identical-bytes.md)
+- [A retry was told that a lost write existed](bug-retry-of-a-lost-write.md)
+- [A different write with a used key was answered as a success](bug-reused-key-drops-a-write.md)
+- [A stolen shelter could end the fleet for good](bug-revocation-cannot-be-undone.md)
+- [`revoke 003` revoked the phone called 002](bug-revoke-hits-another-device.md)
+- [A revoked phone's hand-outs and removals were not flagged](bug-revoked-amounts-not-flagged.md)
+- [A revoked device still wrote and ruled through a drive](bug-revoked-device-acts-by-drive.md)
+- [A revoked device could read drives that were filled later](bug-revoked-device-reads-later-drive.md)
+- [Revoking a laptop silenced phones that were never revoked](bug-revoking-a-laptop-silences-other-phones.md)
+- [An old copy of the fleet's key gave two phones one number](bug-safe-copy-of-key-splits-valley.md)
+- [`search` said "on a roster" of a guest whose check-out was in dispute](bug-search-command-hides-a-check-out.md)
+- [A search did not say that it had stopped short](bug-search-hides-the-rest.md)
+- [A search that was to be sent out never went](bug-search-is-never-sent-out.md)
+- [A search brought back a corrected name, or a guest who had left](bug-search-lists-a-corrected-name.md)
+- [A search missed a person behind namesakes who had checked out](bug-search-misses-behind-old-namesakes.md)
+- [Out of range, a search missed a person whom the phone could still read](bug-search-misses-what-it-showed.md)
+- [A field given twice lost one of its values](bug-second-add-drops-the-first.md)
+- [A fixed link was not used if its laptop was not the hub](bug-second-laptops-peer-is-unused.md)
+- [An edit replaced a value that its writer had never seen](bug-seen-overwrites-an-unseen-value.md)
+- [A search that was sent out never came back](bug-sent-out-search-is-crowded-out.md)
+- [The service user's session was not kept](bug-service-user-has-no-session.md)
+- [Sheets took a disputed or absent value for a plain one](bug-sheets-hide-disputes-and-pending-values.md)
+- [A sighting about an expired person stayed on the kiosk](bug-sighting-outlives-its-expired-person.md)
+- [A sighting waited for a lost update that its phone never showed](bug-sighting-waits-for-unrelated-loss.md)
+- [Sightings did not get through, though radio links could carry them](bug-sightings-stop-at-the-edge-of-a-camp.md)
+- [A slow link to a fixed peer was dropped again and again](bug-slow-link-stalls-a-phone.md)
+- [A small device took in more than it could index, and then failed every request](bug-small-device-overfills.md)
+- [A truck that had been full brought a fourth shelter nothing](bug-small-truck-starves-a-shelter.md)
+- [A cookie copied from the camp's Wi-Fi gave staff rights](bug-staff-cookie-copied.md)
+- [A verdict from an older page erased a colleague's](bug-stale-verdict-replaces-a-colleagues.md)
+- [Sign-ins that were never finished took unbounded memory](bug-stalled-sign-ins-eat-memory.md)
+- [One vanished browser blocked every import](bug-stalled-upload-blocks-all-imports.md)
+- [A full name did not match a sighting under a short one](bug-standing-search-misses-a-shorter-name.md)
+- [A waiting family was never alerted](bug-standing-search-misses.md)
+- [Revoking one laptop lost its volunteers' custodied writes](bug-stolen-laptop-loses-custodied.md)
+- [A new enrolment ran on another fleet's store](bug-store-of-another-fleet.md)
+- [A shelter held stranded writes, and its searches said nothing of them](bug-stranded-writes-go-unseen.md)
+- [Three small holes were open to strangers](bug-strangers-small-holes.md)
+- [One stuck interface stopped the beacons on all of them](bug-stuck-interface-silences-the-laptop.md)
+- [Suspended phones stalled a camp](bug-suspended-phones-stall-the-camp.md)
+- [A thief's box was trusted if it came before the revocation](bug-thiefs-box-before-the-revocation.md)
+- [A timer showed a write without what it depended on](bug-timer-shows-write-without-its-past.md)
+- [A lost block was not mended after a kill tore the parity](bug-torn-parity.md)
+- [A truck claimed to search the records that it carried](bug-truck-overstates-its-search.md)
+- [A parked truck's own write stayed on two disks](bug-truck-write-on-two-disks.md)
+- [Undoing a shelter's edits erased its volunteers' too](bug-undo-erases-honest-volunteers.md)
+- [Undoing a thief's edits lifted "do not disclose"](bug-undo-lifts-a-mark.md)
+- [Undoing a thief's edits made old news the latest](bug-undo-makes-old-news-the-latest.md)
+- [A sent-out search for a less alike name never came back](bug-unlike-search-is-crowded-out.md)
+- [A replayed beacon took a camp's hub away](bug-unproved-beacon-deposes-hub.md)
+- [A block that the drive could not read was never mended](bug-unreadable-block.md)
+- [Revoking a device repaired nothing that it had overwritten](bug-vandalism-outlives-revocation.md)
+- [What a vehicle's crew wrote stayed on one or two disks in most company](bug-vehicles-writes-miss-three-disks.md)
+- ["Not them" could not be undone, and "reunited" did not always end a search](bug-verdicts-and-reunions-stick.md)
+- [`verify` deleted the log of a folder that lacked `store.db`](bug-verify-erases-the-log.md)
+- [`verify` passed a folder that could not be served](bug-verify-passes-a-broken-folder.md)
+- [A laptop in another camp was never told of custody](bug-visiting-laptop-is-never-custodied.md)
+- [A visiting laptop kept trucks from being given a camp's writes](bug-visiting-laptop-keeps-writes-from-trucks.md)
+- [A volunteer could write under a shelter's name](bug-volunteer-takes-shelter-name.md)
+- [A write that waits for its dependencies stayed in its camp](bug-waiting-write-is-not-carried.md)
+- [A wiped phone on its own did not take back a record that its new log had skipped](bug-wiped-phone-skips-its-own-record.md)
+- [A wiped phone's receipt counted for 30 minutes after it had rejoined](bug-wiped-phones-receipt-counts-for-30-minutes.md)
+- [A phone lost its copy of its own text when the write reached the hub by a vehicle](bug-write-overtakes-its-watch.md)
+- [A write could travel without its writer's certificate](bug-write-travels-without-its-certificate.md)
+- [Writing a stranded write again swallowed hand-outs, and made old news the latest](bug-written-again-changes-its-meaning.md)
+- [An amount that was written again counted twice when the original turned up](bug-written-again-counts-twice.md)
+
+## Decisions and measurements
+
+- [A handheld's memory, and how far back it remembers names](a-handhelds-memory.md)
+- [The baseline](baseline.md)
+- [Slices behind a lost place](blocked-slices.md)
+- [Bugs in the protocol](bugs.md)
+- [A handheld that has shown what no log has](carrying-on.md)
+- [Changes to the fault tests, reviewed](checker-reviews.md)
+- [Checking the promises](checking-the-promises.md)
+- [Custody, and who may let go](custody-and-eviction.md)
+- [The desk](desk.md)
+- [Finding each other, and noticing silence](discovery.md)
+- [What a USB drive is](drives.md)
+- [Enrolling volunteers far from the coordinator](enrolment.md)
+- [Fixing in place](fixing-in-place.md)
+- [In what order summaries flood](flood-order.md)
+- [Forgetting old writers and old receipts](forgetting.md)
+- [What a handheld holds](hubs-keepers-and-pockets.md)
+- [Folding summaries into the index](index-in-steps.md)
+- [Reading back an edit, with no hub](loans.md)
+- [One scenario on many machines](many-machines.md)
+- [Mending a store in place](mending-in-place.md)
+- [Name search](name-search.md)
+- [Naming a write's past](naming-the-past.md)
+- [A write that is on one disk only](only-copies.md)
+- [Overload](overload.md)
+- [Putting other stores in lockstep](peers.md)
+- [What we took from earlier systems](prior-work.md)
+- [The promises, again](promises-again.md)
+- [Repairing in little room](repairing-in-little-room.md)
+- [Repeaters](repeaters.md)
+- [A pocket that stands still](rescuing-pockets.md)
+- [Where bodies go, and whether the score earns its place](routing-bodies.md)
+- [The first and last bytes of a pass](short-contacts.md)
+- [The storage engine](storage-engine.md)
+- [The log: streams of hubs, sealed into slices](streams-and-slices.md)
+- [The lab: one engine, with a clock for each camp](the-lab.md)
+- [Three disks in two minutes](three-disks-in-two-minutes.md)
+- [Where the processor's time goes](where-the-time-goes.md)
