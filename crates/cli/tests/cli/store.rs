@@ -118,7 +118,10 @@ fn a_full_drive_fails_only_writes_even_after_a_restart() {
         let record = site.write(device, "sighting 'Ana Ruiz'");
         let answers = |site: &Site| {
             site.refuses(device, "sighting 'Bo Chen'", "the disk is full");
-            for _ in 0..5 {
+            if device == "desk" {
+                site.run(device, "held-back");
+            }
+            for _ in 0..3 {
                 site.shows(device, &format!("read {record}"), &["Ana Ruiz"]);
                 assert!(site.finds(device, "Ana Ruiz") && !site.finds(device, "Bo Chen"));
                 site.run(device, "status");
@@ -128,13 +131,33 @@ fn a_full_drive_fails_only_writes_even_after_a_restart() {
         limit_files(&pid, 12_288);
         answers(&site);
         assert!(site.signal(device, "TERM").success());
+        // It says that the device has shown more than its store knows.
+        let flag = site.path(&format!("devices/{device}/store-unsaved"));
+        assert!(flag.exists());
 
         let pid = serve_limited(&mut site, device, "12");
         answers(&site);
         limit_files(&pid, rlimit::INFINITY);
         until("it writes again", || site.attempt(device, "sighting 'Ife Okoro'").is_ok());
-        assert!(site.finds(device, "Ana Ruiz") && site.finds(device, "Ife Okoro"));
+        assert!(site.finds(device, "Ana Ruiz") && site.finds(device, "Ife Okoro") && !flag.exists());
     }
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_device_whose_drive_is_full_can_be_backed_up() {
+    let mut site = Site::with(&["north,shelter,North", "south,shelter,South"]);
+    let pid = serve_limited(&mut site, "north", "unlimited");
+    let text = "She is asking for her brother. ".repeat(20);
+    let record = site.write("north", &format!("sighting 'Ana Ruiz' --text '{text}'"));
+    limit_files(&pid, 12_288);
+    site.refuses("north", "sighting 'Bo Chen'", "the disk is full");
+    fs::create_dir(site.path("usb")).unwrap();
+    // The device tries its disk again now and then, and a command that meets that moment fails.
+    until("the drive is filled", || site.attempt("north", "drive fill usb").is_ok());
+    site.serve("south");
+    site.run("south", "drive take usb");
+    site.shows("south", &format!("read {record}"), &["Ana Ruiz", "asking for her brother"]);
 }
 
 #[cfg(target_os = "linux")]

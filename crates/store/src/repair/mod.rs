@@ -17,7 +17,6 @@ use self::shorten::{Remains, shorten};
 use crate::drive::{Drive, DriveFile, Layout};
 use crate::engine::{check_format, page_size_of};
 use crate::folder::{LIVE, REPAIRED, lock};
-use crate::mark::Mark;
 use crate::mend::mend_locked;
 use crate::plan::Plan;
 use crate::store::{OWNER_KEY, REPAIR_KEY, Tally};
@@ -122,8 +121,8 @@ impl Repair<'_> {
         REPAIRED.remove(&drive)?;
         let page_size = page_size_of(&database)?.unwrap_or(Plan::page_size_for(self.settings.cap));
         let layout = Layout { page_size, length: database.length(), ..Layout::default() };
-        let (pages, gaps) = Rescue::open(self.folder, &layout, &self.tables)?.survey()?;
-        Ok(Some((Remains { layout, pages }, gaps)))
+        let (work, gaps) = Rescue::open(self.folder, &layout, &self.tables)?.survey()?;
+        Ok(Some((Remains { layout, work }, gaps)))
     }
 
     fn open_fresh(&self, page_size: u64, kept_back: u64) -> Result<Store, OpenError> {
@@ -158,12 +157,12 @@ impl Repair<'_> {
     fn copy(&self, remains: &Remains, gaps: u64) -> Result<(), OpenError> {
         remains.keep_room(&self.drive())?;
         let mut fresh = self.open_fresh(remains.layout.page_size, remains.room())?;
-        let marked_commits = Mark::open(&Drive::read_only(self.folder), LIVE)?.read()?.commits;
-        let first = Progress { cursor: Cursor { gaps, ..Cursor::default() }, marked_commits, is_rebuilt: false };
-        let mut progress = Progress::of(&fresh)?.unwrap_or(first);
         let mut rescue = Rescue::open(self.folder, &remains.layout, &self.tables)?;
+        let cursor = Cursor { gaps, ..Cursor::default() };
+        let first = Progress { cursor, marked_commits: rescue.commits, is_rebuilt: false };
+        let mut progress = Progress::of(&fresh)?.unwrap_or(first);
         loop {
-            let rows = rescue.step(&remains.pages, &mut progress.cursor, remains.step_bytes())?;
+            let rows = rescue.step(&remains.work, &mut progress.cursor, remains.step_bytes())?;
             let is_over = rows.is_none();
             rows.into_iter().flatten().for_each(|(key, value)| fresh.set(key, value));
             fresh.set(REPAIR_KEY.to_vec(), Some(progress.encode()));
@@ -181,7 +180,7 @@ impl Repair<'_> {
     fn make_room(&self, remains: &mut Remains) -> Result<bool, OpenError> {
         let mut cursor = self.synced_cursor(remains.layout.page_size)?;
         let mut rescue = Rescue::open(self.folder, &remains.layout, &self.tables)?;
-        while rescue.step(&remains.pages, &mut cursor, remains.step_bytes())?.is_some() {}
+        while rescue.step(&remains.work, &mut cursor, remains.step_bytes())?.is_some() {}
         Ok(shorten(&self.drive(), remains, &rescue.into_used_pages())?)
     }
 
@@ -224,7 +223,8 @@ impl Progress {
 
     fn damage(&self) -> Damage {
         let tally = (!self.cursor.tally.is_empty()).then(|| Tally::decode(&self.cursor.tally));
-        let took_commits = tally.as_ref().is_some_and(|tally| tally.commits < self.marked_commits);
+        let took_commits =
+            tally.as_ref().map_or(self.marked_commits == u64::MAX, |it| it.commits < self.marked_commits);
         Damage { bytes_before: tally.map(|tally| tally.bytes).unwrap_or_default(), took_commits }
     }
 }
