@@ -358,6 +358,9 @@ pub struct StrandedWrite {
     /// What to send, to write it again. It has `again/` fields that name this write, in place of its amounts, so that
     /// those count once if this write is ever shown.
     pub again: Edit,
+    /// Its writer has been revoked. If it is written again, its values are flagged as that writer's are.
+    #[serde(default)]
+    pub revoked: bool,
     /// The write that stands in for it, if this device knows of one.
     #[schema(value_type = Option<Id>)]
     pub written_again: Option<UpdateId>,

@@ -12,7 +12,8 @@ use crate::output::{Output, count};
 use crate::showing;
 
 const WARNING: &str = "If what they wait for turns up on some carrier, the old writes will appear as well as the new. \
-    Amounts will count once, but a new record will be there twice. So write them again only after a few passes.";
+    Amounts will count once, but a new record will be there twice. \
+    So write them again only after a few passes, and on one device only: each that does so makes its own new records.";
 
 #[derive(Args)]
 pub struct Stranded {
@@ -76,7 +77,8 @@ fn listing(whose: Whose, writes: &[StrandedWrite]) -> String {
         let what = write.kind.map_or(format!("edit to {}", write.record), |kind| showing::kind(Some(kind)).into());
         let about = write.about.map(|about| format!(" about {about}")).unwrap_or_default();
         let again = write.written_again.map(|new| format!(", written again as {new}")).unwrap_or_default();
-        format!("{}: {what}{about}{again}\n{}", write.update, showing::changes(&write.changes))
+        let revoked = if write.revoked { ", from a revoked device" } else { "" };
+        format!("{}: {what}{about}{revoked}{again}\n{}", write.update, showing::changes(&write.changes))
     };
     let advice = match writes.iter().filter(|write| write.written_again.is_none()).count() {
         _ if writes.is_empty() => whose.none().into(),

@@ -1,7 +1,7 @@
 //! A handheld has shown updates that are then lost from every log. It never goes back on them by itself, and when a
 //! person tells it to carry on, what it alone still had reaches the shelters.
 
-use floodline_api::{Create, Edit, Kind, Reading, RecordView, Refusal, Reply, Request, Search, Status};
+use floodline_api::{Create, Edit, Kind, Reading, RecordView, Refusal, Reply, Request, Search, Status, StrandedWrite};
 use floodline_lab::scenario::{Event, Fault, FaultKind, Op};
 use floodline_lab::{Host, Processes, Simulator, Story, Time, Valley, find_program};
 use serde_json::{Value, json};
@@ -425,4 +425,103 @@ fn a_count_whose_lost_amounts_are_unknown_is_left_in_dispute() {
     let mut counts: Vec<i64> = serde_json::from_value(valley.values("s2", "rice", "quantity")).unwrap();
     counts.sort();
     assert_eq!(counts, [570, 600]);
+}
+
+/// `h2` has shown the edits of `s0` that no vehicle has carried, and has walked south. What it writes is held back there.
+const AHEAD_OF_THE_TRUCK: &str = "
+    camp north s0 h0 h1 h2
+    camp south s1 h3
+    camp east s2
+    alone t0
+    wait 1m
+    create s0 rice supply quantity=100
+    create s0 ana person name=Ana_Ruiz status=alive withheld=yes
+    wait 1m
+    pass t0 north
+    pass t0 south
+    edit s0 rice quantity+=-60
+    wait 5s
+    read h2 rice
+    read h2 ana
+    wait 5s
+    move h2 south
+    wait 2m
+    WRITES
+    wait 2h
+    heal";
+
+impl Played {
+    fn holding_back(writes: &str) -> Self {
+        Self::until(1, &AHEAD_OF_THE_TRUCK.replace("WRITES", writes))
+    }
+
+    fn held_back(&mut self, shelter: &str) -> Vec<StrandedWrite> {
+        let Ok(Reply::Stranded(page)) = self.ask(shelter, Request::HeldBack { from: 0 }) else { panic!("no list") };
+        page.writes
+    }
+
+    /// Has a shelter write again the one write that it holds back.
+    fn rule(&mut self, shelter: &str) -> Result<Reply, Refusal> {
+        let [write] = self.held_back(shelter).try_into().expect("one write is held back");
+        self.ask(shelter, write.into_request(&Default::default()))
+    }
+}
+
+#[test]
+fn a_ruling_refuses_a_stocktake_that_absorbed_a_missing_amount() {
+    let mut valley = Played::holding_back("edit h2 rice quantity=30");
+    assert!(matches!(valley.rule("s1"), Err(Refusal::Invalid(why)) if why.contains("count again")));
+    assert!(valley.status("s1").held_back.is_some());
+    valley.wait(Time::minutes(36 * 60));
+    assert_eq!(valley.values("s1", "rice", "quantity"), json!([30]));
+}
+
+#[test]
+fn a_value_that_was_written_again_and_replaced_does_not_come_back_with_its_original() {
+    let mut valley = Played::holding_back("edit h2 ana status=missing");
+    valley.rule("s1").unwrap();
+    valley.edit("s1", "ana", Edit { set: [("status".into(), json!("reunited"))].into(), ..Edit::default() });
+    valley.wait(Time::minutes(36 * 60));
+    for device in ["s0", "s1", "h2"] {
+        assert_eq!(valley.read(device, "ana").version.updates, 4, "at {device}");
+        assert_eq!(valley.values(device, "ana", "status"), json!(["reunited"]), "at {device}");
+        assert!(valley.read(device, "ana").fields.keys().all(|name| !name.contains(char::is_control)));
+    }
+}
+
+#[test]
+fn a_ruling_gives_a_handhelds_write_no_more_say_than_it_had() {
+    for (revocation, is_revoked) in [("", false), ("wait 2m\nrevoke s1 h2", true)] {
+        let mut valley = Played::holding_back(&format!("edit h2 ana status=dead -withheld\n{revocation}"));
+        assert_eq!(valley.held_back("s1")[0].revoked, is_revoked);
+        valley.rule("s1").unwrap();
+        let ana = valley.read("s1", "ana");
+        let [status] = &ana.fields["status"][..] else { panic!("{ana:?}") };
+        assert_eq!((&status.value, status.by_shelter, status.revoked), (&json!("dead"), false, is_revoked));
+        assert!(!ana.withheld.is_empty(), "the mark is lifted");
+    }
+}
+
+#[test]
+fn another_handhelds_marker_is_no_ruling() {
+    let mut valley = Played::holding_back("create h2 bo person name=Bo_Chen");
+    let fields =
+        [("name".into(), json!("Zed Nobody")), (format!("again/{}", valley.held_back("s1")[0].update), json!(1))];
+    let forgery = Create { kind: Kind::Sighting, about: None, fields: fields.into(), key: None };
+    valley.ask("h3", Request::Create(forgery)).unwrap();
+    valley.wait(Time::minutes(1));
+    assert!(valley.finds("s1", "Zed Nobody") && valley.status("s1").held_back.is_some());
+    assert_eq!(valley.held_back("s1")[0].written_again, None);
+}
+
+#[test]
+#[should_panic(expected = "each shelter's ruling made a report of its own")]
+fn known_bug_two_shelters_that_rule_on_one_create_make_two_records() {
+    let writes = "create h2 bo person name=Bo_Chen\nwait 2m\npass t0 south\npass t0 east\nmove h2 east";
+    let mut valley = Played::holding_back(writes);
+    let reports = ["s1", "s2"].map(|shelter| match valley.rule(shelter) {
+        Ok(Reply::Written(written)) => written.record,
+        other => panic!("{shelter} answers {other:?}"),
+    });
+    assert_eq!(reports[0], reports[1], "each shelter's ruling made a report of its own");
 }

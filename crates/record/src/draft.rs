@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::again::is_marker;
 use crate::json::{MAX_DEPTH, is_storable};
 use crate::update::{MAX_FIELD_NAME_BYTES, MAX_REPLACED, is_field_name, name_in};
 use crate::{
@@ -52,6 +53,12 @@ pub enum BadWrite {
     Amount(String),
     #[error("field {0:?} is nested more than {MAX_DEPTH} deep, or has a key that starts with `$serde_json::`")]
     Unstorable(String),
+    #[error(
+        "field {0:?} was counted after other amounts than this device has, so the count could be wrong: count again"
+    )]
+    OtherAmounts(String),
+    #[error("the record has had too many editors to tell if the amount for field {0:?} counts already: count again")]
+    MayCountTwice(String),
 }
 
 impl Draft {
@@ -86,6 +93,10 @@ impl Draft {
         let rewritten: Vec<_> = actions.iter().filter(|(_, action)| !matches!(action, Action::Add(_))).collect();
         let old_fields: Vec<_> = rewritten.iter().filter_map(|(field, _)| current.fields.get(&**field)).collect();
         let mut replaces = replaced(&old_fields, self.seen.as_deref(), current);
+        // A stand-in is old news, so a removal that its original had not seen may well have come after it.
+        if let Some(seen) = self.seen.as_ref().filter(|_| actions.iter().any(|(field, _)| is_marker(field))) {
+            replaces.retain(|by| seen.contains(by));
+        }
         if !rewritten.is_empty() {
             replaces.extend(self.seen_elsewhere);
         }
@@ -107,7 +118,7 @@ impl Draft {
         let digest = body.as_ref().map(|body| body.digest(id));
         let replaces = replaces.into_iter().take(MAX_REPLACED).collect();
         let mut update = Update { id, at, target, changes, replaces, body: digest };
-        crate::again::restate(&mut update);
+        crate::again::restate(&mut update, current)?;
         Ok((update, body))
     }
 }

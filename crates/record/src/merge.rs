@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use crate::again::is_marker;
 use crate::update::name_in;
 use crate::{About, Action, DeviceId, Digest, Json, Kind, RecordId, Target, Timestamp, Update, UpdateId};
 
@@ -112,15 +113,14 @@ fn note_editor(list: &mut Option<Vec<UpdateId>>, id: UpdateId) {
 impl Record {
     pub fn apply(&mut self, update: &Update) {
         let originals = self.originals_affected_by(update);
-        let is_lacking = |&original: &UpdateId| self.includes(update.record(), original) != Some(true);
-        let mut lacking: BTreeSet<_> = originals.into_iter().filter(is_lacking).collect();
-        self.count_markers(&lacking, -1);
-        self.merge(update);
-        lacking.remove(&update.id);
-        self.count_markers(&lacking, 1);
+        if originals.is_empty() { self.merge(update) } else { self.apply_twin(update, &originals) }
     }
 
-    fn merge(&mut self, update: &Update) {
+    pub(crate) fn note_valueless(&mut self, id: UpdateId) {
+        note_last(&mut self.valueless, id, MAX_VALUELESS);
+    }
+
+    pub(crate) fn merge(&mut self, update: &Update) {
         if let Target::Create { kind, about } = update.target {
             self.origin = Some(Origin { kind, about, at: update.at });
         }
@@ -137,7 +137,7 @@ impl Record {
         if !update.is_create() {
             note_editor(&mut self.editors, update.id);
             if update.changes.iter().all(|change| matches!(change.action, Action::Add(_))) {
-                note_last(&mut self.valueless, update.id, MAX_VALUELESS);
+                self.note_valueless(update.id);
             }
         }
 
@@ -162,10 +162,20 @@ impl Record {
         }
     }
 
+    /// A value goes together with its twins. Markers stay, since they say which updates are twins.
     fn drop_replaced(&mut self, update: &Update) {
+        if update.replaces.is_empty() {
+            return;
+        }
+        let own = update.twin_id();
         for change in update.changes.iter().filter(|change| !matches!(change.action, Action::Add(_))) {
+            let Some(field) = self.fields.get(&change.field).filter(|_| !is_marker(&change.field)) else { continue };
+            let writes = || field.values.iter().map(|value| value.by);
+            let named = writes().filter(|by| update.replaces.contains(by));
+            let twin_ids: BTreeSet<_> = named.map(|by| self.twin_id(by)).filter(|&id| id != own).collect();
+            let replaced: BTreeSet<_> = writes().filter(|&by| twin_ids.contains(&self.twin_id(by))).collect();
             if let Some(field) = self.fields.get_mut(&change.field) {
-                field.values.retain(|value| !update.replaces.contains(&value.by));
+                field.values.retain(|value| !replaced.contains(&value.by));
             }
         }
     }
@@ -174,7 +184,7 @@ impl Record {
     pub fn abridge(&mut self, keep: impl Fn(&str) -> bool) {
         let left_out: Vec<_> = self.fields.extract_if(.., |name, _| !keep(name)).collect();
         for value in left_out.iter().flat_map(|(_, field)| &field.values) {
-            note_last(&mut self.valueless, value.by, MAX_VALUELESS);
+            self.note_valueless(value.by);
         }
     }
 

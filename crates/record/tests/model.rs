@@ -23,6 +23,8 @@ struct Write {
     past: BTreeSet<usize>,
     /// The writes whose values its client had been shown.
     seen: BTreeSet<usize>,
+    /// The write that it is a stand-in for, or else itself.
+    original: usize,
 }
 
 impl Write {
@@ -95,6 +97,75 @@ fn any_changes() -> impl Strategy<Value = BTreeMap<&'static str, Change>> {
     prop::collection::btree_map(prop::sample::select(&FIELDS[..]), change, 1..=3)
 }
 
+/// Adds a write by a device that has the writes in `had`, for a client that had read those also in `shown`.
+fn write(history: &mut Vec<Write>, changes: BTreeMap<&'static str, Change>, had: u8, shown: u8) {
+    // The client may have read the record before its device had all that it has now.
+    let (past, read) = (closure(history, had), merged(history, closure(history, had & shown)));
+    let values = read.fields.values().filter(|field| !field.is_gone()).flat_map(|field| &field.values);
+    let seen: BTreeSet<_> = values.map(|value| value.by.writer.device.0 as usize).collect();
+    let mut draft = Draft { seen: Some(seen.iter().copied().map(id).collect()), ..Draft::default() };
+    for (&field, change) in &changes {
+        match change {
+            Change::Set(value) => drop(draft.set.insert(field.into(), value.clone())),
+            Change::Unset => draft.unset.push(field.into()),
+            Change::Add(amount) => drop(draft.add.insert(field.into(), *amount)),
+        }
+    }
+    let current = merged(history, past.iter().copied());
+    // An amount for a field that holds text is refused.
+    if let Ok((update, _)) = draft.into_update(id(history.len()), Timestamp(0), Target::Edit(id(99)), &current) {
+        history.push(Write { update, changes, past, seen, original: history.len() });
+    }
+}
+
+/// Adds a stand-in for an earlier write, by a device that lacks that write, unless the device refuses.
+fn write_again(history: &mut Vec<Write>, pick: usize, had: u8) {
+    let original = history[pick % history.len()].original;
+    let mut past = closure(history, had);
+    past.retain(|&number| number != original && !history[number].past.contains(&original));
+    let Write { update, changes, seen, .. } = &history[original];
+    let was_replaced = |&number: &usize| {
+        update.replaces.iter().any(|by| history[by.writer.device.0 as usize].original == history[number].original)
+    };
+    let replaces = past.iter().copied().filter(was_replaced).map(id).collect();
+    let mut draft = Draft { set: update.markers(), seen: Some(replaces), ..Draft::default() };
+    for (&field, change) in changes {
+        match change {
+            Change::Set(value) => drop(draft.set.insert(field.into(), value.clone())),
+            Change::Unset => draft.unset.push(field.into()),
+            Change::Add(_) => {}
+        }
+    }
+    let current = merged(history, past.iter().copied());
+    if let Ok((update, _)) = draft.into_update(id(history.len()), Timestamp(0), Target::Edit(id(99)), &current) {
+        history.push(Write { update, changes: changes.clone(), past, seen: seen.clone(), original });
+    }
+}
+
+/// Checks a record that has the writes in `had`. An original and its stand-ins count as one write.
+fn check_twins(history: &[Write], had: &[usize], name: &str, field: &Field) {
+    let originals: BTreeSet<_> = had.iter().map(|&number| history[number].original).collect();
+    let amount = |&original: &usize| match history[original].changes.get(name) {
+        Some(Change::Add(amount)) => *amount,
+        _ => 0,
+    };
+    assert_eq!(field.added, originals.iter().map(amount).sum::<i64>(), "the amounts in {name} after {had:?}");
+    let original_of = |by: UpdateId| history[by.writer.device.0 as usize].original;
+    for &original in &originals {
+        let Some(Change::Set(set)) = history[original].changes.get(name) else { continue };
+        let mut rewrites = had.iter().map(|&number| &history[number]).filter(|later| later.rewrites(name));
+        let is_replaced = rewrites.any(|later| later.update.replaces.iter().any(|&by| original_of(by) == original));
+        let standing: Vec<_> = field.values.iter().filter(|value| original_of(value.by) == original).collect();
+        assert_eq!(standing.is_empty(), is_replaced, "write {original} in field {name} after {had:?}");
+        let absorbed: BTreeSet<_> = history[original].past.iter().map(|&number| history[number].original).collect();
+        // A stocktake can be judged once the record has all the amounts that it absorbed.
+        for value in standing.into_iter().filter(|_| absorbed.is_subset(&originals)) {
+            let since: i64 = originals.difference(&absorbed).map(amount).sum();
+            assert_eq!(field.count(value), set.as_i64().map(|start| start + since), "{name} after {had:?}");
+        }
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(2000))]
 
@@ -102,23 +173,7 @@ proptest! {
     fn every_causal_order_gives_what_the_model_does(steps in prop::collection::vec((any_changes(), any::<[u8; 2]>()), 1..=6)) {
         let mut history = Vec::new();
         for (changes, [had, shown]) in steps {
-            // The client may have read the record before its device had all that it has now.
-            let (past, read) = (closure(&history, had), merged(&history, closure(&history, had & shown)));
-            let values = read.fields.values().filter(|field| !field.is_gone()).flat_map(|field| &field.values);
-            let seen: BTreeSet<_> = values.map(|value| value.by.writer.device.0 as usize).collect();
-            let mut draft = Draft { seen: Some(seen.iter().copied().map(id).collect()), ..Draft::default() };
-            for (&field, change) in &changes {
-                match change {
-                    Change::Set(value) => drop(draft.set.insert(field.into(), value.clone())),
-                    Change::Unset => draft.unset.push(field.into()),
-                    Change::Add(amount) => drop(draft.add.insert(field.into(), *amount)),
-                }
-            }
-            let current = merged(&history, past.iter().copied());
-            // An amount for a field that holds text is refused.
-            if let Ok((update, _)) = draft.into_update(id(history.len()), Timestamp(0), Target::Edit(id(99)), &current) {
-                history.push(Write { update, changes, past, seen });
-            }
+            write(&mut history, changes, had, shown);
         }
         let record = merged(&history, 0..history.len());
         for name in FIELDS {
@@ -126,6 +181,35 @@ proptest! {
         }
         for order in causal_orders(&history, Vec::new()) {
             prop_assert_eq!(&merged(&history, order), &record);
+        }
+    }
+
+    #[test]
+    fn stand_ins_and_originals_act_as_one_write_in_every_causal_order(
+        steps in prop::collection::vec((any_changes(), any::<[u8; 2]>(), any::<Option<usize>>()), 2..=6),
+    ) {
+        let mut history = Vec::new();
+        for (changes, [had, shown], again) in steps {
+            match again.filter(|_| !history.is_empty()) {
+                Some(pick) => write_again(&mut history, pick, had),
+                None => write(&mut history, changes, had, shown),
+            }
+        }
+        // Replicas that have the same writes agree, whether or not the rest ever arrive.
+        let mut states = BTreeMap::new();
+        for order in causal_orders(&history, Vec::new()) {
+            let mut record = Record::default();
+            for (at, &number) in order.iter().enumerate() {
+                record.apply(&history[number].update);
+                let had = &order[..=at];
+                let first = states.entry(BTreeSet::from_iter(had.iter().copied())).or_insert_with(|| {
+                    for name in FIELDS {
+                        check_twins(&history, had, name, &record.fields.get(name).cloned().unwrap_or_default());
+                    }
+                    record.clone()
+                });
+                prop_assert_eq!(&record, &*first, "after {:?}", had);
+            }
         }
     }
 }

@@ -52,7 +52,7 @@ impl Replica {
     /// Everything that follows from the log having gained these updates.
     pub(crate) fn log_grew(&mut self, new: &[&Arc<Update>]) {
         self.index.merge(&mut *self.disk, &self.log, new, self.now);
-        self.stand_ins.note(&mut *self.disk, new);
+        self.note_stand_ins(new);
         let doubted = self.log.take_doubted();
         if !doubted.is_empty() {
             self.index.forget(&mut *self.disk, &self.log, &doubted, self.now);

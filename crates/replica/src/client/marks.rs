@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use floodline_api::{Doubt, EntryId, Links, MAX_LINKS_LISTED, MarkedEntry, Marks, is_explicit_false};
 use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
-use floodline_record::{DeviceId, Field, RecordId, Slot, Value};
+use floodline_record::{DeviceId, Field, Record, RecordId, Slot, UpdateId, Value};
 
 use crate::Replica;
 use crate::index::Mentions;
@@ -39,20 +39,29 @@ pub(crate) fn settle_doubt(disk: &mut dyn Disk, doubt: Doubt) -> bool {
 
 impl Replica {
     /// A stolen shelter has no more say than a handheld.
-    pub(super) fn is_trusted_shelter(&self, device: DeviceId) -> bool {
+    pub(crate) fn is_trusted_shelter(&self, device: DeviceId) -> bool {
         self.roll.get(device).is_some_and(|claims| claims.role == Role::Shelter) && !self.roll.is_revoked(device)
+    }
+
+    /// A stand-in has no more say than its original, and no more than the device that wrote it again.
+    pub(super) fn is_by_shelter(&self, record: &Record, by: UpdateId) -> bool {
+        [by, record.original(by)].iter().all(|id| self.is_trusted_shelter(id.writer.device))
+    }
+
+    pub(super) fn is_by_revoked(&self, record: &Record, by: UpdateId) -> bool {
+        [by, record.original(by)].iter().any(|id| self.roll.is_revoked(id.writer.device))
     }
 
     /// Whether a `withheld` field of the record `id` is in force. Only a shelter can lift a mark, and any other value
     /// counts as one, since it may have replaced one. A create has replaced nothing.
-    pub(super) fn is_in_force(&self, id: RecordId, field: &Field) -> bool {
+    pub(super) fn is_in_force(&self, id: RecordId, record: &Record, field: &Field) -> bool {
         let lifts = |value: &Value| {
             let says_no = match &value.slot {
                 Slot::Short(json) => is_explicit_false(&json.parse()),
                 Slot::Long { .. } => false,
                 Slot::Removed => true,
             };
-            says_no && (value.by == id || self.is_trusted_shelter(value.by.writer.device))
+            says_no && (value.by == id || self.is_by_shelter(record, value.by))
         };
         field.values.is_empty() || !field.values.iter().all(lifts)
     }

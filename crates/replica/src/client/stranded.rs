@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::{Edit, Refusal, Stranded, StrandedWrite};
-use floodline_record::{Original, Record, UpdateId};
+use floodline_record::{Record, UpdateId};
 
 use super::retries::Retries;
 use crate::Replica;
@@ -50,12 +50,14 @@ impl Replica {
     }
 
     pub(super) fn describe(&self, Write { mut update, body, .. }: Write) -> StrandedWrite {
-        let markers = Original::of(&update).markers();
+        let markers = update.markers();
         // Taken alone, it has no earlier amounts to absorb.
         update.changes.iter_mut().for_each(|change| change.absorbed = 0);
         let mut alone = Record::default();
         alone.apply(&update);
-        let changes = self.as_edit(&alone, &body.map(|body| (update.id, body)).into_iter().collect());
+        let mut changes = self.as_edit(&alone, &body.map(|body| (update.id, body)).into_iter().collect());
+        // If it is a stand-in itself, its markers have counted, but it adds nothing of its own.
+        changes.add.retain(|field, _| update.changes.iter().any(|change| *change.field == **field));
         let changes = Edit { seen: Some(update.replaces.clone()), key: Some(retry_key(update.id)), ..changes };
         let mut again = Edit { add: BTreeMap::new(), ..changes.clone() };
         again.set.extend(markers);
@@ -65,6 +67,7 @@ impl Replica {
             kind: alone.origin.map(|origin| origin.kind),
             about: alone.origin.and_then(|origin| origin.about).map(|about| about.record),
             at: update.at.0,
+            revoked: self.roll.is_revoked(update.id.writer.device),
             written_again: self.stand_in_for(update.id),
             changes,
             again,

@@ -6,7 +6,7 @@ use floodline_api::{
     Age, CampNews, Coverage, Edit, EntryId, GUEST, RecordView, Scope, Stamp, ValueView, VersionView, WITHHELD,
 };
 use floodline_fleet::{CampId, Role};
-use floodline_record::{Body, DeviceId, Field, Record, RecordId, Slot, Timestamp, UpdateId, Value};
+use floodline_record::{Body, DeviceId, Field, Record, RecordId, Slot, Timestamp, UpdateId, Value, is_note};
 
 use crate::Replica;
 use crate::log::{CLOCK_SLACK_S, UNDATED, is_in_the_future};
@@ -47,7 +47,7 @@ impl Replica {
         self.note_record_seen(id, record);
         let (mut fields, mut pending) = (BTreeMap::new(), Vec::new());
         let outdated = self.outdated.fields(id);
-        for (name, field) in record.fields.iter().filter(|(_, field)| !field.is_gone()) {
+        for (name, field) in record.fields.iter().filter(|(name, field)| !field.is_gone() && !is_note(name)) {
             // What this device wrote itself stays readable, however old it is.
             let is_stale = outdated.is_some_and(|fields| fields.contains(name))
                 && !field.values.iter().any(|value| value.by.writer.device == self.me.device);
@@ -58,7 +58,7 @@ impl Replica {
         }
         let marks = record.fields.iter().filter(|(name, _)| EntryId::with_mark(id, name, WITHHELD).is_some());
         let withheld = marks
-            .filter(|(_, field)| self.is_in_force(id, field))
+            .filter(|(_, field)| self.is_in_force(id, record, field))
             .map(|(name, field)| (name.to_string(), field.values.iter().map(|value| value.by).collect()))
             .collect();
         let gone = record.fields.iter().filter(|(name, field)| name.starts_with(GUEST) && field.is_gone());
@@ -95,13 +95,13 @@ impl Replica {
         let is_counting = |field: &Field| field.added != field.values.first().map_or(0, |value| value.absorbed);
         let editors = record.editors.iter().chain(&record.valueless).flatten().copied();
         let has_amounts = record.fields.values().any(is_counting);
-        values.chain(editors.filter(|_| has_amounts)).any(|by| self.roll.is_revoked(by.writer.device))
+        values.chain(editors.filter(|_| has_amounts)).any(|by| self.is_by_revoked(record, by))
     }
 
     /// What the updates in a record did, as one edit.
     pub(super) fn as_edit(&self, record: &Record, bodies: &BTreeMap<UpdateId, Body>) -> Edit {
         let mut edit = Edit::default();
-        for (name, field) in &record.fields {
+        for (name, field) in record.fields.iter().filter(|(name, _)| !is_note(name)) {
             let values = self.values(record, field, bodies).into_iter().flatten();
             match values
                 .filter(|value| value.by.is_some() || field.values.is_empty())
@@ -155,8 +155,8 @@ impl Replica {
                 by: Some(value.by),
                 device: Some(self.roll.name(device)),
                 at: value.at.0,
-                revoked: self.roll.is_revoked(device),
-                by_shelter: self.is_trusted_shelter(device),
+                revoked: self.is_by_revoked(record, value.by),
+                by_shelter: self.is_by_shelter(record, value.by),
             })
         };
         field.values.iter().map(view).chain(field.uncounted().into_iter().map(amounts).map(Some)).collect()

@@ -2,6 +2,7 @@
 //!
 //! They are kept and carried like any others, for as long as it takes. Only a person can have them written again.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -32,17 +33,27 @@ impl StandIns {
         self.0.get(&original).copied()
     }
 
-    pub fn note(&mut self, disk: &mut dyn Disk, updates: &[&Arc<Update>]) {
-        for update in updates {
-            if let Some(original) = update.stands_for().max().filter(|original| !self.0.contains_key(original)) {
-                self.0.insert(original, update.id);
-                disk.save(Table::State, &[KEY, &original.to_key()].concat(), &update.id);
-            }
+    fn note(&mut self, disk: &mut dyn Disk, original: UpdateId, stand_in: UpdateId) {
+        if let Entry::Vacant(entry) = self.0.entry(original) {
+            entry.insert(stand_in);
+            disk.save(Table::State, &[KEY, &original.to_key()].concat(), &stand_in);
         }
     }
 }
 
 impl Replica {
+    /// Any device can write a marker, so only a shelter's or the original's own device's counts as a ruling.
+    pub(crate) fn note_stand_ins(&mut self, updates: &[&Arc<Update>]) {
+        for update in updates {
+            let device = update.id.writer.device;
+            for original in update.stands_for() {
+                if device == original.writer.device || self.is_trusted_shelter(device) {
+                    self.stand_ins.note(&mut *self.disk, original, update.id);
+                }
+            }
+        }
+    }
+
     fn held_back_waits(&self) -> impl Iterator<Item = (UpdateId, &Wait)> {
         self.waiting.unplaced().filter(|&(id, wait)| !self.log.heads().has(id) && !self.has_past_of(id, wait))
     }
