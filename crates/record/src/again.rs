@@ -225,7 +225,10 @@ impl Record {
         self.count_markers(originals, -1);
         self.merge(update);
         for name in replaced {
-            self.fields.entry(name.into()).or_default().values.retain(|value| value.by != update.id);
+            // Only a false marker could leave a field with no value, and so with no sign of who had emptied it.
+            if let Some(field) = self.fields.get_mut(name).filter(|field| field.values.len() > 1) {
+                field.values.retain(|value| value.by != update.id);
+            }
         }
         if twin_id != update.id {
             update.rewritten_fields().for_each(|field| self.note(field_note(twin_id, field)));
@@ -341,6 +344,17 @@ mod tests {
             record.apply(&update);
             assert_eq!(record.fields["quantity"].added, -60);
         }
+    }
+
+    #[test]
+    fn a_false_marker_cannot_remove_a_value_without_leaving_its_own() {
+        let status = |text: &str| Draft { set: [("status".into(), json!(text))].into(), ..Draft::default() };
+        let (unrelated, mut forged) = (hand_out_in_run(1), status("dead"));
+        let mut record = merged([&unrelated, &update(1, unrelated.target, status("alive"))]);
+        forged.set.extend(unrelated.markers());
+        let id = UpdateId { seq: 1, ..UpdateId::default() };
+        record.apply(&forged.into_update(id, Timestamp(0), unrelated.target, &record).unwrap().0);
+        assert_eq!(Vec::from_iter(record.fields["status"].values.iter().map(|value| value.by)), [id]);
     }
 
     #[test]
