@@ -6,6 +6,6 @@ Status: fixed
 
 **Cause.** The new write took its time, and the amounts that it absorbed, from the present.
 
-**Fix.** A stand-in keeps both from its original. If the lost write was itself an amount that the recount had absorbed, and the field has other amounts, the count is out by the lost amount until that turns up or somebody counts again.
+**Fix.** A stand-in keeps both from its original. A recount that may have absorbed a lost amount [is refused](bug-ruled-stocktake-is-wrong.md).
 
 **Test.** `a_stand_in_keeps_its_originals_time_and_absorbs_no_later_amount` in `crates/record/src/again.rs`.

@@ -127,6 +127,10 @@ fn original_in(field: &str) -> Option<UpdateId> {
 
 fn amount_in(marker: &Field) -> Option<(String, i64)> {
     let Slot::Short(json) = &marker.values.first()?.slot else { return None };
+    parse_amount(json)
+}
+
+fn parse_amount(json: &Json) -> Option<(String, i64)> {
     let value = json.parse();
     Some((value.get("field")?.as_str()?.into(), value.get("add")?.as_i64()?))
 }
@@ -135,6 +139,14 @@ impl Update {
     /// The updates that this one is a stand-in for. One may be named several times.
     pub fn stands_for(&self) -> impl Iterator<Item = UpdateId> + '_ {
         self.changes.iter().filter_map(|change| original_in(&change.field))
+    }
+
+    /// The amounts in its markers, each with its field.
+    pub fn amounts_written_again(&self) -> impl Iterator<Item = (String, i64)> + '_ {
+        self.changes.iter().filter_map(|change| match &change.action {
+            Action::Set(json) if is_marker(&change.field) => parse_amount(json),
+            _ => None,
+        })
     }
 
     /// The fields that a stand-in for this update sets besides its values, and in place of its amounts.

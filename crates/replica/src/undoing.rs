@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::{Edit, EntryId, GUEST, RESTORED, Stamp, WITHHELD, WITHHELD_AS};
-use floodline_record::{Action, DeviceId, Field, Record, RecordId, Slot, Timestamp, Update, UpdateId, Value};
+use floodline_record::{AGAIN, Action, DeviceId, Field, Record, RecordId, Slot, Timestamp, Update, UpdateId, Value};
 use serde::{Deserialize, Serialize};
 
 use crate::Replica;
@@ -70,6 +70,8 @@ impl Replica {
                 if pass == 0 {
                     let is_unreadable = || roll.is_lost(writer) && update.body.is_some() && !has_body(update.id);
                     let is_its = writer == search.device && (roll.is_revoked(writer) || is_unreadable());
+                    let is_for_it = || update.stands_for().any(|original| original.writer.device == search.device);
+                    let is_its = is_its || (roll.is_revoked(search.device) && is_for_it());
                     if is_its && !update.is_create() && update.at >= search.since {
                         search.suspect.insert(update.id);
                         search.histories.entry(update.record()).or_default();
@@ -90,7 +92,8 @@ impl Replica {
             now.apply(update);
             if !suspect.contains(&update.id) {
                 clean.apply(update);
-            } else if self.roll.is_revoked(update.id.writer.device) {
+            } else if self.is_by_revoked(&now, update.id) {
+                counts.extend(update.amounts_written_again().map(|(field, _)| field));
                 let amounts = update.changes.iter().filter(|change| matches!(change.action, Action::Add(_)));
                 counts.extend(amounts.map(|change| change.field.to_string()));
             }
@@ -100,13 +103,13 @@ impl Replica {
         for (name, field) in &now.fields {
             let is_bad = |value: &&Value| {
                 let is_unreadable = || value.slot != Slot::Removed && self.json_of(field, value).is_none();
-                suspect.contains(&value.by) && (self.roll.is_revoked(value.by.writer.device) || is_unreadable())
+                suspect.contains(&value.by) && (self.is_by_revoked(&now, value.by) || is_unreadable())
             };
             let (bad, good): (Vec<_>, Vec<_>) = field.values.iter().partition(is_bad);
             // A mark may have been set in good faith, and only a person should lift it. A revoked device cannot have
             // lifted one, whereas anything that a shelter wrote in its place could.
             let is_mark = [WITHHELD, WITHHELD_AS].iter().any(|mark| EntryId::with_mark(id, name, mark).is_some());
-            if bad.is_empty() || is_mark {
+            if bad.is_empty() || is_mark || name.starts_with(AGAIN) {
                 continue;
             }
             let seen: Vec<_> = bad.iter().map(|value| value.by).collect();
@@ -177,4 +180,37 @@ fn overwritten_by(
         }
     }
     found
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_api::Request;
+    use floodline_fleet::Role::{Handheld, Shelter};
+    use floodline_record::Original;
+    use serde_json::json;
+
+    use super::*;
+    use crate::testbed::Testbed;
+
+    const DESK: usize = 0;
+    const PHONE: usize = 1;
+
+    #[test]
+    fn a_revoked_devices_edit_is_undone_though_a_ruling_wrote_it_again() {
+        let mut bed = Testbed::new(&[Shelter, Handheld]);
+        let report = bed.create(DESK, json!({"name": "Ana Ruiz", "status": "alive"}));
+        bed.meet(PHONE, DESK);
+        let id = bed.edit(PHONE, report, json!({"set": {"status": "dead"}, "add": {"meals": 2}})).update;
+        let original = Original { id, at: Timestamp(0), amounts: vec![("meals".into(), 2)], absorbed: Vec::new() };
+        let mut set = original.markers();
+        set.insert("status".into(), json!("dead"));
+        bed.edit(DESK, report, json!({"set": set}));
+        bed.ask(DESK, Request::Revoke(id.writer.device));
+
+        let mut search = Undoing::new(id.writer.device, Timestamp(i64::MIN));
+        while bed.devices[DESK].go_on_undoing(&mut search) {}
+        assert_eq!(search.undone.counts, [(report, "meals".to_owned())]);
+        let [(_, edit)] = &search.undone.edits[..] else { panic!("{:?}", search.undone.edits) };
+        assert_eq!(edit.set["status"], "alive");
+    }
 }

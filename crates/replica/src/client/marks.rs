@@ -48,7 +48,7 @@ impl Replica {
         [by, record.original(by)].iter().all(|id| self.is_trusted_shelter(id.writer.device))
     }
 
-    pub(super) fn is_by_revoked(&self, record: &Record, by: UpdateId) -> bool {
+    pub(crate) fn is_by_revoked(&self, record: &Record, by: UpdateId) -> bool {
         [by, record.original(by)].iter().any(|id| self.roll.is_revoked(id.writer.device))
     }
 
