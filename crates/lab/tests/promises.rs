@@ -177,6 +177,22 @@ fn bursts_on_a_slow_radio_reach_three_disks_in_time() {
 }
 
 #[test]
+#[should_panic(expected = "Broken (ThreeDisks)")]
+fn known_bug_a_burst_on_a_slow_radio_is_late_when_devices_also_fail() {
+    let draw = Draw { crowded_radio: true, harm: Some(hostile::Harm::Passing), ..Draw::default() };
+    let trial = hostile::trial(21_000..21_060, draw, || ()).unwrap();
+    assert!(trial.failures.is_empty(), "{}", trial.verdict);
+}
+
+#[test]
+#[should_panic(expected = "still calls it Saved")]
+fn known_bug_writes_stay_saved_among_few_shelters_and_full_phones() {
+    for seed in [90_078_516, 93_037_591, 97_044_874, 98_016_734] {
+        assert_ends_well(&hostile::world(seed, Draw::default()), &Simulator);
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let play = || hostile::verdict_on(&hostile::world(7, Draw::default())).unwrap().to_string();
     assert_eq!(play(), play());

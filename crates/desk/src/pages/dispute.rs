@@ -78,3 +78,28 @@ pub async fn resolve(
     let written = visit.device.edit(id.record, edit, typed.seen(), typed.key()).await?;
     Ok(visit.wrote(&written, id.clone(), say!("sent.resolved", field = field_label(field)), &address(&id)).await)
 }
+
+#[cfg(test)]
+mod tests {
+    use floodline_api::UpdateId;
+
+    use super::*;
+
+    #[test]
+    fn a_value_beside_a_missing_one_is_shown_and_can_be_kept_once_the_other_writer_is_lost() {
+        let [here, missing] = [1, 2].map(|seq| UpdateId { seq, ..UpdateId::default() });
+        let page = |lost| {
+            let value = "She needs insulin".into();
+            let values = PendingValues {
+                here: vec![ValueView { value, removed: false, by: Some(here), device: None, at: 0, revoked: false }],
+                awaited: vec![AwaitedValue { by: missing, device: "hill-phone".into(), at: 0, lost }],
+            };
+            show_pending(&here.into(), "text", &values, 0).into_string()
+        };
+        for lost in [false, true] {
+            assert!(page(lost).contains("She needs insulin") && page(lost).contains("hill-phone"));
+            assert_eq!(page(lost).contains("Keep this one"), lost);
+        }
+        assert!(page(true).contains(&seen_text(&[here, missing])));
+    }
+}
