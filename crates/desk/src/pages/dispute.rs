@@ -91,7 +91,15 @@ mod tests {
         let page = |lost| {
             let value = "She needs insulin".into();
             let values = PendingValues {
-                here: vec![ValueView { value, removed: false, by: Some(here), device: None, at: 0, revoked: false }],
+                here: vec![ValueView {
+                    value,
+                    removed: false,
+                    by: Some(here),
+                    device: None,
+                    at: 0,
+                    revoked: false,
+                    by_shelter: false,
+                }],
                 awaited: vec![AwaitedValue { by: missing, device: "hill-phone".into(), at: 0, lost }],
             };
             show_pending(&here.into(), "text", &values, 0).into_string()
