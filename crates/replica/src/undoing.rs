@@ -1,12 +1,13 @@
-//! Finding what a revoked device overwrote, so that a person can write it again.
+//! Finding what a revoked device overwrote, so that a person can write it again. For a device that is only lost, that
+//! is just what it overwrote with long values that never arrived.
 //!
 //! A record keeps no history, but a shelter's log does. It is read twice: for the device's edits, and then for every
 //! update to the records that they touched.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::Edit;
-use floodline_record::{Action, DeviceId, Field, Record, RecordId, Slot, Timestamp, Update, UpdateId, Value};
+use floodline_api::{Edit, EntryId, GUEST, RESTORED, Stamp, WITHHELD, WITHHELD_AS};
+use floodline_record::{AGAIN, Action, DeviceId, Field, Record, RecordId, Slot, Timestamp, Update, UpdateId, Value};
 use serde::{Deserialize, Serialize};
 
 use crate::Replica;
@@ -14,8 +15,8 @@ use crate::log::Position;
 
 /// The items of the log, or the records, that one step deals with.
 const STEP: usize = 32;
-/// The field that marks a person "do not disclose".
-const MARK: &str = "withheld";
+/// The longest name of a field that leaves room for `RESTORED` before it.
+const MAX_DATED_FIELD_BYTES: usize = 80;
 
 /// A search that is under way.
 pub struct Undoing {
@@ -63,10 +64,14 @@ impl Replica {
         search.passes[pass] = items.last().map(|(position, _)| position + 1);
         for (_, span) in items {
             let roll = &self.roll;
+            let has_body = |id| self.hold.has_body(&*self.disk, id);
             self.log.visit(&*self.disk, span, |_, update| {
                 let writer = update.id.writer.device;
                 if pass == 0 {
-                    let is_its = writer == search.device && roll.is_revoked(writer);
+                    let is_unreadable = || roll.is_lost(writer) && update.body.is_some() && !has_body(update.id);
+                    let is_its = writer == search.device && (roll.is_revoked(writer) || is_unreadable());
+                    let is_for_it = || update.stands_for().any(|original| original.writer.device == search.device);
+                    let is_its = is_its || (roll.is_revoked(search.device) && is_for_it());
                     if is_its && !update.is_create() && update.at >= search.since {
                         search.suspect.insert(update.id);
                         search.histories.entry(update.record()).or_default();
@@ -85,24 +90,34 @@ impl Replica {
         let (mut now, mut clean, mut counts) = (Record::default(), Record::default(), BTreeSet::new());
         for update in history {
             now.apply(update);
-            if suspect.contains(&update.id) {
+            if !suspect.contains(&update.id) {
+                clean.apply(update);
+            } else if self.is_by_revoked(&now, update.id) {
+                counts.extend(update.amounts_written_again().map(|(field, _)| field));
                 let amounts = update.changes.iter().filter(|change| matches!(change.action, Action::Add(_)));
                 counts.extend(amounts.map(|change| change.field.to_string()));
-            } else {
-                clean.apply(update);
             }
         }
         undone.counts.extend(counts.into_iter().map(|field| (id, field)));
 
         for (name, field) in &now.fields {
-            let (bad, good): (Vec<_>, Vec<_>) = field.values.iter().partition(|value| suspect.contains(&value.by));
-            // A mark may have been set in good faith, and only a person should lift it.
-            let is_mark = |value: &&Value| &**name == MARK && value.slot != Slot::Removed && !is_false(value);
-            if bad.is_empty() || bad.iter().any(is_mark) {
+            let is_bad = |value: &&Value| {
+                let is_unreadable = || value.slot != Slot::Removed && self.json_of(field, value).is_none();
+                suspect.contains(&value.by) && (self.is_by_revoked(&now, value.by) || is_unreadable())
+            };
+            let (bad, good): (Vec<_>, Vec<_>) = field.values.iter().partition(is_bad);
+            // A mark may have been set in good faith, and only a person should lift it. A revoked device cannot have
+            // lifted one, whereas anything that a shelter wrote in its place could.
+            let is_mark = [WITHHELD, WITHHELD_AS].iter().any(|mark| EntryId::with_mark(id, name, mark).is_some());
+            if bad.is_empty() || is_mark || name.starts_with(AGAIN) {
                 continue;
             }
             let seen: Vec<_> = bad.iter().map(|value| value.by).collect();
-            let overwritten = overwritten_by(&seen, name, history, suspect);
+            // An honest update that replaced a suspect value has also replaced whatever that had overwritten.
+            let is_honest = |it: &&Update| !suspect.contains(&it.id) && it.changes.iter().any(|it| it.field == *name);
+            let corrected: Vec<_> = history.iter().filter(is_honest).flat_map(|it| it.replaces.clone()).collect();
+            let overwritten =
+                &overwritten_by(&seen, name, history, suspect) - &overwritten_by(&corrected, name, history, suspect);
             let before = clean.fields.get(name).cloned().unwrap_or_default();
             let earlier: Vec<_> =
                 before.values.iter().filter(|it| overwritten.contains(&it.by) && it.slot != Slot::Removed).collect();
@@ -118,7 +133,8 @@ impl Replica {
             match wanted.iter().map(|value| self.json_of(source, value)).collect::<Option<Vec<_>>>() {
                 Some(values) => undone.edits.extend(wanted.iter().zip(values).map(|(old, value)| {
                     let seen = Some(seen.iter().copied().chain([old.by]).collect());
-                    (id, Edit { set: [(name.to_string(), value)].into(), seen, ..Edit::default() })
+                    let set = [(name.to_string(), value)].into_iter().chain(first_writing(&clean, name, old)).collect();
+                    (id, Edit { set, seen, ..Edit::default() })
                 })),
                 None => undone.elsewhere.push((id, name.to_string())),
             }
@@ -137,8 +153,17 @@ impl Replica {
     }
 }
 
-fn is_false(value: &Value) -> bool {
-    matches!(&value.slot, Slot::Short(json) if json.parse() == false)
+/// News that is put back must not pass for new, so it goes with a field that says when it was first written.
+fn first_writing(record: &Record, field: &str, value: &Value) -> Option<(String, serde_json::Value)> {
+    let is_news =
+        ["status", "place"].contains(&field) || (field.starts_with(GUEST) && field.len() <= MAX_DATED_FIELD_BYTES);
+    let name = is_news.then(|| format!("{RESTORED}{field}"))?;
+    let earlier = record.fields.get(&*name).and_then(|stamps| stamps.values.iter().find(|it| it.by == value.by));
+    let stamp = match earlier.map(|stamp| &stamp.slot) {
+        Some(Slot::Short(stamp)) => stamp.parse(),
+        _ => serde_json::json!(Stamp { at: value.at.0, by: value.by }),
+    };
+    Some((name, stamp))
 }
 
 /// The updates whose values of `field` were replaced by those in `bad`, directly or through other suspect updates.
@@ -155,4 +180,37 @@ fn overwritten_by(
         }
     }
     found
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_api::Request;
+    use floodline_fleet::Role::{Handheld, Shelter};
+    use floodline_record::Original;
+    use serde_json::json;
+
+    use super::*;
+    use crate::testbed::Testbed;
+
+    const DESK: usize = 0;
+    const PHONE: usize = 1;
+
+    #[test]
+    fn a_revoked_devices_edit_is_undone_though_a_ruling_wrote_it_again() {
+        let mut bed = Testbed::new(&[Shelter, Handheld]);
+        let report = bed.create(DESK, json!({"name": "Ana Ruiz", "status": "alive"}));
+        bed.meet(PHONE, DESK);
+        let id = bed.edit(PHONE, report, json!({"set": {"status": "dead"}, "add": {"meals": 2}})).update;
+        let original = Original { id, at: Timestamp(0), amounts: vec![("meals".into(), 2)], absorbed: Vec::new() };
+        let mut set = original.markers();
+        set.insert("status".into(), json!("dead"));
+        bed.edit(DESK, report, json!({"set": set}));
+        bed.ask(DESK, Request::Revoke(id.writer.device));
+
+        let mut search = Undoing::new(id.writer.device, Timestamp(i64::MIN));
+        while bed.devices[DESK].go_on_undoing(&mut search) {}
+        assert_eq!(search.undone.counts, [(report, "meals".to_owned())]);
+        let [(_, edit)] = &search.undone.edits[..] else { panic!("{:?}", search.undone.edits) };
+        assert_eq!(edit.set["status"], "alive");
+    }
 }

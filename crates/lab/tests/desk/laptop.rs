@@ -101,7 +101,7 @@ impl Laptop {
     /// Does to the stopped laptop's store what a repair does when damage cannot be mended.
     pub fn salvage(&self) {
         let settings = floodline_store::Settings { cap: 1 << 30, syncing: floodline_store::Syncing::Simulated };
-        let tables = floodline_disk::Table::repaired();
+        let tables = floodline_replica::tables_to_salvage(floodline_fleet::Role::Shelter);
         // As if nothing were known of what the damage took.
         floodline_store::repair(&self.folder(), settings, &tables, |disk, _| {
             floodline_replica::salvage(disk, &Default::default())
@@ -129,6 +129,13 @@ impl Laptop {
         let api = self.url.trim_start_matches("http://").to_owned();
         until("the port is free", || TcpListener::bind(&api).is_ok());
         self.serve(&api);
+    }
+
+    /// A laptop listens for links on another port after each start.
+    pub fn start_again_near(&mut self, laptop: &Self) {
+        let links = Folder::open(laptop.folder()).unwrap().addresses().unwrap().links.unwrap();
+        self.peers = format!("peers = ['{links}']");
+        self.start_again();
     }
 
     fn command(&self, arguments: &[&str]) -> Command {

@@ -79,6 +79,10 @@ impl Replica {
         in_turn && (self.log.vector().covers(needs) || self.has_all(seen))
     }
 
+    pub(crate) fn can_place_now(&self, handed: &Handed) -> bool {
+        self.can_place(handed.write.update.id, &Wait::of(handed))
+    }
+
     pub(crate) fn place_waiting(&mut self) {
         loop {
             // The rest waits for the next commit.

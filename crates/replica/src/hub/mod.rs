@@ -188,6 +188,7 @@ impl Replica {
         if laden {
             self.start_exchange(id, Shared::default());
         }
+        self.question_empty_pledgers();
         if !self.hub.is_keeper(id) {
             self.send(id, ToMember::Appoint(false));
         }
@@ -246,6 +247,7 @@ impl Replica {
             ToHub::ListWritten(listed) => self.list_written(id, &listed),
             ToHub::SendBodies(wanted) => self.send_bodies(id, &wanted)?,
             ToHub::Receipt(receipt) => self.take_receipt(id, receipt)?,
+            ToHub::MoreReceipts => self.note_more_receipts(id),
             ToHub::Room(room) => {
                 member.room = room;
                 if !member.is_full() {
@@ -255,5 +257,32 @@ impl Replica {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use floodline_fleet::Role::{Handheld, Shelter};
+
+    use super::*;
+    use crate::board::{Notice, Topic};
+    use crate::holdings::Holdings;
+    use crate::testbed::Testbed;
+    use crate::vector::Place;
+
+    #[test]
+    fn a_wiped_handheld_takes_back_its_receipt_as_soon_as_it_joins() {
+        let mut bed = Testbed::new(&[Shelter, Handheld, Handheld, Handheld, Handheld]);
+        let wiped = &bed.devices[4];
+        let lots = Lot::both(Place { stream: wiped.stream, n: 1 });
+        let pin = (Topic::Holdings(Default::default()), wiped.me.device);
+        let receipt = Notice::sign(&wiped.enrolment.secret, pin, 1, &Holdings::from_iter(lots));
+        bed.devices[0].take_notice(LOCAL, Arc::new(receipt)).unwrap();
+        assert_eq!(bed.devices[0].holders_of(lots[0]).count(), 1);
+        bed.gather();
+        bed.wait(Millis::minutes(1));
+        assert_eq!(bed.devices[0].holders_of(lots[0]).count(), 0);
     }
 }

@@ -1,0 +1,17 @@
+# fails: Broken (Remade)
+# With two shelters and no truck, a drone's copies are the third ones, so it fills and then carries no more bodies.
+camp north s0 h0 h1 h2
+camp south s1 h3 h4 h5
+alone d0
+capacity 1MB d0
+wait 1m
+repeat 40
+create h0 old.$ sighting status=seen text=~30000
+wait 10s
+pass d0 north
+pass d0 south
+wait 3h
+end
+wait 2d
+create h1 r0 sighting name=Ana_Ruiz text=~30000
+heal
