@@ -2,10 +2,10 @@
 
 Status: open, tried
 
-**How it showed.** These are what is left of [the busy count](bug-busy-count-stays-stale.md), [the waiting sighting](bug-sighting-waits-for-unrelated-loss.md) and [amounts that are written again](bug-written-again-counts-twice.md). We found them by reading the fixes. After a flood, a write can wait for a lost update that its phone never showed, if the phone had shown over 256 writers since its last write. A phone's copy of a record with over 1,024 editors stays stale until it carries on. An amount counts twice at a replica that gets its stand-in after the original, and after the original's device has edited that record in 4 later runs. A recount that is written again is out by any lost amount that it had absorbed.
+**How it showed.** These are what is left of [the busy count](bug-busy-count-stays-stale.md) and [the waiting sighting](bug-sighting-waits-for-unrelated-loss.md). We found them by reading the fixes. After a flood, a write can wait for a lost update that its phone never showed, if the phone had shown over 256 writers since its last write. A phone's copy of a record with over 1,024 editors stays stale until it carries on. The same bound [affects rulings](bug-rulings-rest-on-sums-and-latest-runs.md).
 
-**Cause.** Naming these exactly takes an entry for every run of every device, in every record and write. The last needs the lost update itself.
+**Cause.** Naming these exactly takes an entry for every run of every device, in every record and write.
 
 **Fix.** We first named every writer up to 1,024. A busy record then grew with each restart, which `a_busy_record_does_not_grow_with_its_edits` forbids, so we kept 4 for each device.
 
-**Test.** The story `sighting-after-reading-many-writers` in `crates/lab/tests/stories/open`, and the three `known_bug_` tests in `crates/record/src/again.rs`.
+**Test.** The story `sighting-after-reading-many-writers` in `crates/lab/tests/stories/open`, and `known_bug_a_record_with_over_a_thousand_editors_cannot_name_them` in `crates/record/src/again.rs`.

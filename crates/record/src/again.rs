@@ -418,8 +418,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the record has forgotten that it has the original")]
-    fn known_bug_a_stand_in_that_comes_many_restarts_after_its_original_counts_again() {
+    fn a_stand_in_that_comes_many_restarts_after_its_original_does_not_count_again() {
         let (edit, mut record) = (Target::Edit(UpdateId::default()), Record::default());
         let original = update(1, edit, hand_out(30));
         record.apply(&original);
@@ -432,8 +431,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the recount is out by the lost amount")]
-    fn known_bug_a_recount_that_absorbed_a_lost_amount_is_out_by_it() {
+    fn a_recount_that_absorbed_a_lost_amount_is_not_written_again() {
         let (edit, mut record) = (Target::Edit(UpdateId::default()), Record::default());
         record.apply(&update(1, edit, hand_out(5)));
         let (mut with_lost, id) = (record.clone(), update(3, edit, hand_out(1)).id);
@@ -442,9 +440,8 @@ mod tests {
         let (original, _) = recount.clone().into_update(id, Timestamp(0), edit, &with_lost).unwrap();
 
         recount.set.extend(Original::of(&original).markers());
-        record.apply(&recount.into_update(UpdateId { seq: 2, ..id }, Timestamp(0), edit, &record).unwrap().0);
-        let count = &record.fields["quantity"];
-        assert_eq!(count.count(&count.values[0]), Some(80), "the recount is out by the lost amount");
+        let again = recount.into_update(UpdateId { seq: 2, ..id }, Timestamp(0), edit, &record);
+        assert_eq!(again, Err(crate::BadWrite::OtherAmounts("quantity".into())));
     }
 
     #[test]
