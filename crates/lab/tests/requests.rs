@@ -202,6 +202,17 @@ fn known_bug_a_stray_phone_brings_no_news_from_a_camp_with_no_shelter() {
 }
 
 #[test]
+#[should_panic(expected = "the news is said to be fresh")]
+fn known_bug_a_laptop_that_has_left_its_camp_brings_no_news_from_it() {
+    let story =
+        "camp north s0 s2\ncamp south s1\nwait 1m\nmove s2\nwait 1m\ncreate s0 ana sighting name=Ana_Ruiz\nwait 1h
+         move s2 south\ncreate s2 bo sighting name=Bo_Chen\nwait 1h";
+    let mut valley = Played::until(70, story);
+    assert!(valley.finds("s1", "Bo Chen") && !valley.finds("s1", "Ana Ruiz"));
+    assert!(valley.news("s1", "north").age_s.is_none_or(|age| age > 3600), "the news is said to be fresh");
+}
+
+#[test]
 fn a_fast_clock_does_not_freshen_a_silent_camp() {
     let story = "camp north s0\ncamp south s1\nalone t0\nskew s1 12h\nwait 1m\ncreate s1 ana sighting name=Ana_Ruiz
          wait 1m\npass t0 south\npass t0 north\nwait 1d";
