@@ -9,6 +9,9 @@ use crate::fingerprint;
 
 /// The mark that holds the digests of the row from which a guest or a supply was last imported.
 pub const IMPORTED: &str = "imported";
+/// The same for a row of an export of that guest or supply, with the export's version. It is kept apart, so that
+/// importing an export does not make the desk forget what a sheet said.
+pub const EDITED: &str = "imported-export";
 
 /// A cell this short stands for itself. Any other has a longer digest.
 const MAX_PLAIN_BYTES: usize = 8;
@@ -38,6 +41,18 @@ impl<const N: usize> Digests<N> {
     /// A list, because a summary has room for a longer list than text.
     pub fn to_value(&self) -> Value {
         vec![self.to_text()].into()
+    }
+
+    /// What an `EDITED` field says that copies of this exported row held when they were last imported.
+    pub fn edits_in(&self, view: &RecordView, field: &str) -> Vec<Self> {
+        let (version, values) = (digest(&self.to_text()), view.fields.get(field).into_iter().flatten());
+        let edits = values.filter(|edit| edit.value[1] == version);
+        edits.filter_map(|edit| Self::parse(edit.value[0].as_str()?)).collect()
+    }
+
+    /// The value of an `EDITED` field.
+    pub fn as_edit_of(&self, exported: &Self) -> Value {
+        vec![self.to_text(), digest(&exported.to_text())].into()
     }
 
     /// The letter keeps a spreadsheet from taking it for a number.

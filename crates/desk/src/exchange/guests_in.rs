@@ -10,7 +10,7 @@ use floodline_names::{LIKELY, similarity};
 use serde_json::{Map, Value};
 use tokio::sync::mpsc::Receiver;
 
-use super::digests::{Digests, IMPORTED, digest};
+use super::digests::{Digests, EDITED, IMPORTED, digest};
 use super::sheet::Row;
 use super::{Fate, Import, label};
 use crate::entry::{EntryId, NOTES, SINCE};
@@ -56,7 +56,7 @@ impl<'a> Guest<'a> {
     fn all_on(roster: &'a RecordView) -> impl Iterator<Item = Self> {
         let ids = roster.fields.keys().filter_map(|field| match field.starts_with(GUEST) {
             true => Some(EntryId::of_field(roster.id, field)),
-            false => [IMPORTED, SINCE].iter().find_map(|mark| EntryId::with_mark(roster.id, field, mark)),
+            false => [IMPORTED, EDITED, SINCE].iter().find_map(|mark| EntryId::with_mark(roster.id, field, mark)),
         });
         ids.filter(|id| id.guest.is_some()).collect::<BTreeSet<_>>().into_iter().map(|id| Self::new(roster, id))
     }
@@ -129,10 +129,30 @@ impl Listed {
         (0..CELLS.len()).all(|at| at == PLACE || !self.row.has(CELLS[at]) || self.cells.0[at] == earlier.0[at])
     }
 
-    /// The row as it was before it was changed in the file, if that is known.
-    fn base<'a>(&'a self, guest: &'a Guest) -> Option<&'a Cells> {
-        let exported = self.as_exported.as_ref().filter(|_| self.exported_from.as_ref() == Some(&guest.id));
-        guest.imported.iter().find(|cells| self.repeats(cells)).or(exported).or(guest.imported.first())
+    /// The row as it was exported, if that was from this guest.
+    fn export_of(&self, id: &EntryId) -> Option<&Cells> {
+        self.as_exported.as_ref().filter(|_| self.exported_from.as_ref() == Some(id))
+    }
+
+    /// The mark in which this row is remembered.
+    fn mark(&self, id: &EntryId) -> String {
+        id.mark(if self.export_of(id).is_some() { EDITED } else { IMPORTED })
+    }
+
+    /// The row as it was before it was changed in the file, if that is known: as last imported, or else as exported.
+    fn base(&self, guest: &Guest) -> Option<Cells> {
+        let exported = self.export_of(&guest.id);
+        let edits = exported.map(|exported| exported.edits_in(guest.roster, &self.mark(&guest.id)));
+        let earlier = edits.as_ref().unwrap_or(&guest.imported);
+        earlier.iter().find(|cells| self.repeats(cells)).or(earlier.first()).or(exported).cloned()
+    }
+
+    /// What this row would make of one of a guest's cells.
+    fn over(&self, guest: &Guest, cell: &str) -> String {
+        match cell {
+            "notes" => self.row.notes_over(&guest.current(cell)),
+            _ => self.row.get(cell).into(),
+        }
     }
 
     /// The positions of the cells that this row would change.
@@ -140,11 +160,11 @@ impl Listed {
         let base = self.base(guest);
         let is_changed = |&at: &usize| {
             let cell = self.row.get(CELLS[at]);
-            let is_new = match base {
+            let is_new = match &base {
                 Some(base) => self.row.has(CELLS[at]) && base.0[at] != self.cells.0[at],
                 None => !cell.is_empty() && (!self.was_imported_as(guest) || (at > AGE && guest.details.is_some())),
             };
-            is_new && cell != guest.current(CELLS[at])
+            is_new && self.over(guest, CELLS[at]) != guest.current(CELLS[at])
         };
         (NAME..CELLS.len()).filter(is_changed).collect()
     }
@@ -152,7 +172,7 @@ impl Listed {
     /// Whether this row could be that guest's. An id counts only with a like name: rows get copied, and lists renumbered.
     fn could_be(&self, guest: &Guest) -> bool {
         let (row, base) = (&self.row, self.base(guest));
-        let is_as_before = |at: usize| base.is_some_and(|base| base.0[at] == self.cells.0[at]);
+        let is_as_before = |at: usize| base.as_ref().is_some_and(|base| base.0[at] == self.cells.0[at]);
         let is_same = |at: usize| {
             let is_current = || guest.current(CELLS[at]).to_lowercase() == row.get(CELLS[at]).to_lowercase();
             is_as_before(at) || (guest.details.is_some() && is_current())
@@ -163,7 +183,8 @@ impl Listed {
         }
         if self.exported_from.as_ref() == Some(&guest.id) || (has_id && is_as_before(ID)) {
             let is_respelt = || is_same(AGE) && similarity(row.get("name"), &guest.current("name")) >= LIKELY;
-            return is_same(NAME) || is_respelt();
+            let is_named_as_exported = self.export_of(&guest.id).is_some_and(|it| it.0[NAME] == self.cells.0[NAME]);
+            return is_same(NAME) || is_named_as_exported || is_respelt();
         }
         if has_id && (self.exported_from.is_some() || guest.imported.iter().any(|cells| !cells.0[ID].is_empty())) {
             return false;
@@ -185,10 +206,12 @@ impl Listed {
     }
 
     /// Puts these cells into a guest's details, and gives the edit that stores them.
-    fn edit(&self, id: &EntryId, mut details: Map<String, Value>, cells: &[usize], base: Option<&Cells>) -> Edit {
-        let (mut edit, before) = (Edit::default(), details.clone());
+    fn edit(&self, id: &EntryId, guest: Option<&Guest>, cells: &[usize]) -> Edit {
+        let mut details = guest.and_then(|guest| guest.details.clone()).unwrap_or_default();
+        let (mut edit, before, base) = (Edit::default(), details.clone(), guest.and_then(|guest| self.base(guest)));
         for &at in cells {
-            match (CELLS[at], self.row.get(CELLS[at])) {
+            let text = guest.map_or_else(|| self.row.get(CELLS[at]).into(), |guest| self.over(guest, CELLS[at]));
+            match (CELLS[at], &*text) {
                 ("notes", "") => edit.unset.push(id.mark(NOTES)),
                 ("notes", notes) => _ = edit.set.insert(id.mark(NOTES), notes.into()),
                 (cell, "") => _ = details.remove(cell),
@@ -200,9 +223,10 @@ impl Listed {
         }
         let mut digests = self.cells.clone();
         for at in (0..CELLS.len()).filter(|&at| !self.row.has(CELLS[at])) {
-            digests.0[at] = base.map(|base| base.0[at].clone()).unwrap_or_default();
+            digests.0[at] = base.as_ref().map(|base| base.0[at].clone()).unwrap_or_default();
         }
-        edit.set.insert(id.mark(IMPORTED), digests.to_value());
+        let remembered = self.export_of(id).map_or_else(|| digests.to_value(), |it| digests.as_edit_of(it));
+        edit.set.insert(self.mark(id), remembered);
         edit
     }
 }
@@ -210,6 +234,8 @@ impl Listed {
 struct Rosters<'a> {
     import: &'a Import,
     by_place: BTreeMap<String, Vec<RecordId>>,
+    /// This camp's rosters, by the digest of any other place under which their guests were imported.
+    renamed: BTreeMap<String, BTreeSet<RecordId>>,
     /// The guests that rows of this file have proved to be. No guest has two rows.
     claimed: BTreeSet<EntryId>,
     /// The ids that rows have had, each with its place and name.
@@ -222,13 +248,21 @@ struct Rosters<'a> {
 
 pub async fn import(import: &Import, mut rows: Receiver<Outcome<Row>>) -> Outcome<()> {
     let (mut by_place, mut all) = (BTreeMap::<_, Vec<_>>::new(), import.device.every(Kind::Roster));
+    let mut renamed = BTreeMap::<_, BTreeSet<_>>::new();
     while let Some(roster) = all.next().await? {
         let roster = import.device.filled_in(roster, |field| field == "place").await?;
         by_place.entry(label([&*field(&roster, "place")])).or_default().push(roster.id);
+        let place = digest(&field(&roster, "place"));
+        for cells in Guest::all_on(&roster).flat_map(|guest| guest.imported) {
+            if cells.0[PLACE] != place && import.is_of_this_camp(&roster) {
+                renamed.entry(cells.0[PLACE].clone()).or_default().insert(roster.id);
+            }
+        }
     }
     let mut rosters = Rosters {
         import,
         by_place,
+        renamed,
         claimed: BTreeSet::new(),
         ids_met: BTreeSet::new(),
         kept_apart: BTreeSet::new(),
@@ -311,7 +345,15 @@ impl Rosters<'_> {
             return Err(Problem::invalid(say!("exchange.not_on_the_roster")));
         }
         let is_unclaimed = |guest: &Guest| !self.claimed.contains(&guest.id);
-        let guests = named.into_iter().chain(ours.iter().flat_map(Guest::all_on)).filter(is_unclaimed);
+        let (place, mut renamed) = (&listed.cells.0[PLACE], Vec::new());
+        for &roster in self.renamed.get(place).into_iter().flatten() {
+            if ours.iter().all(|it| it.id != roster) {
+                renamed.push(self.import.read(roster).await?);
+            }
+        }
+        let was_listed_there = |guest: &Guest| guest.imported.iter().any(|cells| cells.0[PLACE] == *place);
+        let guests = named.into_iter().chain(ours.iter().flat_map(Guest::all_on));
+        let guests = guests.chain(renamed.iter().flat_map(Guest::all_on).filter(was_listed_there)).filter(is_unclaimed);
         let candidates = guests.filter(|guest| listed.could_be(guest)).map(|guest| (listed.changes(&guest), guest));
         let closest = candidates.min_by_key(|(changes, guest)| (changes.len(), guest.details.is_none()));
         let is_imported = |guest: &Guest| is_unclaimed(guest) && guest.imported.contains(&listed.cells);
@@ -349,9 +391,9 @@ impl Rosters<'_> {
         if guest.details.is_none() && !guest.roster.pending.contains(&guest.field()) {
             self.import.remark(listed.row.line, say!("exchange.stays_checked_out"));
         }
-        if !self.import.dry_run && !base.is_some_and(|base| listed.repeats(base)) {
-            let seen = seen(guest.roster, |field| field == guest.id.mark(IMPORTED));
-            let edit = listed.edit(&guest.id, Map::new(), &[], base);
+        if !self.import.dry_run && !base.is_some_and(|base| listed.repeats(&base)) {
+            let seen = seen(guest.roster, |field| field == listed.mark(&guest.id));
+            let edit = listed.edit(&guest.id, Some(guest), &[]);
             self.import.device.edit(guest.id.record, edit, seen, random_text()).await?;
         }
         Ok(())
@@ -359,7 +401,10 @@ impl Rosters<'_> {
 
     async fn change(&self, listed: &Listed, guest: &Guest<'_>, changes: &[usize]) -> Outcome<Fate> {
         let (Import { device, dry_run, .. }, base) = (self.import, listed.base(guest));
-        let details = guest.details.clone().ok_or_else(|| Problem::invalid(say!("exchange.not_on_the_roster")))?;
+        if guest.details.is_none() {
+            return Err(Problem::invalid(say!("exchange.not_on_the_roster")));
+        }
+        let base = base.as_ref();
         let is_changed_here = |at: usize| base.is_some_and(|base| base.0[at] != digest(&guest.current(CELLS[at])));
         let is_contested = changes.iter().any(|&at| CELLS[at] != "notes" && is_changed_here(at));
         let replaced = changes.iter().map(|&at| (CELLS[at], guest.current(CELLS[at]))).filter(|it| !it.1.is_empty());
@@ -370,15 +415,18 @@ impl Rosters<'_> {
             let remark = say!("exchange.replaces", name = guest.current("name"), values = replaced.join(", "));
             self.import.remark(listed.row.line, remark);
         }
+        if listed.export_of(&guest.id).is_some_and(|it| changes.iter().any(|&at| it.0[at] == listed.cells.0[at])) {
+            self.import.remark(listed.row.line, say!("exchange.put_back"));
+        }
         if !dry_run {
-            let mut seen = seen(guest.roster, |field| [IMPORTED, NOTES].iter().any(|it| field == guest.id.mark(it)));
+            let mut seen = seen(guest.roster, |field| field == listed.mark(&guest.id) || field == guest.id.mark(NOTES));
             // Only the value that this one was built on is replaced. Another may have other details.
             let built_on = guest.roster.fields[&guest.field()].iter().find(|value| !value.removed);
             let built_on = built_on.and_then(|value| value.by);
             seen.retain(|by| Some(*by) != built_on);
             seen.extend(built_on.filter(|_| !is_contested));
             keep_check_in(device, &guest.id).await?;
-            device.edit(guest.id.record, listed.edit(&guest.id, details, changes, base), seen, random_text()).await?;
+            device.edit(guest.id.record, listed.edit(&guest.id, Some(guest), changes), seen, random_text()).await?;
         }
         Ok(Fate::Changed)
     }
@@ -412,7 +460,7 @@ impl Rosters<'_> {
             }
         };
         let id = EntryId::of_field(roster, &field);
-        device.edit(roster, listed.edit(&id, Map::new(), &filled, None), Vec::new(), random_text()).await?;
+        device.edit(roster, listed.edit(&id, None, &filled), Vec::new(), random_text()).await?;
         self.claimed.insert(id);
         Ok(Fate::Added)
     }

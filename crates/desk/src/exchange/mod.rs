@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio_util::io::{StreamReader, SyncIoBridge};
 
-pub(crate) use self::digests::IMPORTED;
+pub(crate) use self::digests::{EDITED, IMPORTED};
 pub use self::download::Exported;
 pub(crate) use self::download::{Exports, export};
 use crate::Desk;

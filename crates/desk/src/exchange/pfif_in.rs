@@ -10,13 +10,13 @@ use floodline_api::{ALIAS, Edit, EntryId, IMPORT_KEY, Kind, RecordId, RecordView
 use serde_json::Value;
 use tokio::sync::mpsc::Receiver;
 
-use super::digests::Digests;
+use super::digests::{Digests, digest};
 use super::pfif::{
     DIGESTS, Element, FOREIGN_ID, FOREIGN_PERSON, FOREIGN_REST, SEXES, fleet_mark, our_status, source_of, their_status,
 };
 use super::{Fate, Import};
 use crate::entry::{EXPIRES, SAME, SOURCE_DATE, has_expired, instant, rfc_3339};
-use crate::fields::{field, seen, text};
+use crate::fields::{field, is_disputed, seen, text};
 use crate::imported::{COPY_OF, LATEST_DATE, REVISED, Version, imports_of, is_as_imported};
 use crate::problem::{Outcome, Problem};
 use crate::{fingerprint, random_text};
@@ -340,8 +340,8 @@ impl People<'_> {
                 self.unwritten.insert(number(&incoming.key), incoming.has_expired);
                 continue;
             }
-            if !incoming.element.is_note && view.value(EXPIRES) != edit.set.get(EXPIRES) {
-                self.pass_expiry_to_notes(view, edit.set.get(EXPIRES)).await?;
+            if !incoming.element.is_note {
+                self.pass_to_notes(view, &edit, &incoming).await?;
             }
             let seen = [imports_of(view), seen(view, |name| name == EXPIRES)].concat();
             device.edit(view.id, edit, seen, random_text()).await?;
@@ -369,10 +369,11 @@ impl People<'_> {
         let Import { device, dry_run, now, .. } = self.import;
         let Incoming { element, id, key, mut fields, has_expired, .. } = incoming;
         let person_has_expired = instant(&get(&subject.inherited, EXPIRES)).is_some_and(|expiry| expiry <= *now);
-        if element.is_note && (has_expired || person_has_expired) {
+        if element.is_note && person_has_expired {
             return Ok(Fate::Expired);
         }
-        if has_expired {
+        // A retracted note is stored as it is, and hidden, so that an older file cannot bring back what it said.
+        if has_expired && !element.is_note {
             // Only enough is kept to stop an older file from bringing the person back.
             fields.retain(|name, _| {
                 [FOREIGN_ID, IMPORT_KEY, REVISED, SOURCE_DATE, EXPIRES, "status"].contains(&name.as_str())
@@ -402,21 +403,43 @@ impl People<'_> {
         Ok(fate)
     }
 
-    /// A note bears its person's name, so it must expire with them, whether or not it is in this file.
-    async fn pass_expiry_to_notes(&self, person: &RecordView, expiry: Option<&Value>) -> Outcome<()> {
-        let device = &self.import.device;
-        for (_, linked) in device.links(vec![person.id.into()]).await?.pairs {
-            if let Some(note) = device.read(linked.record).await?
-                && note.about == Some(person.id)
-                && note.fields.contains_key(IMPORT_KEY)
-                && note.value(EXPIRES) == person.value(EXPIRES)
-            {
-                let edit = match expiry {
-                    Some(date) => crate::fields::setting(EXPIRES, date.clone()),
-                    None => Edit { unset: vec![EXPIRES.into()], ..Edit::default() },
-                };
-                device.edit(note.id, edit, seen(&note, |name| name == EXPIRES), random_text()).await?;
+    /// A note bears its person's name, so it must change and expire with them, whether or not it is in this file.
+    async fn pass_to_notes(&self, person: &RecordView, edit: &Edit, incoming: &Incoming<'_>) -> Outcome<()> {
+        let is_changed = |&name: &&str| {
+            let is_written = name == EXPIRES || edit.set.contains_key(name) || edit.unset.iter().any(|it| it == name);
+            is_written && person.value(name) != edit.set.get(name)
+        };
+        let changed: Vec<_> = INHERITED.into_iter().filter(is_changed).collect();
+        if changed.is_empty() {
+            return Ok(());
+        }
+        let (device, base) = (&self.import.device, Cells::all_in(person, DIGESTS).next());
+        let is_inherited = |note: &RecordView, name: &str| {
+            let is_the_same = note.value(name) == person.value(name);
+            if name == EXPIRES {
+                return is_the_same;
             }
+            let in_the_file = base.as_ref().zip(CORRECTABLE.iter().position(|it| *it == name));
+            let is_as_in_the_file = in_the_file.is_some_and(|(base, at)| base.0[at] == digest(&field(note, name)));
+            // A desk's export issues each note again, and says whether it has a name of its own.
+            let is_to_come = incoming.version.revised.is_some() && is_as_imported(note, name);
+            (is_the_same || is_as_in_the_file) && !is_to_come && !is_disputed(note, name)
+        };
+        for (_, linked) in device.links(vec![person.id.into()]).await?.pairs {
+            let Some(note) = device.read(linked.record).await? else { continue };
+            let is_passed = |name: &&str| is_inherited(&note, name) && note.value(name) != edit.set.get(*name);
+            let names: Vec<_> = changed.iter().copied().filter(is_passed).collect();
+            if note.about != Some(person.id) || !note.fields.contains_key(IMPORT_KEY) || names.is_empty() {
+                continue;
+            }
+            let mut passed = Edit::default();
+            for &name in &names {
+                match edit.set.get(name) {
+                    Some(value) => _ = passed.set.insert(name.into(), value.clone()),
+                    None => passed.unset.push(name.into()),
+                }
+            }
+            device.edit(note.id, passed, seen(&note, |name| names.contains(&name)), random_text()).await?;
         }
         Ok(())
     }

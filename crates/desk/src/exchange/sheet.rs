@@ -61,6 +61,8 @@ const FORMULA: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
 pub struct Row {
     pub line: u64,
     cells: BTreeMap<&'static str, String>,
+    /// How the notes from each of the file's unknown columns begin. It is empty for the column of notes itself.
+    note_labels: Vec<String>,
     flaw: Option<String>,
 }
 
@@ -86,13 +88,49 @@ impl Row {
         }
     }
 
+    /// The row's notes, with those of `present` that came from columns which this file lacks.
+    /// An export has all of the notes in its one column, so it keeps none.
+    pub fn notes_over(&self, present: &str) -> String {
+        if !self.get("version").is_empty() {
+            return self.get("notes").into();
+        }
+        let (old, new) = (split_notes(present), split_notes(self.get("notes")));
+        let is_replaced = |note: &str| match note.split_once(": ") {
+            None => self.note_labels.iter().any(String::is_empty),
+            Some((heading, _)) => {
+                let mut labels = self.note_labels.iter().filter(|label| !label.is_empty());
+                (heading == "sex" && self.has("sex"))
+                    || labels.any(|label| note.starts_with(label))
+                    || new.iter().any(|it| it.split_once(": ").is_some_and(|it| it.0 == heading))
+            }
+        };
+        let mut notes: Vec<_> = old.iter().filter(|note| !is_replaced(note)).chain(&new).cloned().collect();
+        if notes.len() == old.len() && old.iter().all(|note| notes.contains(note)) {
+            return present.into();
+        }
+        notes.sort_by_key(|note| note.contains(": "));
+        notes.join("; ")
+    }
+
     pub fn bytes(&self) -> usize {
-        self.cells.values().map(|cell| cell.len() + 100).sum()
+        self.cells.values().chain(&self.note_labels).map(|cell| cell.len() + 100).sum()
     }
 
     pub fn check(&self) -> Outcome<()> {
         self.flaw.clone().map_or(Ok(()), |flaw| Err(Problem::invalid(flaw)))
     }
+}
+
+/// Undoes `Row::add_note`. Text with no heading goes with the note before it, if there is one.
+fn split_notes(text: &str) -> Vec<String> {
+    let mut notes: Vec<String> = Vec::new();
+    for part in text.split("; ").filter(|_| !text.is_empty()) {
+        match notes.last_mut() {
+            Some(last) if !part.contains(": ") => *last += &format!("; {part}"),
+            _ => notes.push(part.into()),
+        }
+    }
+    notes
 }
 
 /// Which of a file's columns is which.
@@ -142,7 +180,9 @@ impl Layout {
     fn row(&self, raw: &RawRow, others: &[(usize, String)]) -> Row {
         let cell = |at: usize| raw.cells.get(at).map_or("", |cell| disarmed(cell));
         let cells = self.positions.iter().map(|(name, at)| (*name, cell(*at).to_owned())).collect();
-        let mut row = Row { line: raw.first_line, cells, flaw: None };
+        let labels = others.iter().map(|(_, heading)| format!("{heading}: "));
+        let note_labels = labels.chain(self.positions.contains_key("notes").then(String::new)).collect();
+        let mut row = Row { line: raw.first_line, cells, note_labels, flaw: None };
         for (at, heading) in others {
             row.add_note(heading, cell(*at));
         }

@@ -2,23 +2,29 @@
 
 use std::collections::BTreeMap;
 
-use floodline_api::{Edit, Kind, RecordId, RecordView};
+use floodline_api::{Edit, Kind, RecordId, RecordView, ValueView};
+use serde_json::{Value, json};
 use tokio::sync::mpsc::Receiver;
 
-use super::digests::{Digests, IMPORTED};
+use super::digests::{Digests, EDITED, IMPORTED, digest};
 use super::sheet::Row;
 use super::{Fate, Import, label};
-use crate::entry::NOTES;
-use crate::fields::{field, is_disputed, seen};
+use crate::entry::{NOTES, instant};
+use crate::fields::{field, is_disputed, seen, text, values_here};
 use crate::problem::{Outcome, Problem};
 use crate::random_text;
 
 /// The cells that a row's digests are of. They are stored, so their order cannot change.
 pub const CELLS: [&str; 6] = ["place", "item", "unit", "quantity", "notes", "updated"];
+const PLACE: usize = 0;
 const ITEM: usize = 1;
 const QUANTITY: usize = 3;
 const UPDATED: usize = 5;
 type Cells = Digests<{ CELLS.len() }>;
+
+const DAY_S: i64 = 24 * 60 * 60;
+/// Two exports can date one count a little differently.
+const DATE_SLACK_S: i64 = 60;
 
 /// As much of a supply as it takes to tell whether a row is for it.
 struct Stock {
@@ -34,15 +40,23 @@ struct Stock {
 struct Supplies<'a> {
     import: &'a Import,
     by_place: BTreeMap<String, Vec<Stock>>,
+    /// This camp's supplies that now have another place than their row had, by that row's digests.
+    renamed: BTreeMap<String, RecordId>,
     /// The line that has counted each supply: by its id, or in a dry run by its label.
     counted: BTreeMap<String, u64>,
 }
 
 pub async fn import(import: &Import, mut rows: Receiver<Outcome<Row>>) -> Outcome<()> {
-    let mut supplies = Supplies { import, by_place: BTreeMap::new(), counted: BTreeMap::new() };
+    let mut supplies =
+        Supplies { import, by_place: BTreeMap::new(), renamed: BTreeMap::new(), counted: BTreeMap::new() };
     let mut all = import.device.every(Kind::Supply);
     while let Some(view) = all.next().await? {
         let view = import.device.filled_in(view, |field| CELLS[..QUANTITY].contains(&field)).await?;
+        for cells in Cells::all_in(&view, IMPORTED) {
+            if cells.0[PLACE] != digest(&field(&view, "place")) && import.is_of_this_camp(&view) {
+                supplies.renamed.insert(cells.to_text(), view.id);
+            }
+        }
         let lower = |name| field(&view, name).trim().to_lowercase();
         let is_whole = !view.pending.iter().any(|field| field == "item" || field == "unit");
         supplies.by_place.entry(label([&*field(&view, "place")])).or_default().push(Stock {
@@ -57,6 +71,23 @@ pub async fn import(import: &Import, mut rows: Receiver<Outcome<Row>>) -> Outcom
         import.tally(row.line, supplies.take(&row).await)?;
     }
     Ok(())
+}
+
+/// A row's `updated` in seconds since 1970, if it is an ISO 8601 date or time.
+fn date(row: &Row) -> Option<i64> {
+    let as_utc = |time: jiff::civil::DateTime| jiff::tz::Offset::UTC.to_timestamp(time).ok();
+    instant(row.get("updated")).or_else(|| Some(as_utc(row.get("updated").parse().ok()?)?.as_second()))
+}
+
+/// A date with no time could be any time in that day.
+fn is_dated_before(row: &Row, other: Option<i64>) -> bool {
+    let span = if row.get("updated").contains(':') { DATE_SLACK_S } else { DAY_S };
+    date(row).zip(other).is_some_and(|(date, other)| date + span <= other)
+}
+
+/// The value of `IMPORTED`: the row's digests, and its date or else that of an earlier sheet.
+fn as_imported(row: &Row, cells: &Cells, earlier: Option<i64>) -> Value {
+    json!([cells.to_text(), date(row).or(earlier)])
 }
 
 impl Supplies<'_> {
@@ -81,6 +112,10 @@ impl Supplies<'_> {
         };
         let ((exact, _), (loose, others)): ((Vec<&Stock>, _), _) = (fitting(true), fitting(false));
         let imported = stocks.iter().filter(|stock| stock.imported.contains(&cells)).max_by_key(|stock| stock.is_ours);
+        if let Some(&id) = self.renamed.get(&cells.to_text()).filter(|_| imported.is_none_or(|it| !it.is_ours)) {
+            self.claim(id.to_string(), row)?;
+            return self.count(row, quantity, &cells, &self.import.read(id).await?, None).await;
+        }
         let stock = match (imported.filter(|stock| stock.is_ours).or(exact.first().copied()), &loose[..], imported) {
             (Some(stock), ..) | (None, &[stock], _) => stock,
             (None, [_, _, ..], _) => return Err(Problem::invalid(say!("exchange.which_unit"))),
@@ -136,39 +171,76 @@ impl Supplies<'_> {
         supply: &RecordView,
         as_exported: Option<Cells>,
     ) -> Outcome<Fate> {
-        let imported: Vec<_> = Cells::all_in(supply, IMPORTED).collect();
-        let is_as_imported = |at: usize| imported.iter().any(|it| it.0[at] == cells.0[at]);
-        let is_as_exported = |at: usize| as_exported.as_ref().is_some_and(|it| it.0[at] == cells.0[at]);
+        let mark = if as_exported.is_some() { EDITED } else { IMPORTED };
+        // The row before it was changed in the file: as last imported, or else as exported.
+        let mut bases = match &as_exported {
+            Some(exported) => exported.edits_in(supply, mark),
+            None => Cells::all_in(supply, mark).collect(),
+        };
+        bases.extend(as_exported.clone().filter(|_| bases.is_empty()));
+        let is_as_before = |at: usize| bases.iter().any(|it| it.0[at] == cells.0[at]);
+        let is_put_back = |at: usize| as_exported.as_ref().is_some_and(|it| it.0[at] == cells.0[at]);
         // Counts that differ can be settled by counting again, even if the answer is one of them.
         let is_disputed = is_disputed(supply, "quantity");
-        let is_old = is_as_exported(QUANTITY) || (is_as_imported(QUANTITY) && is_as_imported(UPDATED) && !is_disputed);
+        let is_old = is_as_before(QUANTITY) && (as_exported.is_some() || (is_as_before(UPDATED) && !is_disputed));
         let is_current = supply.value("quantity").is_some_and(|count| *count == quantity) && !is_disputed;
+        let (count, latest) = (field(supply, "quantity"), self.latest_date(supply));
+        if as_exported.is_none() && is_dated_before(row, latest) {
+            self.import.remark(row.line, say!("exchange.older_count", count = count));
+            return Ok(Fate::AlreadyHere);
+        }
 
-        let mut edit = Edit::default();
+        let (mut edit, mut kept) = (Edit::default(), Vec::new());
         if !is_old && !is_current {
             edit.set.insert("quantity".into(), quantity.into());
+            let is_unknown_to_the_file = |count: &&ValueView| {
+                let count = text(&count.value);
+                bases.iter().all(|it| it.0[QUANTITY] != digest(&count))
+                    && row.get("disputed").split("; ").all(|other| other != count)
+            };
+            let unknown: Vec<_> = values_here(supply, "quantity").iter().filter(is_unknown_to_the_file).collect();
+            let imports = seen(supply, |name| name == IMPORTED);
+            if as_exported.is_some() && !unknown.is_empty() {
+                kept.extend(unknown.iter().filter_map(|count| count.by));
+                self.import.remark(row.line, say!("exchange.both_counts_kept", count = text(&unknown[0].value)));
+            } else if !bases.is_empty() && unknown.iter().any(|it| it.by.is_some_and(|by| !imports.contains(&by))) {
+                self.import.remark(row.line, say!("exchange.replaces_count", count = count));
+            }
         } else if !is_current {
-            self.import.remark(row.line, say!("exchange.counted_before", count = field(supply, "quantity")));
+            self.import.remark(row.line, say!("exchange.counted_before", count = count));
         }
         for (at, name) in CELLS.into_iter().enumerate().filter(|(_, name)| ["unit", NOTES].contains(name)) {
-            let is_new = !row.get(name).is_empty() && !is_as_imported(at) && !is_as_exported(at);
-            if is_new && label([row.get(name)]) != label([&*field(supply, name)]) {
-                edit.set.insert(name.into(), row.get(name).into());
+            let present = field(supply, name);
+            let new = if name == NOTES { row.notes_over(&present) } else { row.get(name).into() };
+            if !row.get(name).is_empty() && !is_as_before(at) && label([&*new]) != label([&*present]) {
+                edit.set.insert(name.into(), new.into());
             }
+        }
+        if (0..CELLS.len()).any(|at| edit.set.contains_key(CELLS[at]) && is_put_back(at)) {
+            self.import.remark(row.line, say!("exchange.put_back"));
         }
         let fate = if edit.set.is_empty() { Fate::AlreadyHere } else { Fate::Changed };
         if !self.import.dry_run && (!is_old || !edit.set.is_empty()) {
-            edit.set.insert(IMPORTED.into(), cells.to_value());
-            let seen = seen(supply, |name| edit.set.contains_key(name));
+            let remembered = as_exported.map_or_else(|| as_imported(row, cells, latest), |it| cells.as_edit_of(&it));
+            edit.set.insert(mark.into(), remembered);
+            let mut seen = seen(supply, |name| edit.set.contains_key(name));
+            seen.retain(|by| !kept.contains(by));
             self.import.device.edit(supply.id, edit, seen, random_text()).await?;
         }
         Ok(fate)
     }
 
+    /// The date of the latest sheet that has been imported. One that is in the future is a slip, and holds up no other.
+    fn latest_date(&self, supply: &RecordView) -> Option<i64> {
+        let dates = values_here(supply, IMPORTED).iter().filter_map(|imported| imported.value[1].as_i64());
+        dates.filter(|&date| date <= self.import.now.saturating_add(DAY_S)).max()
+    }
+
     async fn add(&mut self, row: &Row, quantity: i64, cells: &Cells) -> Outcome<Fate> {
         let named = ["place", "item", "unit", NOTES].into_iter().filter(|column| !row.get(column).is_empty());
         let fields = named.map(|column| (column.into(), row.get(column).into()));
-        let fields = fields.chain([("quantity".into(), quantity.into()), (IMPORTED.into(), cells.to_value())]);
+        let fields =
+            fields.chain([("quantity".into(), quantity.into()), (IMPORTED.into(), as_imported(row, cells, None))]);
         let id = match self.import.dry_run {
             true => None,
             false => Some(self.import.device.create(Kind::Supply, None, fields.collect(), random_text()).await?.record),

@@ -137,6 +137,34 @@ fn a_withdrawn_person_stays_hidden_in_whichever_order_the_files_come() {
 }
 
 #[test]
+fn a_retracted_note_stays_hidden_when_an_older_file_comes_after_it() {
+    let laptop = Laptop::start();
+    let version = |day: u32, status, place, is_retracted: bool| {
+        let extra = json!({ "revised": 1_709_294_400 + day * 86_400, "is_retracted": is_retracted });
+        note("n", "p", day, status, place).replace("</note>", &format!("<?floodline {extra}?></note>"))
+    };
+    load(&laptop, &[adult("p", 1, "Helen Brandt"), version(5, "", "", true)]);
+    load(&laptop, &[version(2, "believed_dead", "The weir", false)]);
+    let page = laptop.page("/?q=Helen Brandt").text();
+    assert!(!page.contains("The weir") && laptop.lists_as_missing("Helen"), "{page}");
+    load(&laptop, &[version(6, "believed_alive", "Stadium", false)]);
+    assert!(laptop.kiosk("Helen Brandt").contains("Stadium"));
+}
+
+#[test]
+fn a_note_follows_its_persons_name_and_age_unless_a_volunteer_has_corrected_it() {
+    let laptop = Laptop::start();
+    load(&laptop, &[adult("p", 1, "Ana Ruiz"), note("n", "p", 2, "believed_alive", "Stadium")]);
+    let seen = record_of(&laptop, "Ana Ruiz", "sighting");
+    let now = || json!(["name", "age"].map(|field| laptop.values(seen, field)));
+    load(&laptop, &[person("p", 3, &[("full_name", "Helen Brandt"), ("age", "14")])]);
+    assert_eq!(now(), json!([["Helen Brandt"], [14]]));
+    correct(&laptop, seen, &[("age", "15")]);
+    load(&laptop, &[adult("p", 4, "Li Na")]);
+    assert_eq!(now(), json!([["Li Na"], [15]]));
+}
+
+#[test]
 fn an_id_is_one_person_at_every_shelter_even_if_two_imported_it_before_they_met() {
     let (north, mut south) = Laptop::two_camps();
     let both =

@@ -113,6 +113,113 @@ fn importing_again_changes_only_what_has_changed_in_the_file() {
     assert_eq!(counts(&laptop, "supplies", "place,item,quantity,updated\nGym,Water,500,Friday\n"), json!([0, 1, 0]));
 }
 
+/// The reasons of an import's remarks.
+fn remarks(laptop: &Laptop, subject: &str, text: &str) -> String {
+    let report = laptop.says(&["import", subject, &laptop.file("import", text), "--json"]);
+    serde_json::from_str::<Value>(&report).unwrap()["remarks"].to_string()
+}
+
+#[test]
+fn an_export_can_be_edited_again_and_put_back_after_it_has_been_imported() {
+    let laptop = Laptop::start();
+    laptop.create(Kind::Roster, json!({ "place": "Gym", "guest/1": { "name": "Ana Ruiz", "age": 14 } }));
+    laptop.create(Kind::Supply, json!({ "place": "Gym", "item": "Insulin", "quantity": 14 }));
+    for (subject, column) in [("rosters", "age"), ("supplies", "quantity")] {
+        let exported = laptop.says(&["export", subject]);
+        for typed in [41, 42] {
+            let edited = exported.replace(",14,", &format!(",{typed},"));
+            assert_eq!(counts(&laptop, subject, &edited), json!([0, 1, 0]));
+            assert_eq!(counts(&laptop, subject, &edited), json!([0, 0, 1]));
+            assert_eq!(rows(&laptop, subject, &[column, "disputed"]), [format!("{typed}|")]);
+        }
+        assert!(remarks(&laptop, subject, &exported).contains("undoes an earlier import"));
+        assert_eq!(rows(&laptop, subject, &[column, "disputed"]), ["14|"]);
+    }
+}
+
+#[test]
+fn an_edited_export_keeps_a_count_that_the_desk_has_made_since() {
+    let laptop = Laptop::start();
+    let supply = laptop.create(Kind::Supply, json!({ "place": "Gym", "item": "Insulin", "quantity": 500 }));
+    let exported = laptop.says(&["export", "supplies"]);
+    laptop.edit(supply, json!({ "set": { "quantity": 12 } }));
+    for typed in [480, 480, 470] {
+        counts(&laptop, "supplies", &exported.replace(",500,", &format!(",{typed},")));
+        let mut values = laptop.values(supply, "quantity");
+        values.sort_by_key(Value::as_i64);
+        assert_eq!(values, [12, typed]);
+    }
+    // An export that shows both counts settles them.
+    let shown = format!(",{},", rows(&laptop, "supplies", &["quantity"])[0]);
+    counts(&laptop, "supplies", &laptop.says(&["export", "supplies"]).replace(&format!("\"{shown}\"\""), "\",9,\"\""));
+    assert_eq!(laptop.values(supply, "quantity"), [9]);
+}
+
+#[test]
+fn a_sheet_is_known_again_after_an_edited_export() {
+    let laptop = Laptop::start();
+    let (guests, stock) = ("place,name,age,bed\nGym,Ana Ruiz,41,3\n", "place,item,quantity\nGym,Insulin,500\n");
+    counts(&laptop, "rosters", guests);
+    counts(&laptop, "supplies", stock);
+    correct(&laptop, "Ana Ruiz", &[("age", "14")]);
+    counts(&laptop, "rosters", &laptop.says(&["export", "rosters"]).replace(",3,", ",5,"));
+    counts(&laptop, "supplies", &laptop.says(&["export", "supplies"]).replace(",500,", ",12,"));
+    assert_eq!(counts(&laptop, "rosters", guests), json!([0, 0, 1]));
+    assert_eq!(counts(&laptop, "supplies", stock), json!([0, 0, 1]));
+    assert_eq!(rows(&laptop, "rosters", &["age", "bed"]), ["14|5"]);
+    assert_eq!(rows(&laptop, "supplies", &["quantity"]), ["12"]);
+}
+
+#[test]
+fn an_older_stocktake_leaves_a_later_one_unless_that_is_dated_in_the_future() {
+    let laptop = Laptop::start();
+    let sheets = [
+        ("500,2024-03-04", "500"),
+        ("30,2024-03-05 15:00", "30"),
+        ("500,2024-03-04", "30"),
+        ("40,2024-03-05T09:00:00Z", "30"),
+        ("25,2024-03-05", "25"),
+        ("20,2924-03-06", "20"),
+        ("10,2024-03-07", "10"),
+    ];
+    for (row, count) in sheets {
+        counts(&laptop, "supplies", &format!("place,item,quantity,updated\nGym,Insulin,{row}\n"));
+        assert_eq!(rows(&laptop, "supplies", &["quantity"]), [count], "{row}");
+    }
+}
+
+#[test]
+fn a_sheet_is_known_again_after_its_place_has_been_renamed() {
+    let laptop = Laptop::start();
+    let sheets =
+        [("rosters", "place,name,age\nGim,Ana Ruiz,41\n"), ("supplies", "place,item,quantity\nGim,Insulin,500\n")];
+    for (subject, sheet) in sheets {
+        counts(&laptop, subject, sheet);
+        let id: floodline_api::EntryId = rows(&laptop, subject, &["id"])[0].parse().unwrap();
+        laptop.edit(id.record, json!({ "set": { "place": "Gym" } }));
+        assert_eq!(counts(&laptop, subject, sheet), json!([0, 0, 1]));
+        assert_eq!(rows(&laptop, subject, &["place"]), ["Gym"]);
+    }
+}
+
+#[test]
+fn a_list_changes_only_the_notes_from_its_own_columns() {
+    let laptop = Laptop::start();
+    let lists = [
+        ("medical", "insulin; asthma", "medical: insulin; asthma"),
+        ("phone", "", "medical: insulin; asthma"),
+        ("notes", "Deaf", "Deaf; medical: insulin; asthma"),
+        ("phone", "555", "Deaf; medical: insulin; asthma; phone: 555"),
+        ("medical", "insulin; asthma", "Deaf; medical: insulin; asthma; phone: 555"),
+        ("medical", "", "Deaf; phone: 555"),
+        ("notes", "Hears well", "Hears well; phone: 555"),
+    ];
+    for (heading, cell, notes) in lists {
+        counts(&laptop, "rosters", &format!("place,name,age,{heading}\nGym,Ana Ruiz,41,{cell}\n"));
+        assert_eq!(rows(&laptop, "rosters", &["notes"]), [notes], "{heading}: {cell}");
+    }
+}
+
 #[test]
 fn odd_cells_and_unknown_columns_stay_with_their_guest() {
     let laptop = Laptop::start();
@@ -251,4 +358,29 @@ fn known_bug_a_sheet_from_before_the_upgrade_replaces_later_changes_once() {
     laptop.edit(supply, json!({ "add": { "quantity": -30 } }));
     counts(&laptop, "supplies", "place,item,quantity\nGym,Water,500\n");
     assert_eq!(laptop.values(supply, "quantity"), [470], "the old stocktake has undone a hand-out");
+}
+
+#[test]
+#[should_panic(expected = "the older copy has undone an edit")]
+fn known_bug_a_second_copy_of_an_export_undoes_the_edits_of_the_first() {
+    let laptop = Laptop::start();
+    counts(&laptop, "rosters", "place,name,age,bed\nGym,Ana Ruiz,34,1\nGym,Li Na,50,2\n");
+    let exported = laptop.says(&["export", "rosters"]);
+    counts(&laptop, "rosters", &exported.replace(",1,", ",7,"));
+    counts(&laptop, "rosters", &exported.replace(",2,", ",8,"));
+    assert_eq!(rows(&laptop, "rosters", &["bed"]), ["7", "8"], "the older copy has undone an edit");
+}
+
+#[test]
+#[should_panic(expected = "the older sheet has undone a later one")]
+fn known_bug_an_older_sheet_with_no_date_undoes_a_later_one() {
+    let laptop = Laptop::start();
+    for count in [500, 30, 500] {
+        counts(&laptop, "supplies", &format!("place,item,quantity\nGym,Insulin,{count}\n"));
+    }
+    assert_eq!(
+        laptop.values(rows(&laptop, "supplies", &["id"])[0].parse().unwrap(), "quantity"),
+        [30],
+        "the older sheet has undone a later one"
+    );
 }
