@@ -1,6 +1,6 @@
 # An older copy of a file undoes a later one
 
-Status: open, tried
+Status: open, not tried
 
 **How it showed.** In mending imports of edited exports. If two people edit copies of one export, the second import puts back the cells that the first
 had changed, with a remark on each row. An earlier roster sheet, or an earlier stocktake with no date, likewise replaces a later one, and for a
