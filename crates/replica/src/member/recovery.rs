@@ -29,6 +29,8 @@ const MAX_SENT_FOR: usize = 256;
 /// What a record takes in a pocket and here, besides its own bytes.
 const ROW_OVERHEAD_BYTES: u64 = 128;
 const ROUND_EVERY: Millis = Millis::minutes(30);
+/// A hub does not say when a body has come, and a handheld may soon walk off, so at first it asks this often.
+const EARLY_ROUND_EVERY: Millis = Millis::seconds(20);
 /// While a client is waiting.
 const HURRIED_ROUND_EVERY: Millis = Millis::seconds(2);
 /// A body that has not come in this long may be gone for good. It is still asked for, but no client waits for it.
@@ -209,7 +211,8 @@ impl Replica {
             self.timers.set(Timer::Recover, self.now + Millis(1));
         }
         if !self.recovery.incomplete.is_empty() {
-            self.timers.set(Timer::RecoveryRound, self.now + ROUND_EVERY);
+            let pause = if self.has_pocket() && self.is_recovering() { EARLY_ROUND_EVERY } else { ROUND_EVERY };
+            self.timers.set(Timer::RecoveryRound, self.now + pause);
         }
     }
 
