@@ -17,7 +17,9 @@ use rand_chacha::rand_core::RngCore;
 use crate::beacon::Beacon;
 use crate::duty::Duty;
 use crate::hearing::Neighbour;
+use crate::hub::PARKED_AFTER;
 use crate::link::LOCAL;
+use crate::member::FRESH_FOR;
 use crate::timers::Timer;
 use crate::{Address, Millis, Replica};
 
@@ -148,7 +150,7 @@ impl Replica {
 
     /// Whether this device has no hub, or one that is not answering, and so should give a vehicle what it has itself.
     pub(crate) fn is_without_hub(&self) -> bool {
-        match self.duty {
+        let is_absent = match self.duty {
             Duty::Searching { .. } => true,
             Duty::Member { link, .. } => {
                 let is_late =
@@ -156,7 +158,16 @@ impl Replica {
                 is_late || self.is_silent(link, HUB_ANSWERS_WITHIN)
             }
             Duty::Hub | Duty::Carrier => false,
-        }
+        };
+        is_absent && !self.can_wait_for_hub()
+    }
+
+    /// While writes are fresh, the silence may only be a crowded radio, and sending them twice would crowd it more. A
+    /// vehicle that is parked will still be here afterwards.
+    fn can_wait_for_hub(&self) -> bool {
+        let mut vehicles = self.audible().filter(|(_, heard)| heard.beacon.role.is_vehicle());
+        vehicles.all(|(_, heard)| self.now - heard.since >= PARKED_AFTER)
+            && self.outbox.writes().any(|own| own.made.is_some_and(|made| self.now - made < FRESH_FOR))
     }
 
     pub(crate) fn must_stand_in_for_hub(&self) -> bool {

@@ -14,7 +14,7 @@ const HUSH: Millis = Millis::seconds(10);
 /// The radio is taken to be crowded for this long after a hush.
 const CATCHING_UP: Millis = Millis::minutes(10);
 /// A vehicle that has been in range for less may be gone before it could catch up.
-const PARKED_AFTER: Millis = Millis::seconds(45);
+pub(crate) const PARKED_AFTER: Millis = Millis::seconds(45);
 /// A member's queue is short, so it is never taken to be longer than this, or to outlast this much silence.
 /// A clock that drifts, or stops while its device sleeps, then does little harm.
 const LONGEST_DELAY: Millis = Millis::seconds(30);

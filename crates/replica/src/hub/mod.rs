@@ -22,6 +22,7 @@ use floodline_fleet::Role;
 use floodline_record::{DeviceId, UpdateId};
 
 use self::congestion::Lag;
+pub(crate) use self::congestion::PARKED_AFTER;
 use self::debts::Debts;
 use self::evidence::Ledger;
 use self::far_receipts::FarReceipts;
