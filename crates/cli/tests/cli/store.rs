@@ -6,8 +6,9 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::{Duration, Instant};
 
-use crate::site::{Site, until};
+use crate::site::{Site, radio, until};
 
 fn files_of(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
@@ -158,6 +159,47 @@ fn a_device_whose_drive_is_full_can_be_backed_up() {
     site.serve("south");
     site.run("south", "drive take usb");
     site.shows("south", &format!("read {record}"), &["Ana Ruiz", "asking for her brother"]);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+#[should_panic(expected = "the write stayed on the full drive")]
+fn known_bug_a_device_whose_drive_is_full_hands_its_writes_on() {
+    let mut site = Site::with(&["desk,shelter,North", "phone,handheld,North"]);
+    site.tune(&["desk", "phone"], radio());
+    let pid = serve_limited(&mut site, "phone", "unlimited");
+    site.run("phone", "sighting 'Ana Ruiz'");
+    limit_files(&pid, 12_288);
+    site.refuses("phone", "sighting 'Bo Chen'", "the disk is full");
+    site.serve("desk");
+    let deadline = Instant::now() + Duration::from_secs(20);
+    until("the write arrives or is late", || site.finds("desk", "Ana Ruiz") || Instant::now() > deadline);
+    let has_arrived = site.finds("desk", "Ana Ruiz");
+
+    // Nothing but the full drive was in its way.
+    limit_files(&pid, rlimit::INFINITY);
+    until("the write arrives", || site.finds("desk", "Ana Ruiz"));
+    assert!(has_arrived, "the write stayed on the full drive");
+}
+
+/// The damage is more than parity can mend, and takes no row.
+#[cfg(target_os = "linux")]
+#[test]
+#[should_panic(expected = "its repair needs more room")]
+fn known_bug_a_device_that_has_no_room_for_its_repair_serves_reads() {
+    let mut site = Site::with(&["phone,handheld,North"]);
+    site.serve("phone");
+    let record = site.write("phone", "sighting 'Ana Ruiz'");
+    site.signal("phone", "TERM");
+    let path = site.path("devices/phone/store.db");
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[8 << 10..24 << 10].fill(0xaa);
+    // The root of a table that is empty.
+    bytes[3 << 10..4 << 10].fill(0xaa);
+    fs::write(path, bytes).unwrap();
+
+    serve_limited(&mut site, "phone", "12");
+    site.shows("phone", &format!("read {record}"), &["Ana Ruiz"]);
 }
 
 #[cfg(target_os = "linux")]

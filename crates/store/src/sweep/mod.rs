@@ -325,3 +325,28 @@ fn a_folder_that_cannot_be_listed_does_not_stop_a_start() {
     fs::create_dir(folder.path().join("lost+found")).unwrap();
     assert!(Store::open(folder.path(), settings(SMALL)).is_ok() && watch.has_failed());
 }
+
+/// The repair is killed once it has begun to shorten the damaged store, and its list of moved pages is then damaged.
+#[test]
+#[should_panic(expected = "the files of an unfinished repair are damaged too")]
+fn known_bug_a_repair_outlives_a_second_damage_while_it_is_unfinished() {
+    const MOVES: &str = "store-repaired.moves";
+    let earlier = [batch(0, 2000, 3000)];
+    let mut files = prepared(LARGE, &earlier, true);
+    // The root of a table that is empty.
+    spoil(&mut files, "store.db", 3 * 4096..4 * 4096);
+    let cap = files.values().map(Vec::len).sum::<usize>() as u64 * 3 / 2;
+    let repair = |folder: &Path| recover(folder, settings(cap), Unreadable::GiveUp, &[Table::Outbox], |_, _| {});
+    let killed_at = |call| {
+        let folder = folder_with(&files);
+        let _watch = Watch::begin(folder.path(), Some(Fault::Error(call, call)), 0);
+        assert!(repair(folder.path()).is_err(), "the repair never shortened the store");
+        files_of(folder.path())
+    };
+    let mut unfinished =
+        (1..).map(|step| killed_at(step * 1000)).find(|files| files.contains_key(std::ffi::OsStr::new(MOVES))).unwrap();
+    assert_eq!(repair(folder_with(&unfinished).path()).ok().map(|rescued| rescued.rows), Some(2000));
+
+    spoil(&mut unfinished, MOVES, 0..16);
+    assert!(repair(folder_with(&unfinished).path()).unwrap().rows > 0);
+}
