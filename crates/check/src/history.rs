@@ -52,6 +52,9 @@ pub enum What {
     Read {
         record: RecordId,
         view: Option<Box<View>>,
+        /// "Unavailable here" came with the device's own edits.
+        #[serde(default)]
+        lists_own_edits: bool,
     },
     Searched(Box<Search>),
     Listed(Vec<View>),

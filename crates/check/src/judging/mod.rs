@@ -2,6 +2,7 @@
 
 mod ages;
 mod ending;
+mod exceptions;
 mod holders;
 mod ledger;
 mod order;
@@ -12,7 +13,7 @@ mod values;
 mod versions;
 mod writes;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::time::Duration;
 
 use floodline_api::{DeviceId, RecordId, UpdateId};
@@ -87,8 +88,7 @@ struct Standing<'h> {
     keys: HashMap<u64, UpdateId>,
     /// The records that it must keep readable, each with its first write since it last released them.
     keeps: HashMap<RecordId, WriteNo>,
-    /// Those of them that it edited without having been shown them, and has not shown from its own disk since.
-    uncopied: HashSet<RecordId>,
+    uncopied: exceptions::Uncopied,
 }
 
 struct Ruling {
@@ -125,9 +125,14 @@ impl<'h> Judge<'h> {
         let device = event.device;
         match &event.what {
             What::Wrote(write) => self.wrote(device, write, verdict),
-            What::Read { record, view: None } => self.unavailable(device, *record, verdict),
-            What::Read { record, view: Some(view) } => self.read(device, *record, view, verdict),
-            What::ShowedOthers(views) => self.sights.pass_over(device, *views),
+            &What::Read { record, view: None, lists_own_edits } => {
+                self.unavailable(device, record, lists_own_edits, verdict)
+            }
+            What::Read { record, view: Some(view), .. } => self.read(device, *record, view, verdict),
+            What::ShowedOthers(views) => {
+                self.sights.pass_over(device, *views);
+                self.devices[index(device)].uncopied.note_others_shown(self.now, false);
+            }
             What::Searched(search) => self.searched(device, search, verdict),
             What::Listed(views) => views.iter().for_each(|view| _ = self.shown(device, view, verdict)),
             // Alone, and with no token, a device cannot tell an old disk from a restart.
@@ -153,6 +158,7 @@ impl<'h> Judge<'h> {
     fn befell(&mut self, device: DeviceId, fate: &'h Fate, verdict: &mut Verdict) {
         let now = self.now;
         self.last_upset = now;
+        self.devices.iter_mut().for_each(|standing| standing.uncopied.note_upset(now));
         let standing = self.standing_mut(device);
         match fate {
             Fate::Down => standing.down = true,

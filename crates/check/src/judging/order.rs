@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use floodline_api::{DeviceId, RecordId, Scope};
 
+use super::Judge;
 use super::ledger::{Chronicle, WriteNo};
 use super::sights::Sight;
 use super::versions::Bounds;
-use super::{Judge, LOSSES_COVERED};
 use crate::history::{Extent, Search, View, index};
 use crate::{Clause, Verdict};
 
@@ -28,13 +28,6 @@ impl<'h> Judge<'h> {
         let complaint =
             || format!(" when asked for {record}, with kind {:?} and {:?} pending", view.kind, view.pending);
         verdict.expect(Clause::Availability, honest, || vec![self.tell_view(self.now, device, view, complaint())]);
-        if view.outdated {
-            let is_later = |number: &WriteNo| self.is_made(*number) && self.ledger.entries[*number].device != device;
-            let writes = self.ledger.records.get(&record).map_or(&[][..], |record| &record.writes);
-            verdict.expect(Clause::Availability, writes.iter().any(is_later), || {
-                vec![self.tell_view(self.now, device, view, " as outdated, though nobody else has written to it")]
-            });
-        }
         if self.expected_subject(device, record).is_some() {
             verdict.held(Clause::About);
         }
@@ -44,10 +37,16 @@ impl<'h> Judge<'h> {
         }
     }
 
-    pub(super) fn unavailable(&mut self, device: DeviceId, record: RecordId, verdict: &mut Verdict) {
+    pub(super) fn unavailable(
+        &mut self,
+        device: DeviceId,
+        record: RecordId,
+        lists_own_edits: bool,
+        verdict: &mut Verdict,
+    ) {
         let ending = |judge: &Self| judge.line(judge.now, device, format!("says that {record} is unavailable here"));
-        if let Some(&own) = self.standing(device).keeps.get(&record).filter(|own| !self.is_excused(**own))
-            && !self.awaits_a_copy(device, record)
+        if let Some(&own) = self.standing(device).keeps.get(&record)
+            && !(lists_own_edits && self.may_await_a_copy(device, record))
         {
             verdict.broken(Clause::OwnWrites, || self.tell_past(device, own, ending(self)));
         }
@@ -70,18 +69,6 @@ impl<'h> Judge<'h> {
         if let Some(closing) = &mut self.closing {
             closing.answer(record, device, None);
         }
-    }
-
-    /// The one exception to reading one's own writes: the device edited a record that it had no copy of, and its past
-    /// may include others' updates to it. That ends with the run, if a shelter within reach has the record.
-    fn awaits_a_copy(&self, device: DeviceId, record: RecordId) -> bool {
-        let standing = self.standing(device);
-        let mut past = self.ledger.by_writer.iter().filter_map(|writes| Some(&self.ledger.entries[*writes.first()?]));
-        let has_others = self.history.one_record_in > 1
-            || past.any(|first| first.device != device && self.pasts.includes(device, first));
-        let is_overdue = self.shelters.iter().any(|shelter| self.are_connected(device, *shelter))
-            && self.ledger.by_id.get(&record).is_some_and(|create| !self.pasts.stranded[*create]);
-        standing.uncopied.contains(&record) && has_others && !is_overdue
     }
 
     fn expected_subject(&self, device: DeviceId, record: RecordId) -> Option<(Duration, &'h View)> {
@@ -157,7 +144,7 @@ impl<'h> Judge<'h> {
                 return None;
             }
         };
-        self.check_count_has_not_fallen(device, record, view, verdict);
+        self.check_count_has_not_fallen(device, view, verdict);
         let bounds = self.resolve(device, record, view, verdict)?;
         for (number, entry) in ledger.entries_of(record).rev() {
             if bounds.surely[entry.slot] {
@@ -169,9 +156,8 @@ impl<'h> Judge<'h> {
         self.check_values(device, record, view, &bounds, verdict);
         self.check_age(device, record, view, &bounds, verdict);
 
-        if view.kind.is_some() && view.copy_of.is_none() {
-            self.standing_mut(device).uncopied.remove(&view.record);
-        }
+        self.check_outdated(device, record, view, &bounds, verdict);
+        self.note_copy_shown(device, record, view, &bounds);
         let screen = &mut self.sights.screens[index(device)];
         screen.creates.extend(view.kind.map(|_| view.record));
         // A writer must show its own record, even if it had already let go of the subject when it wrote.
@@ -227,19 +213,15 @@ impl<'h> Judge<'h> {
         }
     }
 
-    fn check_count_has_not_fallen(&self, device: DeviceId, record: &Chronicle, view: &View, verdict: &mut Verdict) {
+    fn check_count_has_not_fallen(&self, device: DeviceId, view: &View, verdict: &mut Verdict) {
         let Some(last) = self.sights.last(device, view.record) else { return };
         let onward = view.version == last.view.version || view.version.updates > last.view.version.updates;
-        verdict.expect(
-            Clause::NeverBackward,
-            onward || record.writes.iter().any(|number| self.is_excused(*number)),
-            || {
-                let mut story = vec![self.tell_view(last.at, device, last.view, "")];
-                story.extend(self.tell_fates(device, last.at));
-                story.push(self.tell_view(self.now, device, view, ", which is not that version or a later one"));
-                story
-            },
-        );
+        verdict.expect(Clause::NeverBackward, onward, || {
+            let mut story = vec![self.tell_view(last.at, device, last.view, "")];
+            story.extend(self.tell_fates(device, last.at));
+            story.push(self.tell_view(self.now, device, view, ", which is not that version or a later one"));
+            story
+        });
     }
 
     fn check_past_is_included(
@@ -280,11 +262,6 @@ impl<'h> Judge<'h> {
 
     /// It is in the device's past, so the device may not show its record without it.
     pub(super) fn is_owed(&self, device: DeviceId, number: WriteNo) -> bool {
-        self.pasts.includes(device, &self.ledger.entries[number]) && !self.is_excused(number)
-    }
-
-    /// More disks were lost than the promises cover, and this write, or one that it depends on, went with them.
-    pub(super) fn is_excused(&self, number: WriteNo) -> bool {
-        self.pasts.stranded[number] && self.losses.len() > LOSSES_COVERED
+        self.pasts.includes(device, &self.ledger.entries[number])
     }
 }

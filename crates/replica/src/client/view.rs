@@ -50,6 +50,7 @@ impl Replica {
         for (name, field) in record.fields.iter().filter(|(name, field)| !field.is_gone() && !is_note(name)) {
             // What this device wrote itself stays readable, however old it is.
             let is_stale = outdated.is_some_and(|fields| fields.contains(name))
+                && field.values.iter().any(|value| value.slot != Slot::Removed)
                 && !field.values.iter().any(|value| value.by.writer.device == self.me.device);
             match self.values(record, field, bodies).filter(|_| !is_stale) {
                 Some(values) => _ = fields.insert(name.to_string(), without_twins(record, values)),

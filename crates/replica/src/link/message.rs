@@ -519,6 +519,8 @@ pub(crate) struct Part {
     /// The length of the whole message.
     pub total: u64,
     pub is_refresh: bool,
+    /// With the first part of a refresh: the records that it changes.
+    pub changed: Vec<RecordId>,
 }
 
 /// Some of the records that a member has written to.

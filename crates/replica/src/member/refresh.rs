@@ -96,7 +96,7 @@ impl Replica {
     }
 
     /// Puts together a long refresh or answer, unless it is longer than this device could keep or wait for.
-    pub(super) fn take_part(&mut self, Part { bytes, total, is_refresh }: Part) -> Result<(), Fault> {
+    pub(super) fn take_part(&mut self, Part { bytes, total, is_refresh, changed }: Part) -> Result<(), Fault> {
         if self.incoming.is_empty() {
             self.incoming_since = self.now;
         }
@@ -108,6 +108,7 @@ impl Replica {
         if !wants_the_rest {
             self.incoming = Vec::new();
             if is_refresh {
+                self.outdated.note_unread(changed.into_iter().filter(|&id| self.pocket.grip(id).is_some()));
                 (self.subscribed, self.refused_refresh) = (false, Some((self.now, total)));
                 self.timers.set(Timer::Resubscribe, self.now + LOOK_FOR_ROOM);
             }
