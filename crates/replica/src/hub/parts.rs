@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use floodline_record::{Body, Record, UpdateId};
+use floodline_record::{Body, Record, RecordId, UpdateId};
 
 use crate::fault::Fault;
 use crate::link::message::{Part, ToMember};
@@ -24,8 +24,8 @@ const MAX_BODY_BYTES: (usize, usize) = (4 << 20, PART_BYTES);
 /// The encoded messages that a member has yet to be sent the end of. A part of the first is always on its way.
 #[derive(Default)]
 pub(super) struct Outgoing {
-    /// Each with whether it is a refresh.
-    messages: VecDeque<(Vec<u8>, bool)>,
+    /// Each with the records that it changes, if it is a refresh.
+    messages: VecDeque<(Vec<u8>, Option<Vec<RecordId>>)>,
     /// How much of the first has been sent.
     sent: usize,
     /// The member has declined the rest of an answer.
@@ -34,10 +34,11 @@ pub(super) struct Outgoing {
 
 impl Outgoing {
     fn next_part(&mut self) -> Option<Part> {
-        let (message, is_refresh) = self.messages.front()?;
+        let (message, changed) = self.messages.front_mut()?;
         let bytes = message[self.sent..message.len().min(self.sent + PART_BYTES)].to_vec();
         self.sent += bytes.len();
-        Some(Part { bytes, total: message.len() as u64, is_refresh: *is_refresh })
+        let (is_refresh, changed) = (changed.is_some(), changed.as_mut().map(std::mem::take).unwrap_or_default());
+        Some(Part { bytes, total: message.len() as u64, is_refresh, changed })
     }
 
     /// Leaves out the bodies that this member's link could not bring in time. The latest are kept.
@@ -57,6 +58,12 @@ impl Outgoing {
     }
 }
 
+fn records_changed_by(message: &ToMember) -> Option<Vec<RecordId>> {
+    let ToMember::Refresh(refresh) = message else { return None };
+    let records = refresh.updates.iter().map(|update| update.record()).chain(refresh.copies.iter().map(|&(id, _)| id));
+    Some(records.collect::<BTreeSet<_>>().into_iter().collect())
+}
+
 impl Replica {
     /// Refreshes and answers keep their order. Other messages may overtake them.
     pub(super) fn deliver(&mut self, id: LinkId, message: ToMember) {
@@ -68,7 +75,7 @@ impl Replica {
         if is_idle && bytes.len() <= MAX_WHOLE_BYTES {
             return self.send(id, message);
         }
-        outgoing.messages.push_back((bytes, matches!(message, ToMember::Refresh(_))));
+        outgoing.messages.push_back((bytes, records_changed_by(&message)));
         if outgoing.backlog() > MAX_BACKLOG_BYTES {
             self.drop_link(id, Fault::Overloaded);
         } else if is_idle && let Some(part) = outgoing.next_part() {
@@ -80,7 +87,7 @@ impl Replica {
     pub(super) fn send_next_part(&mut self, id: LinkId, wants_the_rest: bool) {
         let Some(outgoing) = self.hub.members.get_mut(&id).map(|member| &mut member.outgoing) else { return };
         let sent = outgoing.sent;
-        outgoing.is_slow |= !wants_the_rest && outgoing.messages.front().is_some_and(|(_, is_refresh)| !is_refresh);
+        outgoing.is_slow |= !wants_the_rest && outgoing.messages.front().is_some_and(|(_, changed)| changed.is_none());
         if outgoing.messages.pop_front_if(|(message, _)| !wants_the_rest || sent == message.len()).is_some() {
             outgoing.sent = 0;
         }
