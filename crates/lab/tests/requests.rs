@@ -70,6 +70,20 @@ fn a_hand_out_shows_beside_a_count_that_has_become_text() {
 }
 
 #[test]
+#[should_panic(expected = "it has been written twice")]
+fn known_bug_a_retry_counts_once_however_many_writes_came_between() {
+    let mut valley =
+        Played::until(5, "camp north s0 h0 h1\ncapacity 4MB h0\nwait 1m\ncreate h0 rice supply quantity=0\nwait 1d");
+    let rice = valley.0.record("rice").unwrap();
+    let delivery = |slip: usize| json!({"add": {"quantity": 1}, "key": format!("slip {slip}")});
+    for slip in 0..600 {
+        valley.edit("h0", rice, delivery(slip)).unwrap();
+        valley.wait(1);
+    }
+    assert!(valley.edit("h0", rice, delivery(0)).unwrap().retried, "it has been written twice");
+}
+
+#[test]
 fn the_id_of_an_edit_is_refused_where_a_records_is_wanted() {
     let mut valley = Played::until(5, &format!("{CAMP}\ncreate h3 ana person name=Ana\nwait 1h\nmove h3\nwait 1h"));
     let edit = valley.edit("h3", valley.0.record("ana").unwrap(), json!({"set": {"place": "Mill"}})).unwrap().update;
