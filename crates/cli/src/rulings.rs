@@ -165,12 +165,16 @@ impl Roll<'_> {
         self.connection.ask(request)?;
 
         let undone = undo_since.map(|since| self.undo(device, since)).transpose()?;
-        let Undone { edits, elsewhere, counts } = undone.unwrap_or_default();
-        let report = json!({"device": device, "cut_off": cut_off, "undone": edits.len(), "recount": counts});
+        let Undone { edits, elsewhere, by_hand, counts } = undone.unwrap_or_default();
+        let report =
+            json!({"device": device, "cut_off": cut_off, "undone": edits.len(), "recount": counts, "by_hand": by_hand});
         self.global.output().show(&report, || {
             let mut text = format!("Done. Word about {name} goes out ahead of all else.{notes}");
             if undo_since.is_some() {
                 text += &format!("\nUndid {}. Repeat this if more arrive.", count(edits.len() as u64, "change"));
+            }
+            if !by_hand.is_empty() {
+                text += &format!("\nIt also changed these fields, so correct them by hand:\n{}", fields(&by_hand));
             }
             if !counts.is_empty() {
                 text += &format!("\nIt also changed these counts, so count them again:\n{}", fields(&counts));

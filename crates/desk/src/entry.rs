@@ -122,6 +122,16 @@ fn stamp(view: &RecordView, field: &str, value: &ValueView) -> Option<Stamp> {
     restored.and_then(|it| Stamp::deserialize(&it.value).ok()).or(Some(Stamp { at: value.at, by: value.by? }))
 }
 
+/// The update that first wrote a value.
+pub fn first_writer(view: &RecordView, field: &str, value: &ValueView) -> Option<UpdateId> {
+    stamp(view, field, value).map(|stamp| stamp.by)
+}
+
+/// Whether all of a field's values are as they were first logged, or as a shelter has corrected them.
+fn is_trusted(view: &RecordView, field: &str) -> bool {
+    values(view, field).all(|value| value.by_shelter || first_writer(view, field, value) == Some(view.id))
+}
+
 fn distinct(texts: impl Iterator<Item = String>) -> Vec<String> {
     let mut all: Vec<String> = Vec::new();
     for text in texts.filter(|text| !text.is_empty()) {
@@ -219,7 +229,7 @@ impl Entry {
         self.ages = Age::of(values().map(|value| &value.value["age"]));
         self.sex = undisputed(values().map(|value| text(&value.value["sex"])));
         self.disputed |= is_disputed(view, guest);
-        self.has_trusted_traits = values().all(|value| value.by_shelter || value.by == Some(view.id));
+        self.has_trusted_traits = is_trusted(view, guest);
         if let Some(Stamp { at, by }) = check_in(view, &self.id) {
             (self.at, self.clock) = (at, Clock::Writer(by));
         }
@@ -237,8 +247,7 @@ impl Entry {
         };
         self.sex = undisputed(texts("sex"));
         self.disputed |= ["name", "status", "age", "sex"].iter().any(|field| is_disputed(view, field));
-        let mut traits = values(view, "age").chain(values(view, "sex"));
-        self.has_trusted_traits = traits.all(|value| value.by_shelter || value.by == Some(view.id));
+        self.has_trusted_traits = is_trusted(view, "age") && is_trusted(view, "sex");
 
         let stamps = |field| values(view, field).filter_map(move |value| stamp(view, field, value));
         let original = view.fields.values().flatten().find(|value| value.by == Some(view.id));
@@ -250,7 +259,8 @@ impl Entry {
         };
         self.place_is_stale =
             self.source == Source::Report && self.status() != "missing" && stamps("place").any(is_earlier);
-        let written_with_it = |field| values(view, field).filter(move |value| value.by == Some(by));
+        let written_with_it =
+            |field| values(view, field).filter(move |value| first_writer(view, field, value) == Some(by));
         if let Some(date) = written_with_it(SOURCE_DATE).find_map(|date| instant(&text(&date.value))) {
             (self.at, self.clock) = (date, Clock::Foreign);
         } else {
@@ -361,7 +371,9 @@ pub fn rfc_3339(seconds: i64) -> String {
 
 /// Only a shelter, or the device that made a record, can give it an expiry. Otherwise any handheld could hide every report.
 pub fn has_expired(view: &RecordView, now: i64) -> bool {
-    let is_creator = |date: &ValueView| date.by.is_some_and(|by| by.writer.device == view.id.writer.device);
-    let counts = |date: &&ValueView| date.by_shelter || date.by == Some(view.id) || (is_creator(date) && !date.revoked);
+    let counts = |date: &&ValueView| {
+        let is_creators = |by: UpdateId| by == view.id || (by.writer.device == view.id.writer.device && !date.revoked);
+        date.by_shelter || first_writer(view, EXPIRES, date).is_some_and(is_creators)
+    };
     values(view, EXPIRES).filter(counts).filter_map(|date| instant(&text(&date.value))).any(|at| at <= now)
 }

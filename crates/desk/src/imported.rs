@@ -6,9 +6,9 @@
 
 use std::cmp::{Ordering, Reverse};
 
-use floodline_api::{EntryId, IMPORT_KEY, RecordView, UpdateId};
+use floodline_api::{EntryId, IMPORT_KEY, RESTORED, RecordView, UpdateId};
 
-use crate::entry::{Entry, SOURCE_DATE, instant};
+use crate::entry::{Entry, SOURCE_DATE, first_writer, instant};
 use crate::fields::{field, seen};
 
 /// The `source_date` of a person's latest version. That of the first stays as the time of "missing".
@@ -70,8 +70,17 @@ impl Imported {
 }
 
 /// The updates of an imported record that are imports: the first and the latest. Each writes its key.
+/// An update that puts one of their values back after vandalism counts with them.
 pub fn imports_of(view: &RecordView) -> Vec<UpdateId> {
-    [seen(view, |name| name == IMPORT_KEY), vec![view.id]].concat()
+    let keys = view.fields.get(IMPORT_KEY).into_iter().flatten();
+    let mut imports: Vec<_> = keys.filter_map(|key| first_writer(view, IMPORT_KEY, key)).chain([view.id]).collect();
+    for name in view.fields.keys().filter_map(|name| name.strip_prefix(RESTORED)) {
+        for value in view.fields.get(name).into_iter().flatten() {
+            let is_imported = first_writer(view, name, value).is_some_and(|by| imports.contains(&by));
+            imports.extend(value.by.filter(|by| is_imported && !imports.contains(by)));
+        }
+    }
+    imports
 }
 
 /// Whether an import wrote all of this field's values.

@@ -45,11 +45,11 @@ impl Freight {
         matches!(decode(&self.0), Some(Piece::Notice(notice)) if notice.pin.0.is_about_the_roll())
     }
 
-    /// The device that it claims to revoke. That is checked only when it is taken in.
-    pub fn revokes(&self) -> Option<DeviceId> {
+    /// Its author, and the device that it claims to revoke. That is checked only when it is taken in.
+    pub fn revokes(&self) -> Option<(DeviceId, DeviceId)> {
         let Piece::Notice(notice) = decode(&self.0)? else { return None };
         let Topic::Ruling(ruling) = notice.pin.0 else { return None };
-        ruling.against().filter(|&(_, revoked)| revoked).map(|(device, _)| device)
+        ruling.against().filter(|&(_, revoked)| revoked).map(|(device, _)| (notice.pin.1, device))
     }
 
     /// Whether it has any part of a write, or says who is in the fleet. Other pieces are soon out of date.

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{Edit, EntryId, GUEST, RESTORED, Stamp, WITHHELD, WITHHELD_AS};
+use floodline_api::{Edit, EntryId, GUEST, RESTORED, SAME, Stamp, ValueView, WITHHELD, WITHHELD_AS};
 use floodline_record::{Action, DeviceId, Field, Record, RecordId, Slot, Timestamp, Update, UpdateId, Value};
 use serde::{Deserialize, Serialize};
 
@@ -16,7 +16,7 @@ use crate::log::Position;
 /// The items of the log, or the records, that one step deals with.
 const STEP: usize = 32;
 /// The longest name of a field that leaves room for `RESTORED` before it.
-const MAX_DATED_FIELD_BYTES: usize = 80;
+const MAX_DATED_FIELD_BYTES: usize = 87;
 
 /// A search that is under way.
 pub struct Undoing {
@@ -37,6 +37,8 @@ pub struct Undone {
     pub edits: Vec<(RecordId, Edit)>,
     /// Fields whose earlier value is long, and not on this device.
     pub elsewhere: Vec<(RecordId, String)>,
+    /// Fields whose name leaves no room for a stamp, and whose earlier value was not a shelter's.
+    pub by_hand: Vec<(RecordId, String)>,
     /// Counts that the device added to, or took from. Only a new count can put those right.
     pub counts: Vec<(RecordId, String)>,
 }
@@ -85,6 +87,9 @@ impl Replica {
     }
 
     fn plan_undoing(&mut self, id: RecordId, history: &[Update], suspect: &BTreeSet<UpdateId>, undone: &mut Undone) {
+        let put_back = self.putting_back(history, suspect);
+        let its_own = history.iter().map(|update| update.id).filter(|id| suspect.contains(id));
+        let suspect = &(&its_own.collect::<BTreeSet<_>>() | &put_back);
         let (mut now, mut clean, mut counts) = (Record::default(), Record::default(), BTreeSet::new());
         for update in history {
             now.apply(update);
@@ -100,13 +105,15 @@ impl Replica {
         for (name, field) in &now.fields {
             let is_bad = |value: &&Value| {
                 let is_unreadable = || value.slot != Slot::Removed && self.json_of(field, value).is_none();
-                suspect.contains(&value.by) && (self.roll.is_revoked(value.by.writer.device) || is_unreadable())
+                let is_thiefs = self.roll.is_revoked(value.by.writer.device) || put_back.contains(&value.by);
+                suspect.contains(&value.by) && (is_thiefs || is_unreadable())
             };
             let (bad, good): (Vec<_>, Vec<_>) = field.values.iter().partition(is_bad);
             // A mark may have been set in good faith, and only a person should lift it. A revoked device cannot have
             // lifted one, whereas anything that a shelter wrote in its place could.
             let is_mark = [WITHHELD, WITHHELD_AS].iter().any(|mark| EntryId::with_mark(id, name, mark).is_some());
-            if bad.is_empty() || is_mark {
+            // A stamp belongs to the update that wrote it, so writing it again would only hide that it was tampered with.
+            if bad.is_empty() || is_mark || name.starts_with(RESTORED) {
                 continue;
             }
             let seen: Vec<_> = bad.iter().map(|value| value.by).collect();
@@ -123,9 +130,17 @@ impl Replica {
                 true => (field, good.into_iter().filter(|value| value.slot != Slot::Removed).take(1).collect()),
                 false => (&before, earlier),
             };
+            if name.len() > MAX_DATED_FIELD_BYTES
+                && wanted.iter().any(|it| !self.is_trusted_shelter(it.by.writer.device))
+            {
+                undone.by_hand.push((id, name.to_string()));
+                continue;
+            }
             let edit = Edit { seen: Some(seen.clone()), ..Edit::default() };
             if wanted.is_empty() && bad.iter().any(|value| value.slot != Slot::Removed) {
-                undone.edits.push((id, Edit { unset: vec![name.to_string()], ..edit.clone() }));
+                let removal = before.values.iter().find(|it| overwritten.contains(&it.by));
+                let set = removal.and_then(|old| first_writing(&clean, name, old)).into_iter().collect();
+                undone.edits.push((id, Edit { set, unset: vec![name.to_string()], ..edit.clone() }));
             }
             match wanted.iter().map(|value| self.json_of(source, value)).collect::<Option<Vec<_>>>() {
                 Some(values) => undone.edits.extend(wanted.iter().zip(values).map(|(old, value)| {
@@ -135,6 +150,45 @@ impl Replica {
                 })),
                 None => undone.elsewhere.push((id, name.to_string())),
             }
+        }
+    }
+
+    /// The updates that put a suspect value back when another stolen device's edits were undone, and those edits.
+    fn putting_back(&self, history: &[Update], suspect: &BTreeSet<UpdateId>) -> BTreeSet<UpdateId> {
+        let is_revoked = |id: UpdateId| self.roll.is_revoked(id.writer.device);
+        let mut found = BTreeSet::new();
+        for (at, update) in history.iter().enumerate().filter(|(_, it)| self.is_trusted_shelter(it.id.writer.device)) {
+            for change in &update.changes {
+                let (Some(field), Action::Set(stamp)) = (change.field.strip_prefix(RESTORED), &change.action) else {
+                    continue;
+                };
+                let Ok(Stamp { by: first, .. }) = Stamp::deserialize(stamp.parse()) else { continue };
+                if suspect.contains(&first) && is_revoked(first) {
+                    let between = history[..at].iter().rev().map(|it| it.id).take_while(|&id| id != first);
+                    let thieves = between.filter(|&id| is_revoked(id)).collect();
+                    found.extend(&overwritten_by(&update.replaces, field, history, &thieves) & &thieves);
+                    found.insert(update.id);
+                }
+            }
+        }
+        found
+    }
+
+    /// Gives a value that has been put back the standing of its first writer, in place of the shelter's.
+    pub(crate) fn credit_first_writer(&self, record: &Record, field: &str, value: &mut ValueView) {
+        let Some(stamps) = record.fields.get(&*format!("{RESTORED}{field}")).filter(|_| value.by_shelter) else {
+            return;
+        };
+        let first = stamps.values.iter().find(|it| Some(it.by) == value.by).and_then(|stamp| match &stamp.slot {
+            Slot::Short(stamp) => Stamp::deserialize(stamp.parse()).ok(),
+            _ => None,
+        });
+        if let Some(Stamp { by, .. }) = first {
+            value.by_shelter = self.is_trusted_shelter(by.writer.device);
+            value.revoked = self.roll.is_revoked(by.writer.device);
+        } else if ["age", "sex"].contains(&field) || field.starts_with(GUEST) || field.contains(SAME) {
+            // A shelter's word in these can take protection away, and a handheld may have overwritten the stamp.
+            value.by_shelter = stamps.values.iter().all(|stamp| self.is_trusted_shelter(stamp.by.writer.device));
         }
     }
 
@@ -150,11 +204,9 @@ impl Replica {
     }
 }
 
-/// News that is put back must not pass for new, so it goes with a field that says when it was first written.
+/// A value that is put back must pass neither for new nor for the shelter's, so it goes with its first writing's stamp.
 fn first_writing(record: &Record, field: &str, value: &Value) -> Option<(String, serde_json::Value)> {
-    let is_news =
-        ["status", "place"].contains(&field) || (field.starts_with(GUEST) && field.len() <= MAX_DATED_FIELD_BYTES);
-    let name = is_news.then(|| format!("{RESTORED}{field}"))?;
+    let name = (field.len() <= MAX_DATED_FIELD_BYTES).then(|| format!("{RESTORED}{field}"))?;
     let earlier = record.fields.get(&*name).and_then(|stamps| stamps.values.iter().find(|it| it.by == value.by));
     let stamp = match earlier.map(|stamp| &stamp.slot) {
         Some(Slot::Short(stamp)) => stamp.parse(),

@@ -12,6 +12,7 @@ use std::path::Path;
 use anyhow::{Result, anyhow, bail, ensure};
 use chacha20poly1305::aead::Aead;
 use chacha20poly1305::{KeyInit, XChaCha20Poly1305};
+use floodline_api::DeviceId;
 use floodline_fleet::{Authority, Certificate, Enrolment, Signature};
 use floodline_node::stamped::{self, FileError};
 use floodline_node::{DeskBackup, Freight, Readers, random};
@@ -100,8 +101,8 @@ pub struct Contents {
 
 pub enum Found {
     Sound(Box<Contents>),
-    /// It is for other devices than this one.
-    Locked,
+    /// It is for other devices than this one. Its filler held these to be revoked.
+    Locked(BTreeSet<DeviceId>),
     /// Or missing.
     Damaged,
 }
@@ -174,7 +175,9 @@ impl Boxes {
                 let Ok((lock, inner)) = postcard::from_bytes::<(Lock, Encrypted)>(&outer) else {
                     return Ok(Found::Damaged);
                 };
-                let Some(key) = lock.open(&self.device, self.fleet_key.as_ref()) else { return Ok(Found::Locked) };
+                let Some(key) = lock.open(&self.device, self.fleet_key.as_ref()) else {
+                    return Ok(Found::Locked(lock.refused));
+                };
                 inner.open(&XChaCha20Poly1305::new(&key.into()))
             }
             other => other.map(|(_, plain)| plain),

@@ -18,7 +18,7 @@ pub struct Lock {
     ephemeral: Key,
     /// For each reader, a tag by which it finds its slot, and the box's key under a pad.
     slots: Vec<([u8; 8], Key)>,
-    refused: BTreeSet<DeviceId>,
+    pub refused: BTreeSet<DeviceId>,
 }
 
 /// The tag and the pad of the reader that shares this secret with the lock.

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::io;
 
 use anyhow::{Result, ensure};
+use floodline_api::DeviceId;
 use floodline_client::Client;
 use floodline_fleet::{Certificate, Role};
 use floodline_node::{Consignment, Freight, Source, Unloaded};
@@ -27,6 +28,33 @@ struct Report {
     staff: u64,
     /// The camp's other laptops whose standing searches are on the drive, and were left there.
     searches_left_of: BTreeSet<String>,
+    /// The fillers whose boxes were left because they have revoked each other, or been revoked by one that has.
+    disputed_fillers: Vec<String>,
+}
+
+/// One filler's boxes, and what they say of who is in the fleet.
+#[derive(Default)]
+struct Filling {
+    filler: Option<Certificate>,
+    numbers: Vec<u32>,
+    freight: Vec<Freight>,
+    /// Who is said to have revoked whom.
+    revocations: Vec<(DeviceId, DeviceId)>,
+}
+
+impl Filling {
+    /// The devices on whose word it rests. Unsigned boxes have only the authors of their rulings.
+    fn authors(&self) -> Vec<DeviceId> {
+        match &self.filler {
+            Some(filler) => filler.sponsor().into_iter().chain([filler.claims.device]).collect(),
+            None => self.revocations.iter().map(|&(by, _)| by).collect(),
+        }
+    }
+
+    fn accuses(&self, other: &Self) -> bool {
+        let authors = other.authors();
+        self.filler != other.filler && self.revocations.iter().any(|(_, device)| authors.contains(device))
+    }
 }
 
 struct Taking<'a> {
@@ -36,6 +64,10 @@ struct Taking<'a> {
     trust_revoked: bool,
     /// The boxes that could not be opened, each with whether it is locked rather than damaged.
     unopened: BTreeMap<u32, bool>,
+    /// The devices that the fillers of the locked boxes held to be revoked.
+    locked_out: BTreeSet<DeviceId>,
+    /// The boxes that are left on the drive, since a thief may have filled them.
+    put_off: BTreeSet<u32>,
     /// The pieces in the other boxes.
     pieces: HashSet<PieceId>,
     /// The boxes that have a desk's backup, each with whose it is.
@@ -44,8 +76,8 @@ struct Taking<'a> {
 }
 
 pub fn run(boxes: &Boxes, device: &Client, me: &Certificate, trust_revoked: bool, output: Output) -> Result<()> {
-    let (unopened, pieces, desks, report) = Default::default();
-    let mut taking = Taking { boxes, device, me, trust_revoked, unopened, pieces, desks, report };
+    let (unopened, locked_out, put_off, pieces, desks, report) = Default::default();
+    let mut taking = Taking { boxes, device, me, trust_revoked, unopened, locked_out, put_off, pieces, desks, report };
     taking.take_rulings()?;
     taking.take_freight()?;
     taking.take_desks()?;
@@ -54,7 +86,8 @@ pub fn run(boxes: &Boxes, device: &Client, me: &Certificate, trust_revoked: bool
     let damaged_files = damaged.len() as u64 + boxes.missing_before(last_sound.unwrap_or(0));
     let report = Report { damaged_files, locked_files: locked.len() as u64, ..taking.report };
     let Unloaded { early, no_room, refused, .. } = report.pieces;
-    let is_whole = early + no_room + refused + report.damaged_files + report.locked_files == 0;
+    let is_whole = early + no_room + refused + report.damaged_files + report.locked_files == 0
+        && report.disputed_fillers.is_empty();
     device.post_packed::<()>("/v1/freight/finish", &is_whole)?;
     output.show(&report, || report.describe())?;
     let left_out = report.left_out();
@@ -65,6 +98,9 @@ pub fn run(boxes: &Boxes, device: &Client, me: &Certificate, trust_revoked: bool
 impl Taking<'_> {
     /// A box that the drive fails to read counts as damaged, so that the rest can still be taken.
     fn read(&mut self, number: u32) -> Result<Option<Contents>> {
+        if self.put_off.contains(&number) {
+            return Ok(None);
+        }
         let found = match self.boxes.read(number) {
             Err(error) if error.is::<io::Error>() => Found::Damaged,
             found => found?,
@@ -73,7 +109,10 @@ impl Taking<'_> {
             self.unopened.remove(&number);
             return Ok(Some(*contents));
         }
-        self.unopened.insert(number, matches!(found, Found::Locked));
+        self.unopened.insert(number, matches!(found, Found::Locked(_)));
+        if let Found::Locked(refused) = found {
+            self.locked_out.extend(refused);
+        }
         Ok(None)
     }
 
@@ -86,23 +125,58 @@ impl Taking<'_> {
         })
     }
 
-    /// Takes the certificates and rulings first, so that no box is trusted because it comes before its filler's
-    /// revocation. This device's own boxes lead, and those whose filler is revoked anywhere on the drive come last.
-    fn take_rulings(&mut self) -> Result<()> {
-        let (mut boxes, mut accused) = (Vec::new(), BTreeSet::new());
+    /// The certificates and rulings on the drive, by filler. A box is put off if one that is locked may revoke its filler.
+    fn survey(&mut self) -> Result<Vec<Filling>> {
+        let mut fillings: Vec<Filling> = Vec::new();
         for number in self.boxes.numbers().into_iter().progress() {
-            let Some(Contents { mut freight, filler, .. }) = self.read(number)? else { continue };
-            freight.retain(Freight::is_about_the_roll);
-            accused.extend(freight.iter().filter_map(Freight::revokes));
-            boxes.extend((!freight.is_empty()).then_some((freight, filler)));
+            let Some(Contents { freight, filler, .. }) = self.read(number)? else { continue };
+            let at = fillings.iter().position(|it| it.filler == filler).unwrap_or_else(|| {
+                fillings.push(Filling { filler, ..Filling::default() });
+                fillings.len() - 1
+            });
+            fillings[at].numbers.push(number);
+            fillings[at].revocations.extend(freight.iter().filter_map(Freight::revokes));
+            fillings[at].freight.extend(freight.into_iter().filter(Freight::is_about_the_roll));
         }
-        boxes.sort_by_key(|(_, filler)| match filler {
-            Some(filler) if filler == self.me => 0,
-            Some(it) if !it.sponsor().into_iter().chain([it.claims.device]).any(|it| accused.contains(&it)) => 1,
-            _ => 2,
-        });
-        for (freight, filler) in boxes {
+        let may_be_revoked = |it: &mut Filling| match &it.filler {
+            _ if self.trust_revoked => false,
+            Some(filler) => filler != self.me && it.authors().iter().any(|it| self.locked_out.contains(it)),
+            None => !self.locked_out.is_empty(),
+        };
+        for number in fillings.extract_if(.., may_be_revoked).flat_map(|it| it.numbers) {
+            self.put_off.insert(number);
+            self.unopened.insert(number, true);
+        }
+        Ok(fillings)
+    }
+
+    /// Takes the certificates and rulings first, so that no box is trusted because it comes before its filler's
+    /// revocation. This device's own boxes lead, each filler waits for those that accuse it, and the revoked come last.
+    /// Where fillers accuse each other, only a person can tell which is the thief, so their boxes are put off.
+    fn take_rulings(&mut self) -> Result<()> {
+        let (mut waiting, mut revoked) = (self.survey()?, Vec::new());
+        loop {
+            for filling in std::mem::take(&mut waiting) {
+                let is_revoked = match &filling.filler {
+                    Some(filler) => filler != self.me && standing(self.device, filler)?.revoked,
+                    None => false,
+                };
+                if is_revoked { &mut revoked } else { &mut waiting }.push(filling);
+            }
+            let own = waiting.iter().position(|it| it.filler.as_ref() == Some(self.me));
+            let unaccused = || waiting.iter().position(|it| !waiting.iter().any(|other| other.accuses(it)));
+            let any = (self.trust_revoked && !waiting.is_empty()).then_some(0);
+            let Some(next) = own.or_else(unaccused).or(any) else { break };
+            let Filling { freight, filler, .. } = waiting.remove(next);
             self.report.pieces.new += self.unload(freight, filler.as_ref(), false)?.new;
+        }
+        for Filling { freight, filler, .. } in revoked {
+            self.report.pieces.new += self.unload(freight, filler.as_ref(), false)?.new;
+        }
+        for Filling { numbers, filler, .. } in waiting {
+            self.put_off.extend(numbers);
+            let name = |it: Certificate| format!("{} (device {})", it.claims.name, it.claims.device.0);
+            self.report.disputed_fillers.push(filler.map_or("a device that did not sign".into(), name));
         }
         Ok(())
     }
@@ -221,6 +295,13 @@ impl Report {
                 "this device cannot open {}, whose filler had revoked it or not yet heard of it. \
                  Name the fleet's key with --fleet, and add --trust-revoked if this device has been reinstated",
                 count(self.locked_files, "file")
+            ));
+        }
+        if !self.disputed_fillers.is_empty() {
+            reasons.push(format!(
+                "the drive has revocations of {}, from fillers that accuse each other, so their files were left. Find \
+                 out which was stolen, revoke it at this shelter by its number, and take the drive again",
+                self.disputed_fillers.join(" and ")
             ));
         }
         if revoked > 0 {

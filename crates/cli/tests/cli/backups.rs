@@ -368,6 +368,41 @@ fn a_thiefs_box_is_refused_even_if_it_comes_before_the_revocation() {
 }
 
 #[test]
+fn a_thiefs_box_waits_while_its_revocation_is_in_a_locked_one() {
+    let mut site = Site::with(&["north,shelter,North", "stolen,shelter,South"]);
+    site.plug_in("usb");
+    site.run("", "enrol later --role shelter --camp East");
+    site.configure("later", "discovery = false");
+    ["north", "stolen", "later"].into_iter().for_each(|shelter| site.serve(shelter));
+    site.run("north", "revoke stolen --yes");
+    let [forged, honest] = ["stolen", "north"].map(|shelter| site.sighting(shelter, "Ana Ruiz"));
+    ["stolen", "north"].into_iter().for_each(|shelter| drop(site.run(shelter, "drive fill usb")));
+    site.refuses("later", "drive take usb --fleet missing.key", "cannot open");
+    assert!(!site.has_whole("later", &forged));
+    site.refuses("later", "drive take usb --fleet fleet.key", "only a revoked device vouches");
+    assert!(!site.has_whole("later", &forged) && site.has_whole("later", &honest));
+}
+
+#[test]
+fn fillers_that_have_revoked_each_other_wait_for_a_persons_ruling() {
+    let mut site = Site::with(&["north,shelter,North", "stolen,shelter,South", "east,shelter,East"]);
+    site.plug_in("usb");
+    ["north", "stolen", "east"].into_iter().for_each(|shelter| site.serve(shelter));
+    let [forged, honest] = [("stolen", "north"), ("north", "stolen")].map(|(shelter, other)| {
+        let record = site.sighting(shelter, "Ana Ruiz");
+        site.run(shelter, &format!("revoke {other} --yes"));
+        site.run(shelter, "drive fill usb");
+        record
+    });
+    site.refuses("east", "drive take usb", "accuse each other");
+    assert!(!site.has_whole("east", &forged) && site.revoked("east").is_empty());
+    site.run("east", "revoke stolen --yes");
+    site.refuses("east", "drive take usb", "only a revoked device vouches");
+    assert!(!site.has_whole("east", &forged) && site.has_whole("east", &honest));
+    assert_eq!(site.revoked("east"), ["stolen"]);
+}
+
+#[test]
 fn an_older_backup_of_the_desk_does_not_pass_for_a_damaged_later_one() {
     let mut site = Site::with(&["north,shelter,North"]);
     let drive = site.plug_in("usb");

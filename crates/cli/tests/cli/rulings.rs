@@ -230,8 +230,7 @@ fn undoing_a_shelters_edits_leaves_its_volunteers_alone() {
 }
 
 #[test]
-#[should_panic(expected = "it now counts as a shelter's")]
-fn known_bug_a_handhelds_verdict_stays_a_handhelds_when_it_is_put_back() {
+fn a_handhelds_verdict_stays_a_handhelds_when_it_is_put_back() {
     let mut site = Site::with(&["north,shelter,North", "honest,handheld,North", "stolen,handheld,North"]);
     site.tune(&["north", "honest", "stolen"], radio());
     ["north", "honest", "stolen"].into_iter().for_each(|device| site.serve(device));
@@ -245,6 +244,43 @@ fn known_bug_a_handhelds_verdict_stays_a_handhelds_when_it_is_put_back() {
     site.run("north", "revoke stolen --yes --undo-since always");
     assert_eq!(verdict("north")[0]["value"], false);
     assert!(verdict("north")[0]["by_shelter"] != true, "it now counts as a shelter's");
+
+    until("the phone is up to date", || verdict("honest") == verdict("north"));
+    site.run("honest", &format!("edit {report} --unset restored/same/9-00000001-1"));
+    let stamp = || site.json("north", &format!("read {report}"))["fields"]["restored/same/9-00000001-1"].clone();
+    until("the stamp has gone", || stamp().is_null());
+    assert!(verdict("north")[0]["by_shelter"] != true, "without its stamp it counts as a shelter's");
+}
+
+#[test]
+fn two_stolen_handhelds_are_undone_in_either_order() {
+    for order in [["first", "second", "first"], ["second", "first", "second"]] {
+        let mut site = Site::with(&["north,shelter,North", "first,handheld,North", "second,handheld,North"]);
+        site.tune(&["north", "first", "second"], radio());
+        ["north", "first", "second"].into_iter().for_each(|device| site.serve(device));
+        let report = site.write("north", "report 'Ana Ruiz' --contact Tent");
+        let fields = |device| site.json(device, &format!("read {report}"))["fields"].clone();
+        let long = "x".repeat(90);
+        for (phone, status, rest) in [
+            ("first", "dead", format!("--unset contact --set {long}=a")),
+            ("second", "injured", format!("--set contact=x --set {long}=b")),
+            ("second", "alive", "--set contact=y".into()),
+        ] {
+            until("the phone is up to date", || site.has_whole(phone, &report) && fields(phone) == fields("north"));
+            site.run(phone, &format!("edit {report} --set status={status} {rest}"));
+            until("the shelter has it", || fields("north")["status"][0]["value"] == status);
+        }
+        for phone in order {
+            let said = site.run("north", &format!("revoke {phone} --yes --undo-since always"));
+            assert_eq!(said.contains("by hand") && said.contains(&long), phone == "second", "{said}");
+            let status = fields("north")["status"][0].clone();
+            assert!(status["value"] == "missing" || status["by_shelter"] != true, "{status}");
+        }
+        for (field, value) in [("status", "missing"), ("contact", "Tent")] {
+            let values = fields("north")[field].clone();
+            assert!(values[0]["value"] == value && values[0]["revoked"] != true && values[1].is_null(), "{values}");
+        }
+    }
 }
 
 #[test]

@@ -279,3 +279,16 @@ fn assert_agree(here: &Laptop, there: &Laptop, context: &str) {
 fn random_histories_give_each_person_the_same_status_and_place_in_another_fleet() {
     (0..8).for_each(round_trip);
 }
+
+#[test]
+fn a_later_version_replaces_an_imported_value_that_was_put_back_after_vandalism() {
+    let (laptop, phone) = Laptop::with_phone();
+    let version = |day, status| [adult("p", 1, "Ana Ruiz"), note("n", "p", day, status, "Stadium")];
+    load(&laptop, &version(2, "believed_dead"));
+    let sighting = record_of(&laptop, "Ana Ruiz", "sighting");
+    laptop.takes_edit_from(&phone, sighting, json!({ "set": { "status": "injured" } }));
+    laptop.revoke_and_undo(&phone);
+    assert_eq!(laptop.values(sighting, "status"), ["dead"]);
+    load(&laptop, &version(4, "believed_alive"));
+    assert_eq!(laptop.values(sighting, "status"), ["alive"]);
+}

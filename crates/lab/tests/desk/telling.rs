@@ -343,6 +343,22 @@ fn news_that_is_put_back_after_vandalism_is_as_old_as_it_was() {
 }
 
 #[test]
+fn a_status_that_is_put_back_still_follows_the_news_that_it_corrected() {
+    let (laptop, phone) = Laptop::with_phone();
+    let report = laptop.report(&[("name", "Ana Ruiz"), ("age", "34")]);
+    until("the phone has the report", || !phone.values(report, "name").is_empty());
+    let death = phone.create_about(report, seen("Ana Ruiz", 34, "dead", "Weir"));
+    until("the sighting has arrived", || !laptop.values(death, "place").is_empty());
+    laptop.page(&format!("/records/{report}/edit")).send("/edit", &[("status", "reunited")]);
+    until("the phone has the correction", || phone.values(report, "status") == ["reunited"]);
+    let is_in_doubt = || laptop.page("/?q=Ana Ruiz").text().contains("not known which");
+    assert!(!is_in_doubt());
+    laptop.takes_edit_from(&phone, report, json!({ "set": { "status": "injured", "follows": [] } }));
+    laptop.revoke_and_undo(&phone);
+    assert!(laptop.values(report, "status") == ["reunited"] && !is_in_doubt());
+}
+
+#[test]
 fn undoing_does_not_bring_back_what_staff_have_since_corrected() {
     let (mut laptop, mut phone) = Laptop::with_phone();
     let report = laptop.report(&[("name", "Bo Chen")]);

@@ -39,7 +39,7 @@ pub(crate) fn settle_doubt(disk: &mut dyn Disk, doubt: Doubt) -> bool {
 
 impl Replica {
     /// A stolen shelter has no more say than a handheld.
-    pub(super) fn is_trusted_shelter(&self, device: DeviceId) -> bool {
+    pub(crate) fn is_trusted_shelter(&self, device: DeviceId) -> bool {
         self.roll.get(device).is_some_and(|claims| claims.role == Role::Shelter) && !self.roll.is_revoked(device)
     }
 

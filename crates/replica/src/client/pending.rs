@@ -25,7 +25,8 @@ impl Replica {
                 values.retain(|value| value.by.writer.device == self.me.device);
             }
             let rest = (!values.is_empty()).then_some(Field { values, added: field.added });
-            let here = rest.and_then(|rest| self.values(record, &rest, bodies)).unwrap_or_default();
+            let mut here = rest.and_then(|rest| self.values(record, &rest, bodies)).unwrap_or_default();
+            here.iter_mut().for_each(|value| self.credit_first_writer(record, name, value));
             let awaited = awaited.iter().map(|value| self.awaited_value(value)).collect();
             pending.insert(name.to_string(), PendingValues { here, awaited });
         }

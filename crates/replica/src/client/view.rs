@@ -52,7 +52,10 @@ impl Replica {
             let is_stale = outdated.is_some_and(|fields| fields.contains(name))
                 && !field.values.iter().any(|value| value.by.writer.device == self.me.device);
             match self.values(record, field, bodies).filter(|_| !is_stale) {
-                Some(values) => _ = fields.insert(name.to_string(), without_twins(record, values)),
+                Some(mut values) => {
+                    values.iter_mut().for_each(|value| self.credit_first_writer(record, name, value));
+                    fields.insert(name.to_string(), without_twins(record, values));
+                }
                 None => pending.push(name.to_string()),
             }
         }
