@@ -270,12 +270,15 @@ fn two_stolen_handhelds_are_undone_in_either_order() {
             site.run(phone, &format!("edit {report} --set status={status} {rest}"));
             until("the shelter has it", || fields("north")["status"][0]["value"] == status);
         }
-        for phone in order {
+        for (step, phone) in order.into_iter().enumerate() {
             let said = site.run("north", &format!("revoke {phone} --yes --undo-since always"));
-            assert_eq!(said.contains("by hand") && said.contains(&long), phone == "second", "{said}");
+            let is_left = phone == "second" && step < 2;
+            assert_eq!(said.contains("by hand") && said.contains(&long), is_left, "{said}");
+            assert!(fields("north")[&long][0]["by_shelter"] != true);
             let status = fields("north")["status"][0].clone();
             assert!(status["value"] == "missing" || status["by_shelter"] != true, "{status}");
         }
+        assert!(fields("north")[&long].is_null());
         for (field, value) in [("status", "missing"), ("contact", "Tent")] {
             let values = fields("north")[field].clone();
             assert!(values[0]["value"] == value && values[0]["revoked"] != true && values[1].is_null(), "{values}");
