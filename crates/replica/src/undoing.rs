@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::{Edit, EntryId, GUEST, RESTORED, SAME, Stamp, ValueView, WITHHELD, WITHHELD_AS};
-use floodline_record::{Action, DeviceId, Field, Record, RecordId, Slot, Timestamp, Update, UpdateId, Value};
+use floodline_record::{AGAIN, Action, DeviceId, Field, Record, RecordId, Slot, Timestamp, Update, UpdateId, Value};
 use serde::{Deserialize, Serialize};
 
 use crate::Replica;
@@ -72,6 +72,8 @@ impl Replica {
                 if pass == 0 {
                     let is_unreadable = || roll.is_lost(writer) && update.body.is_some() && !has_body(update.id);
                     let is_its = writer == search.device && (roll.is_revoked(writer) || is_unreadable());
+                    let is_for_it = || update.stands_for().any(|original| original.writer.device == search.device);
+                    let is_its = is_its || (roll.is_revoked(search.device) && is_for_it());
                     if is_its && !update.is_create() && update.at >= search.since {
                         search.suspect.insert(update.id);
                         search.histories.entry(update.record()).or_default();
@@ -87,15 +89,17 @@ impl Replica {
     }
 
     fn plan_undoing(&mut self, id: RecordId, history: &[Update], suspect: &BTreeSet<UpdateId>, undone: &mut Undone) {
-        let put_back = self.putting_back(history, suspect);
+        let mut now = Record::default();
+        history.iter().for_each(|update| now.apply(update));
+        let put_back = self.putting_back(&now, history, suspect);
         let its_own = history.iter().map(|update| update.id).filter(|id| suspect.contains(id));
         let suspect = &(&its_own.collect::<BTreeSet<_>>() | &put_back);
-        let (mut now, mut clean, mut counts) = (Record::default(), Record::default(), BTreeSet::new());
+        let (mut clean, mut counts) = (Record::default(), BTreeSet::new());
         for update in history {
-            now.apply(update);
             if !suspect.contains(&update.id) {
                 clean.apply(update);
-            } else if self.roll.is_revoked(update.id.writer.device) {
+            } else if self.is_by_revoked(&now, update.id) {
+                counts.extend(update.amounts_written_again().map(|(field, _)| field));
                 let amounts = update.changes.iter().filter(|change| matches!(change.action, Action::Add(_)));
                 counts.extend(amounts.map(|change| change.field.to_string()));
             }
@@ -105,7 +109,7 @@ impl Replica {
         for (name, field) in &now.fields {
             let is_bad = |value: &&Value| {
                 let is_unreadable = || value.slot != Slot::Removed && self.json_of(field, value).is_none();
-                let is_thiefs = self.roll.is_revoked(value.by.writer.device) || put_back.contains(&value.by);
+                let is_thiefs = self.is_by_revoked(&now, value.by) || put_back.contains(&value.by);
                 suspect.contains(&value.by) && (is_thiefs || is_unreadable())
             };
             let (bad, good): (Vec<_>, Vec<_>) = field.values.iter().partition(is_bad);
@@ -113,7 +117,7 @@ impl Replica {
             // lifted one, whereas anything that a shelter wrote in its place could.
             let is_mark = [WITHHELD, WITHHELD_AS].iter().any(|mark| EntryId::with_mark(id, name, mark).is_some());
             // A stamp belongs to the update that wrote it, so writing it again would only hide that it was tampered with.
-            if bad.is_empty() || is_mark || name.starts_with(RESTORED) {
+            if bad.is_empty() || is_mark || name.starts_with(RESTORED) || name.starts_with(AGAIN) {
                 continue;
             }
             let seen: Vec<_> = bad.iter().map(|value| value.by).collect();
@@ -130,9 +134,7 @@ impl Replica {
                 true => (field, good.into_iter().filter(|value| value.slot != Slot::Removed).take(1).collect()),
                 false => (&before, earlier),
             };
-            if name.len() > MAX_DATED_FIELD_BYTES
-                && wanted.iter().any(|it| !self.is_trusted_shelter(it.by.writer.device))
-            {
+            if name.len() > MAX_DATED_FIELD_BYTES && wanted.iter().any(|it| !self.is_by_shelter(&now, it.by)) {
                 undone.by_hand.push((id, name.to_string()));
                 continue;
             }
@@ -154,10 +156,10 @@ impl Replica {
     }
 
     /// The updates that put a suspect value back when another stolen device's edits were undone, and those edits.
-    fn putting_back(&self, history: &[Update], suspect: &BTreeSet<UpdateId>) -> BTreeSet<UpdateId> {
-        let is_revoked = |id: UpdateId| self.roll.is_revoked(id.writer.device);
+    fn putting_back(&self, record: &Record, history: &[Update], suspect: &BTreeSet<UpdateId>) -> BTreeSet<UpdateId> {
+        let is_revoked = |id: UpdateId| self.is_by_revoked(record, id);
         let mut found = BTreeSet::new();
-        for (at, update) in history.iter().enumerate().filter(|(_, it)| self.is_trusted_shelter(it.id.writer.device)) {
+        for (at, update) in history.iter().enumerate().filter(|(_, it)| self.is_by_shelter(record, it.id)) {
             for change in &update.changes {
                 let (Some(field), Action::Set(stamp)) = (change.field.strip_prefix(RESTORED), &change.action) else {
                     continue;
@@ -184,11 +186,11 @@ impl Replica {
             _ => None,
         });
         if let Some(Stamp { by, .. }) = first {
-            value.by_shelter = self.is_trusted_shelter(by.writer.device);
-            value.revoked = self.roll.is_revoked(by.writer.device);
+            value.by_shelter = self.is_by_shelter(record, by);
+            value.revoked = self.is_by_revoked(record, by);
         } else if ["age", "sex"].contains(&field) || field.starts_with(GUEST) || field.contains(SAME) {
             // A shelter's word in these can take protection away, and a handheld may have overwritten the stamp.
-            value.by_shelter = stamps.values.iter().all(|stamp| self.is_trusted_shelter(stamp.by.writer.device));
+            value.by_shelter = stamps.values.iter().all(|stamp| self.is_by_shelter(record, stamp.by));
         }
     }
 
@@ -229,4 +231,37 @@ fn overwritten_by(
         }
     }
     found
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_api::Request;
+    use floodline_fleet::Role::{Handheld, Shelter};
+    use floodline_record::Original;
+    use serde_json::json;
+
+    use super::*;
+    use crate::testbed::Testbed;
+
+    const DESK: usize = 0;
+    const PHONE: usize = 1;
+
+    #[test]
+    fn a_revoked_devices_edit_is_undone_though_a_ruling_wrote_it_again() {
+        let mut bed = Testbed::new(&[Shelter, Handheld]);
+        let report = bed.create(DESK, json!({"name": "Ana Ruiz", "status": "alive"}));
+        bed.meet(PHONE, DESK);
+        let id = bed.edit(PHONE, report, json!({"set": {"status": "dead"}, "add": {"meals": 2}})).update;
+        let original = Original { id, at: Timestamp(0), amounts: vec![("meals".into(), 2)], absorbed: Vec::new() };
+        let mut set = original.markers();
+        set.insert("status".into(), json!("dead"));
+        bed.edit(DESK, report, json!({"set": set}));
+        bed.ask(DESK, Request::Revoke(id.writer.device));
+
+        let mut search = Undoing::new(id.writer.device, Timestamp(i64::MIN));
+        while bed.devices[DESK].go_on_undoing(&mut search) {}
+        assert_eq!(search.undone.counts, [(report, "meals".to_owned())]);
+        let [(_, edit)] = &search.undone.edits[..] else { panic!("{:?}", search.undone.edits) };
+        assert_eq!(edit.set["status"], "alive");
+    }
 }
