@@ -99,7 +99,30 @@ impl Tale {
             pending: Vec::new(),
             outdated: false,
         };
-        self.tell(device, What::Read { record: view.record, view: Some(Box::new(view)) });
+        self.tell(device, What::Read { record: view.record, view: Some(Box::new(view)), lists_own_edits: false });
+    }
+
+    fn alter_last_view(&mut self, alter: impl FnOnce(&mut View)) {
+        let Some(Event { what: What::Read { view: Some(view), .. }, .. }) = self.history.events.last_mut() else {
+            panic!("the last event is no view")
+        };
+        alter(view);
+    }
+
+    fn wait(&mut self, seconds: usize) {
+        (0..seconds).for_each(|_| self.tell(SHELTER, What::Census));
+    }
+
+    /// An edit that replaces nothing, to a record that the device has not shown.
+    fn write_blind(&mut self, device: DeviceId, create: usize) -> usize {
+        let number = self.write(device, Some(create));
+        let Some(Event { what: What::Wrote(write), .. }) = self.history.events.last_mut() else { unreachable!() };
+        write.replaced.clear();
+        number
+    }
+
+    fn say_unavailable(&mut self, device: DeviceId, create: usize, lists_own_edits: bool) {
+        self.tell(device, What::Read { record: self.writes[create].0.id, view: None, lists_own_edits });
     }
 
     fn broken(&self) -> Vec<Clause> {
@@ -240,4 +263,56 @@ fn what_a_handheld_accepted_from_a_revoked_device_is_owed_to_the_shelter() {
     tale.show(SHELTER, &[report], &[report]);
     tale.show(ANA, &[report, correction, own], &[correction, own]);
     assert!(tale.broken().contains(&Clause::Identical));
+}
+
+#[test]
+fn a_blind_edit_may_be_unavailable_only_if_it_is_listed_and_the_past_may_include_its_record() {
+    for (shows_other, is_report_newer, lists, broken) in
+        [(true, false, true, false), (true, false, false, true), (false, false, true, true), (true, true, true, true)]
+    {
+        let mut tale = Tale::new();
+        let (older, sighting) = (tale.write(SHELTER, None), tale.write(SHELTER, None));
+        if shows_other {
+            tale.show(ANA, &[sighting], &[sighting]);
+            tale.alter_last_view(|view| view.copy_of = Some(SHELTER));
+        }
+        tale.wait(15);
+        let report = if is_report_newer { tale.write(SHELTER, None) } else { older };
+        tale.write_blind(ANA, report);
+        tale.say_unavailable(ANA, report, lists);
+        assert_eq!(tale.broken() == [Clause::OwnWrites], broken, "{shows_other} {is_report_newer} {lists}");
+    }
+}
+
+#[test]
+fn a_blind_edit_must_be_readable_after_two_minutes_beside_a_shelter() {
+    let mut tale = Tale::new();
+    [SHELTER, ANA].into_iter().for_each(|device| tale.tell(device, What::Befell(Fate::Moved(Some("north".into())))));
+    let (report, sighting) = (tale.write(SHELTER, None), tale.write(SHELTER, None));
+    tale.show(ANA, &[sighting], &[sighting]);
+    let edit = tale.write_blind(ANA, report);
+    tale.store(SHELTER, edit);
+    tale.wait(100);
+    tale.say_unavailable(ANA, report, true);
+    assert_eq!(tale.broken(), []);
+    tale.wait(30);
+    tale.say_unavailable(ANA, report, true);
+    assert_eq!(tale.broken(), [Clause::OwnWrites]);
+}
+
+#[test]
+fn only_a_full_handheld_that_lacks_a_write_may_call_its_copy_outdated() {
+    for (device, bytes, lacks_one, broken) in
+        [(ANA, 900, true, false), (ANA, 1, true, true), (ANA, 900, false, true), (SHELTER, 900, true, true)]
+    {
+        let mut tale = Tale::new();
+        let report = tale.write(BEN, None);
+        if lacks_one {
+            tale.write(BEN, Some(report));
+        }
+        tale.tell(device, What::Disk { gained: Vec::new(), dropped: Vec::new(), bytes });
+        tale.show(device, &[report], &[report]);
+        tale.alter_last_view(|view| (view.extent, view.outdated) = (Extent::Partial, true));
+        assert_eq!(tale.broken() == [Clause::Availability], broken, "{device} {bytes} {lacks_one}");
+    }
 }
