@@ -384,6 +384,30 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the amount has counted twice")]
+    fn known_bug_a_stand_in_counts_beside_an_original_that_four_later_runs_have_hidden() {
+        let (original, later) = (hand_out_in_run(1), Vec::from_iter((2..=5).map(hand_out_in_run)));
+        // The ruling device has seen the original's device go on without it.
+        let again = stand_in(&original, &merged(&later[..1])).unwrap();
+        let added = |record: Record| record.fields["quantity"].added;
+        assert_eq!(added(merged([&later[0], &again, &original].into_iter().chain(&later[1..]))), -50);
+        let stand_in_last = merged([&original].into_iter().chain(&later).chain([&again]));
+        assert_eq!(added(stand_in_last), -50, "the amount has counted twice");
+    }
+
+    #[test]
+    #[should_panic(expected = "the same updates give different values")]
+    fn known_bug_a_false_marker_makes_replicas_differ() {
+        let place = |text: &str| Draft { set: [("place".into(), json!(text))].into(), ..Draft::default() };
+        let (unrelated, mut forged) = (hand_out_in_run(1), place("Weir"));
+        forged.set.extend(Original { amounts: Vec::new(), ..Original::of(&unrelated) }.markers());
+        let (honest, forged) = (update(1, unrelated.target, place("Hall")), update(3, unrelated.target, forged));
+        let (one, other) = (merged([&unrelated, &honest, &forged]), merged([&unrelated, &forged, &honest]));
+        assert_eq!(one.version, other.version);
+        assert_eq!(one.fields["place"], other.fields["place"], "the same updates give different values");
+    }
+
+    #[test]
     #[should_panic(expected = "the stocktake has absorbed an amount that came after it")]
     fn known_bug_a_later_amount_that_equals_a_missing_one_passes_for_it() {
         let (missing, later) = (hand_out_in_run(1), hand_out_in_run(2));

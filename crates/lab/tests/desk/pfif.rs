@@ -307,3 +307,31 @@ fn assert_agree(here: &Laptop, there: &Laptop, context: &str) {
 fn random_histories_give_each_person_the_same_status_and_place_in_another_fleet() {
     (0..8).for_each(round_trip);
 }
+
+/// A version of the note `n` as a desk exports it: a death, or else the retraction of it.
+fn death(day: u32, is_retracted: bool) -> String {
+    let extra = json!({ "revised": 1_709_294_400 + day * 86_400, "is_retracted": is_retracted });
+    let (status, place) = if is_retracted { ("", "") } else { ("believed_dead", "The weir") };
+    note("n", "p", day, status, place).replace("</note>", &format!("<?floodline {extra}?></note>"))
+}
+
+#[test]
+#[should_panic(expected = "the retracted death is shown")]
+fn known_bug_a_retraction_is_forgotten_if_its_person_is_withdrawn_at_the_time() {
+    let laptop = Laptop::start();
+    load(&laptop, &[withdrawal("p", 5), death(5, true)]);
+    load(&laptop, &[adult("p", 7, "Helen Brandt")]);
+    load(&laptop, &[adult("p", 1, "Helen Brandt"), death(2, false)]);
+    assert!(!laptop.page("/?q=Helen Brandt").text().contains("The weir"), "the retracted death is shown");
+}
+
+#[test]
+#[should_panic(expected = "the retracted note has come back with its person")]
+fn known_bug_a_retraction_is_lifted_with_a_persons_expiry_of_1970() {
+    let laptop = Laptop::start();
+    load(&laptop, &[adult("p", 1, "Helen Brandt"), death(2, false)]);
+    load(&laptop, &[person("p", 5, &[("expiry_date", "1970-01-01T00:00:00Z")]), death(5, true)]);
+    load(&laptop, &[adult("p", 7, "Helen Brandt")]);
+    let page = laptop.page("/?q=Helen Brandt").text();
+    assert!(!page.contains("The weir"), "the retracted note has come back with its person");
+}

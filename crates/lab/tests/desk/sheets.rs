@@ -384,3 +384,88 @@ fn known_bug_an_older_sheet_with_no_date_undoes_a_later_one() {
         "the older sheet has undone a later one"
     );
 }
+
+/// A guest's bed is changed from 1 to 7 in an export, and back at the desk. Gives an export from after that.
+fn export_after_a_move_and_back(laptop: &Laptop) -> String {
+    laptop.create(Kind::Roster, json!({ "place": "Gym", "guest/1": { "name": "Ana Ruiz", "age": 34, "bed": 1 } }));
+    let moved = laptop.says(&["export", "rosters"]).replace(",1,", ",7,");
+    assert_eq!(counts(laptop, "rosters", &moved), json!([0, 1, 0]));
+    correct(laptop, "Ana Ruiz", &[("bed", "1")]);
+    assert_eq!(rows(laptop, "rosters", &["bed"]), ["1"]);
+    laptop.says(&["export", "rosters"])
+}
+
+#[test]
+#[should_panic(expected = "the edit of a fresh export was ignored")]
+fn known_bug_an_edit_that_the_desk_has_undone_cannot_be_made_again_in_a_fresh_export() {
+    let laptop = Laptop::start();
+    counts(&laptop, "rosters", &export_after_a_move_and_back(&laptop).replace(",1,", ",7,"));
+    assert_eq!(rows(&laptop, "rosters", &["bed"]), ["7"], "the edit of a fresh export was ignored");
+}
+
+#[test]
+#[should_panic(expected = "the edit of a fresh export is in dispute")]
+fn known_bug_a_fresh_export_makes_a_false_dispute_after_the_desk_has_undone_an_edit() {
+    let laptop = Laptop::start();
+    counts(&laptop, "rosters", &export_after_a_move_and_back(&laptop).replace(",1,", ",8,"));
+    assert_eq!(rows(&laptop, "rosters", &["bed", "disputed"]), ["8|"], "the edit of a fresh export is in dispute");
+}
+
+#[test]
+#[should_panic(expected = "the export has erased a note that it never had")]
+fn known_bug_notes_that_are_edited_in_an_export_erase_later_ones() {
+    let laptop = Laptop::start();
+    let fields = json!({ "place": "Gym", "item": "Insulin", "quantity": 50, "notes": "top shelf" });
+    let supply = laptop.create(Kind::Supply, fields);
+    let exported = laptop.says(&["export", "supplies"]);
+    laptop.edit(supply, json!({ "set": { "notes": "recalled" } }));
+    assert_eq!(counts(&laptop, "supplies", &exported.replace("top shelf", "fridge")), json!([0, 1, 0]));
+    let notes = json!(laptop.values(supply, "notes")).to_string();
+    assert!(notes.contains("recalled"), "the export has erased a note that it never had: {notes}");
+}
+
+#[test]
+#[should_panic(expected = "the sheet has erased a note that was not from its columns")]
+fn known_bug_a_note_with_no_heading_is_erased_with_the_one_before_it() {
+    let laptop = Laptop::start();
+    let sheet = "place,item,quantity,batch\nGym,Insulin,50,A1\n";
+    counts(&laptop, "supplies", sheet);
+    let supply = rows(&laptop, "supplies", &["id"])[0].parse().unwrap();
+    laptop.edit(supply, json!({ "set": { "notes": "batch: A1; keep cold" } }));
+    assert_eq!(counts(&laptop, "supplies", &sheet.replace("A1", "B2")), json!([0, 1, 0]));
+    let notes = json!(laptop.values(supply, "notes")).to_string();
+    assert!(notes.contains("keep cold"), "the sheet has erased a note that was not from its columns: {notes}");
+}
+
+#[test]
+#[should_panic(expected = "the morning's sheet has undone the evening's")]
+fn known_bug_an_older_sheet_of_the_same_day_undoes_a_later_one() {
+    let laptop = Laptop::start();
+    for count in [500, 30, 500] {
+        counts(&laptop, "supplies", &format!("place,item,quantity,updated\nGym,Insulin,{count},2024-03-05\n"));
+    }
+    let supply = rows(&laptop, "supplies", &["id"])[0].parse().unwrap();
+    assert!(laptop.values(supply, "quantity").contains(&json!(30)), "the morning's sheet has undone the evening's");
+}
+
+#[test]
+#[should_panic(expected = "an old stocktake has replaced the desk's count")]
+fn known_bug_a_sheet_that_is_dated_before_the_desks_count_replaces_it() {
+    let laptop = Laptop::start();
+    let supply = laptop.create(Kind::Supply, json!({ "place": "Gym", "item": "Insulin", "quantity": 30 }));
+    counts(&laptop, "supplies", "place,item,quantity,updated\nGym,Insulin,500,2024-03-05\n");
+    assert!(laptop.values(supply, "quantity").contains(&json!(30)), "an old stocktake has replaced the desk's count");
+}
+
+#[test]
+#[should_panic(expected = "a file that was imported already has made a dispute")]
+fn known_bug_an_edited_export_is_not_known_again_after_another() {
+    let laptop = Laptop::start();
+    let supply = laptop.create(Kind::Supply, json!({ "place": "Gym", "item": "Insulin", "quantity": 50 }));
+    let first = laptop.says(&["export", "supplies"]).replace(",50,", ",40,");
+    assert_eq!(counts(&laptop, "supplies", &first), json!([0, 1, 0]));
+    let second = laptop.says(&["export", "supplies"]).replace(",40,", ",30,");
+    assert_eq!(counts(&laptop, "supplies", &second), json!([0, 1, 0]));
+    counts(&laptop, "supplies", &first);
+    assert_eq!(laptop.values(supply, "quantity"), [30], "a file that was imported already has made a dispute");
+}
