@@ -44,7 +44,7 @@ impl Replica {
     }
 
     /// A stand-in has no more say than its original, and no more than the device that wrote it again.
-    pub(super) fn is_by_shelter(&self, record: &Record, by: UpdateId) -> bool {
+    pub(crate) fn is_by_shelter(&self, record: &Record, by: UpdateId) -> bool {
         [by, record.original(by)].iter().all(|id| self.is_trusted_shelter(id.writer.device))
     }
 
