@@ -4,19 +4,44 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 
 ## Open: tried, and not wholly fixed
 
+- [A blind edit to a new record can read as unavailable when it could be partial](bug-blind-edit-needlessly-unavailable.md)
+- [Beyond fixed bounds, a past or a record can no longer be named exactly](bug-bounds-on-exact-pasts.md)
+- [Bursts on a crowded radio were late more often once members could stand in for their hub](bug-crowded-radio-is-worse-with-repeaters.md)
+- [Damage to its cache makes a lone handheld hide its intact writes](bug-damaged-cache-hides-own-writes.md)
+- [After a lost disk, a phone's own text can stay pending though its hub has it](bug-own-text-waits-half-an-hour.md)
+- [In rare cases a record cannot tell what a stand-in rests on](bug-rulings-rest-on-sums-and-latest-runs.md)
 - [A sheet from before the upgrade replaces later changes, once](bug-sheet-from-before-the-upgrade.md)
 - [A stale edit through the API can undo a check-out](bug-stale-edit-undoes-a-check-out.md)
+- [An amount that was written again can count twice](bug-stand-in-counts-beside-its-original.md)
 - [A stocktake on a phone with no copy takes old hand-outs off again](bug-stocktake-with-no-copy.md)
 - [A stray phone made a silent camp's news look fresh](bug-stray-phone-freshens-a-silent-camp.md)
 
 ## Open: not yet tried
 
+- [A burst on a crowded radio is late to its third disk when devices also fail](bug-burst-on-a-crowded-radio-is-late.md)
 - [A count vanishes if amounts cancel after it was unset](bug-count-vanishes-at-zero.md)
 - [A volunteer's phone does not say that it has been cut off](bug-cut-off-volunteer-is-not-told.md)
+- [A stocktake with a date can still replace a later count](bug-dated-stocktake-replaces-a-later-count.md)
 - [A drone in a small fleet fills for good](bug-drone-fills-for-good.md)
+- [A false marker makes replicas differ on one version of a record](bug-false-marker-makes-replicas-differ.md)
+- [An edit to a fresh export is ignored after the desk has undone the same edit](bug-fresh-export-is-taken-for-an-old-one.md)
+- [A device on a full drive hands no writes on](bug-full-drive-hands-no-writes-on.md)
+- [A handheld that has shown an update which no log has differs from the shelters](bug-handheld-keeps-what-no-log-has.md)
+- [An import can erase notes that its file never had](bug-imports-erase-later-notes.md)
+- [A large camp that was cut off for four days left writes unmarked](bug-large-cut-off-camp-stays-unmarked.md)
+- [A retry counts again once its key has been forgotten](bug-old-retry-keys-are-forgotten.md)
+- [An older copy of a file undoes a later one](bug-older-copy-undoes-a-later-one.md)
+- [A lone phone shows its own sighting without the record that it is about](bug-own-sighting-without-its-subject.md)
+- [A retracted note returns if its person was withdrawn and has come back](bug-pfif-retraction-of-a-withdrawn-person.md)
+- [A device with no room for its repair serves no reads](bug-repair-without-room-serves-no-reads.md)
 - [A revoked device's amounts are not flagged on a record with over 1,024 editors](bug-revoked-amounts-among-many-editors.md)
 - [A phone that is under half full takes no third copy](bug-room-set-aside-takes-no-third-copy.md)
-- [Undoing a thief's edit makes a handheld's earlier value a shelter's](bug-undo-vouches-for-a-handheld.md)
+- [A second damage during an unfinished repair stops it](bug-second-damage-stops-a-repair.md)
+- [Two shelters that rule on one new record make two records](bug-two-rulings-double-a-record.md)
+- [In one valley with faults, some records never became whole at three shelters](bug-valley-100-faults-leaves-records-partial.md)
+- [A laptop that is away from its camp makes that camp's news look fresh](bug-visiting-laptop-freshens-its-camp.md)
+- [A very small phone that is wiped, and leaves its camp at once, goes on catching up](bug-wiped-small-phone-walks-off.md)
+- [Writes that are whole on three disks stay saved](bug-writes-on-three-disks-stay-saved.md)
 
 ## Shown not to be bugs
 
@@ -29,6 +54,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A sighting did not answer a report whose status had been edited](bug-answer-misses-an-edited-report.md)
 - [A sighting about a report never reached it](bug-answer-to-a-report-is-never-shown.md)
 - [A handheld passed off the answer to an altered search as complete](bug-answer-to-another-search.md)
+- [Any handheld could bury a held-back write](bug-any-write-poses-as-a-ruling.md)
 - [After a repair, `fill` left out the writes behind the gap](bug-backup-after-repair-leaves-out-strays.md)
 - [After a restore, nobody watched for the waiting families](bug-backup-lacks-standing-searches.md)
 - [A backup under a leftover log showed a mixture of two states](bug-backup-over-a-leftover-log.md)
@@ -40,6 +66,8 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A power cut after `enrol` lost the device's capacity](bug-capacity-lost-with-the-power.md)
 - [A device whose capacity was below what it held failed every request](bug-capacity-lowered.md)
 - [Carrying on dropped the last copy of an amount](bug-carry-on-drops-amounts.md)
+- ["Catching up" never ended on a phone that was restarted every 15 minutes](bug-catching-up-through-short-runs.md)
+- [On a patchy radio with lost disks, devices lacked their own writes](bug-chaos-with-lost-disks.md)
 - [A check-out left standing the value that it named as seen](bug-check-out-leaves-what-it-saw.md)
 - [A check-out by name failed when it was sent again with its key](bug-check-out-retry-is-refused.md)
 - [A check-out by name took the wrong one of two namesakes](bug-check-out-takes-the-wrong-namesake.md)
@@ -71,6 +99,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [An edit to the id of an edit was acknowledged and shown nowhere](bug-edit-to-an-updates-id.md)
 - [Edits to records that do not exist filled other phones for good](bug-edits-to-nothing-fill-phones.md)
 - [A failed `enrol` used up names](bug-enrol-cannot-be-repeated.md)
+- [A cell that was corrected back in an export was ignored](bug-export-corrected-back-is-ignored.md)
 - [An export from an old disk gave somebody who had since been protected](bug-export-goes-back-on-an-old-disk.md)
 - [An export gave news of a protected person that came while it ran](bug-export-misses-news-of-the-withheld.md)
 - [A phone's export was empty, and exited with 0](bug-export-on-a-phone-is-silently-empty.md)
@@ -85,8 +114,10 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A forged session token disabled the desk](bug-forged-session-cookie.md)
 - [A hub that was declared lost, and turned up, never had its fetches answered](bug-found-hub-is-never-answered.md)
 - [A phone that was declared lost, and turned up, stopped its camp's marks](bug-found-phone-stops-custody.md)
+- [A full drive still failed the desk's pages and backups](bug-full-drive-still-fails-the-desk.md)
 - [A full drive stopped reads, searches and status](bug-full-drive-stops-reads.md)
 - [A full phone beside its laptop showed an old count as whole](bug-full-phone-stale-count.md)
+- [After a repair, a full shelter could not read its own records](bug-full-shelter-hides-own-records.md)
 - [A phone whose records had grown was dropped at every join](bug-grown-records-lock-a-phone-out.md)
 - [A guest who came and went between two passes left no news](bug-guest-between-two-passes-alerts-nobody.md)
 - [Saving a guest's form erased a bed that it showed](bug-guest-edit-drops-what-the-form-showed.md)
@@ -146,6 +177,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A sighting's new place never reached an importer](bug-pfif-new-place-never-crosses.md)
 - [An older file put a withdrawn person back on the kiosk](bug-pfif-older-file-revives-the-withdrawn.md)
 - [A person's other names were dropped, or found nobody](bug-pfif-other-names-are-not-found.md)
+- [A retracted death came back from an older file, and a renamed person kept the old name](bug-pfif-retracted-death-returns.md)
 - [A reunited person was exported as being where she went missing](bug-pfif-reunited-at-the-flooded-place.md)
 - [A second shelter ignored an imported person's id](bug-pfif-second-shelter-ignores-the-id.md)
 - [Somebody who was found was imported as missing](bug-pfif-the-found-arrive-as-missing.md)
@@ -160,12 +192,15 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [Reading a record with over 8 MB of bodies dropped a phone's link](bug-record-with-many-bodies-drops-the-link.md)
 - [A report form that failed after its write was written again](bug-refused-report-is-written-twice.md)
 - [A body that the family had rejected stayed her headline](bug-rejected-death-stays-the-headline.md)
+- [After a repair, a handheld no longer kept the records that it had written](bug-repair-drops-own-records.md)
 - [A repair forgot certificates and revocations](bug-repair-forgets-the-roll.md)
+- [After a repair, a lone handheld showed none of its intact writes](bug-repair-hides-own-records.md)
 - [A repair or a restore showed somebody whose mark it lacked](bug-repair-lifts-a-mark.md)
 - [Repairing a large store that was over half full threw most of it away](bug-repair-of-a-large-store.md)
 - [One lost block stopped a shelter whose drive was over half full](bug-repair-on-a-tight-drive.md)
 - [After a repair, any visitor could become staff](bug-repair-opens-the-desk.md)
 - [A nearly full phone said "catching up" for ever after a repair](bug-repaired-phone-has-no-room-to-catch-up.md)
+- [A value that was written again and then replaced came back with its original](bug-replaced-stand-in-comes-back.md)
 - [A device that had shown nothing called its own lone edit unavailable](bug-replaced-text-counts-as-shown.md)
 - [What came from a drive was not copied on](bug-restore-makes-no-copies.md)
 - [A restore left out texts that had fitted before](bug-restore-refuses-what-fitted.md)
@@ -179,6 +214,9 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A revoked device still wrote and ruled through a drive](bug-revoked-device-acts-by-drive.md)
 - [A revoked device could read drives that were filled later](bug-revoked-device-reads-later-drive.md)
 - [Revoking a laptop silenced phones that were never revoked](bug-revoking-a-laptop-silences-other-phones.md)
+- [After a ruling, two shelters showed different counts for one version](bug-ruled-amounts-diverge.md)
+- [A stocktake that was written again gave a count that nobody had made](bug-ruled-stocktake-is-wrong.md)
+- [A ruling gave a revoked phone's writes a shelter's authority](bug-ruling-launders-a-revoked-phone.md)
 - [An old copy of the fleet's key gave two phones one number](bug-safe-copy-of-key-splits-valley.md)
 - [`search` said "on a roster" of a guest whose check-out was in dispute](bug-search-command-hides-a-check-out.md)
 - [A search did not say that it had stopped short](bug-search-hides-the-rest.md)
@@ -192,6 +230,8 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A search that was sent out never came back](bug-sent-out-search-is-crowded-out.md)
 - [The service user's session was not kept](bug-service-user-has-no-session.md)
 - [Sheets took a disputed or absent value for a plain one](bug-sheets-hide-disputes-and-pending-values.md)
+- [Sheets still undid the desk's work in five ways](bug-sheets-still-undo-the-desk.md)
+- [What a phone showed while its drive was full dropped out of its past](bug-shown-on-a-full-drive-is-forgotten.md)
 - [A sighting about an expired person stayed on the kiosk](bug-sighting-outlives-its-expired-person.md)
 - [A sighting waited for a lost update that its phone never showed](bug-sighting-waits-for-unrelated-loss.md)
 - [Sightings did not get through, though radio links could carry them](bug-sightings-stop-at-the-edge-of-a-camp.md)
@@ -211,13 +251,18 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [One stuck interface stopped the beacons on all of them](bug-stuck-interface-silences-the-laptop.md)
 - [Suspended phones stalled a camp](bug-suspended-phones-stall-the-camp.md)
 - [A thief's box was trusted if it came before the revocation](bug-thiefs-box-before-the-revocation.md)
+- [A thief's box was still trusted on a drive that had the thief's revocation](bug-thiefs-box-is-still-trusted.md)
 - [A timer showed a write without what it depended on](bug-timer-shows-write-without-its-past.md)
 - [A lost block was not mended after a kill tore the parity](bug-torn-parity.md)
 - [A truck claimed to search the records that it carried](bug-truck-overstates-its-search.md)
 - [A parked truck's own write stayed on two disks](bug-truck-write-on-two-disks.md)
+- [Two drills that started together wrote to each other's devices](bug-two-drills-share-their-ports.md)
+- [Two lost blocks of the log cost every later commit](bug-two-lost-blocks-of-the-log.md)
 - [Undoing a shelter's edits erased its volunteers' too](bug-undo-erases-honest-volunteers.md)
 - [Undoing a thief's edits lifted "do not disclose"](bug-undo-lifts-a-mark.md)
+- [After an undo, a corrected death was among the latest news again](bug-undo-loses-order-and-import.md)
 - [Undoing a thief's edits made old news the latest](bug-undo-makes-old-news-the-latest.md)
+- [Undoing a thief's edit makes a handheld's earlier value a shelter's](bug-undo-vouches-for-a-handheld.md)
 - [A sent-out search for a less alike name never came back](bug-unlike-search-is-crowded-out.md)
 - [A replayed beacon took a camp's hub away](bug-unproved-beacon-deposes-hub.md)
 - [A block that the drive could not read was never mended](bug-unreadable-block.md)

@@ -42,13 +42,15 @@ impl Desk {
         };
         let more = scored.len() > search.limit as usize;
         let hits = scored.into_iter().take(search.limit as usize).map(hit).collect();
-        let coverage = Coverage { scope: Scope::AllArrived, copy_of: None, news: Vec::new() };
-        Found { hits, more, sent_out: false, coverage }
+        let coverage = Coverage { scope: Scope::AllArrived, copy_of: None, news: Vec::new(), held_back: None };
+        Found { hits, more, next: search.limit, sent_out: false, coverage }
     }
 }
 
 fn view(id: UpdateId, create: &Update) -> RecordView {
-    let shown = |value| vec![ValueView { value, removed: false, by: Some(id), device: None, at: 0, revoked: false }];
+    let shown = |value| {
+        vec![ValueView { value, removed: false, by: Some(id), device: None, at: 0, revoked: false, by_shelter: false }]
+    };
     RecordView {
         camp: None,
         id,
@@ -59,6 +61,8 @@ fn view(id: UpdateId, create: &Update) -> RecordView {
         news_age_s: None,
         copy_of: None,
         fields: create.set.iter().map(|(field, value)| (field.clone(), shown(value.clone()))).collect(),
+        withheld: Default::default(),
+        departed: Default::default(),
         outdated: false,
         revoked: false,
         pending: Vec::new(),
