@@ -8,6 +8,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [Beyond fixed bounds, a past or a record can no longer be named exactly](bug-bounds-on-exact-pasts.md)
 - [Bursts on a crowded radio were late more often once members could stand in for their hub](bug-crowded-radio-is-worse-with-repeaters.md)
 - [Damage to its cache makes a lone handheld hide its intact writes](bug-damaged-cache-hides-own-writes.md)
+- [A stocktake with a date can still replace a later count](bug-dated-stocktake-replaces-a-later-count.md)
 - [After a lost disk, a phone's own text can stay pending though its hub has it](bug-own-text-waits-half-an-hour.md)
 - [In rare cases a record cannot tell what a stand-in rests on](bug-rulings-rest-on-sums-and-latest-runs.md)
 - [A sheet from before the upgrade replaces later changes, once](bug-sheet-from-before-the-upgrade.md)
@@ -21,18 +22,14 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A burst on a crowded radio is late to its third disk when devices also fail](bug-burst-on-a-crowded-radio-is-late.md)
 - [A count vanishes if amounts cancel after it was unset](bug-count-vanishes-at-zero.md)
 - [A volunteer's phone does not say that it has been cut off](bug-cut-off-volunteer-is-not-told.md)
-- [A stocktake with a date can still replace a later count](bug-dated-stocktake-replaces-a-later-count.md)
 - [A drone in a small fleet fills for good](bug-drone-fills-for-good.md)
 - [A false marker makes replicas differ on one version of a record](bug-false-marker-makes-replicas-differ.md)
-- [An edit to a fresh export is ignored after the desk has undone the same edit](bug-fresh-export-is-taken-for-an-old-one.md)
 - [A device on a full drive hands no writes on](bug-full-drive-hands-no-writes-on.md)
 - [A handheld that has shown an update which no log has differs from the shelters](bug-handheld-keeps-what-no-log-has.md)
-- [An import can erase notes that its file never had](bug-imports-erase-later-notes.md)
 - [A large camp that was cut off for four days left writes unmarked](bug-large-cut-off-camp-stays-unmarked.md)
 - [A retry counts again once its key has been forgotten](bug-old-retry-keys-are-forgotten.md)
 - [An older copy of a file undoes a later one](bug-older-copy-undoes-a-later-one.md)
 - [A lone phone shows its own sighting without the record that it is about](bug-own-sighting-without-its-subject.md)
-- [A retracted note returns if its person was withdrawn and has come back](bug-pfif-retraction-of-a-withdrawn-person.md)
 - [A device with no room for its repair serves no reads](bug-repair-without-room-serves-no-reads.md)
 - [A revoked device's amounts are not flagged on a record with over 1,024 editors](bug-revoked-amounts-among-many-editors.md)
 - [A phone that is under half full takes no third copy](bug-room-set-aside-takes-no-third-copy.md)
@@ -114,6 +111,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A forged session token disabled the desk](bug-forged-session-cookie.md)
 - [A hub that was declared lost, and turned up, never had its fetches answered](bug-found-hub-is-never-answered.md)
 - [A phone that was declared lost, and turned up, stopped its camp's marks](bug-found-phone-stops-custody.md)
+- [An edit to a fresh export is ignored after the desk has undone the same edit](bug-fresh-export-is-taken-for-an-old-one.md)
 - [A full drive still failed the desk's pages and backups](bug-full-drive-still-fails-the-desk.md)
 - [A full drive stopped reads, searches and status](bug-full-drive-stops-reads.md)
 - [A full phone beside its laptop showed an old count as whole](bug-full-phone-stale-count.md)
@@ -127,6 +125,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [Idle connections to the desk kept phones from linking](bug-idle-browsers-stop-links.md)
 - [A rollback after an import went unnoticed](bug-import-leaves-no-session.md)
 - [One long row took all of a device's memory](bug-import-takes-all-memory.md)
+- [An import can erase notes that its file never had](bug-imports-erase-later-notes.md)
 - [One interrupted `fill` made a drive look damaged for good](bug-interrupted-fill-spoils-the-drive.md)
 - [`join --at` forgot the address](bug-join-forgets-the-address.md)
 - [Settling a count absorbed a hand-out](bug-keep-this-one-swallows-a-hand-out.md)
@@ -178,6 +177,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [An older file put a withdrawn person back on the kiosk](bug-pfif-older-file-revives-the-withdrawn.md)
 - [A person's other names were dropped, or found nobody](bug-pfif-other-names-are-not-found.md)
 - [A retracted death came back from an older file, and a renamed person kept the old name](bug-pfif-retracted-death-returns.md)
+- [A retracted note returns if its person was withdrawn and has come back](bug-pfif-retraction-of-a-withdrawn-person.md)
 - [A reunited person was exported as being where she went missing](bug-pfif-reunited-at-the-flooded-place.md)
 - [A second shelter ignored an imported person's id](bug-pfif-second-shelter-ignores-the-id.md)
 - [Somebody who was found was imported as missing](bug-pfif-the-found-arrive-as-missing.md)

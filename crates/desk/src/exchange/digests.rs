@@ -4,7 +4,7 @@
 use floodline_api::RecordView;
 use serde_json::Value;
 
-use crate::fields::text;
+use crate::fields::{seen, text};
 use crate::fingerprint;
 
 /// The mark that holds the digests of the row from which a guest or a supply was last imported.
@@ -43,16 +43,26 @@ impl<const N: usize> Digests<N> {
         vec![self.to_text()].into()
     }
 
-    /// What an `EDITED` field says that copies of this exported row held when they were last imported.
-    pub fn edits_in(&self, view: &RecordView, field: &str) -> Vec<Self> {
-        let (version, values) = (digest(&self.to_text()), view.fields.get(field).into_iter().flatten());
+    /// An exported row's `version`. It also names the latest import of an edited export, from its `EDITED` field, so
+    /// that a later export is not taken for a copy of that one when their cells happen to be the same.
+    pub fn to_version(&self, view: &RecordView, field: &str) -> String {
+        let imports: Vec<_> = seen(view, |name| name == field).iter().map(ToString::to_string).collect();
+        match imports.is_empty() {
+            true => self.to_text(),
+            false => format!("{}-{}", self.to_text(), digest(&imports.join(" "))),
+        }
+    }
+
+    /// What an `EDITED` field says that copies of the row with this version held when they were last imported.
+    pub fn edits_in(version: &str, view: &RecordView, field: &str) -> Vec<Self> {
+        let (version, values) = (digest(version), view.fields.get(field).into_iter().flatten());
         let edits = values.filter(|edit| edit.value[1] == version);
         edits.filter_map(|edit| Self::parse(edit.value[0].as_str()?)).collect()
     }
 
     /// The value of an `EDITED` field.
-    pub fn as_edit_of(&self, exported: &Self) -> Value {
-        vec![self.to_text(), digest(&exported.to_text())].into()
+    pub fn as_edit_of(&self, version: &str) -> Value {
+        vec![self.to_text(), digest(version)].into()
     }
 
     /// The letter keeps a spreadsheet from taking it for a number.
@@ -60,7 +70,9 @@ impl<const N: usize> Digests<N> {
         format!("v{}", self.0.join("."))
     }
 
+    /// Undoes `to_text` or `to_version`.
     pub fn parse(text: &str) -> Option<Self> {
+        let text = text.split_once('-').map_or(text, |(digests, _)| digests);
         let digests: Vec<_> = text.strip_prefix('v')?.split('.').map(String::from).collect();
         digests.iter().all(|digest| digest.len() <= DIGEST_BYTES).then_some(Self(digests.try_into().ok()?))
     }

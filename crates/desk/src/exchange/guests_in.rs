@@ -12,9 +12,10 @@ use tokio::sync::mpsc::Receiver;
 
 use super::digests::{Digests, EDITED, IMPORTED, digest};
 use super::sheet::Row;
+use super::sheet_out::guest_notes;
 use super::{Fate, Import, label};
 use crate::entry::{EntryId, NOTES, SINCE};
-use crate::fields::{field, seen, text};
+use crate::fields::{field, seen, text, values_here};
 use crate::people::keep_check_in;
 use crate::problem::{Outcome, Problem};
 use crate::{fingerprint, random_text};
@@ -27,6 +28,7 @@ const NAME: usize = 2;
 const AGE: usize = 3;
 const SEX: usize = 4;
 const BED: usize = 5;
+const NOTED: usize = 6;
 type Cells = Digests<{ CELLS.len() }>;
 
 /// With more than this waiting for the end of the file, the rows are applied at once.
@@ -68,7 +70,12 @@ impl<'a> Guest<'a> {
     /// What the roster now has for one of a row's cells.
     fn current(&self, cell: &str) -> String {
         match cell {
-            "notes" => field(self.roster, &self.id.mark(NOTES)),
+            "notes" => {
+                let values = values_here(self.roster, &self.id.mark(NOTES)).iter().map(|notes| text(&notes.value));
+                let mut notes: Vec<_> = values.filter(|notes| !notes.is_empty()).collect();
+                notes.dedup();
+                notes.join("; ")
+            }
             _ => self.details.as_ref().and_then(|details| details.get(cell)).map(text).unwrap_or_default(),
         }
     }
@@ -142,7 +149,7 @@ impl Listed {
     /// The row as it was before it was changed in the file, if that is known: as last imported, or else as exported.
     fn base(&self, guest: &Guest) -> Option<Cells> {
         let exported = self.export_of(&guest.id);
-        let edits = exported.map(|exported| exported.edits_in(guest.roster, &self.mark(&guest.id)));
+        let edits = exported.map(|_| Cells::edits_in(self.row.get("version"), guest.roster, &self.mark(&guest.id)));
         let earlier = edits.as_ref().unwrap_or(&guest.imported);
         earlier.iter().find(|cells| self.repeats(cells)).or(earlier.first()).or(exported).cloned()
     }
@@ -150,9 +157,24 @@ impl Listed {
     /// What this row would make of one of a guest's cells.
     fn over(&self, guest: &Guest, cell: &str) -> String {
         match cell {
-            "notes" => self.row.notes_over(&guest.current(cell)),
+            "notes" => {
+                let base = self.base(guest);
+                let was_in_file = |notes: &str| base.as_ref().is_some_and(|base| base.0[NOTED] == digest(notes));
+                let as_exported = || guest_notes(guest.roster, &guest.id, &guest.details.clone().unwrap_or_default());
+                let is_unchanged = self.row.is_exported() && was_in_file(&as_exported());
+                self.row.notes_over(&guest.current(cell), |notes| is_unchanged || was_in_file(notes))
+            }
             _ => self.row.get(cell).into(),
         }
+    }
+
+    /// Whether this row's notes have been edited in an export, and cannot replace the guest's.
+    fn keeps_later_notes(&self, guest: &Guest) -> bool {
+        let is_edited = || self.base(guest).is_some_and(|base| base.0[NOTED] != self.cells.0[NOTED]);
+        self.row.is_exported()
+            && self.row.has("notes")
+            && is_edited()
+            && self.over(guest, "notes") != self.row.get("notes")
     }
 
     /// The positions of the cells that this row would change.
@@ -225,7 +247,8 @@ impl Listed {
         for at in (0..CELLS.len()).filter(|&at| !self.row.has(CELLS[at])) {
             digests.0[at] = base.as_ref().map(|base| base.0[at].clone()).unwrap_or_default();
         }
-        let remembered = self.export_of(id).map_or_else(|| digests.to_value(), |it| digests.as_edit_of(it));
+        let remembered =
+            self.export_of(id).map_or_else(|| digests.to_value(), |_| digests.as_edit_of(self.row.get("version")));
         edit.set.insert(self.mark(id), remembered);
         edit
     }
@@ -391,6 +414,9 @@ impl Rosters<'_> {
         if guest.details.is_none() && !guest.roster.pending.contains(&guest.field()) {
             self.import.remark(listed.row.line, say!("exchange.stays_checked_out"));
         }
+        if listed.keeps_later_notes(guest) {
+            self.import.remark(listed.row.line, say!("exchange.later_notes_kept"));
+        }
         if !self.import.dry_run && !base.is_some_and(|base| listed.repeats(&base)) {
             let seen = seen(guest.roster, |field| field == listed.mark(&guest.id));
             let edit = listed.edit(&guest.id, Some(guest), &[]);
@@ -407,7 +433,12 @@ impl Rosters<'_> {
         let base = base.as_ref();
         let is_changed_here = |at: usize| base.is_some_and(|base| base.0[at] != digest(&guest.current(CELLS[at])));
         let is_contested = changes.iter().any(|&at| CELLS[at] != "notes" && is_changed_here(at));
-        let replaced = changes.iter().map(|&at| (CELLS[at], guest.current(CELLS[at]))).filter(|it| !it.1.is_empty());
+        let keeps_notes = listed.keeps_later_notes(guest);
+        if keeps_notes {
+            self.import.remark(listed.row.line, say!("exchange.later_notes_kept"));
+        }
+        let replaced = changes.iter().filter(|&&at| at != NOTED || !keeps_notes);
+        let replaced = replaced.map(|&at| (CELLS[at], guest.current(CELLS[at]))).filter(|it| !it.1.is_empty());
         let replaced: Vec<_> = replaced.map(|(cell, was)| format!("{cell}: {was}")).collect();
         if is_contested {
             self.import.remark(listed.row.line, say!("exchange.both_kept"));

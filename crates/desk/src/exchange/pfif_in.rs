@@ -369,7 +369,7 @@ impl People<'_> {
         let Import { device, dry_run, now, .. } = self.import;
         let Incoming { element, id, key, mut fields, has_expired, .. } = incoming;
         let person_has_expired = instant(&get(&subject.inherited, EXPIRES)).is_some_and(|expiry| expiry <= *now);
-        if element.is_note && person_has_expired {
+        if element.is_note && person_has_expired && !element.extra.is_retracted {
             return Ok(Fate::Expired);
         }
         // A retracted note is stored as it is, and hidden, so that an older file cannot bring back what it said.
@@ -386,7 +386,7 @@ impl People<'_> {
             let is_repeated = self.unwritten.insert(number(&key), has_expired).is_some();
             return Ok(if is_repeated && !has_expired { Fate::AlreadyHere } else { fate });
         }
-        for (name, value) in &subject.inherited {
+        for (name, value) in subject.inherited.iter().filter(|_| !person_has_expired) {
             fields.entry(name.clone()).or_insert_with(|| value.clone());
         }
         // This fleet's own export has come ahead of the record itself.
@@ -416,10 +416,13 @@ impl People<'_> {
         let (device, base) = (&self.import.device, Cells::all_in(person, DIGESTS).next());
         let is_inherited = |note: &RecordView, name: &str| {
             let is_the_same = note.value(name) == person.value(name);
+            let position = CORRECTABLE.iter().position(|it| *it == name);
             if name == EXPIRES {
-                return is_the_same;
+                // A note's digests are of what it said itself, and only a retraction has an expiry of its own.
+                let is_retracted = |own: Cells| position.is_some_and(|at| !own.0[at].is_empty());
+                return is_the_same && !Cells::all_in(note, DIGESTS).any(is_retracted);
             }
-            let in_the_file = base.as_ref().zip(CORRECTABLE.iter().position(|it| *it == name));
+            let in_the_file = base.as_ref().zip(position);
             let is_as_in_the_file = in_the_file.is_some_and(|(base, at)| base.0[at] == digest(&field(note, name)));
             // A desk's export issues each note again, and says whether it has a name of its own.
             let is_to_come = incoming.version.revised.is_some() && is_as_imported(note, name);

@@ -76,6 +76,10 @@ impl Row {
         self.cells.contains_key(column)
     }
 
+    pub fn is_exported(&self) -> bool {
+        !self.get("version").is_empty()
+    }
+
     pub fn set(&mut self, column: &'static str, text: String) {
         self.cells.insert(column, text);
     }
@@ -89,10 +93,15 @@ impl Row {
     }
 
     /// The row's notes, with those of `present` that came from columns which this file lacks.
-    /// An export has all of the notes in its one column, so it keeps none.
-    pub fn notes_over(&self, present: &str) -> String {
-        if !self.get("version").is_empty() {
+    /// `was_in_file` says whether some notes are just what this row held when it was exported or last imported.
+    /// An export has all of the notes in its one column, so it replaces them, unless they have changed since.
+    pub fn notes_over(&self, present: &str, was_in_file: impl Fn(&str) -> bool) -> String {
+        if self.is_exported() && (present.is_empty() || was_in_file(present)) {
             return self.get("notes").into();
+        }
+        if self.is_exported() {
+            let added = parts(self.get("notes")).filter(|part| parts(present).all(|it| it != *part));
+            return [present].into_iter().chain(added).collect::<Vec<_>>().join("; ");
         }
         let (old, new) = (split_notes(present), split_notes(self.get("notes")));
         let is_replaced = |note: &str| match note.split_once(": ") {
@@ -104,7 +113,13 @@ impl Row {
                     || new.iter().any(|it| it.split_once(": ").is_some_and(|it| it.0 == heading))
             }
         };
-        let mut notes: Vec<_> = old.iter().filter(|note| !is_replaced(note)).chain(&new).cloned().collect();
+        let (replaced, mut notes): (Vec<_>, Vec<_>) = old.iter().cloned().partition(|note| is_replaced(note));
+        // Text with no heading may be the rest of the cell before it, or may have been added at the desk.
+        if !was_in_file(&replaced.join("; ")) {
+            let following = replaced.iter().filter(|note| note.contains(": ")).flat_map(|note| parts(note).skip(1));
+            notes.extend(following.filter(|part| parts(self.get("notes")).all(|it| it != *part)).map(String::from));
+        }
+        notes.extend(new);
         if notes.len() == old.len() && old.iter().all(|note| notes.contains(note)) {
             return present.into();
         }
@@ -121,10 +136,14 @@ impl Row {
     }
 }
 
+fn parts(notes: &str) -> impl Iterator<Item = &str> {
+    notes.split("; ").filter(move |_| !notes.is_empty())
+}
+
 /// Undoes `Row::add_note`. Text with no heading goes with the note before it, if there is one.
 fn split_notes(text: &str) -> Vec<String> {
     let mut notes: Vec<String> = Vec::new();
-    for part in text.split("; ").filter(|_| !text.is_empty()) {
+    for part in parts(text) {
         match notes.last_mut() {
             Some(last) if !part.contains(": ") => *last += &format!("; {part}"),
             _ => notes.push(part.into()),

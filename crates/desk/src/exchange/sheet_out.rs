@@ -1,8 +1,9 @@
 //! Rosters and supplies as spreadsheets.
 
 use floodline_api::{GUEST, Kind, RecordView, ValueView};
+use serde_json::{Map, Value};
 
-use super::digests::Digests;
+use super::digests::{Digests, EDITED};
 use super::download::{Download, Lack};
 use super::guests_in::details;
 use super::sheet::{GUESTS, SUPPLIES, headings, line};
@@ -12,6 +13,9 @@ use crate::fields::{field, text};
 use crate::privacy::Screen;
 use crate::problem::Outcome;
 use crate::words::term;
+
+/// The details of a guest that have columns of their own.
+const GUEST_PARTS: [&str; 4] = ["name", "age", "sex", "bed"];
 
 pub async fn rosters(device: &Device, download: &mut Download) -> Outcome<()> {
     let now = device.now();
@@ -36,25 +40,30 @@ pub async fn rosters(device: &Device, download: &mut Download) -> Outcome<()> {
 }
 
 /// A field's values other than the one that fills its cell.
-fn other_values<'a>(view: &'a RecordView, field: &str, shown: &'a serde_json::Value) -> Vec<&'a ValueView> {
+fn other_values<'a>(view: &'a RecordView, field: &str, shown: &'a Value) -> Vec<&'a ValueView> {
     view.fields.get(field).into_iter().flatten().filter(|value| value.value != *shown).collect()
 }
 
 /// Notes stay on one line, since a cell with several could be taken for rows with a stray quotation mark.
-fn on_one_line(parts: impl IntoIterator<Item = String>) -> String {
+pub fn on_one_line(parts: impl IntoIterator<Item = String>) -> String {
     let parts: Vec<_> = parts.into_iter().filter(|part| !part.is_empty()).collect();
     parts.join("; ").replace(['\r', '\n'], " ").trim().into()
+}
+
+/// A guest's cell of notes, which also has the details that have no column.
+pub fn guest_notes(roster: &RecordView, id: &EntryId, details: &Map<String, Value>) -> String {
+    let noted = roster.fields.get(&id.mark(NOTES)).into_iter().flatten().map(|notes| text(&notes.value));
+    let rest = details.iter().filter(|(part, _)| !GUEST_PARTS.contains(&part.as_str()));
+    on_one_line(noted.chain(rest.map(|(part, value)| format!("{part}: {}", text(value)))))
 }
 
 fn guest_row(roster: &RecordView, id: &EntryId) -> String {
     let name = id.guest_field().unwrap_or_default();
     let value = roster.fields[&name].iter().find(|value| !value.removed).map(|value| value.value.clone());
     let value = value.unwrap_or_default();
-    let mut rest = details(&value);
-    let [guest, age, sex, bed] =
-        ["name", "age", "sex", "bed"].map(|part| on_one_line(rest.remove(part).as_ref().map(text)));
-    let noted = roster.fields.get(&id.mark(NOTES)).into_iter().flatten().map(|notes| text(&notes.value));
-    let notes = on_one_line(noted.chain(rest.iter().map(|(part, value)| format!("{part}: {}", text(value)))));
+    let details = details(&value);
+    let [guest, age, sex, bed] = GUEST_PARTS.map(|part| on_one_line(details.get(part).map(text)));
+    let notes = guest_notes(roster, id, &details);
     let account = |other: &ValueView| match other.removed {
         true => term("status", CHECKED_OUT),
         false => text(&other.value),
@@ -62,8 +71,8 @@ fn guest_row(roster: &RecordView, id: &EntryId) -> String {
     let place = roster.value("place").cloned().unwrap_or_default();
     let others = other_values(roster, &name, &value).into_iter().chain(other_values(roster, "place", &place));
     let disputed = on_one_line(others.map(account));
-    let (id, place) = (id.to_string(), text(&place));
-    let version = Digests::of([&id, &place, &guest, &age, &sex, &bed, &notes]).to_text();
+    let (mark, id, place) = (id.mark(EDITED), id.to_string(), text(&place));
+    let version = Digests::of([&id, &place, &guest, &age, &sex, &bed, &notes]).to_version(roster, &mark);
     line([place, guest, age, sex, bed, id, notes, disputed, version])
 }
 
@@ -80,7 +89,7 @@ pub async fn supplies(device: &Device, download: &mut Download) -> Outcome<()> {
             let disputed = on_one_line(others.flatten().map(|other| text(&other.value)));
             let [place, item, quantity, unit, notes] = names.map(|name| on_one_line([field(supply, name)]));
             let updated = rfc_3339(now.saturating_sub_unsigned(supply.age.seconds));
-            let version = Digests::of([&place, &item, &unit, &quantity, &notes, ""]).to_text();
+            let version = Digests::of([&place, &item, &unit, &quantity, &notes, ""]).to_version(supply, EDITED);
             let cells = [place, item, quantity, unit, updated, supply.id.to_string(), notes, disputed, version];
             download.write(line(cells)).await?;
         }

@@ -8,6 +8,7 @@ use tokio::sync::mpsc::Receiver;
 
 use super::digests::{Digests, EDITED, IMPORTED, digest};
 use super::sheet::Row;
+use super::sheet_out::on_one_line;
 use super::{Fate, Import, label};
 use crate::entry::{NOTES, instant};
 use crate::fields::{field, is_disputed, seen, text, values_here};
@@ -19,6 +20,7 @@ pub const CELLS: [&str; 6] = ["place", "item", "unit", "quantity", "notes", "upd
 const PLACE: usize = 0;
 const ITEM: usize = 1;
 const QUANTITY: usize = 3;
+const NOTED: usize = 4;
 const UPDATED: usize = 5;
 type Cells = Digests<{ CELLS.len() }>;
 
@@ -174,7 +176,7 @@ impl Supplies<'_> {
         let mark = if as_exported.is_some() { EDITED } else { IMPORTED };
         // The row before it was changed in the file: as last imported, or else as exported.
         let mut bases = match &as_exported {
-            Some(exported) => exported.edits_in(supply, mark),
+            Some(_) => Cells::edits_in(row.get("version"), supply, mark),
             None => Cells::all_in(supply, mark).collect(),
         };
         bases.extend(as_exported.clone().filter(|_| bases.is_empty()));
@@ -182,7 +184,9 @@ impl Supplies<'_> {
         let is_put_back = |at: usize| as_exported.as_ref().is_some_and(|it| it.0[at] == cells.0[at]);
         // Counts that differ can be settled by counting again, even if the answer is one of them.
         let is_disputed = is_disputed(supply, "quantity");
-        let is_old = is_as_before(QUANTITY) && (as_exported.is_some() || (is_as_before(UPDATED) && !is_disputed));
+        let later = if as_exported.is_none() { self.counts_after(row, supply, &bases) } else { Vec::new() };
+        let could_settle = is_disputed && later.is_empty();
+        let is_old = is_as_before(QUANTITY) && (as_exported.is_some() || (is_as_before(UPDATED) && !could_settle));
         let is_current = supply.value("quantity").is_some_and(|count| *count == quantity) && !is_disputed;
         let (count, latest) = (field(supply, "quantity"), self.latest_date(supply));
         if as_exported.is_none() && is_dated_before(row, latest) {
@@ -203,6 +207,9 @@ impl Supplies<'_> {
             if as_exported.is_some() && !unknown.is_empty() {
                 kept.extend(unknown.iter().filter_map(|count| count.by));
                 self.import.remark(row.line, say!("exchange.both_counts_kept", count = text(&unknown[0].value)));
+            } else if let Some(first) = later.first() {
+                kept.extend(later.iter().filter_map(|count| count.by));
+                self.import.remark(row.line, say!("exchange.later_count_kept", count = text(&first.value)));
             } else if !bases.is_empty() && unknown.iter().any(|it| it.by.is_some_and(|by| !imports.contains(&by))) {
                 self.import.remark(row.line, say!("exchange.replaces_count", count = count));
             }
@@ -210,9 +217,11 @@ impl Supplies<'_> {
             self.import.remark(row.line, say!("exchange.counted_before", count = count));
         }
         for (at, name) in CELLS.into_iter().enumerate().filter(|(_, name)| ["unit", NOTES].contains(name)) {
-            let present = field(supply, name);
-            let new = if name == NOTES { row.notes_over(&present) } else { row.get(name).into() };
-            if !row.get(name).is_empty() && !is_as_before(at) && label([&*new]) != label([&*present]) {
+            if row.get(name).is_empty() || is_as_before(at) {
+                continue;
+            }
+            let new = if name == NOTES { self.notes(row, supply, &bases) } else { row.get(name).into() };
+            if label([&*new]) != label([&*field(supply, name)]) {
                 edit.set.insert(name.into(), new.into());
             }
         }
@@ -221,13 +230,44 @@ impl Supplies<'_> {
         }
         let fate = if edit.set.is_empty() { Fate::AlreadyHere } else { Fate::Changed };
         if !self.import.dry_run && (!is_old || !edit.set.is_empty()) {
-            let remembered = as_exported.map_or_else(|| as_imported(row, cells, latest), |it| cells.as_edit_of(&it));
+            let remembered =
+                as_exported.map_or_else(|| as_imported(row, cells, latest), |_| cells.as_edit_of(row.get("version")));
             edit.set.insert(mark.into(), remembered);
             let mut seen = seen(supply, |name| edit.set.contains_key(name));
             seen.retain(|by| !kept.contains(by));
             self.import.device.edit(supply.id, edit, seen, random_text()).await?;
         }
         Ok(fate)
+    }
+
+    /// What a row makes of a supply's notes. Of several values, it settles only those that its export showed.
+    fn notes(&self, row: &Row, supply: &RecordView, bases: &[Cells]) -> String {
+        let flat = |notes: &str| on_one_line([notes.into()]);
+        let was_in_file =
+            |notes: &str| bases.iter().any(|it| [digest(notes), digest(&flat(notes))].contains(&it.0[NOTED]));
+        let disputed = format!("; {}; ", row.get("disputed"));
+        let values = values_here(supply, NOTES).iter().map(|notes| text(&notes.value));
+        let mut present: Vec<_> =
+            values.filter(|notes| !notes.is_empty() && !disputed.contains(&format!("; {}; ", flat(notes)))).collect();
+        present.dedup();
+        let notes = row.notes_over(&present.join("; "), was_in_file);
+        if row.is_exported() && notes != row.get(NOTES) {
+            self.import.remark(row.line, say!("exchange.later_notes_kept"));
+        }
+        notes
+    }
+
+    /// The counts that came from no sheet, and were made after a row's date. A time in the future holds up no row.
+    fn counts_after<'a>(&self, row: &Row, supply: &'a RecordView, bases: &[Cells]) -> Vec<&'a ValueView> {
+        let imports = seen(supply, |name| name == IMPORTED);
+        let is_later = |count: &&ValueView| {
+            count.by.is_some_and(|by| !imports.contains(&by))
+                && !count.removed
+                && bases.iter().all(|it| it.0[QUANTITY] != digest(&text(&count.value)))
+                && count.at <= self.import.now.saturating_add(DAY_S)
+                && is_dated_before(row, Some(count.at))
+        };
+        values_here(supply, "quantity").iter().filter(is_later).collect()
     }
 
     /// The date of the latest sheet that has been imported. One that is in the future is a slip, and holds up no other.

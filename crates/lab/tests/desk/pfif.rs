@@ -329,8 +329,7 @@ fn death(day: u32, is_retracted: bool) -> String {
 }
 
 #[test]
-#[should_panic(expected = "the retracted death is shown")]
-fn known_bug_a_retraction_is_forgotten_if_its_person_is_withdrawn_at_the_time() {
+fn a_retraction_is_remembered_if_its_person_is_withdrawn_at_the_time() {
     let laptop = Laptop::start();
     load(&laptop, &[withdrawal("p", 5), death(5, true)]);
     load(&laptop, &[adult("p", 7, "Helen Brandt")]);
@@ -339,8 +338,7 @@ fn known_bug_a_retraction_is_forgotten_if_its_person_is_withdrawn_at_the_time() 
 }
 
 #[test]
-#[should_panic(expected = "the retracted note has come back with its person")]
-fn known_bug_a_retraction_is_lifted_with_a_persons_expiry_of_1970() {
+fn a_retraction_outlasts_a_persons_expiry_of_1970() {
     let laptop = Laptop::start();
     load(&laptop, &[adult("p", 1, "Helen Brandt"), death(2, false)]);
     load(&laptop, &[person("p", 5, &[("expiry_date", "1970-01-01T00:00:00Z")]), death(5, true)]);

@@ -396,24 +396,21 @@ fn export_after_a_move_and_back(laptop: &Laptop) -> String {
 }
 
 #[test]
-#[should_panic(expected = "the edit of a fresh export was ignored")]
-fn known_bug_an_edit_that_the_desk_has_undone_cannot_be_made_again_in_a_fresh_export() {
+fn an_edit_that_the_desk_has_undone_can_be_made_again_in_a_fresh_export() {
     let laptop = Laptop::start();
     counts(&laptop, "rosters", &export_after_a_move_and_back(&laptop).replace(",1,", ",7,"));
     assert_eq!(rows(&laptop, "rosters", &["bed"]), ["7"], "the edit of a fresh export was ignored");
 }
 
 #[test]
-#[should_panic(expected = "the edit of a fresh export is in dispute")]
-fn known_bug_a_fresh_export_makes_a_false_dispute_after_the_desk_has_undone_an_edit() {
+fn a_fresh_export_makes_no_dispute_after_the_desk_has_undone_an_edit() {
     let laptop = Laptop::start();
     counts(&laptop, "rosters", &export_after_a_move_and_back(&laptop).replace(",1,", ",8,"));
     assert_eq!(rows(&laptop, "rosters", &["bed", "disputed"]), ["8|"], "the edit of a fresh export is in dispute");
 }
 
 #[test]
-#[should_panic(expected = "the export has erased a note that it never had")]
-fn known_bug_notes_that_are_edited_in_an_export_erase_later_ones() {
+fn notes_that_are_edited_in_an_export_keep_later_ones() {
     let laptop = Laptop::start();
     let fields = json!({ "place": "Gym", "item": "Insulin", "quantity": 50, "notes": "top shelf" });
     let supply = laptop.create(Kind::Supply, fields);
@@ -425,8 +422,7 @@ fn known_bug_notes_that_are_edited_in_an_export_erase_later_ones() {
 }
 
 #[test]
-#[should_panic(expected = "the sheet has erased a note that was not from its columns")]
-fn known_bug_a_note_with_no_heading_is_erased_with_the_one_before_it() {
+fn a_note_with_no_heading_outlives_the_one_before_it() {
     let laptop = Laptop::start();
     let sheet = "place,item,quantity,batch\nGym,Insulin,50,A1\n";
     counts(&laptop, "supplies", sheet);
@@ -449,8 +445,7 @@ fn known_bug_an_older_sheet_of_the_same_day_undoes_a_later_one() {
 }
 
 #[test]
-#[should_panic(expected = "an old stocktake has replaced the desk's count")]
-fn known_bug_a_sheet_that_is_dated_before_the_desks_count_replaces_it() {
+fn a_sheet_that_is_dated_before_the_desks_count_keeps_it() {
     let laptop = Laptop::start();
     let supply = laptop.create(Kind::Supply, json!({ "place": "Gym", "item": "Insulin", "quantity": 30 }));
     counts(&laptop, "supplies", "place,item,quantity,updated\nGym,Insulin,500,2024-03-05\n");
@@ -468,4 +463,49 @@ fn known_bug_an_edited_export_is_not_known_again_after_another() {
     assert_eq!(counts(&laptop, "supplies", &second), json!([0, 1, 0]));
     counts(&laptop, "supplies", &first);
     assert_eq!(laptop.values(supply, "quantity"), [30], "a file that was imported already has made a dispute");
+}
+
+#[test]
+fn a_count_that_the_desk_has_undone_can_be_made_again_in_a_fresh_export() {
+    let laptop = Laptop::start();
+    let supply = laptop.create(Kind::Supply, json!({ "place": "Gym", "item": "Insulin", "quantity": 50 }));
+    for typed in [40, 40, 30] {
+        let edited = laptop.says(&["export", "supplies"]).replace(",50,", &format!(",{typed},"));
+        assert_eq!(counts(&laptop, "supplies", &edited), json!([0, 1, 0]));
+        assert_eq!(counts(&laptop, "supplies", &edited), json!([0, 0, 1]));
+        assert_eq!(laptop.values(supply, "quantity"), [typed]);
+        laptop.edit(supply, json!({ "set": { "quantity": 50 } }));
+    }
+}
+
+#[test]
+fn an_export_replaces_the_notes_that_it_had_and_adds_to_any_others() {
+    let laptop = Laptop::start();
+    counts(&laptop, "rosters", "place,name,age,notes\nGym,Ana Ruiz,34,first note\n");
+    counts(&laptop, "supplies", "place,item,quantity,notes\nGym,Insulin,50,first note\n");
+    for subject in ["rosters", "supplies"] {
+        let exported = laptop.says(&["export", subject]);
+        counts(&laptop, subject, &exported.replace("first note", "second note"));
+        assert_eq!(rows(&laptop, subject, &["notes"]), ["second note"]);
+
+        let id: floodline_api::EntryId = rows(&laptop, subject, &["id"])[0].parse().unwrap();
+        let field = if id.guest.is_some() { id.mark("notes") } else { "notes".into() };
+        laptop.edit(id.record, json!({ "set": { field: "from the desk" } }));
+        let edited = exported.replace("first note", "third note");
+        assert!(remarks(&laptop, subject, &edited).contains("The notes here have changed"));
+        assert_eq!(counts(&laptop, subject, &edited), json!([0, 0, 1]));
+        assert_eq!(rows(&laptop, subject, &["notes"]), ["from the desk; third note"]);
+    }
+}
+
+#[test]
+fn a_dispute_with_an_older_sheet_is_made_once_and_a_later_sheet_settles_it() {
+    let laptop = Laptop::start();
+    let supply = laptop.create(Kind::Supply, json!({ "place": "Gym", "item": "Insulin", "quantity": 30 }));
+    let sheet = "place,item,quantity,updated\nGym,Insulin,500,2024-03-05\n";
+    assert!(remarks(&laptop, "supplies", sheet).contains("Both counts are kept"));
+    assert_eq!(counts(&laptop, "supplies", sheet), json!([0, 0, 1]));
+    assert_eq!(laptop.values(supply, "quantity").len(), 2);
+    counts(&laptop, "supplies", &sheet.replace("500,2024", "28,2924"));
+    assert_eq!(laptop.values(supply, "quantity"), [28]);
 }
