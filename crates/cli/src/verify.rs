@@ -14,6 +14,8 @@ use crate::output::{Output, count};
 #[derive(Args)]
 pub struct Verify {
     /// If the store is damaged, keep what is intact and rebuild from it. Other holders supply the rest
+    // It gains a store that opens again; the time that it takes was not measured. It is off so that `verify` changes nothing.
+    // Use it when `verify` reports damage. See journal/mending-in-place.md.
     #[arg(long)]
     repair: bool,
 }
