@@ -8,6 +8,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [Beyond fixed bounds, a past or a record can no longer be named exactly](bug-bounds-on-exact-pasts.md)
 - [Bursts on a crowded radio were late more often once members could stand in for their hub](bug-crowded-radio-is-worse-with-repeaters.md)
 - [Damage to its cache makes a lone handheld hide its intact writes](bug-damaged-cache-hides-own-writes.md)
+- [A false marker makes replicas differ on one version of a record](bug-false-marker-makes-replicas-differ.md)
 - [After a lost disk, a phone's own text can stay pending though its hub has it](bug-own-text-waits-half-an-hour.md)
 - [In rare cases a record cannot tell what a stand-in rests on](bug-rulings-rest-on-sums-and-latest-runs.md)
 - [A sheet from before the upgrade replaces later changes, once](bug-sheet-from-before-the-upgrade.md)
@@ -23,7 +24,6 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A volunteer's phone does not say that it has been cut off](bug-cut-off-volunteer-is-not-told.md)
 - [A stocktake with a date can still replace a later count](bug-dated-stocktake-replaces-a-later-count.md)
 - [A drone in a small fleet fills for good](bug-drone-fills-for-good.md)
-- [A false marker makes replicas differ on one version of a record](bug-false-marker-makes-replicas-differ.md)
 - [An edit to a fresh export is ignored after the desk has undone the same edit](bug-fresh-export-is-taken-for-an-old-one.md)
 - [A device on a full drive hands no writes on](bug-full-drive-hands-no-writes-on.md)
 - [A handheld that has shown an update which no log has differs from the shelters](bug-handheld-keeps-what-no-log-has.md)

@@ -503,6 +503,38 @@ fn a_ruling_gives_a_handhelds_write_no_more_say_than_it_had() {
 }
 
 #[test]
+fn an_edit_with_a_marker_is_refused_unless_it_is_a_true_copy_of_a_held_back_edit() {
+    let mut valley = Played::holding_back("edit h2 ana status=missing");
+    let [held] = valley.held_back("s1").try_into().expect("one write is held back");
+    let (ana, again) = (held.record, held.again);
+    let rice = valley.read("s1", "rice");
+    let shown = rice.fields["quantity"][0].by.unwrap();
+    let weir = ("place".to_owned(), json!("Weir"));
+    let unrelated = [weir.clone(), (format!("again/{shown}"), json!({"at": 0}))].into();
+    let forgeries = [
+        ("s1", ana, Edit { set: unrelated, ..Edit::default() }),
+        ("s1", ana, Edit { set: again.set.clone().into_iter().chain([weir]).collect(), ..again.clone() }),
+        ("s1", ana, Edit { unset: vec!["name".into()], ..again.clone() }),
+        ("s1", ana, Edit { seen: Some(vec![shown]), ..again.clone() }),
+        ("s1", shown, again.clone()),
+        ("h3", ana, again.clone()),
+    ];
+    for (device, record, edit) in forgeries {
+        let answer = valley.ask(device, Request::Edit(record, edit.clone()));
+        assert!(
+            matches!(&answer, Err(Refusal::Invalid(why)) if why.contains("unchanged copy")),
+            "{edit:?}: {answer:?}"
+        );
+    }
+    valley.ask("s1", Request::Edit(ana, again.clone())).unwrap();
+
+    // A retry is still answered once the original has been shown.
+    valley.wait(Time::minutes(36 * 60));
+    assert!(valley.held_back("s1").is_empty());
+    assert!(matches!(valley.ask("s1", Request::Edit(ana, again)), Ok(Reply::Written(written)) if written.retried));
+}
+
+#[test]
 fn another_handhelds_marker_is_no_ruling() {
     let mut valley = Played::holding_back("create h2 bo person name=Bo_Chen");
     let fields =

@@ -121,7 +121,8 @@ pub(crate) fn is_marker(field: &str) -> bool {
     original_in(field).is_some()
 }
 
-fn original_in(field: &str) -> Option<UpdateId> {
+/// The original that a field names, if the field is a marker.
+pub fn original_in(field: &str) -> Option<UpdateId> {
     field.strip_prefix(AGAIN)?.split('/').next()?.parse().ok()
 }
 
@@ -395,6 +396,7 @@ mod tests {
         assert_eq!(added(stand_in_last), -50, "the amount has counted twice");
     }
 
+    /// A device refuses such an edit from a client, so it takes a modified program to sign one.
     #[test]
     #[should_panic(expected = "the same updates give different values")]
     fn known_bug_a_false_marker_makes_replicas_differ() {

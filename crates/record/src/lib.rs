@@ -14,7 +14,7 @@ mod pack;
 mod template;
 mod update;
 
-pub use again::{AGAIN, Original, is_note};
+pub use again::{AGAIN, Original, is_note, original_in};
 pub use compression::{deflate, inflate};
 pub use draft::{BadWrite, Draft, HEADLINE_FIELDS};
 pub use id::{BadId, DeviceId, RecordId, Timestamp, UpdateId, Writer};

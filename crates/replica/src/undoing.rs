@@ -241,6 +241,7 @@ mod tests {
     use serde_json::json;
 
     use super::*;
+    use crate::link::message::Answer;
     use crate::testbed::Testbed;
 
     const DESK: usize = 0;
@@ -255,7 +256,8 @@ mod tests {
         let original = Original { id, at: Timestamp(0), amounts: vec![("meals".into(), 2)], absorbed: Vec::new() };
         let mut set = original.markers();
         set.insert("status".into(), json!("dead"));
-        bed.edit(DESK, report, json!({"set": set}));
+        // As after a ruling whose original has since arrived. A client could no longer ask for it.
+        bed.devices[DESK].edit(report, Edit { set, ..Edit::default() }, &Answer::Nothing).unwrap();
         bed.ask(DESK, Request::Revoke(id.writer.device));
 
         let mut search = Undoing::new(id.writer.device, Timestamp(i64::MIN));

@@ -229,7 +229,9 @@ impl Replica {
             Request::Revoke(device) => self.declare(device, true),
             _ if behind => Err(Refusal::CatchingUp),
             Request::Create(create) => self.create(create, &answer).map(Reply::Written),
-            Request::Edit(record, edit) => self.edit(record, edit, &answer).map(Reply::Written),
+            Request::Edit(record, edit) => {
+                self.check_markers(record, &edit).and_then(|()| self.edit(record, edit, &answer)).map(Reply::Written)
+            }
             Request::Read(record) | Request::Fetch(record) => self.read(record, answer, recovering).map(Reply::Reading),
             Request::Search(search) => Ok(Reply::Found(self.search(&search, answer))),
             Request::List(list) => Ok(Reply::Listing(self.list(&list, answer))),

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::{Edit, Refusal, Stranded, StrandedWrite};
-use floodline_record::{Record, UpdateId};
+use floodline_record::{Record, RecordId, UpdateId, original_in};
 
 use super::retries::Retries;
 use crate::Replica;
@@ -47,6 +47,41 @@ impl Replica {
     fn stand_in_for(&self, original: UpdateId) -> Option<UpdateId> {
         let own = Retries::earlier(&*self.disk, &retry_key(original)).map(|written| written.update);
         own.or_else(|| self.stand_ins.get(original))
+    }
+
+    /// The merge believes a marker, and a false one can make replicas differ. So a client may set one only by sending
+    /// the `again` of an edit that is stranded or held back here.
+    pub(super) fn check_markers(&self, record: RecordId, edit: &Edit) -> Result<(), Refusal> {
+        let named: BTreeSet<_> = edit.set.keys().chain(edit.keep.keys()).filter_map(|name| original_in(name)).collect();
+        let Some(first) = named.first() else { return Ok(()) };
+        // The original may have been shown since the first try. A key that was used for another write is refused later.
+        let is_retry = edit.key.as_ref().is_some_and(|key| Retries::earlier(&*self.disk, key).is_some());
+        let mut originals = named.iter().filter_map(|&id| self.stranded_or_held_back(id));
+        if is_retry || originals.any(|original| self.is_copy_of(original, record, edit)) {
+            return Ok(());
+        }
+        Err(Refusal::Invalid(format!(
+            "the field again/{first} is only for an unchanged copy of an edit that is stranded or held back here: \
+             leave it out, or list those writes again"
+        )))
+    }
+
+    fn stranded_or_held_back(&self, id: UpdateId) -> Option<StrandedWrite> {
+        let handed = match self.outbox.get(id).filter(|own| self.stranded_numbers().contains(&own.number)) {
+            Some(own) => Outbox::row(&*self.disk, own.number),
+            None => self.held_back_writes().find(|&held| held == id).and_then(|_| self.waiting.load(&*self.disk, id)),
+        };
+        handed.map(|handed| self.describe(handed.write))
+    }
+
+    /// A copy may have a key of its own, and may name a stand-in wherever the original named a write that has one.
+    fn is_copy_of(&self, original: StrandedWrite, record: RecordId, edit: &Edit) -> bool {
+        let is_same = |old: UpdateId, new: UpdateId| old == new || self.stand_in_for(old) == Some(new);
+        let (old, new) = (original.again.seen.as_deref().unwrap_or_default(), edit.seen.as_deref());
+        original.kind.is_none()
+            && is_same(original.record, record)
+            && new.is_some_and(|new| old.len() == new.len() && old.iter().zip(new).all(|(&a, &b)| is_same(a, b)))
+            && *edit == Edit { seen: edit.seen.clone(), key: edit.key.clone(), ..original.again }
     }
 
     pub(super) fn describe(&self, Write { mut update, body, .. }: Write) -> StrandedWrite {

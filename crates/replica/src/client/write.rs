@@ -31,7 +31,7 @@ impl Replica {
         self.write(Target::Create { kind, about }, Draft { set: fields, ..Draft::default() }, key, answer)
     }
 
-    pub(super) fn edit(
+    pub(crate) fn edit(
         &mut self,
         record: RecordId,
         Edit { set, unset, add, keep, seen, key }: Edit,
