@@ -69,6 +69,8 @@ impl Replica {
     fn stranded_or_held_back(&self, id: UpdateId) -> Option<StrandedWrite> {
         let handed = match self.outbox.get(id).filter(|own| self.stranded_numbers().contains(&own.number)) {
             Some(own) => Outbox::row(&*self.disk, own.number),
+            // Only a shelter rules on what it holds back.
+            None if self.has_pocket() => None,
             None => self.held_back_writes().find(|&held| held == id).and_then(|_| self.waiting.load(&*self.disk, id)),
         };
         handed.map(|handed| self.describe(handed.write))
