@@ -6,17 +6,17 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 
 - [A blind edit to a new record can read as unavailable when it could be partial](bug-blind-edit-needlessly-unavailable.md)
 - [Beyond fixed bounds, a past or a record can no longer be named exactly](bug-bounds-on-exact-pasts.md)
+- [A camp's first laptop, or a group of its phones, takes the camp's name with it](bug-camp-is-taken-to-be-with-its-first-laptop.md)
 - [Bursts on a crowded radio were late more often once members could stand in for their hub](bug-crowded-radio-is-worse-with-repeaters.md)
 - [Damage to its cache makes a lone handheld hide its intact writes](bug-damaged-cache-hides-own-writes.md)
 - [A stocktake with a date can still replace a later count](bug-dated-stocktake-replaces-a-later-count.md)
 - [A false marker makes replicas differ on one version of a record](bug-false-marker-makes-replicas-differ.md)
+- [A retry counts again once its key has been forgotten](bug-old-retry-keys-are-forgotten.md)
 - [After a lost disk, a phone's own text can stay pending though its hub has it](bug-own-text-waits-half-an-hour.md)
 - [In rare cases a record cannot tell what a stand-in rests on](bug-rulings-rest-on-sums-and-latest-runs.md)
 - [A sheet from before the upgrade replaces later changes, once](bug-sheet-from-before-the-upgrade.md)
-- [A stale edit through the API can undo a check-out](bug-stale-edit-undoes-a-check-out.md)
+- [A stale edit that names no version can fill in a field that was cleared since](bug-stale-edit-with-no-version.md)
 - [An amount that was written again can count twice](bug-stand-in-counts-beside-its-original.md)
-- [A stocktake on a phone with no copy takes old hand-outs off again](bug-stocktake-with-no-copy.md)
-- [A stray phone made a silent camp's news look fresh](bug-stray-phone-freshens-a-silent-camp.md)
 
 ## Open: not yet tried
 
@@ -27,7 +27,6 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A device on a full drive hands no writes on](bug-full-drive-hands-no-writes-on.md)
 - [A handheld that has shown an update which no log has differs from the shelters](bug-handheld-keeps-what-no-log-has.md)
 - [A large camp that was cut off for four days left writes unmarked](bug-large-cut-off-camp-stays-unmarked.md)
-- [A retry counts again once its key has been forgotten](bug-old-retry-keys-are-forgotten.md)
 - [An older copy of a file undoes a later one](bug-older-copy-undoes-a-later-one.md)
 - [A lone phone shows its own sighting without the record that it is about](bug-own-sighting-without-its-subject.md)
 - [A device with no room for its repair serves no reads](bug-repair-without-room-serves-no-reads.md)
@@ -36,7 +35,6 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A second damage during an unfinished repair stops it](bug-second-damage-stops-a-repair.md)
 - [Two shelters that rule on one new record make two records](bug-two-rulings-double-a-record.md)
 - [In one valley with faults, some records never became whole at three shelters](bug-valley-100-faults-leaves-records-partial.md)
-- [A laptop that is away from its camp makes that camp's news look fresh](bug-visiting-laptop-freshens-its-camp.md)
 - [A very small phone that is wiped, and leaves its camp at once, goes on catching up](bug-wiped-small-phone-walks-off.md)
 - [Writes that are whole on three disks stay saved](bug-writes-on-three-disks-stay-saved.md)
 
@@ -239,15 +237,18 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A small device took in more than it could index, and then failed every request](bug-small-device-overfills.md)
 - [A truck that had been full brought a fourth shelter nothing](bug-small-truck-starves-a-shelter.md)
 - [A cookie copied from the camp's Wi-Fi gave staff rights](bug-staff-cookie-copied.md)
+- [A stale edit through the API can undo a check-out](bug-stale-edit-undoes-a-check-out.md)
 - [A verdict from an older page erased a colleague's](bug-stale-verdict-replaces-a-colleagues.md)
 - [Sign-ins that were never finished took unbounded memory](bug-stalled-sign-ins-eat-memory.md)
 - [One vanished browser blocked every import](bug-stalled-upload-blocks-all-imports.md)
 - [A full name did not match a sighting under a short one](bug-standing-search-misses-a-shorter-name.md)
 - [A waiting family was never alerted](bug-standing-search-misses.md)
+- [A stocktake on a phone with no copy takes old hand-outs off again](bug-stocktake-with-no-copy.md)
 - [Revoking one laptop lost its volunteers' custodied writes](bug-stolen-laptop-loses-custodied.md)
 - [A new enrolment ran on another fleet's store](bug-store-of-another-fleet.md)
 - [A shelter held stranded writes, and its searches said nothing of them](bug-stranded-writes-go-unseen.md)
 - [Three small holes were open to strangers](bug-strangers-small-holes.md)
+- [A stray phone made a silent camp's news look fresh](bug-stray-phone-freshens-a-silent-camp.md)
 - [One stuck interface stopped the beacons on all of them](bug-stuck-interface-silences-the-laptop.md)
 - [Suspended phones stalled a camp](bug-suspended-phones-stall-the-camp.md)
 - [A thief's box was trusted if it came before the revocation](bug-thiefs-box-before-the-revocation.md)
@@ -271,6 +272,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - ["Not them" could not be undone, and "reunited" did not always end a search](bug-verdicts-and-reunions-stick.md)
 - [`verify` deleted the log of a folder that lacked `store.db`](bug-verify-erases-the-log.md)
 - [`verify` passed a folder that could not be served](bug-verify-passes-a-broken-folder.md)
+- [A second laptop that is away from its camp made that camp's news look fresh](bug-visiting-laptop-freshens-its-camp.md)
 - [A laptop in another camp was never told of custody](bug-visiting-laptop-is-never-custodied.md)
 - [A visiting laptop kept trucks from being given a camp's writes](bug-visiting-laptop-keeps-writes-from-trucks.md)
 - [A volunteer could write under a shelter's name](bug-volunteer-takes-shelter-name.md)

@@ -7,7 +7,7 @@ use serde_json::Value;
 use utoipa::ToSchema;
 
 use crate::schema::{Id, KindName};
-use crate::{DeviceId, EntryId, Kind, RecordId, UpdateId};
+use crate::{DeviceId, EntryId, Kind, RecordId, UpdateId, VersionView};
 
 /// Names what a client has seen of a device. Every reply carries one, and the client sends the
 /// latest back, so that a device restored from an old disk can tell that it is behind.
@@ -89,6 +89,10 @@ pub struct Edit {
     /// Without it, the edit replaces the values that the device has now, and the reply lists them.
     #[schema(value_type = Option<Vec<Id>>)]
     pub seen: Option<Vec<UpdateId>>,
+    /// The `version` of the read that `seen` is from. With it, a field that has been unset since that read stays
+    /// unset beside the new value, as a disagreement. Without it, that is certain only for a guest.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub version: Option<VersionView>,
     /// Any text that the client picks. A retry with the same key does not apply twice.
     pub key: Option<String>,
 }

@@ -70,8 +70,7 @@ fn a_hand_out_shows_beside_a_count_that_has_become_text() {
 }
 
 #[test]
-#[should_panic(expected = "it has been written twice")]
-fn known_bug_a_retry_counts_once_however_many_writes_came_between() {
+fn a_retry_counts_once_after_its_key_has_left_the_ring() {
     let mut valley =
         Played::until(5, "camp north s0 h0 h1\ncapacity 4MB h0\nwait 1m\ncreate h0 rice supply quantity=0\nwait 1d");
     let rice = valley.0.record("rice").unwrap();
@@ -80,7 +79,8 @@ fn known_bug_a_retry_counts_once_however_many_writes_came_between() {
         valley.edit("h0", rice, delivery(slip)).unwrap();
         valley.wait(1);
     }
-    assert!(valley.edit("h0", rice, delivery(0)).unwrap().retried, "it has been written twice");
+    assert!(valley.edit("h0", rice, delivery(0)).unwrap_err().to_string().contains("its write was made then"));
+    assert_eq!(valley.values("h0", rice, "quantity"), json!([600]));
 }
 
 #[test]
@@ -122,8 +122,9 @@ fn an_edit_replaces_a_value_that_was_shown_though_the_device_has_no_copy_of_it()
     assert!(!valley.finds("s0", "Ana Ruiz") && !valley.finds("s0", "Bo Chen"));
 }
 
-/// A search shows the phone a count of 163 on a long roster. It restarts out of range, and counts 150.
-fn count_after_a_stocktake_with_no_copy() -> Value {
+/// A search shows the phone a count of 163 on a long roster. It restarts out of range, and makes these edits, each of
+/// which has seen the last.
+fn count_after_edits_with_no_copy(edits: &[Value]) -> Value {
     let story = format!(
         "{CAMP}\ncreate s0 hall roster cots=200\nwait 1m\nedit s0 hall cots+=-37\nwait 20m\nmove h3\ncrash h3 1s
          wait 20m\nmove h3 north\nwait 1h"
@@ -134,20 +135,47 @@ fn count_after_a_stocktake_with_no_copy() -> Value {
     valley.wait(1);
     assert!(valley.finds("h3", &odd_name(0)));
     valley.wait(20);
-    valley.edit("h3", hall, json!({"set": {"cots": 150}, "seen": [hall]})).unwrap();
+    let mut seen = hall;
+    for mut edit in edits.iter().cloned() {
+        edit["seen"] = json!([seen]);
+        let update = valley.edit("h3", hall, edit.clone()).unwrap().update;
+        seen = edit.get("set").map_or(seen, |_| update);
+    }
     valley.wait(30);
     valley.values("s0", hall, "cots")
 }
 
 #[test]
-fn a_stocktake_with_no_copy_is_never_shown_alone_with_old_amounts_taken_off() {
-    assert_ne!(count_after_a_stocktake_with_no_copy(), json!([113]));
+fn a_stocktake_with_no_copy_replaces_the_count_that_was_shown() {
+    assert_eq!(count_after_edits_with_no_copy(&[json!({"set": {"cots": 150}})]), json!([150]));
 }
 
 #[test]
-#[should_panic(expected = "the stocktake is in dispute")]
-fn known_bug_a_stocktake_with_no_copy_replaces_the_count_that_was_shown() {
-    assert!(count_after_a_stocktake_with_no_copy() == json!([150]), "the stocktake is in dispute");
+fn stocktakes_and_hand_outs_with_no_copy_build_on_each_other() {
+    let (count, take) = (|n: i64| json!({"set": {"cots": n}}), |n: i64| json!({"add": {"cots": -n}}));
+    assert_eq!(count_after_edits_with_no_copy(&[count(150), count(140)]), json!([140]));
+    assert_eq!(count_after_edits_with_no_copy(&[take(3), count(150), take(5), count(140), take(1)]), json!([139]));
+}
+
+#[test]
+fn an_edit_that_names_its_version_does_not_undo_a_later_removal() {
+    let mut valley = Played::until(5, &format!("{CAMP}\ncreate s0 ana person name=Ana contact=555\nwait 1h"));
+    let ana = valley.0.record("ana").unwrap();
+    let fill_in = |valley: &mut Played, contact: &str| {
+        let Ok(Reply::Reading(reading)) = valley.ask("s0", Request::Read(ana)) else { panic!("no reading") };
+        let view = reading.view().unwrap();
+        let seen: Vec<_> = view.fields.values().flatten().map(|value| value.by).collect();
+        json!({"set": {"contact": contact}, "seen": seen, "version": view.version})
+    };
+    let stale = fill_in(&mut valley, "556");
+    valley.edit("s0", ana, json!({"unset": ["contact"]})).unwrap();
+    valley.edit("s0", ana, stale).unwrap();
+    assert_eq!(valley.values("s0", ana, "contact"), json!(["556", null]));
+
+    valley.edit("s0", ana, json!({"unset": ["contact"]})).unwrap();
+    let fresh = fill_in(&mut valley, "557");
+    valley.edit("s0", ana, fresh).unwrap();
+    assert_eq!(valley.values("s0", ana, "contact"), json!(["557"]));
 }
 
 #[test]
@@ -210,18 +238,34 @@ fn a_stray_phone_brings_no_news_from_a_camp_with_a_shelter() {
 }
 
 #[test]
-#[should_panic(expected = "the news is said to be fresh")]
-fn known_bug_a_stray_phone_brings_no_news_from_a_camp_with_no_shelter() {
+fn a_stray_phone_brings_no_news_from_a_camp_with_no_shelter() {
     assert!(news_after_a_stray_phone("h0 h1").age_s.is_none_or(|age| age > 3600), "the news is said to be fresh");
 }
 
 #[test]
+fn a_camp_with_no_shelter_has_news() {
+    let story = "camp north h0 h1\ncamp south s1\nalone t0\nwait 1m\ncreate h0 ana sighting name=Ana_Ruiz
+         create h1 bo sighting name=Bo_Chen\nwait 1m\npass t0 north\npass t0 south\nwait 1h";
+    assert!(Played::until(10, story).news("s1", "north").age_s.is_some_and(|age| (500..560).contains(&age)));
+}
+
+#[test]
+fn a_second_laptop_that_has_left_its_camp_brings_no_news_from_it() {
+    check_news_after_a_laptop_leaves("s2", "s0");
+}
+
+#[test]
 #[should_panic(expected = "the news is said to be fresh")]
-fn known_bug_a_laptop_that_has_left_its_camp_brings_no_news_from_it() {
-    let story =
-        "camp north s0 s2\ncamp south s1\nwait 1m\nmove s2\nwait 1m\ncreate s0 ana sighting name=Ana_Ruiz\nwait 1h
-         move s2 south\ncreate s2 bo sighting name=Bo_Chen\nwait 1h";
-    let mut valley = Played::until(70, story);
+fn known_bug_a_first_laptop_that_has_left_its_camp_brings_no_news_from_it() {
+    check_news_after_a_laptop_leaves("s0", "s2");
+}
+
+fn check_news_after_a_laptop_leaves(leaves: &str, stays: &str) {
+    let story = format!(
+        "camp north s0 s2\ncamp south s1\nwait 1m\nmove {leaves}\nwait 1m\ncreate {stays} ana sighting name=Ana_Ruiz
+         wait 1h\nmove {leaves} south\ncreate {leaves} bo sighting name=Bo_Chen\nwait 1h"
+    );
+    let mut valley = Played::until(70, &story);
     assert!(valley.finds("s1", "Bo Chen") && !valley.finds("s1", "Ana Ruiz"));
     assert!(valley.news("s1", "north").age_s.is_none_or(|age| age > 3600), "the news is said to be fresh");
 }

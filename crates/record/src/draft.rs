@@ -7,6 +7,7 @@ use crate::json::{MAX_DEPTH, is_storable};
 use crate::update::{MAX_FIELD_NAME_BYTES, MAX_REPLACED, is_field_name, name_in};
 use crate::{
     Action, Body, Change, Field, GUEST, Json, MAX_FIELDS, MAX_WRITE_BYTES, Record, Target, Timestamp, Update, UpdateId,
+    Version,
 };
 
 /// Text up to this many characters is a short value. More is prose, and travels in the body.
@@ -31,6 +32,8 @@ pub struct Draft {
     pub seen: Option<Vec<UpdateId>>,
     /// Those of `seen` whose values the writer's copy may lack, though the updates are certainly in the writer's past.
     pub seen_elsewhere: Vec<UpdateId>,
+    /// The version in which `seen` was read, if the writer says.
+    pub version: Option<Version>,
 }
 
 #[derive(Debug, thiserror::Error, PartialEq, Eq)]
@@ -62,9 +65,10 @@ pub enum BadWrite {
 }
 
 impl Draft {
-    /// Whether it sets or unsets a field that may be a count.
-    pub fn may_recount(&self) -> bool {
-        self.set.values().any(serde_json::Value::is_i64) || self.unset.iter().any(|field| !field.starts_with(GUEST))
+    /// The fields that it sets or unsets and that may be counts.
+    pub fn recounted(&self) -> impl Iterator<Item = &str> {
+        let set = self.set.iter().filter(|(_, value)| value.is_i64()).map(|(field, _)| field);
+        set.chain(self.unset.iter().filter(|field| !field.starts_with(GUEST))).map(String::as_str)
     }
 
     /// Makes the update, given the record as its writer sees it.
@@ -91,8 +95,9 @@ impl Draft {
         check(&actions, current)?;
 
         let rewritten: Vec<_> = actions.iter().filter(|(_, action)| !matches!(action, Action::Add(_))).collect();
-        let old_fields: Vec<_> = rewritten.iter().filter_map(|(field, _)| current.fields.get(&**field)).collect();
-        let mut replaces = replaced(&old_fields, self.seen.as_deref(), current);
+        let old_fields: Vec<_> =
+            rewritten.iter().filter_map(|(field, _)| Some((&**field, current.fields.get(&**field)?))).collect();
+        let mut replaces = replaced(&old_fields, self.seen.as_deref(), self.version, current);
         // A stand-in is old news, so a removal that its original had not seen may well have come after it.
         if let Some(seen) = self.seen.as_ref().filter(|_| actions.iter().any(|(field, _)| is_marker(field))) {
             replaces.retain(|by| seen.contains(by));
@@ -126,18 +131,31 @@ impl Draft {
 /// The updates whose values an edit takes the place of, given the fields that it sets or unsets.
 ///
 /// An update that is named loses its value in every one of those fields. So one may be named only if the writer saw it,
-/// or if all that it would lose are removals, which are not shown when they stand alone and so cannot be in `seen`.
-fn replaced(fields: &[&Field], seen: Option<&[UpdateId]>, current: &Record) -> BTreeSet<UpdateId> {
+/// or if all that it would lose are removals that the writer knew of. A removal that stands alone is not among a
+/// record's values, so a writer does not list it in `seen`.
+fn replaced(
+    fields: &[(&str, &Field)],
+    seen: Option<&[UpdateId]>,
+    version: Option<Version>,
+    current: &Record,
+) -> BTreeSet<UpdateId> {
     fn writers<'a>(fields: impl Iterator<Item = &'a Field>) -> BTreeSet<UpdateId> {
         fields.flat_map(|field| &field.values).map(|value| value.by).collect()
     }
-    let mut replaced = writers(fields.iter().copied());
+    let mut replaced = writers(fields.iter().map(|&(_, field)| field));
     let Some(seen) = seen else { return replaced };
     let seen: BTreeSet<_> = seen.iter().copied().collect();
-    let shown = writers(fields.iter().copied().filter(|field| !field.is_gone()));
     // If a value that the writer saw has gone since, a removal may be what took it, and the two then disagree.
-    let is_up_to_date = seen.is_subset(&writers(current.fields.values()));
-    replaced.retain(|by| seen.contains(by) || (is_up_to_date && !shown.contains(by)));
+    let has_all_seen = seen.is_subset(&writers(current.fields.values()));
+    let knew_of_removal = |name: &str| match version {
+        Some(version) => version == current.version,
+        // An update with several values is still here when one of them is removed, so only a version can tell for sure.
+        // Other fields are often cleared and filled in again, but an edit to a guest who has left is most likely stale.
+        None => seen.is_empty() || (has_all_seen && !name.starts_with(GUEST)),
+    };
+    let must_be_named = fields.iter().filter(|(name, field)| !(field.is_gone() && knew_of_removal(name)));
+    let must_be_named = writers(must_be_named.map(|&(_, field)| field));
+    replaced.retain(|by| seen.contains(by) || !must_be_named.contains(by));
     replaced
 }
 

@@ -93,17 +93,32 @@ fn a_stale_edit_disagrees_with_a_removal_that_it_missed() {
     let record = merged(start, [&came, &left]);
     let moved = |seen| Draft { seen: Some(seen), ..set("guest/1", json!({"name": "Ana", "bed": 2})) };
     assert_eq!(edit(id(2, 1), moved(vec![RECORD, came.id]), &record).replaces, []);
-    assert_eq!(edit(id(2, 1), moved(vec![RECORD]), &record).replaces, [left.id]);
+    let back = Draft { version: Some(record.version), ..moved(vec![RECORD]) };
+    for draft in [back, moved(vec![RECORD, left.id]), moved(vec![])] {
+        assert_eq!(edit(id(2, 1), draft, &record).replaces, [left.id]);
+    }
+}
+
+/// Whether an edit from before a field was unset replaces the removal, when the create has another value.
+fn undoes_the_removal_of(field: &str, names_its_version: bool) -> bool {
+    let fields = [field, "guest/2"].map(|field| (field.into(), json!({"name": "Ana", "bed": 1})));
+    let start = created(Draft { set: fields.into(), ..Draft::default() });
+    let record = merged(start.clone(), [&edit(id(1, 1), unset(field), &start)]);
+    let (seen, version) = (Some(vec![RECORD]), names_its_version.then_some(start.version));
+    let moved = Draft { seen, version, ..set(field, json!({"name": "Ana", "bed": 2})) };
+    !edit(id(2, 1), moved, &record).replaces.is_empty()
 }
 
 #[test]
-#[should_panic(expected = "the check-out has been undone")]
-fn known_bug_a_stale_edit_disagrees_with_the_removal_of_one_of_several_values() {
-    let guests = ["guest/1", "guest/2"].map(|field| (field.into(), json!({"name": "Ana", "bed": 1})));
-    let start = created(Draft { set: guests.into(), ..Draft::default() });
-    let record = merged(start.clone(), [&edit(id(1, 1), unset("guest/1"), &start)]);
-    let moved = Draft { seen: Some(vec![RECORD]), ..set("guest/1", json!({"name": "Ana", "bed": 2})) };
-    assert!(edit(id(2, 1), moved, &record).replaces.is_empty(), "the check-out has been undone");
+fn a_stale_edit_disagrees_with_the_removal_of_one_of_several_values() {
+    assert!(!undoes_the_removal_of("guest/1", false), "the check-out has been undone");
+    assert!(!undoes_the_removal_of("contact", true));
+}
+
+#[test]
+#[should_panic(expected = "the removal has been undone")]
+fn known_bug_a_stale_edit_that_names_no_version_disagrees_with_any_removal() {
+    assert!(!undoes_the_removal_of("contact", false), "the removal has been undone");
 }
 
 #[test]

@@ -402,7 +402,7 @@ impl Replica {
         if !self.has_room(source.allows(Use::Summaries), slice.bytes_on_disk(bytes, self.index.is_complete())) {
             return Ok(Outcome::NoRoom);
         }
-        let new = self.log.add_slice(&mut *self.disk, &slice, bytes)?;
+        let new = self.log.add_slice(&mut *self.disk, &slice, bytes, Some(&self.roll))?;
         self.last_slice = self.now;
         self.log_grew(&new);
         Ok(Outcome::New)

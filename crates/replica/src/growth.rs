@@ -24,7 +24,7 @@ impl Replica {
     /// Adds a whole entry to the log.
     pub(crate) fn append(&mut self, entry: &Entry) -> Result<(), Fault> {
         let own = entry.place.stream == self.stream && self.outbox.pen.written.has(entry.write.update.id);
-        let new = self.log.add_entry(&mut *self.disk, entry, own)?;
+        let new = self.log.add_entry(&mut *self.disk, entry, own, Some(&self.roll))?;
         self.hold.note_loose(&mut *self.disk, entry);
         let (id, lane) = (entry.write.update.id, Lane::of(&entry.write.update));
         if self.waiting.remove(&mut *self.disk, id) && entry.place.stream != self.stream {

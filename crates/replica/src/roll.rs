@@ -1,5 +1,6 @@
 //! Who is in the fleet, and who no longer is.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -35,6 +36,8 @@ pub(crate) struct Roll {
     pub verdicts: Verdicts,
     /// The sites that still have a shelter.
     shelter_sites: BTreeSet<Site>,
+    /// The device that a camp is taken to be with: its first shelter, or its only device.
+    centres: BTreeMap<CampId, Option<DeviceId>>,
 }
 
 impl Roll {
@@ -47,6 +50,7 @@ impl Roll {
             namesakes: BTreeSet::new(),
             verdicts: Verdicts::default(),
             shelter_sites: BTreeSet::new(),
+            centres: BTreeMap::new(),
         };
         roll.admit(&enrolment.certificate);
         roll.count_sites();
@@ -121,8 +125,31 @@ impl Roll {
 
     fn count_sites(&mut self) {
         let everyone = self.certificates().map(|certificate| &certificate.claims);
-        let shelters = everyone.filter(|device| device.role == Role::Shelter && !self.is_lost(device.device));
-        self.shelter_sites = shelters.map(Site::of).collect();
+        let (shelters, others): (Vec<_>, Vec<_>) =
+            everyone.filter(|device| !self.is_lost(device.device)).partition(|device| device.role == Role::Shelter);
+        let mut centres = BTreeMap::new();
+        for device in others.iter().filter(|device| !device.role.is_vehicle()) {
+            let Some(camp) = device.camp else { continue };
+            centres.entry(camp).and_modify(|centre| *centre = None).or_insert(Some(device.device));
+        }
+        let latest_first: BTreeSet<_> = shelters.iter().map(|device| (Reverse(device.device), device.camp)).collect();
+        centres.extend(latest_first.into_iter().filter_map(|(device, camp)| Some((camp?, Some(device.0)))));
+        (self.shelter_sites, self.centres) = (shelters.into_iter().map(Site::of).collect(), centres);
+    }
+
+    /// The camp that a hub's stream is news from. Where a camp has a shelter, a handheld that numbers its own stream is
+    /// out of the shelter's range, and may be anywhere.
+    pub fn camp_served_by(&self, hub: DeviceId) -> Option<CampId> {
+        let hub = self.get(hub)?;
+        hub.camp.filter(|&camp| hub.role == Role::Shelter || !self.shelter_sites.contains(&Site::Camp(camp)))
+    }
+
+    /// Whether a write in a hub's stream dates that stream's news. No device knows where it is, so a hub is taken to be
+    /// in its camp only if it is the camp's centre, or has the write from another device of that camp.
+    pub fn dates_news(&self, hub: DeviceId, writer: DeviceId) -> bool {
+        self.camp_served_by(hub).is_none_or(|camp| {
+            self.centres.get(&camp) == Some(&Some(hub)) || (writer != hub && self.camp_of(writer) == Some(camp))
+        })
     }
 
     pub fn shelter_sites(&self) -> &BTreeSet<Site> {

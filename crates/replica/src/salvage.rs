@@ -321,7 +321,7 @@ impl Replica {
             if is_skipped {
                 self.log.put_back(&mut *self.disk, &slice, &bytes);
             } else {
-                let new = self.log.add_slice(&mut *self.disk, &slice, &bytes).ok()?;
+                let new = self.log.add_slice(&mut *self.disk, &slice, &bytes, Some(&self.roll)).ok()?;
                 self.log_grew(&new);
             }
         }

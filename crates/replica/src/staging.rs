@@ -224,8 +224,9 @@ impl Staging {
         let mut log = Log::open(disk);
         let mut index = Index::open(disk, &mut log, role, device);
         for part in &self.parts {
-            let new =
-                log.add_slice(disk, &part.slice, &part.sealed).expect("batches are in the order of their numbers");
+            let new = log
+                .add_slice(disk, &part.slice, &part.sealed, None)
+                .expect("batches are in the order of their numbers");
             index.merge(disk, &log, &new, Millis(0));
             index.fold_all(disk, &log, Millis(0));
             commit(disk);

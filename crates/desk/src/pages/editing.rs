@@ -4,7 +4,7 @@ use axum::response::{Redirect, Response};
 use axum::{Extension, Form};
 use floodline_api::{Edit, PendingValues, RecordView};
 use maud::{Markup, html};
-use serde_json::{Map, Value};
+use serde_json::{Map, Value, json};
 
 use super::form::{
     self, AGE, CONTACT, DESCRIPTION, Input, NAME, NOTES, PLACE, SEX, Shape, Typed, follows_text, hidden, seen_text,
@@ -59,7 +59,7 @@ fn page(view: &RecordView, entry: &Entry, typed: &Typed, now: i64) -> Page {
         div.sheet { @for field in &disputed { (dispute::show(&entry.id, view, field, now)) } }
         div.card.sheet {
             (form::post(&(address(&entry.id) + "/edit"), typed, html! {
-                @for name in ["seen", FOLLOWS, GUEST_SHOWN] { (hidden(name, typed.get(name))) }
+                @for name in ["seen", "version", FOLLOWS, GUEST_SHOWN] { (hidden(name, typed.get(name))) }
                 @for name in inputs.iter().map(was) { (hidden(&name, typed.get(&name))) }
                 (form::inputs(&inputs, typed))
                 div.actions {
@@ -99,6 +99,7 @@ pub async fn form(Extension(visit): Visitor, Path(id): Path<EntryId>) -> Outcome
         seen = guest.and_then(|guest| guest.by).into_iter().collect();
     } else {
         let graph = Graph::around(&visit.device, vec![entry.clone()], visit.device.now()).await?;
+        typed.0.insert("version".into(), json!(view.version).to_string());
         typed.0.extend(graph.person(&id).map(|person| (FOLLOWS.into(), follows_text(&person))));
     }
     typed.0.insert("seen".into(), seen_text(&seen));
@@ -140,6 +141,7 @@ pub async fn save(Extension(visit): Visitor, Path(id): Path<EntryId>, Form(typed
         } else if edit.set.contains_key("status") {
             edit.set.extend(typed.follows());
         }
+        edit.version = serde_json::from_str(typed.get("version")).ok();
         let written = visit.device.edit(id.record, edit, typed.seen(), typed.key()).await?;
         Ok(visit.wrote(&written, id.clone(), say!("sent.edit", name = entry.title()), &address(&id)).await)
     };

@@ -1,6 +1,7 @@
 //! Clients' requests. Most take a question to the hub first, and none waits long for it.
 
 mod carrying_on;
+mod counts;
 mod glimpses;
 mod horizon;
 mod marks;

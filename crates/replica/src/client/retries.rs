@@ -1,4 +1,5 @@
-//! The last few thousand writes' keys, so that a retry gets the first answer again.
+//! The last few thousand writes' keys, so that a retry gets the first answer again, and fingerprints of 16 times as many
+//! earlier ones, so that a late retry is refused and not written twice.
 
 use std::collections::BTreeSet;
 
@@ -21,11 +22,34 @@ pub(super) fn digest_of(target: Target, draft: &Draft) -> WriteDigest {
     fingerprint(&(kind, record, set, BTreeSet::from_iter(&draft.unset), &draft.add, &draft.keep))
 }
 
+/// What is kept of a key that has left the ring. The first byte of the key's hash chooses one of 256 rows of these.
+type Retired = [u8; 6];
+
+const RETIRED_KEY: &str = "that key was used long ago, and its write was made then: nothing was written now";
+
 pub(super) struct Retries;
 
 impl Retries {
     fn row(key: &str) -> Vec<u8> {
         [b"k", &blake3::hash(key.as_bytes()).as_bytes()[..12]].concat()
+    }
+
+    /// Given a key's row, the row for its fingerprint, what that holds, and the fingerprint.
+    fn retired(disk: &dyn Disk, row: &[u8]) -> Option<([u8; 2], Vec<Retired>, Retired)> {
+        let [_, first, fingerprint @ ..] = *row.first_chunk::<8>()?;
+        Some(([b'r', first], disk.load(Table::Retries, &[b'r', first]).unwrap_or_default(), fingerprint))
+    }
+
+    fn is_retired(disk: &dyn Disk, key: &str) -> bool {
+        Self::retired(disk, &Self::row(key)).is_some_and(|(_, others, fingerprint)| others.contains(&fingerprint))
+    }
+
+    fn retire(disk: &mut dyn Disk, row: &[u8]) {
+        disk.delete(Table::Retries, row);
+        let Some((key, mut retired, fingerprint)) = Self::retired(disk, row) else { return };
+        retired.insert(0, fingerprint);
+        retired.truncate((disk.capacity() >> 17).clamp(4, 1024) as usize);
+        disk.save(Table::Retries, &key, &retired);
     }
 
     pub fn earlier(disk: &dyn Disk, key: &str) -> Option<Written> {
@@ -42,7 +66,10 @@ impl Retries {
             {
                 Err(Refusal::KeyReused)
             }
-            _ => Ok(Self::earlier(disk, key)),
+            _ => match Self::earlier(disk, key) {
+                None if Self::is_retired(disk, key) => Err(Refusal::Invalid(RETIRED_KEY.into())),
+                earlier => Ok(earlier),
+            },
         }
     }
 
@@ -53,9 +80,38 @@ impl Retries {
         disk.save(Table::Retries, b"count", &(count + 1));
         let slot = [&b"n"[..], &((count % length) as u32).to_be_bytes()].concat();
         if let Some(oldest) = disk.get(Table::Retries, &slot) {
-            disk.delete(Table::Retries, &oldest);
+            Self::retire(disk, &oldest);
         }
         disk.put(Table::Retries, &slot, &Self::row(key));
         disk.save(Table::Retries, &Self::row(key), &(written.record, written.update, &written.replaced, digest));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_disk::MemoryDisk;
+
+    use super::*;
+
+    /// Whether a disk of 1 MB, whose ring has 128 places, takes the first of so many keys for a new one.
+    fn forgets_the_first_of(keys: usize) -> bool {
+        let (mut disk, id) = (MemoryDisk::new(1 << 20), UpdateId::default());
+        let written = Written { record: id, update: id, replaced: Vec::new(), retried: false };
+        for key in (0..keys).map(|slip| format!("slip {slip}")) {
+            assert_eq!(Retries::recall(&disk, &key, [1; 8]), Ok(None));
+            Retries::note(&mut disk, &key, [1; 8], &written);
+        }
+        Retries::recall(&disk, "slip 0", [1; 8]) == Ok(None)
+    }
+
+    #[test]
+    fn a_key_that_has_left_the_ring_is_still_known() {
+        assert!(!forgets_the_first_of(1000));
+    }
+
+    #[test]
+    #[should_panic(expected = "it would be written twice")]
+    fn known_bug_a_key_is_known_however_many_came_after_it() {
+        assert!(!forgets_the_first_of(10_000), "it would be written twice");
     }
 }

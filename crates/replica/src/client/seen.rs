@@ -9,6 +9,7 @@ use floodline_disk::{Disk, Table};
 use floodline_record::{DeviceId, Record, RecordId, UpdateId, Writer};
 use serde::{Deserialize, Serialize};
 
+use super::counts::Counts;
 use crate::Replica;
 use crate::log::Log;
 use crate::rows::Rows;
@@ -167,6 +168,7 @@ impl Replica {
     /// Whatever it has shown that is not in its view now, nothing depends on any more.
     pub(super) fn rest_past_on_view(&mut self) {
         self.sights.pinned = Seen::default();
+        Counts::forget(&mut *self.disk);
         self.outbox.give_up_pasts(&mut *self.disk);
         self.replace_seen(Seen::everything_in(self.view_frontier()));
     }

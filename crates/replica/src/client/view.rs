@@ -5,12 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use floodline_api::{
     Age, CampNews, Coverage, Edit, EntryId, GUEST, RecordView, Scope, Stamp, ValueView, VersionView, WITHHELD,
 };
-use floodline_fleet::{CampId, Role};
 use floodline_record::{Body, DeviceId, Field, Record, RecordId, Slot, Timestamp, UpdateId, Value, is_note};
 
+use super::counts::Counts;
 use crate::Replica;
 use crate::log::{CLOCK_SLACK_S, UNDATED, is_in_the_future};
-use crate::roll::Site;
 
 /// The coordinator's computer may have been in the wrong time zone when it founded the fleet.
 const FOUNDING_SLACK_S: i64 = 26 * 3600;
@@ -45,6 +44,9 @@ impl Replica {
         copy_of: Option<String>,
     ) -> RecordView {
         self.note_record_seen(id, record);
+        if self.has_pocket() {
+            Counts::note_shown(&mut *self.disk, id, record);
+        }
         let (mut fields, mut pending) = (BTreeMap::new(), Vec::new());
         let outdated = self.outdated.fields(id);
         for (name, field) in record.fields.iter().filter(|(name, field)| !field.is_gone() && !is_note(name)) {
@@ -181,17 +183,10 @@ impl Replica {
         (at != UNDATED && !is_in_the_future(at, self.wall)).then(|| self.age_of(at))
     }
 
-    /// The camp that a hub's stream is news from. Where a camp has a shelter, a handheld that numbers its own stream is
-    /// out of the shelter's range, and may be anywhere.
-    fn camp_served_by(&self, hub: DeviceId) -> Option<CampId> {
-        let hub = self.roll.get(hub)?;
-        hub.camp.filter(|&camp| hub.role == Role::Shelter || !self.roll.shelter_sites().contains(&Site::Camp(camp)))
-    }
-
     /// The age of the latest news from that device, or from its camp.
     fn news_age(&self, writer: DeviceId) -> Option<u64> {
         let camp = self.roll.camp_of(writer);
-        let is_from = |hub| hub == writer || (camp.is_some() && self.camp_served_by(hub) == camp);
+        let is_from = |hub| hub == writer || (camp.is_some() && self.roll.camp_served_by(hub) == camp);
         self.news().filter(|&(hub, _)| is_from(hub)).filter_map(|(_, at)| self.age_of_news(at)).min()
     }
 
@@ -199,7 +194,7 @@ impl Replica {
         let silent = |camp| (camp, CampNews { camp: self.roll.camp_name(camp), age_s: None, clock_suspect: false });
         let mut camps: BTreeMap<_, _> = self.roll.camps().into_iter().map(silent).collect();
         for (hub, at) in self.news() {
-            let Some(news) = self.camp_served_by(hub).and_then(|camp| camps.get_mut(&camp)) else { continue };
+            let Some(news) = self.roll.camp_served_by(hub).and_then(|camp| camps.get_mut(&camp)) else { continue };
             match self.age_of_news(at) {
                 Some(age) => news.age_s = Some(news.age_s.map_or(age, |least| least.min(age))),
                 None => news.clock_suspect = true,

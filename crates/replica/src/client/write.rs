@@ -1,10 +1,11 @@
 //! Making a write: signed, on this device's disk, and on its way to the hub.
 
-use floodline_api::{Create, Edit, Refusal, Written};
-use floodline_record::{About, BadWrite, Draft, Record, RecordId, Target, Update, UpdateId, Writer};
+use floodline_api::{Create, Edit, Refusal, VersionView, Written};
+use floodline_record::{About, BadWrite, Draft, Record, RecordId, Target, Update, UpdateId, Version, Writer};
 use rand_chacha::rand_core::RngCore;
 
 use super::Seen;
+use super::counts::Counts;
 use super::retries::{Retries, digest_of};
 use super::view::add_twins;
 use crate::Replica;
@@ -34,10 +35,16 @@ impl Replica {
     pub(crate) fn edit(
         &mut self,
         record: RecordId,
-        Edit { set, unset, add, keep, seen, key }: Edit,
+        Edit { set, unset, add, keep, seen, version, key }: Edit,
         answer: &Answer,
     ) -> Result<Written, Refusal> {
-        self.write(Target::Edit(record), Draft { set, unset, add, keep, seen, ..Draft::default() }, key, answer)
+        let version = version.map(|VersionView { updates, digest }| Version { updates, digest });
+        self.write(
+            Target::Edit(record),
+            Draft { set, unset, add, keep, seen, version, ..Draft::default() },
+            key,
+            answer,
+        )
     }
 
     /// The next write's id, and the chain that it goes on from. It is numbered above all that this device is known
@@ -53,10 +60,14 @@ impl Replica {
         (UpdateId { writer, seq: highest + 1 }, chain)
     }
 
+    fn has_no_copy(&self, id: RecordId) -> bool {
+        self.has_pocket() && self.pocket.grip(id).is_none_or(|grip| grip == Grip::Blind)
+    }
+
     /// A copy that is too old to show again is still what the writer means to change.
     /// Also returns those of `seen` whose values the copy may lack.
     fn copy_to_edit(&mut self, id: RecordId, seen: &[UpdateId]) -> (Record, Vec<UpdateId>) {
-        let has_no_copy = self.has_pocket() && self.pocket.grip(id).is_none_or(|grip| grip == Grip::Blind);
+        let has_no_copy = self.has_no_copy(id);
         if let Some(glimpse) = self.clients.glimpses.take(id).filter(|_| has_no_copy) {
             let lacking = if glimpse.is_whole { Vec::new() } else { seen.to_vec() };
             return (self.with_own_writes(id, Some(glimpse.record)).unwrap_or_default(), lacking);
@@ -126,10 +137,14 @@ impl Replica {
         }
         let current = match target {
             Target::Edit(record) => {
-                let (copy, lacking) = self.copy_to_edit(record, draft.seen.as_deref().unwrap_or_default());
-                // A stocktake must say which amounts it takes the place of, and only a copy can tell. Without one it
-                // would have them taken off again, so the count that it names stays beside it for a person to settle.
-                let is_unsure = draft.may_recount() && self.clients.glimpses.may_have_shown_amounts(record);
+                let (mut copy, lacking) = self.copy_to_edit(record, draft.seen.as_deref().unwrap_or_default());
+                let counts = Counts::recall(&*self.disk, record).filter(|_| self.has_no_copy(record));
+                copy.fields.extend(counts.clone().unwrap_or_default());
+                // A stocktake must say which amounts it takes the place of. If the device has forgotten, they would be
+                // taken off again, so the count that it names stays beside it for a person to settle.
+                let is_forgotten = |field: &str| counts.as_ref().is_none_or(|counts| !counts.contains_key(field));
+                let is_unsure =
+                    draft.recounted().any(is_forgotten) && self.clients.glimpses.may_have_shown_amounts(record);
                 if !lacking.is_empty() && !is_unsure {
                     draft.seen_elsewhere = self.surely_shown(&lacking);
                 }
@@ -164,6 +179,7 @@ impl Replica {
             self.tell_hub(if record == id { ToHub::WatchNew(record) } else { ToHub::Watch(record) });
         }
         self.note_if_forgotten(record);
+        Counts::note_written(&mut *self.disk, &write.update);
 
         let written = Written { record, update: id, replaced: write.update.replaces.clone(), retried: false };
         if let Some((key, digest)) = key {

@@ -347,7 +347,7 @@ impl Replica {
         if passing {
             self.note_hole(slice.span);
         }
-        let new = self.log.add_slice(&mut *self.disk, slice, bytes)?;
+        let new = self.log.add_slice(&mut *self.disk, slice, bytes, Some(&self.roll))?;
         self.traffic(id).updates += new.len() as u64;
         self.last_slice = self.now;
         self.log_grew(&new);

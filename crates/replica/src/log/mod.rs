@@ -25,6 +25,7 @@ pub(crate) use self::verifying::{Verification, Verifying};
 use self::writers::Writers;
 use crate::Checks;
 use crate::fault::Fault;
+use crate::roll::Roll;
 use crate::rows::{Rows, encode, number_in};
 use crate::vector::{Heads, Place, Span, Stream, Vector};
 
@@ -55,7 +56,7 @@ pub(crate) struct Item {
     new_from: u32,
     /// Places whose update the log already had. A writer that is unsure hands an update in again.
     repeats: Vec<(u32, UpdateId)>,
-    /// About when its last entries were written.
+    /// About when its last entries were written. The default, if none of them dates the stream's news.
     written: Timestamp,
     /// It has only this device's own writes, as this device placed them.
     own: bool,
@@ -144,9 +145,7 @@ impl Log {
         self.vector.raise(stream, last);
         self.writers.heads.merge(&heads);
         self.early.extend(early);
-        if item.written != UNDATED || !self.written.contains_key(&stream) {
-            self.written.insert(stream, item.written);
-        }
+        self.written.insert(stream, later_date(self.last_written(stream), item.written));
         self.by_end.insert(Place { stream, n: last }, position);
         self.items.insert(position, item);
         self.next = self.next.max(position + 1);
@@ -228,21 +227,29 @@ impl Log {
     }
 
     /// Adds a verified slice that the vector admits. Returns the updates that are certainly new, in order.
+    /// The `roll` says which of them date the stream's news. Without one, all do.
     pub fn add_slice<'a>(
         &mut self,
         disk: &mut dyn Disk,
         slice: &'a Slice,
         bytes: &[u8],
+        roll: Option<&Roll>,
     ) -> Result<Vec<&'a Arc<Update>>, Fault> {
-        let (position, new) = self.shelve(disk, slice, Form::Sealed, bytes.len())?;
+        let (position, new) = self.shelve(disk, slice, Form::Sealed, bytes.len(), roll)?;
         disk.put(Table::Slices, &position.to_be_bytes(), bytes);
         Ok(new)
     }
 
     /// Adds a verified entry that the vector admits. Returns its update, if that is new.
-    pub fn add_entry(&mut self, disk: &mut dyn Disk, entry: &Entry, own: bool) -> Result<Option<Arc<Update>>, Fault> {
+    pub fn add_entry(
+        &mut self,
+        disk: &mut dyn Disk,
+        entry: &Entry,
+        own: bool,
+        roll: Option<&Roll>,
+    ) -> Result<Option<Arc<Update>>, Fault> {
         let (bytes, slice) = (encode(entry), Slice::from(entry));
-        let (position, new) = self.shelve(disk, &slice, Form::Loose { own }, bytes.len())?;
+        let (position, new) = self.shelve(disk, &slice, Form::Loose { own }, bytes.len(), roll)?;
         disk.put(Table::Loose, &position.to_be_bytes(), &bytes);
         self.loose.insert(entry.write.update.id, entry.place);
         Ok(new.into_iter().next().cloned())
@@ -254,6 +261,7 @@ impl Log {
         &Slice { span, ref needs, ref updates, ref firsts }: &'a Slice,
         form: Form,
         bytes: usize,
+        roll: Option<&Roll>,
     ) -> Result<(Position, Vec<&'a Arc<Update>>), Fault> {
         let new_from = self.vector.get(span.stream) + 1;
         let (mut heads, mut early, mut repeats, mut new) = (Heads::default(), Vec::new(), Vec::new(), Vec::new());
@@ -272,7 +280,8 @@ impl Log {
             }
             heads.add(id);
         }
-        let written = typical_time(updates.iter().map(Arc::as_ref));
+        let dates_news = |writer| roll.is_none_or(|roll| roll.dates_news(span.stream.0.device, writer));
+        let written = typical_time(updates.iter().map(Arc::as_ref).filter(|it| dates_news(it.id.writer.device)));
         let written = if self.wall.is_some_and(|now| is_in_the_future(written, now)) { UNDATED } else { written };
         let (sealed, own) = (matches!(form, Form::Sealed), matches!(form, Form::Loose { own: true }));
         let item = Item { span, needs: needs.clone(), sealed, bytes: bytes as u32, new_from, repeats, written, own };
@@ -324,9 +333,7 @@ impl Log {
                 None => merged = Some(shelved),
                 Some(merged) => {
                     merged.item.span.last = entry.place.n;
-                    if shelved.item.written != UNDATED {
-                        merged.item.written = shelved.item.written;
-                    }
+                    merged.item.written = later_date(merged.item.written, shelved.item.written);
                     merged.item.own &= shelved.item.own;
                     merged.item.repeats.extend(shelved.item.repeats);
                     merged.heads.merge(&shelved.heads);
@@ -415,6 +422,12 @@ impl Log {
         }
         true
     }
+}
+
+/// A stream keeps its last good date through items that have none.
+fn later_date(before: Timestamp, next: Timestamp) -> Timestamp {
+    let is_dated = |at| at != UNDATED && at != Timestamp::default();
+    if is_dated(next) || before == Timestamp::default() { next } else { before }
 }
 
 /// The median time of the last few updates, so that one wrong clock does not count.

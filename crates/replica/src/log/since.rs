@@ -151,7 +151,7 @@ mod tests {
         let mut entry = Entry::sign(&secret, Chain::default(), place, Vector::default(), handed);
         entry.proof.before =
             log.entry(disk, Place { n: place.n - 1, ..place }).map_or(Chain::default(), |it| it.head());
-        log.add_entry(disk, &entry, false).unwrap();
+        log.add_entry(disk, &entry, false, None).unwrap();
         place
     }
 
