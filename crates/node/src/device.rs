@@ -161,7 +161,7 @@ impl Device {
         }
     }
 
-    /// Answers reads from a full disk, with no links, for at least `least` and until the drive has some room.
+    /// Answers reads from a full disk, and hands its data over, for at least `least` and until the drive has some room.
     fn serve_reads(&mut self, unsaved: &Unsaved, least: Duration, had_store: bool) -> Result<(), DiskError> {
         let mut next_look = Instant::now() + least;
         'opening: loop {
@@ -173,18 +173,19 @@ impl Device {
                 let turned = self.read_only_turn(&mut replica, &mut clients, unsaved);
                 if turned != Ok(true) {
                     self.dismiss(clients, turned.as_ref().err().unwrap_or(&DiskError::Full));
+                    self.surroundings.reset(&DiskError::Full);
                     turned?;
                     continue 'opening;
                 }
                 let is_due = Instant::now() >= next_look;
                 if self.is_stopping || (is_due && floodline_store::has_space(&self.folder.path)) {
                     self.dismiss(clients, &DiskError::Full);
+                    self.surroundings.reset(&DiskError::Full);
                     return Ok(());
                 } else if is_due {
                     next_look = Instant::now() + REOPEN_EVERY;
                 }
-                let now = self.surroundings.now().steady;
-                let wake = replica.next_wake().map(|wake| Duration::from_millis(wake.0.saturating_sub(now.0)));
+                let wake = self.surroundings.patience(replica.next_wake());
                 self.bell.wait(Some(wake.unwrap_or(Duration::MAX).min(next_look - Instant::now())));
             }
         }
@@ -197,7 +198,7 @@ impl Device {
         clients: &mut Clients,
         unsaved: &Unsaved,
     ) -> Result<bool, DiskError> {
-        replica.tick(self.surroundings.now());
+        self.surroundings.deliver(replica);
         for _ in 0..self.carried_over.len() + self.errands.len() {
             match self.carried_over.pop().or_else(|| self.errands.try_recv().ok()) {
                 Some(Errand::Request(request, session, answer, call)) if only_reads(&request) => {
@@ -216,8 +217,8 @@ impl Device {
             }
         }
         let actions = replica.poll()?;
-        self.act(actions.into_iter().filter(|action| matches!(action, Action::Respond { .. })), clients);
-        Ok(true)
+        self.act(actions, clients);
+        self.surroundings.transmit(replica).map(|()| true)
     }
 
     /// A full disk fails only writes, so reads wait for the next replica.
@@ -265,7 +266,7 @@ impl Device {
     }
 
     /// The disk has been synced.
-    fn act(&mut self, actions: impl IntoIterator<Item = Action>, clients: &mut Clients) {
+    fn act(&mut self, actions: Vec<Action>, clients: &mut Clients) {
         clients.work.drain(..).for_each(|tell| tell(Ok(())));
         for action in actions {
             match action {

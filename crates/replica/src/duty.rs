@@ -75,8 +75,9 @@ impl Replica {
 
     pub(crate) fn welcomes(&self, bond: Bond, role: Role) -> bool {
         match bond {
+            _ if self.is_read_only => false,
             Bond::Camp => self.duty == Duty::Hub && !role.is_vehicle(),
-            Bond::Far => self.is_sequencing(),
+            Bond::Far | Bond::Handover => self.is_sequencing(),
             Bond::Aside => self.duty == Duty::Carrier || (self.duty == Duty::Hub && self.beacon().shuns.is_some()),
         }
     }

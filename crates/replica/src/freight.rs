@@ -32,10 +32,14 @@ use crate::{Millis, Replica};
 const LOAD_BYTES: usize = 512 << 10;
 
 /// One piece. The same thing makes the same bytes on every device.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Freight(#[serde(with = "serde_bytes")] Vec<u8>);
 
 impl Freight {
+    pub(crate) fn of_write(handed: Handed) -> Self {
+        Piece::Write(Box::new(handed)).into()
+    }
+
     pub fn bytes(&self) -> &[u8] {
         &self.0
     }
@@ -270,7 +274,7 @@ impl Replica {
     /// every slice that they depend on.
     fn load_write(&self, handed: Handed) -> Option<Freight> {
         let is_logged = self.me.role == Role::Shelter && self.has_logged(&handed);
-        (!is_logged).then(|| Piece::Write(Box::new(handed)).into())
+        (!is_logged).then(|| Freight::of_write(handed))
     }
 
     fn has_logged(&self, handed: &Handed) -> bool {
@@ -279,7 +283,7 @@ impl Replica {
     }
 
     /// A device whose disk is full cannot seal its log, so each loose entry goes as a slice of its own.
-    fn load_loose(&self, position: Position) -> Vec<Freight> {
+    pub(crate) fn load_loose(&self, position: Position) -> Vec<Freight> {
         let Some(entry) = self.disk.load::<Entry>(Table::Loose, &position.to_be_bytes()) else { return Vec::new() };
         let (span, entries) = (entry.place.into(), [entry]);
         let parcels =
@@ -287,11 +291,11 @@ impl Replica {
         [Piece::Slice(span, Slice::seal_next(&entries).1)].into_iter().chain(parcels).map(Freight::from).collect()
     }
 
-    fn load_slice(&self, position: Position, span: Span) -> Option<Freight> {
+    pub(crate) fn load_slice(&self, position: Position, span: Span) -> Option<Freight> {
         self.disk.get(Table::Slices, &position.to_be_bytes()).map(|bytes| Piece::Slice(span, bytes).into())
     }
 
-    fn load_parcel(&self, lot: Lot) -> Option<Freight> {
+    pub(crate) fn load_parcel(&self, lot: Lot) -> Option<Freight> {
         self.disk.get(Table::Parcels, &encode(&lot)).map(|bytes| Piece::Parcel(lot, bytes).into())
     }
 
@@ -334,11 +338,31 @@ impl Replica {
         if unloaded.new > 0 {
             // The rest of the drive may have a mark of "do not disclose" on somebody whom this part has brought.
             raise_doubt(&mut *self.disk, Doubt::Restoring);
-            self.cargo_changed();
-            self.review_wishes();
-            self.timers.set(Timer::PublishHoldings, self.now + Millis::seconds(1));
+            self.note_unloaded();
         }
         Some(unloaded)
+    }
+
+    /// Takes in a piece from a device whose disk is full. One that cannot be used must not hold up the rest.
+    pub(crate) fn unload_handed_over(&mut self, piece: &Freight) {
+        let outcome = match decode::<Piece>(&piece.0) {
+            Some(piece) if self.has_piece(&piece) => Ok(Outcome::Had),
+            Some(Piece::Slice(span, bytes)) => self.unload_slice(span, &bytes, Source::Trusted),
+            Some(Piece::Parcel(lot, bytes)) => self.unload_parcel(lot, &bytes, Source::Trusted),
+            Some(Piece::Write(handed)) => self.unload_write(*handed),
+            _ => Err(Fault::Garbled),
+        };
+        match outcome {
+            Ok(Outcome::New) => self.note_unloaded(),
+            Ok(_) => {}
+            Err(fault) => tracing::debug!("skipped part of a handover: {fault}"),
+        }
+    }
+
+    fn note_unloaded(&mut self) {
+        self.cargo_changed();
+        self.review_wishes();
+        self.timers.set(Timer::PublishHoldings, self.now + Millis::seconds(1));
     }
 
     /// All of the drive has been tried. `is_whole` is false if some of it was damaged, early, or too much for the disk.

@@ -19,6 +19,7 @@ mod foundering;
 mod freight;
 mod gossip;
 mod growth;
+mod handover;
 mod hearing;
 mod holdings;
 mod hollow;
@@ -65,6 +66,7 @@ use crate::exchange::{Backfill, Exchange, Partials};
 use crate::fault::Fault;
 use crate::foundering::Foundering;
 pub use crate::freight::{Bookmark, Consignment, Freight, Loaded, Source, Unloaded};
+use crate::handover::Handovers;
 use crate::hearing::Hearing;
 use crate::hollow::Hollow;
 use crate::hub::{Forsaken, Hub, StandIns, Waiting};
@@ -187,6 +189,7 @@ pub struct Replica {
     /// The last is read first: it came through a tunnel in the one before.
     inboxes: Vec<link::Inbox>,
     exchanges: BTreeMap<LinkId, Exchange>,
+    handovers: Handovers,
     partials: Partials,
     backfill: Backfill,
     /// Contacts in a row that ended before their summaries did.
@@ -280,6 +283,7 @@ impl Replica {
             repeating: Repeating::default(),
             last_handed: started,
             exchanges: BTreeMap::new(),
+            handovers: Handovers::default(),
             partials: Partials::default(),
             starved_contacts: 0,
             tally: Tally::default(),
@@ -435,8 +439,9 @@ impl Replica {
 
     fn ring(&mut self, timer: Timer) {
         match timer {
-            _ if self.is_read_only && timer != Timer::Requests => {}
             Timer::Greeting(link) | Timer::Overflow(link) => self.drop_link(link, Fault::Overloaded),
+            Timer::Duty | Timer::Unanswered(_) if self.is_read_only => self.review_handovers(),
+            _ if self.is_read_only && timer != Timer::Requests => {}
             Timer::Follow(link) => self.review_following(link),
             Timer::Duty | Timer::Unanswered(_) => self.choose_duty(),
             Timer::CheckOnHub => self.check_on_hub(),

@@ -125,7 +125,7 @@ pub struct Options {
     pub policy: Policy,
     /// Replicas in one process may share this, to check each signature once between them.
     pub checks: Checks,
-    /// For a disk whose commits save nothing. The replica shows what the disk has, and starts nothing of its own. The
-    /// host must give it no links, and only requests that read.
+    /// For a disk whose commits save nothing. The replica shows what the disk has and hands it over to its neighbours,
+    /// but takes in no data and pledges nothing. The host must give it only requests that read.
     pub is_read_only: bool,
 }

@@ -8,6 +8,7 @@ use floodline_api::{Create, Edit, Kind, RecordView, Reply, Request, Written};
 use floodline_disk::MemoryDisk;
 use floodline_fleet::{Applicant, Authority, Role};
 use floodline_record::{RecordId, Timestamp};
+use rand_chacha::rand_core::RngCore;
 use serde_json::{Value, json};
 
 use crate::link::message::Bond;
@@ -106,6 +107,17 @@ impl Testbed {
     pub fn gather(&mut self) {
         self.gathered = Some(Vec::new());
         self.spread_beacons();
+    }
+
+    /// Opens a device that has no links again, on the same disk.
+    pub fn restart(&mut self, device: usize, is_read_only: bool) {
+        let mut old = self.devices.remove(device);
+        old.poll().unwrap();
+        let (options, mut seed) = (Options { is_read_only, ..Options::default() }, [0; 32]);
+        old.rng.fill_bytes(&mut seed);
+        let now = Now { wall: old.wall, steady: self.now };
+        self.devices.insert(device, Replica::open(old.enrolment, old.disk, options, seed, now).unwrap());
+        self.beacons.remove(&Address(device as u64));
     }
 
     pub fn wait(&mut self, span: Millis) {

@@ -163,8 +163,7 @@ fn a_device_whose_drive_is_full_can_be_backed_up() {
 
 #[cfg(target_os = "linux")]
 #[test]
-#[should_panic(expected = "the write stayed on the full drive")]
-fn known_bug_a_device_whose_drive_is_full_hands_its_writes_on() {
+fn a_device_whose_drive_is_full_hands_its_writes_on() {
     let mut site = Site::with(&["desk,shelter,North", "phone,handheld,North"]);
     site.tune(&["desk", "phone"], radio());
     let pid = serve_limited(&mut site, "phone", "unlimited");

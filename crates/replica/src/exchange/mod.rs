@@ -233,7 +233,7 @@ impl Replica {
                     || self.links.get(&id).is_some_and(|link| self.now - link.opened >= HUB_FIRST)
             }
             Some(Bond::Aside) => self.me.role == Role::Shelter || self.could_stop_a_gap(),
-            None => false,
+            Some(Bond::Handover) | None => false,
         }
     }
 

@@ -89,7 +89,7 @@ impl Replica {
     }
 
     fn say_hello(&mut self, id: LinkId, bond: Bond) {
-        if bond != Bond::Camp {
+        if matches!(bond, Bond::Far | Bond::Aside) {
             self.prepare_for_contact(bond);
         }
         let dialled = self.links.get(&id).is_some_and(|link| link.address.is_some());
@@ -133,7 +133,11 @@ impl Replica {
 
     /// An aside has an exchange only if one of the two is a vehicle.
     fn open_exchange(&mut self, id: LinkId, shared: Shared) {
-        let is_due = |peer: &Peer| peer.bond == Bond::Far || peer.role.is_vehicle() || self.me.role.is_vehicle();
+        let is_due = |peer: &Peer| match peer.bond {
+            Bond::Far => true,
+            Bond::Camp | Bond::Aside => peer.role.is_vehicle() || self.me.role.is_vehicle(),
+            Bond::Handover => false,
+        };
         if self.peer(id).is_some_and(is_due) {
             self.start_exchange(id, shared);
         }
@@ -161,6 +165,7 @@ impl Replica {
             (Bond::Camp, true) => self.attach(Some(id)),
             (Bond::Camp, false) => self.admit_member(id, laden, room),
             (_, true) => {}
+            (Bond::Handover, false) => self.invite_handover(id),
             (_, false) => self.open_exchange(id, shared),
         }
         if bond == Bond::Far {

@@ -14,6 +14,7 @@ use super::tunnel::Tunnel;
 use crate::board::{Notice, Versions};
 use crate::client::{HorizonChanges, Known, Seen};
 use crate::custody::{Receipt, Standing};
+use crate::handover::Handover;
 use crate::holdings::{Lane, Lot};
 use crate::index::Match;
 use crate::log::{Base, Entry, Handed, Write};
@@ -42,6 +43,7 @@ pub(crate) enum Message {
     Tunnel(Tunnel),
     /// On a link through a repeater: how many of your bytes have come.
     Received(u64),
+    Handover(Handover),
 }
 
 /// A shorter message gains too little from packing. A longer one has more than a write in it.
@@ -74,6 +76,8 @@ pub(crate) enum Bond {
     /// A device in a camp and a vehicle, for what the hub cannot pass between them. Or a device and
     /// another hub, only to hear that its own has been revoked.
     Aside,
+    /// A device whose disk takes no writes, and a hub or a vehicle that it gives its data to.
+    Handover,
 }
 
 /// It goes in the handshake. The end that was dialled sends it before it knows who is asking, so it tells nothing of records.

@@ -239,6 +239,7 @@ impl Replica {
     }
 
     pub(crate) fn dispatch(&mut self, id: LinkId, message: Message) -> Result<(), Fault> {
+        let is_handover = self.peer(id).is_some_and(|peer| peer.bond == Bond::Handover);
         match message {
             Message::Hello(hello) => self.greet(id, hello),
             _ if id != LOCAL && !self.links.get(&id).is_some_and(|link| link.greeted) => Err(Fault::OutOfTurn),
@@ -246,7 +247,11 @@ impl Replica {
                 self.compare_rolls(id, versions);
                 Ok(())
             }
+            Message::Notice(notice) if is_handover && !notice.pin.0.is_about_the_roll() => Err(Fault::OutOfTurn),
             Message::Notice(notice) => self.take_notice(id, notice),
+            Message::Handover(message) if is_handover => self.take_handover(id, message),
+            Message::Handover(_) => Err(Fault::OutOfTurn),
+            Message::Tunnel(_) if is_handover => Err(Fault::OutOfTurn),
             Message::Exchange(message) => self.trade(id, message).or_else(|fault| self.skip_item(id, fault)),
             Message::ToHub(message) => self.serve(id, message),
             Message::ToMember(message) if self.upstream == Some(id) => self.heed(message),
@@ -289,6 +294,7 @@ impl Replica {
             Message::Exchange(
                 Trade::Entry(_) | Trade::Waiting(_) | Trade::Hold(_) | Trade::Carried(_) | Trade::Overtaking(_),
             ) => traffic.bodies += bytes,
+            Message::Handover(_) => traffic.bodies += bytes,
             Message::Ping | Message::Pong | Message::Received(_) => traffic.bookkeeping += bytes,
             // Its bytes are counted on the link that they make.
             Message::Tunnel(_) => {}
