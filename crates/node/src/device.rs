@@ -202,7 +202,7 @@ impl Device {
         for _ in 0..self.carried_over.len() + self.errands.len() {
             match self.carried_over.pop().or_else(|| self.errands.try_recv().ok()) {
                 Some(Errand::Request(request, session, answer, call)) if only_reads(&request) => {
-                    clients.ask(replica, request, session, Client { answer, call, read: None });
+                    clients.ask(replica, *request, session, Client { answer, call, read: None });
                 }
                 Some(Errand::Work(work)) => match unsaved.refuse_during(|| work(Ok(replica))) {
                     (tell, refused) if refused.is_empty() => clients.work.extend(tell),
@@ -225,7 +225,9 @@ impl Device {
     fn dismiss(&mut self, clients: Clients, failure: &DiskError) {
         for Client { answer, call, read } in clients.requests.into_values() {
             match read.filter(|_| *failure == DiskError::Full) {
-                Some((request, session)) => self.carried_over.push(Errand::Request(request, session, answer, call)),
+                Some((request, session)) => {
+                    self.carried_over.push(Errand::Request(Box::new(request), session, answer, call))
+                }
                 None => drop(answer.send(Err(failure.clone().into()))),
             }
         }
@@ -249,7 +251,7 @@ impl Device {
             match errand {
                 Errand::Request(request, session, answer, call) => {
                     calls_due = calls_due.saturating_sub(call.iter().len());
-                    clients.ask(replica, request, session, Client { answer, call, read: None });
+                    clients.ask(replica, *request, session, Client { answer, call, read: None });
                 }
                 Errand::TurnedAway(call) => {
                     calls_due = calls_due.saturating_sub(1);

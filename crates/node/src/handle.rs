@@ -39,7 +39,7 @@ pub(crate) type Work = Box<dyn FnOnce(Result<&mut Replica, Unavailable>) -> Opti
 
 pub(crate) enum Errand {
     /// With its number, if it is one of the lab's calls.
-    Request(Request, Option<Session>, Answer<Response>, Option<u64>),
+    Request(Box<Request>, Option<Session>, Answer<Response>, Option<u64>),
     /// One of the lab's calls was refused before it could become a request.
     TurnedAway(u64),
     Work(Work),
@@ -71,7 +71,7 @@ impl Handle {
         number: Option<u64>,
     ) -> Result<Response, Unavailable> {
         let (answer, answered) = oneshot::channel();
-        self.send(Errand::Request(request, session, answer, number)).await?;
+        self.send(Errand::Request(Box::new(request), session, answer, number)).await?;
         answered.await.unwrap_or(Err(Unavailable::Stopped))
     }
 

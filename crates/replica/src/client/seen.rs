@@ -127,6 +127,7 @@ impl Replica {
 
     /// For a disk that was read while it could not record what was shown. Later writes depend on the whole view.
     pub fn assume_all_was_shown(&mut self) {
+        Counts::forget(&mut *self.disk);
         let mut seen = self.sights.seen.clone();
         seen.base.merge(self.view_frontier());
         self.replace_seen(seen);
