@@ -11,7 +11,7 @@ imported.
 **Fix.** The field `imported-export` holds the last imported copy of an exported row, with its version. A row of that version is compared with that
 copy.
 
-**Cost.** An untouched copy of the export cannot be told from one that was corrected back, so it too undoes the edit. The import says so in a remark
-on that row.
+**Cost.** An untouched copy of the export cannot be told from one that was corrected back. So a cell goes back only if the rest of its file
+[shows that the file is the later one](bug-older-copy-undoes-a-later-one.md). Otherwise the row is named and the import fails, and a child's age is kept as a dispute.
 
-**Test.** `an_export_can_be_edited_again_and_put_back_after_it_has_been_imported` in crates/lab/tests/desk/sheets.rs.
+**Test.** `an_export_can_be_edited_again_and_a_cell_that_is_put_back_is_never_ignored` in crates/lab/tests/desk/sheets.rs.

@@ -210,6 +210,9 @@ pub struct Age {
 pub struct ValueView {
     /// For a count, with every amount added. Null for a removal.
     pub value: Value,
+    /// For a count that amounts have changed: the number that it was set to, or 0 if it was unset.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub counted: Option<i64>,
     /// The field was unset, concurrently with its other values.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub removed: bool,

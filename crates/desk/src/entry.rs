@@ -241,11 +241,14 @@ impl Entry {
         self.names = distinct(texts("name").chain(aliases.flat_map(|field| texts(field))));
         self.statuses = distinct(texts("status").flat_map(|it| it.split(OR).map(String::from).collect::<Vec<_>>()));
         self.disputed |= self.statuses.len() > 1;
-        self.ages = match view.pending.iter().any(|field| field == "age") {
+        // Any device can add an amount to an age, and the sum does not say which did.
+        let has_amounts = values(view, "age").any(|age| age.counted.is_some() || age.by.is_none());
+        self.ages = match has_amounts || view.pending.iter().any(|field| field == "age") {
             true => Age::Unclear,
             false => Age::of(values(view, "age").map(|value| &value.value)),
         };
         self.sex = undisputed(texts("sex"));
+        self.revoked |= view.revoked;
         self.disputed |= ["name", "status", "age", "sex"].iter().any(|field| is_disputed(view, field));
         self.has_trusted_traits = is_trusted(view, "age") && is_trusted(view, "sex");
 

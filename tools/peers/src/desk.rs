@@ -49,7 +49,16 @@ impl Desk {
 
 fn view(id: UpdateId, create: &Update) -> RecordView {
     let shown = |value| {
-        vec![ValueView { value, removed: false, by: Some(id), device: None, at: 0, revoked: false, by_shelter: false }]
+        vec![ValueView {
+            value,
+            counted: None,
+            removed: false,
+            by: Some(id),
+            device: None,
+            at: 0,
+            revoked: false,
+            by_shelter: false,
+        }]
     };
     RecordView {
         camp: None,

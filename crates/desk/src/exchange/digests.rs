@@ -1,17 +1,10 @@
-//! What a file last said. Comparing with that, and not with the current values, tells a change in the file from a
-//! change at the desk, so that importing again undoes nobody's work.
+//! Short stand-ins for a row's cells, by which an import tells which of them have changed in the file.
 
-use floodline_api::RecordView;
+use floodline_api::{RecordView, UpdateId};
 use serde_json::Value;
 
-use crate::fields::{seen, text};
+use crate::fields::text;
 use crate::fingerprint;
-
-/// The mark that holds the digests of the row from which a guest or a supply was last imported.
-pub const IMPORTED: &str = "imported";
-/// The same for a row of an export of that guest or supply, with the export's version. It is kept apart, so that
-/// importing an export does not make the desk forget what a sheet said.
-pub const EDITED: &str = "imported-export";
 
 /// A cell this short stands for itself. Any other has a longer digest.
 const MAX_PLAIN_BYTES: usize = 8;
@@ -43,26 +36,14 @@ impl<const N: usize> Digests<N> {
         vec![self.to_text()].into()
     }
 
-    /// An exported row's `version`. It also names the latest import of an edited export, from its `EDITED` field, so
-    /// that a later export is not taken for a copy of that one when their cells happen to be the same.
-    pub fn to_version(&self, view: &RecordView, field: &str) -> String {
-        let imports: Vec<_> = seen(view, |name| name == field).iter().map(ToString::to_string).collect();
-        match imports.is_empty() {
+    /// An exported row's `version`. It also names the updates behind the row, so that a later export is not taken for
+    /// a copy of an earlier one when their cells happen to be the same.
+    pub fn to_version(&self, updates: &[UpdateId]) -> String {
+        let updates: Vec<_> = updates.iter().map(ToString::to_string).collect();
+        match updates.is_empty() {
             true => self.to_text(),
-            false => format!("{}-{}", self.to_text(), digest(&imports.join(" "))),
+            false => format!("{}-{}", self.to_text(), digest(&updates.join(" "))),
         }
-    }
-
-    /// What an `EDITED` field says that copies of the row with this version held when they were last imported.
-    pub fn edits_in(version: &str, view: &RecordView, field: &str) -> Vec<Self> {
-        let (version, values) = (digest(version), view.fields.get(field).into_iter().flatten());
-        let edits = values.filter(|edit| edit.value[1] == version);
-        edits.filter_map(|edit| Self::parse(edit.value[0].as_str()?)).collect()
-    }
-
-    /// The value of an `EDITED` field.
-    pub fn as_edit_of(&self, version: &str) -> Value {
-        vec![self.to_text(), digest(version)].into()
     }
 
     /// The letter keeps a spreadsheet from taking it for a number.

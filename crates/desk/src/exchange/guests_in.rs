@@ -10,10 +10,12 @@ use floodline_names::{LIKELY, similarity};
 use serde_json::{Map, Value};
 use tokio::sync::mpsc::Receiver;
 
-use super::digests::{Digests, EDITED, IMPORTED, digest};
+use super::digests::{Digests, digest};
+use super::history::{Ancestors, EDITED, History, IMPORTED, remember, stored};
 use super::sheet::Row;
 use super::sheet_out::guest_notes;
 use super::{Fate, Import, label};
+use crate::age::Age;
 use crate::entry::{EntryId, NOTES, SINCE};
 use crate::fields::{field, seen, text, values_here};
 use crate::people::keep_check_in;
@@ -31,6 +33,8 @@ const BED: usize = 5;
 const NOTED: usize = 6;
 type Cells = Digests<{ CELLS.len() }>;
 
+/// An earlier release numbered the rows of one file that had the same name and age. This many of them are known again.
+const MAX_OLD_NAMESAKES: usize = 4;
 /// With more than this waiting for the end of the file, the rows are applied at once.
 const MAX_WAITING_BYTES: usize = 16 << 20;
 
@@ -45,21 +49,22 @@ struct Guest<'a> {
     roster: &'a RecordView,
     /// Missing if they have checked out, or their details have not arrived.
     details: Option<Map<String, Value>>,
-    imported: Vec<Cells>,
+    imported: History<{ CELLS.len() }>,
 }
 
 impl<'a> Guest<'a> {
     fn new(roster: &'a RecordView, id: EntryId) -> Self {
         let values = id.guest_field().and_then(|field| roster.fields.get(&field)).into_iter().flatten();
         let details = values.into_iter().find(|value| !value.removed).map(|value| details(&value.value));
-        Self { imported: Cells::all_in(roster, &id.mark(IMPORTED)).collect(), id, roster, details }
+        Self { imported: History::of_sheets(roster, &id), id, roster, details }
     }
 
     fn all_on(roster: &'a RecordView) -> impl Iterator<Item = Self> {
-        let ids = roster.fields.keys().filter_map(|field| match field.starts_with(GUEST) {
-            true => Some(EntryId::of_field(roster.id, field)),
-            false => [IMPORTED, EDITED, SINCE].iter().find_map(|mark| EntryId::with_mark(roster.id, field, mark)),
-        });
+        let ids =
+            roster.fields.keys().chain(roster.departed.keys()).filter_map(|field| match field.starts_with(GUEST) {
+                true => Some(EntryId::of_field(roster.id, field)),
+                false => [IMPORTED, EDITED, SINCE].iter().find_map(|mark| EntryId::with_mark(roster.id, field, mark)),
+            });
         ids.filter(|id| id.guest.is_some()).collect::<BTreeSet<_>>().into_iter().map(|id| Self::new(roster, id))
     }
 
@@ -90,6 +95,13 @@ struct Listed {
     as_exported: Option<Cells>,
     /// Where a new guest's field gets its name from, so that two devices which import one row write one guest.
     identity: String,
+    /// The fields that an earlier release may have given this row's guest.
+    old_fields: Vec<String>,
+}
+
+/// The names that a new guest's field may have, in the order in which they are tried.
+fn fields_for(identity: &str) -> impl Iterator<Item = String> {
+    (0..).map(move |nth: u32| format!("{GUEST}{}", &fingerprint([identity, &nth.to_string()])[..10]))
 }
 
 impl Listed {
@@ -117,18 +129,20 @@ impl Listed {
             cells: Cells::of(CELLS.map(|cell| row.get(cell))),
             exported_from: row.get("id").parse().ok().filter(|id: &EntryId| id.guest.is_some()),
             as_exported: Cells::parse(row.get("version")),
+            old_fields: fields_for(&identity).take(MAX_OLD_NAMESAKES).collect(),
             identity,
             row,
         }
     }
 
-    fn fields(&self) -> impl Iterator<Item = String> {
-        (0..).map(|nth: u32| format!("{GUEST}{}", &fingerprint([&*self.identity, &nth.to_string()])[..10]))
-    }
-
     /// An earlier release left no digests, but named a guest's field for the row that it came from.
     fn was_imported_as(&self, guest: &Guest) -> bool {
-        guest.imported.is_empty() && self.fields().next() == guest.id.guest_field()
+        guest.imported.is_empty() && self.old_fields.contains(&guest.field())
+    }
+
+    /// Whether some sheet has had this very row for the guest.
+    fn was_listed_as(&self, guest: &Guest) -> bool {
+        guest.imported.all().any(|cells| *cells == self.cells)
     }
 
     /// Whether each cell that the file has is as in `earlier`.
@@ -146,12 +160,27 @@ impl Listed {
         id.mark(if self.export_of(id).is_some() { EDITED } else { IMPORTED })
     }
 
+    /// The rows that this row's sheet, or the copies of its export, have had for a guest.
+    fn history(&self, guest: &Guest) -> History<{ CELLS.len() }> {
+        match self.export_of(&guest.id) {
+            Some(exported) => History::of_export(guest.roster, &guest.id, &self.row, exported),
+            None => guest.imported.clone(),
+        }
+    }
+
     /// The row as it was before it was changed in the file, if that is known: as last imported, or else as exported.
     fn base(&self, guest: &Guest) -> Option<Cells> {
-        let exported = self.export_of(&guest.id);
-        let edits = exported.map(|_| Cells::edits_in(self.row.get("version"), guest.roster, &self.mark(&guest.id)));
-        let earlier = edits.as_ref().unwrap_or(&guest.imported);
-        earlier.iter().find(|cells| self.repeats(cells)).or(earlier.first()).or(exported).cloned()
+        let history = self.history(guest);
+        history.last().find(|cells| self.repeats(cells)).or(history.last().next()).cloned()
+    }
+
+    /// Whether a cell that has changed in the file is back at a value that an earlier row had.
+    fn goes_back(&self, history: &History<{ CELLS.len() }>, at: usize) -> bool {
+        let has_the_value = |earlier: &Cells| earlier.0[at] == self.cells.0[at];
+        match at {
+            NOTED => history.earlier_notes(&self.row).any(has_the_value),
+            _ => history.earlier(&self.row).any(has_the_value),
+        }
     }
 
     /// What this row would make of one of a guest's cells.
@@ -200,7 +229,7 @@ impl Listed {
             is_as_before(at) || (guest.details.is_some() && is_current())
         };
         let has_id = !row.get("id").is_empty();
-        if self.was_imported_as(guest) {
+        if self.was_imported_as(guest) || self.was_listed_as(guest) {
             return true;
         }
         if self.exported_from.as_ref() == Some(&guest.id) || (has_id && is_as_before(ID)) {
@@ -208,7 +237,7 @@ impl Listed {
             let is_named_as_exported = self.export_of(&guest.id).is_some_and(|it| it.0[NAME] == self.cells.0[NAME]);
             return is_same(NAME) || is_named_as_exported || is_respelt();
         }
-        if has_id && (self.exported_from.is_some() || guest.imported.iter().any(|cells| !cells.0[ID].is_empty())) {
+        if has_id && (self.exported_from.is_some() || guest.imported.last().any(|cells| !cells.0[ID].is_empty())) {
             return false;
         }
         let agrees = |at: usize| is_same(at) || row.get(CELLS[at]).is_empty() || guest.current(CELLS[at]).is_empty();
@@ -218,7 +247,7 @@ impl Listed {
     /// Whether the name is all that this row has in common with a guest who has another bed.
     fn shares_only_a_name(&self, guest: &Guest, changes: &[usize]) -> bool {
         let has_no_traits = self.row.get("id").is_empty() && self.row.get("age").is_empty();
-        has_no_traits && changes.contains(&BED) && !guest.current("bed").is_empty()
+        has_no_traits && !self.was_listed_as(guest) && changes.contains(&BED) && !guest.current("bed").is_empty()
     }
 
     fn value(&self, cell: &str) -> Value {
@@ -228,7 +257,7 @@ impl Listed {
     }
 
     /// Puts these cells into a guest's details, and gives the edit that stores them.
-    fn edit(&self, id: &EntryId, guest: Option<&Guest>, cells: &[usize]) -> Edit {
+    fn edit(&self, import: &Import, id: &EntryId, guest: Option<&Guest>, cells: &[usize]) -> Edit {
         let mut details = guest.and_then(|guest| guest.details.clone()).unwrap_or_default();
         let (mut edit, before, base) = (Edit::default(), details.clone(), guest.and_then(|guest| self.base(guest)));
         for &at in cells {
@@ -247,9 +276,9 @@ impl Listed {
         for at in (0..CELLS.len()).filter(|&at| !self.row.has(CELLS[at])) {
             digests.0[at] = base.as_ref().map(|base| base.0[at].clone()).unwrap_or_default();
         }
-        let remembered =
-            self.export_of(id).map_or_else(|| digests.to_value(), |_| digests.as_edit_of(self.row.get("version")));
-        edit.set.insert(self.mark(id), remembered);
+        let mark = self.mark(id);
+        let stored = stored(&self.row, &digests, &import.id, &mark, None);
+        remember(&mut edit, guest.map(|guest| guest.roster), &mark, stored);
         edit
     }
 }
@@ -267,6 +296,7 @@ struct Rosters<'a> {
     kept_apart: BTreeSet<String>,
     /// Some row was already here, so the file is a new version of a list, and not a list of other people.
     is_a_known_list: bool,
+    ancestors: Ancestors,
 }
 
 pub async fn import(import: &Import, mut rows: Receiver<Outcome<Row>>) -> Outcome<()> {
@@ -276,8 +306,8 @@ pub async fn import(import: &Import, mut rows: Receiver<Outcome<Row>>) -> Outcom
         let roster = import.device.filled_in(roster, |field| field == "place").await?;
         by_place.entry(label([&*field(&roster, "place")])).or_default().push(roster.id);
         let place = digest(&field(&roster, "place"));
-        for cells in Guest::all_on(&roster).flat_map(|guest| guest.imported) {
-            if cells.0[PLACE] != place && import.is_of_this_camp(&roster) {
+        for guest in Guest::all_on(&roster).filter(|_| import.is_of_this_camp(&roster)) {
+            for cells in guest.imported.all().filter(|cells| cells.0[PLACE] != place) {
                 renamed.entry(cells.0[PLACE].clone()).or_default().insert(roster.id);
             }
         }
@@ -290,6 +320,7 @@ pub async fn import(import: &Import, mut rows: Receiver<Outcome<Row>>) -> Outcom
         ids_met: BTreeSet::new(),
         kept_apart: BTreeSet::new(),
         is_a_known_list: false,
+        ancestors: Ancestors::default(),
     };
     let (mut waiting, mut bytes) = (Vec::<Listed>::new(), 0);
     loop {
@@ -374,18 +405,19 @@ impl Rosters<'_> {
                 renamed.push(self.import.read(roster).await?);
             }
         }
-        let was_listed_there = |guest: &Guest| guest.imported.iter().any(|cells| cells.0[PLACE] == *place);
+        let was_listed_there = |guest: &Guest| guest.imported.all().any(|cells| cells.0[PLACE] == *place);
         let guests = named.into_iter().chain(ours.iter().flat_map(Guest::all_on));
         let guests = guests.chain(renamed.iter().flat_map(Guest::all_on).filter(was_listed_there)).filter(is_unclaimed);
         let candidates = guests.filter(|guest| listed.could_be(guest)).map(|guest| (listed.changes(&guest), guest));
         let closest = candidates.min_by_key(|(changes, guest)| (changes.len(), guest.details.is_none()));
-        let is_imported = |guest: &Guest| is_unclaimed(guest) && guest.imported.contains(&listed.cells);
+        let is_imported = |guest: &Guest| is_unclaimed(guest) && listed.was_listed_as(guest);
         let elsewhere = others.iter().flat_map(Guest::all_on).find(is_imported);
 
         match (closest, elsewhere) {
             (Some((changes, guest)), _) if changes.is_empty() => {
                 self.claimed.insert(guest.id.clone());
                 self.is_a_known_list = true;
+                self.ancestors.learn(&listed.history(&guest), |cells| listed.repeats(cells));
                 self.confirm(listed, &guest).await?;
                 Ok(Some(Fate::AlreadyHere))
             }
@@ -417,9 +449,10 @@ impl Rosters<'_> {
         if listed.keeps_later_notes(guest) {
             self.import.remark(listed.row.line, say!("exchange.later_notes_kept"));
         }
-        if !self.import.dry_run && !base.is_some_and(|base| listed.repeats(&base)) {
-            let seen = seen(guest.roster, |field| field == listed.mark(&guest.id));
-            let edit = listed.edit(&guest.id, Some(guest), &[]);
+        let is_known = base.is_some_and(|it| listed.repeats(&it)) && listed.history(guest).has_version_of(&listed.row);
+        if !self.import.dry_run && !is_known {
+            let edit = listed.edit(self.import, &guest.id, Some(guest), &[]);
+            let seen = seen(guest.roster, |field| edit.set.contains_key(field));
             self.import.device.edit(guest.id.record, edit, seen, random_text()).await?;
         }
         Ok(())
@@ -430,9 +463,25 @@ impl Rosters<'_> {
         if guest.details.is_none() {
             return Err(Problem::invalid(say!("exchange.not_on_the_roster")));
         }
-        let base = base.as_ref();
-        let is_changed_here = |at: usize| base.is_some_and(|base| base.0[at] != digest(&guest.current(CELLS[at])));
-        let is_contested = changes.iter().any(|&at| CELLS[at] != "notes" && is_changed_here(at));
+        let history = listed.history(guest);
+        let is_in_doubt = |at: &usize| listed.goes_back(&history, *at) && !self.ancestors.have_seen(&history);
+        let in_doubt: Vec<_> = changes.iter().copied().filter(is_in_doubt).collect();
+        // A row that is left out could leave a child listed as an adult, whose place the kiosk would give.
+        let is_child = |age: &str| Age::of([&age.into()].into_iter()).suggests_a_child();
+        let may_be_a_child =
+            in_doubt.contains(&AGE) && is_child(listed.row.get("age")) && !is_child(&guest.current("age"));
+        if !in_doubt.is_empty() && !may_be_a_child {
+            let values: Vec<_> =
+                in_doubt.iter().map(|&at| format!("{}: {}", CELLS[at], guest.current(CELLS[at]))).collect();
+            let advice = say!("exchange.guest_goes_back", name = guest.current("name"), values = values.join(", "));
+            return Err(Problem::invalid(advice));
+        }
+        // An earlier release did not store its row, so either the file or the desk may have changed since.
+        let is_changed_here = |at: usize| match &base {
+            Some(base) => base.0[at] != digest(&guest.current(CELLS[at])),
+            None => listed.was_imported_as(guest) && !guest.current(CELLS[at]).is_empty(),
+        };
+        let is_contested = may_be_a_child || changes.iter().any(|&at| at != NOTED && is_changed_here(at));
         let keeps_notes = listed.keeps_later_notes(guest);
         if keeps_notes {
             self.import.remark(listed.row.line, say!("exchange.later_notes_kept"));
@@ -440,24 +489,26 @@ impl Rosters<'_> {
         let replaced = changes.iter().filter(|&&at| at != NOTED || !keeps_notes);
         let replaced = replaced.map(|&at| (CELLS[at], guest.current(CELLS[at]))).filter(|it| !it.1.is_empty());
         let replaced: Vec<_> = replaced.map(|(cell, was)| format!("{cell}: {was}")).collect();
-        if is_contested {
+        if is_contested && !may_be_a_child {
             self.import.remark(listed.row.line, say!("exchange.both_kept"));
-        } else if !replaced.is_empty() {
+        } else if !is_contested && !replaced.is_empty() {
             let remark = say!("exchange.replaces", name = guest.current("name"), values = replaced.join(", "));
             self.import.remark(listed.row.line, remark);
         }
-        if listed.export_of(&guest.id).is_some_and(|it| changes.iter().any(|&at| it.0[at] == listed.cells.0[at])) {
-            self.import.remark(listed.row.line, say!("exchange.put_back"));
-        }
         if !dry_run {
-            let mut seen = seen(guest.roster, |field| field == listed.mark(&guest.id) || field == guest.id.mark(NOTES));
+            let edit = listed.edit(self.import, &guest.id, Some(guest), changes);
+            let is_rewritten = |field: &str| field != guest.field() && edit.set.contains_key(field);
+            let mut seen = seen(guest.roster, |field| is_rewritten(field) || field == guest.id.mark(NOTES));
             // Only the value that this one was built on is replaced. Another may have other details.
             let built_on = guest.roster.fields[&guest.field()].iter().find(|value| !value.removed);
             let built_on = built_on.and_then(|value| value.by);
             seen.retain(|by| Some(*by) != built_on);
             seen.extend(built_on.filter(|_| !is_contested));
             keep_check_in(device, &guest.id).await?;
-            device.edit(guest.id.record, listed.edit(&guest.id, Some(guest), changes), seen, random_text()).await?;
+            device.edit(guest.id.record, edit, seen, random_text()).await?;
+        }
+        if may_be_a_child {
+            return Err(Problem::invalid(say!("exchange.age_goes_back", name = guest.current("name"))));
         }
         Ok(Fate::Changed)
     }
@@ -476,10 +527,11 @@ impl Rosters<'_> {
         let is_free = |field: &String| {
             ours.is_none_or(|roster| {
                 let marks = EntryId::of_field(roster.id, field).mark("");
-                roster.fields.keys().chain(&roster.pending).all(|other| other != field && !other.starts_with(&marks))
+                let mut fields = roster.fields.keys().chain(&roster.pending).chain(roster.departed.keys());
+                fields.all(|other| other != field && !other.starts_with(&marks))
             })
         };
-        let field = listed.fields().find(is_free).expect("the numbers do not run out");
+        let field = fields_for(&listed.identity).find(is_free).expect("the numbers do not run out");
         let filled: Vec<_> = (NAME..CELLS.len()).filter(|&at| !listed.row.get(CELLS[at]).is_empty()).collect();
         let roster = match ours {
             Some(roster) => roster.id,
@@ -491,7 +543,7 @@ impl Rosters<'_> {
             }
         };
         let id = EntryId::of_field(roster, &field);
-        device.edit(roster, listed.edit(&id, None, &filled), Vec::new(), random_text()).await?;
+        device.edit(roster, listed.edit(self.import, &id, None, &filled), Vec::new(), random_text()).await?;
         self.claimed.insert(id);
         Ok(Fate::Added)
     }

@@ -6,6 +6,7 @@ mod csv;
 mod digests;
 mod download;
 mod guests_in;
+mod history;
 mod pfif;
 mod pfif_in;
 mod pfif_out;
@@ -25,9 +26,9 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio_util::io::{StreamReader, SyncIoBridge};
 
-pub(crate) use self::digests::{EDITED, IMPORTED};
 pub use self::download::Exported;
 pub(crate) use self::download::{Exports, export};
+pub(crate) use self::history::is_history;
 use crate::Desk;
 use crate::device::Device;
 use crate::problem::{Outcome, Problem};
@@ -96,6 +97,8 @@ struct Import {
     device: Device,
     dry_run: bool,
     now: i64,
+    /// Stored with each row of a sheet, so that a later file can be shown to be made from this one.
+    id: String,
 }
 
 impl Import {
@@ -205,7 +208,7 @@ pub(crate) async fn import(
         progress if progress.running => return Err(Problem::new(StatusCode::CONFLICT, say!("exchange.one_at_a_time"))),
         mut progress => *progress = Progress { running: true, dry_run, ..Progress::default() },
     }
-    let import = Import { desk, device, dry_run, now };
+    let import = Import { desk, device, dry_run, now, id: crate::random_text()[..8].into() };
     let outcome = match subject {
         Subject::People => pfif_in::import(&import, import.rows(body, pfif::parse)).await,
         Subject::Rosters => guests_in::import(&import, import.rows(body, sheet::parse_guests)).await,

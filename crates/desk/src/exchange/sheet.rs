@@ -127,6 +127,11 @@ impl Row {
         notes.join("; ")
     }
 
+    /// Stands for the columns that the notes are made from.
+    pub fn note_columns(&self) -> String {
+        crate::fingerprint(self.note_labels.iter().map(String::as_str))[..4].into()
+    }
+
     pub fn bytes(&self) -> usize {
         self.cells.values().chain(&self.note_labels).map(|cell| cell.len() + 100).sum()
     }

@@ -3,13 +3,14 @@
 use floodline_api::{GUEST, Kind, RecordView, ValueView};
 use serde_json::{Map, Value};
 
-use super::digests::{Digests, EDITED};
+use super::digests::Digests;
 use super::download::{Download, Lack};
 use super::guests_in::details;
+use super::history::EDITED;
 use super::sheet::{GUESTS, SUPPLIES, headings, line};
 use crate::device::Device;
 use crate::entry::{CHECKED_OUT, Entry, EntryId, NOTES, has_expired, rfc_3339};
-use crate::fields::{field, text};
+use crate::fields::{field, seen, text};
 use crate::privacy::Screen;
 use crate::problem::Outcome;
 use crate::words::term;
@@ -71,8 +72,10 @@ fn guest_row(roster: &RecordView, id: &EntryId) -> String {
     let place = roster.value("place").cloned().unwrap_or_default();
     let others = other_values(roster, &name, &value).into_iter().chain(other_values(roster, "place", &place));
     let disputed = on_one_line(others.map(account));
-    let (mark, id, place) = (id.mark(EDITED), id.to_string(), text(&place));
-    let version = Digests::of([&id, &place, &guest, &age, &sex, &bed, &notes]).to_version(roster, &mark);
+    let sources = [name, id.mark(NOTES), id.mark(EDITED)];
+    let updates = seen(roster, |field| sources.iter().any(|source| source == field));
+    let (id, place) = (id.to_string(), text(&place));
+    let version = Digests::of([&id, &place, &guest, &age, &sex, &bed, &notes]).to_version(&updates);
     line([place, guest, age, sex, bed, id, notes, disputed, version])
 }
 
@@ -89,7 +92,8 @@ pub async fn supplies(device: &Device, download: &mut Download) -> Outcome<()> {
             let disputed = on_one_line(others.flatten().map(|other| text(&other.value)));
             let [place, item, quantity, unit, notes] = names.map(|name| on_one_line([field(supply, name)]));
             let updated = rfc_3339(now.saturating_sub_unsigned(supply.age.seconds));
-            let version = Digests::of([&place, &item, &unit, &quantity, &notes, ""]).to_version(supply, EDITED);
+            let updates = seen(supply, |field| field == EDITED);
+            let version = Digests::of([&place, &item, &unit, &quantity, &notes, ""]).to_version(&updates);
             let cells = [place, item, quantity, unit, updated, supply.id.to_string(), notes, disputed, version];
             download.write(line(cells)).await?;
         }

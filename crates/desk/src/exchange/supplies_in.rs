@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use floodline_api::{Edit, Kind, RecordId, RecordView, ValueView};
-use serde_json::{Value, json};
 use tokio::sync::mpsc::Receiver;
 
-use super::digests::{Digests, EDITED, IMPORTED, digest};
+use super::digests::{Digests, digest};
+use super::history::{Ancestors, EDITED, History, IMPORTED, remember, stored};
 use super::sheet::Row;
 use super::sheet_out::on_one_line;
 use super::{Fate, Import, label};
@@ -19,11 +19,14 @@ use crate::random_text;
 pub const CELLS: [&str; 6] = ["place", "item", "unit", "quantity", "notes", "updated"];
 const PLACE: usize = 0;
 const ITEM: usize = 1;
+const UNIT: usize = 2;
 const QUANTITY: usize = 3;
 const NOTED: usize = 4;
 const UPDATED: usize = 5;
 type Cells = Digests<{ CELLS.len() }>;
 
+/// With more than this waiting for the end of the file, the rows are decided at once.
+const MAX_WAITING_BYTES: usize = 16 << 20;
 const DAY_S: i64 = 24 * 60 * 60;
 /// Two exports can date one count a little differently.
 const DATE_SLACK_S: i64 = 60;
@@ -46,15 +49,19 @@ struct Supplies<'a> {
     renamed: BTreeMap<String, RecordId>,
     /// The line that has counted each supply: by its id, or in a dry run by its label.
     counted: BTreeMap<String, u64>,
+    ancestors: Ancestors,
+    /// A row that goes back can still wait, in case a later one shows which files this one was made from.
+    may_wait: bool,
 }
 
 pub async fn import(import: &Import, mut rows: Receiver<Outcome<Row>>) -> Outcome<()> {
-    let mut supplies =
-        Supplies { import, by_place: BTreeMap::new(), renamed: BTreeMap::new(), counted: BTreeMap::new() };
+    let (by_place, renamed, counted, ancestors) = Default::default();
+    let mut supplies = Supplies { import, by_place, renamed, counted, ancestors, may_wait: true };
     let mut all = import.device.every(Kind::Supply);
     while let Some(view) = all.next().await? {
         let view = import.device.filled_in(view, |field| CELLS[..QUANTITY].contains(&field)).await?;
-        for cells in Cells::all_in(&view, IMPORTED) {
+        let imported: Vec<Cells> = History::of_sheets(&view, &view.id.into()).all().cloned().collect();
+        for cells in &imported {
             if cells.0[PLACE] != digest(&field(&view, "place")) && import.is_of_this_camp(&view) {
                 supplies.renamed.insert(cells.to_text(), view.id);
             }
@@ -66,13 +73,29 @@ pub async fn import(import: &Import, mut rows: Receiver<Outcome<Row>>) -> Outcom
             is_ours: import.is_of_this_camp(&view),
             camp: view.camp.clone().unwrap_or_default(),
             item_and_unit: is_whole.then(|| (lower("item"), lower("unit"))),
-            imported: Cells::all_in(&view, IMPORTED).collect(),
+            imported,
         });
     }
-    while let Some(row) = rows.recv().await.transpose()? {
-        import.tally(row.line, supplies.take(&row).await)?;
+    let (mut waiting, mut bytes) = (Vec::new(), 0);
+    let ending = loop {
+        let row = match rows.recv().await.transpose() {
+            Ok(Some(row)) => row,
+            ending => break ending,
+        };
+        match supplies.take(&row).await.transpose() {
+            Some(outcome) => import.tally(row.line, outcome)?,
+            None => {
+                bytes += row.bytes();
+                waiting.push(row);
+            }
+        }
+        supplies.may_wait = bytes < MAX_WAITING_BYTES;
+    };
+    supplies.may_wait = false;
+    for row in waiting {
+        import.tally(row.line, supplies.take(&row).await.map(|fate| fate.expect("no row waits twice")))?;
     }
-    Ok(())
+    ending.map(drop)
 }
 
 /// A row's `updated` in seconds since 1970, if it is an ISO 8601 date or time.
@@ -87,13 +110,27 @@ fn is_dated_before(row: &Row, other: Option<i64>) -> bool {
     date(row).zip(other).is_some_and(|(date, other)| date + span <= other)
 }
 
-/// The value of `IMPORTED`: the row's digests, and its date or else that of an earlier sheet.
-fn as_imported(row: &Row, cells: &Cells, earlier: Option<i64>) -> Value {
-    json!([cells.to_text(), date(row).or(earlier)])
+/// Whether a row could be the one that a count came from, before amounts were added to it. An earlier release did not
+/// store its rows, so the number is the only trace that they have left.
+fn could_be_source_of(row: &Row, quantity: i64, count: &ValueView) -> bool {
+    count.counted == Some(quantity) && date(row).is_none_or(|date| date <= count.at)
+}
+
+/// What a row makes of a supply's notes. Of several values, it settles only those that its export showed.
+fn notes(row: &Row, supply: &RecordView, bases: &[Cells]) -> String {
+    let flat = |notes: &str| on_one_line([notes.into()]);
+    let was_in_file = |notes: &str| bases.iter().any(|it| [digest(notes), digest(&flat(notes))].contains(&it.0[NOTED]));
+    let disputed = format!("; {}; ", row.get("disputed"));
+    let values = values_here(supply, NOTES).iter().map(|notes| text(&notes.value));
+    let mut present: Vec<_> =
+        values.filter(|notes| !notes.is_empty() && !disputed.contains(&format!("; {}; ", flat(notes)))).collect();
+    present.dedup();
+    row.notes_over(&present.join("; "), was_in_file)
 }
 
 impl Supplies<'_> {
-    async fn take(&mut self, row: &Row) -> Outcome<Fate> {
+    /// Nothing if the row must wait for the end of the file.
+    async fn take(&mut self, row: &Row) -> Outcome<Option<Fate>> {
         row.check()?;
         let quantity = row.get("quantity").strip_suffix(".0").unwrap_or(row.get("quantity")).parse::<i64>();
         let quantity = quantity.map_err(|_| Problem::invalid(say!("exchange.not_a_number", field = "quantity")))?;
@@ -123,7 +160,7 @@ impl Supplies<'_> {
             (None, [_, _, ..], _) => return Err(Problem::invalid(say!("exchange.which_unit"))),
             (None, [], Some(stock)) => {
                 self.import.remark(row.line, say!("exchange.imported_elsewhere", camp = stock.camp));
-                return Ok(Fate::AlreadyHere);
+                return Ok(Some(Fate::AlreadyHere));
             }
             (None, [], None) => {
                 if stocks.iter().any(|stock| stock.is_ours && stock.item_and_unit.is_none()) {
@@ -132,7 +169,7 @@ impl Supplies<'_> {
                 if let Some(other) = others.first() {
                     self.import.remark(row.line, say!("exchange.kept_apart", camp = other.camp));
                 }
-                return self.add(row, quantity, &cells).await;
+                return self.add(row, quantity, &cells).await.map(Some);
             }
         };
         let (id, its_unit) = (stock.id, stock.item_and_unit.clone().unwrap_or_default().1);
@@ -166,95 +203,101 @@ impl Supplies<'_> {
     }
 
     async fn count(
-        &self,
+        &mut self,
         row: &Row,
         quantity: i64,
         cells: &Cells,
         supply: &RecordView,
         as_exported: Option<Cells>,
-    ) -> Outcome<Fate> {
-        let mark = if as_exported.is_some() { EDITED } else { IMPORTED };
-        // The row before it was changed in the file: as last imported, or else as exported.
-        let mut bases = match &as_exported {
-            Some(_) => Cells::edits_in(row.get("version"), supply, mark),
-            None => Cells::all_in(supply, mark).collect(),
+    ) -> Outcome<Option<Fate>> {
+        let is_export = as_exported.is_some();
+        let (mark, history) = match &as_exported {
+            Some(exported) => (EDITED, History::of_export(supply, &supply.id.into(), row, exported)),
+            None => (IMPORTED, History::of_sheets(supply, &supply.id.into())),
         };
-        bases.extend(as_exported.clone().filter(|_| bases.is_empty()));
-        let is_as_before = |at: usize| bases.iter().any(|it| it.0[at] == cells.0[at]);
-        let is_put_back = |at: usize| as_exported.as_ref().is_some_and(|it| it.0[at] == cells.0[at]);
-        // Counts that differ can be settled by counting again, even if the answer is one of them.
-        let is_disputed = is_disputed(supply, "quantity");
-        let later = if as_exported.is_none() { self.counts_after(row, supply, &bases) } else { Vec::new() };
-        let could_settle = is_disputed && later.is_empty();
-        let is_old = is_as_before(QUANTITY) && (as_exported.is_some() || (is_as_before(UPDATED) && !could_settle));
-        let is_current = supply.value("quantity").is_some_and(|count| *count == quantity) && !is_disputed;
         let (count, latest) = (field(supply, "quantity"), self.latest_date(supply));
-        if as_exported.is_none() && is_dated_before(row, latest) {
+        if !is_export && is_dated_before(row, latest) {
             self.import.remark(row.line, say!("exchange.older_count", count = count));
-            return Ok(Fate::AlreadyHere);
+            return Ok(Some(Fate::AlreadyHere));
         }
+        // A sheet's count with another date is another stocktake, whatever its number.
+        let is_of_same_date = |other: &Cells| is_export || other.0[UPDATED] == cells.0[UPDATED];
+        let has_same = |other: &Cells, at: usize| is_of_same_date(other) && other.0[at] == cells.0[at];
+        self.ancestors.learn(&history, |other| [QUANTITY, NOTED].iter().all(|&at| has_same(other, at)));
 
-        let (mut edit, mut kept) = (Edit::default(), Vec::new());
+        // The row before it was changed in the file: as last imported, or else as exported.
+        let bases: Vec<_> = history.last().cloned().collect();
+        let is_old = bases.iter().any(|base| has_same(base, QUANTITY));
+        let is_disputed = is_disputed(supply, "quantity");
+        let is_current = supply.value("quantity").is_some_and(|count| *count == quantity) && !is_disputed;
+        let (mut edit, mut keeps_notes) = (Edit::default(), false);
         if !is_old && !is_current {
             edit.set.insert("quantity".into(), quantity.into());
+        }
+        for at in [UNIT, NOTED] {
+            let (name, cell) = (CELLS[at], row.get(CELLS[at]));
+            if cell.is_empty() || bases.iter().any(|base| base.0[at] == cells.0[at]) {
+                continue;
+            }
+            let new = if at == NOTED { notes(row, supply, &bases) } else { cell.into() };
+            keeps_notes |= row.is_exported() && new != cell;
+            if label([&*new]) != label([&*field(supply, name)]) {
+                edit.set.insert(name.into(), new.into());
+            }
+        }
+
+        let goes_back =
+            |at: &usize| edit.set.contains_key(CELLS[*at]) && history.earlier(row).any(|it| has_same(it, *at));
+        let back: Vec<_> = [UNIT, QUANTITY, NOTED].into_iter().filter(goes_back).collect();
+        if !back.is_empty() && !self.ancestors.have_seen(&history) {
+            let values: Vec<_> =
+                back.iter().map(|&at| format!("{}: {}", CELLS[at], field(supply, CELLS[at]))).collect();
+            let advice = say!("exchange.supply_goes_back", item = field(supply, "item"), values = values.join(", "));
+            return if self.may_wait { Ok(None) } else { Err(Problem::invalid(advice)) };
+        }
+        let counts = values_here(supply, "quantity");
+        let later = if is_export { Vec::new() } else { self.counts_after(row, supply, &bases) };
+        if history.is_empty() && !is_current && counts.iter().any(|it| could_be_source_of(row, quantity, it)) {
+            return Err(Problem::invalid(say!("exchange.may_be_the_last_count", count = count)));
+        }
+        // It may be the same file again, whose author has not seen the other count, or a recount that agrees with it.
+        if is_old && is_disputed && !is_export && later.is_empty() {
+            return Err(Problem::invalid(say!("exchange.cannot_settle")));
+        }
+
+        let mut kept = Vec::new();
+        if edit.set.contains_key("quantity") {
             let is_unknown_to_the_file = |count: &&ValueView| {
                 let count = text(&count.value);
                 bases.iter().all(|it| it.0[QUANTITY] != digest(&count))
                     && row.get("disputed").split("; ").all(|other| other != count)
             };
-            let unknown: Vec<_> = values_here(supply, "quantity").iter().filter(is_unknown_to_the_file).collect();
-            let imports = seen(supply, |name| name == IMPORTED);
-            if as_exported.is_some() && !unknown.is_empty() {
+            let unknown: Vec<_> = counts.iter().filter(is_unknown_to_the_file).collect();
+            if is_export && !unknown.is_empty() {
                 kept.extend(unknown.iter().filter_map(|count| count.by));
                 self.import.remark(row.line, say!("exchange.both_counts_kept", count = text(&unknown[0].value)));
             } else if let Some(first) = later.first() {
                 kept.extend(later.iter().filter_map(|count| count.by));
                 self.import.remark(row.line, say!("exchange.later_count_kept", count = text(&first.value)));
-            } else if !bases.is_empty() && unknown.iter().any(|it| it.by.is_some_and(|by| !imports.contains(&by))) {
-                self.import.remark(row.line, say!("exchange.replaces_count", count = count));
+            } else if !counts.is_empty() {
+                let counts: Vec<_> = counts.iter().map(|count| text(&count.value)).collect();
+                let remark = say!("exchange.replaces_count", item = field(supply, "item"), count = counts.join(", "));
+                self.import.remark(row.line, remark);
             }
         } else if !is_current {
             self.import.remark(row.line, say!("exchange.counted_before", count = count));
         }
-        for (at, name) in CELLS.into_iter().enumerate().filter(|(_, name)| ["unit", NOTES].contains(name)) {
-            if row.get(name).is_empty() || is_as_before(at) {
-                continue;
-            }
-            let new = if name == NOTES { self.notes(row, supply, &bases) } else { row.get(name).into() };
-            if label([&*new]) != label([&*field(supply, name)]) {
-                edit.set.insert(name.into(), new.into());
-            }
-        }
-        if (0..CELLS.len()).any(|at| edit.set.contains_key(CELLS[at]) && is_put_back(at)) {
-            self.import.remark(row.line, say!("exchange.put_back"));
+        if keeps_notes {
+            self.import.remark(row.line, say!("exchange.later_notes_kept"));
         }
         let fate = if edit.set.is_empty() { Fate::AlreadyHere } else { Fate::Changed };
         if !self.import.dry_run && (!is_old || !edit.set.is_empty()) {
-            let remembered =
-                as_exported.map_or_else(|| as_imported(row, cells, latest), |_| cells.as_edit_of(row.get("version")));
-            edit.set.insert(mark.into(), remembered);
+            remember(&mut edit, Some(supply), mark, stored(row, cells, &self.import.id, mark, date(row).or(latest)));
             let mut seen = seen(supply, |name| edit.set.contains_key(name));
             seen.retain(|by| !kept.contains(by));
             self.import.device.edit(supply.id, edit, seen, random_text()).await?;
         }
-        Ok(fate)
-    }
-
-    /// What a row makes of a supply's notes. Of several values, it settles only those that its export showed.
-    fn notes(&self, row: &Row, supply: &RecordView, bases: &[Cells]) -> String {
-        let flat = |notes: &str| on_one_line([notes.into()]);
-        let was_in_file =
-            |notes: &str| bases.iter().any(|it| [digest(notes), digest(&flat(notes))].contains(&it.0[NOTED]));
-        let disputed = format!("; {}; ", row.get("disputed"));
-        let values = values_here(supply, NOTES).iter().map(|notes| text(&notes.value));
-        let mut present: Vec<_> =
-            values.filter(|notes| !notes.is_empty() && !disputed.contains(&format!("; {}; ", flat(notes)))).collect();
-        present.dedup();
-        let notes = row.notes_over(&present.join("; "), was_in_file);
-        if row.is_exported() && notes != row.get(NOTES) {
-            self.import.remark(row.line, say!("exchange.later_notes_kept"));
-        }
-        notes
+        Ok(Some(fate))
     }
 
     /// The counts that came from no sheet, and were made after a row's date. A time in the future holds up no row.
@@ -279,8 +322,8 @@ impl Supplies<'_> {
     async fn add(&mut self, row: &Row, quantity: i64, cells: &Cells) -> Outcome<Fate> {
         let named = ["place", "item", "unit", NOTES].into_iter().filter(|column| !row.get(column).is_empty());
         let fields = named.map(|column| (column.into(), row.get(column).into()));
-        let fields =
-            fields.chain([("quantity".into(), quantity.into()), (IMPORTED.into(), as_imported(row, cells, None))]);
+        let stored = stored(row, cells, &self.import.id, IMPORTED, date(row));
+        let fields = fields.chain([("quantity".into(), quantity.into()), (IMPORTED.into(), stored)]);
         let id = match self.import.dry_run {
             true => None,
             false => Some(self.import.device.create(Kind::Supply, None, fields.collect(), random_text()).await?.record),

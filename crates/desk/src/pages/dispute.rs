@@ -92,6 +92,7 @@ mod tests {
             let value = "She needs insulin".into();
             let values = PendingValues {
                 here: vec![ValueView {
+                    counted: None,
                     value,
                     removed: false,
                     by: Some(here),

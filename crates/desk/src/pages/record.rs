@@ -14,7 +14,7 @@ use super::others::Others;
 use super::parts::{self, field_label, field_value, traits};
 use super::{Path, address, dispute};
 use crate::entry::{CHECKED_OUT, Entry, EntryId, FOLLOWS, NOTES, SAME, SOURCE_DATE, Source, WITHHELD, has_expired};
-use crate::exchange::{EDITED, IMPORTED};
+use crate::exchange::is_history;
 use crate::fields::{field, is_disputed, text};
 use crate::guard::{Visit, Visitor};
 use crate::news::Person;
@@ -108,7 +108,8 @@ fn is_shown(id: &EntryId, field: &str) -> bool {
     match id.guest_field() {
         Some(guest) => field == guest || field == "place" || field == id.mark(NOTES),
         None => {
-            ![WITHHELD, WITHHELD_AS, SOURCE_DATE, FOLLOWS, IMPORTED, EDITED].contains(&field)
+            ![WITHHELD, WITHHELD_AS, SOURCE_DATE, FOLLOWS].contains(&field)
+                && !is_history(field)
                 && ![SAME, RESTORED, "of/", "pfif/"].iter().any(|mark| field.starts_with(mark))
         }
     }

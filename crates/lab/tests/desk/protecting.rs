@@ -278,3 +278,14 @@ fn undoing_a_thiefs_edits_lifts_no_mark() {
     laptop.revoke_and_undo(&phone);
     assert!(["Mariam Haddad", "Selma Okoye"].iter().all(|name| laptop.kiosk(name).contains("No match")));
 }
+
+#[test]
+fn an_amount_that_a_phone_adds_to_an_age_takes_no_protection_away() {
+    let (laptop, phone) = Laptop::with_phone();
+    marked(&laptop, "Mariam Haddad", 34);
+    for (name, age) in [("Mariam Haddad", 34), ("Chidi Okoro", 9)] {
+        let sighting = sighted(&laptop, name, age, REFUGE);
+        laptop.takes_edit_from(&phone, sighting, json!({ "add": { "age": 40 } }));
+        assert!(!laptop.kiosk(name).contains(REFUGE), "{name}");
+    }
+}

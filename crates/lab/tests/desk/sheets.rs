@@ -1,6 +1,6 @@
 //! Rosters and supplies as CSV: no row is lost, no two guests become one, and importing again undoes nothing.
 
-use floodline_api::Kind;
+use floodline_api::{EntryId, Kind};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
@@ -15,6 +15,11 @@ fn counts(laptop: &Laptop, subject: &str, text: &str) -> Value {
     let (counts, bad) = import(laptop, subject, text);
     assert_eq!(bad, [] as [Value; 0]);
     counts
+}
+
+/// The lines that an import leaves out, which makes the command fail.
+fn left_out(laptop: &Laptop, subject: &str, text: &str) -> Vec<Value> {
+    import(laptop, subject, text).1
 }
 
 /// Some columns of an export's rows, joined by `|`, in alphabetical order. No cell may have a comma.
@@ -120,7 +125,7 @@ fn remarks(laptop: &Laptop, subject: &str, text: &str) -> String {
 }
 
 #[test]
-fn an_export_can_be_edited_again_and_put_back_after_it_has_been_imported() {
+fn an_export_can_be_edited_again_and_a_cell_that_is_put_back_is_never_ignored() {
     let laptop = Laptop::start();
     laptop.create(Kind::Roster, json!({ "place": "Gym", "guest/1": { "name": "Ana Ruiz", "age": 14 } }));
     laptop.create(Kind::Supply, json!({ "place": "Gym", "item": "Insulin", "quantity": 14 }));
@@ -132,9 +137,67 @@ fn an_export_can_be_edited_again_and_put_back_after_it_has_been_imported() {
             assert_eq!(counts(&laptop, subject, &edited), json!([0, 0, 1]));
             assert_eq!(rows(&laptop, subject, &[column, "disputed"]), [format!("{typed}|")]);
         }
-        assert!(remarks(&laptop, subject, &exported).contains("undoes an earlier import"));
-        assert_eq!(rows(&laptop, subject, &[column, "disputed"]), ["14|"]);
+        // This is either a correction or the untouched export, so the row is named, and the command fails.
+        assert_eq!(left_out(&laptop, subject, &exported), [3]);
     }
+    assert_eq!(rows(&laptop, "supplies", &["quantity", "disputed"]), ["42|"]);
+    let guest = &rows(&laptop, "rosters", &["age", "disputed"])[0];
+    assert!(guest.contains("42") && guest.contains("14"), "{guest}");
+    let kiosk = laptop.kiosk("Ana Ruiz");
+    assert!(kiosk.contains("Ask at the desk") && !kiosk.contains("Gym"), "{kiosk}");
+
+    let fresh = laptop.says(&["export", "supplies"]).replace(",42,", ",14,");
+    assert_eq!(counts(&laptop, "supplies", &fresh), json!([0, 1, 0]));
+    assert_eq!(rows(&laptop, "supplies", &["quantity", "disputed"]), ["14|"]);
+}
+
+#[test]
+fn a_file_that_keeps_another_of_the_last_ones_changes_can_put_a_cell_back() {
+    for (subject, column, sheet) in [
+        ("rosters", "bed", "place,name,age,bed\nGym,Ana Ruiz,34,11\nGym,Li Na,50,22\n"),
+        ("supplies", "quantity", "place,item,quantity\nGym,Oil,11\nGym,Rice,22\n"),
+    ] {
+        for is_export in [false, true] {
+            let laptop = Laptop::start();
+            counts(&laptop, subject, sheet);
+            let first = if is_export { laptop.says(&["export", subject]) } else { sheet.into() };
+            let third = first.replace(",22", ",88");
+            let second = third.replace(",11", ",77");
+            assert_eq!(counts(&laptop, subject, &second), json!([0, 2, 0]));
+            assert_eq!(left_out(&laptop, subject, &first).len(), 2);
+            assert_eq!(counts(&laptop, subject, &third), json!([0, 1, 1]));
+            for older in [&first, &second, &first, &second] {
+                assert_eq!(left_out(&laptop, subject, older).len(), 1);
+                assert_eq!(rows(&laptop, subject, &[column, "disputed"]), ["11|", "88|"]);
+            }
+        }
+    }
+}
+
+#[test]
+fn an_older_roster_sheet_changes_nobody_and_adds_nobody() {
+    let laptop = Laptop::start();
+    let older = "place,name,age,bed,medical\nGym,Ana Ruiz,41,1,\nGym,Li Na,,2,\nGym,Bo Chen,60,3,\n";
+    counts(&laptop, "rosters", &older.replace("Bo Chen,60,3,\n", "Bo Chen,60,3,\nGym,Tomas Keller,9,4,\n"));
+    correct(&laptop, "Ana Ruiz", &[("age", "44")]);
+    let later = "place,name,age,bed,medical\nGym,Ana Ruiz,44,1,\nGym,Li Na,,7,\nGym,Bo Chen,60,3,insulin\n";
+    assert_eq!(counts(&laptop, "rosters", later), json!([0, 2, 1]));
+    let before = laptop.says(&["export", "rosters"]);
+    assert_eq!(import(&laptop, "rosters", older), (json!([0, 0, 0]), vec![2.into(), 3.into(), 4.into()]));
+    assert_eq!(laptop.says(&["export", "rosters"]), before);
+}
+
+#[test]
+fn a_sheet_that_is_imported_again_does_not_settle_a_count_that_it_never_saw() {
+    let laptop = Laptop::start();
+    let sheet = "place,item,quantity\nGym,Insulin,480\n";
+    counts(&laptop, "supplies", sheet);
+    let supply = rows(&laptop, "supplies", &["id"])[0].parse().unwrap();
+    laptop.edit(supply, json!({ "set": { "quantity": 12 }, "seen": [] }));
+    assert_eq!(left_out(&laptop, "supplies", sheet), [2]);
+    assert_eq!(laptop.values(supply, "quantity"), [480, 12]);
+    counts(&laptop, "supplies", "place,item,quantity,updated\nGym,Insulin,480,Friday\n");
+    assert_eq!(laptop.values(supply, "quantity"), [480]);
 }
 
 #[test]
@@ -195,7 +258,7 @@ fn a_sheet_is_known_again_after_its_place_has_been_renamed() {
         [("rosters", "place,name,age\nGim,Ana Ruiz,41\n"), ("supplies", "place,item,quantity\nGim,Insulin,500\n")];
     for (subject, sheet) in sheets {
         counts(&laptop, subject, sheet);
-        let id: floodline_api::EntryId = rows(&laptop, subject, &["id"])[0].parse().unwrap();
+        let id: EntryId = rows(&laptop, subject, &["id"])[0].parse().unwrap();
         laptop.edit(id.record, json!({ "set": { "place": "Gym" } }));
         assert_eq!(counts(&laptop, subject, sheet), json!([0, 0, 1]));
         assert_eq!(rows(&laptop, subject, &["place"]), ["Gym"]);
@@ -340,7 +403,7 @@ fn a_guest_who_was_imported_with_no_digests_is_known_again() {
     let guests = "place,name,age,bed\nGym,Ana Ruiz,34,1\nGym,Helen Brant,17,2\n";
     counts(&laptop, "rosters", guests);
     for name in ["Ana Ruiz", "Helen Brant"] {
-        let id: floodline_api::EntryId = id_of(&laptop, name).parse().unwrap();
+        let id: EntryId = id_of(&laptop, name).parse().unwrap();
         laptop.edit(id.record, json!({ "unset": [id.mark("imported")] }));
     }
     correct(&laptop, "Helen Brant", &[("name", "Helen Keller"), ("age", "71")]);
@@ -350,33 +413,59 @@ fn a_guest_who_was_imported_with_no_digests_is_known_again() {
 }
 
 #[test]
-#[should_panic(expected = "the old stocktake has undone a hand-out")]
-fn known_bug_a_sheet_from_before_the_upgrade_replaces_later_changes_once() {
+fn a_stocktake_from_before_the_upgrade_undoes_no_hand_out() {
     let laptop = Laptop::start();
     // As an earlier release imported it, with no digests.
     let supply = laptop.create(Kind::Supply, json!({ "place": "Gym", "item": "Water", "quantity": 500 }));
     laptop.edit(supply, json!({ "add": { "quantity": -30 } }));
-    counts(&laptop, "supplies", "place,item,quantity\nGym,Water,500\n");
+    assert_eq!(left_out(&laptop, "supplies", "place,item,quantity\nGym,Water,500\n"), [2]);
     assert_eq!(laptop.values(supply, "quantity"), [470], "the old stocktake has undone a hand-out");
+    counts(&laptop, "supplies", "place,item,quantity,updated\nGym,Water,500,2924-03-05\n");
+    assert_eq!(laptop.values(supply, "quantity"), [500]);
 }
 
 #[test]
-#[should_panic(expected = "the older copy has undone an edit")]
-fn known_bug_a_second_copy_of_an_export_undoes_the_edits_of_the_first() {
+#[should_panic(expected = "the old stocktake has replaced a recount")]
+fn known_bug_an_undated_stocktake_from_before_the_upgrade_replaces_a_recount_once() {
+    let laptop = Laptop::start();
+    let supply = laptop.create(Kind::Supply, json!({ "place": "Gym", "item": "Water", "quantity": 500 }));
+    laptop.edit(supply, json!({ "set": { "quantity": 12 } }));
+    assert!(remarks(&laptop, "supplies", "place,item,quantity\nGym,Water,500\n").contains("which was 12"));
+    assert_eq!(laptop.values(supply, "quantity"), [12], "the old stocktake has replaced a recount");
+}
+
+#[test]
+fn a_roster_sheet_from_before_the_upgrade_undoes_no_move_and_no_check_out() {
+    let laptop = Laptop::start();
+    let guests = "place,name,age,bed\nGym,Ana Ruiz,34,1\nGym,Helen Brant,71,2\n";
+    counts(&laptop, "rosters", guests);
+    // An earlier release left no marks, at an import or at a check-out.
+    let [ana, helen] = ["Ana Ruiz", "Helen Brant"].map(|it| id_of(&laptop, it).parse::<EntryId>().unwrap());
+    let moved = json!({ helen.guest_field().unwrap(): { "name": "Helen Brant", "age": 71, "bed": "desk" } });
+    let unset = [ana.mark("imported"), helen.mark("imported"), ana.guest_field().unwrap()];
+    laptop.edit(ana.record, json!({ "set": moved, "unset": unset }));
+    assert_eq!(counts(&laptop, "rosters", guests), json!([0, 1, 1]));
+    assert_eq!(rows(&laptop, "rosters", &["name", "bed"]), ["Helen Brant|desk"]);
+    assert!(laptop.record(helen).text().contains("Bed: 2"));
+}
+
+#[test]
+fn a_second_copy_of_an_export_keeps_the_edits_of_the_first() {
     let laptop = Laptop::start();
     counts(&laptop, "rosters", "place,name,age,bed\nGym,Ana Ruiz,34,1\nGym,Li Na,50,2\n");
     let exported = laptop.says(&["export", "rosters"]);
     counts(&laptop, "rosters", &exported.replace(",1,", ",7,"));
-    counts(&laptop, "rosters", &exported.replace(",2,", ",8,"));
+    for _ in 0..2 {
+        assert_eq!(left_out(&laptop, "rosters", &exported.replace(",2,", ",8,")).len(), 1);
+    }
     assert_eq!(rows(&laptop, "rosters", &["bed"]), ["7", "8"], "the older copy has undone an edit");
 }
 
 #[test]
-#[should_panic(expected = "the older sheet has undone a later one")]
-fn known_bug_an_older_sheet_with_no_date_undoes_a_later_one() {
+fn an_older_sheet_with_no_date_leaves_a_later_one() {
     let laptop = Laptop::start();
-    for count in [500, 30, 500] {
-        counts(&laptop, "supplies", &format!("place,item,quantity\nGym,Insulin,{count}\n"));
+    for (count, bad) in [(500, 0), (30, 0), (500, 1)] {
+        assert_eq!(left_out(&laptop, "supplies", &format!("place,item,quantity\nGym,Insulin,{count}\n")).len(), bad);
     }
     assert_eq!(
         laptop.values(rows(&laptop, "supplies", &["id"])[0].parse().unwrap(), "quantity"),
@@ -434,11 +523,11 @@ fn a_note_with_no_heading_outlives_the_one_before_it() {
 }
 
 #[test]
-#[should_panic(expected = "the morning's sheet has undone the evening's")]
-fn known_bug_an_older_sheet_of_the_same_day_undoes_a_later_one() {
+fn an_older_sheet_of_the_same_day_leaves_a_later_one() {
     let laptop = Laptop::start();
-    for count in [500, 30, 500] {
-        counts(&laptop, "supplies", &format!("place,item,quantity,updated\nGym,Insulin,{count},2024-03-05\n"));
+    for (count, bad) in [(500, 0), (30, 0), (500, 1)] {
+        let sheet = format!("place,item,quantity,updated\nGym,Insulin,{count},2024-03-05\n");
+        assert_eq!(left_out(&laptop, "supplies", &sheet).len(), bad);
     }
     let supply = rows(&laptop, "supplies", &["id"])[0].parse().unwrap();
     assert!(laptop.values(supply, "quantity").contains(&json!(30)), "the morning's sheet has undone the evening's");
@@ -453,8 +542,7 @@ fn a_sheet_that_is_dated_before_the_desks_count_keeps_it() {
 }
 
 #[test]
-#[should_panic(expected = "a file that was imported already has made a dispute")]
-fn known_bug_an_edited_export_is_not_known_again_after_another() {
+fn an_edited_export_is_known_again_after_another() {
     let laptop = Laptop::start();
     let supply = laptop.create(Kind::Supply, json!({ "place": "Gym", "item": "Insulin", "quantity": 50 }));
     let first = laptop.says(&["export", "supplies"]).replace(",50,", ",40,");
@@ -488,7 +576,7 @@ fn an_export_replaces_the_notes_that_it_had_and_adds_to_any_others() {
         counts(&laptop, subject, &exported.replace("first note", "second note"));
         assert_eq!(rows(&laptop, subject, &["notes"]), ["second note"]);
 
-        let id: floodline_api::EntryId = rows(&laptop, subject, &["id"])[0].parse().unwrap();
+        let id: EntryId = rows(&laptop, subject, &["id"])[0].parse().unwrap();
         let field = if id.guest.is_some() { id.mark("notes") } else { "notes".into() };
         laptop.edit(id.record, json!({ "set": { field: "from the desk" } }));
         let edited = exported.replace("first note", "third note");

@@ -133,6 +133,7 @@ impl Replica {
         let at = record.latest.0.0;
         let amounts = |sum: i64| ValueView {
             value: sum.into(),
+            counted: None,
             removed: false,
             by: None,
             device: None,
@@ -153,7 +154,13 @@ impl Replica {
                 (_, Slot::Removed) => None,
             };
             let device = value.by.writer.device;
+            let counted = match &value.slot {
+                Slot::Short(json) if field.added != value.absorbed => json.as_integer(),
+                Slot::Removed if field.added != value.absorbed => Some(0),
+                _ => None,
+            };
             Some(ValueView {
+                counted,
                 removed: shown.is_none(),
                 value: shown.unwrap_or_default(),
                 by: Some(value.by),

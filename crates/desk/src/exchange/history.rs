@@ -1,0 +1,161 @@
+//! Every row that has been imported for a guest or a supply, and the one rule for files that arrive out of order.
+//!
+//! A row is compared with the last one that was imported, and not with the current values. That tells a change in the
+//! file from a change at the desk, so that importing again undoes nobody's work.
+//!
+//! A cell *goes back* if it has a value that an earlier row had, and that a later import replaced. Its file may be an
+//! older one, or a second person's copy, or somebody may have put the value back on purpose. The row alone cannot
+//! say which. So it is applied only if another of the file's rows shows that the file was made from the later one.
+
+use std::collections::BTreeSet;
+
+use floodline_api::{Edit, EntryId, RecordView, ValueView};
+use serde_json::{Value, json};
+
+use super::digests::{Digests, digest};
+use super::sheet::Row;
+use crate::fields::{text, values_here};
+use crate::fingerprint;
+
+/// The mark that holds the last row of a sheet that was imported for a guest or a supply. Each earlier row is in a
+/// mark of its own, which is named after this one.
+pub const IMPORTED: &str = "imported";
+/// The same for rows of this fleet's own exports. They are kept apart, so that importing an export does not make the
+/// desk forget what a sheet said.
+pub const EDITED: &str = "imported-export";
+
+/// Whether a supply's field is part of its history of imports.
+pub fn is_history(field: &str) -> bool {
+    [IMPORTED, EDITED].contains(&field.split('/').next().unwrap_or_default())
+}
+
+/// A row as it is remembered. An earlier release stored only the cells.
+#[derive(Clone)]
+struct Past<const N: usize> {
+    cells: Digests<N>,
+    /// The id of the import that brought it.
+    import: Option<String>,
+    /// The digest of its `version`, which is empty unless it came from some fleet's export.
+    version: Option<String>,
+    /// Which columns its notes were made from.
+    columns: Option<String>,
+}
+
+impl<const N: usize> Past<N> {
+    fn parse(stored: &ValueView) -> Option<Self> {
+        let part = |at: usize| stored.value[at].as_str().map(String::from);
+        Some(Self {
+            cells: Digests::parse(&part(0)?)?,
+            version: part(1).or(part(2)),
+            import: part(3),
+            columns: part(4),
+        })
+    }
+
+    fn has_version_of(&self, row: &Row) -> bool {
+        self.version.as_ref().is_none_or(|version| *version == digest(row.get("version")))
+    }
+}
+
+/// The rows that one sheet, or the copies of one export, have had for a guest or a supply.
+#[derive(Clone)]
+pub struct History<const N: usize> {
+    /// There are several if devices imported at the same time.
+    last: Vec<Past<N>>,
+    earlier: Vec<Past<N>>,
+}
+
+impl<const N: usize> History<N> {
+    pub fn of_sheets(view: &RecordView, id: &EntryId) -> Self {
+        let mark = id.mark(IMPORTED);
+        let prefix = format!("{mark}/");
+        let earlier = view.fields.range(prefix.clone()..).take_while(|(field, _)| field.starts_with(&prefix));
+        Self {
+            last: values_here(view, &mark).iter().filter_map(Past::parse).collect(),
+            earlier: earlier.flat_map(|(_, values)| values).filter_map(Past::parse).collect(),
+        }
+    }
+
+    /// The history of the export that `row` is from. It starts with the row as it was exported.
+    pub fn of_export(view: &RecordView, id: &EntryId, row: &Row, exported: &Digests<N>) -> Self {
+        let mark = id.mark(EDITED);
+        let of_this_export = |stored: &ValueView| Past::parse(stored).filter(|past| past.has_version_of(row));
+        let prefix = format!("{mark}/");
+        let fields = view.fields.range(prefix.clone()..).take_while(|(field, _)| field.starts_with(&prefix));
+        let mut replaced: Vec<_> = fields.flat_map(|(_, values)| values).collect();
+        replaced.sort_by_key(|stored| (stored.at, stored.by));
+
+        let mut earlier = vec![Past { cells: exported.clone(), import: None, version: None, columns: None }];
+        earlier.extend(replaced.into_iter().filter_map(of_this_export));
+        let mut last: Vec<_> = values_here(view, &mark).iter().filter_map(of_this_export).collect();
+        if last.is_empty() {
+            last.extend(earlier.pop());
+        }
+        Self { last, earlier }
+    }
+
+    pub fn last(&self) -> impl Iterator<Item = &Digests<N>> {
+        self.last.iter().map(|past| &past.cells)
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Digests<N>> {
+        self.last.iter().chain(&self.earlier).map(|past| &past.cells)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.last.is_empty()
+    }
+
+    pub fn has_version_of(&self, row: &Row) -> bool {
+        self.last.iter().any(|past| past.has_version_of(row))
+    }
+
+    /// The earlier rows that the file of `row` could have had. Another fleet's export has new versions for new rows.
+    pub fn earlier<'a>(&'a self, row: &'a Row) -> impl Iterator<Item = &'a Digests<N>> {
+        self.earlier.iter().filter(|past| past.has_version_of(row)).map(|past| &past.cells)
+    }
+
+    /// The same, for comparing notes. Blank notes from other columns say something else than this row's would.
+    pub fn earlier_notes<'a>(&'a self, row: &'a Row) -> impl Iterator<Item = &'a Digests<N>> {
+        let is_comparable = |past: &&Past<N>| {
+            !row.get("notes").is_empty() || past.columns.as_ref().is_none_or(|it| *it == row.note_columns())
+        };
+        self.earlier.iter().filter(|past| past.has_version_of(row)).filter(is_comparable).map(|past| &past.cells)
+    }
+}
+
+/// The imports whose files the present one has been shown to be made from.
+#[derive(Default)]
+pub struct Ancestors(BTreeSet<String>);
+
+impl Ancestors {
+    /// A file that repeats a row which one import was the first to bring was made from that import's file.
+    pub fn learn<const N: usize>(&mut self, history: &History<N>, repeats: impl Fn(&Digests<N>) -> bool) {
+        if !history.earlier.iter().any(|past| repeats(&past.cells)) {
+            self.0.extend(history.last.iter().filter(|past| repeats(&past.cells)).filter_map(|it| it.import.clone()));
+        }
+    }
+
+    /// Whether the file's author had seen the last row of this history, and so may take its cells back.
+    pub fn have_seen<const N: usize>(&self, history: &History<N>) -> bool {
+        history.last.iter().all(|past| past.import.as_ref().is_some_and(|import| self.0.contains(import)))
+    }
+}
+
+/// How a row is stored: as a list, because a summary has room for a longer list than text. `date` is a stocktake's.
+pub fn stored<const N: usize>(row: &Row, cells: &Digests<N>, import: &str, mark: &str, date: Option<i64>) -> Value {
+    let version = digest(row.get("version"));
+    match mark.ends_with(EDITED) {
+        true => json!([cells.to_text(), version, null, import]),
+        false => json!([cells.to_text(), date, version, import, row.note_columns()]),
+    }
+}
+
+/// Makes a row the last one in a mark. The rows that it replaces there become earlier ones.
+pub fn remember(edit: &mut Edit, view: Option<&RecordView>, mark: &str, stored: Value) {
+    for last in view.map_or(&[][..], |view| values_here(view, mark)).iter().filter(|last| !last.removed) {
+        let parts = [0, 1, 2, 4].map(|at| text(&last.value[at]));
+        edit.set.insert(format!("{mark}/{}", &fingerprint(parts.iter().map(String::as_str))[..8]), last.value.clone());
+    }
+    edit.set.insert(mark.into(), stored);
+}
