@@ -1,11 +1,13 @@
 # Damage to its cache makes a lone handheld hide its intact writes
 
-Status: open, tried
+Status: fixed
 
-**How it showed.** It is what remains of [a wider bug](bug-repair-hides-own-records.md), which an independent test of disk faults found. If damage that parity cannot undo takes a cached record, a row of state, or a write that no hub has taken, the handheld shows its own records only once it meets a hub. This matters only if those writes depend on something that it was shown by others.
+**How it showed.** It is what remained of [a wider bug](bug-repair-hides-own-records.md), which an independent test of disk faults found. If damage that parity could not undo took one cached record, or any row of its log or index, a handheld showed its own records only once it met a hub.
 
-**Cause.** The repair then drops the cache, and a salvaged write is shown only once a log has placed it after all that it depends on.
+**Cause.** The repair dropped the whole cache, and a salvaged write is shown only once a log has placed it after all that it depends on.
 
-**Fix.** None yet for these rows. We made the device keep its cache through all other damage. Keeping it when one of its own rows is lost also needs the device to hide the records that were about the lost one, and to ask a hub which record that was. Without those it could show an older version, which is worse than showing none.
+**Fix.** A handheld's view does not depend on its log, so damage to the log now starts only the log again. Damage to the cache hides only the lost records and those that are about them, until a hub sends copies (`crates/replica/src/member/damage.rs`). The device asks its hub to list what it has written, since it may have no trace of a lost record, and until then does not show an edit with no copy as a version. [Damage to the rows that say what the cache is as of](bug-damaged-state-hides-own-writes.md) still empties it.
 
-**Test.** `known_bug_a_handheld_whose_cache_is_damaged_hides_its_intact_writes_until_it_meets_a_hub` in `crates/replica/src/salvage/tests.rs` is expected to fail.
+**Cost.** Two new rows of state. Records that the device had released come back with the rest.
+
+**Test.** `a_handheld_whose_cache_is_damaged_shows_its_intact_writes` in `crates/replica/src/salvage/tests.rs` failed before the fix. The tests in `crates/replica/src/member/damage.rs` cover what stays hidden, and how it comes back.

@@ -111,7 +111,14 @@ pub struct Damage {
 impl Damage {
     /// Whether the repaired disk certainly has all of the table's rows.
     pub fn has_spared(&self, disk: &dyn Disk, table: Table) -> bool {
-        !self.took_commits && self.bytes_before.get(table as usize) == Some(&disk.bytes(table))
+        let mut bytes = disk.bytes(table);
+        if table == Table::State {
+            disk.scan(table, KEYLESS, &mut |key, value| {
+                bytes -= if key.starts_with(KEYLESS) { (key.len() + value.len()) as u64 } else { 0 };
+                key.starts_with(KEYLESS)
+            });
+        }
+        !self.took_commits && self.bytes_before.get(table as usize) == Some(&bytes)
     }
 }
 

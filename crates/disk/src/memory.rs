@@ -1,4 +1,4 @@
-//! A disk in memory, for tests.
+//! A disk in memory, for tests, and for reading a store that has no room for its repair.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -54,7 +54,7 @@ impl MemoryDisk {
     }
 
     fn contents(&self) -> MutexGuard<'_, Contents> {
-        self.contents.lock().expect("a test panicked while using this disk")
+        self.contents.lock().expect("a thread panicked while using this disk")
     }
 
     fn change(&self, key: Key, value: Option<Vec<u8>>) {

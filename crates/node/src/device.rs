@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::{Duration, Instant};
 
 use floodline_api::{Request, Session};
-use floodline_disk::{Disk, DiskError, Table};
+use floodline_disk::{Disk, DiskError, MemoryDisk, Table};
 use floodline_replica::{Action, Options, Replica, Ticket};
 use floodline_store::{OpenError, Store};
 use tokio::sync::{broadcast, mpsc};
@@ -22,6 +22,8 @@ pub const MAX_ERRANDS: usize = 256;
 const REOPEN_EVERY: Duration = Duration::from_secs(1);
 /// Each time that a disk which seemed to have room is full again at once, the wait doubles, up to this.
 const LONGEST_WAIT_FOR_ROOM: Duration = Duration::from_secs(16);
+/// Reads wait while the store is tried again, so they are served for at least this many times as long as that took.
+const SERVING_PER_TRY: u32 = 10;
 /// A failure is persistent once it has come this many times, over at least this long, with no longer break than that.
 const PERSISTENT: (u32, Duration, Duration) = (5, Duration::from_secs(600), Duration::from_secs(3600));
 
@@ -35,7 +37,26 @@ pub struct Device {
     pub events: broadcast::Sender<Event>,
     /// Reads that one replica did not answer, for the next.
     pub carried_over: Vec<Errand>,
+    pub unrepaired: Option<Unrepaired>,
     pub is_stopping: bool,
+}
+
+/// What a device reads from while its store has no room for its repair.
+pub struct Unrepaired {
+    rows: MemoryDisk,
+    /// It says what room is needed.
+    refusal: DiskError,
+}
+
+impl Unrepaired {
+    pub fn read(folder: &StoreFolder, shortage: OpenError) -> Result<Self, OpenError> {
+        tracing::error!("{shortage}");
+        match folder.repair_in_memory() {
+            Ok(rows) => Ok(Self { rows, refusal: failure_of(shortage) }),
+            Err(OpenError::Disk(DiskError::Full)) => Err(shortage),
+            Err(error) => Err(error),
+        }
+    }
 }
 
 struct Client {
@@ -100,7 +121,8 @@ impl Device {
     /// Runs until it is told to stop. A disk that fails costs the replica, and another is opened.
     /// `store` is absent if the disk is full.
     pub fn run(mut self, store: Option<Store>) {
-        let (mut had_store, mut opened) = (false, store.ok_or(DiskError::Full));
+        let (mut had_store, mut opened) = (self.unrepaired.is_some(), store.ok_or(DiskError::Full));
+        let mut last_try = Duration::ZERO;
         let (mut unsaved, mut streak, mut wait_for_room) = (Unsaved::default(), None, Duration::ZERO);
         loop {
             let since = Instant::now();
@@ -112,12 +134,13 @@ impl Device {
             if failure == DiskError::Full && self.surroundings.has_own_clock() && !self.is_stopping {
                 let is_again = since.elapsed() < LONGEST_WAIT_FOR_ROOM;
                 wait_for_room = (wait_for_room * 2 * u32::from(is_again)).clamp(REOPEN_EVERY, LONGEST_WAIT_FOR_ROOM);
-                match self.serve_reads(&unsaved, wait_for_room, had_store) {
+                let least = wait_for_room.max(last_try * SERVING_PER_TRY * u32::from(self.unrepaired.is_some()));
+                match self.serve_reads(&unsaved, least, had_store) {
                     Ok(()) => has_served_reads = true,
                     Err(worse) => failure = worse,
                 }
             }
-            if failure != DiskError::Full {
+            if failure != DiskError::Full || self.unrepaired.is_some() {
                 // A repair may change the rows that these were made from.
                 unsaved = Unsaved::default();
             }
@@ -128,9 +151,26 @@ impl Device {
                 return;
             }
             let is_persistent = Streak::note(&mut streak, &failure, Instant::now());
+            let began = Instant::now();
             let reopened = self.check_present(had_store).and_then(|()| self.folder.reopen(&failure, is_persistent));
-            opened = reopened.map_err(failure_of);
+            last_try = began.elapsed();
+            opened = self.note_reopening(reopened).map_err(failure_of);
         }
+    }
+
+    /// A store that has no room for its repair is served as one on a full drive is.
+    fn note_reopening(&mut self, reopened: Result<Store, OpenError>) -> Result<Store, OpenError> {
+        match reopened {
+            Ok(_) => self.unrepaired = None,
+            Err(shortage @ OpenError::NoRoomToRepair { .. }) if self.surroundings.has_own_clock() => {
+                if self.unrepaired.is_none() {
+                    self.unrepaired = Some(Unrepaired::read(&self.folder, shortage)?);
+                }
+                return Err(DiskError::Full.into());
+            }
+            Err(_) => {}
+        }
+        reopened
     }
 
     /// If its drive has been unmounted, an empty store would be made in the folder beneath.
@@ -141,14 +181,14 @@ impl Device {
         Ok(())
     }
 
-    fn open_replica(&mut self, disk: impl Disk + 'static, is_read_only: bool) -> Result<Replica, DiskError> {
+    fn open_replica(&mut self, disk: Box<dyn Disk>, is_read_only: bool) -> Result<Replica, DiskError> {
         let (options, now) = (Options { is_read_only, ..self.options.clone() }, self.surroundings.now());
-        Replica::open(self.folder.enrolment.clone(), Box::new(disk), options, crate::random(), now)
+        Replica::open(self.folder.enrolment.clone(), disk, options, crate::random(), now)
     }
 
     fn serve(&mut self, mut store: Store, unsaved: &mut Unsaved) -> Result<(), DiskError> {
         unsaved.apply_to(&mut store);
-        let (mut replica, mut clients) = (self.open_replica(store, false)?, Clients::default());
+        let (mut replica, mut clients) = (self.open_replica(Box::new(store), false)?, Clients::default());
         std::mem::take(unsaved).lower_flag(&self.folder.path, &mut replica).map_err(failure_of)?;
         loop {
             if let Err(failure) = self.turn(&mut replica, &mut clients) {
@@ -165,10 +205,16 @@ impl Device {
     fn serve_reads(&mut self, unsaved: &Unsaved, least: Duration, had_store: bool) -> Result<(), DiskError> {
         let mut next_look = Instant::now() + least;
         'opening: loop {
-            let store =
-                self.check_present(had_store).and_then(|()| self.folder.open_read_only()).map_err(failure_of)?;
+            self.check_present(had_store).map_err(failure_of)?;
+            let (disk, _lock): (Box<dyn Disk>, _) = match &self.unrepaired {
+                Some(Unrepaired { rows, .. }) => {
+                    let lock = floodline_store::lock(&self.folder.path).map_err(failure_of)?;
+                    (Box::new(unsaved.over(rows.clone())), Some(lock))
+                }
+                None => (Box::new(unsaved.over(self.folder.open_read_only().map_err(failure_of)?)), None),
+            };
             unsaved.raise_flag(&self.folder.path).map_err(|error| failure_of(error.into()))?;
-            let (mut replica, mut clients) = (self.open_replica(unsaved.over(store), true)?, Clients::default());
+            let (mut replica, mut clients) = (self.open_replica(disk, true)?, Clients::default());
             loop {
                 let turned = self.read_only_turn(&mut replica, &mut clients, unsaved);
                 if turned != Ok(true) {
@@ -199,6 +245,7 @@ impl Device {
         unsaved: &Unsaved,
     ) -> Result<bool, DiskError> {
         self.surroundings.deliver(replica);
+        let refusal = self.unrepaired.as_ref().map_or(DiskError::Full, |store| store.refusal.clone());
         for _ in 0..self.carried_over.len() + self.errands.len() {
             match self.carried_over.pop().or_else(|| self.errands.try_recv().ok()) {
                 Some(Errand::Request(request, session, answer, call)) if only_reads(&request) => {
@@ -207,13 +254,13 @@ impl Device {
                 Some(Errand::Work(work)) => match unsaved.refuse_during(|| work(Ok(replica))) {
                     (tell, refused) if refused.is_empty() => clients.work.extend(tell),
                     (tell, refused) => {
-                        tell.into_iter().for_each(|tell| tell(Err(DiskError::Full.into())));
+                        tell.into_iter().for_each(|tell| tell(Err(refusal.clone().into())));
                         if refused != [Table::Desk].into() {
                             return Ok(false);
                         }
                     }
                 },
-                errand => errand.into_iter().for_each(|errand| self.refuse(errand, &DiskError::Full)),
+                errand => errand.into_iter().for_each(|errand| self.refuse(errand, &refusal)),
             }
         }
         let actions = replica.poll()?;

@@ -13,7 +13,7 @@ use floodline_store::{OpenError, Settings, Syncing};
 use tokio::runtime::Runtime;
 use tokio::sync::{broadcast, mpsc};
 
-use crate::device::{Device, MAX_ERRANDS};
+use crate::device::{Device, MAX_ERRANDS, Unrepaired};
 use crate::driven::Driven;
 use crate::field::Field;
 use crate::handle::Errand;
@@ -101,10 +101,20 @@ impl Setup {
         let settings = Settings { cap: config.capacity_for(enrolment.certificate.claims.role), syncing: self.syncing };
         let store_folder = StoreFolder { path: folder.path().to_owned(), settings, enrolment: enrolment.clone() };
         folder.keep_room_for_addresses();
-        let store = match store_folder.open() {
+        let opened = match store_folder.open() {
+            Err(OpenError::Disk(DiskError::Full)) => match store_folder.open_read_only() {
+                Err(OpenError::Disk(damage @ DiskError::Damaged(_))) => store_folder.reopen(&damage, false),
+                read_only => read_only.and(Err(DiskError::Full.into())),
+            },
+            opened => opened,
+        };
+        let (store, unrepaired) = match opened {
             // It can still answer reads.
-            Err(OpenError::Disk(DiskError::Full)) => store_folder.open_read_only().map(|_| None)?,
-            opened => Some(opened?),
+            Err(OpenError::Disk(DiskError::Full)) => (None, None),
+            Err(shortage @ OpenError::NoRoomToRepair { .. }) => {
+                (None, Some(Unrepaired::read(&store_folder, shortage)?))
+            }
+            opened => (Some(opened?), None),
         };
         let token = folder.ensure_token()?.into();
         folder.make_private();
@@ -151,6 +161,7 @@ impl Setup {
             errands: errands_to_run,
             events,
             carried_over: Vec::new(),
+            unrepaired,
             is_stopping: false,
         };
         let thread = std::thread::Builder::new().name("replica".into()).spawn(move || device.run(store));

@@ -2,8 +2,9 @@
 
 use std::path::PathBuf;
 
-use floodline_disk::{Damage, Disk, DiskError, Table};
+use floodline_disk::{Damage, Disk, DiskError, MemoryDisk, Table};
 use floodline_fleet::Enrolment;
+use floodline_replica::{Now, Options, Replica};
 use floodline_store::{OpenError, Rescued, Settings, Store, Unreadable};
 
 use crate::DeskRows;
@@ -16,9 +17,11 @@ pub struct StoreFolder {
     pub enrolment: Enrolment,
 }
 
-fn rebuild(disk: &mut dyn Disk, damage: &Damage) {
-    DeskRows(disk).note_repair(damage);
-    floodline_replica::salvage(disk, damage);
+/// Half of the memory that is free. Where the system does not say, that is taken to be 2 GB.
+fn memory_to_spare() -> u64 {
+    let text = std::fs::read_to_string("/proc/meminfo").unwrap_or_default();
+    let available = text.lines().find_map(|line| line.strip_prefix("MemAvailable:")?.strip_suffix("kB"));
+    available.and_then(|kib| kib.trim().parse::<u64>().ok()).map_or(2 << 30, |kib| kib << 10) / 2
 }
 
 impl StoreFolder {
@@ -34,6 +37,26 @@ impl StoreFolder {
 
     pub fn open_read_only(&self) -> Result<Store, OpenError> {
         self.claim(Store::open_read_only(&self.path, self.settings)?)
+    }
+
+    /// Repairs the store in memory, and changes nothing in the folder. The result is only for reading.
+    pub fn repair_in_memory(&self) -> Result<MemoryDisk, OpenError> {
+        let (mut disk, tables) = (MemoryDisk::new(self.settings.cap), self.tables());
+        // A shelter's index is then built in memory too.
+        let most_bytes = memory_to_spare() / 2;
+        let damage = floodline_store::read_intact_rows(
+            &self.path,
+            self.settings,
+            &tables,
+            &self.owner(),
+            &mut disk,
+            most_bytes,
+        )?;
+        self.rebuild(&mut disk, &damage);
+        let options = Options { is_read_only: true, ..Options::default() };
+        let now = Now { wall: crate::wall_clock(), ..Now::default() };
+        Replica::open(self.enrolment.clone(), Box::new(disk.clone()), options, crate::random(), now)?.reclaim_all()?;
+        Ok(disk)
     }
 
     /// Changes nothing, and returns how many rows there are.
@@ -59,11 +82,18 @@ impl StoreFolder {
 
     /// Puts the store back just as it was if that can be done, and otherwise starts again from what is intact.
     pub fn recover(&self, unreadable: Unreadable) -> Result<Rescued, OpenError> {
-        floodline_store::recover(&self.path, self.settings, unreadable, &self.tables(), rebuild)
+        floodline_store::recover(&self.path, self.settings, unreadable, &self.tables(), |disk, damage| {
+            self.rebuild(disk, damage)
+        })
     }
 
     fn salvage(&self) -> Result<Rescued, OpenError> {
-        floodline_store::repair(&self.path, self.settings, &self.tables(), rebuild)
+        floodline_store::repair(&self.path, self.settings, &self.tables(), |disk, damage| self.rebuild(disk, damage))
+    }
+
+    fn rebuild(&self, disk: &mut dyn Disk, damage: &Damage) {
+        DeskRows(disk).note_repair(damage);
+        floodline_replica::salvage(disk, self.enrolment.certificate.claims.role, damage);
     }
 
     fn tables(&self) -> Vec<Table> {
@@ -87,9 +117,13 @@ impl StoreFolder {
         if !store.has_owner()? && floodline_replica::is_another_devices(&store, &self.enrolment) {
             return Err(OpenError::ForeignStore(self.path.clone()));
         }
-        let (fleet, device) = (&self.enrolment.fleet.root.0, self.enrolment.certificate.claims.device.0);
-        store.claim(&[&fleet[..], &device.to_be_bytes()].concat())?;
+        store.claim(&self.owner())?;
         Ok(store)
+    }
+
+    fn owner(&self) -> Vec<u8> {
+        let (fleet, device) = (&self.enrolment.fleet.root.0, self.enrolment.certificate.claims.device.0);
+        [&fleet[..], &device.to_be_bytes()].concat()
     }
 }
 
@@ -101,7 +135,6 @@ mod tests {
 
     use floodline_api::{Create, Kind, Request};
     use floodline_fleet::{Applicant, Authority, Role};
-    use floodline_replica::{Now, Options, Replica};
     use floodline_store::Syncing;
 
     use super::*;

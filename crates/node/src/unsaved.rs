@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use floodline_disk::{Disk, DiskError, Table};
 use floodline_replica::Replica;
-use floodline_store::{OpenError, Store};
+use floodline_store::OpenError;
 
 /// It is empty, so it takes no block of the drive.
 const FLAG: &str = "store-unsaved";
@@ -56,7 +56,7 @@ impl Unsaved {
         Ok(())
     }
 
-    pub fn apply_to(&self, store: &mut Store) {
+    pub fn apply_to(&self, store: &mut impl Disk) {
         for ((table, key), value) in &self.changes().rows {
             match value {
                 Some(value) => store.put(*table, key, value),
@@ -65,8 +65,8 @@ impl Unsaved {
         }
     }
 
-    /// `store` must be read-only.
-    pub fn over(&self, mut store: Store) -> impl Disk + use<> {
+    /// `store` must be read-only, or in memory.
+    pub fn over<D: Disk>(&self, mut store: D) -> impl Disk + use<D> {
         self.apply_to(&mut store);
         UnsavedDisk { store, unsaved: self.clone() }
     }
@@ -78,12 +78,12 @@ impl Unsaved {
     }
 }
 
-struct UnsavedDisk {
-    store: Store,
+struct UnsavedDisk<D> {
+    store: D,
     unsaved: Unsaved,
 }
 
-impl UnsavedDisk {
+impl<D> UnsavedDisk<D> {
     fn accepts(&mut self, table: Table, key: &[u8], value: Option<&[u8]>) -> bool {
         let changes = &mut *self.unsaved.changes();
         match &mut changes.refused {
@@ -94,7 +94,7 @@ impl UnsavedDisk {
     }
 }
 
-impl Disk for UnsavedDisk {
+impl<D: Disk> Disk for UnsavedDisk<D> {
     fn get(&self, table: Table, key: &[u8]) -> Option<Vec<u8>> {
         self.store.get(table, key)
     }

@@ -6,15 +6,14 @@
 use std::ops::{AddAssign, Bound};
 use std::sync::Arc;
 
-use floodline_api::Doubt;
 use floodline_disk::Table;
-use floodline_fleet::Role;
+use floodline_fleet::{PublicKey, Role};
 use floodline_record::{DeviceId, UpdateId};
 use serde::{Deserialize, Serialize};
 
-use crate::board::{Notice, Topic};
+use crate::board::{Content, Notice, Topic};
 use crate::cargo::{Hold, Parcel, Provenance};
-use crate::client::{raise_doubt, settle_doubt};
+use crate::client::{doubt_drive, review_drive_doubts};
 use crate::fault::Fault;
 use crate::holdings::Lot;
 use crate::hub::Waiting;
@@ -23,7 +22,7 @@ use crate::link::message::{Load, Offer, Urgency};
 use crate::log::{Entry, Handed, Position, Slice};
 use crate::room::Use;
 use crate::rows::{Rows, decode, encode};
-use crate::rulings::Ruling;
+use crate::rulings::{Ruled, Ruling};
 use crate::timers::Timer;
 use crate::vector::{Span, Vector};
 use crate::{Millis, Replica};
@@ -49,11 +48,20 @@ impl Freight {
         matches!(decode(&self.0), Some(Piece::Notice(notice)) if notice.pin.0.is_about_the_roll())
     }
 
-    /// Its author, and the device that it claims to revoke. That is checked only when it is taken in.
-    pub fn revokes(&self) -> Option<(DeviceId, DeviceId)> {
+    /// The revocation that it claims to be. That is checked only when it is taken in.
+    pub fn revocation(&self) -> Option<Ruled> {
         let Piece::Notice(notice) = decode(&self.0)? else { return None };
         let Topic::Ruling(ruling) = notice.pin.0 else { return None };
-        ruling.against().filter(|&(_, revoked)| revoked).map(|(device, _)| (notice.pin.1, device))
+        ruling.against().filter(|&(_, revoked)| revoked).map(|_| Ruled { ruling, by: notice.pin.1 })
+    }
+
+    /// The rulings that it annuls, if it has the signature of the fleet's `root` key.
+    pub fn annuls(&self, root: &PublicKey) -> Vec<Ruled> {
+        let Some(Piece::Notice(notice)) = decode(&self.0) else { return Vec::new() };
+        match notice.read() {
+            Some(Content::Annulment(annulment)) if annulment.is_genuine(root) => annulment.rulings,
+            _ => Vec::new(),
+        }
     }
 
     /// Whether it has any part of a write, or says who is in the fleet. Other pieces are soon out of date.
@@ -125,6 +133,9 @@ pub enum Source {
     Unknown,
 }
 
+/// Tells one box of a drive from all others, even those with the same contents.
+pub type BoxId = [u8; 16];
+
 /// Some pieces to take in.
 #[derive(Serialize, Deserialize)]
 pub struct Consignment {
@@ -133,6 +144,8 @@ pub struct Consignment {
     /// Whether the drive's slices have all been tried. Until then, a write that one of them may have counts as early,
     /// so that it is not placed a second time.
     pub after_slices: bool,
+    /// Boxes are never changed or removed, so a drive that has this one has all that this drive has now.
+    pub last_box: BoxId,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -336,8 +349,7 @@ impl Replica {
             }
         }
         if unloaded.new > 0 {
-            // The rest of the drive may have a mark of "do not disclose" on somebody whom this part has brought.
-            raise_doubt(&mut *self.disk, Doubt::Restoring);
+            doubt_drive(&mut *self.disk, &consignment.last_box);
             self.note_unloaded();
         }
         Some(unloaded)
@@ -365,14 +377,9 @@ impl Replica {
         self.timers.set(Timer::PublishHoldings, self.now + Millis::seconds(1));
     }
 
-    /// All of the drive has been tried. `is_whole` is false if some of it was damaged, early, or too much for the disk.
-    pub fn finish_unloading(&mut self, is_whole: bool) {
-        let took_some = settle_doubt(&mut *self.disk, Doubt::Restoring);
-        if is_whole {
-            settle_doubt(&mut *self.disk, Doubt::PartOfADrive);
-        } else if took_some {
-            raise_doubt(&mut *self.disk, Doubt::PartOfADrive);
-        }
+    /// All of a drive has been tried. `whole` has its boxes, unless some of it was damaged, early, or too much for the disk.
+    pub fn finish_unloading(&mut self, whole: Option<&[BoxId]>) {
+        review_drive_doubts(&mut *self.disk, whole);
     }
 
     /// Whether the piece would add nothing.
@@ -475,4 +482,29 @@ impl Source {
 fn successor(mut key: Vec<u8>) -> Vec<u8> {
     key.push(0);
     key
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_api::Doubt;
+    use serde_json::json;
+
+    use super::*;
+    use crate::testbed::Testbed;
+
+    #[test]
+    fn only_the_same_drive_finishes_a_take_that_was_interrupted() {
+        let mut bed = Testbed::new(&[Role::Shelter, Role::Shelter]);
+        bed.create(0, json!({ "name": "Ana Ruiz" }));
+        let (freight, last_box) = (bed.devices[0].load(Bookmark::default()).freight, [2; 16]);
+        bed.devices[1].unload(&Consignment { freight, source: Source::Trusted, after_slices: true, last_box });
+        bed.restart(1, false);
+        let mut doubt_after = |whole: Option<&[BoxId]>| {
+            bed.devices[1].finish_unloading(whole);
+            bed.devices[1].marks_in_index(None).doubt
+        };
+        assert_eq!(doubt_after(Some(&[[1; 16]])), Some(Doubt::PartOfADrive));
+        assert_eq!(doubt_after(None), Some(Doubt::PartOfADrive));
+        assert_eq!(doubt_after(Some(&[[1; 16], last_box, [3; 16]])), None);
+    }
 }

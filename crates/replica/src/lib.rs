@@ -65,7 +65,7 @@ use crate::duty::Duty;
 use crate::exchange::{Backfill, Exchange, Partials};
 use crate::fault::Fault;
 use crate::foundering::Foundering;
-pub use crate::freight::{Bookmark, Consignment, Freight, Loaded, Source, Unloaded};
+pub use crate::freight::{Bookmark, BoxId, Consignment, Freight, Loaded, Source, Unloaded};
 use crate::handover::Handovers;
 use crate::hearing::Hearing;
 use crate::hollow::Hollow;
@@ -305,6 +305,7 @@ impl Replica {
     }
 
     fn start(&mut self) {
+        self.review_damaged_pocket();
         self.restore_own_writes();
         if self.is_read_only {
             // No hub will answer, so requests do not wait for one.

@@ -67,7 +67,7 @@ impl Ruled {
 /// The coordinator's word that some rulings are void.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Annulment {
-    rulings: Vec<Ruled>,
+    pub(crate) rulings: Vec<Ruled>,
     signature: Signature,
 }
 
@@ -184,6 +184,10 @@ impl Replica {
     /// Those that have not been annulled.
     pub fn rulings(&self) -> Vec<Ruled> {
         self.roll.verdicts.standing.iter().copied().collect()
+    }
+
+    pub fn annulled_rulings(&self) -> BTreeSet<Ruled> {
+        self.roll.verdicts.annulled.clone()
     }
 
     /// The device need not be known here: one that was enrolled later may be stolen before it has met anybody.

@@ -7,9 +7,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::Doubt;
-use floodline_disk::{Damage, Disk, KEYLESS, Table};
+use floodline_disk::{Damage, Disk, DiskError, KEYLESS, Table};
 use floodline_fleet::{Enrolment, Role};
-use floodline_record::{DeviceId, Record, UpdateId};
+use floodline_record::{DeviceId, Record, RecordId, UpdateId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -38,6 +38,40 @@ const STRAY_FRESH: &[u8] = b"stray fresh ";
 /// About this much is taken back in one poll, so that clients are served meanwhile.
 const BATCH_BYTES: usize = 256 << 10;
 
+/// The log, and the tables that must agree with it.
+const LOG: [Table; 10] = [
+    Table::Loose,
+    Table::Slices,
+    Table::Shelf,
+    Table::Parcels,
+    Table::Manifest,
+    Table::BodyIndex,
+    Table::Waiting,
+    Table::Records,
+    Table::Names,
+    Table::Pasts,
+];
+/// How the keys start of the rows of `Table::State` that say what a handheld has written, shown and cached. They do not
+/// depend on its log, since most handhelds have none.
+const VIEW_ROWS: [&[u8]; 16] = [
+    b"clock",
+    b"horizon",
+    b"known",
+    b"left",
+    b"loan ",
+    b"mark ",
+    b"may lack marks ",
+    b"old runs",
+    b"pen",
+    b"pocket",
+    b"recover",
+    b"restarts in doubt",
+    b"scores",
+    b"seen",
+    b"shown",
+    b"unlisted",
+];
+
 /// The tables that a repair copies. A handheld's index is small enough to copy too, so that it need not always start again.
 pub fn tables_to_salvage(role: Role) -> Vec<Table> {
     Table::ALL.into_iter().filter(|table| role == Role::Handheld || table.outlives_a_repair()).collect()
@@ -45,24 +79,49 @@ pub fn tables_to_salvage(role: Role) -> Vec<Table> {
 
 /// Makes a disk that has only the intact rows of those tables into one that a replica can open.
 /// The caller commits.
-pub fn salvage(disk: &mut dyn Disk, damage: &Damage) {
+pub fn salvage(disk: &mut dyn Disk, role: Role, damage: &Damage) {
     Outbox::rebuild_rows(disk);
     LostWrites::note(disk, damage);
-    if can_go_on(disk, damage) {
-        return go_on(disk, damage);
-    }
-    place_keyless(disk);
-    let mut own_records: BTreeSet<_> = Pocket::open(disk, DeviceId::default()).records().collect();
+    let damaged: BTreeSet<_> = Table::ALL.into_iter().filter(|&table| !damage.has_spared(disk, table)).collect();
+    let has_lost = |tables: &[Table]| tables.iter().any(|table| damaged.contains(table));
+    let pocket = Pocket::open(disk, DeviceId::default());
+    // A shelter's view is its log, and a vehicle's pocket follows its own log only. A handheld's outbox can make up for
+    // its log, or its log for its outbox, but a write that both have lost must not stay in the view.
+    let keeps_view = !has_lost(&[Table::State, Table::PocketJournal])
+        && (!has_lost(&[Table::Outbox]) || Outbox::has_all_beyond(disk, &pocket.cut.heads))
+        && (!has_lost(&LOG) || (role == Role::Handheld && !has_lost(&[Table::Outbox])));
 
-    // These must agree with each other, and with rows that may be gone.
-    let pocket = [Table::State, Table::Pocket, Table::PocketJournal, Table::PocketBodies];
-    let derived = Table::ALL.into_iter().filter(|table| !table.outlives_a_repair());
-    derived.chain(pocket).for_each(|table| disk.clear(table, &[]));
-    Board::salvage(disk);
-    seal_loose(disk);
-    Strays::set_aside(disk);
+    if has_lost(&LOG) || !keeps_view {
+        place_keyless(disk);
+        let is_kept = |key: &Vec<u8>| keeps_view && VIEW_ROWS.iter().any(|prefix| key.starts_with(prefix));
+        let state = disk.keys(Table::State, &[]).into_iter().filter(|key| !is_kept(key));
+        state.for_each(|key| disk.delete(Table::State, &key));
+        Table::ALL.into_iter().filter(|table| !table.outlives_a_repair()).for_each(|table| disk.clear(table, &[]));
+        Board::salvage(disk);
+        seal_loose(disk);
+        Strays::set_aside(disk);
+        raise_doubt(disk, Doubt::Repaired);
+    } else if has_lost(&[Table::Notices]) {
+        Board::salvage(disk);
+    }
+    disk.clear(Table::State, KEYLESS);
+
+    if !keeps_view {
+        return empty_pocket(disk, pocket.records().collect());
+    }
+    if has_lost(&[Table::Pocket]) {
+        Pocket::note_damage(disk);
+        raise_doubt(disk, Doubt::Repaired);
+    }
+    if has_lost(&[Table::Outbox, Table::PocketBodies]) {
+        pocket.records().for_each(|record| Recovery::default().add(disk, record));
+    }
+}
+
+/// Nothing says what the pocket's records are as of, or what the device has shown and written since.
+fn empty_pocket(disk: &mut dyn Disk, mut own_records: BTreeSet<RecordId>) {
+    [Table::Pocket, Table::PocketJournal, Table::PocketBodies].into_iter().for_each(|table| disk.clear(table, &[]));
     Sights::void(disk);
-    raise_doubt(disk, Doubt::Repaired);
 
     // The next hub is asked for copies of these.
     own_records.extend(Outbox::salvage(disk));
@@ -91,26 +150,6 @@ fn place_keyless(disk: &mut dyn Disk) {
         {
             disk.put(Table::Parcels, &encode(&parcel.lot), &value);
         }
-    }
-}
-
-/// Whether the rows that are left still agree with each other, so that the device can show all that it showed.
-fn can_go_on(disk: &dyn Disk, damage: &Damage) -> bool {
-    let is_needed = |table| match table {
-        Table::Parity | Table::Retries | Table::Desk | Table::PocketBodies | Table::Notices | Table::Answers => false,
-        Table::Outbox => !Outbox::has_all_beyond(disk, &Pocket::open(disk, DeviceId::default()).cut.heads),
-        _ => true,
-    };
-    Table::ALL.into_iter().all(|table| damage.has_spared(disk, table) || !is_needed(table))
-}
-
-fn go_on(disk: &mut dyn Disk, damage: &Damage) {
-    if !damage.has_spared(disk, Table::Notices) {
-        Board::salvage(disk);
-    }
-    if !damage.has_spared(disk, Table::Outbox) || !damage.has_spared(disk, Table::PocketBodies) {
-        let pocket = Pocket::open(disk, DeviceId::default());
-        pocket.records().for_each(|record| Recovery::default().add(disk, record));
     }
 }
 
@@ -184,6 +223,10 @@ impl Strays {
         self.slices.is_empty() && self.parcels.is_empty()
     }
 
+    fn count(&self) -> usize {
+        self.slices.len() + self.parcels.len()
+    }
+
     pub fn spans(&self) -> impl Iterator<Item = Span> + '_ {
         self.slices.values().map(|&(span, _)| span)
     }
@@ -224,6 +267,18 @@ impl Replica {
         if !self.has_pocket() {
             self.outbox.restore(&*self.disk, self.log.vector(), self.log.heads());
         }
+    }
+
+    /// Takes back at once all the strays that fit in. It is for a read-only replica, which runs no timers to do so.
+    pub fn reclaim_all(&mut self) -> Result<(), DiskError> {
+        let mut before = None;
+        while before != Some(self.strays.count()) {
+            before = Some(self.strays.count());
+            self.reclaim_strays();
+            self.index.fold_all(&mut *self.disk, &self.log, self.now);
+            self.disk.commit()?;
+        }
+        Ok(())
     }
 
     pub(crate) fn review_strays(&mut self) {

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use floodline_api::{Create, Edit, Kind, RecordView, Reply, Request, Written};
-use floodline_disk::MemoryDisk;
+use floodline_disk::{Damage, Disk, MemoryDisk, Table};
 use floodline_fleet::{Applicant, Authority, Role};
 use floodline_record::{RecordId, Timestamp};
 use rand_chacha::rand_core::RngCore;
@@ -112,12 +112,35 @@ impl Testbed {
     /// Opens a device that has no links again, on the same disk.
     pub fn restart(&mut self, device: usize, is_read_only: bool) {
         let mut old = self.devices.remove(device);
-        old.poll().unwrap();
         let (options, mut seed) = (Options { is_read_only, ..Options::default() }, [0; 32]);
         old.rng.fill_bytes(&mut seed);
         let now = Now { wall: old.wall, steady: self.now };
         self.devices.insert(device, Replica::open(old.enrolment, old.disk, options, seed, now).unwrap());
         self.beacons.remove(&Address(device as u64));
+    }
+
+    /// Restarts it after a repair that could not copy the rows that are `lost`.
+    pub fn repair(&mut self, device: usize, lost: impl Fn(Table, &[u8]) -> bool) {
+        let old = &mut self.devices[device];
+        let mut fresh = MemoryDisk::new(old.disk.capacity());
+        for table in crate::tables_to_salvage(old.me.role) {
+            old.disk.scan(table, &[], &mut |key, value| {
+                if !lost(table, key) {
+                    fresh.put(table, key, value);
+                }
+                true
+            });
+        }
+        let bytes_before = Table::ALL.map(|table| old.disk.bytes(table)).to_vec();
+        crate::salvage(&mut fresh, old.me.role, &Damage { bytes_before, took_commits: false });
+        old.disk = Box::new(fresh);
+        self.restart(device, false);
+    }
+
+    /// From now on no device hears another.
+    pub fn scatter(&mut self) {
+        self.gathered.take().into_iter().flatten().for_each(|contact| self.cut(contact));
+        self.devices.iter_mut().for_each(|device| device.hear(Vec::new()));
     }
 
     pub fn wait(&mut self, span: Millis) {

@@ -14,6 +14,8 @@ pub struct Names(pub &'static str);
 pub const LIVE: Names = Names("store");
 /// Exists only while a repair is under way.
 pub const REPAIRED: Names = Names("store-repaired");
+/// Exists only while the rows of a damaged `REPAIRED` are being rescued in their turn.
+pub const RESCUED: Names = Names("store-rescued");
 
 impl Names {
     pub fn with(self, ending: &str) -> String {
@@ -56,6 +58,7 @@ impl Drop for Lock {
     }
 }
 
+/// Keeps other processes off the folder, as an open store does.
 pub fn lock(folder: &Path) -> Result<Lock, OpenError> {
     let file = File::open(folder)?;
     match file.try_lock() {
@@ -68,7 +71,8 @@ pub fn lock(folder: &Path) -> Result<Lock, OpenError> {
 /// Removes the store from a folder, and leaves its other files.
 pub fn erase(folder: &Path) -> Result<(), OpenError> {
     let (_lock, drive) = (lock(folder)?, Drive::writable(folder, Syncing::Real));
-    Ok(LIVE.remove(&drive).and(REPAIRED.remove(&drive)).and(crate::repair::forget_moves(&drive))?)
+    [LIVE, REPAIRED, RESCUED].into_iter().try_for_each(|names| names.remove(&drive))?;
+    Ok(crate::repair::remove_notes(&drive)?)
 }
 
 /// Whether the folder has a store, or one that is being repaired.

@@ -50,10 +50,10 @@ use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 
 use floodline_disk::DiskError;
-pub use folder::{erase, exists, has_space};
+pub use folder::{Lock, erase, exists, has_space, lock};
 pub use mend::{Unreadable, mend};
 pub use plan::MIN_CAP;
-pub use repair::{Rescued, recover, repair};
+pub use repair::{Rescued, read_intact_rows, recover, repair};
 pub use store::Store;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

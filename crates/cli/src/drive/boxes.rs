@@ -13,9 +13,9 @@ use anyhow::{Result, anyhow, bail, ensure};
 use chacha20poly1305::aead::Aead;
 use chacha20poly1305::{KeyInit, XChaCha20Poly1305};
 use floodline_api::DeviceId;
-use floodline_fleet::{Authority, Certificate, Enrolment, Signature};
+use floodline_fleet::{Authority, Certificate, Enrolment, PublicKey, Signature};
 use floodline_node::stamped::{self, FileError};
-use floodline_node::{DeskBackup, Freight, Readers, random};
+use floodline_node::{BoxId, DeskBackup, Freight, Readers, random};
 use serde::{Deserialize, Serialize};
 
 use super::folder::DriveFolder;
@@ -188,6 +188,18 @@ impl Boxes {
     /// The pieces of a box, but for those that are soon out of date. Nothing if its list is not sound.
     pub fn list(&self, number: u32) -> Option<Vec<PieceId>> {
         postcard::from_bytes(&self.read_file(&[Kind::List], number).ok()??.1).ok()
+    }
+
+    /// The ids of the boxes, in order. Each is of the box's list, or if it has none, of the box. Both have a random nonce.
+    pub fn ids(&self) -> Vec<BoxId> {
+        let file = |kind: Kind, number| self.folder.read(&kind.name(number), MAX_FILE_BYTES).ok().flatten();
+        let list = |number| self.list(number).and_then(|_| file(Kind::List, number));
+        let files = self.numbers().into_iter().filter_map(|number| list(number).or_else(|| file(Kind::Box, number)));
+        files.map(|bytes| id_of(&bytes)).collect()
+    }
+
+    pub fn root(&self) -> &PublicKey {
+        &self.device.fleet.root
     }
 
     /// How many boxes are gone without trace, of those that came before the one with this number.

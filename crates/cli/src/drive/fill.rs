@@ -31,12 +31,13 @@ fn survey(boxes: &Boxes, device: &Client, me: &Certificate) -> Result<Survey> {
         let found = boxes.read(number)?;
         survey.damaged += u64::from(matches!(found, Found::Damaged));
         let Found::Sound(contents) = found else { continue };
-        // Whoever takes the drive may refuse what a revoked device has filled, so that is added again.
-        let is_revoked = match &contents.filler {
-            Some(filler) if filler != me => standing(device, filler)?.revoked,
-            _ => false,
+        // Whoever takes the drive may refuse what a revoked device has filled, or what nobody has signed once any
+        // device is revoked. So that is added again.
+        let is_trusted = match &contents.filler {
+            Some(filler) => filler == me || !standing(device, filler)?.revoked,
+            None => false,
         };
-        if !is_revoked {
+        if is_trusted {
             survey.pieces.extend(contents.freight.iter().map(|piece| id_of(piece.bytes())));
         }
         if let Some(desk) = contents.desk.filter(|_| contents.filler.as_ref() == Some(me)) {

@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use floodline_api::DeviceId;
 use floodline_client::Client;
 use floodline_fleet::{Certificate, Role};
-use floodline_node::{Consignment, Freight, Source, Unloaded};
+use floodline_node::{BoxId, Consignment, Freight, Ruled, Source, Unloaded};
 use indicatif::ProgressIterator;
 use serde::Serialize;
 
@@ -38,8 +38,8 @@ struct Filling {
     filler: Option<Certificate>,
     numbers: Vec<u32>,
     freight: Vec<Freight>,
-    /// Who is said to have revoked whom.
-    revocations: Vec<(DeviceId, DeviceId)>,
+    /// Those in the freight.
+    revocations: Vec<Ruled>,
 }
 
 impl Filling {
@@ -47,13 +47,14 @@ impl Filling {
     fn authors(&self) -> Vec<DeviceId> {
         match &self.filler {
             Some(filler) => filler.sponsor().into_iter().chain([filler.claims.device]).collect(),
-            None => self.revocations.iter().map(|&(by, _)| by).collect(),
+            None => self.revocations.iter().map(|ruled| ruled.by).collect(),
         }
     }
 
     fn accuses(&self, other: &Self) -> bool {
         let authors = other.authors();
-        self.filler != other.filler && self.revocations.iter().any(|(_, device)| authors.contains(device))
+        self.filler != other.filler
+            && self.revocations.iter().filter_map(Ruled::against).any(|it| authors.contains(&it))
     }
 }
 
@@ -62,6 +63,7 @@ struct Taking<'a> {
     device: &'a Client,
     me: &'a Certificate,
     trust_revoked: bool,
+    last_box: BoxId,
     /// The boxes that could not be opened, each with whether it is locked rather than damaged.
     unopened: BTreeMap<u32, bool>,
     /// The devices that the fillers of the locked boxes held to be revoked.
@@ -77,7 +79,10 @@ struct Taking<'a> {
 
 pub fn run(boxes: &Boxes, device: &Client, me: &Certificate, trust_revoked: bool, output: Output) -> Result<()> {
     let (unopened, locked_out, put_off, pieces, desks, report) = Default::default();
-    let mut taking = Taking { boxes, device, me, trust_revoked, unopened, locked_out, put_off, pieces, desks, report };
+    let ids = boxes.ids();
+    let last_box = ids.last().copied().unwrap_or_default();
+    let mut taking =
+        Taking { boxes, device, me, trust_revoked, last_box, unopened, locked_out, put_off, pieces, desks, report };
     taking.take_rulings()?;
     taking.take_freight()?;
     taking.take_desks()?;
@@ -88,7 +93,7 @@ pub fn run(boxes: &Boxes, device: &Client, me: &Certificate, trust_revoked: bool
     let Unloaded { early, no_room, refused, .. } = report.pieces;
     let is_whole = early + no_room + refused + report.damaged_files + report.locked_files == 0
         && report.disputed_fillers.is_empty();
-    device.post_packed::<()>("/v1/freight/finish", &is_whole)?;
+    device.post_packed::<()>("/v1/freight/finish", &is_whole.then_some(ids))?;
     output.show(&report, || report.describe())?;
     let left_out = report.left_out();
     ensure!(left_out.is_empty(), "not everything was taken in:\n  {}", left_out.join("\n  "));
@@ -135,8 +140,14 @@ impl Taking<'_> {
                 fillings.len() - 1
             });
             fillings[at].numbers.push(number);
-            fillings[at].revocations.extend(freight.iter().filter_map(Freight::revokes));
             fillings[at].freight.extend(freight.into_iter().filter(Freight::is_about_the_roll));
+        }
+        // A filler that has only carried a thief's ruling accuses nobody, once the coordinator has annulled it.
+        let mut annulled: BTreeSet<Ruled> = self.device.post_packed("/v1/freight/annulled", &())?;
+        annulled.extend(fillings.iter().flat_map(|it| &it.freight).flat_map(|piece| piece.annuls(self.boxes.root())));
+        for Filling { freight, revocations, .. } in &mut fillings {
+            freight.retain(|piece| piece.revocation().is_none_or(|ruled| !annulled.contains(&ruled)));
+            revocations.extend(freight.iter().filter_map(Freight::revocation));
         }
         let may_be_revoked = |it: &mut Filling| match &it.filler {
             _ if self.trust_revoked => false,
@@ -224,8 +235,8 @@ impl Taking<'_> {
                 bytes += piece.bytes().len() + 1;
                 freight.push(piece);
             }
-            unloaded +=
-                self.device.post_packed("/v1/freight/unload", &Consignment { freight, source, after_slices })?;
+            let consignment = Consignment { freight, source, after_slices, last_box: self.last_box };
+            unloaded += self.device.post_packed("/v1/freight/unload", &consignment)?;
         }
         Ok(unloaded)
     }

@@ -79,6 +79,14 @@ fn a_drive_from_before_boxes_were_signed_is_taken_and_added_to() {
     site.empty("north");
     site.run("north", "drive take usb");
     assert!(site.has_whole("north", &record) && site.has_whole("north", &later));
+
+    // After a revocation, nobody vouches for the unsigned boxes. So the signed ones must not rely on them.
+    for name in ["000001.box", "000002.box"] {
+        fs::remove_file(drive.join(name)).unwrap();
+    }
+    site.empty("north");
+    site.refuses("north", "drive take usb", "2 unreadable files");
+    assert!(site.has_whole("north", &record) && site.has_whole("north", &later));
 }
 
 #[test]
@@ -400,6 +408,31 @@ fn fillers_that_have_revoked_each_other_wait_for_a_persons_ruling() {
     site.refuses("east", "drive take usb", "only a revoked device vouches");
     assert!(!site.has_whole("east", &forged) && site.has_whole("east", &honest));
     assert_eq!(site.revoked("east"), ["stolen"]);
+}
+
+#[test]
+fn annulled_revocations_do_not_set_a_drives_fillers_against_each_other() {
+    let shelters = ["north", "east", "stolen", "south"];
+    let mut site =
+        Site::with(&["north,shelter,North", "east,shelter,East", "stolen,shelter,West", "south,shelter,South"]);
+    shelters.into_iter().for_each(|shelter| site.serve(shelter));
+    site.plug_in("usb");
+    let records = [("north", "east"), ("east", "north")].map(|(shelter, other)| {
+        // Each hears of the thief's ruling on the other, on a drive of its own.
+        site.empty("stolen");
+        site.run("stolen", &format!("revoke {other} --yes"));
+        site.plug_in(shelter);
+        site.run("stolen", &format!("drive fill {shelter}"));
+        site.run(shelter, &format!("drive take {shelter}"));
+        site.run(shelter, "revoke stolen --yes");
+        site.run(shelter, "reinstate stolen --its-victims --yes");
+        let record = site.sighting(shelter, "Ana Ruiz");
+        site.run(shelter, "drive fill usb");
+        record
+    });
+    site.run("south", "drive take usb");
+    assert!(records.iter().all(|record| site.has_whole("south", record)));
+    assert_eq!(site.revoked("south"), ["stolen"]);
 }
 
 #[test]

@@ -184,8 +184,7 @@ fn a_device_whose_drive_is_full_hands_its_writes_on() {
 /// The damage is more than parity can mend, and takes no row.
 #[cfg(target_os = "linux")]
 #[test]
-#[should_panic(expected = "its repair needs more room")]
-fn known_bug_a_device_that_has_no_room_for_its_repair_serves_reads() {
+fn a_device_that_has_no_room_for_its_repair_serves_reads() {
     let mut site = Site::with(&["phone,handheld,North"]);
     site.serve("phone");
     let record = site.write("phone", "sighting 'Ana Ruiz'");
@@ -199,6 +198,43 @@ fn known_bug_a_device_that_has_no_room_for_its_repair_serves_reads() {
 
     serve_limited(&mut site, "phone", "12");
     site.shows("phone", &format!("read {record}"), &["Ana Ruiz"]);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_device_that_has_no_room_for_its_repair_hands_its_writes_on_and_finishes_once_there_is_room() {
+    for role in ["handheld", "shelter"] {
+        let mut site = Site::with(&[&format!("it,{role},North"), "desk,shelter,South"]);
+        site.tune(&["it", "desk"], radio());
+        site.serve("it");
+        let record = site.write("it", "sighting 'Ana Ruiz'");
+        until("it is placed", || site.json("it", "status")["entries"] == 1);
+        site.signal("it", "TERM");
+        let path = site.path("devices/it/store.db");
+        let mut bytes = fs::read(&path).unwrap();
+        // The parity, and the root of a table that is empty, whichever size the pages are.
+        let page = usize::from(u16::from_be_bytes([bytes[16], bytes[17]]));
+        bytes[3 * page..4 * page].fill(0xaa);
+        if page == 1 << 10 {
+            bytes[8 << 10..24 << 10].fill(0xaa);
+        }
+        fs::write(path, bytes).unwrap();
+        if role == "shelter" {
+            // A large store is not read through when it is opened, so its repair is begun here.
+            fs::write(site.path("devices/it/store-repaired.draft"), "").unwrap();
+        }
+
+        let pid = serve_limited(&mut site, "it", "12");
+        site.shows("it", &format!("read {record}"), &["Ana Ruiz"]);
+        assert!(site.finds("it", "Ana Ruiz"));
+        site.refuses("it", "sighting 'Bo Chen'", "its repair needs more room");
+        site.serve("desk");
+        until("the write arrives", || site.finds("desk", "Ana Ruiz"));
+
+        limit_files(&pid, rlimit::INFINITY);
+        until("it writes again", || site.attempt("it", "sighting 'Ife Okoro'").is_ok());
+        until("it has both", || site.finds("it", "Ana Ruiz") && site.finds("it", "Ife Okoro"));
+    }
 }
 
 #[cfg(target_os = "linux")]

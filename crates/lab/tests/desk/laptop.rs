@@ -104,7 +104,7 @@ impl Laptop {
         let tables = floodline_replica::tables_to_salvage(floodline_fleet::Role::Shelter);
         // As if nothing were known of what the damage took.
         floodline_store::repair(&self.folder(), settings, &tables, |disk, _| {
-            floodline_replica::salvage(disk, &Default::default())
+            floodline_replica::salvage(disk, floodline_fleet::Role::Shelter, &Default::default())
         })
         .unwrap();
     }

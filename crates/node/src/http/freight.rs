@@ -8,7 +8,7 @@ use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::post;
 use floodline_fleet::Certificate;
-use floodline_replica::{Bookmark, Consignment};
+use floodline_replica::{Bookmark, BoxId, Consignment};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -24,6 +24,7 @@ pub fn routes() -> Router<Handle> {
         .route("/unload", post(unload))
         .route("/finish", post(finish))
         .route("/readers", post(readers))
+        .route("/annulled", post(annulled))
         .route("/standing", post(standing))
         .route("/desk/load", post(load_desk))
         .route("/desk/unload", post(unload_desk).layer(DefaultBodyLimit::max(2 * DeskBackup::MAX_BYTES)))
@@ -54,12 +55,16 @@ async fn unload(State(handle): State<Handle>, body: Bytes) -> Outcome {
 }
 
 async fn finish(State(handle): State<Handle>, body: Bytes) -> Outcome {
-    let is_whole = unpack(&body)?;
-    pack(handle.with_replica(move |replica| replica.finish_unloading(is_whole)).await?)
+    let whole: Option<Vec<BoxId>> = unpack(&body)?;
+    pack(handle.with_replica(move |replica| replica.finish_unloading(whole.as_deref())).await?)
 }
 
 async fn readers(State(handle): State<Handle>) -> Outcome {
     pack(handle.with_replica(|replica| replica.readers()).await?)
+}
+
+async fn annulled(State(handle): State<Handle>) -> Outcome {
+    pack(handle.with_replica(|replica| replica.annulled_rulings()).await?)
 }
 
 async fn standing(State(handle): State<Handle>, body: Bytes) -> Outcome {

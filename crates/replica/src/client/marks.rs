@@ -8,11 +8,12 @@ use floodline_fleet::Role;
 use floodline_record::{DeviceId, Field, Record, RecordId, Slot, UpdateId, Value};
 
 use crate::Replica;
+use crate::freight::BoxId;
 use crate::index::Mentions;
 use crate::link::message::Answer;
 use crate::rows::{Rows, decode, encode};
 
-/// Followed by a `Doubt`.
+/// Followed by a `Doubt`, and for one about a drive, by the id of that drive's last box.
 const DOUBT: &[u8] = b"may lack marks ";
 /// So that an answer fits in a message.
 const MAX_MARKS_SENT_BYTES: usize = 3 << 20;
@@ -28,13 +29,27 @@ pub(crate) fn raise_doubt(disk: &mut dyn Disk, doubt: Doubt) {
     disk.put(Table::State, &key(doubt), &[0]);
 }
 
-/// Returns whether it had been raised.
-pub(crate) fn settle_doubt(disk: &mut dyn Disk, doubt: Doubt) -> bool {
-    let was_raised = disk.get(Table::State, &key(doubt)).is_some();
-    if was_raised {
-        disk.delete(Table::State, &key(doubt));
+pub(crate) fn settle_doubt(disk: &mut dyn Disk, doubt: Doubt) {
+    disk.clear(Table::State, &key(doubt));
+}
+
+/// Part of a drive has been taken in, and the rest may have a mark on somebody whom that part has brought.
+pub(crate) fn doubt_drive(disk: &mut dyn Disk, last_box: &BoxId) {
+    disk.put(Table::State, &[&key(Doubt::Restoring)[..], last_box].concat(), &[0]);
+}
+
+/// No drive is being taken in any more. A doubt about one ends only if its last box is among those of a drive that was
+/// taken `whole`. A doubt from before they named a box ends with any such drive.
+pub(crate) fn review_drive_doubts(disk: &mut dyn Disk, whole: Option<&[BoxId]>) {
+    for prefix in [Doubt::PartOfADrive, Doubt::Restoring].map(key) {
+        for row in disk.keys(Table::State, &prefix) {
+            let last_box = &row[prefix.len()..];
+            disk.delete(Table::State, &row);
+            if !whole.is_some_and(|boxes| last_box.is_empty() || boxes.iter().any(|id| id == last_box)) {
+                disk.put(Table::State, &[&key(Doubt::PartOfADrive), last_box].concat(), &[0]);
+            }
+        }
     }
-    was_raised
 }
 
 impl Replica {

@@ -24,7 +24,7 @@ use floodline_record::{RecordId, UpdateId};
 pub(crate) use self::carrying_on::Loss;
 use self::glimpses::Glimpses;
 pub(crate) use self::horizon::{Horizon, HorizonChanges, HorizonSource};
-pub(crate) use self::marks::{raise_doubt, settle_doubt};
+pub(crate) use self::marks::{doubt_drive, raise_doubt, review_drive_doubts, settle_doubt};
 pub(crate) use self::seen::{Moment, Seen, Sights};
 pub(crate) use self::session::Past;
 use self::session::Token;

@@ -47,7 +47,7 @@ impl Replica {
         let is_beyond_past = || self.horizon.excludes(disk, id) || self.shown_past().is_only_of(self.me.device);
         self.has_pocket()
             && !self.pocket.grip(id).is_some_and(Grip::follows)
-            && (self.shown.may_have(disk, id) || !is_beyond_past())
+            && (self.shown.may_have(disk, id) || self.recovery.may_lack_records() || !is_beyond_past())
     }
 
     /// `recovering` is for a session that wrote on a lost disk, and must not be shown its own values as pending.

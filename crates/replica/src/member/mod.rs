@@ -1,6 +1,7 @@
 //! A device's own side: its writes, the records that it keeps, and its dealings with its hub.
 
 mod amounts;
+mod damage;
 mod loans;
 mod outbox;
 mod outdated;

@@ -20,6 +20,7 @@ use crate::vector::Heads;
 use crate::{LinkId, Millis, Replica};
 
 const LISTED: &[u8] = b"recovered";
+const UNLISTED: &[u8] = b"unlisted";
 const INCOMPLETE: &[u8] = b"recovering ";
 /// A megabyte, if each is as large as a write may be.
 const BODIES_A_REQUEST: usize = 16;
@@ -40,6 +41,8 @@ const WAIT_FOR: Millis = Millis::hours(24);
 pub(crate) struct Recovery {
     /// The forgotten writes whose records have been listed.
     listed: Heads,
+    /// Writes that the disk remembers, but whose records damage may have taken from the pocket.
+    unlisted: Heads,
     /// How far the present hub's listing has got. It is ahead of `listed` if that hub has gaps.
     passed: Heads,
     /// The listed records that lack a copy, or a body that this device wrote.
@@ -63,7 +66,21 @@ impl Recovery {
     pub fn open(disk: &dyn Disk) -> Self {
         let mut incomplete = BTreeSet::new();
         disk.each(Table::State, INCOMPLETE, |key, _: bool| incomplete.extend(RecordId::from_key(key)));
-        Self { listed: disk.load(Table::State, LISTED).unwrap_or_default(), incomplete, ..Self::default() }
+        let [listed, unlisted] = [LISTED, UNLISTED].map(|key| disk.load(Table::State, key).unwrap_or_default());
+        Self { listed, unlisted, incomplete, ..Self::default() }
+    }
+
+    /// The pocket may lack the record of any write that this disk has `written`, or that was listed before.
+    pub(super) fn list_again(&mut self, disk: &mut dyn Disk, written: &Heads) {
+        self.unlisted.merge(written);
+        self.unlisted.merge(&std::mem::take(&mut self.listed));
+        disk.save(Table::State, UNLISTED, &self.unlisted);
+        disk.delete(Table::State, LISTED);
+    }
+
+    /// Whether the device may have written to a record, and have no trace of that.
+    pub fn may_lack_records(&self) -> bool {
+        !self.listed.covers(&self.unlisted)
     }
 
     pub(super) fn change_hub(&mut self) {
@@ -103,7 +120,9 @@ impl Recovery {
 impl Replica {
     fn accounted_for(&self) -> Heads {
         let mut heads = self.recovery.passed.clone();
-        heads.merge(&self.outbox.pen.written);
+        if heads.covers(&self.recovery.unlisted) {
+            heads.merge(&self.outbox.pen.written);
+        }
         heads
     }
 
@@ -174,6 +193,9 @@ impl Replica {
             self.keep_loan(id);
         } else if self.has_pocket() {
             self.pocket.keep(&mut *self.disk, id, Grip::Blind, &Record::default());
+            if self.recovery.unlisted.lasts().next().is_some() {
+                self.shown.add(&mut *self.disk, id);
+            }
             self.note_if_forgotten(id);
             self.tell_hub(ToHub::Watch(id));
         }
@@ -181,7 +203,8 @@ impl Replica {
 
     /// A hub with gaps cannot list all of this device's records, but a client's asking for one names it.
     pub(crate) fn take_back_if_own(&mut self, id: RecordId) {
-        let is_unlisted = !self.outbox.pen.written.has(id) && !self.recovery.listed.has(id);
+        let is_remembered = self.outbox.pen.written.has(id) && !self.recovery.unlisted.has(id);
+        let is_unlisted = !is_remembered && !self.recovery.listed.has(id);
         let is_forgotten = self.has_pocket() && self.pocket.cut.heads.has(id) && is_unlisted;
         if is_forgotten && !self.pocket.owns(id) && self.has_room_to_spare() {
             self.take_back_record(id);

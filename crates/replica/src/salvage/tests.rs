@@ -78,7 +78,7 @@ impl Device {
             });
         }
         let bytes_before = Table::ALL.map(|table| self.disk.bytes(table)).to_vec();
-        salvage(&mut fresh, &Damage { bytes_before, took_commits: false });
+        salvage(&mut fresh, self.replica.me.role, &Damage { bytes_before, took_commits: false });
         fresh.commit().unwrap();
         Self::on(self.enrolment, fresh, 2)
     }
@@ -160,8 +160,17 @@ fn a_handheld_shows_its_records_at_once_if_the_damage_has_spared_them() {
 }
 
 #[test]
+fn a_handheld_whose_cache_is_damaged_shows_its_intact_writes() {
+    shows_an_intact_write_after_losing(Table::Pocket);
+}
+
+#[test]
 #[should_panic(expected = "an intact write is hidden")]
-fn known_bug_a_handheld_whose_cache_is_damaged_hides_its_intact_writes_until_it_meets_a_hub() {
+fn known_bug_a_handheld_whose_state_is_damaged_hides_its_intact_writes_until_it_meets_a_hub() {
+    shows_an_intact_write_after_losing(Table::State);
+}
+
+fn shows_an_intact_write_after_losing(lost: Table) {
     let (mut phone, _) = Device::new(Role::Handheld);
     // It has been shown another device's update, which its next write depends on.
     let writer = floodline_record::Writer { device: DeviceId(2), incarnation: 7 };
@@ -172,7 +181,7 @@ fn known_bug_a_handheld_whose_cache_is_damaged_hides_its_intact_writes_until_it_
         |phone: &mut Device| matches!(phone.ask(Request::Read(written.record)), Ok(Reply::Reading(Reading::Whole(_))));
     assert!(is_shown(&mut phone));
 
-    let mut phone = phone.repaired(|table, _| table == Table::Pocket);
+    let mut phone = phone.repaired(|table, _| table == lost);
     let is_shown_again = (0..60).any(|_| {
         phone.wait(1);
         is_shown(&mut phone)

@@ -4,6 +4,7 @@
 //! stores no longer fit side by side, the damaged one gives up the pages whose rows have all been copied. So at every
 //! moment each intact row is on the drive, and a repair that is interrupted goes on from where it was.
 
+mod again;
 mod btree;
 mod rescue;
 mod shorten;
@@ -12,12 +13,15 @@ use std::path::Path;
 
 use floodline_disk::{Damage, Disk, DiskError, Table};
 
+use self::again::NEXT;
+pub use self::again::read_intact_rows;
 use self::rescue::{Cursor, Rescue};
-use self::shorten::{Remains, shorten};
+use self::shorten::{LISTS, Remains, shorten};
 use crate::drive::{Drive, DriveFile, Layout};
 use crate::engine::{check_format, page_size_of};
 use crate::folder::{LIVE, REPAIRED, lock};
 use crate::mend::mend_locked;
+use crate::pages::{BLOCK_BYTES, each_page};
 use crate::plan::Plan;
 use crate::store::{OWNER_KEY, REPAIR_KEY, Tally};
 use crate::system::bytes_beside;
@@ -36,7 +40,7 @@ pub fn recover(
     settings: Settings,
     unreadable: Unreadable,
     tables: &[Table],
-    rebuild: impl FnOnce(&mut dyn Disk, &Damage),
+    rebuild: impl FnMut(&mut dyn Disk, &Damage),
 ) -> Result<Rescued, OpenError> {
     {
         let (_lock, drive) = (lock(folder)?, Drive::read_only(folder));
@@ -46,52 +50,66 @@ pub fn recover(
                 Err(OpenError::Disk(DiskError::Damaged(_))) => {}
                 verified => return verified.map(|rows| Rescued { rows, gaps: 0 }),
             }
+        } else if unreadable == Unreadable::GiveUp {
+            give_up_lost_blocks(folder, settings)?;
         }
     }
     repair(folder, settings, tables, rebuild)
 }
 
+/// Writes over the blocks of an unfinished repair's stores that the drive cannot read, which makes them ordinary damage.
+fn give_up_lost_blocks(folder: &Path, settings: Settings) -> Result<(), OpenError> {
+    mend_locked(folder, REPAIRED, settings, Unreadable::GiveUp)?;
+    let drive = Drive::writable(folder, settings.syncing);
+    if Remains::read(&drive)?.is_none() {
+        return mend_locked(folder, LIVE, settings, Unreadable::GiveUp).map(drop);
+    }
+    // The damaged store's pages have moved, so it cannot be mended any more.
+    drive.find(&LIVE.log())?.iter().try_for_each(|log| log::mend(log, Unreadable::GiveUp))?;
+    if let Some(database) = drive.find(&LIVE.database())? {
+        each_page(&database, BLOCK_BYTES as usize, |_, _| {})?;
+        database.give_up_lost_blocks()?;
+        database.sync()?;
+    }
+    Ok(())
+}
+
+/// The endings of a repair's files, apart from those of its store.
+const NOTES: [&str; 4] = [LISTS[0], LISTS[1], "draft", NEXT];
+
 pub fn is_under_way(drive: &Drive) -> std::io::Result<bool> {
-    let mut endings = ["db", "db-wal", "db-journal", "moves", "draft"].into_iter();
+    let mut endings = ["db", "db-wal", "db-journal"].into_iter().chain(NOTES);
     endings.try_fold(false, |found, ending| Ok(found || drive.find(&REPAIRED.with(ending))?.is_some()))
 }
 
-pub fn forget_moves(drive: &Drive) -> std::io::Result<()> {
-    ["moves", "draft"].into_iter().try_for_each(|ending| drive.remove(&REPAIRED.with(ending)))
+pub fn remove_notes(drive: &Drive) -> std::io::Result<()> {
+    NOTES.into_iter().try_for_each(|ending| drive.remove(&REPAIRED.with(ending)))
 }
 
 /// Replaces the store in `folder` with one that has only the intact rows of `tables`, as changed by `rebuild`.
 ///
-/// It may be interrupted, and run again with the same `tables`. `rebuild` takes effect once.
+/// It may be interrupted, and run again with the same `tables`. `rebuild` takes effect once, unless its result is
+/// damaged in its turn.
 pub fn repair(
     folder: &Path,
     settings: Settings,
     tables: &[Table],
-    rebuild: impl FnOnce(&mut dyn Disk, &Damage),
+    mut rebuild: impl FnMut(&mut dyn Disk, &Damage),
 ) -> Result<Rescued, OpenError> {
     let _lock = lock(folder)?;
-    let repair = Repair { folder, settings, tables: tables.iter().map(|&it| it as u8).chain(OWNER_KEY).collect() };
-    let mut page_size = Plan::page_size_for(settings.cap);
-    if let Some((remains, gaps)) = repair.begin()? {
-        page_size = remains.layout.page_size;
-        repair.copy_all(remains, gaps)?;
+    let repair = Repair::new(folder, settings, tables);
+    let finished = match repair.replace_fresh().and_then(|()| repair.finish(&mut rebuild)) {
+        Err(OpenError::Disk(DiskError::Damaged(_))) => repair.rescue_fresh().and_then(|()| repair.finish(&mut rebuild)),
+        finished => finished,
+    };
+    if let Err(OpenError::Disk(DiskError::Full)) = finished {
+        // An unfinished copy of the fresh store must not count as room that is in use.
+        repair.replace_fresh()?;
+        let [damaged, fresh] = [LIVE, REPAIRED].map(|names| repair.drive().length_of(&names.database()));
+        let more = (damaged? + fresh?) * 3 / 2 + crate::MIN_CAP;
+        return Err(OpenError::NoRoomToRepair { more, cap: settings.cap + more });
     }
-    LIVE.remove(&repair.drive())?;
-
-    let mut fresh = repair.open_fresh(page_size, 0)?;
-    let mut progress = Progress::of(&fresh)?.unwrap_or_default();
-    if !progress.is_rebuilt {
-        rebuild(&mut fresh, &progress.damage());
-        progress.is_rebuilt = true;
-        fresh.set(REPAIR_KEY.to_vec(), Some(progress.encode()));
-    }
-    fresh.close()?;
-    let drive = repair.drive();
-    forget_moves(&drive)?;
-    REPAIRED.remove_all_but_the_database(&drive)?;
-    drive.rename(&REPAIRED.database(), &LIVE.database())?;
-    drive.sync()?;
-    Ok(Rescued { rows: progress.cursor.rows, gaps: progress.cursor.gaps })
+    finished
 }
 
 struct Repair<'a> {
@@ -100,16 +118,52 @@ struct Repair<'a> {
     tables: Vec<u8>,
 }
 
-impl Repair<'_> {
+impl<'a> Repair<'a> {
+    fn new(folder: &'a Path, settings: Settings, tables: &[Table]) -> Self {
+        Self { folder, settings, tables: tables.iter().map(|&it| it as u8).chain(OWNER_KEY).collect() }
+    }
+
     /// Each stage opens the files afresh, as it would after a crash.
     fn drive(&self) -> Drive {
         Drive::writable(self.folder, self.settings.syncing)
     }
 
+    fn read_only_drive(&self) -> Drive {
+        Drive::read_only(self.folder)
+    }
+
+    fn finish(&self, rebuild: &mut dyn FnMut(&mut dyn Disk, &Damage)) -> Result<Rescued, OpenError> {
+        let mut page_size = Plan::page_size_for(self.settings.cap);
+        if let Some((remains, gaps)) = self.remains()? {
+            if !self.has_sole_copies()? {
+                // The damaged store is still whole, so an earlier attempt has nothing that it lacks.
+                REPAIRED.remove(&self.drive())?;
+            }
+            page_size = remains.layout.page_size;
+            self.copy_all(remains, gaps)?;
+        }
+        LIVE.remove(&self.drive())?;
+
+        let mut fresh = self.open_fresh(page_size, 0)?;
+        let mut progress = Progress::of(&fresh)?.unwrap_or_default();
+        if !progress.is_rebuilt {
+            rebuild(&mut fresh, &progress.damage());
+            progress.is_rebuilt = true;
+            fresh.set(REPAIR_KEY.to_vec(), Some(progress.encode()));
+        }
+        fresh.close()?;
+        let drive = self.drive();
+        remove_notes(&drive)?;
+        REPAIRED.remove_all_but_the_database(&drive)?;
+        drive.rename(&REPAIRED.database(), &LIVE.database())?;
+        drive.sync()?;
+        Ok(Rescued { rows: progress.cursor.rows, gaps: progress.cursor.gaps })
+    }
+
     /// Returns what is left to rescue, and how many damaged pages that has met. Nothing if an interrupted repair has
     /// already removed the damaged store.
-    fn begin(&self) -> Result<Option<(Remains, u64)>, OpenError> {
-        let drive = self.drive();
+    fn remains(&self) -> Result<Option<(Remains, u64)>, OpenError> {
+        let drive = self.read_only_drive();
         let Some(database) = drive.find(&LIVE.database())? else {
             return if is_under_way(&drive)? { Ok(None) } else { Err(OpenError::Missing(self.folder.to_owned())) };
         };
@@ -117,11 +171,9 @@ impl Repair<'_> {
             return Ok(Some((remains, 0)));
         }
         check_format(&database)?;
-        // The damaged store is still whole, so an earlier attempt has nothing that it lacks.
-        REPAIRED.remove(&drive)?;
         let page_size = page_size_of(&database)?.unwrap_or(Plan::page_size_for(self.settings.cap));
         let layout = Layout { page_size, length: database.length(), ..Layout::default() };
-        let (work, gaps) = Rescue::open(self.folder, &layout, &self.tables)?.survey()?;
+        let (work, gaps) = Rescue::open(self.folder, LIVE, &layout, &self.tables)?.survey()?;
         Ok(Some((Remains { layout, work }, gaps)))
     }
 
@@ -143,13 +195,9 @@ impl Repair<'_> {
                 Err(OpenError::Disk(DiskError::Full)) => {}
                 done => return done,
             }
-            match self.make_room(&mut remains) {
-                Ok(true) => continue,
-                Ok(false) | Err(OpenError::Disk(DiskError::Full)) => {}
-                Err(error) => return Err(error),
+            if !self.make_room(&mut remains)? {
+                return Err(DiskError::Full.into());
             }
-            let more = self.drive().length_of(&LIVE.database())? * 3 / 2 + crate::MIN_CAP;
-            return Err(OpenError::NoRoomToRepair { more, cap: self.settings.cap + more });
         }
     }
 
@@ -157,10 +205,8 @@ impl Repair<'_> {
     fn copy(&self, remains: &Remains, gaps: u64) -> Result<(), OpenError> {
         remains.keep_room(&self.drive())?;
         let mut fresh = self.open_fresh(remains.layout.page_size, remains.room())?;
-        let mut rescue = Rescue::open(self.folder, &remains.layout, &self.tables)?;
-        let cursor = Cursor { gaps, ..Cursor::default() };
-        let first = Progress { cursor, marked_commits: rescue.commits, is_rebuilt: false };
-        let mut progress = Progress::of(&fresh)?.unwrap_or(first);
+        let mut rescue = Rescue::open(self.folder, LIVE, &remains.layout, &self.tables)?;
+        let mut progress = Progress::of(&fresh)?.unwrap_or(Progress::starting(&rescue, gaps));
         loop {
             let rows = rescue.step(&remains.work, &mut progress.cursor, remains.step_bytes())?;
             let is_over = rows.is_none();
@@ -179,7 +225,7 @@ impl Repair<'_> {
     /// Rehearses the rest of the rescue, and gives up the pages that it does not need. Returns whether there were any.
     fn make_room(&self, remains: &mut Remains) -> Result<bool, OpenError> {
         let mut cursor = self.synced_cursor(remains.layout.page_size)?;
-        let mut rescue = Rescue::open(self.folder, &remains.layout, &self.tables)?;
+        let mut rescue = Rescue::open(self.folder, LIVE, &remains.layout, &self.tables)?;
         while rescue.step(&remains.work, &mut cursor, remains.step_bytes())?.is_some() {}
         Ok(shorten(&self.drive(), remains, &rescue.into_used_pages())?)
     }
@@ -191,7 +237,7 @@ impl Repair<'_> {
         drive.find(&REPAIRED.log())?.iter().try_for_each(|log| log::mend(log, Unreadable::Keep))?;
         drive.find(&REPAIRED.with("db-journal"))?.iter().try_for_each(DriveFile::sync)?;
         let plan = Plan::unbounded(self.settings.cap, page_size);
-        let fresh = Store::open_named(Drive::read_only(self.folder), REPAIRED, plan)?;
+        let fresh = Store::open_named(self.read_only_drive(), REPAIRED, plan)?;
         Ok(Progress::of(&fresh)?.unwrap_or_default().cursor)
     }
 }
@@ -206,6 +252,10 @@ struct Progress {
 }
 
 impl Progress {
+    fn starting(rescue: &Rescue, gaps: u64) -> Self {
+        Self { cursor: Cursor { gaps, ..Cursor::default() }, marked_commits: rescue.commits, is_rebuilt: false }
+    }
+
     fn encode(&self) -> Vec<u8> {
         let Cursor { pages, cells, rows, gaps, tally } = &self.cursor;
         let numbers = [*pages, *cells, *rows, *gaps, self.marked_commits, self.is_rebuilt.into()];
@@ -213,12 +263,14 @@ impl Progress {
     }
 
     fn of(fresh: &Store) -> Result<Option<Self>, DiskError> {
-        Ok(fresh.committed(&REPAIR_KEY)?.map(|row| {
-            let numbers = std::array::from_fn(|at| u64::from_le_bytes(row.as_chunks().0[at]));
-            let [pages, cells, rows, gaps, marked_commits, is_rebuilt] = numbers;
-            let cursor = Cursor { pages, cells, rows, gaps, tally: row[size_of_val(&numbers)..].to_vec() };
-            Self { cursor, marked_commits, is_rebuilt: is_rebuilt != 0 }
-        }))
+        Ok(fresh.committed(&REPAIR_KEY)?.map(|row| Self::decode(&row)))
+    }
+
+    fn decode(row: &[u8]) -> Self {
+        let numbers = std::array::from_fn(|at| u64::from_le_bytes(row.as_chunks().0[at]));
+        let [pages, cells, rows, gaps, marked_commits, is_rebuilt] = numbers;
+        let cursor = Cursor { pages, cells, rows, gaps, tally: row[size_of_val(&numbers)..].to_vec() };
+        Self { cursor, marked_commits, is_rebuilt: is_rebuilt != 0 }
     }
 
     fn damage(&self) -> Damage {

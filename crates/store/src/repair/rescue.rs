@@ -12,7 +12,7 @@ use floodline_disk::{KEYLESS, Table};
 use super::btree::{Cell, Column, Page, Tree, columns, is_long_value};
 use crate::drive::{Drive, DriveFile, Layout};
 use crate::engine::{Engine, row_sum};
-use crate::folder::LIVE;
+use crate::folder::Names;
 use crate::log::{self, Commits};
 use crate::mark::Mark;
 use crate::pages::{page_is_summed, unflip};
@@ -52,6 +52,7 @@ pub struct Cursor {
 }
 
 pub struct Rescue<'a> {
+    names: Names,
     database: DriveFile,
     log: Option<DriveFile>,
     /// Where the log has its pages, by their offsets in the database.
@@ -79,22 +80,23 @@ fn long_ids(page: &Page) -> impl Iterator<Item = i64> {
 }
 
 impl<'a> Rescue<'a> {
-    pub fn open(folder: &Path, layout: &Layout, tables: &'a [u8]) -> Result<Self, OpenError> {
+    pub fn open(folder: &Path, names: Names, layout: &Layout, tables: &'a [u8]) -> Result<Self, OpenError> {
         let (drive, page_size) = (Drive::read_only(folder), layout.page_size);
-        let database = drive.open(&LIVE.database())?;
+        let database = drive.open(&names.database())?;
         database.follow(layout.clone());
-        if drive.length_of(&LIVE.with("db-journal"))? > 0 {
-            Engine::roll_back(&drive, LIVE, page_size)?;
+        if drive.length_of(&names.with("db-journal"))? > 0 {
+            Engine::roll_back(&drive, names, page_size)?;
         }
         let used = database.pages_read();
-        let log = drive.find(&LIVE.log())?;
+        let log = drive.find(&names.log())?;
         log.iter().try_for_each(|log| log::mend(log, Unreadable::Keep))?;
         let found = Commits::of(log.as_ref(), page_size as usize)?;
-        let commits = if found.is_damaged() { u64::MAX } else { Mark::open(&drive, LIVE)?.read()?.commits };
+        let commits = if found.is_damaged() { u64::MAX } else { Mark::open(&drive, names)?.read()?.commits };
         let (logged, dropped) = (found.pages, found.dropped);
         let length = database.length().max(logged.last_key_value().map_or(0, |(offset, _)| offset + 1));
         let page_count = length.div_ceil(page_size) as u32;
         let mut rescue = Self {
+            names,
             database,
             log,
             logged,
@@ -305,7 +307,7 @@ impl<'a> Rescue<'a> {
             {
                 taken += value.len();
                 rows.push((
-                    [&[Table::State as u8], KEYLESS, &cursor.pages.to_be_bytes()].concat(),
+                    [&[Table::State as u8], KEYLESS, self.names.0.as_bytes(), &cursor.pages.to_be_bytes()].concat(),
                     Some(value.to_vec()),
                 ));
             }

@@ -13,6 +13,10 @@ use crate::OpenError;
 use crate::drive::{Drive, Layout};
 use crate::folder::{LIVE, REPAIRED};
 
+/// The endings of the two copies of the list of moves. Each is replaced in one step, and no page moves between the two
+/// steps, so either copy will do.
+pub const LISTS: [&str; 2] = ["moves", "moves-copy"];
+
 /// What a repair must remember of a damaged store once it has begun to shorten it.
 pub struct Remains {
     pub layout: Layout,
@@ -20,10 +24,10 @@ pub struct Remains {
 }
 
 impl Remains {
-    /// The most that two copies of its file can take. No more than half of a file's pages are ever out of place.
+    /// The most that both lists and a draft can take. No more than half of a file's pages are ever out of place.
     pub fn room(&self) -> u64 {
-        (self.layout.length / self.layout.page_size + (self.work.pages.len() + 2 * self.work.keyless.len()) as u64) * 8
-            + 4096
+        (self.layout.length / self.layout.page_size + (self.work.pages.len() + 2 * self.work.keyless.len()) as u64) * 12
+            + 8192
     }
 
     /// How much to copy in one commit.
@@ -33,7 +37,8 @@ impl Remains {
 
     /// The fresh store may fill the drive, so the room for saving this is taken first, as a draft.
     pub fn keep_room(&self, drive: &Drive) -> io::Result<()> {
-        let missing = self.room().saturating_sub(drive.length_of(&REPAIRED.with("moves"))?);
+        let [first, second] = LISTS.map(|ending| drive.length_of(&REPAIRED.with(ending)));
+        let missing = self.room().saturating_sub(first? + second?);
         let draft = drive.open(&REPAIRED.with("draft"))?;
         draft.write(&vec![0xff; missing as usize], 0)?;
         draft.set_length(missing)?;
@@ -42,11 +47,18 @@ impl Remains {
 
     /// Nothing if the damaged store has not been shortened.
     pub fn read(drive: &Drive) -> Result<Option<Self>, OpenError> {
-        let Some(file) = drive.find(&REPAIRED.with("moves"))? else { return Ok(None) };
-        let mut bytes = vec![0; file.length() as usize];
-        file.read(&mut bytes, 0)?;
-        let damaged = || DiskError::Failed("the files of an unfinished repair are damaged too".into()).into();
-        Self::decode(&bytes).map(Some).ok_or_else(damaged)
+        let mut found = Ok(None);
+        for ending in LISTS {
+            let Some(file) = drive.find(&REPAIRED.with(ending))? else { continue };
+            let mut bytes = vec![0; file.length() as usize];
+            let damaged = || DiskError::Failed("the files of an unfinished repair are damaged too".into()).into();
+            match file.read(&mut bytes, 0).map(|()| Self::decode(&bytes)) {
+                Ok(Some(remains)) => return Ok(Some(remains)),
+                Ok(None) => found = Err(damaged()),
+                Err(error) => found = Err(error.into()),
+            }
+        }
+        found
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {
@@ -69,12 +81,15 @@ impl Remains {
         let words = head.iter().chain(pages).chain(keyless.as_flattened()).chain(moves);
         let mut bytes: Vec<u8> = words.flat_map(|word| word.to_le_bytes()).collect();
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-        drive.remove(&REPAIRED.with("draft"))?;
-        let draft = drive.open(&REPAIRED.with("draft"))?;
-        draft.write(&bytes, 0)?;
-        draft.sync()?;
-        drive.rename(&REPAIRED.with("draft"), &REPAIRED.with("moves"))?;
-        drive.sync()
+        for ending in LISTS {
+            drive.remove(&REPAIRED.with("draft"))?;
+            let draft = drive.open(&REPAIRED.with("draft"))?;
+            draft.write(&bytes, 0)?;
+            draft.sync()?;
+            drive.rename(&REPAIRED.with("draft"), &REPAIRED.with(ending))?;
+            drive.sync()?;
+        }
+        Ok(())
     }
 }
 

@@ -5,14 +5,15 @@
 pub mod faults;
 
 use std::collections::BTreeMap;
+use std::ffi::OsStr;
 use std::fs;
 use std::path::Path;
 
-use floodline_disk::{Disk, DiskError, Table};
+use floodline_disk::{Disk, DiskError, MemoryDisk, Table};
 use tempfile::{TempDir, tempdir};
 
 use self::faults::{Fault, Kind, Watch};
-use crate::{OpenError, Settings, Store, Syncing, Unreadable, recover};
+use crate::{OpenError, Settings, Store, Syncing, Unreadable, read_intact_rows, recover};
 
 /// Its log is folded every few commits, and it has parity.
 const SMALL: u64 = 330_000;
@@ -83,7 +84,7 @@ fn prepared(cap: u64, batches: &[Rows], is_closed: bool) -> Files {
 }
 
 fn spoil(files: &mut Files, name: &str, bytes: std::ops::Range<usize>) {
-    files.get_mut(std::ffi::OsStr::new(name)).unwrap()[bytes].fill(0xaa);
+    files.get_mut(OsStr::new(name)).unwrap()[bytes].fill(0xaa);
 }
 
 struct Scenario {
@@ -221,7 +222,7 @@ fn mending_a_block_of_the_database_or_of_the_log() {
 fn repairing(cap: u64, earlier: &[Rows]) {
     let mut files = prepared(cap, earlier, false);
     let (lost, value) = earlier[0].iter().nth(2).unwrap();
-    let database = &files[std::ffi::OsStr::new("store.db")];
+    let database = &files[OsStr::new("store.db")];
     let at = database.windows(400).rposition(|window| window == &value[..400]).unwrap();
     spoil(&mut files, "store.db", at + 100..at + 110);
     if cap == SMALL {
@@ -285,7 +286,7 @@ fn verifying_changes_nothing_and_never_takes_an_error_for_damage() {
 fn a_block_that_cannot_be_read_is_rebuilt_from_parity() {
     let earlier = [batch(0, 20, 1500)];
     let files = prepared(SMALL, &earlier, true);
-    for block in (0..files[std::ffi::OsStr::new("store.db")].len() as u64).step_by(4096) {
+    for block in (0..files[OsStr::new("store.db")].len() as u64).step_by(4096) {
         let folder = folder_with(&files);
         let watch = Watch::begin(folder.path(), Some(Fault::BadBlock(block)), 0);
         let store = start(folder.path(), SMALL).unwrap();
@@ -328,25 +329,98 @@ fn a_folder_that_cannot_be_listed_does_not_stop_a_start() {
 
 /// The repair is killed once it has begun to shorten the damaged store, and its list of moved pages is then damaged.
 #[test]
-#[should_panic(expected = "the files of an unfinished repair are damaged too")]
-fn known_bug_a_repair_outlives_a_second_damage_while_it_is_unfinished() {
-    const MOVES: &str = "store-repaired.moves";
+fn a_repair_outlives_a_second_damage_while_it_is_unfinished() {
     let earlier = [batch(0, 2000, 3000)];
     let mut files = prepared(LARGE, &earlier, true);
     // The root of a table that is empty.
     spoil(&mut files, "store.db", 3 * 4096..4 * 4096);
     let cap = files.values().map(Vec::len).sum::<usize>() as u64 * 3 / 2;
     let repair = |folder: &Path| recover(folder, settings(cap), Unreadable::GiveUp, &[Table::Outbox], |_, _| {});
-    let killed_at = |call| {
-        let folder = folder_with(&files);
-        let _watch = Watch::begin(folder.path(), Some(Fault::Error(call, call)), 0);
-        assert!(repair(folder.path()).is_err(), "the repair never shortened the store");
-        files_of(folder.path())
-    };
-    let mut unfinished =
-        (1..).map(|step| killed_at(step * 1000)).find(|files| files.contains_key(std::ffi::OsStr::new(MOVES))).unwrap();
+    let mut unfinished = interrupted(&files, cap, 1000, |files| files.contains_key(OsStr::new(MOVES)));
     assert_eq!(repair(folder_with(&unfinished).path()).ok().map(|rescued| rescued.rows), Some(2000));
 
     spoil(&mut unfinished, MOVES, 0..16);
-    assert!(repair(folder_with(&unfinished).path()).unwrap().rows > 0);
+    assert_eq!(repair(folder_with(&unfinished).path()).unwrap().rows, 2000);
+    unfinished.remove(OsStr::new(MOVES));
+    assert_eq!(repair(folder_with(&unfinished).path()).unwrap().rows, 2000);
+}
+
+const MOVES: &str = "store-repaired.moves";
+const FRESH: &str = "store-repaired.db";
+
+/// The files of a repair that is killed at the first multiple of `calls` at which they are `wanted`.
+fn interrupted(files: &Files, cap: u64, calls: u64, wanted: impl Fn(&Files) -> bool) -> Files {
+    let killed_at = |call| {
+        let folder = folder_with(files);
+        let _watch = Watch::begin(folder.path(), Some(Fault::Error(call, call)), 0);
+        let repaired = recover(folder.path(), settings(cap), Unreadable::Keep, &[Table::Outbox], |_, _| {});
+        assert!(repaired.is_err(), "the repair never got there");
+        files_of(folder.path())
+    };
+    (1..).map(|step| killed_at(step * calls)).find(wanted).unwrap()
+}
+
+/// A small store's repair that has shortened it, or has removed it too, with all its rows.
+fn unfinished_repair(has_removed_it: bool) -> (Files, Rows) {
+    let rows = batch(0, 6, 25_000);
+    let mut files = prepared(SMALL, std::slice::from_ref(&rows), true);
+    // The parity, and the root of a table that is empty.
+    spoil(&mut files, "store.db", 8 << 10..24 << 10);
+    spoil(&mut files, "store.db", 3 << 10..4 << 10);
+    let length = |files: &Files| files.get(OsStr::new("store.db")).map(Vec::len);
+    let is_there = |now: &Files| length(now) < length(&files) && length(now).is_none() == has_removed_it;
+    (interrupted(&files, SMALL, 10, is_there), rows)
+}
+
+/// Takes the fresh store's parity, and part of its first value.
+fn damage_fresh(files: &mut Files, rows: &mut Rows) {
+    let (_, value) = rows.pop_first().unwrap();
+    let at = files[OsStr::new(FRESH)].windows(400).rposition(|window| window == &value[..400]).unwrap();
+    spoil(files, FRESH, at + 100..at + 110);
+    spoil(files, FRESH, 8 << 10..24 << 10);
+}
+
+#[test]
+fn rescuing_the_fresh_store_of_an_unfinished_repair() {
+    for has_removed_it in [false, true] {
+        let (mut files, mut intact) = unfinished_repair(has_removed_it);
+        damage_fresh(&mut files, &mut intact);
+        let cap = match start(folder_with(&files).path(), SMALL).map(|store| rows(&store).len()) {
+            Err(OpenError::NoRoomToRepair { cap, .. }) => cap,
+            Ok(_) if !has_removed_it => SMALL,
+            other => panic!("two whole copies cannot fit: {other:?}"),
+        };
+        assert!(Scenario { cap, files, batches: Vec::new(), is_rebuilt: true }.sweep() == intact);
+    }
+}
+
+#[test]
+fn a_fresh_store_that_is_lost_outright_costs_only_the_rows_that_it_had() {
+    let (mut files, all) = unfinished_repair(false);
+    files
+        .iter_mut()
+        .filter(|(name, _)| name.to_string_lossy().starts_with(FRESH))
+        .for_each(|(_, file)| file.fill(0xaa));
+    let (folder, mut damage) = (folder_with(&files), None);
+    recover(folder.path(), settings(4 * SMALL), Unreadable::Keep, &[Table::Outbox], |disk, found| {
+        damage = Some(found.has_spared(disk, Table::Outbox));
+    })
+    .unwrap();
+    let left = rows(&start(folder.path(), 4 * SMALL).unwrap());
+    assert!(!left.is_empty() && left.iter().all(|(key, value)| all[key] == *value) && damage == Some(false));
+}
+
+#[test]
+fn the_intact_rows_can_be_read_at_any_stage_of_a_repair_without_changing_a_byte() {
+    for (has_removed_it, is_damaged_again) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut files, mut intact) = unfinished_repair(has_removed_it);
+        if is_damaged_again {
+            damage_fresh(&mut files, &mut intact);
+        }
+        let (folder, mut disk, mut found) = (folder_with(&files), MemoryDisk::new(SMALL), Rows::new());
+        let damage = read_intact_rows(folder.path(), settings(SMALL), &[Table::Outbox], &[], &mut disk, SMALL).unwrap();
+        disk.scan(Table::Outbox, &[], &mut |key, value| found.insert(key.to_vec(), value.to_vec()).is_none());
+        assert!(found == intact && files_of(folder.path()) == files);
+        assert_eq!(damage.has_spared(&disk, Table::Outbox), !is_damaged_again);
+    }
 }

@@ -1,0 +1,175 @@
+//! Going on with a pocket from which damage has taken some records.
+//!
+//! Those that are left are still exact as of the cut, so the device goes on showing them. A lost record reads as
+//! unavailable until a hub has sent a copy, and so does any record that is about one.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use floodline_disk::{Disk, Table};
+use floodline_record::{Record, RecordId};
+
+use super::{Grip, Pocket};
+use crate::Replica;
+
+const DAMAGED: &[u8] = b"pocket is damaged";
+
+impl Pocket {
+    /// Has the next start find out which records are gone.
+    pub fn note_damage(disk: &mut dyn Disk) {
+        disk.put(Table::State, DAMAGED, &[0]);
+    }
+}
+
+impl Replica {
+    pub(crate) fn review_damaged_pocket(&mut self) {
+        if self.disk.get(Table::State, DAMAGED).is_none() {
+            return;
+        }
+        // The journal's updates to a lost record must not be applied again to the copy that replaces it.
+        let (included, device) = (self.pocket.cut.heads.clone(), self.me.device);
+        self.pocket.fold(&mut *self.disk, |id| id.writer.device == device && !included.has(id));
+
+        let is_lost = |id: &RecordId| self.pocket.grip(*id).is_none();
+        let loans: Vec<_> = self.pocket.loans.latest_first().into_iter().filter(is_lost).collect();
+        let own: BTreeSet<_> = self.outbox.writes().map(|own| own.record).filter(is_lost).collect();
+        loans.iter().for_each(|&id| self.shown.add(&mut *self.disk, id));
+        self.return_loans(loans);
+        // Only a hub can name the records whose writes have all left the outbox.
+        self.recovery.list_again(&mut *self.disk, &self.outbox.pen.written);
+
+        // A record that the cut does not include yet had nothing in its row.
+        let creates = self.outbox.beyond().filter(|update| update.is_create());
+        let new: BTreeMap<_, _> = creates.map(|update| (update.id, update.subject())).collect();
+        for id in own {
+            self.pocket.keep(&mut *self.disk, id, Grip::Unconfirmed, &Record::default());
+            if !new.contains_key(&id) {
+                self.await_copy(id);
+            }
+        }
+
+        let mut subjects: BTreeMap<_, _> = (self.pocket.records())
+            .filter(|&id| self.keeps(id))
+            .filter_map(|id| Some((id, self.pocket.get(&*self.disk, id)?.subject().or_else(|| *new.get(&id)?)?)))
+            .collect();
+        loop {
+            let is_hidden = |subject: RecordId| !self.pocket.grip(subject).is_some_and(Grip::follows);
+            let hidden: Vec<_> = subjects.extract_if(.., |_, subject| is_hidden(*subject)).collect();
+            if hidden.is_empty() {
+                break;
+            }
+            hidden.into_iter().for_each(|(id, _)| self.await_copy(id));
+        }
+        self.disk.delete(Table::State, DAMAGED);
+    }
+
+    fn await_copy(&mut self, id: RecordId) {
+        self.pocket.regrip(&mut *self.disk, id, Grip::Blind);
+        self.shown.add(&mut *self.disk, id);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_api::{Create, Kind, Reply, Request};
+    use floodline_fleet::Role::{Handheld, Shelter, Truck};
+    use serde_json::json;
+
+    use super::*;
+    use crate::Millis;
+    use crate::testbed::{Testbed, noise};
+
+    const PHONE: usize = 0;
+    const SHELTER: usize = 1;
+
+    fn about(bed: &mut Testbed, subject: RecordId) -> RecordId {
+        let fields = [("status".into(), "seen".into())].into();
+        let create = Create { kind: Kind::Sighting, about: Some(subject), fields, key: None };
+        let Reply::Written(written) = bed.ask(PHONE, Request::Create(create)) else { panic!("not a write") };
+        written.record
+    }
+
+    fn shown(bed: &mut Testbed, device: usize, records: &[RecordId]) -> Vec<bool> {
+        records.iter().map(|&id| bed.read(device, id).is_some()).collect()
+    }
+
+    /// A phone that has left its camp, where it was shown the shelter's record and made two of its own.
+    fn phone_that_has_left(has_log: bool) -> (Testbed, [RecordId; 3]) {
+        let mut bed = Testbed::new(&[Handheld, Shelter, Truck, Truck]);
+        bed.gather();
+        let theirs = bed.create(SHELTER, json!({ "name": "Ana Ruiz" }));
+        bed.wait(Millis::minutes(1));
+        assert!(bed.read(PHONE, theirs).is_some());
+        let [first, second] = [1, 2].map(|seed| bed.create(PHONE, json!({ "text": noise(seed, 900), "blankets": 5 })));
+        bed.wait(Millis::minutes(5));
+        assert_eq!(bed.devices[PHONE].outbox.writes().count(), 0, "they are settled");
+        bed.edit(SHELTER, first, json!({ "add": { "blankets": 2 } }));
+        bed.wait(Millis::minutes(1));
+        assert_eq!(bed.read(PHONE, first).unwrap().version.updates, 2);
+        bed.scatter();
+        if !has_log {
+            // Most phones have none, and with one it would serve itself the copies.
+            bed.repair(PHONE, |table, _| matches!(table, Table::Loose | Table::Slices | Table::Parcels));
+        }
+        assert_eq!(bed.devices[PHONE].log.heads().has(theirs), has_log);
+        bed.wait(Millis::minutes(1));
+        (bed, [theirs, first, second])
+    }
+
+    #[test]
+    fn only_the_lost_records_and_those_about_them_are_hidden_and_a_hub_brings_them_back() {
+        let (mut bed, [theirs, first, second]) = phone_that_has_left(false);
+        let (sighting, new) = (about(&mut bed, theirs), bed.create(PHONE, json!({ "name": "Bo Chen" })));
+        let all = [theirs, sighting, first, second, new];
+        bed.repair(PHONE, |table, key| {
+            table == Table::Pocket && [theirs, first, new].iter().any(|it| it.to_key() == key)
+        });
+        assert_eq!(shown(&mut bed, PHONE, &all), [false, false, false, true, true]);
+
+        // The edit alone would be an older version than the phone has shown.
+        bed.edit(PHONE, first, json!({ "add": { "blankets": 1 } }));
+        bed.restart(PHONE, false);
+        assert!(bed.read(PHONE, first).is_none());
+
+        bed.gather();
+        bed.wait(Millis::minutes(2));
+        bed.scatter();
+        assert_eq!(shown(&mut bed, PHONE, &all), [true; 5]);
+        let [own, shelters] = [PHONE, SHELTER].map(|device| bed.read(device, first).unwrap());
+        assert_eq!((own.version.updates, json!(own.fields)), (3, json!(shelters.fields)));
+    }
+
+    #[test]
+    fn a_lost_record_of_which_the_phone_has_no_trace_comes_back_unasked() {
+        let (mut bed, [_, first, _]) = phone_that_has_left(false);
+        bed.repair(PHONE, |table, key| table == Table::Pocket && first.to_key() == key);
+        bed.gather();
+        bed.wait(Millis::minutes(2));
+        bed.scatter();
+        assert!(bed.read(PHONE, first).is_some_and(|view| view.version.updates == 2 && view.pending.is_empty()));
+        assert!(!bed.devices[PHONE].recovery.may_lack_records());
+    }
+
+    /// The phone has placed its last writes itself, so the damage takes their only places.
+    #[test]
+    fn damage_to_a_phones_log_hides_nothing_and_its_writes_still_reach_a_shelter() {
+        for tables in [[Table::Loose, Table::Loose], [Table::Slices, Table::Parcels], [Table::Records, Table::Shelf]] {
+            let (mut bed, earlier) = phone_that_has_left(true);
+            let sealed = bed.create(PHONE, json!({ "text": noise(3, 900) }));
+            bed.wait(Millis::minutes(1));
+            bed.devices[PHONE].seal_all();
+            let loose = about(&mut bed, sealed);
+            bed.wait(Millis::minutes(1));
+            assert!(bed.devices[PHONE].log.heads().has(loose));
+
+            bed.repair(PHONE, |table, _| tables.contains(&table));
+            let all = [&earlier[..], &[sealed, loose, bed.create(PHONE, json!({ "name": "Bo Chen" }))]].concat();
+            assert_eq!(shown(&mut bed, PHONE, &all), [true; 6], "{tables:?}");
+            bed.gather();
+            bed.wait(Millis::minutes(10));
+            assert_eq!(shown(&mut bed, SHELTER, &all), [true; 6], "{tables:?}");
+            bed.edit(SHELTER, sealed, json!({ "set": { "status": "safe" } }));
+            bed.wait(Millis::minutes(1));
+            assert_eq!(bed.read(PHONE, sealed).unwrap().version.updates, 2, "{tables:?}");
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! Rescuing the rows of an unfinished repair's own store, when that is damaged too, and reading a store that has no
+//! room for its repair.
+
+use std::path::Path;
+
+use floodline_disk::{Damage, Disk, DiskError, Table};
+
+use super::rescue::{Cursor, Rescue, Row};
+use super::shorten::Remains;
+use super::{Progress, Repair};
+use crate::drive::Layout;
+use crate::engine::page_size_of;
+use crate::folder::{LIVE, REPAIRED, RESCUED, lock};
+use crate::mend::mend_locked;
+use crate::plan::Plan;
+use crate::store::{OWNER_KEY, REPAIR_KEY};
+use crate::system::bytes_beside;
+use crate::{OpenError, Settings, Store, Unreadable};
+
+/// The ending of a whole, synced store that is about to take the fresh store's place.
+pub const NEXT: &str = "next";
+const STEP_BYTES: usize = 256 << 10;
+
+/// Copies into `disk` the rows that a repair would, and changes nothing in the folder, so it needs no room there.
+/// It fails as full once the rows take more than `most_bytes`.
+pub fn read_intact_rows(
+    folder: &Path,
+    settings: Settings,
+    tables: &[Table],
+    owner: &[u8],
+    disk: &mut dyn Disk,
+    most_bytes: u64,
+) -> Result<Damage, OpenError> {
+    let _lock = lock(folder)?;
+    let repair = Repair::new(folder, settings, tables);
+    let mut take = |rows: Vec<Row>| {
+        for (key, value) in rows {
+            match (Table::ALL.get(usize::from(key[0])), value) {
+                (Some(&table), Some(value)) => disk.put(table, &key[1..], &value),
+                (Some(&table), None) => disk.delete(table, &key[1..]),
+                (None, Some(found)) if found != owner => return Err(OpenError::ForeignStore(folder.to_owned())),
+                (None, _) => {}
+            }
+        }
+        if disk.capacity() - disk.room() > most_bytes {
+            return Err(DiskError::Full.into());
+        }
+        Ok(disk.commit()?)
+    };
+    let copied = repair.has_sole_copies()?.then(|| repair.read_fresh(&mut take)).transpose()?;
+    let Some((remains, gaps)) = repair.remains()? else { return Ok(copied.unwrap_or_default().damage()) };
+    let mut rescue = Rescue::open(folder, LIVE, &remains.layout, &repair.tables)?;
+    let mut progress = copied.unwrap_or_else(|| Progress::starting(&rescue, gaps));
+    while let Some(rows) = rescue.step(&remains.work, &mut progress.cursor, STEP_BYTES)? {
+        take(rows)?;
+    }
+    Ok(progress.damage())
+}
+
+impl Repair<'_> {
+    /// Whether the damaged store has given up some rows to the fresh one.
+    pub(super) fn has_sole_copies(&self) -> Result<bool, OpenError> {
+        let drive = self.read_only_drive();
+        Ok(drive.find(&LIVE.database())?.is_none() || Remains::read(&drive)?.is_some())
+    }
+
+    /// Gives `take` the intact rows of the fresh store, and returns how the repair should go on from just those.
+    fn read_fresh(&self, take: &mut dyn FnMut(Vec<Row>) -> Result<(), OpenError>) -> Result<Progress, OpenError> {
+        let tables: Vec<_> = Table::ALL.iter().map(|&it| it as u8).chain(OWNER_KEY).chain(REPAIR_KEY).collect();
+        let database = self.read_only_drive().open(&REPAIRED.database())?;
+        let page_size = page_size_of(&database)?.unwrap_or(Plan::page_size_for(self.settings.cap));
+        let layout = Layout { page_size, length: database.length(), ..Layout::default() };
+        let mut rescue = Rescue::open(self.folder, REPAIRED, &layout, &tables)?;
+        let (work, gaps) = rescue.survey()?;
+        // With no note of its progress, the repair goes through what is left from the start, and can count on nothing.
+        let mut progress = Progress { marked_commits: u64::MAX, ..Progress::default() };
+        let (mut cursor, mut rows_kept) = (Cursor { gaps, ..Cursor::default() }, 0);
+        while let Some(mut rows) = rescue.step(&work, &mut cursor, STEP_BYTES)? {
+            if let Some((_, Some(row))) = rows.extract_if(.., |(key, _)| *key == REPAIR_KEY).last() {
+                progress = Progress::decode(&row);
+            }
+            rows_kept += rows.iter().filter(|(_, value)| value.is_some()).count() as u64;
+            take(rows)?;
+        }
+        if progress.is_rebuilt {
+            // The first damage has been dealt with, and this is an ordinary repair of the second.
+            return Ok(Progress { cursor, marked_commits: rescue.commits, is_rebuilt: false });
+        }
+        // The rows that are lost here will be missing from the damaged store's tally, like those that were lost there.
+        progress.cursor.gaps += cursor.gaps;
+        progress.cursor.rows = rows_kept;
+        Ok(progress)
+    }
+
+    /// Replaces a damaged fresh store with one that has its intact rows. That takes room for a copy of it.
+    pub(super) fn rescue_fresh(&self) -> Result<(), OpenError> {
+        if !self.has_sole_copies()? {
+            // The repair starts again.
+            return Ok(());
+        }
+        mend_locked(self.folder, REPAIRED, self.settings, Unreadable::Keep)?;
+        let (drive, database) = (self.drive(), self.read_only_drive().open(&REPAIRED.database())?);
+        let page_size = page_size_of(&database)?.unwrap_or(Plan::page_size_for(self.settings.cap));
+        let opened = Store::open_named(self.read_only_drive(), REPAIRED, Plan::unbounded(self.settings.cap, page_size));
+        match opened.and_then(|fresh| Ok(fresh.verify()?)) {
+            Err(OpenError::Disk(DiskError::Damaged(_))) => {}
+            verified => return verified.map(drop),
+        }
+
+        let beside = bytes_beside(self.folder, RESCUED.0)?;
+        let plan = Plan::for_repair(self.settings.cap, beside, page_size).ok_or(DiskError::Full)?;
+        let mut copy = Store::open_named(self.drive(), RESCUED, plan)?;
+        let progress = self.read_fresh(&mut |rows| {
+            rows.into_iter().for_each(|(key, value)| copy.set(key, value));
+            Ok(copy.commit().and_then(|()| copy.fold())?)
+        })?;
+        copy.set(REPAIR_KEY.to_vec(), Some(progress.encode()));
+        copy.commit()?;
+        copy.verify()?;
+        copy.close()?;
+        drive.rename(&RESCUED.database(), &REPAIRED.with(NEXT))?;
+        self.replace_fresh()
+    }
+
+    /// Finishes a `rescue_fresh` that had made its copy, or removes what one that had not left behind.
+    pub(super) fn replace_fresh(&self) -> Result<(), OpenError> {
+        let drive = self.drive();
+        if drive.find(&REPAIRED.with(NEXT))?.is_some() {
+            drive.sync()?;
+            REPAIRED.remove_all_but_the_database(&drive)?;
+            drive.rename(&REPAIRED.with(NEXT), &REPAIRED.database())?;
+        }
+        Ok(RESCUED.remove(&drive)?)
+    }
+}
