@@ -8,6 +8,6 @@ Status: fixed
 
 **Fix.** A member declines the rest of an answer that has taken longer than that. An answer has at most 4 MB of bodies, and 256 KB once the member has declined one. The latest go first, and the rest read as pending.
 
-**Cost.** The first read of such a record can still say "unavailable here". A phone that does not keep the record never shows all of its text: read it at a laptop.
+**Cost.** The first read of such a record can still say "unavailable here". [Further reads bring the rest](bug-long-record-is-never-whole-on-a-phone.md).
 
 **Test.** `record-with-more-bodies-than-a-link-can-bring.story`.

@@ -1,6 +1,8 @@
 //! No edit is silently discarded, and no search claims more than it did.
 
-use floodline_api::{CampNews, Create, Edit, Found, Kind, RecordId, Refusal, Reply, Request, Scope, Search, Written};
+use floodline_api::{
+    CampNews, Create, Edit, Found, Kind, Reading, RecordId, Refusal, Reply, Request, Scope, Search, Written,
+};
 use floodline_lab::{Simulator, Story, Time, Valley};
 use serde_json::{Value, json};
 
@@ -81,6 +83,46 @@ fn a_retry_counts_once_after_its_key_has_left_the_ring() {
     }
     assert!(valley.edit("h0", rice, delivery(0)).unwrap_err().to_string().contains("its write was made then"));
     assert_eq!(valley.values("h0", rice, "quantity"), json!([600]));
+}
+
+#[test]
+fn a_wiped_phone_releases_a_report_only_once_it_is_custodied() {
+    let story = "camp hill h0 h1 h2 h3\ncamp south s0\nwait 1m\ncreate h3 ana person name=Ana text=~400\nwait 1m
+         wipe h3 5s\nwait 20m\nmove s0 hill\nwait 1h";
+    let mut valley = Played::until(10, story);
+    let ana = valley.0.record("ana").unwrap();
+    assert_eq!(valley.values("h3", ana, "name"), json!(["Ana"]));
+    assert_eq!(valley.ask("h3", Request::Release(ana)), Err(Refusal::NotCustodied));
+    valley.wait(30);
+    assert_eq!(valley.ask("h3", Request::Release(ana)), Ok(Reply::Done));
+}
+
+#[test]
+fn a_phone_that_is_wiped_twice_does_not_show_its_own_text_as_pending() {
+    let story = "camp north s0 h0 h1 h4\ncamp south s1\ncamp east s2\ncamp hill h2 h3\nalone t0\nwait 1m
+         create h4 ana person name=Ana_Ruiz text=~60000\nwait 1m"
+        .to_string()
+        + &"\npass t0 north\npass t0 south\npass t0 east".repeat(3)
+        + "\nwipe h4 5s\nwait 1h\nmove h4 hill\nwipe h4 5s\nwait 1m\npass t0 hill\nwait 3h";
+    let mut valley = Played::until(40, &story);
+    let ana = valley.0.record("ana").unwrap();
+    assert!(matches!(valley.ask("h4", Request::Read(ana)), Ok(Reply::Reading(Reading::Whole(_)))));
+    valley.ask("h4", Request::Status).unwrap();
+    valley.wait(60);
+    let reply = valley.ask("h4", Request::Read(ana));
+    assert_eq!(reply, Err(Refusal::CatchingUp));
+}
+
+#[test]
+fn a_few_reads_bring_a_phone_all_of_a_very_long_record() {
+    let edits: String = (0..40).map(|n| format!("edit s0 hall note{n}=~60000\n")).collect();
+    let mut valley = Played::until(30, &format!("{CAMP}\ncreate s0 hall roster place=Hall\n{edits}wait 1h"));
+    let hall = valley.0.record("hall").unwrap();
+    let is_whole = |_| {
+        valley.wait(1);
+        matches!(valley.ask("h3", Request::Fetch(hall)), Ok(Reply::Reading(Reading::Whole(_))))
+    };
+    assert!((0..12).any(is_whole));
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod carrying_on;
 mod counts;
+mod gathered;
 mod glimpses;
 mod horizon;
 mod marks;
@@ -22,6 +23,7 @@ use floodline_api::{HeldBack, MAX_LINKS_ASKED, Reading, Refusal, Reply, Request,
 use floodline_record::{RecordId, UpdateId};
 
 pub(crate) use self::carrying_on::Loss;
+use self::gathered::Gathered;
 use self::glimpses::Glimpses;
 pub(crate) use self::horizon::{Horizon, HorizonChanges, HorizonSource};
 pub(crate) use self::marks::{raise_doubt, settle_doubt};
@@ -56,6 +58,7 @@ pub(crate) struct Clients {
     /// A hub has answered since this start, so an old disk would have been noticed.
     vouched_for: bool,
     glimpses: Glimpses,
+    gathered: Gathered,
     /// What came with the hub's answer that is being dealt with.
     pub held_back_at_hub: Option<HeldBack>,
     /// Records that have been sent for, and not yet read whole. Each new hub is asked for them.
@@ -148,11 +151,15 @@ impl Replica {
                 let kept_with = self.keeps(record).then(|| {
                     self.pocket.body_ids(&*self.disk, record).into_iter().chain(self.outbox.writes_to(record)).collect()
                 });
-                Some(Query::Read { record, kept_with, fetch: matches!(request, Request::Fetch(_)) })
+                let gathered = self.clients.gathered.ids(record);
+                Some(Query::Read { record, kept_with, gathered, fetch: matches!(request, Request::Fetch(_)) })
             }
             Request::Search(search) => Some(Query::Search(search.clone())),
             Request::List(list) => Some(Query::List(list.clone())),
             Request::Links(entries) => Some(Query::Links(entries.clone())),
+            &Request::Release(record) if self.may_have_forgotten_writes_to(record) => {
+                Some(Query::Custody { record, writer: self.me.device, known: self.outbox.pen.written.clone() })
+            }
             &Request::Marks { known } => Some(Query::Marks { known }),
             _ => None,
         }
@@ -181,7 +188,7 @@ impl Replica {
         }
     }
 
-    pub(crate) fn take_reply(&mut self, number: u64, answer: Answer) {
+    pub(crate) fn take_reply(&mut self, number: u64, mut answer: Answer) {
         self.clients.vouched_for |= self.upstream != Some(LOCAL);
         if let Answer::Known(known) = &answer {
             return self.take_known(number, known);
@@ -193,7 +200,13 @@ impl Replica {
             let token = self.clients.pending.get_mut(&number).and_then(|pending| pending.token.as_mut());
             return token.filter(|_| self.subscribed).into_iter().for_each(Token::vouch);
         }
-        if self.clients.pending.get(&number).and_then(|pending| pending.was_kept).is_some_and(|id| !self.keeps(id)) {
+        let was_kept = self.clients.pending.get(&number).and_then(|pending| pending.was_kept);
+        if let Answer::Copy { record, bodies } = &mut answer
+            && let Some(id) = record.as_ref().map(|&(id, _)| id).or(was_kept)
+        {
+            self.clients.gathered.pool(id, record.as_ref().map(|(_, record)| record), bodies);
+        }
+        if was_kept.is_some_and(|id| !self.keeps(id)) {
             // It has been released meanwhile.
             return self.pursue(number);
         }
@@ -243,14 +256,17 @@ impl Replica {
                 Ok(Reply::Done)
             }
             Request::Stage(update) => self.stage(update).map(Reply::Stage),
-            Request::Release(record) => self.release(record),
+            Request::Release(record) => self.release(record, &answer),
             Request::CarryOn => self.carry_on(),
         };
         if let Ok(reply) = &result {
             self.note_shown(glimpses, reply);
             asked.into_iter().for_each(|record| self.note_fetching(record, fetch, reply));
         }
-        let token = token.filter(|_| behind).unwrap_or_else(|| self.token().awaiting_recovery(recovering));
+        let token = match token {
+            Some(token) if behind => token,
+            token => self.next_token(token, recovering),
+        };
         let session = token.session(&self.enrolment.secret);
         self.actions.push(Action::Respond { ticket: Ticket(number), response: Response { session, result } });
     }
@@ -273,7 +289,15 @@ impl Replica {
         }
     }
 
-    fn release(&mut self, record: RecordId) -> Result<Reply, Refusal> {
+    /// Whether a lost disk may have written to a record that is kept. Only a hub can tell the stage of such a write.
+    fn may_have_forgotten_writes_to(&self, record: RecordId) -> bool {
+        self.pocket.owns(record) && !self.outbox.pen.written.covers(&self.view_heads().of(self.me.device))
+    }
+
+    fn release(&mut self, record: RecordId, answer: &Answer) -> Result<Reply, Refusal> {
+        if self.may_have_forgotten_writes_to(record) && !matches!(answer, Answer::Custodied) {
+            return Err(Refusal::NotCustodied);
+        }
         let unsafe_write = self.outbox.writes().any(|own| own.record == record && own.standing() < Standing::Custodied);
         if unsafe_write || self.outbox.beyond().any(|update| update.record() == record && self.has_pocket()) {
             return Err(Refusal::NotCustodied);

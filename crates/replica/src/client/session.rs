@@ -62,10 +62,6 @@ impl Token {
         self.frontier = Vector::default();
     }
 
-    pub fn awaiting_recovery(self, awaits_recovery: bool) -> Self {
-        Self { awaits_recovery, ..self }
-    }
-
     pub fn session(&self, secret: &SecretKey) -> Session {
         let mut bytes = encode(self);
         if self.is_authentic {
@@ -105,8 +101,19 @@ impl Replica {
 
     /// Whether the session's own writes may still lack their bodies here. A new session is shown such records as partial.
     pub(super) fn awaits_recovery(&self, token: &Token) -> bool {
-        let forgot_write = token.last_write.is_some_and(|id| !self.outbox.pen.written.has(id));
-        token.device == self.me.device && (token.awaits_recovery || forgot_write) && self.is_recovering()
+        let has_lost_writes = token.awaits_recovery || self.forgotten_write(token).is_some();
+        token.device == self.me.device && has_lost_writes && self.is_recovering()
+    }
+
+    /// The session's last write, if it was made on another disk and this one has yet to answer the session.
+    fn forgotten_write(&self, token: &Token) -> Option<UpdateId> {
+        token.last_write.filter(|&id| !self.outbox.pen.written.has(id) && !self.has_lived_through(token))
+    }
+
+    /// The token for a reply. A session goes on naming a write from a lost disk, in case this disk is lost too.
+    pub(super) fn next_token(&self, last: Option<Token>, awaits_recovery: bool) -> Token {
+        let (token, last) = (self.token(), last.filter(|last| last.is_authentic && last.device == self.me.device));
+        Token { last_write: token.last_write.or(last.and_then(|last| last.last_write)), awaits_recovery, ..token }
     }
 
     /// Another device's token says nothing.
@@ -119,7 +126,7 @@ impl Replica {
         if !token.is_authentic {
             return;
         }
-        let forgot_write = token.last_write.is_some_and(|id| !self.outbox.pen.written.has(id));
+        let forgot_write = self.forgotten_write(token).is_some();
         let forgot_moment = token.moment.is_some_and(|moment| !self.sights.includes(&*self.disk, moment));
         if token.device == self.me.device && (forgot_write || forgot_moment || token.shown > self.shown.count) {
             self.note_forgotten_records(request);
@@ -151,10 +158,7 @@ impl Replica {
     /// Whether this device's view is behind what it is known to have had.
     pub(super) fn is_behind(&self, token: Option<&Token>) -> bool {
         let behind = |token: &Token| {
-            let is_forgotten = |id| !self.outbox.pen.written.has(id);
-            let forgot_write = token.device == self.me.device
-                && token.last_write.is_some_and(|id| is_forgotten(id) && !self.has_recovered(id));
-            forgot_write || self.unproven(token).is_some()
+            self.forgotten_write(token).is_some_and(|id| !self.has_recovered(id)) || self.unproven(token).is_some()
         };
         let forgotten = self.past.heads.lasts().any(|write| !self.remembers(write));
         forgotten || self.is_catching_up() || token.is_some_and(behind)

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use floodline_fleet::Role;
-use floodline_record::{DeviceId, UpdateId};
+use floodline_record::{DeviceId, RecordId, UpdateId};
 
 use crate::board::Topic;
 use crate::custody::{COPIES, Holders, Receipt, Standing};
@@ -15,7 +15,7 @@ use crate::link::message::{Awaited, Bond, Evidence, ToHub, ToMember};
 use crate::log::Entry;
 use crate::member::STUCK_AFTER;
 use crate::timers::Timer;
-use crate::vector::{Place, Span, Stream};
+use crate::vector::{Heads, Place, Span, Stream};
 use crate::{LinkId, Millis, Replica};
 
 /// A new hub hears from its keepers before it concludes that nobody holds a write.
@@ -240,6 +240,16 @@ impl Replica {
             _ => {}
         }
         (Holders::new(&self.roll, devices), until)
+    }
+
+    /// Whether each of a device's writes to a record, beyond `known`, is custodied at one of its places. A write that is
+    /// below the log's floor has gone to the shelters.
+    pub(super) fn are_custodied(&mut self, record: RecordId, writer: DeviceId, known: &Heads) -> bool {
+        let mut writes = BTreeMap::<UpdateId, bool>::new();
+        for (id, lane, place) in self.log.places_of_writes(&*self.disk, record, writer, known) {
+            *writes.entry(id).or_default() |= self.holders_at(lane, place).0.is_custodied();
+        }
+        writes.into_values().all(|is_custodied| is_custodied)
     }
 
     /// A writer remembers one place for a write, and its third holder may have it only at another.

@@ -18,8 +18,8 @@ const MAX_WHOLE_BYTES: usize = 1 << 20;
 const PART_BYTES: usize = 256 << 10;
 /// A member that lets more than this gather behind the message that it is being sent is dropped.
 const MAX_BACKLOG_BYTES: usize = 16 << 20;
-/// The most bodies in one answer, and the most once the member has given up waiting for one. The rest read as pending.
-const MAX_BODY_BYTES: (usize, usize) = (4 << 20, PART_BYTES);
+/// The most bodies in one answer. The rest read as pending, and come with the next.
+const MAX_BODY_BYTES: usize = 4 << 20;
 
 /// The encoded messages that a member has yet to be sent the end of. A part of the first is always on its way.
 #[derive(Default)]
@@ -28,8 +28,8 @@ pub(super) struct Outgoing {
     messages: VecDeque<(Vec<u8>, Option<Vec<RecordId>>)>,
     /// How much of the first has been sent.
     sent: usize,
-    /// The member has declined the rest of an answer.
-    is_slow: bool,
+    /// How much of an answer the member had been sent when it last declined the rest.
+    declined_after: Option<usize>,
 }
 
 impl Outgoing {
@@ -43,7 +43,7 @@ impl Outgoing {
 
     /// Leaves out the bodies that this member's link could not bring in time. The latest are kept.
     pub fn trim(&self, bodies: &mut BTreeMap<UpdateId, Body>, record: &Record) {
-        let mut room = if self.is_slow { MAX_BODY_BYTES.1 } else { MAX_BODY_BYTES.0 };
+        let mut room = self.declined_after.map_or(MAX_BODY_BYTES, |sent| (sent / 3).clamp(PART_BYTES, MAX_BODY_BYTES));
         let values = record.fields.values().flat_map(|field| &field.values);
         for (_, id) in values.map(|value| (value.at, value.by)).collect::<BTreeSet<_>>().into_iter().rev() {
             match room.checked_sub(bodies.get(&id).map_or(0, Body::bytes)) {
@@ -87,7 +87,9 @@ impl Replica {
     pub(super) fn send_next_part(&mut self, id: LinkId, wants_the_rest: bool) {
         let Some(outgoing) = self.hub.members.get_mut(&id).map(|member| &mut member.outgoing) else { return };
         let sent = outgoing.sent;
-        outgoing.is_slow |= !wants_the_rest && outgoing.messages.front().is_some_and(|(_, changed)| changed.is_none());
+        if !wants_the_rest && outgoing.messages.front().is_some_and(|(_, changed)| changed.is_none()) {
+            outgoing.declined_after = Some(sent);
+        }
         if outgoing.messages.pop_front_if(|(message, _)| !wants_the_rest || sent == message.len()).is_some() {
             outgoing.sent = 0;
         }

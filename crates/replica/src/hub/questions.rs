@@ -84,9 +84,9 @@ impl Replica {
                 Answer::Known(Known { highest: self.log.writers().highest(), early: self.log.early().clone() })
             }
             Query::Horizon(generation) => Answer::Horizon(self.hub.horizon.changes_since(&self.log, *generation)),
-            Query::Read { record: id, kept_with, fetch } => {
+            Query::Read { record: id, kept_with, gathered, fetch } => {
                 let record = self.index.showable(disk, *id);
-                let except = kept_with.as_deref().unwrap_or_default();
+                let except = &[kept_with.as_deref().unwrap_or_default(), gathered].concat();
                 let bodies = record.as_ref().map(|record| self.bodies_of(record, except)).unwrap_or_default();
                 let lacks =
                     |record: &Record| record.bodies().keys().any(|id| !bodies.contains_key(id) && !except.contains(id));
@@ -102,6 +102,13 @@ impl Replica {
             }
             Query::Links(entries) => Answer::Links(self.links_in_index(&entries[..entries.len().min(MAX_LINKS_ASKED)])),
             Query::Marks { known } => Answer::Marks(self.marks_in_index(*known)),
+            Query::Custody { record, writer, known } => {
+                if self.are_custodied(*record, *writer, known) {
+                    Answer::Custodied
+                } else {
+                    Answer::Nothing
+                }
+            }
             Query::List(list) => {
                 let (records, next) = self.index.list(disk, list.kind, list.after, limit(list.limit));
                 shortened(Answer::Page { records, next, scope }, MAX_ANSWER_BYTES)

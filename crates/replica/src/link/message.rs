@@ -399,6 +399,8 @@ pub(crate) enum Query {
         record: RecordId,
         /// If my pocket has the record exactly: the bodies that it has.
         kept_with: Option<Vec<UpdateId>>,
+        /// Bodies that I still have from your earlier answers.
+        gathered: Vec<UpdateId>,
         fetch: bool,
     },
     /// Which records have you heard of?
@@ -410,6 +412,12 @@ pub(crate) enum Query {
     Links(Vec<EntryId>),
     Marks {
         known: Option<u32>,
+    },
+    /// Are this device's writes to the record custodied, leaving out those that it knows about?
+    Custody {
+        record: RecordId,
+        writer: DeviceId,
+        known: Heads,
     },
 }
 
@@ -442,6 +450,7 @@ pub(crate) enum Answer {
     IsAnEdit,
     Links(Links),
     Marks(Marks),
+    Custodied,
 }
 
 impl Answer {
@@ -454,7 +463,7 @@ impl Answer {
             }
             Self::Page { records, .. } => records.iter().map(|(id, record)| (*id, record, true)).collect(),
             Self::Nothing | Self::Vouched | Self::Known(_) | Self::Horizon(_) | Self::IsAnEdit => Vec::new(),
-            Self::Links(_) | Self::Marks(_) => Vec::new(),
+            Self::Links(_) | Self::Marks(_) | Self::Custodied => Vec::new(),
         }
     }
 }

@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 
 use floodline_disk::{Disk, Table};
-use floodline_record::{DeviceId, RecordId, Update};
+use floodline_record::{DeviceId, RecordId, Update, UpdateId};
 
 use super::{Log, Position, Shelved, Slice};
+use crate::holdings::Lane;
 use crate::rows::{decode, number_in};
-use crate::vector::{Heads, Vector};
+use crate::vector::{Heads, Place, Vector};
 
 /// One step of listing a device's writes stops after about this many items or records, or after reading this many updates.
 const MAX_LISTED_ITEMS: usize = 256;
@@ -33,6 +34,17 @@ impl Touched {
     }
 }
 
+/// The first items that have a device's writes beyond `known`.
+fn items_with_writes(disk: &dyn Disk, device: DeviceId, known: &Heads, most: usize) -> Vec<Position> {
+    let mut positions = Vec::new();
+    disk.scan(Table::Shelf, &[], &mut |key, row| {
+        let has_more = decode::<Shelved>(row).is_some_and(|shelved| !known.covers(&shelved.heads.of(device)));
+        positions.extend(has_more.then(|| number_in(key)));
+        positions.len() < most
+    });
+    positions
+}
+
 impl Log {
     /// The updates that the log has and `cut` does not, once each and in causal order.
     /// `cut` must include the floor. Nothing, if one of them may also be below the floor.
@@ -53,14 +65,8 @@ impl Log {
 
     /// The records of a device's next writes beyond `known`, from a few slices, and how far through its writes those go.
     pub fn written_by(&mut self, disk: &dyn Disk, device: DeviceId, known: &Heads) -> (BTreeSet<RecordId>, Heads) {
-        let mut positions = Vec::new();
-        disk.scan(Table::Shelf, &[], &mut |key, row| {
-            let has_more = decode::<Shelved>(row).is_some_and(|shelved| !known.covers(&shelved.heads.of(device)));
-            positions.extend(has_more.then(|| number_in(key)));
-            positions.len() < MAX_LISTED_ITEMS
-        });
         let (mut records, mut through, mut read) = (BTreeSet::new(), Heads::default(), 0);
-        for position in positions {
+        for position in items_with_writes(disk, device, known, MAX_LISTED_ITEMS) {
             let Some(slice) = self.contents(disk, position) else { break };
             for update in slice.updates.iter().filter(|it| it.id.writer.device == device && !known.has(it.id)) {
                 records.insert(update.record());
@@ -73,6 +79,25 @@ impl Log {
         }
         self.close_slice();
         (records, through)
+    }
+
+    /// Every place of a device's writes to a record, beyond `known`.
+    pub fn places_of_writes(
+        &mut self,
+        disk: &dyn Disk,
+        record: RecordId,
+        device: DeviceId,
+        known: &Heads,
+    ) -> Vec<(UpdateId, Lane, Place)> {
+        let mut places = Vec::new();
+        for position in items_with_writes(disk, device, known, usize::MAX) {
+            let Some(slice) = self.contents(disk, position) else { continue };
+            let is_wanted = |it: &Update| it.record() == record && it.id.writer.device == device && !known.has(it.id);
+            let (stream, writes) = (slice.span.stream, slice.entries().filter(|(_, update)| is_wanted(update)));
+            places.extend(writes.map(|(n, update)| (update.id, Lane::of(update), Place { stream, n })));
+        }
+        self.close_slice();
+        places
     }
 
     /// The updates that the log has had, and may no longer be able to read back.
