@@ -263,7 +263,7 @@ pub struct Found {
     /// scope is not `all_arrived`, the device could not send it out just now: ask again later.
     #[serde(default)]
     pub sent_out: bool,
-    /// The `skip` that gives the hits after these. A page may repeat a few hits of the one before.
+    /// The `skip` that gives the hits after these. A page may repeat hits of earlier ones.
     #[serde(default)]
     pub next: u32,
     pub coverage: Coverage,

@@ -105,7 +105,7 @@ pub struct Search {
     /// Where no shelter is in range, also send the search out to one. Its results join later searches.
     #[serde(default)]
     pub send_out: bool,
-    /// How many hits to pass over: 0, or at most the `next` of a reply to the same search with the same `limit`.
+    /// Where the page starts: 0, or the `next` of a reply to the same search with the same `limit`.
     #[serde(default)]
     pub skip: u32,
     /// Also list guests who have checked out. Their summaries have the roster, and no value for the guest. It is off

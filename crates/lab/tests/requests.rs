@@ -1,5 +1,7 @@
 //! No edit is silently discarded, and no search claims more than it did.
 
+use std::collections::BTreeSet;
+
 use floodline_api::{
     CampNews, Create, Edit, Found, Kind, Reading, RecordId, Refusal, Reply, Request, Scope, Search, Written,
 };
@@ -235,6 +237,24 @@ fn a_search_gets_past_namesakes_who_have_left_and_says_when_it_stops_short() {
     }
     let found = valley.search("s0", "Maria Garcia");
     assert_eq!((found.hits.iter().map(|hit| hit.record).collect(), found.more), (vec![maria], false));
+}
+
+#[test]
+fn the_pages_of_a_search_reach_every_namesake_with_no_laptop_and_with_no_hub() {
+    let writes: String = (0..30).map(|n| format!("create h{} r{n} sighting name=Maria_Garcia\n", 1 + n % 2)).collect();
+    let mut valley = Played::until(5, &format!("camp hill h0 h1 h2 h3\nwait 1m\n{writes}wait 10m\nmove h2\nwait 1h"));
+    for (minutes, device, namesakes) in [(0, "h3", 30), (0, "h1", 30), (20, "h2", 15)] {
+        valley.wait(minutes);
+        let (mut skip, mut records) = (0, BTreeSet::new());
+        let has_ended = (0..10).any(|_| {
+            let search = Search { name: "Maria Garcia".into(), limit: 10, skip, ..Search::default() };
+            let Ok(Reply::Found(found)) = valley.ask(device, Request::Search(search)) else { panic!("no answer") };
+            records.extend(found.hits.iter().map(|hit| hit.record));
+            skip = found.next;
+            !found.more
+        });
+        assert!(has_ended && records.len() >= namesakes, "{device} finds {}", records.len());
+    }
 }
 
 #[test]

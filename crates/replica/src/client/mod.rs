@@ -154,7 +154,7 @@ impl Replica {
                 let gathered = self.clients.gathered.ids(record);
                 Some(Query::Read { record, kept_with, gathered, fetch: matches!(request, Request::Fetch(_)) })
             }
-            Request::Search(search) => Some(Query::Search(search.clone())),
+            Request::Search(search) => Some(Query::Search(read::for_the_hub(search))),
             Request::List(list) => Some(Query::List(list.clone())),
             Request::Links(entries) => Some(Query::Links(entries.clone())),
             &Request::Release(record) if self.may_have_forgotten_writes_to(record) => {

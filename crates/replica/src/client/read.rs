@@ -13,6 +13,14 @@ use crate::link::message::Answer;
 use crate::member::{Grip, Pocket, list};
 use crate::rows::fingerprint;
 
+/// A search's pages come from two lists, the hub's and the device's own. `skip` counts the hub's matches in ones, and the
+/// device's own in these.
+const OWN_STEP: u32 = 1 << 18;
+
+pub(super) fn for_the_hub(search: &Search) -> Search {
+    Search { skip: search.skip % OWN_STEP, ..search.clone() }
+}
+
 impl Replica {
     /// The neighbour whose answers this device shows.
     fn source(&self) -> Option<String> {
@@ -120,8 +128,9 @@ impl Replica {
     }
 
     pub(super) fn search(&mut self, search: &Search, answer: Answer) -> Found {
-        let (mut matches, scope, mut more, sent_out) = match answer {
-            Answer::Matches { search: answered, matches, scope, more, sent_out } if answered == fingerprint(search) => {
+        let asked = fingerprint(&for_the_hub(search));
+        let (matches, scope, mut more, sent_out) = match answer {
+            Answer::Matches { search: answered, matches, scope, more, sent_out } if answered == asked => {
                 (matches, scope, more, sent_out)
             }
             // A hub that cannot yet answer its own pocket can still send a search out.
@@ -141,42 +150,43 @@ impl Replica {
         if scope != Scope::AllArrived {
             own.extend(self.pocket.search(&*self.disk, &search.name));
         }
-        let theirs: BTreeSet<_> = matches.iter().map(|found| (found.record, &found.field, &found.name)).collect();
         own.retain(|(own, _)| {
-            !theirs.contains(&(own.record, &own.field, &own.name))
-                && (self.pocket.owns(own.record) || !self.has_pocket() || self.has_loan_of(own.record))
+            (self.pocket.owns(own.record) || !self.has_pocket() || self.has_loan_of(own.record))
                 && self.own_copy(own.record).is_some()
         });
-        let own = own.into_iter().map(|(Mention { record, field, name }, score)| Match {
-            record,
-            field,
-            name,
-            score,
-            copy: None,
-            abridged: false,
+        own.sort_by(|a, b| b.1.total_cmp(&a.1));
+        let theirs: BTreeSet<_> = matches.iter().map(|found| (found.record, &found.field, &found.name)).collect();
+        let own = own.into_iter().zip(1..).skip((search.skip / OWN_STEP) as usize);
+        let own = own.filter(|((own, _), _)| !theirs.contains(&(own.record, &own.field, &own.name)));
+        let own = own.map(|((Mention { record, field, name }, score), count)| {
+            (Match { record, field, name, score, copy: None, abridged: false }, Some(count))
         });
-        let own_count = own.len();
-        matches.splice(0..0, own);
-        matches.sort_by(|a, b| b.score.total_cmp(&a.score));
+        let mut merged: Vec<_> = own.collect();
+        merged.extend(matches.into_iter().map(|found| (found, None)));
+        // By a later page the pocket has loans of the earlier pages' hits, which must not crowd out the hub's others.
+        let is_put_off = |own: &Option<u32>| search.skip > 0 && own.is_some();
+        merged.sort_by(|a, b| is_put_off(&a.1).cmp(&is_put_off(&b.1)).then(b.0.score.total_cmp(&a.0.score)));
 
-        let (mut hits, mut listed) = (Vec::new(), BTreeSet::new());
-        for Match { record, field, name, score, copy, .. } in matches {
+        let (mut hits, mut listed, mut next) = (Vec::new(), BTreeSet::new(), search.skip);
+        for (Match { record, field, name, score, copy, .. }, own_count) in merged {
             let chosen = self.choose(record, copy);
             let is_current = match &chosen {
                 Some((copy, _)) => is_listed(copy, &field, &name, search.departed),
                 None => !self.contradicts(record, &field, &name),
             };
-            if !is_current || !listed.insert((record, field.clone())) {
-                continue;
-            }
-            if hits.len() == search.limit.clamp(1, MAX_RESULTS) as usize {
+            let is_hit = is_current && listed.insert((record, field.clone()));
+            if is_hit && hits.len() == search.limit.clamp(1, MAX_RESULTS) as usize {
                 more = true;
                 break;
+            }
+            next = own_count.map_or(next.saturating_add(1), |count| OWN_STEP.saturating_mul(count) | (next % OWN_STEP));
+            if !is_hit {
+                continue;
             }
             let summary = chosen.map(|(copy, of)| self.view(record, &headline(copy, &field), &BTreeMap::new(), of));
             hits.push(Hit { record, field, name, score, summary });
         }
-        let next = search.skip.saturating_add(hits.len().saturating_sub(own_count) as u32);
+        hits.sort_by(|a, b| b.score.total_cmp(&a.score));
         Found { hits, more, next, sent_out, coverage: self.coverage(scope, self.source()) }
     }
 
