@@ -1,11 +1,15 @@
 # A blind edit to a new record can read as unavailable when it could be partial
 
-Status: open, tried
+Status: fixed
 
-**How it showed.** It is what is left of [the lone edit that was shown as a version](bug-blind-edit-shown-as-version.md), and a review of the checker pointed it out. A phone shows something and has no hub 5 seconds later. It then edits a record that is newer than that, and answers "unavailable here" with its edits listed.
+**How it showed.** It is what was left of [the lone edit that was shown as a version](bug-blind-edit-shown-as-version.md), and a review of the checker pointed it out. A phone shows something and has no hub 5 seconds later. It then edits a record that is newer than that, and answers "unavailable here" with its edits listed.
 
-**Cause.** The phone has not learnt which records are newer than its past, and an id says nothing of time.
+**Cause.** The phone asked its hub which records existed only after it had shown something, and an id says nothing of time.
 
-**Fix.** Only asking the hub afterwards was built, and it leaves this gap. Sending the answer with every refresh would close it, for about 4 bytes for each device in the fleet, to every phone after every pass. The checker allows just this gap (`judging/exceptions.rs`).
+**Fix.** A hub, or a vehicle that rescues a pocket, sends that horizon ahead of anything that the phone could show of others' writes. The phone keeps the latest, and a copy from when it last showed something new.
+The checker's exception (`judging/exceptions.rs`) no longer allows for the gap. It now also applies after a lost disk, and to a record that was shown long ago, both of which it used to pass unjudged, and a fault on another device no longer starts its 2 minutes again.
 
-**Test.** The story `blind-edit-after-leaving-at-once` in `crates/lab/tests/stories/open`.
+**Cost.** About 4 bytes for each device that has written since, with each such answer or refresh. Phones whose records others edit now pay that even when nobody is reading.
+
+**Test.** The story `blind-edit-after-leaving-at-once` in `crates/lab/tests/stories/mended`. As first written it could never have passed, since it read the record before the lab's person had edited it, so it now waits for the edit. In that form it fails without the fix.
+`leaving_at_once_does_not_excuse_a_blind_edit_to_a_newer_record` in `crates/check/tests/judge.rs` holds the checker.

@@ -1,11 +1,13 @@
 # After a lost disk, a phone's own text can stay pending though its hub has it
 
-Status: open, tried
+Status: fixed
 
 **How it showed.** An independent test under load found that a restored phone, whose hub had had to send for its text, still lacked it minutes after it came.
 
-**Cause.** A hub does not tell a member when a body that it asked for has come, and the phone asked again only every 30 minutes.
+**Cause.** A hub did not tell a member when a body that it had asked for came. The phone asked again every 30 minutes, and after a first fix every 20 seconds, so one that left between two questions went without.
 
-**Fix.** For the first day it now asks every 20 seconds. That mends the simple case, but the independent test still fails, and we have not traced why. A phone that leaves between two questions also goes without its text. The hub should send the body when it comes.
+**Fix.** The hub remembers which bodies each member awaits, and tells it within half a second of their coming. The member asks for them at once. The 20-second questions are gone.
 
-**Test.** The story `own-text-comes-after-the-listing` in `crates/lab/tests/stories/mended`, and `own-text-comes-just-before-leaving` in `crates/lab/tests/stories/open`.
+**Cost.** One new link message.
+
+**Test.** The stories `own-text-comes-after-the-listing` and `own-text-comes-just-before-leaving` in `crates/lab/tests/stories/mended`.

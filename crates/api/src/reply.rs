@@ -122,7 +122,18 @@ pub enum Reading {
         /// of the record: it may have shown a fuller one before.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         own_edits: Option<Edit>,
+        /// Each of those edits, the earliest first.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        own_writes: Vec<OwnWrite>,
     },
+}
+
+/// An edit that this device made to a record of which it has no copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct OwnWrite {
+    #[schema(value_type = Id)]
+    pub update: UpdateId,
+    pub age: Age,
 }
 
 impl Reading {

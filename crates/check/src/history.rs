@@ -52,9 +52,9 @@ pub enum What {
     Read {
         record: RecordId,
         view: Option<Box<View>>,
-        /// "Unavailable here" came with the device's own edits.
+        /// The device's own edits that came with "unavailable here".
         #[serde(default)]
-        lists_own_edits: bool,
+        own_writes: Vec<UpdateId>,
     },
     Searched(Box<Search>),
     Listed(Vec<View>),

@@ -99,7 +99,7 @@ impl Tale {
             pending: Vec::new(),
             outdated: false,
         };
-        self.tell(device, What::Read { record: view.record, view: Some(Box::new(view)), lists_own_edits: false });
+        self.tell(device, What::Read { record: view.record, view: Some(Box::new(view)), own_writes: Vec::new() });
     }
 
     fn alter_last_view(&mut self, alter: impl FnOnce(&mut View)) {
@@ -122,7 +122,11 @@ impl Tale {
     }
 
     fn say_unavailable(&mut self, device: DeviceId, create: usize, lists_own_edits: bool) {
-        self.tell(device, What::Read { record: self.writes[create].0.id, view: None, lists_own_edits });
+        let record = self.writes[create].0.id;
+        let writes = self.writes.iter().map(|(write, _)| write);
+        let own = writes.filter(|write| lists_own_edits && write.record == record && write.id.writer.device == device);
+        let own_writes = own.map(|write| write.id).collect();
+        self.tell(device, What::Read { record, view: None, own_writes });
     }
 
     fn broken(&self) -> Vec<Clause> {
@@ -285,6 +289,34 @@ fn a_blind_edit_may_be_unavailable_only_if_it_is_listed_and_the_past_may_include
 }
 
 #[test]
+fn leaving_at_once_does_not_excuse_a_blind_edit_to_a_newer_record() {
+    let mut tale = Tale::new();
+    let sighting = tale.write(SHELTER, None);
+    tale.show(ANA, &[sighting], &[sighting]);
+    tale.tell(ANA, What::Befell(Fate::Moved(None)));
+    let report = tale.write(SHELTER, None);
+    tale.write_blind(ANA, report);
+    tale.say_unavailable(ANA, report, true);
+    assert_eq!(tale.broken(), [Clause::OwnWrites]);
+}
+
+#[test]
+fn an_unavailable_record_must_list_every_edit_even_after_a_lost_disk() {
+    for (loses_disk, listed) in [(false, 1), (false, 2), (true, 0), (true, 2)] {
+        let mut tale = Tale::new();
+        let (report, sighting) = (tale.write(SHELTER, None), tale.write(SHELTER, None));
+        tale.show(ANA, &[sighting], &[sighting]);
+        if loses_disk {
+            tale.tell(ANA, What::Befell(Fate::DiskLost));
+        }
+        let edits = [tale.write_blind(ANA, report), tale.write_blind(ANA, report)];
+        let own_writes = edits[..listed].iter().map(|&edit| tale.writes[edit].0.id).collect();
+        tale.tell(ANA, What::Read { record: tale.writes[report].0.id, view: None, own_writes });
+        assert_eq!(tale.broken() == [Clause::OwnWrites], listed < 2, "{loses_disk} {listed}");
+    }
+}
+
+#[test]
 fn a_blind_edit_must_be_readable_after_two_minutes_beside_a_shelter() {
     let mut tale = Tale::new();
     [SHELTER, ANA].into_iter().for_each(|device| tale.tell(device, What::Befell(Fate::Moved(Some("north".into())))));
@@ -295,6 +327,8 @@ fn a_blind_edit_must_be_readable_after_two_minutes_beside_a_shelter() {
     tale.wait(100);
     tale.say_unavailable(ANA, report, true);
     assert_eq!(tale.broken(), []);
+    // What befalls another device does not start the two minutes again.
+    tale.tell(BEN, What::Befell(Fate::Down));
     tale.wait(30);
     tale.say_unavailable(ANA, report, true);
     assert_eq!(tale.broken(), [Clause::OwnWrites]);

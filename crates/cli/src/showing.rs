@@ -28,7 +28,11 @@ pub fn kind(kind: Option<Kind>) -> &'static str {
 }
 
 fn age(view: &RecordView) -> String {
-    format!("{} ago{}", span(view.age.seconds), if view.age.clock_suspect { " (by a clock that is wrong)" } else { "" })
+    ago(view.age)
+}
+
+fn ago(age: floodline_api::Age) -> String {
+    format!("{} ago{}", span(age.seconds), if age.clock_suspect { " (by a clock that is wrong)" } else { "" })
 }
 
 fn value(value: &ValueView) -> String {
@@ -93,9 +97,10 @@ pub fn reading(reading: &Reading, sent_for: bool) -> String {
     let advice = if sent_for { "It has been sent for." } else { "`floodline fetch` sends for it." };
     let Some(view) = reading.view() else {
         let mut text = format!("Unavailable here. That does not mean that it does not exist. {advice}\n");
-        if let Reading::UnavailableHere { own_edits: Some(edits) } = reading {
+        if let Reading::UnavailableHere { own_edits: Some(edits), own_writes } = reading {
             text += "This device's own edits to it are saved:\n";
             text += &changes(edits);
+            own_writes.iter().for_each(|own| text += &format!("Edit {}, written {}\n", own.update, ago(own.age)));
         }
         return text;
     };

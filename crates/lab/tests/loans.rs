@@ -35,7 +35,7 @@ fn readable(camp: &str, records: usize, readers: &[&str]) -> Vec<usize> {
         ask(&mut valley, reader, Request::Edit(id, edit));
         match ask(&mut valley, reader, Request::Read(id)) {
             Reply::Reading(Reading::Whole(view)) if view.version.updates == 2 => true,
-            Reply::Reading(Reading::UnavailableHere { own_edits: Some(_) }) => false,
+            Reply::Reading(Reading::UnavailableHere { own_edits: Some(_), .. }) => false,
             other => panic!("{reader} answers {other:?}"),
         }
     };

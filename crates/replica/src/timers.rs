@@ -33,8 +33,6 @@ pub(crate) enum Timer {
     Requests,
     /// The pocket had no room to follow its hub, and may have now.
     Resubscribe,
-    /// Ask the hub which records the past may now include.
-    Horizon,
     /// Take back a few more of the records that were written on a lost disk.
     Recover,
     /// Ask again for the bodies that those still lack.

@@ -125,13 +125,11 @@ impl<'h> Judge<'h> {
         let device = event.device;
         match &event.what {
             What::Wrote(write) => self.wrote(device, write, verdict),
-            &What::Read { record, view: None, lists_own_edits } => {
-                self.unavailable(device, record, lists_own_edits, verdict)
-            }
+            What::Read { record, view: None, own_writes } => self.unavailable(device, *record, own_writes, verdict),
             What::Read { record, view: Some(view), .. } => self.read(device, *record, view, verdict),
             What::ShowedOthers(views) => {
                 self.sights.pass_over(device, *views);
-                self.devices[index(device)].uncopied.note_others_shown(self.now, false);
+                self.devices[index(device)].uncopied.note_others_shown(self.now);
             }
             What::Searched(search) => self.searched(device, search, verdict),
             What::Listed(views) => views.iter().for_each(|view| _ = self.shown(device, view, verdict)),
@@ -158,7 +156,6 @@ impl<'h> Judge<'h> {
     fn befell(&mut self, device: DeviceId, fate: &'h Fate, verdict: &mut Verdict) {
         let now = self.now;
         self.last_upset = now;
-        self.devices.iter_mut().for_each(|standing| standing.uncopied.note_upset(now));
         let standing = self.standing_mut(device);
         match fate {
             Fate::Down => standing.down = true,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use floodline_api::{DeviceId, RecordId, Scope};
+use floodline_api::{DeviceId, RecordId, Scope, UpdateId};
 
 use super::Judge;
 use super::ledger::{Chronicle, WriteNo};
@@ -41,12 +41,12 @@ impl<'h> Judge<'h> {
         &mut self,
         device: DeviceId,
         record: RecordId,
-        lists_own_edits: bool,
+        own_writes: &[UpdateId],
         verdict: &mut Verdict,
     ) {
         let ending = |judge: &Self| judge.line(judge.now, device, format!("says that {record} is unavailable here"));
         if let Some(&own) = self.standing(device).keeps.get(&record)
-            && !(lists_own_edits && self.may_await_a_copy(device, record))
+            && !(self.may_await_a_copy(device, record) && self.lists_all_own_writes(device, record, own_writes))
         {
             verdict.broken(Clause::OwnWrites, || self.tell_past(device, own, ending(self)));
         }
@@ -95,7 +95,11 @@ impl<'h> Judge<'h> {
     }
 
     fn could_keep(&self, sight: &Sight) -> bool {
-        !sight.released
+        // A device's own edits to a record of which it has no copy are no loan. `may_await_a_copy` judges those.
+        let is_a_copy =
+            sight.view.kind.is_some() || !self.standing(sight.device).uncopied.records.contains_key(&sight.view.record);
+        is_a_copy
+            && !sight.released
             && sight.view.extent != Extent::Summary
             && self.standing(sight.device).disk_lost_at.is_none_or(|lost| lost < sight.at)
             && self.has_room(sight.device)

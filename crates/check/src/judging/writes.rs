@@ -18,8 +18,6 @@ const OWN_SHARE: u64 = 16;
 /// What a write's device had been shown when it was made.
 #[derive(Clone, Copy, Default)]
 pub struct Origin {
-    /// An edit to a record whose create it had never been shown.
-    pub blind: bool,
     /// It had been shown the record that this one is about.
     pub knew_subject: bool,
     /// And it still had a copy of that: it had shown it lately, or nothing has befallen anyone since it did.
@@ -36,7 +34,6 @@ impl<'h> Judge<'h> {
         self.resume(device, verdict);
         let knew = |record| self.sights.has_shown_create(device, record);
         let origin = Origin {
-            blind: write.kind.is_none() && !knew(write.record),
             knew_subject: write.about.is_some_and(knew),
             had_subject: write.about.and_then(|subject| self.sights.last(device, subject)).is_some_and(|sight| {
                 self.is_fresh(sight) || self.is_on_loan(sight) || (!sight.withdrawn && self.last_upset < sight.at)
@@ -62,14 +59,14 @@ impl<'h> Judge<'h> {
         let now = self.now;
         let standing = self.standing_mut(device);
         standing.bytes_written += u64::from(write.bytes);
-        if origin.blind {
-            standing.uncopied.records.entry(write.record).or_insert(now);
+        if write.replaced.iter().any(|id| id.writer.device != device) {
+            standing.uncopied.note_others_shown(now);
         }
-        // A device that once showed a record, and has had no room to keep it, can only answer "unavailable here": its edit
-        // alone would be an older version. One that has lost a disk cannot know what it once showed.
-        if write.kind.is_some() || (origin.blind && standing.disk_lost_at.is_none()) || sight.is_some() || is_kept {
-            standing.keeps.entry(write.record).or_insert(number);
+        let had_copy = write.kind.is_some() || sight.is_some() || is_kept || standing.keeps.contains_key(&write.record);
+        if !had_copy {
+            standing.uncopied.records.insert(write.record, now);
         }
+        standing.keeps.entry(write.record).or_insert(number);
     }
 
     /// Its device has neither released its record nor lost its disk since.

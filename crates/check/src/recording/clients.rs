@@ -108,8 +108,13 @@ impl Recorder {
             (Request::Read(record) | Request::Fetch(record), Reply::Reading(reading)) => {
                 let extent = if matches!(reading, Reading::Whole(_)) { Extent::Whole } else { Extent::Partial };
                 let view = reading.view().map(|view| Box::new(self.view(view, extent)));
-                let lists_own_edits = matches!(reading, Reading::UnavailableHere { own_edits: Some(_) });
-                self.follows(*record).then_some(What::Read { record: *record, view, lists_own_edits })
+                let own_writes = match reading {
+                    Reading::UnavailableHere { own_edits: Some(_), own_writes } => {
+                        own_writes.iter().map(|own| own.update).collect()
+                    }
+                    _ => Vec::new(),
+                };
+                self.follows(*record).then_some(What::Read { record: *record, view, own_writes })
             }
             (Request::Search(search), Reply::Found(found)) => Some(self.searched(search, found)),
             (Request::List(_), Reply::Listing(listing)) => Some(What::Listed(self.summaries(listing.records.iter()))),

@@ -189,8 +189,8 @@ impl Rehearsal {
         println!();
         for outsider in ["stolen", "stranger"] {
             let reading: Reading = self.devices.quietly(outsider, &["fetch", record])?;
-            let nothing =
-                reading == Reading::UnavailableHere { own_edits: None } && !self.finds(outsider, "Ana Ruiz")?;
+            let nothing = matches!(reading, Reading::UnavailableHere { own_edits: None, .. })
+                && !self.finds(outsider, "Ana Ruiz")?;
             expect(nothing, &format!("{outsider} has got nothing of the sighting"))?;
         }
         for desk in ["north-desk", "south-desk"] {

@@ -94,8 +94,8 @@ impl Expectation {
             }
             (Claim::Whole(_), Some(Ok(Reply::Reading(Reading::Whole(_)))))
             | (Claim::Partial(_), Some(Ok(Reply::Reading(Reading::Partial(_)))))
-            | (Claim::Unavailable(_), Some(Ok(Reply::Reading(Reading::UnavailableHere { own_edits: None }))))
-            | (Claim::OwnEdits(_), Some(Ok(Reply::Reading(Reading::UnavailableHere { own_edits: Some(_) }))))
+            | (Claim::Unavailable(_), Some(Ok(Reply::Reading(Reading::UnavailableHere { own_edits: None, .. }))))
+            | (Claim::OwnEdits(_), Some(Ok(Reply::Reading(Reading::UnavailableHere { own_edits: Some(_), .. }))))
             | (Claim::CatchingUp(_), Some(Err(Refusal::CatchingUp))) => true,
             (Claim::Stage(_, expected), Some(Ok(Reply::Stage(stage)))) => stage == expected,
             (Claim::HoldsBack(expected), Some(Ok(Reply::Found(found)))) => {

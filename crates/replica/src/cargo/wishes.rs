@@ -104,6 +104,7 @@ impl Replica {
 
     pub(crate) fn publish_asks(&mut self) {
         self.adopt_reports();
+        self.announce_bodies();
         let (now, mut bodies, mut fulfilled) = (self.now, BTreeMap::new(), BTreeSet::new());
         self.wishes.whole.retain(|_, since| now - *since < GIVE_UP_AFTER);
         self.wishes.inquiries.retain(|_, (_, since)| now - *since < GIVE_UP_AFTER);

@@ -185,9 +185,6 @@ impl Replica {
         if let Answer::Known(known) = &answer {
             return self.take_known(number, known);
         }
-        if let Answer::Horizon(changes) = answer {
-            return self.take_horizon(changes);
-        }
         if let Answer::Vouched = answer {
             let token = self.clients.pending.get_mut(&number).and_then(|pending| pending.token.as_mut());
             return token.filter(|_| self.subscribed).into_iter().for_each(Token::vouch);

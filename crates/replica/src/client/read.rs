@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{Edit, Found, Hit, List, Listing, MAX_RESULTS, Reading, Refusal, Scope, Search};
+use floodline_api::{Age, Edit, Found, Hit, List, Listing, MAX_RESULTS, OwnWrite, Reading, Refusal, Scope, Search};
 use floodline_names::{Mention, NameList};
 use floodline_record::{Body, Digest, Record, RecordId, UpdateId};
 
+use super::Horizon;
 use crate::Replica;
 use crate::index::{Match, headline, is_listed};
 use crate::link::LOCAL;
@@ -44,7 +45,7 @@ impl Replica {
     /// Anything that another device wrote may depend on those, so the edits alone could be an older version.
     fn may_lack_its_past(&self, id: RecordId) -> bool {
         let disk = &*self.disk;
-        let is_beyond_past = || self.horizon.excludes(disk, id) || self.shown_past().is_only_of(self.me.device);
+        let is_beyond_past = || Horizon::excludes(disk, id) || self.shown_past().is_only_of(self.me.device);
         self.has_pocket()
             && !self.pocket.grip(id).is_some_and(Grip::follows)
             && (self.shown.may_have(disk, id) || !is_beyond_past())
@@ -61,7 +62,9 @@ impl Replica {
         let Some((record, copy_of)) = self.choose(id, theirs) else {
             return match self.is_catching_up_on(id) {
                 true => Err(Refusal::CatchingUp),
-                false => Ok(Reading::UnavailableHere { own_edits: self.own_edits(id) }),
+                false => {
+                    Ok(Reading::UnavailableHere { own_edits: self.own_edits(id), own_writes: self.own_writes(id) })
+                }
             };
         };
         let needed = record.bodies();
@@ -99,6 +102,17 @@ impl Replica {
         let edits = self.as_edit(&record, &bodies.collect());
         self.note_record_seen(id, &record);
         Some(edits)
+    }
+
+    /// The outbox has those that an earlier release made, and those that a repair has salvaged.
+    fn own_writes(&self, id: RecordId) -> Vec<OwnWrite> {
+        let unsettled = self.outbox.writes_to(id).filter_map(|update| Some((update, self.outbox.get(update)?.at)));
+        let mut writes: Vec<_> = Pocket::blind_edits(&*self.disk, id).into_iter().chain(unsettled).collect();
+        writes.retain(|_| self.pocket.grip(id).is_some());
+        writes.sort_by_key(|&(update, _)| (update.seq, update.writer));
+        writes.dedup();
+        let age = |at| Age { seconds: self.age_of(at), clock_suspect: self.is_misdated(at) };
+        writes.into_iter().map(|(update, at)| OwnWrite { update, age: age(at) }).collect()
     }
 
     pub(super) fn own_body(&self, record: RecordId, by: UpdateId, digest: Digest) -> Option<Body> {

@@ -7,6 +7,7 @@ use floodline_record::{DeviceId, RecordId};
 use serde::{Deserialize, Serialize};
 
 use crate::link::message::{Query, ToHub};
+use crate::log::Log;
 use crate::member::Grip;
 use crate::room::Use;
 use crate::rows::{Rows, encode, fingerprint};
@@ -29,6 +30,10 @@ pub(crate) struct Known {
 }
 
 impl Known {
+    pub fn by(log: &Log) -> Self {
+        Self { highest: log.writers().highest(), early: log.early().clone() }
+    }
+
     pub fn may_have(&self, id: RecordId) -> bool {
         id.seq <= self.highest.get(id.writer.device) || self.early.contains(&id)
     }

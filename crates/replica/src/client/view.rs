@@ -166,6 +166,12 @@ impl Replica {
         field.values.iter().map(view).chain(field.uncounted().into_iter().map(amounts).map(Some)).collect()
     }
 
+    /// Whether a write is stamped in the future, or before the fleet was founded.
+    pub(super) fn is_misdated(&self, at: Timestamp) -> bool {
+        let founded = self.roll.fleet.founded.0.saturating_sub(FOUNDING_SLACK_S);
+        is_in_the_future(at, self.wall) || at.0 < founded.saturating_sub(CLOCK_SLACK_S)
+    }
+
     pub(super) fn age_of(&self, time: Timestamp) -> u64 {
         self.wall.0.saturating_sub(time.0).max(0) as u64
     }

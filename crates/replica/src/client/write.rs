@@ -164,6 +164,7 @@ impl Replica {
             self.tell_hub(if record == id { ToHub::WatchNew(record) } else { ToHub::Watch(record) });
         }
         self.note_if_forgotten(record);
+        self.pocket.note_if_blind(&mut *self.disk, &write.update);
 
         let written = Written { record, update: id, replaced: write.update.replaces.clone(), retried: false };
         if let Some((key, digest)) = key {

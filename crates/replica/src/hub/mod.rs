@@ -8,6 +8,7 @@ mod forsaking;
 mod holding_back;
 mod intake;
 mod keepers;
+mod own_bodies;
 mod parts;
 mod questions;
 mod shortfall;
@@ -28,6 +29,7 @@ use self::evidence::Ledger;
 use self::far_receipts::FarReceipts;
 pub(crate) use self::forsaking::Forsaken;
 use self::keepers::Muster;
+use self::own_bodies::AwaitedBodies;
 use self::parts::Outgoing;
 use self::shortfall::Shortfall;
 use self::subscription::Subscription;
@@ -95,6 +97,10 @@ struct Member {
     /// Messages that rest on parts of the log, each held back until enough keepers have those parts.
     held_back: VecDeque<(Vector, ToMember)>,
     outgoing: Outgoing,
+    /// The last generation of the horizon that it has been sent.
+    horizon_sent: u64,
+    /// The bodies that it has asked for, and that this device has had to send for.
+    awaited_bodies: AwaitedBodies,
     /// Its writes that were refused for lack of room.
     refused: Vec<UpdateId>,
 }
@@ -116,6 +122,8 @@ impl Member {
             subscription: Subscription::None,
             held_back: VecDeque::new(),
             outgoing: Outgoing::default(),
+            horizon_sent: 0,
+            awaited_bodies: AwaitedBodies::default(),
             refused: Vec::new(),
         }
     }

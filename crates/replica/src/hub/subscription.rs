@@ -9,7 +9,7 @@ use super::Member;
 use crate::fault::Fault;
 use crate::link::LOCAL;
 use crate::link::message::{Lack, Refresh, Subscribe, ToMember};
-use crate::member::FIRM_LOANS;
+use crate::member::{FIRM_LOANS, with_subjects};
 use crate::timers::Timer;
 use crate::vector::{Heads, Vector};
 use crate::{LinkId, Millis, Replica};
@@ -314,6 +314,20 @@ impl Replica {
         Some(copies)
     }
 
+    /// Copies of records that the index lacks, made from the log. That is slow, so it is done only for the records that
+    /// a member created on a disk that it has lost, and for those that a vehicle's crew edits: it has no other hub.
+    fn remake_for(&mut self, id: LinkId, lacking: &[RecordId]) -> Vec<(RecordId, Record)> {
+        let Member { device, role, .. } = self.hub.members[&id];
+        let own: BTreeSet<_> =
+            lacking.iter().copied().filter(|it| it.writer.device == device || role.is_vehicle()).collect();
+        if own.is_empty() {
+            return Vec::new();
+        }
+        let recent = self.recent_base();
+        let found = self.remake(own.clone(), &recent);
+        own.into_iter().filter_map(|record| with_subjects(&found, record)).flatten().collect()
+    }
+
     pub(super) fn refresh(&mut self, id: LinkId) {
         let Ok(Subscription::Live(feed)) = self.subscription(id) else { return };
         let (mut copies, mut lacking) = (BTreeMap::new(), Vec::new());
@@ -331,6 +345,7 @@ impl Replica {
                 None => lacking.push(record),
             }
         }
+        copies.extend(self.remake_for(id, &lacking));
         self.hub.watchers.extend(copies.keys().map(|&record| (record, id)));
         let Some(member) = self.hub.members.get_mut(&id) else { return };
         let Subscription::Live(feed) = &mut member.subscription else { return };
@@ -339,7 +354,8 @@ impl Replica {
         feed.lent.retain(|record, _| !copies.contains_key(record));
         feed.gathered.retain(|update| !copies.contains_key(&update.record()));
         (feed.refreshed, feed.weight) = (self.now, 0);
-        let heads = self.log.heads().of(member.device).beyond(&feed.heads);
+        let device = member.device;
+        let heads = self.log.heads().of(device).beyond(&feed.heads);
         let is_news = !feed.vector.covers(self.log.vector()) || !heads.is_empty();
         if !is_news && copies.is_empty() && feed.lapsed.is_empty() && !feed.afresh {
             return;
@@ -357,6 +373,9 @@ impl Replica {
         };
         if id == LOCAL {
             refresh.frontier = self.log.basis().clone();
+        }
+        if !refresh.copies.is_empty() || refresh.updates.iter().any(|update| update.id.writer.device != device) {
+            self.send_horizon(id);
         }
         self.tell(id, ToMember::Refresh(refresh));
     }

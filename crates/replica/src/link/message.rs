@@ -169,7 +169,7 @@ pub(crate) enum Trade {
     Withdrawn(Load),
     /// My hub cannot bring my pocket up to date. Do it once, if you can.
     Stale(Box<Plea>),
-    Refresh(Box<Refresh>),
+    Refresh(Box<Refresh>, HorizonChanges),
     /// I hold these writes, and lack what they depend on.
     Unplaced(Vec<UpdateId>),
     /// Of those, I will carry these.
@@ -403,8 +403,8 @@ pub(crate) enum Query {
     },
     /// Which records have you heard of?
     Known,
-    /// The same, but only the changes since this one of your answers.
-    Horizon(u64),
+    /// Send me your whole horizon again.
+    Horizon,
     Search(Search),
     List(List),
     Links(Vec<EntryId>),
@@ -419,7 +419,6 @@ pub(crate) enum Answer {
     Nothing,
     Vouched,
     Known(Known),
-    Horizon(HorizonChanges),
     Copy {
         record: Option<(RecordId, Record)>,
         bodies: BTreeMap<UpdateId, Body>,
@@ -453,7 +452,7 @@ impl Answer {
                 matches.iter().filter_map(|found| Some((found.record, found.copy.as_ref()?, !found.abridged))).collect()
             }
             Self::Page { records, .. } => records.iter().map(|(id, record)| (*id, record, true)).collect(),
-            Self::Nothing | Self::Vouched | Self::Known(_) | Self::Horizon(_) | Self::IsAnEdit => Vec::new(),
+            Self::Nothing | Self::Vouched | Self::Known(_) | Self::IsAnEdit => Vec::new(),
             Self::Links(_) | Self::Marks(_) => Vec::new(),
         }
     }
@@ -513,6 +512,10 @@ pub(crate) enum ToMember {
     Bodies(Vec<(RecordId, UpdateId, Body)>),
     /// Give me your receipts for these streams, if you hold any of them.
     WantReceipts(Vec<Stream>),
+    /// I now have bodies of these records that I lacked when you asked for them.
+    BodiesCame(Vec<RecordId>),
+    /// It comes ahead of any refresh or answer that has other devices' writes.
+    Horizon(HorizonChanges),
 }
 
 /// The next bytes of an encoded refresh or answer.

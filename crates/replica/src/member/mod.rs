@@ -21,8 +21,8 @@ pub(crate) use self::loans::FIRM_LOANS;
 pub(crate) use self::outbox::Outbox;
 pub(crate) use self::outdated::Outdated;
 pub(crate) use self::pocket::{Cut, Grip, Pocket, list, pocket_bytes};
-pub(crate) use self::recovery::Recovery;
-pub(crate) use self::rescue::Rescue;
+pub(crate) use self::recovery::{BODIES_A_REQUEST, Recovery};
+pub(crate) use self::rescue::{Rescue, with_subjects};
 pub(crate) use self::settled::Settled;
 pub(crate) use self::tail::{Edits, RecentEdits, Tail};
 use crate::custody::Standing;
@@ -86,8 +86,6 @@ impl Replica {
         self.rescue.is_wanted = false;
         (self.incoming, self.outdated) = Default::default();
         self.recovery.change_hub();
-        self.horizon.change_hub();
-        self.review_horizon();
         // Only the hub that remembered those writes can be counted on to bring them.
         self.past.heads = Heads::default();
         let mut placed = self.outbox.change_hub();
@@ -117,6 +115,7 @@ impl Replica {
         self.send_awaited(placed);
         self.hand_in();
         self.recover();
+        self.ask_for_horizon();
         self.ask_again();
     }
 
@@ -258,6 +257,8 @@ impl Replica {
             ToMember::Part(part) => self.take_part(part)?,
             ToMember::Written(page) => self.take_written(page),
             ToMember::Bodies(bodies) => self.take_own_bodies(bodies),
+            ToMember::BodiesCame(records) => self.note_bodies_came(&records),
+            ToMember::Horizon(changes) => self.take_horizon(changes),
             ToMember::Answer(answered) => {
                 self.borrow(answered.number, answered.loans());
                 self.clients.held_back_at_hub = answered.held_back;

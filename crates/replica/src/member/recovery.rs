@@ -10,9 +10,8 @@ use floodline_record::{Body, DeviceId, Digest, Record, RecordId, UpdateId};
 
 use super::{Grip, Pocket};
 use crate::client::NO_REQUEST;
-use crate::fault::Fault;
 use crate::link::LOCAL;
-use crate::link::message::{Query, ToHub, ToMember, WrittenPage};
+use crate::link::message::{Query, Refresh, ToHub, ToMember, WrittenPage};
 use crate::room::Use;
 use crate::rows::{Rows, encode};
 use crate::timers::Timer;
@@ -22,15 +21,13 @@ use crate::{LinkId, Millis, Replica};
 const LISTED: &[u8] = b"recovered";
 const INCOMPLETE: &[u8] = b"recovering ";
 /// A megabyte, if each is as large as a write may be.
-const BODIES_A_REQUEST: usize = 16;
+pub(crate) const BODIES_A_REQUEST: usize = 16;
 const RECORDS_A_STEP: usize = 256;
 /// A round stops once the hub has had to send for this many bodies, so that other people's wishes are not crowded out.
 const MAX_SENT_FOR: usize = 256;
 /// What a record takes in a pocket and here, besides its own bytes.
 const ROW_OVERHEAD_BYTES: u64 = 128;
 const ROUND_EVERY: Millis = Millis::minutes(30);
-/// A hub does not say when a body has come, and a handheld may soon walk off, so at first it asks this often.
-const EARLY_ROUND_EVERY: Millis = Millis::seconds(20);
 /// While a client is waiting.
 const HURRIED_ROUND_EVERY: Millis = Millis::seconds(2);
 /// A body that has not come in this long may be gone for good. It is still asked for, but no client waits for it.
@@ -189,6 +186,38 @@ impl Replica {
         }
     }
 
+    /// A hub cannot always tell how large the records are that it lists, and the disk may have filled since. Those that
+    /// turn out not to fit are not taken back, or none of the others would be, and the pocket would stop for them.
+    pub(super) fn decline_own_records_without_room(&mut self, refresh: &mut Refresh) {
+        let is_optional = |id: RecordId| {
+            let is_unwritten = || self.own_copy(id).is_some_and(|copy| copy.version.updates == 0);
+            self.recovery.awaits(id) && self.pocket.grip(id) == Some(Grip::Blind) && is_unwritten()
+        };
+        let mut optional: BTreeSet<_> =
+            refresh.copies.iter().map(|&(id, _)| id).filter(|&id| is_optional(id)).collect();
+        let mut bytes = if optional.is_empty() { 0 } else { self.room_for(refresh) };
+        if optional.is_empty() || self.has_room(Use::Notice, bytes) {
+            return;
+        }
+        let subjects = refresh.copies.iter().map(|(_, copy)| copy.subject());
+        for subject in subjects.chain(refresh.updates.iter().map(|update| update.subject())).flatten() {
+            optional.remove(&subject);
+        }
+        // A device's earliest records go first.
+        let mut declined = Vec::new();
+        refresh.copies.sort_by_key(|&(id, _)| id.seq);
+        refresh.copies.retain(|(id, copy)| {
+            let stays = !optional.contains(id) || self.fits(Use::Notice, bytes);
+            if !stays {
+                bytes -= Pocket::growth(&*self.disk, *id, copy);
+                declined.push(*id);
+            }
+            stays
+        });
+        declined.iter().for_each(|&id| self.recovery.remove(&mut *self.disk, id));
+        self.pocket.release(&mut *self.disk, declined);
+    }
+
     fn recover_bodies(&mut self) {
         let mut wanted = Vec::new();
         for _ in 0..RECORDS_A_STEP {
@@ -211,8 +240,7 @@ impl Replica {
             self.timers.set(Timer::Recover, self.now + Millis(1));
         }
         if !self.recovery.incomplete.is_empty() {
-            let pause = if self.has_pocket() && self.is_recovering() { EARLY_ROUND_EVERY } else { ROUND_EVERY };
-            self.timers.set(Timer::RecoveryRound, self.now + pause);
+            self.timers.set(Timer::RecoveryRound, self.now + ROUND_EVERY);
         }
     }
 
@@ -232,6 +260,13 @@ impl Replica {
         };
         let bodies = copy.into_iter().flat_map(|copy| copy.bodies());
         bodies.filter(|&(by, _)| by.writer.device == self.me.device && !is_kept(by)).collect()
+    }
+
+    /// The hub has been brought bodies that it had to send for. They are asked for again at once, a few at a time.
+    pub(super) fn note_bodies_came(&mut self, records: &[RecordId]) {
+        records.iter().for_each(|&id| self.recovery.note_copy(id));
+        self.recovery.sent_for = 0;
+        self.recover();
     }
 
     pub(super) fn take_own_bodies(&mut self, bodies: Vec<(RecordId, UpdateId, Body)>) {
@@ -285,20 +320,5 @@ impl Replica {
             self.recovery.passed.clone_from(&self.recovery.listed);
             self.recover();
         }
-    }
-
-    pub(crate) fn send_bodies(&mut self, member: LinkId, wanted: &[(RecordId, UpdateId, Digest)]) -> Result<(), Fault> {
-        if wanted.len() > BODIES_A_REQUEST {
-            return Err(Fault::Overloaded);
-        }
-        let mut bodies = Vec::new();
-        for &(id, by, digest) in wanted {
-            match self.body(by, digest) {
-                Some(body) => bodies.push((id, by, body)),
-                None => self.wish_for(id),
-            }
-        }
-        self.send(member, ToMember::Bodies(bodies));
-        Ok(())
     }
 }

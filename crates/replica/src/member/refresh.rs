@@ -37,6 +37,9 @@ impl Replica {
         // A loan may have been edited since the hub was told that it could lapse.
         let is_complete = !refresh.lapsed.iter().any(|&id| self.pocket.owns(id)) && !self.is_overtaken(&refresh);
         // A pocket that cannot follow stays as it is, and the device shows nothing newer than it.
+        if self.subscribed && is_complete {
+            self.decline_own_records_without_room(&mut refresh);
+        }
         if self.subscribed {
             self.subscribed = is_complete
                 && (self.can_take(&mut refresh) || (self.return_all_loans() && self.can_take(&mut refresh)));

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use floodline_fleet::Role;
 use floodline_record::{DeviceId, Record, RecordId};
 
-use crate::client::Loss;
+use crate::client::{HorizonChanges, Known, Loss};
 use crate::fault::Fault;
 use crate::index::MAX_ABOUT_DEPTH;
 use crate::link::message::{Lack, Plea, Refresh, Subscribe, Trade};
@@ -89,10 +89,11 @@ impl Replica {
         }
     }
 
-    pub(crate) fn take_rescue(&mut self, from: LinkId, refresh: Refresh) -> Result<(), Fault> {
+    pub(crate) fn take_rescue(&mut self, from: LinkId, refresh: Refresh, horizon: HorizonChanges) -> Result<(), Fault> {
         // If the pocket has changed meanwhile, or more has been shown, the next contact will do.
         if self.rescue.asked.take() == Some((from, fingerprint(&self.pocket_to_rescue()))) && self.subscribed {
             self.subscribed_at = self.sights.moment();
+            self.take_horizon(horizon);
             self.take_refresh(refresh)?;
             self.subscribe_afresh();
         } else {
@@ -109,13 +110,19 @@ impl Replica {
         }
         let is_sure = !plea.pocket.beyond.iter().any(|&write| self.log.writers().is_unsure_of(write));
         let Some(device) = self.peer(id).map(|peer| peer.device).filter(|_| is_sure) else { return };
-        let recent = self.log.base_before(&*self.disk, self.log.prefix(MAX_READ_BYTES, |_| true, |_| true));
+        let recent = self.recent_base();
         let refresh = (self.catch_up(device, &plea.pocket, &recent))
             .or_else(|| self.start_afresh(device, &plea.pocket, &recent))
             .or_else(|| self.go_on_alongside(device, plea, &recent));
         if let Some(refresh) = refresh.filter(|refresh| encode(refresh).len() <= MAX_SENT_BYTES) {
-            self.send(id, Trade::Refresh(Box::new(refresh)));
+            let horizon = HorizonChanges { records: Known::by(&self.log), is_whole: self.includes(&plea.pocket) };
+            self.send(id, Trade::Refresh(Box::new(refresh), horizon));
         }
+    }
+
+    /// The part of the log that is too far back to read through for one pocket.
+    pub(crate) fn recent_base(&self) -> Base {
+        self.log.base_before(&*self.disk, self.log.prefix(MAX_READ_BYTES, |_| true, |_| true))
     }
 
     /// The log has all that the pocket has, and sends the updates since.
@@ -185,7 +192,7 @@ impl Replica {
     }
 
     /// Those of these records, and of their subjects, that the index has or that can be made again from the log.
-    fn remake(&mut self, mut wanted: BTreeSet<RecordId>, recent: &Base) -> BTreeMap<RecordId, Record> {
+    pub(crate) fn remake(&mut self, mut wanted: BTreeSet<RecordId>, recent: &Base) -> BTreeMap<RecordId, Record> {
         let mut found = BTreeMap::new();
         for _ in 0..=MAX_ABOUT_DEPTH {
             found.extend(wanted.iter().filter_map(|&id| Some((id, self.index.exact(&*self.disk, &self.log, id)?))));
@@ -198,7 +205,7 @@ impl Replica {
 }
 
 /// A record may be shown only with what it is about.
-fn with_subjects(found: &BTreeMap<RecordId, Record>, id: RecordId) -> Option<Vec<(RecordId, Record)>> {
+pub(crate) fn with_subjects(found: &BTreeMap<RecordId, Record>, id: RecordId) -> Option<Vec<(RecordId, Record)>> {
     let ids = std::iter::successors(Some(id), |id| found.get(id)?.subject()).take(MAX_ABOUT_DEPTH + 1);
     ids.map(|id| Some((id, found.get(&id)?.clone()))).collect()
 }

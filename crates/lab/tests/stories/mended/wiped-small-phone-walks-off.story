@@ -1,4 +1,3 @@
-# fails: h1   is still catching up at the end
 # A very small phone is wiped, and leaves its camp a few seconds later, before it has copies of its own records.
 camp c0 s0
 camp c0 h0

@@ -1,4 +1,3 @@
-# fails: "expect h4 whole ana"
 # A wiped phone leaves just after its hub has been brought its text, and before it asks again.
 camp north s0 h0 h1 h4
 camp south s1
