@@ -9,6 +9,7 @@ use floodline_disk::{Disk, Table};
 use floodline_record::{DeviceId, Record, RecordId, UpdateId, Writer};
 use serde::{Deserialize, Serialize};
 
+use super::counts::Counts;
 use crate::Replica;
 use crate::log::Log;
 use crate::rows::Rows;
@@ -121,11 +122,15 @@ impl Replica {
         let seen = self.extended(seen, updates);
         if seen != self.sights.seen {
             self.replace_seen(seen);
+        } else if seen.updates.is_empty() && !seen.base.is_empty() {
+            // The same places can stand for more than had been shown from them.
+            self.note_past_grew();
         }
     }
 
     /// For a disk that was read while it could not record what was shown. Later writes depend on the whole view.
     pub fn assume_all_was_shown(&mut self) {
+        Counts::forget(&mut *self.disk);
         let mut seen = self.sights.seen.clone();
         seen.base.merge(self.view_frontier());
         self.replace_seen(seen);
@@ -167,6 +172,7 @@ impl Replica {
     /// Whatever it has shown that is not in its view now, nothing depends on any more.
     pub(super) fn rest_past_on_view(&mut self) {
         self.sights.pinned = Seen::default();
+        Counts::forget(&mut *self.disk);
         self.outbox.give_up_pasts(&mut *self.disk);
         self.replace_seen(Seen::everything_in(self.view_frontier()));
     }
