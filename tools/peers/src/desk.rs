@@ -27,7 +27,7 @@ impl Desk {
     }
 
     pub fn read(&self, id: RecordId) -> Reading {
-        let nothing = Reading::UnavailableHere { own_edits: Default::default() };
+        let nothing = Reading::UnavailableHere { own_edits: None, own_writes: Vec::new() };
         self.creates.get(&id).map_or(nothing, |create| Reading::Whole(view(id, create)))
     }
 
