@@ -122,6 +122,9 @@ impl Replica {
         let seen = self.extended(seen, updates);
         if seen != self.sights.seen {
             self.replace_seen(seen);
+        } else if seen.updates.is_empty() && !seen.base.is_empty() {
+            // The same places can stand for more than had been shown from them.
+            self.note_past_grew();
         }
     }
 
