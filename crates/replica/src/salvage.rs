@@ -51,25 +51,19 @@ const LOG: [Table; 10] = [
     Table::Names,
     Table::Pasts,
 ];
-/// How the keys start of the rows of `Table::State` that say what a handheld has written, shown and cached. They do not
-/// depend on its log, since most handhelds have none.
-const VIEW_ROWS: [&[u8]; 16] = [
-    b"clock",
-    b"horizon",
-    b"known",
-    b"left",
-    b"loan ",
-    b"mark ",
-    b"may lack marks ",
-    b"old runs",
-    b"pen",
-    b"pocket",
-    b"recover",
-    b"restarts in doubt",
-    b"scores",
-    b"seen",
-    b"shown",
-    b"unlisted",
+/// How the keys start of the rows of `Table::State` that must agree with the log too. The others say what the device
+/// has written, shown and cached, which on a handheld does not depend on its log: most have none.
+const LOG_ROWS: [&[u8]; 10] = [
+    b"backfill",
+    b"floor",
+    b"folded",
+    b"forsaken",
+    b"hollow",
+    b"setbacks",
+    b"stand-in ",
+    b"stray ",
+    b"unknowable",
+    b"wishes",
 ];
 
 /// The tables that a repair copies. A handheld's index is small enough to copy too, so that it need not always start again.
@@ -93,9 +87,8 @@ pub fn salvage(disk: &mut dyn Disk, role: Role, damage: &Damage) {
 
     if has_lost(&LOG) || !keeps_view {
         place_keyless(disk);
-        let is_kept = |key: &Vec<u8>| keeps_view && VIEW_ROWS.iter().any(|prefix| key.starts_with(prefix));
-        let state = disk.keys(Table::State, &[]).into_iter().filter(|key| !is_kept(key));
-        state.for_each(|key| disk.delete(Table::State, &key));
+        let prefixes: &[&[u8]] = if keeps_view { &LOG_ROWS } else { &[&[]] };
+        prefixes.iter().for_each(|prefix| disk.clear(Table::State, prefix));
         Table::ALL.into_iter().filter(|table| !table.outlives_a_repair()).for_each(|table| disk.clear(table, &[]));
         Board::salvage(disk);
         seal_loose(disk);

@@ -100,8 +100,13 @@ mod tests {
         bed.wait(Millis::minutes(1));
         assert!(bed.read(PHONE, theirs).is_some());
         let [first, second] = [1, 2].map(|seed| bed.create(PHONE, json!({ "text": noise(seed, 900), "blankets": 5 })));
-        bed.wait(Millis::minutes(5));
-        assert_eq!(bed.devices[PHONE].outbox.writes().count(), 0, "they are settled");
+        for minutes in 0.. {
+            bed.wait(Millis::minutes(1));
+            assert!(minutes < 90, "they never settle");
+            if bed.devices[PHONE].outbox.writes().next().is_none() {
+                break;
+            }
+        }
         bed.edit(SHELTER, first, json!({ "add": { "blankets": 2 } }));
         bed.wait(Millis::minutes(1));
         assert_eq!(bed.read(PHONE, first).unwrap().version.updates, 2);

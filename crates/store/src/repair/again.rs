@@ -47,7 +47,7 @@ pub fn read_intact_rows(
         }
         Ok(disk.commit()?)
     };
-    let copied = repair.has_sole_copies()?.then(|| repair.read_fresh(&mut take)).transpose()?;
+    let copied = repair.has_sole_copies()?.then(|| repair.read_fresh(&mut take)).transpose()?.flatten();
     let Some((remains, gaps)) = repair.remains()? else { return Ok(copied.unwrap_or_default().damage()) };
     let mut rescue = Rescue::open(folder, LIVE, &remains.layout, &repair.tables)?;
     let mut progress = copied.unwrap_or_else(|| Progress::starting(&rescue, gaps));
@@ -65,31 +65,35 @@ impl Repair<'_> {
     }
 
     /// Gives `take` the intact rows of the fresh store, and returns how the repair should go on from just those.
-    fn read_fresh(&self, take: &mut dyn FnMut(Vec<Row>) -> Result<(), OpenError>) -> Result<Progress, OpenError> {
+    /// With no note of its progress, the repair goes through what is left from the start.
+    fn read_fresh(
+        &self,
+        take: &mut dyn FnMut(Vec<Row>) -> Result<(), OpenError>,
+    ) -> Result<Option<Progress>, OpenError> {
         let tables: Vec<_> = Table::ALL.iter().map(|&it| it as u8).chain(OWNER_KEY).chain(REPAIR_KEY).collect();
         let database = self.read_only_drive().open(&REPAIRED.database())?;
         let page_size = page_size_of(&database)?.unwrap_or(Plan::page_size_for(self.settings.cap));
         let layout = Layout { page_size, length: database.length(), ..Layout::default() };
         let mut rescue = Rescue::open(self.folder, REPAIRED, &layout, &tables)?;
         let (work, gaps) = rescue.survey()?;
-        // With no note of its progress, the repair goes through what is left from the start, and can count on nothing.
-        let mut progress = Progress { marked_commits: u64::MAX, ..Progress::default() };
+        let mut progress = None;
         let (mut cursor, mut rows_kept) = (Cursor { gaps, ..Cursor::default() }, 0);
         while let Some(mut rows) = rescue.step(&work, &mut cursor, STEP_BYTES)? {
             if let Some((_, Some(row))) = rows.extract_if(.., |(key, _)| *key == REPAIR_KEY).last() {
-                progress = Progress::decode(&row);
+                progress = Some(Progress::decode(&row));
             }
             rows_kept += rows.iter().filter(|(_, value)| value.is_some()).count() as u64;
             take(rows)?;
         }
+        let Some(mut progress) = progress else { return Ok(None) };
         if progress.is_rebuilt {
             // The first damage has been dealt with, and this is an ordinary repair of the second.
-            return Ok(Progress { cursor, marked_commits: rescue.commits, is_rebuilt: false });
+            return Ok(Some(Progress { cursor, marked_commits: rescue.commits, is_rebuilt: false }));
         }
         // The rows that are lost here will be missing from the damaged store's tally, like those that were lost there.
         progress.cursor.gaps += cursor.gaps;
         progress.cursor.rows = rows_kept;
-        Ok(progress)
+        Ok(Some(progress))
     }
 
     /// Replaces a damaged fresh store with one that has its intact rows. That takes room for a copy of it.
@@ -114,7 +118,7 @@ impl Repair<'_> {
             rows.into_iter().for_each(|(key, value)| copy.set(key, value));
             Ok(copy.commit().and_then(|()| copy.fold())?)
         })?;
-        copy.set(REPAIR_KEY.to_vec(), Some(progress.encode()));
+        copy.set(REPAIR_KEY.to_vec(), progress.as_ref().map(Progress::encode));
         copy.commit()?;
         copy.verify()?;
         copy.close()?;
