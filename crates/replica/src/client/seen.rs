@@ -131,6 +131,9 @@ impl Replica {
     /// For a disk that was read while it could not record what was shown. Later writes depend on the whole view.
     pub fn assume_all_was_shown(&mut self) {
         Counts::forget(&mut *self.disk);
+        for id in self.pocket.with_loans().filter(|&id| !self.pocket.owns(id)) {
+            self.shown.add(&mut *self.disk, id);
+        }
         let mut seen = self.sights.seen.clone();
         seen.base.merge(self.view_frontier());
         self.replace_seen(seen);
@@ -148,7 +151,7 @@ impl Replica {
         self.note_seen(&Vector::default(), record.newest().map(|newest| newest.chain(record.origin.map(|_| id))));
     }
 
-    pub(super) fn replace_seen(&mut self, seen: Seen) -> Seen {
+    pub(crate) fn replace_seen(&mut self, seen: Seen) -> Seen {
         self.sights.count_a_moment(&mut *self.disk, self.writer);
         let before = std::mem::replace(&mut self.sights.seen, seen);
         if self.sights.seen != before && !self.sights.seen.is_only_of(self.me.device) {

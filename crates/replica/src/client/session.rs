@@ -91,7 +91,8 @@ impl Replica {
             device: self.me.device,
             frontier: frontier.clone(),
             seen: if seen.updates.len() <= MAX_TOKEN_WRITERS { seen.clone() } else { Seen::everything_in(frontier) },
-            moment: self.sights.moment(),
+            // A moment that the disk may never hear of would later pass for one of a lost disk.
+            moment: self.sights.moment().filter(|_| !self.is_read_only),
             last_write: self.outbox.pen.last,
             shown: self.shown.count,
             is_authentic: true,

@@ -125,7 +125,9 @@ impl Replica {
 
     /// Whether its hub has yet to say which records some of its forgotten writes were to.
     pub(crate) fn is_listing_own_records(&self) -> bool {
-        !self.accounted_for().covers(&self.view_heads().of(self.me.device))
+        // A shelter shows every record whether it is listed or not, and a read-only one can fetch no bodies.
+        let can_do_without = self.is_read_only && !self.has_pocket();
+        !can_do_without && !self.accounted_for().covers(&self.view_heads().of(self.me.device))
     }
 
     /// Whether some of its own records still lack a copy or a body that is worth waiting for.

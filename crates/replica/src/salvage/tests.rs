@@ -221,6 +221,35 @@ fn entries_slices_and_parcels_are_taken_back_without_their_keys() {
 }
 
 #[test]
+fn a_session_that_read_from_a_full_drive_is_not_taken_for_one_of_a_lost_disk() {
+    let (mut phone, _) = Device::new(Role::Handheld);
+    let writer = floodline_record::Writer { device: DeviceId(2), incarnation: 7 };
+    let (loan, supply) = (UpdateId { writer, seq: 1 }, UpdateId { writer, seq: 2 });
+    phone.replica.pocket.keep(&mut phone.disk, loan, Grip::Lent, &Record::default());
+    phone.wait(0);
+    let respond = |replica: &mut Replica, request, session: Option<&_>| {
+        replica.request(request, session);
+        let mut actions = (0..100).flat_map(|second| {
+            replica.tick(Now { steady: Millis::seconds(second), ..Now::default() });
+            replica.poll().unwrap()
+        });
+        actions.find_map(|it| if let Action::Respond { response, .. } = it { Some(response) } else { None }).unwrap()
+    };
+
+    let (unsaved, options) = (Box::new(phone.disk.image()), Options { is_read_only: true, ..Options::default() });
+    let mut full = Replica::open(phone.enrolment.clone(), unsaved, options, [3; 32], Now::default()).unwrap();
+    full.shown.add(&mut *full.disk, loan);
+    full.replace_seen(crate::client::Seen::default());
+    let session = respond(&mut full, Request::Status, None).session;
+
+    let mut phone = Device::on(phone.enrolment, phone.disk, 4);
+    phone.replica.assume_all_was_shown();
+    let hand_out = Edit { add: [("blankets".into(), -3)].into(), ..Edit::default() };
+    respond(&mut phone.replica, Request::Edit(supply, hand_out), Some(&session)).result.unwrap();
+    respond(&mut phone.replica, Request::Read(supply), Some(&session)).result.unwrap();
+}
+
+#[test]
 fn a_write_depends_on_the_whole_view_once_that_is_assumed_to_have_been_shown() {
     let (mut phone, _) = Device::new(Role::Handheld);
     let anothers = Stream(floodline_record::Writer { device: DeviceId(2), incarnation: 7 });
