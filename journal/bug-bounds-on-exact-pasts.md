@@ -2,7 +2,7 @@
 
 Status: open, tried
 
-**How it showed.** These are what is left of [the busy count](bug-busy-count-stays-stale.md) and [the waiting sighting](bug-sighting-waits-for-unrelated-loss.md). We found them by reading the fixes. After a flood, a write can wait for a lost update that its phone never showed, if the phone had shown over 256 writers since its last write. A phone's copy of a record with over 1,024 editors stays stale until it carries on. The same bound [affects rulings](bug-rulings-rest-on-sums-and-latest-runs.md).
+**How it showed.** These are what is left of [the busy count](bug-busy-count-stays-stale.md) and [the waiting sighting](bug-sighting-waits-for-unrelated-loss.md). We found them by reading the fixes. After a flood, a write can wait for a lost update that its phone never showed, if the phone had shown over 256 writers since its last write. A phone's copy of a record with over 1,024 editors stays stale until it carries on.
 
 **Cause.** Naming these exactly takes an entry for every run of every device, in every record and write.
 

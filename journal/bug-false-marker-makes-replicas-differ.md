@@ -1,15 +1,13 @@
-# A false marker makes replicas differ on one version of a record
+# A false marker made replicas differ on one version of a record
 
-Status: open, tried
+Status: fixed
 
-**How it showed.** It was found by reading [the fix for replaced stand-ins](bug-replaced-stand-in-comes-back.md), which introduced it. An independent test then showed it through the API. One shelter set a `place`, while another set its own together with the field `again/ID`, naming an unrelated edit. Once each had both writes, the first showed only its own place, and the second showed both. Commit 0d8df1a gives the same values at both.
+**How it showed.** It was found by reading [the fix for replaced stand-ins](bug-replaced-stand-in-comes-back.md), which introduced it. An independent test then showed it through the API. One shelter set a `place`, while another set its own together with the field `again/ID`, naming an unrelated edit. Once each had both writes, the first showed only its own place, and the second showed both.
 
-**Cause.** The merge believes any marker. It takes the named update to have written the field, and so takes the marked value to be replaced if another value is there. If none is there yet, it keeps the value. The result depends on the order of arrival.
+**Cause.** The merge dropped a stand-in's value if the original had come first and the field had some other value. It kept the value if the field was empty, or if the original came later. Both conditions depend on the order of arrival.
 
-**Fix.** The way in through an API edit is closed. A device refuses a client's edit that sets a marker, unless it is a true copy of an edit that is stranded or held back there: the same record, changes and replaced values. A retry is still answered.
+**Fix.** Twins' values fall once an edit replaces one of them, or once the original is in the record and has no value in that field, whichever came first. A field that is left with no value reads as removed by the stand-in, so that `revoke --undo-since` finds it. The API also refuses any edit or new record with a marker, unless it is a true copy of a write that is stranded or held back there.
 
-**What remains.** The merge still believes markers, so a modified program that signs its own updates can make replicas differ. A record keeps no history, so it cannot tell an original whose value was replaced from one that never wrote the field. Dropping the marked value in both cases would let a false marker erase a value and leave none. The markers of a create are not checked. By the code, they can matter to the order only where an edit arrives before its create; no test shows that.
+**Cost.** A write can be written again only at a device that lists it, and only unchanged.
 
-**Cost.** An edit can be written again only at a device that lists it, and only unchanged. Each such request looks through that device's list.
-
-**Test.** `an_edit_with_a_marker_is_refused_unless_it_is_a_true_copy_of_a_held_back_edit` in `crates/lab/tests/carrying_on.rs`. What remains is shown by `known_bug_a_false_marker_makes_replicas_differ` in `crates/record/src/again.rs`.
+**Test.** `whatever_markers_say_the_same_writes_give_the_same_record` in `crates/record/tests/model.rs` holds every causal order of writes with arbitrary markers against a plain model. See also `a_false_marker_has_the_same_effect_in_either_order` in `crates/record/src/again.rs`, and `an_edit_with_a_marker_is_refused_unless_it_is_a_true_copy_of_a_held_back_edit` in `crates/lab/tests/carrying_on.rs`.

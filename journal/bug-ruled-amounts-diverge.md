@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** Each update asked afresh whether the record had the original, and took "cannot tell" for "no". A record names only the last 4 runs of a device, so the answer depended on the order of arrival.
 
-**Fix.** A record decides once, when the first stand-in arrives, and keeps a note, which the original sets when it arrives. If the record names only later runs of that device, it has the original, because a device's edits follow its earlier ones. A stand-in whose writer has seen that device go on without the original says so, and counts. An amount is not written again in a record that names no editors. [Two rare cases remain](bug-rulings-rest-on-sums-and-latest-runs.md).
+**Fix.** A record decides once, when the first stand-in arrives, and keeps a note, which the original sets when it arrives. If the record names only later runs of that device, it has the original, because a device's edits follow its earlier ones. A stand-in whose writer has seen that device go on without the original says so, and counts. An amount is not written again in a record that names no editors. [Two rare cases were fixed later](bug-rulings-rest-on-sums-and-latest-runs.md).
 
 **Cost.** An amount for a record that names no editors is refused, and stays held back or stranded.
 

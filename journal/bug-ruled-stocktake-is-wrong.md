@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** A stocktake names the amounts that it absorbs only by their sum. The stand-in guessed at one sum, and no one sum is right both before and after a missing amount arrives.
 
-**Fix.** A stand-in always absorbs its original's sum. If that is neither zero nor the sum that the device has, the write is refused with the advice to count again, and stays held back or stranded. [A coincidence of sums still passes](bug-rulings-rest-on-sums-and-latest-runs.md).
+**Fix.** A stand-in always absorbs its original's sum. If that is neither zero nor the sum that the device has, the write is refused with the advice to count again, and stays held back or stranded. [A coincidence of sums was dealt with later](bug-rulings-rest-on-sums-and-latest-runs.md).
 
 **Cost.** The refusal also covers a stocktake that lacks nothing, if the count had amounts both before and after it.
 

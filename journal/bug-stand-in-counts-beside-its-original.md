@@ -1,11 +1,13 @@
-# An amount that was written again can count twice
+# An amount that was written again could count twice
 
-Status: open, tried
+Status: fixed
 
-**How it showed.** It was found by reading [the fix for diverging counts](bug-ruled-amounts-diverge.md), and has been shown only in the merge. Five hand-outs of 10, one of them written again, take 50 off in one order of arrival and 60 in another.
+**How it showed.** It was found by reading [the fix for diverging counts](bug-ruled-amounts-diverge.md). Five hand-outs of 10, one of them written again, took 50 off in one order of arrival and 60 in another.
 
-**Cause.** The ruling device had seen the original's device go on without the original, so the stand-in says that it is unsure. A replica that already has the original and 4 later runs of that device can no longer tell that it has the original, and counts the stand-in too.
+**Cause.** A record names only the last 4 runs of a device. One that had the original and 4 later runs could not tell that it had the original, and guessed. No record of bounded size can always tell.
 
-**Fix.** That fix narrowed it to this case. [What is left](bug-rulings-rest-on-sums-and-latest-runs.md) needs the log to tell the merge which updates it has.
+**Fix.** A log knows exactly which updates it has had. Whenever it hands a stand-in to an index or to a handheld's cache, it adds unsigned advice that says whether the original, as an update to the same record, comes before it (`crates/replica/src/log/advice.rs`). The record uses that where it cannot tell by itself. A shelter's log always knows. A handheld's log that has forgotten the original's writer gives no advice, which takes 8 later runs of that device, and the record then makes the earlier guess.
 
-**Test.** `known_bug_a_stand_in_counts_beside_an_original_that_four_later_runs_have_hidden` in `crates/record/src/again.rs`.
+**Cost.** A batch of updates with a stand-in whose original is in the log takes one scan of the log's table of contents, and opens the original's slice. Advice is about 30 bytes in a refresh.
+
+**Test.** `an_amount_counts_once_though_later_runs_hide_whether_its_original_came` and the test after it in `crates/replica/src/log/advice.rs`, and `a_stand_in_does_not_count_beside_an_original_that_four_later_runs_have_hidden` in `crates/record/src/again.rs`.

@@ -167,6 +167,10 @@ pub struct RecordView {
     /// The fields of guests who have checked out, each with the update that unset it.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub departed: BTreeMap<String, Stamp>,
+    /// The updates that stand in for the record's create, if that has been written again.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<Id>)]
+    pub created_again: Vec<UpdateId>,
     /// A neighbour has a later version, for which this device has no room until some record is released.
     /// The fields that have changed are `pending`, unless this device wrote their values.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -180,6 +184,11 @@ impl RecordView {
     /// The first value of a field.
     pub fn value(&self, field: &str) -> Option<&Value> {
         self.fields.get(field)?.first().map(|first| &first.value)
+    }
+
+    /// Whether an update is the record's create, or stands in for it.
+    pub fn is_create(&self, update: UpdateId) -> bool {
+        update == self.id || self.created_again.contains(&update)
     }
 
     /// How many a roster has, counting those whose details are `pending`.
@@ -368,14 +377,15 @@ pub struct StrandedWrite {
 
 impl StrandedWrite {
     /// The request that writes it again. `renamed` has the new ids of the writes that were written again before it.
+    /// A record keeps its id.
     pub fn into_request(self, renamed: &BTreeMap<UpdateId, UpdateId>) -> Request {
         let Self { record, kind, about, again, .. } = self;
         let rename = |id| renamed.get(&id).copied().unwrap_or(id);
         match kind {
-            Some(kind) => Request::Create(Create { kind, about: about.map(rename), fields: again.set, key: again.key }),
+            Some(kind) => Request::Create(Create { kind, about, fields: again.set, key: again.key }),
             None => {
                 let seen = again.seen.map(|seen| seen.into_iter().map(rename).collect());
-                Request::Edit(rename(record), Edit { seen, ..again })
+                Request::Edit(record, Edit { seen, ..again })
             }
         }
     }

@@ -19,6 +19,10 @@ pub struct Status {
     pub catching_up: bool,
     /// It has shown updates that its hub has given up for lost. It shows only its own records until told to carry on.
     pub has_shown_lost: bool,
+    /// The device that has said that this one, or the shelter that enrolled it, is revoked. Devices that know of the
+    /// ruling take none of this one's writes until it is readmitted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub turned_away_by: Option<String>,
     /// Device numbers that an old copy of the fleet's key has given to two devices, each with their names.
     #[serde(default)]
     pub shared_numbers: BTreeMap<String, String>,

@@ -1,11 +1,12 @@
 //! What a shelter can decide about another device, and how that is undone.
 
+use std::collections::BTreeMap;
 use std::io::IsTerminal;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, anyhow, bail, ensure};
 use clap::{Args, Subcommand};
-use floodline_api::{DeviceId, RecordId, Request};
+use floodline_api::{DeviceId, RESTORED, RecordId, Refusal, Request};
 use floodline_fleet::Role;
 use floodline_node::{Annulment, Enrolled, Ruled, Undone, wall_clock};
 use serde::de::DeserializeOwned;
@@ -168,7 +169,7 @@ impl Roll<'_> {
         self.connection.ask(request)?;
 
         let undone = undo_since.map(|since| self.undo(device, since)).transpose()?;
-        let Undone { edits, elsewhere, by_hand, counts } = undone.unwrap_or_default();
+        let Undone { edits, elsewhere, by_hand, counts, .. } = undone.unwrap_or_default();
         let report =
             json!({"device": device, "cut_off": cut_off, "undone": edits.len(), "recount": counts, "by_hand": by_hand});
         self.global.output().show(&report, || {
@@ -193,9 +194,24 @@ impl Roll<'_> {
     }
 
     fn undo(&mut self, device: DeviceId, since: i64) -> Result<Undone> {
-        let undone: Undone = self.call("overwritten", &(device, since))?;
-        for (record, edit) in &undone.edits {
-            self.connection.ask(Request::Edit(*record, edit.clone()))?;
+        let mut undone: Undone = self.call("overwritten", &(device, since))?;
+        let sums: BTreeMap<_, _> = undone.sums.drain(..).map(|(record, field, sum)| ((record, field), sum)).collect();
+        for (record, edit) in std::mem::take(&mut undone.edits) {
+            let field = edit.set.keys().chain(&edit.unset).find(|field| !field.starts_with(RESTORED)).cloned();
+            let field = (record, field.unwrap_or_default());
+            let is_count = edit.set.get(&field.1).is_none_or(|value| value.is_i64());
+            let outcome = match sums.get(&field).filter(|_| is_count) {
+                Some(sum) => self.call("put-back-count", &(record, &edit, &field.1, sum)),
+                None => self.connection.ask(Request::Edit(record, edit.clone())).map(drop),
+            };
+            match outcome {
+                Ok(()) => undone.edits.push((record, edit)),
+                // It need not hold up the rest.
+                Err(error) if matches!(error.downcast_ref(), Some(Refusal::Invalid(_) | Refusal::TooLarge(_))) => {
+                    undone.by_hand.push(field);
+                }
+                Err(error) => return Err(error),
+            }
         }
         Ok(undone)
     }

@@ -42,7 +42,13 @@ fn identity(status: &Status) -> String {
         }
         _ => "",
     };
-    format!("{name} (device {device}), a {role}{camp}. {duty}{behind}\n")
+    let cut_off = status.turned_away_by.as_ref().map(|peer| {
+        format!(
+            "\nIt is CUT OFF: {peer} says that it, or the shelter that enrolled it, has been revoked. Its writes reach no \
+             shelter, so keep it safe, and ask the staff of a shelter to readmit it."
+        )
+    });
+    format!("{name} (device {device}), a {role}{camp}. {duty}{behind}{}\n", cut_off.unwrap_or_default())
 }
 
 fn shared_numbers(status: &Status) -> String {

@@ -11,9 +11,8 @@ use crate::connection::{Connection, unexpected};
 use crate::output::{Output, count};
 use crate::showing;
 
-const WARNING: &str = "If what they wait for turns up on some carrier, the old writes will appear as well as the new. \
-    Amounts will count once, but a new record will be there twice. \
-    So write them again only after a few passes, and on one device only: each that does so makes its own new records.";
+const WARNING: &str = "They will be shown without what they wait for, so write them again only after a few passes. \
+    Amounts will count once, and each record keeps its id, even if the old writes turn up or another device does the same.";
 
 #[derive(Args)]
 pub struct Stranded {
@@ -78,7 +77,8 @@ fn listing(whose: Whose, writes: &[StrandedWrite]) -> String {
     let entry = |write: &StrandedWrite| {
         let what = write.kind.map_or(format!("edit to {}", write.record), |kind| showing::kind(Some(kind)).into());
         let about = write.about.map(|about| format!(" about {about}")).unwrap_or_default();
-        let again = write.written_again.map(|new| format!(", written again as {new}")).unwrap_or_default();
+        let again = write.written_again.map(|new| if write.kind.is_some() { write.record } else { new });
+        let again = again.map(|new| format!(", written again as {new}")).unwrap_or_default();
         let revoked = if write.revoked { ", from a revoked device" } else { "" };
         format!("{}: {what}{about}{revoked}{again}\n{}", write.update, showing::changes(&write.changes))
     };
@@ -98,7 +98,7 @@ fn listing(whose: Whose, writes: &[StrandedWrite]) -> String {
 fn write_again(writes: Vec<StrandedWrite>, device: &mut Connection, output: Output) -> Result<()> {
     let (mut renamed, mut refused) = (BTreeMap::new(), 0);
     for write in writes {
-        let old = write.update;
+        let (old, record) = (write.update, write.kind.map(|_| write.record));
         let outcome = match write.written_again {
             Some(new) => Ok((new, true)),
             None => device.ask(write.into_request(&renamed)).and_then(|reply| match reply {
@@ -109,6 +109,8 @@ fn write_again(writes: Vec<StrandedWrite>, device: &mut Connection, output: Outp
         match outcome {
             Ok((new, retried)) => {
                 renamed.insert(old, new);
+                // A new record is known by its own id, which stays the same.
+                let new = record.unwrap_or(new);
                 let note = if retried { " (done before)" } else { "" };
                 output
                     .show(&json!({"old": old, "new": new, "retried": retried}), || format!("{old} -> {new}{note}"))?;

@@ -119,7 +119,9 @@ fn values<'a>(view: &'a RecordView, field: &str) -> impl Iterator<Item = &'a Val
 /// When a value was written. If it has been put back after vandalism, that is when it was first written.
 fn stamp(view: &RecordView, field: &str, value: &ValueView) -> Option<Stamp> {
     let restored = values(view, &format!("{RESTORED}{field}")).find(|it| it.by == value.by && it.by_shelter);
-    restored.and_then(|it| Stamp::deserialize(&it.value).ok()).or(Some(Stamp { at: value.at, by: value.by? }))
+    let first = restored.and_then(|it| Stamp::deserialize(&it.value).ok());
+    let Stamp { at, by } = first.unwrap_or(Stamp { at: value.at, by: value.by? });
+    Some(Stamp { at, by: if view.is_create(by) { view.id } else { by } })
 }
 
 /// The update that first wrote a value.
@@ -156,8 +158,9 @@ fn links(id: &EntryId, view: &RecordView) -> BTreeMap<EntryId, Link> {
         let link = links.entry(other).or_default();
         for value in values {
             let is_true = value.value == true || value.value == "true";
-            link.is_answer |= is_true && value.by == Some(view.id);
-            link.says_same |= is_true && value.by != Some(view.id);
+            let is_created = value.by.is_some_and(|by| view.is_create(by));
+            link.is_answer |= is_true && is_created;
+            link.says_same |= is_true && !is_created;
             link.says_different |= is_explicit_false(&value.value);
             link.is_untrusted |= !value.by_shelter;
             link.seen.extend(value.by);
@@ -250,7 +253,7 @@ impl Entry {
         self.has_trusted_traits = is_trusted(view, "age") && is_trusted(view, "sex");
 
         let stamps = |field| values(view, field).filter_map(move |value| stamp(view, field, value));
-        let original = view.fields.values().flatten().find(|value| value.by == Some(view.id));
+        let original = view.fields.values().flatten().find(|value| value.by.is_some_and(|by| view.is_create(by)));
         let original = original.map(|value| Stamp { at: value.at, by: view.id });
         let Some(Stamp { at, by }) = stamps("status").max_by_key(|stamp| stamp.at).or(original) else { return };
         let is_earlier = |place: Stamp| match place.by.writer.device == by.writer.device {

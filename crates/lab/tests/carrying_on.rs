@@ -1,7 +1,11 @@
 //! A handheld has shown updates that are then lost from every log. It never goes back on them by itself, and when a
 //! person tells it to carry on, what it alone still had reaches the shelters.
 
-use floodline_api::{Create, Edit, Kind, Reading, RecordView, Refusal, Reply, Request, Search, Status, StrandedWrite};
+use std::collections::BTreeMap;
+
+use floodline_api::{
+    Create, Edit, Kind, List, Reading, RecordView, Refusal, Reply, Request, Search, Status, StrandedWrite,
+};
 use floodline_lab::scenario::{Event, Fault, FaultKind, Op};
 use floodline_lab::{Host, Processes, Simulator, Story, Time, Valley, find_program};
 use serde_json::{Value, json};
@@ -143,6 +147,7 @@ fn a_writer_whose_lasting_report_is_lost_writes_it_again_and_goes_on_writing() {
     valley.wait(Time::minutes(24 * 60));
     assert!(valley.finds("s0", "Omar Haddad") && valley.finds("s0", "Mei Lin"));
     assert_eq!(valley.values("s0", "omar", "text"), text);
+    assert_eq!(valley.read("s0", "omar").kind, Some(Kind::Person), "it has lost its kind with its create");
     assert_eq!(valley.read("h1", "omar").version, valley.read("s0", "omar").version);
     assert_eq!(valley.status("h1").stranded, 11);
 }
@@ -540,20 +545,87 @@ fn another_handhelds_marker_is_no_ruling() {
     let fields =
         [("name".into(), json!("Zed Nobody")), (format!("again/{}", valley.held_back("s1")[0].update), json!(1))];
     let forgery = Create { kind: Kind::Sighting, about: None, fields: fields.into(), key: None };
-    valley.ask("h3", Request::Create(forgery)).unwrap();
+    assert!(matches!(valley.ask("h3", Request::Create(forgery)), Err(Refusal::Invalid(_))));
     valley.wait(Time::minutes(1));
-    assert!(valley.finds("s1", "Zed Nobody") && valley.status("s1").held_back.is_some());
+    assert!(!valley.finds("s1", "Zed Nobody") && valley.status("s1").held_back.is_some());
     assert_eq!(valley.held_back("s1")[0].written_again, None);
 }
 
+impl Played {
+    /// Has a shelter write again all that it holds back.
+    fn rule_on_all(&mut self, shelter: &str) {
+        let mut renamed = BTreeMap::new();
+        for write in self.held_back(shelter) {
+            let old = write.update;
+            let Ok(Reply::Written(new)) = self.ask(shelter, write.into_request(&renamed)) else { panic!("refused") };
+            renamed.insert(old, new.update);
+        }
+    }
+
+    fn count_listed(&mut self, device: &str, kind: Kind) -> usize {
+        match self.ask(device, Request::List(List { kind, after: None, limit: 20 })) {
+            Ok(Reply::Listing(listing)) => listing.records.len(),
+            other => panic!("{device} answers {other:?}"),
+        }
+    }
+}
+
+const HELD_BACK_AT_TWO_SHELTERS: &str = "wait 2m\npass t0 south\npass t0 east\nmove h2 east";
+
 #[test]
-#[should_panic(expected = "each shelter's ruling made a report of its own")]
-fn known_bug_two_shelters_that_rule_on_one_create_make_two_records() {
-    let writes = "create h2 bo person name=Bo_Chen\nwait 2m\npass t0 south\npass t0 east\nmove h2 east";
-    let mut valley = Played::holding_back(writes);
+fn two_shelters_that_rule_on_one_create_make_one_record() {
+    let mut valley = Played::holding_back(&format!("create h2 bo person name=Bo_Chen\n{HELD_BACK_AT_TWO_SHELTERS}"));
     let reports = ["s1", "s2"].map(|shelter| match valley.rule(shelter) {
         Ok(Reply::Written(written)) => written.record,
         other => panic!("{shelter} answers {other:?}"),
     });
     assert_eq!(reports[0], reports[1], "each shelter's ruling made a report of its own");
+}
+
+#[test]
+fn a_delivery_that_two_shelters_write_again_counts_once_whether_or_not_its_past_turns_up() {
+    let writes = "create h2 oil supply quantity=50 unit=l\nedit h2 oil quantity+=-5 unit=litres";
+    for flood in ["", "lose s0\nlose h0\nlose h1"] {
+        let mut valley = Played::holding_back(&format!("{writes}\n{flood}\n{HELD_BACK_AT_TWO_SHELTERS}"));
+        for shelter in ["s1", "s2"] {
+            valley.rule_on_all(shelter);
+            assert_eq!(valley.values(shelter, "oil", "quantity"), json!([45]), "at {shelter}");
+            assert_eq!(valley.count_listed(shelter, Kind::Supply), 2);
+        }
+        valley.wait(Time::minutes(1));
+        for device in ["h3", "s2"] {
+            valley.edit(device, "oil", Edit { add: [("quantity".into(), -10)].into(), ..Edit::default() });
+        }
+        valley.wait(Time::minutes(36 * 60));
+        for device in ["s1", "s2", "h3"] {
+            let oil = valley.read(device, "oil");
+            assert_eq!((oil.kind, oil.version.updates), (Some(Kind::Supply), if flood.is_empty() { 8 } else { 6 }));
+            assert_eq!(valley.values(device, "oil", "quantity"), json!([25]), "at {device}");
+            assert_eq!(valley.values(device, "oil", "unit"), json!(["litres"]), "at {device}");
+            assert_eq!(valley.count_listed(device, Kind::Supply), 2, "at {device}");
+        }
+    }
+}
+
+#[test]
+fn a_write_about_a_record_that_was_written_again_does_not_wait_for_its_lost_create() {
+    let mut valley = Played::holding_back("create h2 bo person name=Bo_Chen withheld=false\nlose s0\nlose h0\nlose h1");
+    valley.rule("s1").unwrap();
+    valley.wait(Time::minutes(1));
+    let bo = valley.read("h3", "bo");
+    assert!(bo.withheld.is_empty() && bo.is_create(bo.fields["name"][0].by.unwrap()));
+
+    // A hub that has all that the phone has shown can place its write, whatever else the phone's last hub had.
+    let fields = [("name".into(), json!("Bo Chan"))].into();
+    valley.ask("h3", Request::Create(Create { kind: Kind::Sighting, about: Some(bo.id), fields, key: None })).unwrap();
+    valley.wait(Time::minutes(36 * 60));
+    assert!(valley.finds("s2", "Bo Chan") && valley.finds("s2", "Bo Chen"));
+}
+
+#[test]
+fn a_ruling_refuses_a_stocktake_that_would_absorb_a_later_amount_in_place_of_a_missing_one() {
+    let mut valley = Played::holding_back("edit h2 rice quantity=30\nedit s1 rice quantity+=-60");
+    assert!(matches!(valley.rule("s1"), Err(Refusal::Invalid(why)) if why.contains("count again")));
+    valley.wait(Time::minutes(36 * 60));
+    assert_eq!(valley.values("s1", "rice", "quantity"), json!([-30]));
 }

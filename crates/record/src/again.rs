@@ -3,25 +3,30 @@
 //! The new update, a *stand-in*, is an ordinary one with marker fields that name the original. It does not add the
 //! original's amounts. Each is the value of a marker instead, and counts only while the record lacks the original.
 //!
-//! An original and its stand-ins are *twins*. Their values in a field stand or fall together: an edit that replaces one
-//! replaces them all, including those that arrive after it.
-//!
-//! A record keeps no history, so from its first stand-in on it keeps *notes* of whether the original has arrived, and
-//! of which fields the stand-ins wrote. A note is an empty field whose name no write can have.
+//! A stand-in for a create is an edit to the record that the create names, and its marker has the record's kind. So
+//! there is one record, however many devices write it again. `twins` has the rules by which they merge.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound;
+use std::collections::BTreeMap;
 
+use serde::{Deserialize, Serialize};
 use serde_json::{Value as JsonValue, json};
 
-use crate::{Action, BadWrite, Field, Json, Record, RecordId, Slot, Timestamp, Update, UpdateId};
+use crate::update::is_field_name;
+use crate::{About, Action, BadWrite, Json, Kind, Origin, Record, RecordId, Target, Timestamp, Update, UpdateId};
 
 /// The marker `again/ID` has the original's time, and each `again/ID/N` has one of its amounts or stocktakes.
 pub const AGAIN: &str = "again/";
-const NOTE: &str = "again\0";
 /// Set in the marker `again/ID` if the writer's copy gave reason to think that a record may be unable to tell whether it
-/// has the original. Such a stand-in is nobody's twin, since replicas could disagree on whether its values stand.
+/// has the original. A record that cannot tell, and gets no advice, then takes the original to be missing.
 const UNSURE: &str = "unsure";
+
+/// What the marker of a stand-in for a create says besides.
+#[derive(Serialize, Deserialize)]
+struct Founding {
+    kind: Kind,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    about: Option<About>,
+}
 
 /// What a stand-in must say of the update that it stands for.
 pub struct Original {
@@ -75,15 +80,18 @@ pub(crate) fn restate(update: &mut Update, current: &Record) -> Result<(), BadWr
         }
         let stocktake = update.changes.iter_mut().find(|change| *change.field == *field);
         if let (Some(change), Some(sum)) = (stocktake, marker["absorbed"].as_i64()) {
-            // Sums do not tell amounts that are missing here from amounts that came after the stocktake.
             if sum != 0 && sum != change.absorbed {
                 return Err(BadWrite::OtherAmounts(field.into()));
             }
             change.absorbed = sum;
         }
     }
-    let record = update.record();
+    let (record, is_founding) = (update.record(), update.origin().is_some());
     for change in &mut update.changes {
+        if is_founding {
+            // A create comes before every amount.
+            change.absorbed = 0;
+        }
         if let (Some(original), Action::Set(json)) = (flagged_by(&change.field), &mut change.action)
             && current.may_lose_track_of(record, original)
             && let JsonValue::Object(mut marker) = json.parse()
@@ -95,25 +103,27 @@ pub(crate) fn restate(update: &mut Update, current: &Record) -> Result<(), BadWr
     Ok(())
 }
 
-/// Whether a record's field is one of its own notes, which no client is shown.
-pub fn is_note(field: &str) -> bool {
-    field.starts_with(NOTE)
+/// Makes the fields of a stand-in for the create `original` say what that did of the record. It is written as an edit.
+pub fn add_origin(fields: &mut BTreeMap<String, JsonValue>, original: RecordId, kind: Kind, about: Option<About>) {
+    if let Some((_, marker)) = fields.iter_mut().find(|(name, _)| original_in(name) == Some(original)) {
+        let mut founding = json!(Founding { kind, about });
+        marker.as_object().into_iter().flatten().for_each(|(key, value)| founding[key] = value.clone());
+        *marker = founding;
+    }
 }
 
-fn arrival_note(original: UpdateId) -> Box<str> {
-    format!("{NOTE}{original}").into()
+pub(crate) fn origin_in(marker: &Json, at: Timestamp) -> Option<Origin> {
+    let Founding { kind, about } = Founding::deserialize(marker.parse()).ok()?;
+    Some(Origin { kind, about, at })
 }
 
-fn field_note(original: UpdateId, field: &str) -> Box<str> {
-    format!("{NOTE}{original}/{field}").into()
-}
-
-fn is_sure(marker: &Json) -> bool {
-    marker.parse()[UNSURE].is_null()
+pub(crate) fn is_unsure(stand_in: &Update) -> bool {
+    let mut flags = stand_in.changes.iter().filter(|change| flagged_by(&change.field).is_some());
+    flags.any(|flag| matches!(&flag.action, Action::Set(json) if !json.parse()[UNSURE].is_null()))
 }
 
 /// The original, if this is the marker `again/ID` itself.
-fn flagged_by(field: &str) -> Option<UpdateId> {
+pub(crate) fn flagged_by(field: &str) -> Option<UpdateId> {
     field.strip_prefix(AGAIN)?.parse().ok()
 }
 
@@ -126,14 +136,9 @@ pub fn original_in(field: &str) -> Option<UpdateId> {
     field.strip_prefix(AGAIN)?.split('/').next()?.parse().ok()
 }
 
-fn amount_in(marker: &Field) -> Option<(String, i64)> {
-    let Slot::Short(json) = &marker.values.first()?.slot else { return None };
-    parse_amount(json)
-}
-
-fn parse_amount(json: &Json) -> Option<(String, i64)> {
+pub(crate) fn parse_amount(json: &Json) -> Option<(String, i64)> {
     let value = json.parse();
-    Some((value.get("field")?.as_str()?.into(), value.get("add")?.as_i64()?))
+    Some((value.get("field")?.as_str().filter(|field| is_field_name(field))?.into(), value.get("add")?.as_i64()?))
 }
 
 impl Update {
@@ -159,53 +164,39 @@ impl Update {
         Original::of(self).markers()
     }
 
-    /// The id that it shares with its twins, which is the original's.
-    pub(crate) fn twin_id(&self) -> UpdateId {
-        let original = self.changes.iter().find_map(|change| match &change.action {
-            Action::Set(json) => flagged_by(&change.field).filter(|_| is_sure(json)),
-            _ => None,
-        });
-        original.unwrap_or(self.id)
-    }
-
-    fn rewritten_fields(&self) -> impl Iterator<Item = &str> {
-        let rewrites = self.changes.iter().filter(|change| !matches!(change.action, Action::Add(_)));
-        rewrites.map(|change| &*change.field).filter(|field| !is_marker(field))
+    /// What it says of its record, if it is a create or a stand-in for one.
+    pub fn origin(&self) -> Option<Origin> {
+        match self.target {
+            Target::Create { kind, about } => Some(Origin { kind, about, at: self.at }),
+            Target::Edit(record) => self.changes.iter().find_map(|change| match &change.action {
+                Action::Set(json) if original_in(&change.field) == Some(record) => origin_in(json, self.at),
+                _ => None,
+            }),
+        }
     }
 }
 
 impl Record {
-    fn marker_fields(&self) -> impl Iterator<Item = (&str, &Field)> {
-        let from = self.fields.range::<str, _>((Bound::Included(AGAIN), Bound::Unbounded));
-        from.take_while(|(name, _)| name.starts_with(AGAIN)).map(|(name, field)| (&**name, field))
-    }
-
-    fn markers(&self) -> impl Iterator<Item = (UpdateId, &Field)> {
-        self.marker_fields().filter_map(|(name, field)| Some((original_in(name)?, field)))
-    }
-
-    /// The originals that an update in the record has flagged, each with the value of its marker.
-    fn flags_of(&self, id: UpdateId) -> impl Iterator<Item = (UpdateId, &Slot)> {
-        self.marker_fields().filter_map(move |(name, marker)| {
-            let value = marker.values.iter().find(|value| value.by == id)?;
-            Some((flagged_by(name)?, &value.slot))
-        })
-    }
-
-    /// The update that `id` is a stand-in for, or else itself.
-    pub fn original(&self, id: UpdateId) -> UpdateId {
-        self.flags_of(id).next().map_or(id, |(original, _)| original)
-    }
-
-    /// As `Update::twin_id`, for an update that is in the record.
-    pub(crate) fn twin_id(&self, id: UpdateId) -> UpdateId {
-        let sure = self.flags_of(id).find(|(_, slot)| matches!(slot, Slot::Short(json) if is_sure(json)));
-        sure.map_or(id, |(original, _)| original)
-    }
-
-    /// Whether some stand-in has that update's amounts.
-    pub fn has_amounts_of(&self, original: UpdateId) -> bool {
-        self.markers().any(|(marked, marker)| marked == original && amount_in(marker).is_some())
+    /// Refuses to write a stocktake again if this copy has amounts that could pass for those that it absorbed. Equal
+    /// sums do not show that they are the same amounts. `had` says whether the original's writer certainly had an update.
+    pub fn check_amounts_absorbed_by(&self, original: &Update, had: impl Fn(UpdateId) -> bool) -> Result<(), BadWrite> {
+        let had = |id| [id, self.original(id)].iter().any(|&it| it == original.record() || had(it));
+        for (name, sum) in Original::of(original).absorbed {
+            let is_sound = match self.fields.get(&name).map_or(0, |field| field.added) {
+                0 => true,
+                // Its amounts came to nothing, so those that are here must all be later ones.
+                _ if sum == 0 => self
+                    .valueless
+                    .as_deref()
+                    .or(self.last_edits())
+                    .is_some_and(|amounts| amounts.iter().all(|&id| id == original.record() || !had(id))),
+                _ => self.newest().is_some_and(|mut newest| newest.all(had)),
+            };
+            if !is_sound {
+                return Err(BadWrite::OtherAmounts(name.into()));
+            }
+        }
+        Ok(())
     }
 
     /// Whether it names no editors, or has later edits from the original's device that do not follow the original.
@@ -213,80 +204,12 @@ impl Record {
         let is_later = |last: &UpdateId| last.writer.device == original.writer.device && last.seq >= original.seq;
         self.includes(id, original) != Some(true) && self.last_edits().is_none_or(|lasts| lasts.iter().any(is_later))
     }
-
-    /// The originals whose markers may count differently once this update is applied.
-    pub(crate) fn originals_affected_by(&self, update: &Update) -> BTreeSet<UpdateId> {
-        let itself = self.markers().map(|(original, _)| original).find(|&original| original == update.id);
-        update.stands_for().chain(itself).collect()
-    }
-
-    /// Applies an update that is a stand-in, or that has one here. `originals` are those that it affects.
-    pub(crate) fn apply_twin(&mut self, update: &Update, originals: &BTreeSet<UpdateId>) {
-        let twin_id = update.twin_id();
-        for &original in originals {
-            if self.markers().any(|(marked, _)| marked == original) {
-                continue;
-            }
-            match self.includes(update.record(), original) {
-                Some(true) => self.note_arrival(original),
-                // The record names only later runs of the original's device, and a device's edits follow its earlier ones.
-                None if twin_id == original && self.last_edits().is_some() => self.note(arrival_note(original)),
-                _ => {}
-            }
-        }
-        let replaced: Vec<_> = update.rewritten_fields().filter(|field| self.has_replaced(twin_id, field)).collect();
-        self.count_markers(originals, -1);
-        self.merge(update);
-        for name in replaced {
-            // Only a false marker could leave a field with no value, and so with no sign of who had emptied it.
-            if let Some(field) = self.fields.get_mut(name).filter(|field| field.values.len() > 1) {
-                field.values.retain(|value| value.by != update.id);
-            }
-        }
-        if twin_id != update.id {
-            update.rewritten_fields().for_each(|field| self.note(field_note(twin_id, field)));
-        }
-        if originals.contains(&update.id) {
-            self.note_arrival(update.id);
-        }
-        self.count_markers(originals, 1);
-    }
-
-    fn note(&mut self, name: Box<str>) {
-        self.fields.entry(name).or_default();
-    }
-
-    /// The original's values may go without any edit having named it, so the record has to name it.
-    fn note_arrival(&mut self, original: UpdateId) {
-        self.note(arrival_note(original));
-        self.note_valueless(original);
-    }
-
-    fn has_arrived(&self, original: UpdateId) -> bool {
-        self.fields.contains_key(&arrival_note(original))
-    }
-
-    /// Whether one of those twins has written the field, and an edit has since replaced its value.
-    fn has_replaced(&self, twin_id: UpdateId, name: &str) -> bool {
-        let was_written = self.has_arrived(twin_id) || self.fields.contains_key(&field_note(twin_id, name));
-        let is_gone = |field: &Field| field.values.iter().all(|value| self.twin_id(value.by) != twin_id);
-        was_written && self.fields.get(name).is_some_and(|field| !field.values.is_empty() && is_gone(field))
-    }
-
-    /// Adds `sign` times the amounts in the markers of those originals that have not arrived.
-    fn count_markers(&mut self, originals: &BTreeSet<UpdateId>, sign: i64) {
-        let due = self.markers().filter(|(original, _)| originals.contains(original) && !self.has_arrived(*original));
-        for (name, amount) in due.filter_map(|(_, marker)| amount_in(marker)).collect::<Vec<_>>() {
-            let field = self.fields.entry(name.as_str().into()).or_default();
-            field.added = field.added.wrapping_add(amount.wrapping_mul(sign));
-        }
-    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{DeviceId, Draft, Kind, Target, Writer};
+    use crate::{DeviceId, Draft, Writer};
 
     fn update(device: u32, target: Target, draft: Draft) -> Update {
         let id = UpdateId { writer: Writer { device: DeviceId(device), incarnation: 0 }, seq: 1 };
@@ -377,29 +300,27 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the record takes the later runs to follow the original")]
-    fn known_bug_a_stand_in_is_not_counted_after_four_runs_that_do_not_follow_its_original() {
+    fn a_stand_in_is_counted_after_four_runs_that_do_not_follow_its_original() {
         let mut record = merged(&Vec::from_iter((2..=5).map(hand_out_in_run)));
-        record.apply(&stand_in(&hand_out_in_run(1), &Record::default()).unwrap());
+        record.apply(&stand_in(&hand_out_in_run(1), &Record::default()).unwrap().with_advice(false));
         assert_eq!(record.fields["quantity"].added, -50, "the record takes the later runs to follow the original");
     }
 
     #[test]
-    #[should_panic(expected = "the amount has counted twice")]
-    fn known_bug_a_stand_in_counts_beside_an_original_that_four_later_runs_have_hidden() {
+    fn a_stand_in_does_not_count_beside_an_original_that_four_later_runs_have_hidden() {
         let (original, later) = (hand_out_in_run(1), Vec::from_iter((2..=5).map(hand_out_in_run)));
         // The ruling device has seen the original's device go on without it.
         let again = stand_in(&original, &merged(&later[..1])).unwrap();
         let added = |record: Record| record.fields["quantity"].added;
         assert_eq!(added(merged([&later[0], &again, &original].into_iter().chain(&later[1..]))), -50);
+        let again = again.with_advice(true);
         let stand_in_last = merged([&original].into_iter().chain(&later).chain([&again]));
         assert_eq!(added(stand_in_last), -50, "the amount has counted twice");
     }
 
     /// A device refuses such an edit from a client, so it takes a modified program to sign one.
     #[test]
-    #[should_panic(expected = "the same updates give different values")]
-    fn known_bug_a_false_marker_makes_replicas_differ() {
+    fn a_false_marker_has_the_same_effect_in_either_order() {
         let place = |text: &str| Draft { set: [("place".into(), json!(text))].into(), ..Draft::default() };
         let (unrelated, mut forged) = (hand_out_in_run(1), place("Weir"));
         forged.set.extend(Original { amounts: Vec::new(), ..Original::of(&unrelated) }.markers());
@@ -409,17 +330,24 @@ mod tests {
         assert_eq!(one.fields["place"], other.fields["place"], "the same updates give different values");
     }
 
+    /// Whether a stocktake that was made after the amounts `before` may be written again on those that are `here`.
+    fn may_write_stocktake_again(before: &[&Update], here: &[&Update]) -> bool {
+        let draft = Draft { set: [("quantity".into(), json!(80))].into(), ..Draft::default() };
+        let (id, copy) = (UpdateId { seq: 1, ..UpdateId::default() }, merged(before.iter().copied()));
+        let (original, _) = draft.into_update(id, Timestamp(0), here[0].target, &copy).unwrap();
+        let had = |id| before.iter().any(|update| update.id == id);
+        merged(here.iter().copied()).check_amounts_absorbed_by(&original, had).is_ok()
+    }
+
     #[test]
-    #[should_panic(expected = "the stocktake has absorbed an amount that came after it")]
-    fn known_bug_a_later_amount_that_equals_a_missing_one_passes_for_it() {
-        let (missing, later) = (hand_out_in_run(1), hand_out_in_run(2));
-        let mut draft = Draft { set: [("quantity".into(), json!(80))].into(), ..Draft::default() };
-        let id = UpdateId { seq: 1, ..UpdateId::default() };
-        let (original, _) = draft.clone().into_update(id, Timestamp(0), later.target, &merged([&missing])).unwrap();
-        draft.set.extend(original.markers());
-        let again = draft.into_update(UpdateId { seq: 2, ..id }, Timestamp(0), later.target, &merged([&later]));
-        let count = &merged([&later, &again.unwrap().0]).fields["quantity"];
-        assert_eq!(count.count(&count.values[0]), Some(70), "the stocktake has absorbed an amount that came after it");
+    fn a_later_amount_that_equals_a_missing_one_does_not_pass_for_it() {
+        let (first, second) = (hand_out_in_run(1), hand_out_in_run(2));
+        assert!(!may_write_stocktake_again(&[&first], &[&second]), "it would absorb an amount that came after it");
+        assert!(may_write_stocktake_again(&[&first], &[&first]));
+        assert!(may_write_stocktake_again(&[], &[&second]));
+
+        let missing = update(3, first.target, hand_out(-10));
+        assert!(!may_write_stocktake_again(&[&first, &missing], &[&first]), "it would count an earlier amount again");
     }
 
     #[test]

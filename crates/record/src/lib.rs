@@ -12,15 +12,17 @@ mod json;
 mod merge;
 mod pack;
 mod template;
+mod twins;
 mod update;
 
-pub use again::{AGAIN, Original, is_note, original_in};
+pub use again::{AGAIN, Original, add_origin, original_in};
 pub use compression::{deflate, inflate};
 pub use draft::{BadWrite, Draft, HEADLINE_FIELDS};
 pub use id::{BadId, DeviceId, RecordId, Timestamp, UpdateId, Writer};
 pub use json::{Inexact, check_exact};
 pub use merge::{Field, Origin, Record, Slot, Value, Version};
 pub use pack::{MAX_PACKED, MAX_PACKED_WEIGHT, Malformed, pack, unpack};
+pub use twins::is_note;
 pub use update::{
     ALIAS, About, Action, Body, Change, Digest, GUEST, Json, Kind, MAX_FIELDS, MAX_WRITE_BYTES, Target, Update,
 };

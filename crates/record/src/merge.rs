@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::again::is_marker;
+use crate::twins::LACKS_CREATE;
 use crate::update::name_in;
 use crate::{About, Action, DeviceId, Digest, Json, Kind, RecordId, Target, Timestamp, Update, UpdateId};
 
@@ -67,7 +68,7 @@ pub struct Field {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
-    /// Missing while edits have outrun the create.
+    /// Missing while edits have outrun the create, unless one of them is a stand-in for it.
     pub origin: Option<Origin>,
     pub version: Version,
     /// The update with the latest timestamp.
@@ -112,8 +113,11 @@ fn note_editor(list: &mut Option<Vec<UpdateId>>, id: UpdateId) {
 
 impl Record {
     pub fn apply(&mut self, update: &Update) {
-        let originals = self.originals_affected_by(update);
-        if originals.is_empty() { self.merge(update) } else { self.apply_twin(update, &originals) }
+        match update.split_advice() {
+            Some((update, advice)) => self.merge_with_twins(&update, Some(advice)),
+            None if self.may_have_twins(update) => self.merge_with_twins(update, None),
+            None => self.merge(update),
+        }
     }
 
     pub(crate) fn note_valueless(&mut self, id: UpdateId) {
@@ -163,17 +167,18 @@ impl Record {
     }
 
     /// A value goes together with its twins. Markers stay, since they say which updates are twins.
+    /// A stand-in for a create has a create's say in marks of "do not disclose", so like a create it replaces nothing.
     fn drop_replaced(&mut self, update: &Update) {
-        if update.replaces.is_empty() {
+        if update.replaces.is_empty() || update.origin().is_some() {
             return;
         }
-        let own = update.twin_id();
+        let own = update.original();
         for change in update.changes.iter().filter(|change| !matches!(change.action, Action::Add(_))) {
             let Some(field) = self.fields.get(&change.field).filter(|_| !is_marker(&change.field)) else { continue };
             let writes = || field.values.iter().map(|value| value.by);
             let named = writes().filter(|by| update.replaces.contains(by));
-            let twin_ids: BTreeSet<_> = named.map(|by| self.twin_id(by)).filter(|&id| id != own).collect();
-            let replaced: BTreeSet<_> = writes().filter(|&by| twin_ids.contains(&self.twin_id(by))).collect();
+            let originals: BTreeSet<_> = named.map(|by| self.original(by)).filter(|&id| id != own).collect();
+            let replaced: BTreeSet<_> = writes().filter(|&by| originals.contains(&self.original(by))).collect();
             if let Some(field) = self.fields.get_mut(&change.field) {
                 field.values.retain(|value| !replaced.contains(&value.by));
             }
@@ -182,7 +187,7 @@ impl Record {
 
     /// Leaves out some fields. It still names the updates that set them.
     pub fn abridge(&mut self, keep: impl Fn(&str) -> bool) {
-        let left_out: Vec<_> = self.fields.extract_if(.., |name, _| !keep(name)).collect();
+        let left_out: Vec<_> = self.fields.extract_if(.., |name, _| !keep(name) && **name != *LACKS_CREATE).collect();
         for value in left_out.iter().flat_map(|(_, field)| &field.values) {
             self.note_valueless(value.by);
         }
@@ -202,7 +207,7 @@ impl Record {
     /// Whether it has that update, which is to the record `id`. Nothing if it cannot tell.
     pub fn includes(&self, id: RecordId, update: UpdateId) -> Option<bool> {
         if update == id {
-            return Some(self.origin.is_some());
+            return Some(self.has_create());
         }
         let editors = self.last_edits()?;
         match editors.iter().find(|last| last.writer == update.writer) {

@@ -138,10 +138,9 @@ impl Update {
         matches!(self.target, Target::Create { .. })
     }
 
-    /// The record that a create is about, if its writer had been shown that.
+    /// The record that a create, or a stand-in for one, is about, if its writer had been shown that.
     pub fn subject(&self) -> Option<RecordId> {
-        let Target::Create { about, .. } = self.target else { return None };
-        about.filter(|about| about.seen).map(|about| about.record)
+        self.origin()?.about.filter(|about| about.seen).map(|about| about.record)
     }
 
     /// Whether `body` is the one that this summary announces.

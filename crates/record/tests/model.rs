@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_record::{DeviceId, Draft, Field, Record, Slot, Target, Timestamp, Update, UpdateId, Writer};
+use floodline_record::{
+    Action, DeviceId, Draft, Field, Json, Kind, Record, Slot, Target, Timestamp, Update, UpdateId, Writer,
+};
 use proptest::prelude::*;
 use serde_json::{Value, json};
 
@@ -166,6 +168,107 @@ fn check_twins(history: &[Write], had: &[usize], name: &str, field: &Field) {
     }
 }
 
+/// What a modified program may sign. Each number stands for a write, which may be a later one, or itself, or none.
+#[derive(Clone, Debug)]
+struct Forgery {
+    changes: BTreeMap<&'static str, Change>,
+    flags: BTreeSet<usize>,
+    amount: Option<(usize, &'static str, i64)>,
+    gives_origin: bool,
+    had: u8,
+    replaces: u8,
+}
+
+/// The record that is forged in. Its create, if any, is the write with this number.
+const CREATE: usize = 3;
+
+fn any_forgery() -> impl Strategy<Value = Forgery> {
+    let amount = prop::option::of((0..5_usize, prop::sample::select(&FIELDS[..]), 1..99_i64));
+    let flags = prop::collection::btree_set(0..5_usize, 0..=2);
+    (any_changes(), flags, amount, prop::bool::weighted(0.15), any::<[u8; 2]>()).prop_map(
+        |(changes, flags, amount, gives_origin, [had, replaces])| Forgery {
+            changes,
+            flags,
+            amount,
+            gives_origin,
+            had,
+            replaces,
+        },
+    )
+}
+
+fn forge(history: &mut Vec<Write>, Forgery { changes, flags, amount, gives_origin, had, replaces }: Forgery) {
+    let (number, past) = (history.len(), closure(history, had));
+    let mut actions = BTreeMap::new();
+    let mut mark = |name: String, value: Value| actions.insert(name, Action::Set(Json::new(&value)));
+    for &flag in &flags {
+        mark(format!("again/{}", id(flag)), json!({}));
+    }
+    amount.map(|(original, field, add)| mark(format!("again/{}/0", id(original)), json!({"field": field, "add": add})));
+    if gives_origin {
+        mark(format!("again/{}/via", id(CREATE)), json!({"kind": if number % 2 == 0 { "person" } else { "roster" }}));
+    }
+    actions.extend(changes.iter().map(|(&field, change)| match change {
+        Change::Set(value) => (field.into(), Action::Set(Json::new(value))),
+        Change::Unset => (field.into(), Action::Unset),
+        Change::Add(amount) => (field.into(), Action::Add(*amount)),
+    }));
+    let seen: BTreeSet<_> = past.iter().copied().filter(|number| replaces >> number & 1 == 1).collect();
+    let change = |(field, action): (String, _)| floodline_record::Change { field: field.into(), action, absorbed: 0 };
+    let update = Update {
+        id: id(number),
+        at: Timestamp(0),
+        target: if number == CREATE {
+            Target::Create { kind: Kind::Supply, about: None }
+        } else {
+            Target::Edit(id(CREATE))
+        },
+        changes: actions.into_iter().map(change).collect(),
+        replaces: seen.iter().copied().map(id).collect(),
+        body: None,
+    };
+    assert!(update.is_well_formed());
+    history.push(Write { update, changes, past, seen, original: flags.first().copied().unwrap_or(number) });
+}
+
+/// Checks a record that has the writes in `had` against the rules for twins, whatever their markers say.
+fn check_forged(history: &[Write], had: &[usize], name: &str, field: &Field) {
+    let writes = || had.iter().map(|&number| (number, &history[number]));
+    let has_stand_in = |original| writes().any(|(number, write)| write.original == original && number != original);
+    let own_amount =
+        |(_, write): (_, &Write)| if let Some(Change::Add(amount)) = write.changes.get(name) { *amount } else { 0 };
+    let marked_amount = |original: usize| {
+        let marker = format!("again/{}/0", id(original));
+        let first =
+            writes().filter(|(_, it)| it.update.changes.iter().any(|it| *it.field == marker)).min_by_key(|it| it.0);
+        first?.1.update.amounts_written_again().find(|(field, _)| field == name).map(|(_, amount)| amount)
+    };
+    let awaited = (0..5).filter(|original| has_stand_in(*original) && !had.contains(original));
+    assert_eq!(
+        field.added,
+        writes().map(own_amount).chain(awaited.filter_map(marked_amount)).sum::<i64>(),
+        "after {had:?}"
+    );
+
+    let has_fallen = |original: usize| {
+        let is_member = |&number: &usize| history[number].original == original && history[number].rewrites(name);
+        let replaces = |(_, it): (_, &Write)| {
+            it.rewrites(name)
+                && it.original != original
+                && it.update.origin().is_none()
+                && it.seen.iter().any(is_member)
+        };
+        writes().any(replaces) || (had.contains(&original) && !is_member(&original))
+    };
+    let standing = writes().filter(|(_, write)| write.rewrites(name) && !has_fallen(write.original));
+    let standing: BTreeSet<_> = standing.map(|(number, _)| id(number)).collect();
+    if standing.is_empty() && writes().any(|(_, write)| write.rewrites(name)) {
+        assert!(matches!(&field.values[..], [value] if value.slot == Slot::Removed), "{name} after {had:?}");
+    } else {
+        assert_eq!(BTreeSet::from_iter(field.values.iter().map(|value| value.by)), standing, "{name} after {had:?}");
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(2000))]
 
@@ -205,6 +308,34 @@ proptest! {
                 let first = states.entry(BTreeSet::from_iter(had.iter().copied())).or_insert_with(|| {
                     for name in FIELDS {
                         check_twins(&history, had, name, &record.fields.get(name).cloned().unwrap_or_default());
+                    }
+                    record.clone()
+                });
+                prop_assert_eq!(&record, &*first, "after {:?}", had);
+            }
+        }
+    }
+
+    #[test]
+    fn whatever_markers_say_the_same_writes_give_the_same_record(
+        forgeries in prop::collection::vec(any_forgery(), 2..=5),
+        names_its_editors in any::<bool>(),
+    ) {
+        let mut history = Vec::new();
+        forgeries.into_iter().for_each(|forgery| forge(&mut history, forgery));
+        let mut start = Record::default();
+        start.apply(&Update { id: id(50), changes: Vec::new(), replaces: Vec::new(), ..history[0].update });
+        start.editors.take_if(|_| !names_its_editors);
+
+        let mut states = BTreeMap::new();
+        for order in causal_orders(&history, Vec::new()) {
+            let mut record = start.clone();
+            for (at, &number) in order.iter().enumerate() {
+                let (Write { update, original, .. }, had) = (&history[number], &order[..=at]);
+                record.apply(&update.with_advice(order[..at].contains(original)));
+                let first = states.entry(BTreeSet::from_iter(had.iter().copied())).or_insert_with(|| {
+                    for name in FIELDS {
+                        check_forged(&history, had, name, &record.fields.get(name).cloned().unwrap_or_default());
                     }
                     record.clone()
                 });

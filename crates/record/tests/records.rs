@@ -107,14 +107,6 @@ fn known_bug_a_stale_edit_disagrees_with_the_removal_of_one_of_several_values() 
 }
 
 #[test]
-#[should_panic(expected = "a revoked editor cannot be flagged")]
-fn known_bug_a_count_can_always_tell_whether_a_device_added_to_it() {
-    let start = created(set("quantity", json!(5000)));
-    let amounts: Vec<_> = (1..=1025).map(|device| edit(id(device, 1), add("quantity", -1), &start)).collect();
-    assert!(merged(start, &amounts).includes(RECORD, id(1, 1)) == Some(true), "a revoked editor cannot be flagged");
-}
-
-#[test]
 fn amounts_show_even_where_the_field_is_no_longer_a_count() {
     for value in [json!("150"), json!(1.5), json!(i64::MIN), json!("long ".repeat(20))] {
         let start = created(set("quantity", json!(200)));

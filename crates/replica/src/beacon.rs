@@ -19,7 +19,7 @@ pub(crate) struct Beacon {
     pub fit: bool,
     /// Others are using it as their hub, or, among vehicles, as the one that they all link to.
     pub attended: bool,
-    /// A hub in range that has been revoked. Its camp may have no other way to hear of that.
+    /// A hub in range that has been revoked. It and its camp may have no other way to hear of that.
     pub shuns: Option<DeviceId>,
     /// A hub whose camp is too small to put a write on three disks.
     pub short_handed: bool,

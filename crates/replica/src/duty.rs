@@ -88,7 +88,8 @@ impl Replica {
             |link: &Link| link.address.is_none() && link.peer.as_ref().is_some_and(|peer| peer.role.is_vehicle());
         let attended = if role.is_vehicle() { self.links.values().any(is_centre) } else { self.hub.has_members() };
         let heard = self.hearing.neighbours.values().map(|heard| &heard.beacon);
-        let shuns = heard.filter(|hub| hub.attended && self.roll.is_revoked(hub.device)).map(|hub| hub.device).next();
+        let shuns =
+            heard.filter(|hub| self.roll.is_revoked(hub.device)).min_by_key(|hub| !hub.attended).map(|hub| hub.device);
         let short_handed = !role.is_vehicle() && self.is_short_handed();
         Beacon { device, role, camp, fit, attended, shuns, short_handed, linked: self.linked_hubs(), hops: 0 }
     }
@@ -287,7 +288,7 @@ impl Replica {
         ways.into_iter().map(|(address, heard)| Dial { address, bond: Bond::Far, at: when(heard) }).collect()
     }
 
-    /// The vehicles that a member should deal with itself, and any hub that says that its own has been revoked.
+    /// The vehicles that a member should deal with itself, and any hub that says that its own, or it, has been revoked.
     fn aside_dials(&self) -> Vec<Dial> {
         let hears_a_vehicle = self.audible().any(|(_, heard)| heard.beacon.role.is_vehicle());
         let has_business = || {
@@ -299,7 +300,8 @@ impl Replica {
         // The beacon proves nothing, but the greeting brings the signed ruling.
         let hub = self.upstream.and_then(|hub| self.peer(hub)).map(|hub| hub.device);
         let wanted = self.audible().filter(|&(address, Neighbour { beacon, .. })| {
-            ((beacon.role.is_vehicle() && aside) || (hub.is_some() && beacon.shuns == hub))
+            let has_word = || beacon.shuns == Some(self.me.device) && self.turned_away_by().is_none();
+            ((beacon.role.is_vehicle() && aside) || (hub.is_some() && beacon.shuns == hub) || has_word())
                 && !self.is_dialling(address)
         });
         wanted.map(|(address, heard)| Dial { address, bond: Bond::Aside, at: heard.next_try }).collect()

@@ -181,7 +181,8 @@ impl Replica {
         if pin.0 == Topic::Enrolled {
             self.retry_skipped();
         }
-        if let Topic::Ruling(_) = pin.0 {
+        if let Topic::Ruling(ruling) = pin.0 {
+            self.review_refusal(ruling);
             self.await_again();
             self.review_wishes();
             self.replace_lost_keepers();

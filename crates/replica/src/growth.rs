@@ -1,5 +1,6 @@
 //! What follows whenever the log grows, on a hub, a keeper or a vehicle alike, and when its loose entries are sealed.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use floodline_disk::Table;
@@ -51,6 +52,9 @@ impl Replica {
 
     /// Everything that follows from the log having gained these updates.
     pub(crate) fn log_grew(&mut self, new: &[&Arc<Update>]) {
+        let advised = self.log.advise(&*self.disk, &Vec::from_iter(new.iter().map(|update| update.as_ref())));
+        let advised: BTreeMap<_, _> = advised.into_iter().map(|(index, update)| (index, Arc::new(update))).collect();
+        let new = &Vec::from_iter(new.iter().enumerate().map(|(index, &update)| advised.get(&index).unwrap_or(update)));
         self.index.merge(&mut *self.disk, &self.log, new, self.now);
         self.note_stand_ins(new);
         let doubted = self.log.take_doubted();

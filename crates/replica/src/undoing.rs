@@ -6,11 +6,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{Edit, EntryId, GUEST, RESTORED, SAME, Stamp, ValueView, WITHHELD, WITHHELD_AS};
+use floodline_api::{Edit, EntryId, GUEST, RESTORED, Refusal, SAME, Stamp, ValueView, WITHHELD, WITHHELD_AS};
 use floodline_record::{AGAIN, Action, DeviceId, Field, Record, RecordId, Slot, Timestamp, Update, UpdateId, Value};
 use serde::{Deserialize, Serialize};
+use serde_json::Value as JsonValue;
 
 use crate::Replica;
+use crate::link::message::Answer;
 use crate::log::Position;
 
 /// The items of the log, or the records, that one step deals with.
@@ -35,12 +37,51 @@ pub struct Undoing {
 pub struct Undone {
     /// Each writes one earlier value again, in place of the suspect ones.
     pub edits: Vec<(RecordId, Edit)>,
+    /// For each count among those, the sum of its amounts when its edit was worked out. See [`Replica::put_back_count`].
+    #[serde(default)]
+    pub sums: Vec<(RecordId, String, i64)>,
     /// Fields whose earlier value is long, and not on this device.
     pub elsewhere: Vec<(RecordId, String)>,
-    /// Fields whose name leaves no room for a stamp, and whose earlier value was not a shelter's.
+    /// Fields that cannot be put back, such as one whose name leaves no room for the stamp that its earlier value needs.
     pub by_hand: Vec<(RecordId, String)>,
     /// Counts that the device added to, or took from. Only a new count can put those right.
     pub counts: Vec<(RecordId, String)>,
+}
+
+/// The values of one guest's field that have details from a thief, by their updates.
+type Tainted = BTreeMap<UpdateId, Taint>;
+
+enum Taint {
+    /// Each such detail, with what it was before, if it was there.
+    Details(BTreeMap<String, Option<JsonValue>>),
+    /// The thief made the guest up, or one of the values is long and not on this device.
+    Unknown,
+}
+
+impl Taint {
+    /// For a thief's value, given the one that it replaced.
+    fn of_thief(new: Option<JsonValue>, replaced: Option<(Option<JsonValue>, Option<&Self>)>) -> Self {
+        let (Some(JsonValue::Object(new)), Some((Some(JsonValue::Object(old)), taint))) = (new, replaced) else {
+            return Self::Unknown;
+        };
+        let changed = new.keys().chain(old.keys()).filter(|&key| new.get(key) != old.get(key));
+        let mut earlier: BTreeMap<_, _> = changed.map(|key| (key.clone(), old.get(key).cloned())).collect();
+        match taint {
+            Some(Self::Unknown) => return Self::Unknown,
+            Some(Self::Details(earliest)) => earlier.extend(earliest.clone()),
+            None => {}
+        }
+        earlier.retain(|key, value| new.get(key) != value.as_ref());
+        Self::Details(earlier)
+    }
+
+    /// What is left of it when an honest edit replaces `old`, whose it is, with `new`.
+    fn copied(&self, old: Option<JsonValue>, new: Option<&JsonValue>) -> Option<Self> {
+        let (Self::Details(earlier), Some(old), Some(new)) = (self, old, new) else { return Some(Self::Unknown) };
+        let mut left = earlier.clone();
+        left.retain(|key, _| old.get(key) == new.get(key));
+        (!left.is_empty()).then_some(Self::Details(left))
+    }
 }
 
 impl Undoing {
@@ -74,7 +115,8 @@ impl Replica {
                     let is_its = writer == search.device && (roll.is_revoked(writer) || is_unreadable());
                     let is_for_it = || update.stands_for().any(|original| original.writer.device == search.device);
                     let is_its = is_its || (roll.is_revoked(search.device) && is_for_it());
-                    if is_its && !update.is_create() && update.at >= search.since {
+                    let is_its_create = update.origin().is_some() && update.record().writer.device == search.device;
+                    if is_its && !is_its_create && update.at >= search.since {
                         search.suspect.insert(update.id);
                         search.histories.entry(update.record()).or_default();
                     }
@@ -106,6 +148,7 @@ impl Replica {
         }
         undone.counts.extend(counts.into_iter().map(|field| (id, field)));
 
+        let copied = self.copied_details(history, |id| suspect.contains(&id) && self.is_by_revoked(&now, id));
         for (name, field) in &now.fields {
             let is_bad = |value: &&Value| {
                 let is_unreadable = || value.slot != Slot::Removed && self.json_of(field, value).is_none();
@@ -113,6 +156,20 @@ impl Replica {
                 suspect.contains(&value.by) && (is_thiefs || is_unreadable())
             };
             let (bad, good): (Vec<_>, Vec<_>) = field.values.iter().partition(is_bad);
+            let copied = copied.get(name);
+            if bad.is_empty()
+                && let Some(copied) = copied
+            {
+                for value in good.iter().filter(|value| copied.contains_key(&value.by)) {
+                    match self.untainted(field, value, Some(copied)).zip(self.first_writing(&now, name, value)) {
+                        Some((json, stamp)) => {
+                            let set = [(name.to_string(), json), stamp].into();
+                            undone.edits.push((id, Edit { set, seen: Some(vec![value.by]), ..Edit::default() }));
+                        }
+                        None => undone.by_hand.push((id, name.to_string())),
+                    }
+                }
+            }
             // A mark may have been set in good faith, and only a person should lift it. A revoked device cannot have
             // lifted one, whereas anything that a shelter wrote in its place could.
             let is_mark = [WITHHELD, WITHHELD_AS].iter().any(|mark| EntryId::with_mark(id, name, mark).is_some());
@@ -141,18 +198,83 @@ impl Replica {
             let edit = Edit { seen: Some(seen.clone()), ..Edit::default() };
             if wanted.is_empty() && bad.iter().any(|value| value.slot != Slot::Removed) {
                 let removal = before.values.iter().find(|it| overwritten.contains(&it.by));
-                let set = removal.and_then(|old| first_writing(&clean, name, old)).into_iter().collect();
-                undone.edits.push((id, Edit { set, unset: vec![name.to_string()], ..edit.clone() }));
+                let set = removal.and_then(|old| self.first_writing(&clean, name, old)).into_iter().collect();
+                let mut edit = Edit { set, unset: vec![name.to_string()], ..edit.clone() };
+                // Honest amounts count though nothing was there to add them to.
+                add_to_count(&mut edit, name, before.added.wrapping_sub(removal.map_or(0, |old| old.absorbed)));
+                undone.edits.push((id, edit));
             }
-            match wanted.iter().map(|value| self.json_of(source, value)).collect::<Option<Vec<_>>>() {
+            if !name.starts_with(GUEST) && (wanted.is_empty() || wanted.iter().any(|it| source.count(it).is_some())) {
+                undone.sums.push((id, name.to_string(), field.added));
+            }
+            match wanted.iter().map(|value| self.untainted(source, value, copied)).collect::<Option<Vec<_>>>() {
                 Some(values) => undone.edits.extend(wanted.iter().zip(values).map(|(old, value)| {
                     let seen = Some(seen.iter().copied().chain([old.by]).collect());
-                    let set = [(name.to_string(), value)].into_iter().chain(first_writing(&clean, name, old)).collect();
+                    let set =
+                        [(name.to_string(), value)].into_iter().chain(self.first_writing(&clean, name, old)).collect();
                     (id, Edit { set, seen, ..Edit::default() })
                 })),
+                None if wanted.iter().all(|value| self.json_of(source, value).is_some()) => {
+                    undone.by_hand.push((id, name.to_string()));
+                }
                 None => undone.elsewhere.push((id, name.to_string())),
             }
         }
+    }
+
+    /// Makes an edit that was worked out when the amounts in `field` came to `sum`. The new count absorbs any that have
+    /// come since, so they are added to it.
+    pub fn put_back_count(&mut self, id: RecordId, mut edit: Edit, field: &str, sum: i64) -> Result<(), Refusal> {
+        if self.has_pocket() {
+            return Err(Refusal::NotAShelter);
+        }
+        let added = self.own_copy(id).and_then(|record| Some(record.fields.get(field)?.added));
+        add_to_count(&mut edit, field, added.unwrap_or(sum).wrapping_sub(sum));
+        self.check_markers(id, &edit)?;
+        self.edit(id, edit, &Answer::Nothing).map(drop)
+    }
+
+    /// A guest is one value, so an honest edit to one detail copies the others, whoever wrote them. Returns the values
+    /// that have a thief's details, for each guest's field.
+    fn copied_details(&self, history: &[Update], is_thiefs: impl Fn(UpdateId) -> bool) -> BTreeMap<Box<str>, Tainted> {
+        let (mut record, mut found) = (Record::default(), BTreeMap::<Box<str>, Tainted>::new());
+        for update in history {
+            let guests = update.changes.iter().map(|change| &change.field).filter(|field| field.starts_with(GUEST));
+            let guests = guests.filter(|&field| is_thiefs(update.id) || found.contains_key(field));
+            let before: Vec<_> =
+                guests.map(|name| (name, record.fields.get(name).cloned().unwrap_or_default())).collect();
+            record.apply(update);
+            for (name, old) in before {
+                let field = &record.fields[name];
+                let Some(new) = field.values.iter().find(|it| it.by == update.id && it.slot != Slot::Removed) else {
+                    continue;
+                };
+                let (new, tainted) = (self.json_of(field, new), found.entry(name.clone()).or_default());
+                let replaced = old.values.iter().filter(|it| it.slot != Slot::Removed && !field.values.contains(it));
+                let replaced: Vec<_> = replaced.map(|it| (self.json_of(&old, it), tainted.get(&it.by))).collect();
+                let taint = match is_thiefs(update.id) {
+                    true => Some(Taint::of_thief(new, replaced.into_iter().next())),
+                    false => replaced.into_iter().find_map(|(old, taint)| taint?.copied(old, new.as_ref())),
+                };
+                tainted.extend(taint.map(|taint| (update.id, taint)));
+            }
+        }
+        found
+    }
+
+    /// A value with the details that it had from a thief put back. Nothing if it, or those, cannot be read here.
+    fn untainted(&self, field: &Field, value: &Value, tainted: Option<&Tainted>) -> Option<JsonValue> {
+        let mut json = self.json_of(field, value)?;
+        match tainted.and_then(|tainted| tainted.get(&value.by)) {
+            None => {}
+            Some(Taint::Unknown) => return None,
+            Some(Taint::Details(earlier)) => {
+                let details = json.as_object_mut()?;
+                details.retain(|key, _| !earlier.contains_key(key));
+                details.extend(earlier.iter().filter_map(|(key, value)| Some((key.clone(), value.clone()?))));
+            }
+        }
+        Some(json)
     }
 
     /// The updates that put a suspect value back when another stolen device's edits were undone, and those edits.
@@ -194,7 +316,19 @@ impl Replica {
         }
     }
 
-    fn json_of(&self, field: &Field, value: &Value) -> Option<serde_json::Value> {
+    /// A value that is put back must pass neither for new nor for the shelter's, so it goes with its first writing's
+    /// stamp. Any device can write a stamp, so only one that a shelter wrote is believed.
+    fn first_writing(&self, record: &Record, field: &str, value: &Value) -> Option<(String, JsonValue)> {
+        let name = (field.len() <= MAX_DATED_FIELD_BYTES).then(|| format!("{RESTORED}{field}"))?;
+        let stamps = record.fields.get(&*name).filter(|_| self.is_by_shelter(record, value.by));
+        let stamp = match stamps.and_then(|stamps| stamps.values.iter().find(|it| it.by == value.by)) {
+            Some(Value { slot: Slot::Short(stamp), .. }) => stamp.parse(),
+            _ => serde_json::json!(Stamp { at: value.at.0, by: value.by }),
+        };
+        Some((name, stamp))
+    }
+
+    fn json_of(&self, field: &Field, value: &Value) -> Option<JsonValue> {
         match (field.count(value), &value.slot) {
             (Some(count), _) => Some(count.into()),
             (_, Slot::Short(json)) => Some(json.parse()),
@@ -206,15 +340,13 @@ impl Replica {
     }
 }
 
-/// A value that is put back must pass neither for new nor for the shelter's, so it goes with its first writing's stamp.
-fn first_writing(record: &Record, field: &str, value: &Value) -> Option<(String, serde_json::Value)> {
-    let name = (field.len() <= MAX_DATED_FIELD_BYTES).then(|| format!("{RESTORED}{field}"))?;
-    let earlier = record.fields.get(&*name).and_then(|stamps| stamps.values.iter().find(|it| it.by == value.by));
-    let stamp = match earlier.map(|stamp| &stamp.slot) {
-        Some(Slot::Short(stamp)) => stamp.parse(),
-        _ => serde_json::json!(Stamp { at: value.at.0, by: value.by }),
-    };
-    Some((name, stamp))
+/// Adds to the count that an edit sets. A field that it unsets counts from zero.
+fn add_to_count(edit: &mut Edit, field: &str, amount: i64) {
+    let count = edit.set.get(field).map_or(Some(0), JsonValue::as_i64);
+    if let Some(count) = count.filter(|_| amount != 0) {
+        edit.unset.retain(|unset| unset != field);
+        edit.set.insert(field.into(), count.saturating_add(amount).into());
+    }
 }
 
 /// The updates whose values of `field` were replaced by those in `bad`, directly or through other suspect updates.
@@ -227,7 +359,8 @@ fn overwritten_by(
     let mut found: BTreeSet<_> = bad.iter().copied().collect();
     for update in history.iter().rev().filter(|update| suspect.contains(&update.id)) {
         if found.contains(&update.id) && update.changes.iter().any(|change| &*change.field == field) {
-            found.extend(&update.replaces);
+            // Replacing a stand-in replaces its original too, even if the marker is false.
+            found.extend(update.replaces.iter().copied().chain([update.original()]));
         }
     }
     found
@@ -241,7 +374,6 @@ mod tests {
     use serde_json::json;
 
     use super::*;
-    use crate::link::message::Answer;
     use crate::testbed::Testbed;
 
     const DESK: usize = 0;
@@ -265,5 +397,77 @@ mod tests {
         assert_eq!(search.undone.counts, [(report, "meals".to_owned())]);
         let [(_, edit)] = &search.undone.edits[..] else { panic!("{:?}", search.undone.edits) };
         assert_eq!(edit.set["status"], "alive");
+    }
+
+    /// Revokes the phone, and works out how to undo all its edits.
+    fn plan(bed: &mut Testbed) -> Undone {
+        let thief = bed.devices[PHONE].me.device;
+        bed.ask(DESK, Request::Revoke(thief));
+        let mut search = Undoing::new(thief, Timestamp(i64::MIN));
+        while bed.devices[DESK].go_on_undoing(&mut search) {}
+        search.undone
+    }
+
+    fn undo(bed: &mut Testbed) -> Undone {
+        let undone = plan(bed);
+        undone.edits.iter().for_each(|(record, edit)| _ = bed.ask(DESK, Request::Edit(*record, edit.clone())));
+        undone
+    }
+
+    /// The desk makes a record, and the phone then edits it.
+    fn vandalised(fields: JsonValue, edit: JsonValue) -> (Testbed, RecordId) {
+        let mut bed = Testbed::new(&[Shelter, Handheld]);
+        let record = bed.create(DESK, fields);
+        bed.meet(PHONE, DESK);
+        bed.edit(PHONE, record, edit);
+        bed.meet(PHONE, DESK);
+        (bed, record)
+    }
+
+    #[test]
+    fn a_stamp_that_a_thief_wrote_is_not_believed() {
+        let mut bed = Testbed::new(&[Shelter, Handheld]);
+        let stamp = json!({"at": 0, "by": bed.create(DESK, json!({"name": "Bo Chen"}))});
+        let sighting = bed.create(PHONE, json!({"place": "Old quarry", "restored/place": stamp}));
+        bed.edit(PHONE, sighting, json!({"set": {"place": "Mill"}}));
+        bed.meet(PHONE, DESK);
+        undo(&mut bed);
+        let place = &bed.read(DESK, sighting).unwrap().fields["place"][0];
+        assert_eq!((&place.value, place.by_shelter, place.revoked), (&json!("Old quarry"), false, true));
+    }
+
+    #[test]
+    fn amounts_that_come_while_a_count_is_being_put_back_still_count() {
+        for (start, count) in [(json!({"quantity": 5000}), 4993), (json!({"item": "rice"}), -7)] {
+            let (mut bed, rice) = vandalised(start, json!({"set": {"quantity": 9000}}));
+            bed.edit(DESK, rice, json!({"add": {"quantity": -3}}));
+            let Undone { edits, sums, .. } = plan(&mut bed);
+            bed.edit(DESK, rice, json!({"add": {"quantity": -4}}));
+            let ([(_, edit)], [(_, field, sum)]) = (&edits[..], &sums[..]) else { panic!("{edits:?} {sums:?}") };
+            bed.devices[DESK].put_back_count(rice, edit.clone(), field, *sum).unwrap();
+            assert_eq!(bed.read(DESK, rice).unwrap().value("quantity"), Some(&json!(count)));
+        }
+    }
+
+    #[test]
+    fn a_thiefs_details_of_a_guest_are_put_back_though_staff_have_changed_another_since() {
+        let guest = |age: u8, bed: u8| json!({"guest/1": {"name": "Lina Haddad", "age": age, "bed": bed}});
+        let (mut bed, roster) = vandalised(guest(7, 1), json!({"set": guest(37, 1)}));
+        bed.edit(DESK, roster, json!({"set": guest(37, 2)}));
+        undo(&mut bed);
+        assert_eq!(bed.read(DESK, roster).unwrap().value("guest/1"), Some(&guest(7, 2)["guest/1"]));
+
+        // Staff may enter the same age themselves.
+        bed.edit(DESK, roster, json!({"set": guest(37, 2)}));
+        let again = plan(&mut bed);
+        assert!(again.edits.is_empty() && again.by_hand.is_empty());
+    }
+
+    #[test]
+    fn a_guest_whom_a_thief_made_up_is_listed_if_staff_have_changed_her_since() {
+        let guest = |bed: u8| json!({"set": {"guest/1": {"name": "Lina Haddad", "age": 37, "bed": bed}}});
+        let (mut bed, roster) = vandalised(json!({"place": "Hall"}), guest(1));
+        bed.edit(DESK, roster, guest(2));
+        assert_eq!(undo(&mut bed).by_hand, [(roster, "guest/1".to_owned())]);
     }
 }

@@ -287,8 +287,7 @@ fn two_stolen_handhelds_are_undone_in_either_order() {
 }
 
 #[test]
-#[should_panic(expected = "its status does not say so")]
-fn known_bug_a_volunteer_is_told_of_being_cut_off() {
+fn a_volunteer_is_told_of_being_cut_off() {
     let mut site = Site::with(&["north,shelter,North", "south,shelter,South"]);
     site.tune(&["south", "ana"], radio());
     site.run("", "delegate north");
@@ -298,5 +297,27 @@ fn known_bug_a_volunteer_is_told_of_being_cut_off() {
     site.run("south", "revoke north --yes");
     site.serve("ana");
     until("she has been turned away", || site.revoked("south").contains(&"Ana".into()));
-    assert!(site.run("ana", "status").contains("revoked"), "its status does not say so");
+    until("her status says so", || site.run("ana", "status").contains("revoked"));
+    site.run("south", "reinstate Ana --yes");
+    until("her status no longer says so", || !site.run("ana", "status").contains("revoked"));
+}
+
+#[test]
+fn a_value_that_is_too_long_to_put_back_does_not_hold_up_the_rest() {
+    let mut site = Site::with(&["north,shelter,North", "stolen,handheld,North"]);
+    site.tune(&["north", "stolen"], radio());
+    ["north", "stolen"].into_iter().for_each(|device| site.serve(device));
+    let (long, report) = (site.write("north", "report 'Bo Chen'"), site.write("north", "report 'Ana Ruiz'"));
+    let rice = site.write("north", "supply create rice 100");
+    site.run("north", &format!("edit {long} --set text={}", "x".repeat(65_520)));
+    let value =
+        |record: &str, field: &str| site.json("north", &format!("read {record}"))["fields"][field][0]["value"].clone();
+    for (record, field, new) in [(&long, "text", "gone"), (&report, "status", "dead"), (&rice, "quantity", "none")] {
+        until("the phone has it", || site.has_whole("stolen", record));
+        site.run("stolen", &format!("edit {record} --set {field}={new}"));
+        until("the shelter has it", || value(record, field) == new);
+    }
+    let said = site.json("north", "revoke stolen --yes --undo-since always");
+    assert_eq!(said["by_hand"], serde_json::json!([[long, "text"]]));
+    assert!(value(&report, "status") == "missing" && value(&rice, "quantity") == 100);
 }

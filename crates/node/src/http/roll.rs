@@ -5,7 +5,7 @@ use axum::extract::State;
 use axum::response::IntoResponse;
 use axum::routing::post;
 use axum::{Json, Router};
-use floodline_api::{DeviceId, Refusal, Session};
+use floodline_api::{DeviceId, Edit, RecordId, Refusal, Session};
 use floodline_record::Timestamp;
 use floodline_replica::{Annulment, Undoing};
 use serde::Serialize;
@@ -21,6 +21,7 @@ pub fn routes() -> Router<Handle> {
         .route("/readmit", post(readmit))
         .route("/annul", post(annul))
         .route("/overwritten", post(overwritten))
+        .route("/put-back-count", post(put_back_count))
 }
 
 fn reply(result: Result<impl Serialize, Refusal>) -> Outcome {
@@ -51,4 +52,9 @@ async fn overwritten(State(handle): State<Handle>, Body((device, since)): Body<(
         (has_more, search) = handle.with_replica(move |replica| (replica.go_on_undoing(&mut search), search)).await?;
     }
     reply(Ok(search.undone))
+}
+
+async fn put_back_count(State(handle): State<Handle>, Body(body): Body<(RecordId, Edit, String, i64)>) -> Outcome {
+    let (record, edit, field, sum) = body;
+    reply(handle.with_replica(move |replica| replica.put_back_count(record, edit, &field, sum)).await?)
 }

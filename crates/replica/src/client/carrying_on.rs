@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::{Edit, Refusal, Reply, Request};
-use floodline_record::{Body, Field, Original, Record, RecordId, UpdateId};
+use floodline_record::{About, Body, Field, Origin, Original, Record, RecordId, UpdateId, add_origin};
 use rand_chacha::rand_core::RngCore;
 
 use super::Seen;
@@ -183,6 +183,7 @@ impl Replica {
         let LastCopy { id, record: ours, bodies, lost } = last;
         // Those in the outbox are written again from there.
         let is_lost = theirs.includes(*id, by) != Some(true) && self.outbox.get(by).is_none();
+        let lost_origin = ours.origin.filter(|_| is_lost && ours.original(by) == *id);
         let (mut restored, mut replaced) = (ours.clone(), Vec::new());
         restored.fields.retain(|name, field| {
             let surviving = theirs.fields.get(name).cloned().unwrap_or_default();
@@ -196,7 +197,7 @@ impl Replica {
                 let is_sound = value.absorbed == 0 || lost.are_all;
                 value.by == by && is_sound && (is_missing || (!same.is_empty() && !older.is_empty()))
             });
-            field.added = surviving.added;
+            field.added = if lost_origin.is_some() { 0 } else { surviving.added };
             let is_restored = !field.values.is_empty() && self.values(ours, field, bodies).is_some();
             replaced.extend(older.into_iter().chain(same).filter(|_| is_restored));
             is_restored
@@ -204,6 +205,10 @@ impl Replica {
         let mut edit = (!restored.fields.is_empty()).then(|| self.as_edit(&restored, bodies))?;
         let at = restored.fields.values().flat_map(|field| &field.values).map(|value| value.at).next()?;
         edit.set.extend(Original { id: ours.original(by), at, amounts: Vec::new(), absorbed: Vec::new() }.markers());
+        if let Some(Origin { kind, about, .. }) = lost_origin {
+            // The record that it is about may have been lost too.
+            add_origin(&mut edit.set, *id, kind, about.map(|about| About { seen: false, ..about }));
+        }
         Some(Edit { seen: Some(replaced), ..edit })
     }
 }

@@ -52,6 +52,12 @@ impl Replica {
         [by, record.original(by)].iter().any(|id| self.roll.is_revoked(id.writer.device))
     }
 
+    /// The stand-ins for the create of the record `id` that have that create's say: a shelter's, or its own writer's.
+    pub(super) fn created_again(&self, id: RecordId, record: &Record) -> Vec<UpdateId> {
+        let may_rule = |device| device == id.writer.device || self.is_trusted_shelter(device);
+        record.stand_ins_for_create(id).map(|(by, _)| by).filter(|by| may_rule(by.writer.device)).collect()
+    }
+
     /// Whether a `withheld` field of the record `id` is in force. Only a shelter can lift a mark, and any other value
     /// counts as one, since it may have replaced one. A create has replaced nothing.
     pub(super) fn is_in_force(&self, id: RecordId, record: &Record, field: &Field) -> bool {
@@ -61,7 +67,10 @@ impl Replica {
                 Slot::Long { .. } => false,
                 Slot::Removed => true,
             };
-            says_no && (value.by == id || self.is_by_shelter(record, value.by))
+            says_no
+                && (value.by == id
+                    || self.is_by_shelter(record, value.by)
+                    || self.created_again(id, record).contains(&value.by))
         };
         field.values.is_empty() || !field.values.iter().all(lifts)
     }

@@ -228,7 +228,9 @@ impl Replica {
             Request::DeclareLost(device) => self.declare(device, false),
             Request::Revoke(device) => self.declare(device, true),
             _ if behind => Err(Refusal::CatchingUp),
-            Request::Create(create) => self.create(create, &answer).map(Reply::Written),
+            Request::Create(create) => {
+                self.check_markers_of_create(&create).and_then(|()| self.create(create, &answer)).map(Reply::Written)
+            }
             Request::Edit(record, edit) => {
                 self.check_markers(record, &edit).and_then(|()| self.edit(record, edit, &answer)).map(Reply::Written)
             }

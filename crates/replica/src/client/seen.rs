@@ -140,7 +140,7 @@ impl Replica {
     }
 
     pub(crate) fn note_record_seen(&mut self, id: UpdateId, record: &Record) {
-        self.note_seen(&Vector::default(), record.newest().map(|newest| newest.chain(record.origin.map(|_| id))));
+        self.note_seen(&Vector::default(), record.newest().map(|newest| newest.chain(record.founder(id))));
     }
 
     pub(super) fn replace_seen(&mut self, seen: Seen) -> Seen {

@@ -74,6 +74,7 @@ impl Replica {
             catching_up,
             shared_numbers: self.roll.shared_numbers().map(|it| (it.to_string(), self.roll.name(it))).collect(),
             has_shown_lost: !self.loss.places.is_empty() && !self.loss.is_accepted(),
+            turned_away_by: self.turned_away_by().map(|peer| self.roll.name(peer)),
             entries: self.log.vector().total(),
             neighbours: neighbours.collect(),
             capacity_bytes: self.disk.capacity(),

@@ -4,12 +4,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{Edit, Refusal, Stranded, StrandedWrite};
-use floodline_record::{Record, RecordId, UpdateId, original_in};
+use floodline_api::{Create, Edit, Refusal, Stranded, StrandedWrite};
+use floodline_record::{BadWrite, Draft, Record, RecordId, Target, UpdateId, add_origin, original_in};
 
 use super::retries::Retries;
 use crate::Replica;
-use crate::log::Write;
+use crate::log::{Handed, Write};
 use crate::member::Outbox;
 
 /// A megabyte, if each is as large as a write may be.
@@ -49,31 +49,82 @@ impl Replica {
         own.or_else(|| self.stand_ins.get(original))
     }
 
-    /// The merge believes a marker, and a false one can make replicas differ. So a client may set one only by sending
-    /// the `again` of an edit that is stranded or held back here.
-    pub(super) fn check_markers(&self, record: RecordId, edit: &Edit) -> Result<(), Refusal> {
-        let named: BTreeSet<_> = edit.set.keys().chain(edit.keep.keys()).filter_map(|name| original_in(name)).collect();
+    /// A marker lets a write fall with another, so a client may set one only by sending the `again` of a write that is
+    /// stranded or held back here.
+    pub(crate) fn check_markers(&self, record: RecordId, edit: &Edit) -> Result<(), Refusal> {
+        let fields = edit.set.keys().chain(edit.keep.keys()).chain(&edit.unset);
+        self.check_is_copy(fields, edit.key.as_deref(), |original| self.is_copy_of(original, record, edit))
+    }
+
+    /// As `check_markers`, for a new record.
+    pub(super) fn check_markers_of_create(&self, create: &Create) -> Result<(), Refusal> {
+        self.check_is_copy(create.fields.keys(), create.key.as_deref(), |original| {
+            (original.kind, original.about) == (Some(create.kind), create.about) && original.again.set == create.fields
+        })
+    }
+
+    fn check_is_copy<'a>(
+        &self,
+        fields: impl Iterator<Item = &'a String>,
+        key: Option<&str>,
+        is_copy_of: impl Fn(StrandedWrite) -> bool,
+    ) -> Result<(), Refusal> {
+        let named: BTreeSet<_> = fields.filter_map(|name| original_in(name)).collect();
         let Some(first) = named.first() else { return Ok(()) };
         // The original may have been shown since the first try. A key that was used for another write is refused later.
-        let is_retry = edit.key.as_ref().is_some_and(|key| Retries::earlier(&*self.disk, key).is_some());
-        let mut originals = named.iter().filter_map(|&id| self.stranded_or_held_back(id));
-        if is_retry || originals.any(|original| self.is_copy_of(original, record, edit)) {
+        let is_retry = key.is_some_and(|key| Retries::earlier(&*self.disk, key).is_some());
+        if is_retry || named.iter().filter_map(|&id| self.stranded_or_held_back(id)).any(is_copy_of) {
             return Ok(());
         }
         Err(Refusal::Invalid(format!(
-            "the field again/{first} is only for an unchanged copy of an edit that is stranded or held back here: \
+            "the field again/{first} is only for an unchanged copy of a write that is stranded or held back here: \
              leave it out, or list those writes again"
         )))
     }
 
+    /// If a new record is a copy of a stranded or held-back create, makes it an edit to the record that that names.
+    pub(super) fn retarget(&self, target: Target, draft: &mut Draft) -> Target {
+        let Target::Create { kind, about } = target else { return target };
+        let named: BTreeSet<_> = draft.set.keys().filter_map(|name| original_in(name)).collect();
+        let mut originals = named.into_iter().filter_map(|id| self.stranded_or_held_back(id));
+        let original = originals.find(|original| original.kind.is_some() && original.again.set == draft.set);
+        let Some(original) = original else { return target };
+        add_origin(&mut draft.set, original.update, kind, about);
+        Target::Edit(original.update)
+    }
+
+    /// Refuses a copy of a stranded or held-back stocktake that would give a wrong count in `current`.
+    pub(super) fn check_stocktake(&self, draft: &Draft, current: &Record) -> Result<(), BadWrite> {
+        let named: BTreeSet<_> = draft.set.keys().filter_map(|name| original_in(name)).collect();
+        named.into_iter().filter_map(|id| self.load_stranded_or_held_back(id)).try_for_each(|original| {
+            let (update, written) = (&original.write.update, &self.outbox.pen.written);
+            // A write does not name its device's earlier ones. After a repair, numbers alone do not tell which those are.
+            let is_own_and_earlier = |id: UpdateId| {
+                id.writer.device == update.id.writer.device
+                    && id.seq < update.id.seq
+                    && (written.has(update.id) || !written.has(id))
+            };
+            current.check_amounts_absorbed_by(update, |id| original.seen.updates.has(id) || is_own_and_earlier(id))
+        })
+    }
+
+    /// The id under which a record is shown. Earlier releases gave a new one to a record that was written again.
+    fn shown_as(&self, record: RecordId) -> RecordId {
+        let is_record = |&id: &UpdateId| self.own_copy(id).is_some_and(|copy| copy.origin.is_some());
+        self.stand_in_for(record).filter(is_record).unwrap_or(record)
+    }
+
     fn stranded_or_held_back(&self, id: UpdateId) -> Option<StrandedWrite> {
-        let handed = match self.outbox.get(id).filter(|own| self.stranded_numbers().contains(&own.number)) {
+        self.load_stranded_or_held_back(id).map(|handed| self.describe(handed.write))
+    }
+
+    fn load_stranded_or_held_back(&self, id: UpdateId) -> Option<Handed> {
+        match self.outbox.get(id).filter(|own| self.stranded_numbers().contains(&own.number)) {
             Some(own) => Outbox::row(&*self.disk, own.number),
             // Only a shelter rules on what it holds back.
             None if self.has_pocket() => None,
             None => self.held_back_writes().find(|&held| held == id).and_then(|_| self.waiting.load(&*self.disk, id)),
-        };
-        handed.map(|handed| self.describe(handed.write))
+        }
     }
 
     /// A copy may have a key of its own, and may name a stand-in wherever the original named a write that has one.
@@ -81,7 +132,7 @@ impl Replica {
         let is_same = |old: UpdateId, new: UpdateId| old == new || self.stand_in_for(old) == Some(new);
         let (old, new) = (original.again.seen.as_deref().unwrap_or_default(), edit.seen.as_deref());
         original.kind.is_none()
-            && is_same(original.record, record)
+            && original.record == record
             && new.is_some_and(|new| old.len() == new.len() && old.iter().zip(new).all(|(&a, &b)| is_same(a, b)))
             && *edit == Edit { seen: edit.seen.clone(), key: edit.key.clone(), ..original.again }
     }
@@ -98,11 +149,12 @@ impl Replica {
         let changes = Edit { seen: Some(update.replaces.clone()), key: Some(retry_key(update.id)), ..changes };
         let mut again = Edit { add: BTreeMap::new(), ..changes.clone() };
         again.set.extend(markers);
+        let origin = alone.origin.filter(|_| update.is_create());
         StrandedWrite {
             update: update.id,
-            record: update.record(),
-            kind: alone.origin.map(|origin| origin.kind),
-            about: alone.origin.and_then(|origin| origin.about).map(|about| about.record),
+            record: self.shown_as(update.record()),
+            kind: origin.map(|origin| origin.kind),
+            about: origin.and_then(|origin| origin.about).map(|about| self.shown_as(about.record)),
             at: update.at.0,
             revoked: self.roll.is_revoked(update.id.writer.device),
             written_again: self.stand_in_for(update.id),

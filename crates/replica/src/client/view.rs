@@ -88,18 +88,20 @@ impl Replica {
             pending_values: BTreeMap::new(),
             withheld,
             departed,
+            created_again: self.created_again(id, record),
             outdated: outdated.is_some(),
             revoked: self.bears_on_revoked(record),
         }
     }
 
-    /// A record does not say who added each amount, so any of its editors may have.
+    /// A record does not say who added each amount, so any of its editors may have, or anybody if it has too many to name.
     fn bears_on_revoked(&self, record: &Record) -> bool {
         let values = record.fields.values().flat_map(|field| &field.values).map(|value| value.by);
         let is_counting = |field: &Field| field.added != field.values.first().map_or(0, |value| value.absorbed);
         let editors = record.editors.iter().chain(&record.valueless).flatten().copied();
         let has_amounts = record.fields.values().any(is_counting);
-        values.chain(editors.filter(|_| has_amounts)).any(|by| self.is_by_revoked(record, by))
+        (has_amounts && record.last_edits().is_none() && self.roll.verdicts.has_revocations())
+            || values.chain(editors.filter(|_| has_amounts)).any(|by| self.is_by_revoked(record, by))
     }
 
     /// What the updates in a record did, as one edit.
@@ -211,5 +213,31 @@ impl Replica {
     pub(super) fn coverage(&self, scope: Scope, source: Option<String>) -> Coverage {
         let held_back = self.clients.held_back_at_hub.clone().or_else(|| self.held_back());
         Coverage { scope, copy_of: source.filter(|_| scope != Scope::OwnRecords), held_back, news: self.camp_news() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_api::Request;
+    use floodline_fleet::Role::{Handheld, Shelter};
+    use floodline_record::{Draft, Target, Writer};
+    use serde_json::json;
+
+    use super::*;
+    use crate::testbed::Testbed;
+
+    #[test]
+    fn a_revoked_devices_amount_is_flagged_among_over_a_thousand_editors() {
+        let mut bed = Testbed::new(&[Shelter, Handheld]);
+        let (rice, thief) = (bed.create(0, json!({"quantity": 5000})), bed.devices[1].me.device);
+        let mut record = bed.devices[0].own_copy(rice).unwrap();
+        for device in (1000..2024).map(DeviceId).chain([thief]) {
+            let id = UpdateId { writer: Writer { device, incarnation: 7 }, seq: 1 };
+            let draft = Draft { add: [("quantity".into(), -1)].into(), ..Draft::default() };
+            record.apply(&draft.into_update(id, Timestamp(0), Target::Edit(rice), &record).unwrap().0);
+        }
+        assert!(!bed.devices[0].bears_on_revoked(&record));
+        bed.ask(0, Request::Revoke(thief));
+        assert!(bed.devices[0].bears_on_revoked(&record), "a revoked editor cannot be flagged");
     }
 }

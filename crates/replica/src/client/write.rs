@@ -19,7 +19,7 @@ use crate::vector::Vector;
 const MAX_LEARNT_SEQ: u32 = 1 << 31;
 
 impl Replica {
-    pub(super) fn create(
+    pub(crate) fn create(
         &mut self,
         Create { kind, about, fields, key }: Create,
         answer: &Answer,
@@ -136,14 +136,18 @@ impl Replica {
                 copy
             }
             Target::Create { about, .. } => {
-                self.note_seen(&Vector::default(), Some(about.filter(|it| it.seen).map(|it| it.record)));
+                let founder = |id| self.own_copy(id).and_then(|subject| subject.founder(id)).unwrap_or(id);
+                self.note_seen(&Vector::default(), Some(about.filter(|it| it.seen).map(|it| founder(it.record))));
                 Record::default()
             }
         };
         if let Some(seen) = &mut draft.seen {
             add_twins(&current, seen);
         }
-        let (update, body) = draft.into_update(id, self.wall, target, &current).map_err(|error| match error {
+        let target = self.retarget(target, &mut draft);
+        let made =
+            self.check_stocktake(&draft, &current).and_then(|()| draft.into_update(id, self.wall, target, &current));
+        let (update, body) = made.map_err(|error| match error {
             BadWrite::TooLarge(_) | BadWrite::TooManyFields(_) => Refusal::TooLarge(error.to_string()),
             _ => Refusal::Invalid(error.to_string()),
         })?;
@@ -157,7 +161,8 @@ impl Replica {
         }
 
         let record = write.update.record();
-        rests_on.into_iter().for_each(|record| self.keep_loan(record));
+        let restored = (rests_on != Some(record) && record != id).then_some(record);
+        rests_on.into_iter().chain(restored).for_each(|record| self.keep_loan(record));
         if self.has_pocket() && self.pocket.grip(record).is_none() {
             let grip = if record == id { Grip::Unconfirmed } else { Grip::Blind };
             self.pocket.keep(&mut *self.disk, record, grip, &Record::default());

@@ -83,3 +83,28 @@ impl Replica {
         missing.map(|id| id.writer.device).chain(streams.map(|(stream, _)| stream.0.device))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use floodline_api::{Create, Kind};
+    use floodline_fleet::Role::{Handheld, Shelter};
+    use floodline_record::Writer;
+    use serde_json::json;
+
+    use super::*;
+    use crate::link::message::Answer;
+    use crate::testbed::Testbed;
+
+    #[test]
+    fn a_marker_that_another_handheld_has_signed_is_no_ruling() {
+        let mut bed = Testbed::new(&[Shelter, Handheld, Handheld]);
+        let original = UpdateId { writer: Writer { device: bed.devices[2].me.device, incarnation: 1 }, seq: 1 };
+        let fields = [(format!("again/{original}"), json!(1))].into();
+        // As a modified program would, since the API refuses it.
+        let forged =
+            bed.devices[1].create(Create { kind: Kind::Sighting, about: None, fields, key: None }, &Answer::Nothing);
+        bed.meet(1, 0);
+        assert!(bed.read(0, forged.unwrap().record).is_some());
+        assert_eq!(bed.devices[0].stand_ins.get(original), None);
+    }
+}

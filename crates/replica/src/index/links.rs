@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use floodline_api::{EntryId, IMPORT_KEY, MarkedEntry, WITHHELD, WITHHELD_AS, is_explicit_false};
 use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
-use floodline_record::{Action, Json, Record, RecordId, Slot, Target, Update};
+use floodline_record::{Action, Json, Record, RecordId, Slot, Update, is_note};
 use serde::{Deserialize, Serialize};
 
 use crate::room::has_room_to_index;
@@ -40,12 +40,12 @@ pub(crate) struct Mentions {
 impl Mentions {
     pub fn in_update(update: &Update) -> Self {
         let (id, mut mentions) = (update.record(), Self::default());
-        if let Target::Create { about: Some(about), .. } = update.target {
+        if let Some(about) = update.origin().and_then(|origin| origin.about) {
             mentions.links.push((id.into(), about.record.into()));
         }
         for change in &update.changes {
             let value = if let Action::Set(json) = &change.action { Some(json) } else { None };
-            mentions.note(id, &change.field, value, update.is_create());
+            mentions.note(id, &change.field, value, update.origin().is_some());
         }
         mentions.names.extend(update.names().map(|(field, name)| (EntryId::of_field(id, field), name)));
         mentions
@@ -54,10 +54,11 @@ impl Mentions {
     pub fn in_record(id: RecordId, record: &Record) -> Self {
         let mut mentions = Self::default();
         mentions.links.extend(record.origin.and_then(|origin| Some((id.into(), origin.about?.record.into()))));
-        for (name, field) in &record.fields {
+        let creates: Vec<_> = record.stand_ins_for_create(id).map(|(by, _)| by).chain([id]).collect();
+        for (name, field) in record.fields.iter().filter(|(name, _)| !is_note(name)) {
             for value in &field.values {
                 let json = if let Slot::Short(json) = &value.slot { Some(json) } else { None };
-                mentions.note(id, name, json, value.by == id);
+                mentions.note(id, name, json, creates.contains(&value.by));
             }
         }
         mentions.names.extend(record.names().map(|(field, name)| (EntryId::of_field(id, field), name)));
@@ -265,7 +266,7 @@ impl LinkIndex {
 #[cfg(test)]
 mod tests {
     use floodline_disk::MemoryDisk;
-    use floodline_record::{About, Draft, Kind, Timestamp};
+    use floodline_record::{About, Draft, Kind, Target, Timestamp};
     use serde_json::{Value, json};
 
     use super::*;

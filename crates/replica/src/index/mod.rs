@@ -110,7 +110,7 @@ impl Index {
         }
         if !self.role.is_vehicle() || record.writer.device == self.records.device() {
             self.links.add(disk, Mentions::in_update(update), &|id| self.records.get(disk, id));
-            if update.is_create() {
+            if update.origin().is_some() {
                 self.links.identify(record);
             }
         }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
-use floodline_record::{DeviceId, Kind, Origin, Record, RecordId, Target, Update};
+use floodline_record::{DeviceId, Kind, Origin, Record, RecordId, Update};
 use serde::{Deserialize, Serialize};
 
 use crate::Millis;
@@ -66,9 +66,9 @@ impl Records {
         let mut folding = Batch::new();
         if progress.from != progress.to {
             let is_recent: BTreeSet<_> = recent.iter().map(|update| update.id).collect();
-            let unfolded =
-                |update: &Update| Some(update.record()) > progress.through && !is_recent.contains(&update.id);
-            for update in log.since(disk, &progress.from, unfolded).expect(SURE) {
+            // The recent updates are read again, since advice depends on all that is still to be applied.
+            let unfolded = log.since(disk, &progress.from, |update| Some(update.record()) > progress.through);
+            for update in unfolded.expect(SURE).into_iter().filter(|update| !is_recent.contains(&update.id)) {
                 folding.entry(update.record()).or_default().push(Arc::new(update));
             }
         }
@@ -256,9 +256,9 @@ impl Records {
             next.is_none()
         });
         let unfolded = self.folding.values().chain(self.gathered.values()).flatten();
-        let created = unfolded.filter(|update| matches!(update.target, Target::Create { kind, .. } if kind == wanted));
+        let created = unfolded.filter(|update| update.origin().is_some_and(|origin| origin.kind == wanted));
         ids.extend(
-            created.map(|update| update.id).filter(|&id| Some(id) > after && next.is_none_or(|next| id <= next)),
+            created.map(|update| update.record()).filter(|&id| Some(id) > after && next.is_none_or(|next| id <= next)),
         );
         if ids.len() > limit {
             next = ids.iter().nth(limit - 1).copied();
@@ -270,7 +270,7 @@ impl Records {
 #[cfg(test)]
 mod tests {
     use floodline_disk::MemoryDisk;
-    use floodline_record::{Timestamp, UpdateId};
+    use floodline_record::{Target, Timestamp, UpdateId};
 
     use super::*;
 

@@ -63,7 +63,8 @@ impl Replica {
             return Err(Fault::OutOfTurn);
         }
         if self.roll.is_revoked(device) {
-            return Err(Fault::Revoked);
+            self.turn_away(id);
+            return Ok(());
         }
         let same = self.links.iter().filter(|(_, link)| link.certified == Some((device, role)));
         if let Some((&oldest, _)) = same.rev().nth(MAX_LINKS_PER_PEER - 1) {
@@ -146,6 +147,7 @@ impl Replica {
         if !is_agreed {
             return Err(Fault::OutOfTurn);
         }
+        self.note_accepted(id);
         if !dialled {
             self.say_hello(id, bond);
         }

@@ -42,6 +42,8 @@ pub(crate) enum Message {
     Tunnel(Tunnel),
     /// On a link through a repeater: how many of your bytes have come.
     Received(u64),
+    /// In place of a hello: you have been revoked, or the shelter that enrolled you has, so nothing will cross this link.
+    TurnedAway,
 }
 
 /// A shorter message gains too little from packing. A longer one has more than a write in it.

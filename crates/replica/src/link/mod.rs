@@ -4,6 +4,7 @@ mod channel;
 mod greeting;
 mod liveness;
 pub(crate) mod message;
+mod refusal;
 mod tunnel;
 
 use std::collections::VecDeque;
@@ -48,6 +49,8 @@ pub(crate) struct Link {
     pub certified: Option<(DeviceId, Role)>,
     /// What this device's introduction gave the fingerprints of, and later, what the peer's matched.
     shared: Shared,
+    /// The peer has been told that it is refused. The link stays only so that the message can leave.
+    is_refused: bool,
     /// The peer has said hello.
     pub greeted: bool,
     /// Once both ends have proved who they are, and this one has said hello.
@@ -118,6 +121,7 @@ impl Replica {
             bond: dial.map(|(_, bond)| bond),
             certified: None,
             shared,
+            is_refused: false,
             greeted: false,
             peer: None,
             opened: self.now,
@@ -240,7 +244,9 @@ impl Replica {
 
     pub(crate) fn dispatch(&mut self, id: LinkId, message: Message) -> Result<(), Fault> {
         match message {
+            _ if self.links.get(&id).is_some_and(|link| link.is_refused) => Ok(()),
             Message::Hello(hello) => self.greet(id, hello),
+            Message::TurnedAway => self.take_refusal(id),
             _ if id != LOCAL && !self.links.get(&id).is_some_and(|link| link.greeted) => Err(Fault::OutOfTurn),
             Message::RollVersions(versions) => {
                 self.compare_rolls(id, versions);
@@ -289,7 +295,7 @@ impl Replica {
             Message::Exchange(
                 Trade::Entry(_) | Trade::Waiting(_) | Trade::Hold(_) | Trade::Carried(_) | Trade::Overtaking(_),
             ) => traffic.bodies += bytes,
-            Message::Ping | Message::Pong | Message::Received(_) => traffic.bookkeeping += bytes,
+            Message::Ping | Message::Pong | Message::Received(_) | Message::TurnedAway => traffic.bookkeeping += bytes,
             // Its bytes are counted on the link that they make.
             Message::Tunnel(_) => {}
             Message::Exchange(_) | Message::RollVersions(_) | Message::Packed(_) => traffic.bookkeeping += bytes,

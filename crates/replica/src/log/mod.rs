@@ -2,6 +2,7 @@
 //!
 //! New entries are *loose*: whole, and one to a row. Before they leave the camp they are sealed.
 
+mod advice;
 mod entry;
 mod floor;
 mod past;

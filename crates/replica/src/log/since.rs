@@ -34,7 +34,7 @@ impl Touched {
 }
 
 impl Log {
-    /// The updates that the log has and `cut` does not, once each and in causal order.
+    /// The updates that the log has and `cut` does not, once each and in causal order. Stand-ins have advice.
     /// `cut` must include the floor. Nothing, if one of them may also be below the floor.
     pub fn since(&mut self, disk: &dyn Disk, cut: &Vector, wanted: impl Fn(&Update) -> bool) -> Option<Vec<Update>> {
         self.read_since(disk, cut, None, wanted)
@@ -121,6 +121,9 @@ impl Log {
             }
         }
         found.retain(|update| first_seen_outside.remove(&update.id));
+        for (index, advised) in self.advise(disk, &Vec::from_iter(&found)) {
+            found[index] = advised;
+        }
         found.iter().all(|update| !self.floor.writers.is_unsure_of(update.id)).then_some(found)
     }
 }

@@ -189,7 +189,7 @@ impl Pocket {
         let mut contents = Contents::default();
         for id in self.held_with(Grip::follows) {
             let record = self.get(disk, id)?;
-            let lasts = record.last_edits()?.iter().copied().chain(record.origin.map(|_| id));
+            let lasts = record.last_edits()?.iter().copied().chain(record.has_create().then_some(id));
             lasts.for_each(|last| contents.heads.add(last));
             record.horizons().for_each(|last| contents.horizons.raise(last.writer.device, last.seq));
         }

@@ -1,8 +1,9 @@
 //! Taking a hub's refreshes into the pocket, and subscribing again after one that it could not take.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use floodline_record::{RecordId, UpdateId};
+use floodline_record::{RecordId, Update, UpdateId};
 
 use super::{Grip, Pocket, pocket_bytes};
 use crate::client::NO_REQUEST;
@@ -23,7 +24,11 @@ const LONG_MESSAGE_BYTES: u64 = 8 << 20;
 
 impl Replica {
     pub(super) fn take_refresh(&mut self, mut refresh: Refresh) -> Result<(), Fault> {
-        if !self.has_pocket() || !refresh.updates.iter().all(|update| update.is_well_formed()) {
+        let is_well_formed = |update: &Arc<Update>| match update.split_advice() {
+            Some((signed, _)) => signed.is_well_formed(),
+            None => update.is_well_formed(),
+        };
+        if !self.has_pocket() || !refresh.updates.iter().all(is_well_formed) {
             return Err(Fault::Garbled);
         }
         let goes_back = refresh.afresh && self.loss.is_accepted();
@@ -51,7 +56,7 @@ impl Replica {
                 self.note_forgotten_records(NO_REQUEST);
             }
             self.put_off_creates_without_subjects(&refresh);
-            let created = refresh.updates.iter().filter(|it| it.is_create()).map(|it| it.id);
+            let created = refresh.updates.iter().filter(|it| it.origin().is_some()).map(|it| it.record());
             let begun: Vec<_> = created.chain(refresh.copies.iter().map(|&(id, _)| id)).collect();
             let touched = self.touching_own_bodies(&refresh);
             self.pocket.refresh(&mut *self.disk, refresh);
@@ -129,7 +134,8 @@ impl Replica {
     /// So does one of this device's own that an earlier disk wrote, since the subject went with that disk.
     fn put_off_creates_without_subjects(&mut self, refresh: &Refresh) {
         let unshown = refresh.updates.iter().filter(|update| !self.outbox.pen.written.has(update.id));
-        for (id, subject) in unshown.filter_map(|update| Some((update.id, update.subject()?))).collect::<Vec<_>>() {
+        for (id, subject) in unshown.filter_map(|update| Some((update.record(), update.subject()?))).collect::<Vec<_>>()
+        {
             let is_here = || {
                 refresh.copies.iter().any(|&(copy, _)| copy == subject)
                     || self.pocket.with_subjects(&*self.disk, subject).1
@@ -177,7 +183,7 @@ impl Replica {
         let mut copies = BTreeMap::new();
         for id in refresh.updates.iter().map(|update| update.record()).collect::<BTreeSet<_>>() {
             let is_exact = matches!(self.pocket.grip(id), Some(Grip::Exact | Grip::Lent));
-            let copy = self.pocket.get(&*self.disk, id).filter(|copy| is_exact && copy.origin.is_some());
+            let copy = self.pocket.get(&*self.disk, id).filter(|copy| is_exact && copy.has_create());
             copies.extend(copy.map(|copy| (id, copy)));
         }
         refresh.updates.retain(|update| copies.get_mut(&update.record()).map(|copy| copy.apply(update)).is_none());

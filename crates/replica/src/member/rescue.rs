@@ -168,7 +168,7 @@ impl Replica {
     fn copies_alongside(&mut self, Plea { pocket, tail, .. }: &Plea, recent: &Base) -> BTreeMap<RecordId, Record> {
         let Some(tail) = tail else { return BTreeMap::new() };
         let found = self.remake(pocket.inexact.iter().copied().collect(), recent);
-        let is_exact = |(id, copy): &(_, Record)| copy.origin.is_some() && tail.adds_nothing_to(*id, &self.log);
+        let is_exact = |(id, copy): &(_, Record)| copy.has_create() && tail.adds_nothing_to(*id, &self.log);
         let groups = pocket.inexact.iter().filter_map(|&id| {
             let mut group = with_subjects(&found, id)?;
             group.retain(|(id, _)| !pocket.exact.contains(id) && !pocket.lent.contains(id));

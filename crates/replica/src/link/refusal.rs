@@ -1,0 +1,87 @@
+//! Telling a device that it is refused, so that its user does not go on saving writes that nobody will take.
+//!
+//! The device is not given the ruling itself. It would then refuse its fellow volunteers, who may be the only others
+//! that still keep copies of its writes. So the word is only shown in its status, and changes nothing that it does.
+
+use floodline_disk::Table;
+use floodline_record::DeviceId;
+
+use super::message::Message;
+use crate::fault::Fault;
+use crate::rows::Rows;
+use crate::rulings::Ruling;
+use crate::timers::Timer;
+use crate::{LinkId, Millis, Replica};
+
+const KEY: &[u8] = b"turned away by";
+/// A refused peer hangs up when it is told. If it does not, its link is closed after this long.
+const LINGER: Millis = Millis::seconds(2);
+
+impl Replica {
+    /// The peer has proved to be a revoked device.
+    pub(super) fn turn_away(&mut self, id: LinkId) {
+        tracing::warn!(link = id.0, "dropped a peer: {}", Fault::Revoked);
+        self.links.entry(id).and_modify(|link| link.is_refused = true);
+        self.send(id, Message::TurnedAway);
+        self.timers.set(Timer::Greeting(id), self.now + LINGER);
+    }
+
+    pub(super) fn take_refusal(&mut self, id: LinkId) -> Result<(), Fault> {
+        let link = self.links.get(&id).filter(|link| !link.greeted);
+        let (peer, _) = link.and_then(|link| link.certified).ok_or(Fault::OutOfTurn)?;
+        if self.turned_away_by().is_none() {
+            tracing::warn!(%peer, "a peer says that this device, or the shelter that enrolled it, has been revoked");
+            self.disk.save(Table::State, KEY, &peer);
+        }
+        self.hang_up(id);
+        Ok(())
+    }
+
+    /// The device that first refused this one, unless that has been put right since.
+    pub(crate) fn turned_away_by(&self) -> Option<DeviceId> {
+        self.disk.load(Table::State, KEY)
+    }
+
+    /// A peer has said hello. Most peers prove nothing by that, since they may not have heard of the ruling.
+    pub(super) fn note_accepted(&mut self, id: LinkId) {
+        let peer = self.links.get(&id).and_then(|link| link.certified);
+        if peer.is_some_and(|(peer, _)| self.turned_away_by() == Some(peer)) {
+            self.disk.delete(Table::State, KEY);
+        }
+    }
+
+    /// If the device is still refused after this ruling, the next peer that knows so will say it again.
+    pub(crate) fn review_refusal(&mut self, ruling: Ruling) {
+        let Some(by) = self.turned_away_by() else { return };
+        let may_end_it = match ruling {
+            Ruling::Readmitted(device, _) => device == self.me.device,
+            Ruling::Annulled(_) => true,
+            _ => self.roll.is_revoked(by),
+        };
+        if may_end_it {
+            self.disk.delete(Table::State, KEY);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_api::{Reply, Request};
+    use floodline_fleet::Role::{Handheld, Shelter, Truck};
+
+    use super::*;
+    use crate::testbed::Testbed;
+
+    #[test]
+    fn a_revoked_phone_is_told_by_a_passing_truck_that_would_never_dial_it() {
+        let mut bed = Testbed::new(&[Handheld, Truck, Shelter]);
+        let phone = bed.devices[0].me.device;
+        bed.ask(2, Request::Revoke(phone));
+        bed.meet(1, 2);
+        bed.devices.pop();
+        bed.gather();
+        bed.wait(Millis::seconds(30));
+        let Reply::Status(status) = bed.ask(0, Request::Status) else { panic!("no status") };
+        assert_eq!((status.turned_away_by.as_deref(), status.neighbours.len()), (Some("truck-1"), 0));
+    }
+}

@@ -1,0 +1,115 @@
+//! Telling a record whether a stand-in follows its original, which a busy record may be unable to tell by itself.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use floodline_disk::{Disk, Table};
+use floodline_record::{RecordId, Update, UpdateId};
+
+use super::{Log, Position, Shelved};
+use crate::rows::{decode, number_in};
+
+impl Log {
+    /// Gives advice with the stand-ins among `due`, which are the updates in this log that some copies of records have
+    /// yet to apply, in order. Returns each with its index.
+    pub fn advise(&mut self, disk: &dyn Disk, due: &[&Update]) -> Vec<(usize, Update)> {
+        let is_stand_in = |&(_, update): &(usize, &Update)| update.original() != update.id;
+        let stand_ins: Vec<_> = due.iter().copied().enumerate().filter(is_stand_in).collect();
+        if stand_ins.is_empty() {
+            return Vec::new();
+        }
+        let indexes: BTreeMap<_, _> = due.iter().enumerate().map(|(index, update)| (update.id, index)).collect();
+        let originals = stand_ins.iter().map(|(_, update)| update.original());
+        let records = self.records_of(disk, originals.filter(|&id| self.heads().has(id)).collect());
+        let advised = stand_ins.into_iter().filter(|(_, update)| !self.writers.is_unsure_of(update.original()));
+        let advised = advised.map(|(index, update)| {
+            let original = update.original();
+            // A false marker may name an update to another record.
+            let follows_original = self.heads().has(original)
+                && indexes.get(&original).is_none_or(|&at| at < index)
+                && records.get(&original).is_none_or(|&record| record == update.record());
+            (index, update.with_advice(follows_original))
+        });
+        advised.collect()
+    }
+
+    /// The records that these updates are to, for those whose summaries are still on the disk.
+    fn records_of(&mut self, disk: &dyn Disk, mut ids: BTreeSet<UpdateId>) -> BTreeMap<UpdateId, RecordId> {
+        let mut found: BTreeMap<Position, BTreeSet<UpdateId>> = BTreeMap::new();
+        if !ids.is_empty() {
+            // A writer's updates enter a log in order, so the first item that reaches one has it.
+            disk.scan(Table::Shelf, &[], &mut |key, row| {
+                for last in decode::<Shelved>(row).iter().flat_map(|shelved| shelved.heads.lasts()) {
+                    for id in ids.extract_if(UpdateId { seq: 0, ..last }..=last, |_| true) {
+                        found.entry(number_in(key)).or_default().insert(id);
+                    }
+                }
+                !ids.is_empty()
+            });
+        }
+        let mut records = BTreeMap::new();
+        for (position, ids) in found {
+            let Some(slice) = self.contents(disk, position) else { continue };
+            records.extend(slice.updates.iter().filter(|it| ids.contains(&it.id)).map(|it| (it.id, it.record())));
+        }
+        self.close_slice();
+        records
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_api::Edit;
+    use floodline_fleet::Role::{Handheld, Shelter};
+    use floodline_record::{Original, Timestamp};
+    use serde_json::json;
+
+    use super::*;
+    use crate::link::message::Answer;
+    use crate::log::Tie;
+    use crate::testbed::Testbed;
+
+    const RULER: usize = 0;
+    const DESK: usize = 1;
+    const WRITER: usize = 2;
+    const READER: usize = 3;
+
+    /// A hand-out of 10, in a new run of the device.
+    fn hand_out(bed: &mut Testbed, record: RecordId) -> UpdateId {
+        let device = &mut bed.devices[WRITER];
+        (device.writer.incarnation, device.outbox.chain) = (device.writer.incarnation.wrapping_add(1), Tie::default());
+        bed.edit(WRITER, record, json!({"add": {"quantity": -10}})).update
+    }
+
+    /// What a shelter and a handheld count, when a stand-in for the hand-out `original` follows four later ones.
+    fn counts(original: impl Fn(&mut Testbed, RecordId) -> UpdateId) -> [Option<i64>; 2] {
+        let mut bed = Testbed::new(&[Shelter, Shelter, Handheld, Handheld]);
+        let rice = bed.create(READER, json!({"quantity": 100}));
+        [RULER, DESK, WRITER].into_iter().for_each(|device| bed.meet(READER, device));
+        let id = original(&mut bed, rice);
+        (0..4).for_each(|_| _ = hand_out(&mut bed, rice));
+        [DESK, READER].into_iter().for_each(|device| bed.meet(WRITER, device));
+
+        let amounts = vec![("quantity".into(), -10)];
+        let set = Original { id, at: Timestamp(0), amounts, absorbed: Vec::new() }.markers();
+        bed.devices[RULER].edit(rice, Edit { set, ..Edit::default() }, &Answer::Nothing).unwrap();
+        [DESK, READER].map(|device| {
+            bed.meet(RULER, device);
+            bed.read(device, rice)?.value("quantity")?.as_i64()
+        })
+    }
+
+    #[test]
+    fn an_amount_counts_once_though_later_runs_hide_whether_its_original_came() {
+        assert_eq!(counts(hand_out), [Some(50); 2], "the original is here");
+        let lost = |bed: &mut Testbed, _| {
+            let writer = floodline_record::Writer { incarnation: 0, ..bed.devices[WRITER].writer };
+            UpdateId { writer, seq: 1 }
+        };
+        assert_eq!(counts(lost), [Some(50); 2], "the original is lost");
+    }
+
+    #[test]
+    fn an_update_to_another_record_is_never_taken_for_the_original() {
+        assert_eq!(counts(|bed, _| bed.create(WRITER, json!({"name": "Ana Ruiz"}))), [Some(50); 2]);
+    }
+}
