@@ -194,7 +194,7 @@ impl Record {
         let prefix = field_note(update.id, "");
         let written: Vec<_> = self.fields_under(&prefix).map(|(note, _)| note[prefix.len()..].to_owned()).collect();
         let is_stand_in = update.original() != update.id;
-        for field in written.iter().filter(|&field| is_stand_in || update.rewritten_fields().all(|it| it != field)) {
+        for field in written.iter().filter(|&field| is_stand_in || !update.rewrites(field)) {
             self.drop_twins(update.id, field);
         }
     }

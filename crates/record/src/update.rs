@@ -138,6 +138,11 @@ impl Update {
         matches!(self.target, Target::Create { .. })
     }
 
+    /// Whether it sets or unsets that field, and so replaces values there.
+    pub fn rewrites(&self, field: &str) -> bool {
+        self.changes.iter().any(|change| *change.field == *field && !matches!(change.action, Action::Add(_)))
+    }
+
     /// The record that a create, or a stand-in for one, is about, if its writer had been shown that.
     pub fn subject(&self) -> Option<RecordId> {
         self.origin()?.about.filter(|about| about.seen).map(|about| about.record)

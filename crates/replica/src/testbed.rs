@@ -103,8 +103,9 @@ impl Testbed {
         }
     }
 
-    /// From now on every device hears every other.
+    /// From now on every device hears every other. A test may first have removed the last ones.
     pub fn gather(&mut self) {
+        self.beacons.retain(|address, _| address.0 < self.devices.len() as u64);
         self.gathered = Some(Vec::new());
         self.spread_beacons();
     }

@@ -179,7 +179,7 @@ impl Replica {
             }
             let seen: Vec<_> = bad.iter().map(|value| value.by).collect();
             // An honest update that replaced a suspect value has also replaced whatever that had overwritten.
-            let is_honest = |it: &&Update| !suspect.contains(&it.id) && it.changes.iter().any(|it| it.field == *name);
+            let is_honest = |it: &&Update| !suspect.contains(&it.id) && it.rewrites(name);
             let corrected: Vec<_> = history.iter().filter(is_honest).flat_map(|it| it.replaces.clone()).collect();
             let overwritten =
                 &overwritten_by(&seen, name, history, suspect) - &overwritten_by(&corrected, name, history, suspect);
@@ -280,20 +280,22 @@ impl Replica {
     /// The updates that put a suspect value back when another stolen device's edits were undone, and those edits.
     fn putting_back(&self, record: &Record, history: &[Update], suspect: &BTreeSet<UpdateId>) -> BTreeSet<UpdateId> {
         let is_revoked = |id: UpdateId| self.is_by_revoked(record, id);
-        let mut found = BTreeSet::new();
-        for (at, update) in history.iter().enumerate().filter(|(_, it)| self.is_by_shelter(record, it.id)) {
-            for change in &update.changes {
-                let (Some(field), Action::Set(stamp)) = (change.field.strip_prefix(RESTORED), &change.action) else {
-                    continue;
-                };
-                let Ok(Stamp { by: first, .. }) = Stamp::deserialize(stamp.parse()) else { continue };
-                if suspect.contains(&first) && is_revoked(first) {
-                    let between = history[..at].iter().rev().map(|it| it.id).take_while(|&id| id != first);
-                    let thieves = between.filter(|&id| is_revoked(id)).collect();
-                    found.extend(&overwritten_by(&update.replaces, field, history, &thieves) & &thieves);
-                    found.insert(update.id);
+        // The revoked devices' updates so far, and those that put their values back.
+        let (mut found, mut thieves) = (BTreeSet::new(), Vec::new());
+        for update in history {
+            let stamps = update.changes.iter().filter_map(|change| match &change.action {
+                Action::Set(stamp) if self.is_by_shelter(record, update.id) => {
+                    Some((change.field.strip_prefix(RESTORED)?, Stamp::deserialize(stamp.parse()).ok()?.by))
                 }
+                _ => None,
+            });
+            let stamps: Vec<_> = stamps.filter(|&(_, first)| is_revoked(first)).collect();
+            for &(field, first) in stamps.iter().filter(|(_, first)| suspect.contains(first)) {
+                let between = thieves.iter().copied().rev().take_while(|&id| id != first).collect();
+                found.extend(&overwritten_by(&update.replaces, field, history, &between) & &between);
+                found.insert(update.id);
             }
+            thieves.extend((is_revoked(update.id) || !stamps.is_empty()).then_some(update.id));
         }
         found
     }
@@ -358,7 +360,7 @@ fn overwritten_by(
 ) -> BTreeSet<UpdateId> {
     let mut found: BTreeSet<_> = bad.iter().copied().collect();
     for update in history.iter().rev().filter(|update| suspect.contains(&update.id)) {
-        if found.contains(&update.id) && update.changes.iter().any(|change| &*change.field == field) {
+        if found.contains(&update.id) && update.rewrites(field) {
             // Replacing a stand-in replaces its original too, even if the marker is false.
             found.extend(update.replaces.iter().copied().chain([update.original()]));
         }
@@ -399,17 +401,17 @@ mod tests {
         assert_eq!(edit.set["status"], "alive");
     }
 
-    /// Revokes the phone, and works out how to undo all its edits.
-    fn plan(bed: &mut Testbed) -> Undone {
-        let thief = bed.devices[PHONE].me.device;
+    /// Revokes a phone, and works out how to undo all its edits.
+    fn plan(bed: &mut Testbed, phone: usize) -> Undone {
+        let thief = bed.devices[phone].me.device;
         bed.ask(DESK, Request::Revoke(thief));
         let mut search = Undoing::new(thief, Timestamp(i64::MIN));
         while bed.devices[DESK].go_on_undoing(&mut search) {}
         search.undone
     }
 
-    fn undo(bed: &mut Testbed) -> Undone {
-        let undone = plan(bed);
+    fn undo(bed: &mut Testbed, phone: usize) -> Undone {
+        let undone = plan(bed, phone);
         undone.edits.iter().for_each(|(record, edit)| _ = bed.ask(DESK, Request::Edit(*record, edit.clone())));
         undone
     }
@@ -431,7 +433,7 @@ mod tests {
         let sighting = bed.create(PHONE, json!({"place": "Old quarry", "restored/place": stamp}));
         bed.edit(PHONE, sighting, json!({"set": {"place": "Mill"}}));
         bed.meet(PHONE, DESK);
-        undo(&mut bed);
+        undo(&mut bed, PHONE);
         let place = &bed.read(DESK, sighting).unwrap().fields["place"][0];
         assert_eq!((&place.value, place.by_shelter, place.revoked), (&json!("Old quarry"), false, true));
     }
@@ -441,7 +443,7 @@ mod tests {
         for (start, count) in [(json!({"quantity": 5000}), 4993), (json!({"item": "rice"}), -7)] {
             let (mut bed, rice) = vandalised(start, json!({"set": {"quantity": 9000}}));
             bed.edit(DESK, rice, json!({"add": {"quantity": -3}}));
-            let Undone { edits, sums, .. } = plan(&mut bed);
+            let Undone { edits, sums, .. } = plan(&mut bed, PHONE);
             bed.edit(DESK, rice, json!({"add": {"quantity": -4}}));
             let ([(_, edit)], [(_, field, sum)]) = (&edits[..], &sums[..]) else { panic!("{edits:?} {sums:?}") };
             bed.devices[DESK].put_back_count(rice, edit.clone(), field, *sum).unwrap();
@@ -454,12 +456,12 @@ mod tests {
         let guest = |age: u8, bed: u8| json!({"guest/1": {"name": "Lina Haddad", "age": age, "bed": bed}});
         let (mut bed, roster) = vandalised(guest(7, 1), json!({"set": guest(37, 1)}));
         bed.edit(DESK, roster, json!({"set": guest(37, 2)}));
-        undo(&mut bed);
+        undo(&mut bed, PHONE);
         assert_eq!(bed.read(DESK, roster).unwrap().value("guest/1"), Some(&guest(7, 2)["guest/1"]));
 
         // Staff may enter the same age themselves.
         bed.edit(DESK, roster, json!({"set": guest(37, 2)}));
-        let again = plan(&mut bed);
+        let again = plan(&mut bed, PHONE);
         assert!(again.edits.is_empty() && again.by_hand.is_empty());
     }
 
@@ -468,6 +470,36 @@ mod tests {
         let guest = |bed: u8| json!({"set": {"guest/1": {"name": "Lina Haddad", "age": 37, "bed": bed}}});
         let (mut bed, roster) = vandalised(json!({"place": "Hall"}), guest(1));
         bed.edit(DESK, roster, guest(2));
-        assert_eq!(undo(&mut bed).by_hand, [(roster, "guest/1".to_owned())]);
+        assert_eq!(undo(&mut bed, PHONE).by_hand, [(roster, "guest/1".to_owned())]);
+    }
+
+    #[test]
+    fn an_amount_does_not_correct_a_thiefs_count() {
+        let stolen = json!({"set": {"quantity": 5000, "unit": "g"}});
+        let (mut bed, rice) = vandalised(json!({"quantity": 100, "unit": "kg"}), stolen);
+        bed.edit(DESK, rice, json!({"set": {"unit": "kg"}, "add": {"quantity": -3}}));
+        undo(&mut bed, PHONE);
+        assert_eq!(bed.read(DESK, rice).unwrap().value("quantity"), Some(&json!(97)));
+    }
+
+    #[test]
+    fn undoing_two_thieves_by_turns_ends_with_the_honest_value() {
+        let mut bed = Testbed::new(&[Shelter, Handheld, Handheld]);
+        let reports: Vec<_> = (0..16).map(|_| bed.create(DESK, json!({"status": "missing"}))).collect();
+        // Each bit of a report's number says which phone makes that edit to it.
+        for (bit, phone) in (0..4).flat_map(|bit| [(bit, 1), (bit, 2)]) {
+            bed.meet(phone, DESK);
+            for (_, &report) in reports.iter().enumerate().filter(|(number, _)| 1 + (number >> bit & 1) == phone) {
+                bed.read(phone, report);
+                bed.edit(phone, report, json!({"set": {"status": format!("false {bit}")}}));
+            }
+            bed.meet(phone, DESK);
+        }
+        let undone = [1, 2, 1, 2, 1, 2, 1].map(|phone| undo(&mut bed, phone).edits.len());
+        assert_eq!(undone[5..], [0, 0]);
+        for report in reports {
+            let status = &bed.read(DESK, report).unwrap().fields["status"];
+            assert_eq!(Vec::from_iter(status.iter().map(|it| &it.value)), ["missing"]);
+        }
     }
 }
