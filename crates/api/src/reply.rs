@@ -122,7 +122,18 @@ pub enum Reading {
         /// of the record: it may have shown a fuller one before.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         own_edits: Option<Edit>,
+        /// Each of those edits, the earliest first.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        own_writes: Vec<OwnWrite>,
     },
+}
+
+/// An edit that this device made to a record of which it has no copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct OwnWrite {
+    #[schema(value_type = Id)]
+    pub update: UpdateId,
+    pub age: Age,
 }
 
 impl Reading {
@@ -219,6 +230,9 @@ pub struct Age {
 pub struct ValueView {
     /// For a count, with every amount added. Null for a removal.
     pub value: Value,
+    /// For a count that amounts have changed: the number that it was set to, or 0 if it was unset.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub counted: Option<i64>,
     /// The field was unset, concurrently with its other values.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub removed: bool,

@@ -27,7 +27,7 @@ impl Desk {
     }
 
     pub fn read(&self, id: RecordId) -> Reading {
-        let nothing = Reading::UnavailableHere { own_edits: Default::default() };
+        let nothing = Reading::UnavailableHere { own_edits: None, own_writes: Vec::new() };
         self.creates.get(&id).map_or(nothing, |create| Reading::Whole(view(id, create)))
     }
 
@@ -49,7 +49,16 @@ impl Desk {
 
 fn view(id: UpdateId, create: &Update) -> RecordView {
     let shown = |value| {
-        vec![ValueView { value, removed: false, by: Some(id), device: None, at: 0, revoked: false, by_shelter: false }]
+        vec![ValueView {
+            value,
+            counted: None,
+            removed: false,
+            by: Some(id),
+            device: None,
+            at: 0,
+            revoked: false,
+            by_shelter: false,
+        }]
     };
     RecordView {
         camp: None,

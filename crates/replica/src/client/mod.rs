@@ -1,6 +1,7 @@
 //! Clients' requests. Most take a question to the hub first, and none waits long for it.
 
 mod carrying_on;
+mod counts;
 mod glimpses;
 mod horizon;
 mod marks;
@@ -184,9 +185,6 @@ impl Replica {
         self.clients.vouched_for |= self.upstream != Some(LOCAL);
         if let Answer::Known(known) = &answer {
             return self.take_known(number, known);
-        }
-        if let Answer::Horizon(changes) = answer {
-            return self.take_horizon(changes);
         }
         if let Answer::Vouched = answer {
             let token = self.clients.pending.get_mut(&number).and_then(|pending| pending.token.as_mut());
