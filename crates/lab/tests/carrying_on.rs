@@ -522,6 +522,8 @@ fn an_edit_with_a_marker_is_refused_unless_it_is_a_true_copy_of_a_held_back_edit
         ("s1", ana, Edit { unset: vec!["name".into()], ..again.clone() }),
         ("s1", ana, Edit { seen: Some(vec![shown]), ..again.clone() }),
         ("s1", shown, again.clone()),
+        ("s1", shown, Edit { unset: vec![format!("again/{}", held.update)], ..Edit::default() }),
+        ("s1", shown, Edit { add: [(format!("again/{}", held.update), 1)].into(), ..Edit::default() }),
         ("h3", ana, again.clone()),
     ];
     for (device, record, edit) in forgeries {

@@ -52,7 +52,7 @@ impl Replica {
     /// A marker lets a write fall with another, so a client may set one only by sending the `again` of a write that is
     /// stranded or held back here.
     pub(crate) fn check_markers(&self, record: RecordId, edit: &Edit) -> Result<(), Refusal> {
-        let fields = edit.set.keys().chain(edit.keep.keys()).chain(&edit.unset);
+        let fields = edit.set.keys().chain(edit.keep.keys()).chain(edit.add.keys()).chain(&edit.unset);
         self.check_is_copy(fields, edit.key.as_deref(), |original| self.is_copy_of(original, record, edit))
     }
 
