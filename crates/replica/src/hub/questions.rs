@@ -95,9 +95,9 @@ impl Replica {
             Query::Nothing | Query::Keep(_) | Query::Horizon => Answer::Nothing,
             Query::Vouch(_) => Answer::Vouched,
             Query::Known => Answer::Known(Known::by(&self.log)),
-            Query::Read { record: id, kept_with, fetch } => {
+            Query::Read { record: id, kept_with, gathered, fetch } => {
                 let record = self.index.showable(disk, *id);
-                let except = kept_with.as_deref().unwrap_or_default();
+                let except = &[kept_with.as_deref().unwrap_or_default(), gathered].concat();
                 let bodies = record.as_ref().map(|record| self.bodies_of(record, except)).unwrap_or_default();
                 let lacks =
                     |record: &Record| record.bodies().keys().any(|id| !bodies.contains_key(id) && !except.contains(id));
@@ -113,6 +113,13 @@ impl Replica {
             }
             Query::Links(entries) => Answer::Links(self.links_in_index(&entries[..entries.len().min(MAX_LINKS_ASKED)])),
             Query::Marks { known } => Answer::Marks(self.marks_in_index(*known)),
+            Query::Custody { record, writer, known } => {
+                if self.are_custodied(*record, *writer, known) {
+                    Answer::Custodied
+                } else {
+                    Answer::Nothing
+                }
+            }
             Query::List(list) => {
                 let (records, next) = self.index.list(disk, list.kind, list.after, limit(list.limit));
                 shortened(Answer::Page { records, next, scope }, MAX_ANSWER_BYTES)
