@@ -18,6 +18,8 @@ use crate::{GUEST, RecordId, UpdateId};
 pub const WITHHELD: &str = "withheld";
 /// A list that holds the name under which an entry was marked, for devices that no longer have its record.
 pub const WITHHELD_AS: &str = "withheld/as";
+/// A guest's mark: who they were when they checked out, as a `LeftAs`.
+pub const LEFT_AS: &str = "left-as";
 /// Followed by another entry's id: whether that entry is the same person.
 pub const SAME: &str = "same/";
 /// Followed by the name of a field that the same update puts back: the `Stamp` of the value's first writing.
@@ -32,6 +34,15 @@ pub const MAX_LINKS_LISTED: usize = 10_000;
 const OF_GUEST: &str = "of/";
 /// No device writes this much, so no record has this id.
 const NO_RECORD: RecordId = RecordId { writer: Writer { device: DeviceId(0), incarnation: 0 }, seq: u32::MAX };
+
+/// A check-out removes a guest's value. This is what must outlast it, so that they can still be found and protected.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct LeftAs {
+    pub names: Vec<String>,
+    pub age: String,
+    pub sex: String,
+}
 
 /// Written as the record's id, followed for a guest by a dot and the guest's.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -57,6 +57,16 @@ impl Age {
         }
     }
 
+    /// Text that `of` reads back as this age.
+    pub fn to_text(self) -> String {
+        match self {
+            Self::Unknown => String::new(),
+            Self::Unclear => "?".into(),
+            Self::Years(lowest, highest) if lowest < highest => format!("{lowest}-{highest}"),
+            Self::Years(years, _) => years.to_string(),
+        }
+    }
+
     pub fn lowest(self) -> Option<u32> {
         if let Self::Years(lowest, _) = self { Some(lowest) } else { None }
     }

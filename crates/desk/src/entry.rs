@@ -5,7 +5,8 @@
 use std::collections::BTreeMap;
 
 use floodline_api::{
-    ALIAS, GUEST, Hit, Kind, RESTORED, RecordId, RecordView, Stamp, UpdateId, ValueView, is_explicit_false,
+    ALIAS, GUEST, Hit, Kind, LEFT_AS, LeftAs, RESTORED, RecordId, RecordView, Stamp, UpdateId, ValueView, WITHHELD_AS,
+    is_explicit_false,
 };
 pub use floodline_api::{EntryId, SAME, WITHHELD};
 use serde::Deserialize;
@@ -13,7 +14,8 @@ use serde::Deserialize;
 use crate::age::Age;
 use crate::device::Device;
 use crate::fields::{field, is_disputed, text};
-use crate::imported::Imported;
+use crate::imported::{AS_FILED, Imported, NEWS};
+use crate::news::CLOCKS_AGREE_WITHIN_S;
 use crate::problem::{Outcome, Problem};
 
 /// The time, in RFC 3339, after which a record is hidden.
@@ -22,6 +24,12 @@ pub const EXPIRES: &str = "expires";
 pub const SOURCE_DATE: &str = "source_date";
 /// Written with a status: the labels of the accounts that its writer had been shown, and that it is later than.
 pub const FOLLOWS: &str = "follows";
+/// Written with a place: the label of the status that its writer had been shown.
+pub const PLACE_FOLLOWS: &str = "follows/place";
+/// Followed by `status` or `place`. Written when a dispute is settled: the `Stamp` of the value that was kept.
+pub const KEPT: &str = "kept/";
+/// The fields whose time is that of some news, which settling a dispute must not change.
+pub const DATED: [&str; 2] = ["status", "place"];
 /// A guest's mark: the `Stamp` of their check-in. A correction or a check-out replaces the value that would otherwise tell.
 pub const SINCE: &str = "since";
 /// A guest's mark, and a supply's field: what a spreadsheet had in its other columns.
@@ -98,6 +106,12 @@ pub struct Entry {
     pub left: Option<Stamp>,
     /// How other entries refer to this one's present status, in what they `follow`.
     pub label: String,
+    /// The labels of any concurrent statuses. Only an entry that follows them all is known to be later than this one.
+    pub other_labels: Vec<String>,
+    /// It says only that a family has no news yet: a report as it was filed, here or in another system.
+    pub is_as_filed: bool,
+    /// Its writer listed all the news that it `follows`, and so had not seen any other.
+    pub lists_what_it_follows: bool,
     pub follows: Vec<String>,
     pub about: Option<RecordId>,
     pub disputed: bool,
@@ -116,15 +130,32 @@ fn values<'a>(view: &'a RecordView, field: &str) -> impl Iterator<Item = &'a Val
     view.fields.get(field).into_iter().flatten().filter(|value| !value.removed)
 }
 
-/// When a value was written. If it has been put back after vandalism, that is when it was first written.
-fn stamp(view: &RecordView, field: &str, value: &ValueView) -> Option<Stamp> {
+/// When a value was written. If it has been put back after vandalism, or kept in a dispute, that is when it was first written.
+pub fn stamp(view: &RecordView, field: &str, value: &ValueView) -> Option<Stamp> {
     let restored = values(view, &format!("{RESTORED}{field}")).find(|it| it.by == value.by && it.by_shelter);
-    restored.and_then(|it| Stamp::deserialize(&it.value).ok()).or(Some(Stamp { at: value.at, by: value.by? }))
+    let own =
+        restored.and_then(|it| Stamp::deserialize(&it.value).ok()).or(Some(Stamp { at: value.at, by: value.by? }))?;
+    let kept = values(view, &format!("{KEPT}{field}")).find(|it| it.by == Some(own.by) && DATED.contains(&field));
+    kept.and_then(|it| Stamp::deserialize(&it.value).ok()).or(Some(own))
 }
 
 /// The update that first wrote a value.
 pub fn first_writer(view: &RecordView, field: &str, value: &ValueView) -> Option<UpdateId> {
     stamp(view, field, value).map(|stamp| stamp.by)
+}
+
+/// The values of a field that this update first wrote.
+fn written_by<'a>(view: &'a RecordView, field: &'a str, by: UpdateId) -> impl Iterator<Item = &'a ValueView> {
+    values(view, field).filter(move |value| first_writer(view, field, value) == Some(by))
+}
+
+/// How other entries refer to the status that this update wrote. An import writes each version's status again, so
+/// an imported one is named after its record, and after the last version that brought other news.
+fn label(view: &RecordView, by: UpdateId) -> String {
+    if written_by(view, SOURCE_DATE, by).all(|date| instant(&text(&date.value)).is_none()) {
+        return by.to_string();
+    }
+    view.value(NEWS).map_or_else(|| view.id.to_string(), |news| format!("{}~{}", view.id, text(news)))
 }
 
 /// Whether all of a field's values are as they were first logged, or as a shelter has corrected them.
@@ -199,6 +230,9 @@ impl Entry {
             clock: Clock::Unknown,
             left: guest.as_ref().and_then(|guest| view.departed.get(guest).copied()),
             label: id.to_string(),
+            other_labels: Vec::new(),
+            is_as_filed: false,
+            lists_what_it_follows: false,
             follows: Vec::new(),
             about: view.about.filter(|_| guest.is_none()),
             disputed: is_disputed(view, "place"),
@@ -210,6 +244,8 @@ impl Entry {
             imported: Imported::of(view).filter(|_| guest.is_none()),
             id,
         };
+        // What staff have found out since is not withdrawn with an entry that its source has only filed elsewhere.
+        entry.expired &= !entry.imported.as_ref().is_some_and(|it| it.is_merged && it.is_corrected);
         match &guest {
             Some(guest) => entry.fill_in_guest(view, guest),
             None => entry.fill_in_record(view),
@@ -230,9 +266,25 @@ impl Entry {
         self.sex = undisputed(values().map(|value| text(&value.value["sex"])));
         self.disputed |= is_disputed(view, guest);
         self.has_trusted_traits = is_trusted(view, guest);
+        if !is_here {
+            self.fill_in_departed(view);
+        }
         if let Some(Stamp { at, by }) = check_in(view, &self.id) {
             (self.at, self.clock) = (at, Clock::Writer(by));
         }
+    }
+
+    /// A guest who was checked out through the API, or by an earlier release, has no `LEFT_AS`.
+    fn fill_in_departed(&mut self, view: &RecordView) {
+        let mark = self.id.mark(LEFT_AS);
+        let left_as: Vec<_> = values(view, &mark).filter_map(|it| LeftAs::deserialize(&it.value).ok()).collect();
+        let marked_as = values(view, &self.id.mark(WITHHELD_AS)).map(|name| text(&name.value[0]));
+        self.names = distinct(left_as.iter().flat_map(|it| it.names.clone()).chain(marked_as));
+        let ages: Vec<_> = left_as.iter().map(|it| it.age.clone().into()).collect();
+        self.ages = if view.pending.contains(&mark) { Age::Unclear } else { Age::of(ages.iter()) };
+        self.sex = undisputed(left_as.into_iter().map(|it| it.sex));
+        // Whoever checked them out only copied what the roster said, which anybody may have written.
+        self.has_trusted_traits = false;
     }
 
     fn fill_in_record(&mut self, view: &RecordView) {
@@ -256,21 +308,30 @@ impl Entry {
         let original = view.fields.values().flatten().find(|value| value.by == Some(view.id));
         let original = original.map(|value| Stamp { at: value.at, by: view.id });
         let Some(Stamp { at, by }) = stamps("status").max_by_key(|stamp| stamp.at).or(original) else { return };
-        let is_earlier = |place: Stamp| match place.by.writer.device == by.writer.device {
-            true => place.by.seq < by.seq,
-            false => place.by == view.id || place.at <= at,
-        };
-        self.place_is_stale =
-            self.source == Source::Report && self.status() != "missing" && stamps("place").any(is_earlier);
-        let written_with_it =
-            |field| values(view, field).filter(move |value| first_writer(view, field, value) == Some(by));
-        if let Some(date) = written_with_it(SOURCE_DATE).find_map(|date| instant(&text(&date.value))) {
-            (self.at, self.clock) = (date, Clock::Foreign);
-        } else {
-            (self.at, self.clock, self.label) = (at, Clock::Writer(by), by.to_string());
-        }
+        let written_with_it = |field| written_by(view, field, by);
+        let date = written_with_it(SOURCE_DATE).find_map(|date| instant(&text(&date.value)));
+        (self.at, self.clock) = date.map_or((at, Clock::Writer(by)), |date| (date, Clock::Foreign));
+        self.label = label(view, by);
+        let others = stamps("status").filter(|other| other.by != by);
+        self.other_labels = others.map(|other| label(view, other.by)).collect();
         self.follows =
             written_with_it(FOLLOWS).filter_map(|value| value.value.as_array()).flatten().map(text).collect();
+        self.lists_what_it_follows = !self.follows.is_empty();
+        let is_filed = match self.source {
+            Source::Report => self.label == view.id.to_string(),
+            _ => written_with_it(AS_FILED).next().is_some(),
+        };
+        self.is_as_filed = is_filed && self.status() == "missing";
+
+        // A place is where the person now is only if its writer had seen this status.
+        let is_stale = |place: Stamp| match written_by(view, PLACE_FOLLOWS, place.by).next() {
+            _ if place.by == by => false,
+            Some(followed) => followed.value[0] != *self.label,
+            None if place.by.writer.device == by.writer.device => place.by.seq < by.seq,
+            None => place.by == view.id || place.at <= at.saturating_add(CLOCKS_AGREE_WITHIN_S),
+        };
+        self.place_is_stale =
+            self.source == Source::Report && self.status() != "missing" && stamps("place").any(is_stale);
     }
 
     /// It may have expired.
@@ -313,6 +374,17 @@ impl Entry {
             [status] => status,
             _ => DISPUTED,
         }
+    }
+
+    /// The labels that an entry lists in what it `follows`, if its writer has been shown this one.
+    pub fn labels(&self) -> impl Iterator<Item = String> {
+        let check_out = self.left.map(|left| left.by.to_string());
+        [self.label.clone()].into_iter().chain(self.other_labels.clone()).chain(check_out)
+    }
+
+    /// What it says has become of its person, for comparing with what it or another said.
+    pub fn news(&self) -> String {
+        format!("{} at {}", self.statuses.join(OR), self.place)
     }
 
     /// Whether any of its concurrent statuses is this one.

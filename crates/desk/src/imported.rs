@@ -6,9 +6,10 @@
 
 use std::cmp::{Ordering, Reverse};
 
-use floodline_api::{EntryId, IMPORT_KEY, RESTORED, RecordView, UpdateId};
+use floodline_api::{DeviceId, EntryId, IMPORT_KEY, Kind, RESTORED, RecordView, UpdateId};
+use serde::{Deserialize, Serialize};
 
-use crate::entry::{Entry, SOURCE_DATE, first_writer, instant};
+use crate::entry::{EXPIRES, Entry, SOURCE_DATE, first_writer, instant};
 use crate::fields::{field, seen};
 
 /// The `source_date` of a person's latest version. That of the first stays as the time of "missing".
@@ -17,11 +18,31 @@ pub const LATEST_DATE: &str = "pfif/date";
 pub const REVISED: &str = "pfif/revised";
 /// A list that holds the id of the entry that this is a copy of.
 pub const COPY_OF: &str = "pfif/copy";
+/// For what a shelter exported: its `Edition`.
+pub const EDITION: &str = "pfif/edition";
+/// Stands for the last version of a note that changed its status or its place. The first version has none.
+pub const NEWS: &str = "pfif/news";
+/// Written with the status of a note that says only that its author has no news yet.
+pub const AS_FILED: &str = "pfif/filed";
+/// The `Digests` of the version that was last imported.
+pub const DIGESTS: &str = "pfif/digests";
+/// The position of an entry's own expiry among its digests.
+pub const EXPIRY_DIGEST: usize = 8;
+
+/// Orders the exports of one shelter without its clock, or those of the writers.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Edition {
+    pub fleet: u64,
+    pub device: DeviceId,
+    /// How many updates the person's records had there. It never falls.
+    pub updates: u64,
+}
 
 #[derive(Clone, Copy, Debug)]
 pub struct Version {
     pub date: Option<i64>,
     pub revised: Option<i64>,
+    pub edition: Option<Edition>,
 }
 
 impl Version {
@@ -31,15 +52,26 @@ impl Version {
         Self {
             date: date(LATEST_DATE).or(date(SOURCE_DATE)),
             revised: values(REVISED).filter_map(|it| it.as_i64()).max(),
+            edition: values(EDITION).filter_map(|it| Edition::deserialize(it).ok()).max_by_key(|it| it.updates),
         }
     }
 
     /// A note's date is that of its news, which a correction or a verdict does not change. So `revised` comes first.
     pub fn compare(self, other: Self) -> Ordering {
+        if let Some((ours, theirs)) =
+            self.editions(other).filter(|(a, b)| a.device == b.device && a.updates != b.updates)
+        {
+            return ours.updates.cmp(&theirs.updates);
+        }
         match (self.revised, other.revised) {
             (Some(ours), Some(theirs)) => ours.cmp(&theirs),
             _ => (self.date, self.revised).cmp(&(other.date, other.revised)),
         }
+    }
+
+    /// Both editions, if they are from one fleet.
+    pub fn editions(self, other: Self) -> Option<(Edition, Edition)> {
+        self.edition.zip(other.edition).filter(|(ours, theirs)| ours.fleet == theirs.fleet)
     }
 
     pub fn time(self) -> Option<i64> {
@@ -55,11 +87,22 @@ pub struct Imported {
     /// Somebody has changed its status or its place since.
     pub is_corrected: bool,
     pub copy_of: Option<EntryId>,
+    /// A Floodline desk has withdrawn this person, or this note's person, because they proved to be another.
+    pub is_merged: bool,
+    /// A Floodline desk has withdrawn this note, because it proved to be about somebody else.
+    pub is_retracted: bool,
 }
 
 impl Imported {
     pub fn of(view: &RecordView) -> Option<Self> {
+        // An export dates what it withdraws at the start of 1970. A note may only have inherited that from its person.
+        let is_withdrawn = view.fields.contains_key(REVISED) && instant(&field(view, EXPIRES)) == Some(0);
+        let digests = view.value(DIGESTS).and_then(|digests| digests[0].as_str()).unwrap_or_default();
+        let has_own_expiry = digests.split('.').nth(EXPIRY_DIGEST).is_some_and(|digest| !digest.is_empty());
+        let is_retracted = is_withdrawn && view.kind == Some(Kind::Sighting) && has_own_expiry;
         Some(Self {
+            is_merged: is_withdrawn && !is_retracted,
+            is_retracted,
             by_shelter: view.fields.get(IMPORT_KEY)?.iter().all(|value| value.by_shelter),
             key: field(view, IMPORT_KEY),
             version: Version::of(view),

@@ -6,11 +6,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::entry::{Clock, DISPUTED, Entry, Source};
 
 /// Two devices' clocks are trusted to be less than this far apart. A wrong time zone is the usual mistake.
-const CLOCKS_AGREE_WITHIN_S: i64 = 14 * 3600;
+pub const CLOCKS_AGREE_WITHIN_S: i64 = 14 * 3600;
 /// A time further than this in the future comes from a wrong clock.
 const FUTURE_S: i64 = 600;
-/// So that the list of labels travels with a record's summary.
-const MAX_FOLLOWED: usize = 5;
+/// So that the list of labels travels with a record's summary. Each takes three more characters than its own.
+const MAX_FOLLOWS_CHARS: usize = 158;
 
 /// The entries that are confirmed to be one person's.
 pub struct Person {
@@ -25,6 +25,7 @@ fn is_dated_later(one: &Entry, other: &Entry, now: i64) -> bool {
     if ends(one, other) || ends(other, one) {
         return ends(one, other);
     }
+    let is_about_it = one.about.is_some_and(|about| other.id == about.into());
     match (one.clock, other.clock) {
         (Clock::Unknown, _) | (_, Clock::Unknown) => false,
         (Clock::Writer(a), Clock::Writer(b)) if a.writer.device == b.writer.device && a.seq != b.seq => {
@@ -32,10 +33,12 @@ fn is_dated_later(one: &Entry, other: &Entry, now: i64) -> bool {
             a.seq > b.seq && (a.writer == b.writer || one.at >= other.at)
         }
         _ if one.at > now.saturating_add(FUTURE_S) => false,
+        // An export gives one date to notes whose order is not known.
+        (Clock::Foreign, Clock::Foreign) if other.source == Source::Sighting => one.at > other.at,
         // A report as it was filed says only that the family had no news yet.
-        _ if is_as_filed(other) && !one.says("missing") => one.at >= other.at,
+        _ if other.is_as_filed && !one.says("missing") => one.at >= other.at,
         // The answer does not say which of the entry's statuses its writer had seen.
-        _ if one.about.is_some_and(|about| other.id == about.into()) && one.at > other.at => true,
+        _ if is_about_it && !one.lists_what_it_follows && one.at > other.at => true,
         (Clock::Foreign, Clock::Foreign) => one.at > other.at,
         _ => one.at > other.at.saturating_add(CLOCKS_AGREE_WITHIN_S),
     }
@@ -44,19 +47,16 @@ fn is_dated_later(one: &Entry, other: &Entry, now: i64) -> bool {
 /// A stay is not one moment. It answers a report that was filed during it, and its end is the end of any sighting
 /// that was logged at the same place meanwhile. It says nothing of other news from that time.
 fn ends(guest: &Entry, other: &Entry) -> bool {
-    let Some(left) = guest.left else { return guest.status() == "sheltered" && is_as_filed(other) };
+    let Some(left) = guest.left else { return guest.status() == "sheltered" && other.is_as_filed };
     let is_before_it = match other.clock {
+        _ if other.follows.contains(&left.by.to_string()) => false,
         Clock::Writer(by) if by.writer == left.by.writer => by.seq < left.by.seq,
         _ => other.at <= left.at || other.follows.contains(&guest.label),
     };
     let is_there = other.source == Source::Sighting
         && other.status() == "alive"
         && other.place.to_lowercase() == guest.place.to_lowercase();
-    is_before_it && (is_as_filed(other) || is_there)
-}
-
-fn is_as_filed(entry: &Entry) -> bool {
-    entry.source == Source::Report && entry.status() == "missing" && entry.label == entry.id.to_string()
+    is_before_it && (other.is_as_filed || is_there)
 }
 
 /// A sighting at a guest's shelter may have been logged in answer to their check-in, and yet their check-out ends it.
@@ -76,7 +76,9 @@ fn followed(entries: &[Entry], positions: &BTreeMap<&str, usize>, start: usize) 
     let (mut reached, mut next) = (BTreeSet::new(), vec![start]);
     while let Some(at) = next.pop() {
         for label in &entries[at].follows {
-            let earlier = positions.get(&**label).copied();
+            let saw_all =
+                |it: &usize| entries[*it].other_labels.iter().all(|label| entries[at].follows.contains(label));
+            let earlier = positions.get(&**label).copied().filter(saw_all);
             next.extend(earlier.filter(|&earlier| earlier != start && reached.insert(earlier)));
         }
     }
@@ -95,7 +97,9 @@ impl Person {
         let has_news = |at: &usize| entries[*at].status() != "unknown" && !is_duplicate[*at];
         // An answer to one import of a person or a note is an answer to every other.
         let stands_for = |one: usize, at: usize| {
-            one == at || (entries[at].is_as_imported() && entries[at].is_twin_of(&entries[one]))
+            let (twin, entry) = (&entries[one], &entries[at]);
+            let has_later_news = entry.supersedes(twin) && entry.news() != twin.news();
+            one == at || (entry.is_as_imported() && entry.is_twin_of(twin) && !has_later_news)
         };
         let answered: BTreeSet<_> = all.clone().filter(has_news).flat_map(|later| followed[later].clone()).collect();
         let is_answered = |at: usize| is_duplicate[at] || answered.iter().any(|&one| stands_for(one, at));
@@ -142,7 +146,12 @@ impl Person {
 
     /// What a new account says that it `follows`, if its writer was shown this person.
     pub fn labels(&self) -> Vec<String> {
-        self.entries.iter().take(MAX_FOLLOWED).map(|entry| entry.label.clone()).collect()
+        let mut chars = 0;
+        let fits = |label: &String| {
+            chars += label.len() + 3;
+            chars <= MAX_FOLLOWS_CHARS
+        };
+        self.entries.iter().flat_map(Entry::labels).take_while(fits).collect()
     }
 
     /// The report if there is one, because a family spells the name best.

@@ -4,11 +4,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{MAX_LINKS_ASKED, MAX_LINKS_LISTED, RecordId, RecordView, UpdateId, Written};
+use floodline_api::{LEFT_AS, LeftAs, MAX_LINKS_ASKED, MAX_LINKS_LISTED, RecordId, RecordView, UpdateId, Written};
 
 use crate::device::Device;
 use crate::entry::{Entry, EntryId, SAME, SINCE, Source, Verdict, check_in};
-use crate::fields::setting;
+use crate::fields::{seen, setting};
+use crate::imported::Imported;
 use crate::news::Person;
 use crate::problem::Outcome;
 
@@ -111,13 +112,39 @@ impl Graph {
     /// Nothing if it has expired, or is a note about somebody who has.
     pub fn shown(&self, id: &EntryId) -> Option<&Entry> {
         let entry = self.get(id).filter(|entry| !self.has_expired(entry))?;
-        let subject = entry.about.and_then(|about| self.get(&about.into()));
-        let has_lapsed = subject.is_some_and(|it| self.has_expired(it) && entry.verdict_on(it) == Some(Verdict::Same));
-        (!has_lapsed).then_some(entry)
+        let Some(subject) = self.subject(entry).filter(|subject| self.has_expired(subject)) else { return Some(entry) };
+        // An export that withdraws an entry after a verdict does not withdraw what staff here have logged about it.
+        let is_own_news =
+            !entry.is_as_imported() && self.is_withdrawn_as(subject, |it| it.is_merged || it.is_retracted);
+        let is_confirmed_for = |other: &Entry| {
+            other.source != Source::Sighting
+                && !self.has_expired(other)
+                && entry.verdict_on(other) == Some(Verdict::Same)
+                && !entry.is_as_imported()
+        };
+        (is_own_news || self.neighbours(id).filter_map(|id| self.get(id)).any(is_confirmed_for)).then_some(entry)
+    }
+
+    /// The entry that this one was logged in answer to, unless a verdict has overruled that.
+    fn subject(&self, entry: &Entry) -> Option<&Entry> {
+        self.get(&entry.about?.into()).filter(|subject| entry.verdict_on(subject) == Some(Verdict::Same))
     }
 
     fn has_expired(&self, entry: &Entry) -> bool {
         entry.expired || self.neighbours(&entry.id).filter_map(|id| self.get(id)).any(|twin| twin.withdraws(entry))
+    }
+
+    /// Whether an entry, or a twin that withdraws it, was withdrawn in this way.
+    fn is_withdrawn_as(&self, entry: &Entry, way: fn(&Imported) -> bool) -> bool {
+        let twins = self.neighbours(&entry.id).filter_map(|id| self.get(id)).filter(|twin| twin.withdraws(entry));
+        twins.chain([entry]).filter_map(|it| it.imported.as_ref()).any(way)
+    }
+
+    /// An entry whose links make one person. One that its source has merged into another is hidden, but still joins.
+    fn joining(&self, id: &EntryId) -> Option<&Entry> {
+        let is_merged = |entry: &Entry| self.is_withdrawn_as(entry, |it| it.is_merged);
+        let joins = |it: &&Entry| is_merged(it) || (!self.has_expired(it) && self.subject(it).is_some_and(is_merged));
+        self.shown(id).or_else(|| self.get(id).filter(joins))
     }
 
     /// The entries that this one is, or once was, directly linked to.
@@ -157,7 +184,7 @@ impl Graph {
     pub fn person(&self, id: &EntryId) -> Option<Person> {
         self.shown(id)?;
         let pair = |one: &EntryId, other: &EntryId| {
-            self.shown(one).zip(self.shown(other)).filter(|(a, b)| a.verdict_on(b) == Some(Verdict::Same))
+            self.joining(one).zip(self.joining(other)).filter(|(a, b)| a.verdict_on(b) == Some(Verdict::Same))
         };
         let linked = self.reach(id, |one, other| pair(one, other).is_some());
         let pairs = linked.iter().flat_map(|one| self.neighbours(one).filter_map(|other| pair(one, other)));
@@ -179,7 +206,7 @@ impl Graph {
             }
         }
         let group = &groups[position(&groups, id.clone())?];
-        Some(Person::new(group.iter().copied().cloned().collect(), self.now))
+        Some(Person::new(group.iter().filter_map(|entry| self.shown(&entry.id)).cloned().collect(), self.now))
     }
 
     /// The people of these entries, once each, in the order of their first entries.
@@ -239,4 +266,17 @@ pub async fn keep_check_in(device: &Device, entry: &EntryId) -> Outcome<()> {
         device.edit(entry.record, setting(field, serde_json::json!(check_in)), Vec::new(), key).await?;
     }
     Ok(())
+}
+
+/// Notes who a guest is, since a check-out removes their value. Call it just before one.
+pub async fn keep_identity(device: &Device, entry: &EntryId) -> Outcome<()> {
+    let (Some(guest), Some(view)) = (entry.guest_field(), device.read(entry.record).await?) else { return Ok(()) };
+    let Some(known) = Entry::even_if_expired(entry.clone(), &view, 0).filter(|_| view.fields.contains_key(&guest))
+    else {
+        return Ok(());
+    };
+    let (field, left_as) =
+        (entry.mark(LEFT_AS), LeftAs { age: known.ages.to_text(), names: known.names, sex: known.sex });
+    let seen = seen(&view, |name| name == field);
+    device.edit(entry.record, setting(field, serde_json::json!(left_as)), seen, crate::random_text()).await.map(drop)
 }

@@ -1,6 +1,6 @@
 //! Standing searches. They stay on this device, and run again whenever news arrives.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -50,6 +50,9 @@ pub struct Watch {
 pub struct Match {
     pub entry: EntryId,
     pub verdict: Option<bool>,
+    /// What the entry last said. If a confirmed one says something else, it calls for attention again.
+    #[serde(default)]
+    pub news: Option<String>,
 }
 
 impl Watch {
@@ -175,16 +178,22 @@ async fn run(device: &Device, id: String, watch: Watch) -> Outcome<()> {
             change(device, id.clone(), |watch| watch.iter_mut().for_each(|it| it.has_asked_a_shelter = true)).await?;
         }
     }
-    // Whatever is linked to the report comes first, under any name.
-    let graph = Graph::around(device, report.iter().cloned().collect(), now).await?;
-    let mut fitting = Vec::new();
+    // Whatever is linked to the report, or to a confirmed match, comes first, under any name.
+    let mut graph = Graph::around(device, report.iter().cloned().collect(), now).await?;
+    let confirmed = watch.matches.iter().filter(|found| found.verdict == Some(true)).map(|found| found.entry.clone());
+    let confirmed: BTreeSet<_> = confirmed.collect();
+    graph.look_up(device, confirmed.clone()).await?;
     let is_news = |entry: &Entry| entry.source != Source::Report || entry.statuses.iter().any(|it| it != "missing");
+    let is_rejected =
+        |entry: &Entry| report.as_ref().is_some_and(|it| it.verdict_on(entry) == Some(Verdict::Different));
     if let Some(report) = &report {
         follow_verdicts(device, &id, &watch, report, &graph).await?;
-        let linked = graph.possibly(&report.id).into_iter().filter_map(|id| graph.shown(id));
-        let linked = linked.filter(|entry| is_news(entry) && report.verdict_on(entry) != Some(Verdict::Different));
-        fitting.extend(linked.map(|entry| entry.id.clone()));
     }
+    let roots = report.as_ref().map_or_else(|| confirmed.iter().collect(), |report| vec![&report.id]);
+    let linked: Vec<_> = roots.into_iter().flat_map(|id| graph.possibly(id)).filter_map(|id| graph.shown(id)).collect();
+    let mut news: BTreeMap<_, _> = linked.iter().map(|entry| (entry.id.clone(), entry.news())).collect();
+    let mut fitting: Vec<_> =
+        linked.iter().filter(|it| is_news(it) && !is_rejected(it)).map(|it| it.id.clone()).collect();
     // The report may have been corrected since it was filed.
     let (names, ages, sex) = match &report {
         Some(report) => (report.names.clone(), report.ages, &report.sex),
@@ -192,21 +201,26 @@ async fn run(device: &Device, id: String, watch: Watch) -> Outcome<()> {
     };
     for name in &names {
         for hit in device.matches(name, true).await?.hits {
-            let fits = Entry::of_hit(&hit, now).filter(|entry| !entry.expired && is_news(entry)).is_some_and(|entry| {
-                match report.as_ref().and_then(|report| report.verdict_on(&entry)) {
+            let entry =
+                Entry::of_hit(&hit, now).filter(|entry| !entry.expired && is_news(entry)).filter(|entry| match report
+                    .as_ref()
+                    .and_then(|report| report.verdict_on(entry))
+                {
                     Some(verdict) => verdict != Verdict::Different,
                     None => entry.could_be(ages, sex, YEARS_OUT_FOR_A_STRANGER),
-                }
-            });
+                });
+            let fits = entry.is_some();
+            if let Some(entry) = entry {
+                news.entry(entry.id.clone()).or_insert_with(|| entry.news());
+            }
             // Of a lead only the name is known, and the name fits.
             fitting.extend((fits || hit.summary.is_none()).then(|| EntryId::of_field(hit.record, &hit.field)));
         }
     }
-    let mut known: BTreeSet<_> = watch.matches.into_iter().map(|found| found.entry).collect();
-    // A report is no match for itself.
-    known.extend(watch.report.map(EntryId::from));
+    let mut known: BTreeSet<_> = watch.matches.iter().map(|found| found.entry.clone()).collect();
     let arrivals: Vec<_> = fitting.into_iter().filter(|entry| known.insert(entry.clone())).collect();
-    if arrivals.is_empty() {
+    let has_changed = |found: &Match| news.get(&found.entry).is_some_and(|news| found.news.as_ref() != Some(news));
+    if arrivals.is_empty() && !watch.matches.iter().any(has_changed) {
         return Ok(());
     }
     for entry in arrivals.iter().take(FETCHES_A_ROUND) {
@@ -214,7 +228,14 @@ async fn run(device: &Device, id: String, watch: Watch) -> Outcome<()> {
     }
     let add = move |watch: &mut Option<Watch>| {
         let Some(watch) = watch else { return };
-        watch.matches.splice(0..0, arrivals.into_iter().map(|entry| Match { entry, verdict: None }));
+        watch.matches.splice(0..0, arrivals.into_iter().map(|entry| Match { entry, verdict: None, news: None }));
+        for found in &mut watch.matches {
+            let Some(news) = news.get(&found.entry) else { continue };
+            let earlier = found.news.replace(news.clone());
+            if found.verdict == Some(true) && earlier.is_some_and(|earlier| earlier != *news) {
+                found.verdict = None;
+            }
+        }
     };
     change(device, id, add).await
 }

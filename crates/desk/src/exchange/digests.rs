@@ -21,6 +21,10 @@ pub fn digest(cell: &str) -> String {
     }
 }
 
+pub fn is_version_of(version: &str, fleet: &str) -> bool {
+    version.split('-').nth(2) == Some(fleet)
+}
+
 impl<const N: usize> Digests<N> {
     pub fn of(cells: [impl AsRef<str>; N]) -> Self {
         Self(cells.map(|cell| digest(cell.as_ref())))
@@ -37,13 +41,10 @@ impl<const N: usize> Digests<N> {
     }
 
     /// An exported row's `version`. It also names the updates behind the row, so that a later export is not taken for
-    /// a copy of an earlier one when their cells happen to be the same.
-    pub fn to_version(&self, updates: &[UpdateId]) -> String {
+    /// a copy of an earlier one when their cells happen to be the same, and ends with the mark of its fleet.
+    pub fn to_version(&self, updates: &[UpdateId], fleet: &str) -> String {
         let updates: Vec<_> = updates.iter().map(ToString::to_string).collect();
-        match updates.is_empty() {
-            true => self.to_text(),
-            false => format!("{}-{}", self.to_text(), digest(&updates.join(" "))),
-        }
+        format!("{}-{}-{fleet}", self.to_text(), digest(&updates.join(" ")))
     }
 
     /// The letter keeps a spreadsheet from taking it for a number.

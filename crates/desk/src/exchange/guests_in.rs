@@ -12,6 +12,7 @@ use tokio::sync::mpsc::Receiver;
 
 use super::digests::{Digests, digest};
 use super::history::{Ancestors, EDITED, History, IMPORTED, remember, stored};
+use super::notes::{self, Merged, SAID};
 use super::sheet::Row;
 use super::sheet_out::guest_notes;
 use super::{Fate, Import, label};
@@ -183,27 +184,26 @@ impl Listed {
         }
     }
 
-    /// What this row would make of one of a guest's cells.
-    fn over(&self, guest: &Guest, cell: &str) -> String {
-        match cell {
-            "notes" => {
-                let base = self.base(guest);
-                let was_in_file = |notes: &str| base.as_ref().is_some_and(|base| base.0[NOTED] == digest(notes));
-                let as_exported = || guest_notes(guest.roster, &guest.id, &guest.details.clone().unwrap_or_default());
-                let is_unchanged = self.row.is_exported() && was_in_file(&as_exported());
-                self.row.notes_over(&guest.current(cell), |notes| is_unchanged || was_in_file(notes))
-            }
-            _ => self.row.get(cell).into(),
-        }
+    /// What this row would make of a guest's notes.
+    fn notes(&self, guest: Option<&Guest>) -> Merged {
+        let Some(guest) = guest else { return notes::merge(&self.row, "", None, |_| false) };
+        let base = self.base(guest);
+        let was_in_file = |notes: &str| base.as_ref().is_some_and(|base| base.0[NOTED] == digest(notes));
+        let as_exported = || guest_notes(guest.roster, &guest.id, &guest.details.clone().unwrap_or_default());
+        let is_unchanged = self.row.is_exported() && was_in_file(&as_exported());
+        let said = notes::said(guest.roster, &guest.id);
+        notes::merge(&self.row, &guest.current("notes"), said, |notes| is_unchanged || was_in_file(notes))
     }
 
-    /// Whether this row's notes have been edited in an export, and cannot replace the guest's.
+    /// What this row would make of one of a guest's cells.
+    fn over(&self, guest: &Guest, cell: &str) -> String {
+        if cell == "notes" { self.notes(Some(guest)).notes } else { self.row.get(cell).into() }
+    }
+
+    /// Whether this row's notes have been edited in the file, and cannot replace the guest's.
     fn keeps_later_notes(&self, guest: &Guest) -> bool {
         let is_edited = || self.base(guest).is_some_and(|base| base.0[NOTED] != self.cells.0[NOTED]);
-        self.row.is_exported()
-            && self.row.has("notes")
-            && is_edited()
-            && self.over(guest, "notes") != self.row.get("notes")
+        self.row.has("notes") && is_edited() && self.notes(Some(guest)).keeps_others
     }
 
     /// The positions of the cells that this row would change.
@@ -276,6 +276,7 @@ impl Listed {
         for at in (0..CELLS.len()).filter(|&at| !self.row.has(CELLS[at])) {
             digests.0[at] = base.as_ref().map(|base| base.0[at].clone()).unwrap_or_default();
         }
+        edit.set.extend(self.notes(guest).said.map(|said| (id.mark(SAID), said)));
         let mark = self.mark(id);
         let stored = stored(&self.row, &digests, &import.id, &mark, None);
         remember(&mut edit, guest.map(|guest| guest.roster), &mark, stored);
@@ -372,7 +373,7 @@ impl Rosters<'_> {
     async fn rosters_of(&self, listed: &Listed) -> Outcome<(Vec<RecordView>, Vec<RecordView>)> {
         let place = label([listed.row.get("place")]);
         if let Some(id) = &listed.exported_from
-            && let Some(roster) = self.import.device.read(id.record).await?.filter(|it| it.kind == Some(Kind::Roster))
+            && let Some(roster) = self.import.source_of(&listed.row, id.record, Kind::Roster).await?
         {
             let is_as_exported = listed.as_exported.as_ref().is_some_and(|it| it.0[PLACE] == listed.cells.0[PLACE]);
             if is_as_exported || label([&*field(&roster, "place")]) == place {

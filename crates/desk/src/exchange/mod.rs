@@ -7,6 +7,7 @@ mod digests;
 mod download;
 mod guests_in;
 mod history;
+mod notes;
 mod pfif;
 mod pfif_in;
 mod pfif_out;
@@ -20,7 +21,7 @@ use std::sync::{Arc, MutexGuard, PoisonError};
 
 use axum::body::Body;
 use axum::http::StatusCode;
-use floodline_api::{RecordId, RecordView, Session};
+use floodline_api::{Kind, RecordId, RecordView, Session};
 use futures_util::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
@@ -113,6 +114,16 @@ impl Import {
     /// A record that is known to exist. Going on without it could write a second one.
     async fn read(&self, record: RecordId) -> Outcome<RecordView> {
         self.device.read(record).await?.ok_or_else(Problem::no_answer)
+    }
+
+    /// The record that a row's id names. If the row is from this fleet's own export, the record must be here, since
+    /// the row would otherwise make a second one.
+    async fn source_of(&self, row: &sheet::Row, record: RecordId, kind: Kind) -> Outcome<Option<RecordView>> {
+        let view = self.device.read(record).await?.filter(|view| view.kind == Some(kind));
+        if view.is_none() && digests::is_version_of(row.get("version"), &pfif::fleet_mark(&self.device)) {
+            return Err(Problem::invalid(say!("exchange.ahead_of_its_record")));
+        }
+        Ok(view)
     }
 
     /// Whether a record was made in this device's camp. Two camps may each have a "School".

@@ -12,6 +12,7 @@ use super::{Parsed, stopped_at};
 use crate::device::Device;
 use crate::entry::{CHECKED_OUT, OR};
 use crate::fingerprint;
+use crate::imported::Edition;
 use crate::problem::{Outcome, Problem};
 
 pub const HEAD: &str =
@@ -24,8 +25,6 @@ pub const OUR_DOMAIN: &str = "floodline.invalid/";
 pub const ON: &str = ".on.";
 /// The record's field for a foreign id. Its fingerprint, which is short enough to travel in a summary, is `IMPORT_KEY`.
 pub const FOREIGN_ID: &str = "pfif/id";
-/// The `Digests` of the version that was last imported.
-pub const DIGESTS: &str = "pfif/digests";
 /// For a note: its person's foreign id.
 pub const FOREIGN_PERSON: &str = "pfif/person";
 /// The fields that the desk has no use for, as one object, so that an export gives them back.
@@ -100,6 +99,9 @@ pub fn fleet_mark(device: &Device) -> String {
 pub struct Extra {
     /// When anything about the person last changed, in seconds since 1970.
     pub revised: Option<i64>,
+    /// Only a shelter gives one, since any other device may drop records.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub edition: Option<Edition>,
     /// The mark of the fleet that exported it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub fleet: Option<String>,
@@ -121,6 +123,12 @@ pub struct Extra {
     /// A note that has proved to be about somebody else.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_retracted: bool,
+    /// A note that stands for a report as it was filed.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_as_filed: bool,
+    /// For a person who is withdrawn because they have proved to be another: that other's id.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub merged_into: Option<String>,
     /// A person whom nobody has reported missing.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_only_seen: bool,

@@ -12,12 +12,14 @@ use tokio::sync::mpsc::Receiver;
 
 use super::digests::{Digests, digest};
 use super::pfif::{
-    DIGESTS, Element, FOREIGN_ID, FOREIGN_PERSON, FOREIGN_REST, SEXES, fleet_mark, our_status, source_of, their_status,
+    Element, FOREIGN_ID, FOREIGN_PERSON, FOREIGN_REST, SEXES, fleet_mark, our_status, source_of, their_status,
 };
 use super::{Fate, Import};
 use crate::entry::{EXPIRES, SAME, SOURCE_DATE, has_expired, instant, rfc_3339};
 use crate::fields::{field, is_disputed, seen, text};
-use crate::imported::{COPY_OF, LATEST_DATE, REVISED, Version, imports_of, is_as_imported};
+use crate::imported::{
+    AS_FILED, COPY_OF, DIGESTS, EDITION, EXPIRY_DIGEST, LATEST_DATE, NEWS, REVISED, Version, imports_of, is_as_imported,
+};
 use crate::problem::{Outcome, Problem};
 use crate::{fingerprint, random_text};
 
@@ -28,6 +30,8 @@ const MAX_ALIASES: usize = 8;
 /// The fields that a volunteer can correct, each with a digest of its own. They are stored, so their order cannot
 /// change. One more digest stands for all the rest.
 const CORRECTABLE: [&str; 9] = ["name", "age", "sex", "place", "status", "description", "text", "contact", EXPIRES];
+const PLACE: usize = 3;
+const STATUS: usize = 4;
 type Cells = Digests<{ CORRECTABLE.len() + 1 }>;
 /// What a note takes from its person.
 const INHERITED: [&str; 4] = ["name", "age", "sex", EXPIRES];
@@ -112,10 +116,20 @@ impl<'a> Incoming<'a> {
         let digests = Cells::of(std::array::from_fn(cell));
 
         let key = key(element.is_note, id);
-        let version = Version { date: instant(&get(&fields, SOURCE_DATE)), revised: element.extra.revised };
+        let version = Version {
+            date: instant(&get(&fields, SOURCE_DATE)),
+            revised: element.extra.revised,
+            edition: element.extra.edition,
+        };
         put(&mut fields, FOREIGN_ID, id);
         put(&mut fields, IMPORT_KEY, &key);
         fields.extend(version.revised.map(|revised| (REVISED.into(), revised.into())));
+        fields.extend(version.edition.map(|edition| (EDITION.into(), serde_json::json!(edition))));
+        // A dispute is exported as `information_sought` too, but a desk's export says which of its notes are reports.
+        let seeks_information = element.get("status") == "information_sought" && element.extra.revised.is_none();
+        if element.is_note && (element.extra.is_as_filed || seeks_information) {
+            fields.insert(AS_FILED.into(), true.into());
+        }
         fields.extend([(FOREIGN_REST.into(), Value::from_iter(rest)), (DIGESTS.into(), digests.to_value())]);
         let has_expired = instant(&get(&fields, EXPIRES)).is_some_and(|expiry| expiry <= now);
         Ok(Self { element, id, key, fields, digests, version, has_expired })
@@ -137,6 +151,15 @@ impl<'a> Incoming<'a> {
         }))
     }
 
+    /// Whether this version is dated before a record's and differs from it, though its device had more updates than the
+    /// one that exported that. A removed value or a slow clock can make a later version look earlier.
+    fn may_be_later_than(&self, view: &RecordView) -> bool {
+        let (stored, base) = (Version::of(view), Cells::all_in(view, DIGESTS).next());
+        self.version.compare(stored).is_lt()
+            && self.version.editions(stored).is_some_and(|(ours, theirs)| ours.updates > theirs.updates)
+            && base.as_ref().is_some_and(|base| *base != self.digests_over(Some(base)))
+    }
+
     /// The edit that brings a record to this version, and whether that changes what it says. Nothing if the record
     /// has this version or a later one. What a volunteer has corrected stays: alone if the file has not changed it,
     /// and beside the new value if it has.
@@ -156,7 +179,15 @@ impl<'a> Incoming<'a> {
         let mut set = subject.inherited.clone();
         set.extend(self.fields.clone());
         set.insert(DIGESTS.into(), digests.to_value());
-        let is_optional = |name: &&String| name.starts_with(ALIAS) || [REVISED, SOURCE_DATE].contains(&name.as_str());
+        let is_merger = |name: &str| {
+            let is_of_a_copy = view.value(COPY_OF).is_some_and(|source| name.ends_with(&text(&source[0])));
+            !self.element.is_note && name.starts_with(SAME) && is_as_imported(view, name) && !is_of_a_copy
+        };
+        let is_optional = |name: &&String| {
+            name.starts_with(ALIAS)
+                || is_merger(name)
+                || [REVISED, EDITION, AS_FILED, SOURCE_DATE].contains(&name.as_str())
+        };
         let optional = view.fields.keys().chain(&view.pending).filter(is_optional).map(String::as_str);
         let mut unset: BTreeSet<_> = optional.chain(CORRECTABLE).filter(|name| has(view, name)).collect();
         let mut leave = |name: &str| {
@@ -175,6 +206,11 @@ impl<'a> Incoming<'a> {
             }
         }
         if self.element.is_note {
+            // Whatever answered the note has not answered this version's news.
+            let news = |cells: &Cells| [PLACE, STATUS].map(|at| cells.0[at].clone()).join(" ");
+            if base.as_ref().is_some_and(|base| news(base) != news(&digests)) {
+                set.insert(NEWS.into(), fingerprint([&*news(&digests), &get(&self.fields, SOURCE_DATE)])[..6].into());
+            }
             // A record's `about` cannot change, so a note that has moved to another person says so as a verdict.
             let moved = view.about.zip(subject.records.first()).filter(|(about, _)| !subject.records.contains(about));
             if let Some((about, person)) = moved {
@@ -187,10 +223,11 @@ impl<'a> Incoming<'a> {
             set.extend(self.fields.get(SOURCE_DATE).map(|date| (LATEST_DATE.into(), date.clone())));
         }
         // What stays is written again, so that the next version can tell it from a volunteer's correction.
-        for name in unset.iter().copied().chain([FOREIGN_REST]).filter(|name| self.is_silent_on(name)) {
+        let stays = |name: &str| self.is_silent_on(name) && ![REVISED, EDITION].contains(&name) && !is_merger(name);
+        for name in unset.iter().copied().chain([FOREIGN_REST]).filter(|name| stays(name)) {
             set.extend(view.value(name).map(|value| (name.into(), value.clone())));
         }
-        unset.retain(|name| !set.contains_key(*name) && (*name == REVISED || !self.is_silent_on(name)));
+        unset.retain(|name| !set.contains_key(*name) && !stays(name));
         let edit = Edit { set, unset: unset.into_iter().map(String::from).collect(), ..Edit::default() };
         Some((edit, differs))
     }
@@ -220,6 +257,12 @@ impl People<'_> {
         let used = ["full_name", "description", "expiry_date", if sex.is_some() { "sex" } else { "" }];
         let mut incoming = Incoming::new(person, fields, &used, self.import.now)?;
         put(&mut incoming.fields, "status", if person.extra.is_only_seen { "unknown" } else { "missing" });
+        // What staff have logged about this person then belongs to the other.
+        if let Some(other) = &person.extra.merged_into
+            && let Some(other) = self.records_of(other).await?.first()
+        {
+            incoming.fields.insert(format!("{SAME}{}", other.id), true.into());
+        }
         self.write(incoming, &Subject::default()).await
     }
 
@@ -261,11 +304,7 @@ impl People<'_> {
         if self.last_subject.as_ref().is_some_and(|(last, _)| last == id) {
             return Ok(true);
         }
-        let key = key(false, id);
-        let views = match self.own_record(id).await? {
-            Some(own) => vec![own],
-            None => self.imported(&key).await?,
-        };
+        let (key, views) = (key(false, id), self.records_of(id).await?);
         let mut subject = Subject { records: views.iter().map(|view| view.id).collect(), ..Subject::default() };
         if let Some(view) = views.iter().max_by_key(|view| Version::of(view).time()) {
             subject
@@ -280,6 +319,13 @@ impl People<'_> {
         }
         self.last_subject = Some((id.into(), subject));
         Ok(true)
+    }
+
+    async fn records_of(&self, person: &str) -> Outcome<Vec<RecordView>> {
+        match self.own_record(person).await? {
+            Some(own) => Ok(vec![own]),
+            None => self.imported(&key(false, person)).await,
+        }
     }
 
     /// The record of this fleet that an id was made from, if it is here.
@@ -322,6 +368,9 @@ impl People<'_> {
         if is_ours && (incoming.element.is_note || incoming.version.date <= Version::of(first).date) {
             return Ok(self.leave_alone(&incoming, first));
         }
+        if views.iter().all(|view| incoming.may_be_later_than(view)) {
+            return Err(Problem::invalid(say!("exchange.may_be_older")));
+        }
         let mut fate = if incoming.has_expired { Fate::Expired } else { Fate::AlreadyHere };
         for view in &views {
             let Some((edit, differs)) = incoming.update(view, subject) else { continue };
@@ -343,7 +392,7 @@ impl People<'_> {
             if !incoming.element.is_note {
                 self.pass_to_notes(view, &edit, &incoming).await?;
             }
-            let seen = [imports_of(view), seen(view, |name| name == EXPIRES)].concat();
+            let seen = [imports_of(view), seen(view, |name| [EXPIRES, NEWS].contains(&name))].concat();
             device.edit(view.id, edit, seen, random_text()).await?;
         }
         Ok(fate)
@@ -376,7 +425,8 @@ impl People<'_> {
         if has_expired && !element.is_note {
             // Only enough is kept to stop an older file from bringing the person back.
             fields.retain(|name, _| {
-                [FOREIGN_ID, IMPORT_KEY, REVISED, SOURCE_DATE, EXPIRES, "status"].contains(&name.as_str())
+                [FOREIGN_ID, IMPORT_KEY, REVISED, EDITION, SOURCE_DATE, EXPIRES, "status"].contains(&name.as_str())
+                    || name.starts_with(SAME)
             });
         } else if !element.is_note && !fields.contains_key("name") && element.extra.revised.is_none() {
             return Err(lacks("full_name"));
@@ -419,7 +469,7 @@ impl People<'_> {
             let position = CORRECTABLE.iter().position(|it| *it == name);
             if name == EXPIRES {
                 // A note's digests are of what it said itself, and only a retraction has an expiry of its own.
-                let is_retracted = |own: Cells| position.is_some_and(|at| !own.0[at].is_empty());
+                let is_retracted = |own: Cells| !own.0[EXPIRY_DIGEST].is_empty();
                 return is_the_same && !Cells::all_in(note, DIGESTS).any(is_retracted);
             }
             let in_the_file = base.as_ref().zip(position);

@@ -8,6 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::{ALIAS, IMPORT_KEY, Kind, RecordId, RecordView};
+use floodline_fleet::Role;
 
 use super::download::{Download, Lack};
 use super::pfif::{
@@ -19,7 +20,7 @@ use crate::device::Device;
 use crate::entry::{DISPUTED, EXPIRES, Entry, OR, Source, rfc_3339};
 use crate::fields::{field, text};
 use crate::fingerprint;
-use crate::imported::{Version, imports_of, is_as_imported};
+use crate::imported::{Edition, Version, imports_of, is_as_imported};
 use crate::news::Person;
 use crate::people::Graph;
 use crate::privacy::Screen;
@@ -60,6 +61,7 @@ struct Dossier {
     /// The date of the latest news.
     latest_at: i64,
     revised: i64,
+    edition: Option<Edition>,
     fleet: String,
     now: i64,
 }
@@ -88,7 +90,13 @@ impl Dossier {
             };
             views.insert(record, view);
         }
-        let mut dossier = Self { person, former, views, latest_at: 0, revised: 0, fleet: fleet_mark(device), now };
+        let (fleet, claims) = (fleet_mark(device), device.handle.claims());
+        let edition = (claims.role == Role::Shelter).then(|| Edition {
+            fleet: u64::from_str_radix(&fleet, 16).expect("a fleet's mark is 12 hex digits"),
+            device: claims.device,
+            updates: views.values().map(|view| u64::from(view.version.updates)).sum(),
+        });
+        let mut dossier = Self { person, former, views, latest_at: 0, revised: 0, edition, fleet, now };
 
         let all = dossier.person.entries.iter().chain(&dossier.former);
         dossier.revised = all.map(|entry| dossier.revised_at(entry)).max().unwrap_or_default();
@@ -113,7 +121,12 @@ impl Dossier {
             if Version::of(view).time().is_some() && entry.imported.is_some() { imports_of(view) } else { Vec::new() };
         let values = view.fields.iter().filter(|(field, _)| is_own(field)).flat_map(|(_, values)| values);
         let local = values.filter(|value| value.by.is_none_or(|by| !imports.contains(&by))).map(|value| value.at);
-        local.chain(Version::of(view).time()).max().unwrap_or_default().min(self.now)
+        local
+            .chain(entry.left.map(|left| left.at))
+            .chain(Version::of(view).time())
+            .max()
+            .unwrap_or_default()
+            .min(self.now)
     }
 
     /// When an entry got its status, or a later place.
@@ -185,7 +198,7 @@ impl Dossier {
             let is_judged = entry.links.values().any(|link| link.says_same);
             let is_head = heads.values().any(|head| head.id == entry.id);
             if entry.source == Source::Sighting && !is_head && (is_judged || !self.is_an_answer(entry)) {
-                elements.push(self.withdrawal(entry));
+                elements.push(self.withdrawal(entry, heads.keys().next()));
             }
         }
         elements
@@ -203,6 +216,7 @@ impl Dossier {
         let mut element = Element { is_note, fields, ..Element::default() };
         element.set("entry_date", rfc_3339(self.now));
         element.extra.revised = Some(self.revised);
+        element.extra.edition = self.edition;
         element.extra.fleet = Some(self.fleet.clone());
         element.extra.is_relayed = is_foreign;
         element
@@ -257,8 +271,9 @@ impl Dossier {
     }
 
     /// For a sighting that may have been exported as a person, before it was linked to one.
-    fn withdrawal(&self, entry: &Entry) -> Element {
+    fn withdrawal(&self, entry: &Entry, merged_into: Option<&String>) -> Element {
         let mut person = self.begin(entry, false, false);
+        person.extra.merged_into = merged_into.cloned();
         person.set("person_record_id", format!("{OUR_DOMAIN}{}", entry.id));
         person.set("source_date", rfc_3339(self.revised));
         person.set("expiry_date", rfc_3339(0));
@@ -290,6 +305,7 @@ impl Dossier {
         let (view, is_latest) = (self.view(entry), self.is_latest(entry));
         let (mut note, is_foreign) = self.begin_note(entry, person, head);
         note.set("source_date", rfc_3339(if is_latest { self.latest_at } else { entry.at.min(self.now) }));
+        note.extra.is_as_filed = entry.is_as_filed;
         note.set("last_known_location", place(entry, view));
 
         let is_disputed = is_latest && self.person.status() == DISPUTED;
@@ -380,10 +396,8 @@ fn all(view: &RecordView, field: &str) -> Vec<String> {
 
 fn age(entry: &Entry, view: &RecordView) -> String {
     match entry.ages {
-        Age::Years(lowest, highest) if lowest < highest => format!("{lowest}-{highest}"),
-        Age::Years(years, _) => years.to_string(),
-        Age::Unclear if entry.source == Source::Guest => "?".into(),
-        Age::Unclear | Age::Unknown => all(view, "age").join(" / "),
+        Age::Unclear | Age::Unknown if entry.source != Source::Guest => all(view, "age").join(" / "),
+        ages => ages.to_text(),
     }
 }
 

@@ -92,39 +92,10 @@ impl Row {
         }
     }
 
-    /// The row's notes, with those of `present` that came from columns which this file lacks.
-    /// `was_in_file` says whether some notes are just what this row held when it was exported or last imported.
-    /// An export has all of the notes in its one column, so it replaces them, unless they have changed since.
-    pub fn notes_over(&self, present: &str, was_in_file: impl Fn(&str) -> bool) -> String {
-        if self.is_exported() && (present.is_empty() || was_in_file(present)) {
-            return self.get("notes").into();
-        }
-        if self.is_exported() {
-            let added = parts(self.get("notes")).filter(|part| parts(present).all(|it| it != *part));
-            return [present].into_iter().chain(added).collect::<Vec<_>>().join("; ");
-        }
-        let (old, new) = (split_notes(present), split_notes(self.get("notes")));
-        let is_replaced = |note: &str| match note.split_once(": ") {
-            None => self.note_labels.iter().any(String::is_empty),
-            Some((heading, _)) => {
-                let mut labels = self.note_labels.iter().filter(|label| !label.is_empty());
-                (heading == "sex" && self.has("sex"))
-                    || labels.any(|label| note.starts_with(label))
-                    || new.iter().any(|it| it.split_once(": ").is_some_and(|it| it.0 == heading))
-            }
-        };
-        let (replaced, mut notes): (Vec<_>, Vec<_>) = old.iter().cloned().partition(|note| is_replaced(note));
-        // Text with no heading may be the rest of the cell before it, or may have been added at the desk.
-        if !was_in_file(&replaced.join("; ")) {
-            let following = replaced.iter().filter(|note| note.contains(": ")).flat_map(|note| parts(note).skip(1));
-            notes.extend(following.filter(|part| parts(self.get("notes")).all(|it| it != *part)).map(String::from));
-        }
-        notes.extend(new);
-        if notes.len() == old.len() && old.iter().all(|note| notes.contains(note)) {
-            return present.into();
-        }
-        notes.sort_by_key(|note| note.contains(": "));
-        notes.join("; ")
+    /// The headings under which this row's file can have notes. That of the column of notes itself is empty.
+    pub fn note_headings(&self) -> impl Iterator<Item = &str> {
+        let headings = self.note_labels.iter().map(|label| label.split(": ").next().unwrap_or_default());
+        headings.chain(self.has("sex").then_some("sex"))
     }
 
     /// Stands for the columns that the notes are made from.
@@ -139,22 +110,6 @@ impl Row {
     pub fn check(&self) -> Outcome<()> {
         self.flaw.clone().map_or(Ok(()), |flaw| Err(Problem::invalid(flaw)))
     }
-}
-
-fn parts(notes: &str) -> impl Iterator<Item = &str> {
-    notes.split("; ").filter(move |_| !notes.is_empty())
-}
-
-/// Undoes `Row::add_note`. Text with no heading goes with the note before it, if there is one.
-fn split_notes(text: &str) -> Vec<String> {
-    let mut notes: Vec<String> = Vec::new();
-    for part in parts(text) {
-        match notes.last_mut() {
-            Some(last) if !part.contains(": ") => *last += &format!("; {part}"),
-            _ => notes.push(part.into()),
-        }
-    }
-    notes
 }
 
 /// Which of a file's columns is which.

@@ -7,6 +7,7 @@ use tokio::sync::mpsc::Receiver;
 
 use super::digests::{Digests, digest};
 use super::history::{Ancestors, EDITED, History, IMPORTED, remember, stored};
+use super::notes::{self, Merged, SAID};
 use super::sheet::Row;
 use super::sheet_out::on_one_line;
 use super::{Fate, Import, label};
@@ -117,7 +118,7 @@ fn could_be_source_of(row: &Row, quantity: i64, count: &ValueView) -> bool {
 }
 
 /// What a row makes of a supply's notes. Of several values, it settles only those that its export showed.
-fn notes(row: &Row, supply: &RecordView, bases: &[Cells]) -> String {
+fn notes(row: &Row, supply: &RecordView, bases: &[Cells]) -> Merged {
     let flat = |notes: &str| on_one_line([notes.into()]);
     let was_in_file = |notes: &str| bases.iter().any(|it| [digest(notes), digest(&flat(notes))].contains(&it.0[NOTED]));
     let disputed = format!("; {}; ", row.get("disputed"));
@@ -125,7 +126,7 @@ fn notes(row: &Row, supply: &RecordView, bases: &[Cells]) -> String {
     let mut present: Vec<_> =
         values.filter(|notes| !notes.is_empty() && !disputed.contains(&format!("; {}; ", flat(notes)))).collect();
     present.dedup();
-    row.notes_over(&present.join("; "), was_in_file)
+    notes::merge(row, &present.join("; "), notes::said(supply, &supply.id.into()), was_in_file)
 }
 
 impl Supplies<'_> {
@@ -182,7 +183,7 @@ impl Supplies<'_> {
     async fn named_by_id(&self, row: &Row, cells: &Cells) -> Outcome<Option<RecordView>> {
         let Ok(id) = row.get("id").parse() else { return Ok(None) };
         let as_exported = Cells::parse(row.get("version"));
-        Ok(self.import.device.read(id).await?.filter(|supply| {
+        Ok(self.import.source_of(row, id, Kind::Supply).await?.filter(|supply| {
             let is_same = |at: usize| {
                 let (cell, own) = (row.get(CELLS[at]), field(supply, CELLS[at]));
                 let is_unknown = at > ITEM && (cell.is_empty() || own.is_empty());
@@ -190,7 +191,7 @@ impl Supplies<'_> {
                     || label([cell]) == label([&*own])
                     || as_exported.as_ref().is_some_and(|it| it.0[at] == cells.0[at])
             };
-            supply.kind == Some(Kind::Supply) && (0..QUANTITY).all(is_same)
+            (0..QUANTITY).all(is_same)
         }))
     }
 
@@ -230,18 +231,16 @@ impl Supplies<'_> {
         let is_old = bases.iter().any(|base| has_same(base, QUANTITY));
         let is_disputed = is_disputed(supply, "quantity");
         let is_current = supply.value("quantity").is_some_and(|count| *count == quantity) && !is_disputed;
-        let (mut edit, mut keeps_notes) = (Edit::default(), false);
+        let mut edit = Edit::default();
         if !is_old && !is_current {
             edit.set.insert("quantity".into(), quantity.into());
         }
-        for at in [UNIT, NOTED] {
-            let (name, cell) = (CELLS[at], row.get(CELLS[at]));
-            if cell.is_empty() || bases.iter().any(|base| base.0[at] == cells.0[at]) {
-                continue;
-            }
-            let new = if at == NOTED { notes(row, supply, &bases) } else { cell.into() };
-            keeps_notes |= row.is_exported() && new != cell;
-            if label([&*new]) != label([&*field(supply, name)]) {
+        let is_new = |at: usize| row.has(CELLS[at]) && bases.iter().all(|base| base.0[at] != cells.0[at]);
+        let merged = is_new(NOTED).then(|| notes(row, supply, &bases));
+        // A sheet with a blank unit does not say that there is none.
+        let unit = Some(row.get("unit")).filter(|unit| is_new(UNIT) && (is_export || !unit.is_empty()));
+        for (name, new) in [("unit", unit), (NOTES, merged.as_ref().map(|merged| &*merged.notes))] {
+            if let Some(new) = new.filter(|new| label([*new]) != label([&*field(supply, name)])) {
                 edit.set.insert(name.into(), new.into());
             }
         }
@@ -287,28 +286,34 @@ impl Supplies<'_> {
         } else if !is_current {
             self.import.remark(row.line, say!("exchange.counted_before", count = count));
         }
-        if keeps_notes {
+        if merged.as_ref().is_some_and(|merged| merged.keeps_others) {
             self.import.remark(row.line, say!("exchange.later_notes_kept"));
         }
         let fate = if edit.set.is_empty() { Fate::AlreadyHere } else { Fate::Changed };
+        edit.set.extend(merged.and_then(|merged| merged.said).map(|said| (SAID.into(), said)));
         if !self.import.dry_run && (!is_old || !edit.set.is_empty()) {
             remember(&mut edit, Some(supply), mark, stored(row, cells, &self.import.id, mark, date(row).or(latest)));
             let mut seen = seen(supply, |name| edit.set.contains_key(name));
             seen.retain(|by| !kept.contains(by));
+            edit.unset.extend(edit.set.extract_if(.., |_, value| value == "").map(|(name, _)| name));
             self.import.device.edit(supply.id, edit, seen, random_text()).await?;
         }
         Ok(Some(fate))
     }
 
-    /// The counts that came from no sheet, and were made after a row's date. A time in the future holds up no row.
+    /// The counts that the desk has made, or changed by amounts, after a row's date. A time in the future holds up no row.
     fn counts_after<'a>(&self, row: &Row, supply: &'a RecordView, bases: &[Cells]) -> Vec<&'a ValueView> {
         let imports = seen(supply, |name| name == IMPORTED);
+        // A record does not say when each amount was added, so the last may be its latest update.
+        let changed_at = self.import.device.now().saturating_sub_unsigned(supply.age.seconds);
         let is_later = |count: &&ValueView| {
-            count.by.is_some_and(|by| !imports.contains(&by))
+            let is_from_a_sheet = count.by.is_none_or(|by| imports.contains(&by))
+                || bases.iter().any(|it| it.0[QUANTITY] == digest(&text(&count.value)));
+            let at = if count.counted.is_some() { changed_at } else { count.at };
+            (count.counted.is_some() || !is_from_a_sheet)
                 && !count.removed
-                && bases.iter().all(|it| it.0[QUANTITY] != digest(&text(&count.value)))
-                && count.at <= self.import.now.saturating_add(DAY_S)
-                && is_dated_before(row, Some(count.at))
+                && at <= self.import.now.saturating_add(DAY_S)
+                && is_dated_before(row, Some(at))
         };
         values_here(supply, "quantity").iter().filter(is_later).collect()
     }
@@ -323,7 +328,8 @@ impl Supplies<'_> {
         let named = ["place", "item", "unit", NOTES].into_iter().filter(|column| !row.get(column).is_empty());
         let fields = named.map(|column| (column.into(), row.get(column).into()));
         let stored = stored(row, cells, &self.import.id, IMPORTED, date(row));
-        let fields = fields.chain([("quantity".into(), quantity.into()), (IMPORTED.into(), stored)]);
+        let said = notes::merge(row, "", None, |_| false).said.map(|said| (SAID.into(), said));
+        let fields = fields.chain([("quantity".into(), quantity.into()), (IMPORTED.into(), stored)]).chain(said);
         let id = match self.import.dry_run {
             true => None,
             false => Some(self.import.device.create(Kind::Supply, None, fields.collect(), random_text()).await?.record),

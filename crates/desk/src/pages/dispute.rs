@@ -9,7 +9,7 @@ use super::form::{self, Typed, hidden, seen_text};
 use super::icons::icon;
 use super::parts::{field_label, field_value};
 use super::{Path, address};
-use crate::entry::EntryId;
+use crate::entry::{DATED, EntryId, KEPT, stamp};
 use crate::fields::{setting, values_here};
 use crate::guard::Visitor;
 use crate::problem::{Outcome, Problem};
@@ -73,7 +73,12 @@ pub async fn resolve(
         &ValueView { by: Some(by), ref value, .. } if value.is_i64() => {
             Edit { keep: [(field.into(), by)].into(), ..Edit::default() }
         }
-        kept => setting(field, kept.value.clone()),
+        kept => {
+            let mut edit = setting(field, kept.value.clone());
+            let first = stamp(&view, field, kept).filter(|_| DATED.contains(&field));
+            edit.set.extend(first.map(|first| (format!("{KEPT}{field}"), serde_json::json!(first))));
+            edit
+        }
     };
     let written = visit.device.edit(id.record, edit, typed.seen(), typed.key()).await?;
     Ok(visit.wrote(&written, id.clone(), say!("sent.resolved", field = field_label(field)), &address(&id)).await)

@@ -12,7 +12,7 @@ use super::form::{
 use super::frame::Page;
 use super::icons::icon;
 use super::{Path, address, dispute, rosters};
-use crate::entry::{CHECKED_OUT, Entry, EntryId, FOLLOWS, Source};
+use crate::entry::{CHECKED_OUT, Entry, EntryId, FOLLOWS, PLACE_FOLLOWS, Source};
 use crate::fields::{is_disputed, seen, setting, text, values_here};
 use crate::guard::Visitor;
 use crate::people::{Graph, keep_check_in};
@@ -59,7 +59,7 @@ fn page(view: &RecordView, entry: &Entry, typed: &Typed, now: i64) -> Page {
         div.sheet { @for field in &disputed { (dispute::show(&entry.id, view, field, now)) } }
         div.card.sheet {
             (form::post(&(address(&entry.id) + "/edit"), typed, html! {
-                @for name in ["seen", FOLLOWS, GUEST_SHOWN] { (hidden(name, typed.get(name))) }
+                @for name in ["seen", FOLLOWS, PLACE_FOLLOWS, GUEST_SHOWN] { (hidden(name, typed.get(name))) }
                 @for name in inputs.iter().map(was) { (hidden(&name, typed.get(&name))) }
                 (form::inputs(&inputs, typed))
                 div.actions {
@@ -99,6 +99,7 @@ pub async fn form(Extension(visit): Visitor, Path(id): Path<EntryId>) -> Outcome
         seen = guest.and_then(|guest| guest.by).into_iter().collect();
     } else {
         let graph = Graph::around(&visit.device, vec![entry.clone()], visit.device.now()).await?;
+        typed.0.insert(PLACE_FOLLOWS.into(), entry.label.clone());
         typed.0.extend(graph.person(&id).map(|person| (FOLLOWS.into(), follows_text(&person))));
     }
     typed.0.insert("seen".into(), seen_text(&seen));
@@ -139,6 +140,11 @@ pub async fn save(Extension(visit): Visitor, Path(id): Path<EntryId>, Form(typed
             keep_check_in(&visit.device, &id).await?;
         } else if edit.set.contains_key("status") {
             edit.set.extend(typed.follows());
+        } else if edit.set.contains_key("place")
+            && entry.source == Source::Report
+            && !typed.get(PLACE_FOLLOWS).is_empty()
+        {
+            edit.set.insert(PLACE_FOLLOWS.into(), vec![typed.get(PLACE_FOLLOWS)].into());
         }
         let written = visit.device.edit(id.record, edit, typed.seen(), typed.key()).await?;
         Ok(visit.wrote(&written, id.clone(), say!("sent.edit", name = entry.title()), &address(&id)).await)

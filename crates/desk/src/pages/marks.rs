@@ -3,7 +3,7 @@
 use axum::http::StatusCode;
 use axum::response::Redirect;
 use axum::{Extension, Form};
-use floodline_api::{Kind, RecordView, UpdateId, WITHHELD_AS, Written};
+use floodline_api::{RecordView, UpdateId, WITHHELD_AS, Written};
 use floodline_fleet::Role;
 use maud::{Markup, html};
 use serde_json::json;
@@ -12,8 +12,8 @@ use super::form::{self, Typed, follows_text, hidden, seen_text};
 use super::icons::icon;
 use super::{Path, address};
 use crate::device::Device;
-use crate::entry::{Entry, EntryId, FOLLOWS, SAME, Source, WITHHELD};
-use crate::fields::{seen, setting, text};
+use crate::entry::{Entry, EntryId, FOLLOWS, WITHHELD};
+use crate::fields::{seen, setting};
 use crate::guard::Visitor;
 use crate::news::Person;
 use crate::people::{self, Graph, verdicts_seen};
@@ -64,12 +64,11 @@ pub async fn withhold(
     let graph = Graph::around(device, vec![entry.clone()], device.now()).await?;
     let mut written = None;
     if withheld {
-        let linked = graph.person(&id).ok_or_else(Problem::not_here)?.entries;
-        for entry in &linked {
-            written = Some(set_mark(device, entry, true, Vec::new(), &typed.key()).await?);
-        }
-        if linked.iter().all(|entry| entry.source == Source::Guest) {
-            outlast_check_out(device, &entry, &typed.key()).await?;
+        for mut linked in graph.person(&id).ok_or_else(Problem::not_here)?.entries {
+            if linked.id == id && linked.name.is_empty() {
+                linked.name = typed.get("name").into();
+            }
+            written = Some(set_mark(device, &linked, true, Vec::new(), &typed.key()).await?);
         }
     } else {
         for entry in marked(&graph, &id) {
@@ -91,18 +90,6 @@ async fn set_mark(device: &Device, entry: &Entry, withheld: bool, seen: Vec<Upda
     let mut edit = setting(entry.id.mark(WITHHELD), withheld);
     edit.set.insert(entry.id.mark(WITHHELD_AS), json!([entry.name.chars().take(MAX_NAME_CHARS).collect::<String>()]));
     device.edit(entry.id.record, edit, seen, fingerprint([key, &entry.id.to_string(), &entry.name])).await
-}
-
-/// A guest's name goes when they check out, and staff could then not find the mark to heed it or to lift it.
-/// So the mark also goes on a sighting of them, which stays.
-async fn outlast_check_out(device: &Device, guest: &Entry, key: &str) -> Outcome<()> {
-    let facts = json!({
-        "name": guest.name, "age": guest.age, "sex": guest.sex, "place": guest.place, "status": "alive",
-        WITHHELD: true, format!("{SAME}{}", guest.id): true,
-    });
-    let known = facts.as_object().cloned().into_iter().flatten().filter(|fact| !text(&fact.1).is_empty());
-    let sighting = device.create(Kind::Sighting, None, known.collect(), key.into()).await?.record;
-    people::link(device, [&guest.id, &sighting.into()], true, &[], key).await.map(drop)
 }
 
 pub async fn reunite(

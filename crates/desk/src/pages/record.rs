@@ -13,7 +13,9 @@ use super::marks::{marked, reunite_button};
 use super::others::Others;
 use super::parts::{self, field_label, field_value, traits};
 use super::{Path, address, dispute};
-use crate::entry::{CHECKED_OUT, Entry, EntryId, FOLLOWS, NOTES, SAME, SOURCE_DATE, Source, WITHHELD, has_expired};
+use crate::entry::{
+    CHECKED_OUT, Entry, EntryId, FOLLOWS, KEPT, NOTES, PLACE_FOLLOWS, SAME, SOURCE_DATE, Source, WITHHELD, has_expired,
+};
 use crate::exchange::is_history;
 use crate::fields::{field, is_disputed, text};
 use crate::guard::{Visit, Visitor};
@@ -97,6 +99,9 @@ fn deeds(visit: &Visit, view: &RecordView, entry: &Entry, person: &Person, marks
                 (hidden("seen", &seen_text(marks)))
                 button name=(WITHHELD) value="no" data-confirm=(say!("record.release_sure")) { (say!("record.release")) }
             } @else {
+                @if entry.left.is_some() && person.principal().name.is_empty() {
+                    label.field { span.hint { (say!("record.name_to_withhold")) } input name="name" dir="auto" autocomplete="off" required; }
+                }
                 button name=(WITHHELD) value="yes" { (icon("lock")) (say!("record.withheld")) }
             }
         }))
@@ -108,9 +113,9 @@ fn is_shown(id: &EntryId, field: &str) -> bool {
     match id.guest_field() {
         Some(guest) => field == guest || field == "place" || field == id.mark(NOTES),
         None => {
-            ![WITHHELD, WITHHELD_AS, SOURCE_DATE, FOLLOWS].contains(&field)
+            ![WITHHELD, WITHHELD_AS, SOURCE_DATE, FOLLOWS, PLACE_FOLLOWS].contains(&field)
                 && !is_history(field)
-                && ![SAME, RESTORED, "of/", "pfif/"].iter().any(|mark| field.starts_with(mark))
+                && ![SAME, RESTORED, KEPT, "of/", "pfif/"].iter().any(|mark| field.starts_with(mark))
         }
     }
 }

@@ -15,7 +15,7 @@ use super::{Path, address};
 use crate::entry::{Entry, EntryId};
 use crate::fields::{field, seen, setting, text};
 use crate::guard::{Visit, Visitor};
-use crate::people::keep_check_in;
+use crate::people::{keep_check_in, keep_identity};
 use crate::privacy::Screen;
 use crate::problem::{Outcome, Problem};
 use crate::words::{ago, since, term};
@@ -202,6 +202,7 @@ pub async fn check_out(
     Form(typed): Form<Typed>,
 ) -> Outcome<Redirect> {
     keep_check_in(&visit.device, &id).await?;
+    keep_identity(&visit.device, &id).await?;
     let edit = Edit { unset: id.guest_field().into_iter().collect(), ..Edit::default() };
     let written = visit.device.edit(id.record, edit, typed.seen(), typed.key()).await?;
     let next = format!("/rosters/{}", id.record);

@@ -65,10 +65,13 @@ async fn card(visit: &Visit, id: &str, watch: &Watch, now: i64) -> Outcome<Marku
         None => None,
     };
     let sought = report.as_ref().and_then(|view| Entry::new(view.id.into(), view, now));
-    let graph = Graph::around(&visit.device, sought.iter().cloned().collect(), now).await?;
-    let person = sought.as_ref().and_then(|entry| graph.person(&entry.id));
-    let is_confirmed = watch.matches.iter().any(|found| found.verdict == Some(true));
     let with = |verdict| watch.matches.iter().filter(move |found| found.verdict == verdict);
+    let is_confirmed = with(Some(true)).next().is_some();
+    // A search with no report is for the person whom staff have confirmed.
+    let root = sought.as_ref().map(|entry| &entry.id).or(with(Some(true)).next().map(|found| &found.entry));
+    let mut graph = Graph::new(now);
+    graph.look_up(&visit.device, root.into_iter().cloned().collect()).await?;
+    let person = root.and_then(|id| graph.person(id));
     // Of the matches that are confirmed, the latest news comes first.
     let mut confirmed: Vec<_> = with(Some(true)).collect();
     confirmed.sort_by_key(|found| {
@@ -118,15 +121,20 @@ fn candidate(
 ) -> Markup {
     let entry = view.as_ref().and_then(|view| Entry::new(found.entry.clone(), view, now));
     let pair = report.zip(entry.as_ref());
+    let is_the_report = watch.report.is_some_and(|report| found.entry == report.into());
     html! {
         section.candidate.confirmed[found.verdict.is_some()] {
-            p.eyebrow { @if found.verdict.is_some() { (say!("waiting.confirmed")) } @else { (say!("waiting.possible")) } }
+            p.eyebrow {
+                @if is_the_report { (say!("waiting.news")) }
+                @else if found.verdict.is_some() { (say!("waiting.confirmed")) }
+                @else { (say!("waiting.possible")) }
+            }
             @if pair.is_some_and(|(report, entry)| report.verdict_on(entry) == Some(Verdict::Disputed)) {
                 p.notice.warning { (icon("warning")) (say!("record.verdicts_differ_why")) }
             }
             @match (&entry, &view) {
                 (Some(entry), Some(view)) => {
-                    // A roster does not keep the name of a guest who has left.
+                    // A roster may not have kept the name of a guest who has left.
                     @let title = match entry.name.is_empty() && entry.id.guest.is_some() {
                         true => say!("waiting.guest_like", name = watch.name),
                         false => entry.title(),
@@ -148,7 +156,10 @@ fn candidate(
                     (hidden("report", &watch.report.map(|report| report.to_string()).unwrap_or_default()))
                     (hidden("name", &watch.name))
                     @if let Some((report, entry)) = pair { (verdicts_shown(report, entry)) }
-                    div.actions { (verdict_buttons()) }
+                    div.actions {
+                        @if is_the_report { button.primary name="same" value="yes" { (icon("tick")) (say!("waiting.noted")) } }
+                        @else { (verdict_buttons()) }
+                    }
                 }))
             }
         }

@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 
 use crate::exchange::import;
 use crate::laptop::Laptop;
+use crate::telling::next_second;
 use crate::until;
 
 fn element(tag: &str, day: u32, fields: &[(&str, &str)]) -> String {
@@ -345,4 +346,84 @@ fn a_retraction_outlasts_a_persons_expiry_of_1970() {
     load(&laptop, &[adult("p", 7, "Helen Brandt")]);
     let page = laptop.page("/?q=Helen Brandt").text();
     assert!(!page.contains("The weir"), "the retracted note has come back with its person");
+}
+
+/// The id of the first record of a kind.
+fn first(laptop: &Laptop, kind: &str) -> RecordId {
+    let listing: Value = serde_json::from_str(&laptop.page(&format!("/v1/records?kind={kind}")).source).unwrap();
+    listing["records"][0]["id"].as_str().unwrap().parse().unwrap()
+}
+
+const AT_THE_HOSPITAL: &[(&str, &str)] =
+    &[("name", "Ana Ruiz"), ("age", "34"), ("status", "alive"), ("place", "Hospital")];
+
+#[test]
+fn a_notes_later_news_is_not_answered_by_what_answered_its_first_version() {
+    let (here, there) = (Laptop::start(), Laptop::start());
+    let report = here.report(&[("name", "Ana Ruiz"), ("age", "34")]);
+    load_file(&there, &export(&here));
+    there.sighting_of(first(&there, "person"), AT_THE_HOSPITAL);
+    here.edit(report, json!({ "set": { "description": "Red coat" } }));
+    load_file(&there, &export(&here));
+    assert!(!there.lists_as_missing("Ana Ruiz") && there.kiosk("Ana Ruiz").contains("Alive Hospital"));
+
+    next_second();
+    here.edit(report, json!({ "set": { "status": "alive", "place": "Stadium" } }));
+    load_file(&there, &export(&here));
+    assert!(there.kiosk("Ana Ruiz").contains("Stadium"));
+    there.sighting_of(first(&there, "person"), AT_THE_HOSPITAL);
+    assert!(!there.kiosk("Ana Ruiz").contains("Stadium"));
+}
+
+#[test]
+fn a_later_export_counts_though_its_latest_value_has_been_removed() {
+    let (here, there) = (Laptop::start(), Laptop::start());
+    let roster = here.create(Kind::Roster, json!({ "place": "Gym", "guest/1": { "name": "Ana Ruiz", "age": 34 } }));
+    let report = here.create(Kind::Person, json!({ "name": "Ana Ruiz", "age": 34, "status": "missing" }));
+    here.record(report).judge(format!("{roster}.1"), true);
+    next_second();
+    here.edit(roster, json!({ "set": { "guest/1": { "name": "Ana Ruiz", "age": 34, "bed": 7 } } }));
+    here.edit(report, json!({ "set": { "description": "Red coat" } }));
+    let older = export(&here);
+    load_file(&there, &older);
+    here.edit(report, json!({ "unset": ["description"] }));
+    load_file(&there, &export(&here));
+    assert!(!export(&there).contains("Red coat"));
+
+    here.edit(roster, json!({ "unset": ["guest/1"] }));
+    for file in [export(&here), older] {
+        load_file(&there, &file);
+        assert!(!there.kiosk("Ana Ruiz").contains("Gym") && !export(&there).contains("Red coat"));
+    }
+}
+
+#[test]
+fn a_verdict_at_the_source_keeps_the_importers_own_news_with_its_person() {
+    let (here, there) = (Laptop::start(), Laptop::start());
+    let fields = json!({ "name": "Ana Ruiz", "age": 34, "status": "alive", "place": "The bridge" });
+    let report = here.create(Kind::Person, json!({ "name": "Ana Ruiz", "age": 34, "status": "missing" }));
+    let seen = here.create(Kind::Sighting, fields);
+    load_file(&there, &export(&here));
+    next_second();
+    let found: Value = serde_json::from_str(&there.says(&["search", "Ana Ruiz", "--json"])).unwrap();
+    let is_at_the_bridge = |hit: &&Value| hit["summary"]["fields"]["place"][0]["value"] == "The bridge";
+    let note = found["hits"].as_array().unwrap().iter().find(is_at_the_bridge).unwrap();
+    there.sighting_of(note["record"].as_str().unwrap(), AT_THE_HOSPITAL);
+    for (same, is_missing) in [(true, false), (false, true)] {
+        here.edit(report, json!({ "set": { format!("same/{seen}"): same } }));
+        load_file(&there, &export(&here));
+        let told = there.kiosk("Ana Ruiz");
+        assert!(told.contains("Hospital") && told.contains(if same { "1 person" } else { "2 people" }), "{told}");
+        assert_eq!(there.lists_as_missing("Ana Ruiz"), is_missing);
+    }
+}
+
+#[test]
+fn a_stay_answers_a_report_that_was_filed_in_another_system() {
+    let (here, there) = (Laptop::start(), Laptop::start());
+    there.report(&[("name", "Ana Ruiz"), ("age", "34")]);
+    load_file(&here, &export(&there));
+    let roster = here.create(Kind::Roster, json!({ "place": "Gym", "guest/1": { "name": "Ana Ruiz", "age": 34 } }));
+    here.record(first(&here, "person")).judge(format!("{roster}.1"), true);
+    assert!(!here.lists_as_missing("Ana Ruiz") && here.kiosk("Ana Ruiz").contains("Alive Gym"));
 }

@@ -289,3 +289,45 @@ fn an_amount_that_a_phone_adds_to_an_age_takes_no_protection_away() {
         assert!(!laptop.kiosk(name).contains(REFUGE), "{name}");
     }
 }
+
+/// Gives the guest's id.
+fn stayed(laptop: &Laptop, name: &str, age: u32) -> String {
+    let roster = laptop.create(Kind::Roster, json!({ "place": "Old mill", "guest/1": { "name": name, "age": age } }));
+    laptop.page(&format!("/rosters/{roster}")).send("/check-out", &[]);
+    format!("{roster}.1")
+}
+
+#[test]
+fn a_mark_covers_the_name_of_a_guest_who_had_already_left() {
+    let laptop = Laptop::start();
+    laptop.record(stayed(&laptop, "Ana Ruiz", 34)).send("/withhold", &[("withheld", "yes")]);
+    assert_hidden(&laptop, "Ana Ruiz", 34);
+
+    let (alias, report) = (stayed(&laptop, "Sara Lind", 30), marked(&laptop, "Mariam Haddad", 30));
+    laptop.edit(report, json!({ "set": { format!("same/{alias}"): true } }));
+    assert_hidden(&laptop, "Sara Lind", 30);
+
+    // A check-out through the API keeps no name, so the page asks for it.
+    let roster = laptop.create(Kind::Roster, json!({ "place": "Old mill", "guest/1": { "name": "Grace Achebe" } }));
+    laptop.edit(roster, json!({ "unset": ["guest/1"] }));
+    laptop.record(format!("{roster}.1")).send("name=\"name\"", &[("withheld", "yes"), ("name", "Grace Achebe")]);
+    assert_hidden(&laptop, "Grace Achebe", 30);
+}
+
+#[test]
+fn a_mark_that_is_set_and_lifted_leaves_no_news() {
+    let laptop = Laptop::start();
+    let roster = laptop.create(Kind::Roster, json!({ "place": "Gym", "guest/1": { "name": "Ana Ruiz", "age": 34 } }));
+    for word in ["yes", "no"] {
+        laptop.record(format!("{roster}.1")).send("/withhold", &[("withheld", word)]);
+    }
+    assert!(!laptop.says(&["export", "people"]).contains("believed_alive"));
+}
+
+#[test]
+fn a_guest_who_has_left_is_still_a_child() {
+    let laptop = Laptop::start();
+    let (guest, guessed) = (stayed(&laptop, "Ana Ruiz", 15), sighted(&laptop, "Ana Ruiz", 19, REFUGE));
+    laptop.edit(guessed, json!({ "set": { format!("same/{guest}"): true } }));
+    assert!(laptop.kiosk("Ana Ruiz").contains("Ana Ruiz Ask at the desk"));
+}

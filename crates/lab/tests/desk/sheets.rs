@@ -597,3 +597,55 @@ fn a_dispute_with_an_older_sheet_is_made_once_and_a_later_sheet_settles_it() {
     counts(&laptop, "supplies", &sheet.replace("500,2024", "28,2924"));
     assert_eq!(laptop.values(supply, "quantity"), [28]);
 }
+
+#[test]
+fn a_sheet_that_is_dated_before_a_hand_out_keeps_it() {
+    let laptop = Laptop::start();
+    counts(&laptop, "supplies", "place,item,quantity,updated\nGym,Water,100,2024-03-01\n");
+    let supply = rows(&laptop, "supplies", &["id"])[0].parse().unwrap();
+    laptop.edit(supply, json!({ "add": { "quantity": -60 } }));
+    for _ in 0..2 {
+        counts(&laptop, "supplies", "place,item,quantity,updated\nGym,Water,95,2024-03-04\n");
+        assert_eq!(laptop.values(supply, "quantity"), [40, 95]);
+    }
+}
+
+#[test]
+fn an_export_that_comes_ahead_of_its_records_makes_no_second_ones() {
+    let (north, mut south) = Laptop::two_camps();
+    counts(&north, "supplies", "place,item,quantity\nGym,Water,100\n");
+    counts(&north, "rosters", "place,name\nGym,Ana Ruiz\n");
+    let files = ["supplies", "rosters"].map(|subject| (subject, north.says(&["export", subject])));
+    for (subject, file) in &files {
+        assert_eq!(import(&south, subject, file), (json!([0, 0, 0]), vec![3.into()]));
+    }
+    south.meet(&north);
+    until("the records have reached the other camp", || south.hits("Ana Ruiz") == 1);
+    for (subject, file) in &files {
+        assert_eq!(counts(&south, subject, file), json!([0, 0, 1]));
+    }
+}
+
+#[test]
+fn a_sheet_takes_away_only_the_notes_that_it_brought() {
+    let laptop = Laptop::start();
+    for (subject, heads, row) in
+        [("rosters", "place,name", "Gym,Ana Ruiz"), ("supplies", "place,item,quantity", "Gym,Oil,5")]
+    {
+        let load = |more: &str, cells: &str| counts(&laptop, subject, &format!("{heads},{more}\n{row},{cells}\n"));
+        let edit =
+            |from: &str, to: &str| counts(&laptop, subject, &laptop.says(&["export", subject]).replace(from, to));
+        let notes = || rows(&laptop, subject, &["notes"]).remove(0);
+        load("notes,risk,code", ",none,A1");
+        edit("risk: none", "Urgent; risk: high");
+        load("notes,risk,code", ",none,B2");
+        assert_eq!(notes(), "Urgent; risk: high; code: B2");
+        load("zone", "east");
+        assert_eq!(load("notes,risk,code", ",none,B2"), json!([0, 0, 1]));
+        // Where both have changed one note, both stay.
+        load("notes,risk,code", ",low,B2");
+        assert_eq!(notes(), "Urgent; code: B2; zone: east; risk: high; risk: low");
+        assert_eq!(edit(&notes(), ""), json!([0, 1, 0]));
+        assert_eq!(notes(), "");
+    }
+}

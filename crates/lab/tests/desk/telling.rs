@@ -246,7 +246,7 @@ fn the_place_where_somebody_went_missing_is_never_given_as_where_they_are() {
     let correct = |typed| laptop.page(&format!("/records/{report}/edit")).send("/edit", &[typed]);
     correct(("status", "alive"));
     assert!(laptop.kiosk("Ana Ruiz").contains("Ana Ruiz Ask at the desk"));
-    assert!(laptop.page("/?q=Ana Ruiz").text().contains("Had gone missing at Mill road"));
+    assert!(laptop.page("/?q=Ana Ruiz").text().contains("Had last been seen at Mill road"));
     correct(("place", "Stadium"));
     assert!(laptop.kiosk("Ana Ruiz").contains("Alive Stadium"));
 }
@@ -317,9 +317,7 @@ fn an_answer_from_another_device_answers_a_report_whose_status_has_been_edited()
     let (laptop, phone) = Laptop::with_phone();
     let report = laptop.report(&[("name", "Ana Ruiz"), ("age", "34")]);
     laptop.edit(report, json!({ "set": { "status": "missing" } }));
-    let second = || std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
-    let edited = second();
-    until("the clock has moved on", || second() > edited);
+    next_second();
     let answer = phone.create_about(report, seen("Ana Ruiz", 34, "alive", "Stadium"));
     until("the answer has arrived", || !laptop.values(answer, "place").is_empty());
     assert!(!laptop.lists_as_missing("Ana Ruiz"));
@@ -373,4 +371,123 @@ fn undoing_does_not_bring_back_what_staff_have_since_corrected() {
     until("the second edit has arrived", || laptop.values(report, "status").len() == 2);
     laptop.revoke_and_undo(&phone);
     assert!(laptop.values(report, "status").iter().all(|status| status == "reunited"));
+}
+
+#[test]
+fn a_place_that_was_corrected_while_she_was_missing_is_not_where_she_is() {
+    let laptop = Laptop::start();
+    let report = laptop.report(&[("name", "Ana Ruiz"), ("age", "34"), ("place", "Mill road")]);
+    let form = || laptop.page(&format!("/records/{report}/edit"));
+    let unaware = form();
+    form().send("/edit", &[("status", "alive")]);
+    unaware.send("/edit", &[("place", "The weir")]);
+    assert!(laptop.kiosk("Ana Ruiz").contains("Ana Ruiz Ask at the desk"));
+    assert!(!laptop.says(&["export", "people"]).contains("The weir"));
+}
+
+#[test]
+fn a_place_from_another_device_counts_if_its_writer_saw_the_status() {
+    let (laptop, phone) = Laptop::with_phone();
+    let report = laptop.report(&[("name", "Ana Ruiz"), ("age", "34"), ("place", "Mill road")]);
+    laptop.edit(report, json!({ "set": { "status": "alive" } }));
+    until("the phone has the status", || phone.values(report, "status") == ["alive"]);
+    phone.page(&format!("/records/{report}/edit")).send("/edit", &[("place", "Stadium")]);
+    until("the kiosk gives the place", || laptop.kiosk("Ana Ruiz").contains("Alive Stadium"));
+}
+
+/// Waits until what is written next has a later time than anything so far.
+pub fn next_second() {
+    let second = || std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let start = second();
+    until("the clock has moved on", || second() > start);
+}
+
+#[test]
+fn a_death_that_was_logged_without_knowing_of_a_reunion_is_a_dispute() {
+    let (laptop, phone) = Laptop::with_phone();
+    let report = laptop.report(&[("name", "Ana Ruiz"), ("age", "34")]);
+    until("the phone has the report", || !phone.values(report, "name").is_empty());
+    let unaware = phone.page(&format!("/sighting?about={report}"));
+    laptop.record(report).send("/reunite", &[]);
+    next_second();
+    let death = unaware.send("/sighting", &[("name", "Ana Ruiz"), ("status", "dead"), ("place", "The weir")]);
+    until("the sighting has arrived", || !laptop.values(death.parse().unwrap(), "place").is_empty());
+    assert!(laptop.page("/?q=Ana Ruiz").text().contains("not known which"));
+    assert!(!laptop.says(&["export", "people"]).contains("believed_dead"));
+}
+
+#[test]
+fn settling_an_old_dispute_does_not_make_it_news() {
+    let laptop = Laptop::start();
+    for (name, kept) in [("Ana Ruiz", "Alive"), ("Bo Chen", "Injured")] {
+        let report = laptop.report(&[("name", name), ("age", "34")]);
+        let first = laptop.sighting_of(report, &[("name", name), ("status", "alive"), ("place", "The bridge")]);
+        laptop.edit(first, json!({ "set": { "status": "injured" }, "seen": [] }));
+        laptop.sighting_of(report, &[("name", name), ("status", "alive"), ("place", "Stadium")]);
+        laptop.record(first).send(kept, &[]);
+        assert_eq!(laptop.values(first, "status"), [kept.to_lowercase()]);
+        let told = laptop.kiosk(name);
+        assert!(told.contains("Stadium") && !told.contains("The bridge"), "{told}");
+    }
+
+    let report = laptop.report(&[("name", "Li Na"), ("age", "34"), ("place", "Mill road")]);
+    laptop.edit(report, json!({ "set": { "place": "The weir" }, "seen": [] }));
+    laptop.edit(report, json!({ "set": { "status": "alive" } }));
+    laptop.record(report).send("The weir", &[]);
+    assert!(laptop.kiosk("Li Na").contains("Li Na Ask at the desk"));
+}
+
+#[test]
+fn a_sighting_whose_writer_saw_a_check_out_is_later_than_it() {
+    let (laptop, phone) = Laptop::with_phone();
+    let (roster, guest) = check_in(&laptop, "Gym", json!({ "name": "Ana Ruiz", "age": 34 }));
+    laptop.page(&format!("/rosters/{roster}")).send("/check-out", &[]);
+    until("the phone has the check-out", || phone.record(&guest).text().contains("Checked out"));
+    let back = phone.sighting_of(&guest, &[("name", "Ana Ruiz"), ("age", "34"), ("status", "alive"), ("place", "Gym")]);
+    until("the sighting has arrived", || !laptop.values(back, "place").is_empty());
+    assert!(laptop.kiosk("Ana Ruiz").contains("Alive Gym"));
+}
+
+#[test]
+fn a_name_that_was_corrected_does_not_come_back_at_a_check_out() {
+    let laptop = Laptop::start();
+    let (roster, guest) = check_in(&laptop, "Gym", json!({ "name": "Ana Ruiz", "age": 34 }));
+    laptop.page(&format!("/records/{guest}/edit")).send("/edit", &[("name", "Helen Brandt")]);
+    laptop.page(&format!("/rosters/{roster}")).send("/check-out", &[]);
+    assert!(!laptop.page("/?q=Ana Ruiz").text().contains("Gym"));
+    assert!(laptop.page("/?q=Helen Brandt").text().contains("Checked out Gym"));
+}
+
+#[test]
+fn a_family_is_alerted_each_time_that_its_own_report_has_other_news() {
+    let laptop = Laptop::start();
+    let report = laptop.report(&[("name", "Ana Ruiz"), ("age", "34")]);
+    for (status, place) in [("alive", "Stadium"), ("injured", "Hospital")] {
+        laptop.edit(report, json!({ "set": { "status": status, "place": place } }));
+        is_offered(&laptop, "There is news for 1 family");
+        assert!(laptop.page("/waiting").text().contains(place));
+        laptop.page("/waiting").send("/decide", &[("same", "yes")]);
+        assert!(!laptop.page("/waiting").text().contains("There is news"));
+    }
+}
+
+#[test]
+fn a_search_with_no_report_follows_the_links_of_its_confirmed_match() {
+    let laptop = Laptop::start();
+    laptop.page("/waiting?name=").send("action=\"/waiting\"", &[("name", "Ana Ruiz"), ("age", "34")]);
+    let first = laptop.create(Kind::Sighting, seen("Ana Ruiz", 34, "alive", "Stadium"));
+    is_offered(&laptop, "Stadium");
+    laptop.page("/waiting").send("/decide", &[("same", "yes")]);
+    laptop.sighting_of(first, &[("name", "Mrs Delgado"), ("status", "injured"), ("place", "Hospital")]);
+    is_offered(&laptop, "Hospital");
+}
+
+#[test]
+fn a_sighting_that_is_confirmed_for_a_report_outlasts_the_entry_that_it_answered() {
+    let laptop = Laptop::start();
+    let [report, other] = [(); 2].map(|()| laptop.report(&[("name", "Ana Ruiz"), ("age", "34")]));
+    let answer = laptop.create_about(other, seen("Ana Ruiz", 34, "alive", "Stadium"));
+    laptop.record(report).judge(answer, true);
+    laptop.edit(other, json!({ "set": { "expires": "2001-01-01T00:00:00Z" } }));
+    assert!(!laptop.lists_as_missing("Ana Ruiz") && laptop.kiosk("Ana Ruiz").contains("Stadium"));
 }

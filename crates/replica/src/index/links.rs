@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{EntryId, IMPORT_KEY, MarkedEntry, WITHHELD, WITHHELD_AS, is_explicit_false};
+use floodline_api::{EntryId, IMPORT_KEY, LEFT_AS, LeftAs, MarkedEntry, WITHHELD, WITHHELD_AS, is_explicit_false};
 use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
 use floodline_record::{Action, Json, Record, RecordId, Slot, Target, Update};
@@ -72,12 +72,19 @@ impl Mentions {
         } else if let Some(entry) = EntryId::with_mark(id, field, WITHHELD_AS) {
             let name = value.and_then(|json| json.parse()[0].as_str().map(String::from));
             self.names.extend(name.map(|name| (entry, name)));
+        } else if let Some(entry) = EntryId::with_mark(id, field, LEFT_AS) {
+            self.names.extend(value.into_iter().flat_map(names_left_under).map(|name| (entry.clone(), name)));
         } else if field == IMPORT_KEY {
             self.links.extend(value.and_then(|json| Some((id.into(), EntryId::imported_as(json.parse().as_str()?)))));
         } else if let Some(link) = EntryId::linked_by(id, field) {
             self.links.extend((!is_false()).then_some(link));
         }
     }
+}
+
+/// The names in a value of `LEFT_AS`.
+pub(super) fn names_left_under(json: &Json) -> Vec<String> {
+    LeftAs::deserialize(json.parse()).unwrap_or_default().names
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -144,8 +151,8 @@ impl LinkIndex {
                 continue;
             }
             let record = get(entry.record);
-            let names = record.iter().flat_map(Record::names);
-            let names = names.filter(|(field, _)| EntryId::of_field(entry.record, field) == entry);
+            let names = record.iter().flat_map(|record| Mentions::in_record(entry.record, record).names);
+            let names = names.filter(|(bearer, _)| *bearer == entry);
             let names = names.map(|(_, name)| name).take(MAX_NAMES).collect();
             let is_unidentified = record.is_none() && self.role != Role::Shelter && mentions.marked.contains(&entry);
             self.put(entry.clone(), &Marked { names, is_unidentified });

@@ -9,11 +9,11 @@ mod records;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use floodline_api::{Doubt, EntryId, MAX_RESULTS, MarkedEntry, Scope, Search};
+use floodline_api::{Doubt, EntryId, LEFT_AS, MAX_RESULTS, MarkedEntry, Scope, Search};
 use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
 use floodline_names::{Mention, NameIndex};
-use floodline_record::{DeviceId, Field, GUEST, HEADLINE_FIELDS, Kind, Record, RecordId, Update};
+use floodline_record::{DeviceId, Field, GUEST, HEADLINE_FIELDS, Kind, Record, RecordId, Slot, Update};
 use serde::{Deserialize, Serialize};
 
 use self::links::LinkIndex;
@@ -349,7 +349,18 @@ impl Index {
 /// Whether a search lists this name, which the field has had at some time.
 pub(crate) fn is_listed(record: &Record, field: &str, name: &str, departed: bool) -> bool {
     let has_left = || field.starts_with(GUEST) && record.fields.get(field).is_some_and(Field::is_gone);
-    record.names_in(field).any(|held| held == name) || (departed && has_left())
+    // A name that had been corrected was not the guest's. Without the mark, any name may have been their last.
+    let left_under_it = || {
+        let mark = EntryId::of_field(RecordId::default(), field).mark(LEFT_AS);
+        let values = record.fields.get(&*mark).into_iter().flat_map(|field| &field.values);
+        let names = values.flat_map(|value| match &value.slot {
+            Slot::Short(json) => links::names_left_under(json),
+            _ => Vec::new(),
+        });
+        let names: Vec<_> = names.collect();
+        names.is_empty() || names.iter().any(|it| it.trim() == name.trim())
+    };
+    record.names_in(field).any(|held| held == name) || (departed && has_left() && left_under_it())
 }
 
 /// The record without the guests other than the one in `field`.
