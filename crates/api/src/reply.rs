@@ -122,7 +122,18 @@ pub enum Reading {
         /// of the record: it may have shown a fuller one before.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         own_edits: Option<Edit>,
+        /// Each of those edits, the earliest first.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        own_writes: Vec<OwnWrite>,
     },
+}
+
+/// An edit that this device made to a record of which it has no copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct OwnWrite {
+    #[schema(value_type = Id)]
+    pub update: UpdateId,
+    pub age: Age,
 }
 
 impl Reading {
@@ -263,7 +274,7 @@ pub struct Found {
     /// scope is not `all_arrived`, the device could not send it out just now: ask again later.
     #[serde(default)]
     pub sent_out: bool,
-    /// The `skip` that gives the hits after these. A page may repeat a few hits of the one before.
+    /// The `skip` that gives the hits after these. A page may repeat hits of earlier ones.
     #[serde(default)]
     pub next: u32,
     pub coverage: Coverage,

@@ -1,6 +1,10 @@
 //! No edit is silently discarded, and no search claims more than it did.
 
-use floodline_api::{CampNews, Create, Edit, Found, Kind, RecordId, Refusal, Reply, Request, Scope, Search, Written};
+use std::collections::BTreeSet;
+
+use floodline_api::{
+    CampNews, Create, Edit, Found, Kind, Reading, RecordId, Refusal, Reply, Request, Scope, Search, Written,
+};
 use floodline_lab::{Simulator, Story, Time, Valley};
 use serde_json::{Value, json};
 
@@ -70,8 +74,7 @@ fn a_hand_out_shows_beside_a_count_that_has_become_text() {
 }
 
 #[test]
-#[should_panic(expected = "it has been written twice")]
-fn known_bug_a_retry_counts_once_however_many_writes_came_between() {
+fn a_retry_counts_once_after_its_key_has_left_the_ring() {
     let mut valley =
         Played::until(5, "camp north s0 h0 h1\ncapacity 4MB h0\nwait 1m\ncreate h0 rice supply quantity=0\nwait 1d");
     let rice = valley.0.record("rice").unwrap();
@@ -80,7 +83,48 @@ fn known_bug_a_retry_counts_once_however_many_writes_came_between() {
         valley.edit("h0", rice, delivery(slip)).unwrap();
         valley.wait(1);
     }
-    assert!(valley.edit("h0", rice, delivery(0)).unwrap().retried, "it has been written twice");
+    assert!(valley.edit("h0", rice, delivery(0)).unwrap_err().to_string().contains("its write was made then"));
+    assert_eq!(valley.values("h0", rice, "quantity"), json!([600]));
+}
+
+#[test]
+fn a_wiped_phone_releases_a_report_only_once_it_is_custodied() {
+    let story = "camp hill h0 h1 h2 h3\ncamp south s0\nwait 1m\ncreate h3 ana person name=Ana text=~400\nwait 1m
+         wipe h3 5s\nwait 20m\nmove s0 hill\nwait 1h";
+    let mut valley = Played::until(10, story);
+    let ana = valley.0.record("ana").unwrap();
+    assert_eq!(valley.values("h3", ana, "name"), json!(["Ana"]));
+    assert_eq!(valley.ask("h3", Request::Release(ana)), Err(Refusal::NotCustodied));
+    valley.wait(30);
+    assert_eq!(valley.ask("h3", Request::Release(ana)), Ok(Reply::Done));
+}
+
+#[test]
+fn a_phone_that_is_wiped_twice_does_not_show_its_own_text_as_pending() {
+    let story = "camp north s0 h0 h1 h4\ncamp south s1\ncamp east s2\ncamp hill h2 h3\nalone t0\nwait 1m
+         create h4 ana person name=Ana_Ruiz text=~60000\nwait 1m"
+        .to_string()
+        + &"\npass t0 north\npass t0 south\npass t0 east".repeat(3)
+        + "\nwipe h4 5s\nwait 1h\nmove h4 hill\nwipe h4 5s\nwait 1m\npass t0 hill\nwait 3h";
+    let mut valley = Played::until(40, &story);
+    let ana = valley.0.record("ana").unwrap();
+    assert!(matches!(valley.ask("h4", Request::Read(ana)), Ok(Reply::Reading(Reading::Whole(_)))));
+    valley.ask("h4", Request::Status).unwrap();
+    valley.wait(60);
+    let reply = valley.ask("h4", Request::Read(ana));
+    assert_eq!(reply, Err(Refusal::CatchingUp));
+}
+
+#[test]
+fn a_few_reads_bring_a_phone_all_of_a_very_long_record() {
+    let edits: String = (0..40).map(|n| format!("edit s0 hall note{n}=~60000\n")).collect();
+    let mut valley = Played::until(30, &format!("{CAMP}\ncreate s0 hall roster place=Hall\n{edits}wait 1h"));
+    let hall = valley.0.record("hall").unwrap();
+    let is_whole = |_| {
+        valley.wait(1);
+        matches!(valley.ask("h3", Request::Fetch(hall)), Ok(Reply::Reading(Reading::Whole(_))))
+    };
+    assert!((0..12).any(is_whole));
 }
 
 #[test]
@@ -122,8 +166,9 @@ fn an_edit_replaces_a_value_that_was_shown_though_the_device_has_no_copy_of_it()
     assert!(!valley.finds("s0", "Ana Ruiz") && !valley.finds("s0", "Bo Chen"));
 }
 
-/// A search shows the phone a count of 163 on a long roster. It restarts out of range, and counts 150.
-fn count_after_a_stocktake_with_no_copy() -> Value {
+/// A search shows the phone a count of 163 on a long roster. It restarts out of range, and makes these edits, each of
+/// which has seen the last.
+fn count_after_edits_with_no_copy(edits: &[Value]) -> Value {
     let story = format!(
         "{CAMP}\ncreate s0 hall roster cots=200\nwait 1m\nedit s0 hall cots+=-37\nwait 20m\nmove h3\ncrash h3 1s
          wait 20m\nmove h3 north\nwait 1h"
@@ -134,20 +179,47 @@ fn count_after_a_stocktake_with_no_copy() -> Value {
     valley.wait(1);
     assert!(valley.finds("h3", &odd_name(0)));
     valley.wait(20);
-    valley.edit("h3", hall, json!({"set": {"cots": 150}, "seen": [hall]})).unwrap();
+    let mut seen = hall;
+    for mut edit in edits.iter().cloned() {
+        edit["seen"] = json!([seen]);
+        let update = valley.edit("h3", hall, edit.clone()).unwrap().update;
+        seen = edit.get("set").map_or(seen, |_| update);
+    }
     valley.wait(30);
     valley.values("s0", hall, "cots")
 }
 
 #[test]
-fn a_stocktake_with_no_copy_is_never_shown_alone_with_old_amounts_taken_off() {
-    assert_ne!(count_after_a_stocktake_with_no_copy(), json!([113]));
+fn a_stocktake_with_no_copy_replaces_the_count_that_was_shown() {
+    assert_eq!(count_after_edits_with_no_copy(&[json!({"set": {"cots": 150}})]), json!([150]));
 }
 
 #[test]
-#[should_panic(expected = "the stocktake is in dispute")]
-fn known_bug_a_stocktake_with_no_copy_replaces_the_count_that_was_shown() {
-    assert!(count_after_a_stocktake_with_no_copy() == json!([150]), "the stocktake is in dispute");
+fn stocktakes_and_hand_outs_with_no_copy_build_on_each_other() {
+    let (count, take) = (|n: i64| json!({"set": {"cots": n}}), |n: i64| json!({"add": {"cots": -n}}));
+    assert_eq!(count_after_edits_with_no_copy(&[count(150), count(140)]), json!([140]));
+    assert_eq!(count_after_edits_with_no_copy(&[take(3), count(150), take(5), count(140), take(1)]), json!([139]));
+}
+
+#[test]
+fn an_edit_that_names_its_version_does_not_undo_a_later_removal() {
+    let mut valley = Played::until(5, &format!("{CAMP}\ncreate s0 ana person name=Ana contact=555\nwait 1h"));
+    let ana = valley.0.record("ana").unwrap();
+    let fill_in = |valley: &mut Played, contact: &str| {
+        let Ok(Reply::Reading(reading)) = valley.ask("s0", Request::Read(ana)) else { panic!("no reading") };
+        let view = reading.view().unwrap();
+        let seen: Vec<_> = view.fields.values().flatten().map(|value| value.by).collect();
+        json!({"set": {"contact": contact}, "seen": seen, "version": view.version})
+    };
+    let stale = fill_in(&mut valley, "556");
+    valley.edit("s0", ana, json!({"unset": ["contact"]})).unwrap();
+    valley.edit("s0", ana, stale).unwrap();
+    assert_eq!(valley.values("s0", ana, "contact"), json!(["556", null]));
+
+    valley.edit("s0", ana, json!({"unset": ["contact"]})).unwrap();
+    let fresh = fill_in(&mut valley, "557");
+    valley.edit("s0", ana, fresh).unwrap();
+    assert_eq!(valley.values("s0", ana, "contact"), json!(["557"]));
 }
 
 #[test]
@@ -165,6 +237,24 @@ fn a_search_gets_past_namesakes_who_have_left_and_says_when_it_stops_short() {
     }
     let found = valley.search("s0", "Maria Garcia");
     assert_eq!((found.hits.iter().map(|hit| hit.record).collect(), found.more), (vec![maria], false));
+}
+
+#[test]
+fn the_pages_of_a_search_reach_every_namesake_with_no_laptop_and_with_no_hub() {
+    let writes: String = (0..30).map(|n| format!("create h{} r{n} sighting name=Maria_Garcia\n", 1 + n % 2)).collect();
+    let mut valley = Played::until(5, &format!("camp hill h0 h1 h2 h3\nwait 1m\n{writes}wait 10m\nmove h2\nwait 1h"));
+    for (minutes, device, namesakes) in [(0, "h3", 30), (0, "h1", 30), (20, "h2", 15)] {
+        valley.wait(minutes);
+        let (mut skip, mut records) = (0, BTreeSet::new());
+        let has_ended = (0..10).any(|_| {
+            let search = Search { name: "Maria Garcia".into(), limit: 10, skip, ..Search::default() };
+            let Ok(Reply::Found(found)) = valley.ask(device, Request::Search(search)) else { panic!("no answer") };
+            records.extend(found.hits.iter().map(|hit| hit.record));
+            skip = found.next;
+            !found.more
+        });
+        assert!(has_ended && records.len() >= namesakes, "{device} finds {}", records.len());
+    }
 }
 
 #[test]
@@ -210,18 +300,34 @@ fn a_stray_phone_brings_no_news_from_a_camp_with_a_shelter() {
 }
 
 #[test]
-#[should_panic(expected = "the news is said to be fresh")]
-fn known_bug_a_stray_phone_brings_no_news_from_a_camp_with_no_shelter() {
+fn a_stray_phone_brings_no_news_from_a_camp_with_no_shelter() {
     assert!(news_after_a_stray_phone("h0 h1").age_s.is_none_or(|age| age > 3600), "the news is said to be fresh");
 }
 
 #[test]
+fn a_camp_with_no_shelter_has_news() {
+    let story = "camp north h0 h1\ncamp south s1\nalone t0\nwait 1m\ncreate h0 ana sighting name=Ana_Ruiz
+         create h1 bo sighting name=Bo_Chen\nwait 1m\npass t0 north\npass t0 south\nwait 1h";
+    assert!(Played::until(10, story).news("s1", "north").age_s.is_some_and(|age| (500..560).contains(&age)));
+}
+
+#[test]
+fn a_second_laptop_that_has_left_its_camp_brings_no_news_from_it() {
+    check_news_after_a_laptop_leaves("s2", "s0");
+}
+
+#[test]
 #[should_panic(expected = "the news is said to be fresh")]
-fn known_bug_a_laptop_that_has_left_its_camp_brings_no_news_from_it() {
-    let story =
-        "camp north s0 s2\ncamp south s1\nwait 1m\nmove s2\nwait 1m\ncreate s0 ana sighting name=Ana_Ruiz\nwait 1h
-         move s2 south\ncreate s2 bo sighting name=Bo_Chen\nwait 1h";
-    let mut valley = Played::until(70, story);
+fn known_bug_a_first_laptop_that_has_left_its_camp_brings_no_news_from_it() {
+    check_news_after_a_laptop_leaves("s0", "s2");
+}
+
+fn check_news_after_a_laptop_leaves(leaves: &str, stays: &str) {
+    let story = format!(
+        "camp north s0 s2\ncamp south s1\nwait 1m\nmove {leaves}\nwait 1m\ncreate {stays} ana sighting name=Ana_Ruiz
+         wait 1h\nmove {leaves} south\ncreate {leaves} bo sighting name=Bo_Chen\nwait 1h"
+    );
+    let mut valley = Played::until(70, &story);
     assert!(valley.finds("s1", "Bo Chen") && !valley.finds("s1", "Ana Ruiz"));
     assert!(valley.news("s1", "north").age_s.is_none_or(|age| age > 3600), "the news is said to be fresh");
 }

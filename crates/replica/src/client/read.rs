@@ -2,16 +2,25 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{Edit, Found, Hit, List, Listing, MAX_RESULTS, Reading, Refusal, Scope, Search};
+use floodline_api::{Age, Edit, Found, Hit, List, Listing, MAX_RESULTS, OwnWrite, Reading, Refusal, Scope, Search};
 use floodline_names::{Mention, NameList};
 use floodline_record::{Body, Digest, Record, RecordId, UpdateId};
 
+use super::Horizon;
 use crate::Replica;
 use crate::index::{Match, headline, is_listed};
 use crate::link::LOCAL;
 use crate::link::message::Answer;
 use crate::member::{Grip, Pocket, list};
 use crate::rows::fingerprint;
+
+/// A search's pages come from two lists, the hub's and the device's own. `skip` counts the hub's matches in ones, and the
+/// device's own in these.
+const OWN_STEP: u32 = 1 << 18;
+
+pub(super) fn for_the_hub(search: &Search) -> Search {
+    Search { skip: search.skip % OWN_STEP, ..search.clone() }
+}
 
 impl Replica {
     /// The neighbour whose answers this device shows.
@@ -44,7 +53,7 @@ impl Replica {
     /// Anything that another device wrote may depend on those, so the edits alone could be an older version.
     fn may_lack_its_past(&self, id: RecordId) -> bool {
         let disk = &*self.disk;
-        let is_beyond_past = || self.horizon.excludes(disk, id) || self.shown_past().is_only_of(self.me.device);
+        let is_beyond_past = || Horizon::excludes(disk, id) || self.shown_past().is_only_of(self.me.device);
         self.has_pocket()
             && !self.pocket.grip(id).is_some_and(Grip::follows)
             && (self.shown.may_have(disk, id) || !is_beyond_past())
@@ -61,7 +70,9 @@ impl Replica {
         let Some((record, copy_of)) = self.choose(id, theirs) else {
             return match self.is_catching_up_on(id) {
                 true => Err(Refusal::CatchingUp),
-                false => Ok(Reading::UnavailableHere { own_edits: self.own_edits(id) }),
+                false => {
+                    Ok(Reading::UnavailableHere { own_edits: self.own_edits(id), own_writes: self.own_writes(id) })
+                }
             };
         };
         let needed = record.bodies();
@@ -101,6 +112,17 @@ impl Replica {
         Some(edits)
     }
 
+    /// The outbox has those that an earlier release made, and those that a repair has salvaged.
+    fn own_writes(&self, id: RecordId) -> Vec<OwnWrite> {
+        let unsettled = self.outbox.writes_to(id).filter_map(|update| Some((update, self.outbox.get(update)?.at)));
+        let mut writes: Vec<_> = Pocket::blind_edits(&*self.disk, id).into_iter().chain(unsettled).collect();
+        writes.retain(|_| self.pocket.grip(id).is_some());
+        writes.sort_by_key(|&(update, _)| (update.seq, update.writer));
+        writes.dedup();
+        let age = |at| Age { seconds: self.age_of(at), clock_suspect: self.is_misdated(at) };
+        writes.into_iter().map(|(update, at)| OwnWrite { update, age: age(at) }).collect()
+    }
+
     pub(super) fn own_body(&self, record: RecordId, by: UpdateId, digest: Digest) -> Option<Body> {
         let disk = &*self.disk;
         Pocket::body(disk, record, by).or_else(|| self.body(by, digest)).or_else(|| self.outbox.body(disk, by))
@@ -120,8 +142,9 @@ impl Replica {
     }
 
     pub(super) fn search(&mut self, search: &Search, answer: Answer) -> Found {
-        let (mut matches, scope, mut more, sent_out) = match answer {
-            Answer::Matches { search: answered, matches, scope, more, sent_out } if answered == fingerprint(search) => {
+        let asked = fingerprint(&for_the_hub(search));
+        let (matches, scope, mut more, sent_out) = match answer {
+            Answer::Matches { search: answered, matches, scope, more, sent_out } if answered == asked => {
                 (matches, scope, more, sent_out)
             }
             // A hub that cannot yet answer its own pocket can still send a search out.
@@ -141,42 +164,43 @@ impl Replica {
         if scope != Scope::AllArrived {
             own.extend(self.pocket.search(&*self.disk, &search.name));
         }
-        let theirs: BTreeSet<_> = matches.iter().map(|found| (found.record, &found.field, &found.name)).collect();
         own.retain(|(own, _)| {
-            !theirs.contains(&(own.record, &own.field, &own.name))
-                && (self.pocket.owns(own.record) || !self.has_pocket() || self.has_loan_of(own.record))
+            (self.pocket.owns(own.record) || !self.has_pocket() || self.has_loan_of(own.record))
                 && self.own_copy(own.record).is_some()
         });
-        let own = own.into_iter().map(|(Mention { record, field, name }, score)| Match {
-            record,
-            field,
-            name,
-            score,
-            copy: None,
-            abridged: false,
+        own.sort_by(|a, b| b.1.total_cmp(&a.1));
+        let theirs: BTreeSet<_> = matches.iter().map(|found| (found.record, &found.field, &found.name)).collect();
+        let own = own.into_iter().zip(1..).skip((search.skip / OWN_STEP) as usize);
+        let own = own.filter(|((own, _), _)| !theirs.contains(&(own.record, &own.field, &own.name)));
+        let own = own.map(|((Mention { record, field, name }, score), count)| {
+            (Match { record, field, name, score, copy: None, abridged: false }, Some(count))
         });
-        let own_count = own.len();
-        matches.splice(0..0, own);
-        matches.sort_by(|a, b| b.score.total_cmp(&a.score));
+        let mut merged: Vec<_> = own.collect();
+        merged.extend(matches.into_iter().map(|found| (found, None)));
+        // By a later page the pocket has loans of the earlier pages' hits, which must not crowd out the hub's others.
+        let is_put_off = |own: &Option<u32>| search.skip > 0 && own.is_some();
+        merged.sort_by(|a, b| is_put_off(&a.1).cmp(&is_put_off(&b.1)).then(b.0.score.total_cmp(&a.0.score)));
 
-        let (mut hits, mut listed) = (Vec::new(), BTreeSet::new());
-        for Match { record, field, name, score, copy, .. } in matches {
+        let (mut hits, mut listed, mut next) = (Vec::new(), BTreeSet::new(), search.skip);
+        for (Match { record, field, name, score, copy, .. }, own_count) in merged {
             let chosen = self.choose(record, copy);
             let is_current = match &chosen {
                 Some((copy, _)) => is_listed(copy, &field, &name, search.departed),
                 None => !self.contradicts(record, &field, &name),
             };
-            if !is_current || !listed.insert((record, field.clone())) {
-                continue;
-            }
-            if hits.len() == search.limit.clamp(1, MAX_RESULTS) as usize {
+            let is_hit = is_current && listed.insert((record, field.clone()));
+            if is_hit && hits.len() == search.limit.clamp(1, MAX_RESULTS) as usize {
                 more = true;
                 break;
+            }
+            next = own_count.map_or(next.saturating_add(1), |count| OWN_STEP.saturating_mul(count) | (next % OWN_STEP));
+            if !is_hit {
+                continue;
             }
             let summary = chosen.map(|(copy, of)| self.view(record, &headline(copy, &field), &BTreeMap::new(), of));
             hits.push(Hit { record, field, name, score, summary });
         }
-        let next = search.skip.saturating_add(hits.len().saturating_sub(own_count) as u32);
+        hits.sort_by(|a, b| b.score.total_cmp(&a.score));
         Found { hits, more, next, sent_out, coverage: self.coverage(scope, self.source()) }
     }
 

@@ -169,7 +169,7 @@ pub(crate) enum Trade {
     Withdrawn(Load),
     /// My hub cannot bring my pocket up to date. Do it once, if you can.
     Stale(Box<Plea>),
-    Refresh(Box<Refresh>),
+    Refresh(Box<Refresh>, HorizonChanges),
     /// I hold these writes, and lack what they depend on.
     Unplaced(Vec<UpdateId>),
     /// Of those, I will carry these.
@@ -399,17 +399,25 @@ pub(crate) enum Query {
         record: RecordId,
         /// If my pocket has the record exactly: the bodies that it has.
         kept_with: Option<Vec<UpdateId>>,
+        /// Bodies that I still have from your earlier answers.
+        gathered: Vec<UpdateId>,
         fetch: bool,
     },
     /// Which records have you heard of?
     Known,
-    /// The same, but only the changes since this one of your answers.
-    Horizon(u64),
+    /// Send me your whole horizon again.
+    Horizon,
     Search(Search),
     List(List),
     Links(Vec<EntryId>),
     Marks {
         known: Option<u32>,
+    },
+    /// Are this device's writes to the record custodied, leaving out those that it knows about?
+    Custody {
+        record: RecordId,
+        writer: DeviceId,
+        known: Heads,
     },
 }
 
@@ -419,7 +427,6 @@ pub(crate) enum Answer {
     Nothing,
     Vouched,
     Known(Known),
-    Horizon(HorizonChanges),
     Copy {
         record: Option<(RecordId, Record)>,
         bodies: BTreeMap<UpdateId, Body>,
@@ -442,6 +449,7 @@ pub(crate) enum Answer {
     IsAnEdit,
     Links(Links),
     Marks(Marks),
+    Custodied,
 }
 
 impl Answer {
@@ -453,8 +461,8 @@ impl Answer {
                 matches.iter().filter_map(|found| Some((found.record, found.copy.as_ref()?, !found.abridged))).collect()
             }
             Self::Page { records, .. } => records.iter().map(|(id, record)| (*id, record, true)).collect(),
-            Self::Nothing | Self::Vouched | Self::Known(_) | Self::Horizon(_) | Self::IsAnEdit => Vec::new(),
-            Self::Links(_) | Self::Marks(_) => Vec::new(),
+            Self::Nothing | Self::Vouched | Self::Known(_) | Self::IsAnEdit => Vec::new(),
+            Self::Links(_) | Self::Marks(_) | Self::Custodied => Vec::new(),
         }
     }
 }
@@ -513,6 +521,10 @@ pub(crate) enum ToMember {
     Bodies(Vec<(RecordId, UpdateId, Body)>),
     /// Give me your receipts for these streams, if you hold any of them.
     WantReceipts(Vec<Stream>),
+    /// I now have bodies of these records that I lacked when you asked for them.
+    BodiesCame(Vec<RecordId>),
+    /// It comes ahead of any refresh or answer that has other devices' writes.
+    Horizon(HorizonChanges),
 }
 
 /// The next bytes of an encoded refresh or answer.
