@@ -72,6 +72,7 @@ fn view(id: UpdateId, create: &Update) -> RecordView {
         fields: create.set.iter().map(|(field, value)| (field.clone(), shown(value.clone()))).collect(),
         withheld: Default::default(),
         departed: Default::default(),
+        created_again: Vec::new(),
         outdated: false,
         revoked: false,
         pending: Vec::new(),
