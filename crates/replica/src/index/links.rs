@@ -7,10 +7,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{EntryId, IMPORT_KEY, MarkedEntry, WITHHELD, WITHHELD_AS, is_explicit_false};
+use floodline_api::{EntryId, IMPORT_KEY, LEFT_AS, LeftAs, MarkedEntry, WITHHELD, WITHHELD_AS, is_explicit_false};
 use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
-use floodline_record::{Action, Json, Record, RecordId, Slot, Target, Update};
+use floodline_record::{Action, Json, Record, RecordId, Slot, Update, is_note};
 use serde::{Deserialize, Serialize};
 
 use crate::room::has_room_to_index;
@@ -40,12 +40,12 @@ pub(crate) struct Mentions {
 impl Mentions {
     pub fn in_update(update: &Update) -> Self {
         let (id, mut mentions) = (update.record(), Self::default());
-        if let Target::Create { about: Some(about), .. } = update.target {
+        if let Some(about) = update.origin().and_then(|origin| origin.about) {
             mentions.links.push((id.into(), about.record.into()));
         }
         for change in &update.changes {
             let value = if let Action::Set(json) = &change.action { Some(json) } else { None };
-            mentions.note(id, &change.field, value, update.is_create());
+            mentions.note(id, &change.field, value, update.origin().is_some());
         }
         mentions.names.extend(update.names().map(|(field, name)| (EntryId::of_field(id, field), name)));
         mentions
@@ -54,10 +54,11 @@ impl Mentions {
     pub fn in_record(id: RecordId, record: &Record) -> Self {
         let mut mentions = Self::default();
         mentions.links.extend(record.origin.and_then(|origin| Some((id.into(), origin.about?.record.into()))));
-        for (name, field) in &record.fields {
+        let creates: Vec<_> = record.stand_ins_for_create(id).map(|(by, _)| by).chain([id]).collect();
+        for (name, field) in record.fields.iter().filter(|(name, _)| !is_note(name)) {
             for value in &field.values {
                 let json = if let Slot::Short(json) = &value.slot { Some(json) } else { None };
-                mentions.note(id, name, json, value.by == id);
+                mentions.note(id, name, json, creates.contains(&value.by));
             }
         }
         mentions.names.extend(record.names().map(|(field, name)| (EntryId::of_field(id, field), name)));
@@ -72,12 +73,19 @@ impl Mentions {
         } else if let Some(entry) = EntryId::with_mark(id, field, WITHHELD_AS) {
             let name = value.and_then(|json| json.parse()[0].as_str().map(String::from));
             self.names.extend(name.map(|name| (entry, name)));
+        } else if let Some(entry) = EntryId::with_mark(id, field, LEFT_AS) {
+            self.names.extend(value.into_iter().flat_map(names_left_under).map(|name| (entry.clone(), name)));
         } else if field == IMPORT_KEY {
             self.links.extend(value.and_then(|json| Some((id.into(), EntryId::imported_as(json.parse().as_str()?)))));
         } else if let Some(link) = EntryId::linked_by(id, field) {
             self.links.extend((!is_false()).then_some(link));
         }
     }
+}
+
+/// The names in a value of `LEFT_AS`.
+pub(super) fn names_left_under(json: &Json) -> Vec<String> {
+    LeftAs::deserialize(json.parse()).unwrap_or_default().names
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -144,8 +152,8 @@ impl LinkIndex {
                 continue;
             }
             let record = get(entry.record);
-            let names = record.iter().flat_map(Record::names);
-            let names = names.filter(|(field, _)| EntryId::of_field(entry.record, field) == entry);
+            let names = record.iter().flat_map(|record| Mentions::in_record(entry.record, record).names);
+            let names = names.filter(|(bearer, _)| *bearer == entry);
             let names = names.map(|(_, name)| name).take(MAX_NAMES).collect();
             let is_unidentified = record.is_none() && self.role != Role::Shelter && mentions.marked.contains(&entry);
             self.put(entry.clone(), &Marked { names, is_unidentified });
@@ -265,7 +273,7 @@ impl LinkIndex {
 #[cfg(test)]
 mod tests {
     use floodline_disk::MemoryDisk;
-    use floodline_record::{About, Draft, Kind, Timestamp};
+    use floodline_record::{About, Draft, Kind, Target, Timestamp};
     use serde_json::{Value, json};
 
     use super::*;
