@@ -13,7 +13,7 @@ const PURPOSE: &str = "delegation";
 /// never give out a number that the coordinator or another shelter has.
 const VOLUNTEER: u32 = 1 << 31;
 const PICKED_BITS: u32 = 21;
-const SHARES: usize = 1 << (31 - PICKED_BITS);
+pub(crate) const SHARES: usize = 1 << (31 - PICKED_BITS);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Delegation {
@@ -39,7 +39,7 @@ impl Terms {
 pub enum DelegationError {
     #[error("only one of the fleet's shelters can be delegated to enrol devices")]
     NotAShelter,
-    #[error("a fleet can delegate at most {SHARES} shelters")]
+    #[error("a fleet can delegate at most {} shelters of its first list, and as many others", SHARES / 2)]
     TooMany,
 }
 
@@ -101,6 +101,22 @@ mod tests {
 
     use super::*;
     use crate::{Applicant, Authority};
+
+    #[test]
+    fn two_copies_of_the_fleets_key_give_two_founding_shelters_different_numbers() {
+        let copy = || {
+            let mut authority = Authority::found("valley", Timestamp(0), [1; 32]);
+            authority.enrol([2, 3].map(|n| Applicant {
+                name: n.to_string(),
+                role: Role::Shelter,
+                camp: None,
+                seed: [n; 32],
+            }));
+            authority
+        };
+        let [north, south] = [1, 2].map(|device| copy().delegate(DeviceId(device)).unwrap());
+        assert_ne!(north.number(7), south.number(7));
+    }
 
     #[test]
     fn a_shelter_can_enrol_only_handhelds_of_its_own_camp_with_its_own_numbers() {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use floodline_record::{DeviceId, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use crate::delegation::SHARES;
 use crate::{CampId, Certificate, Claims, Delegation, DelegationError, PublicKey, Role, SecretKey, Signature};
 
 /// The numbers of devices that are enrolled after the founders. Volunteers have the numbers above these.
@@ -46,7 +47,7 @@ pub struct Enrolment {
 pub struct Authority {
     pub fleet: Fleet,
     secret: SecretKey,
-    /// Each one's place in this list is its share of the device numbers.
+    /// Each one's place in this list is its share of the device numbers. Founding shelters are no longer added to it.
     delegates: Vec<DeviceId>,
 }
 
@@ -91,6 +92,16 @@ impl Authority {
     pub fn delegate(&mut self, shelter: DeviceId) -> Result<Delegation, DelegationError> {
         let claims = &self.fleet.members.get(&shelter).ok_or(DelegationError::NotAShelter)?.claims;
         let known = self.delegates.iter().position(|delegate| *delegate == shelter);
+        // Every copy of this key knows the founders, so it gives them the same shares, counting down from the last.
+        let shelters = self.fleet.members.values().filter(|it| it.claims.role == Role::Shelter);
+        let mut founders =
+            shelters.map(|it| it.claims.device).filter(|it| it.0 <= self.fleet.founders).take(SHARES / 2);
+        if let Some(rank) = founders.position(|it| it == shelter).filter(|_| known.is_none()) {
+            return Delegation::grant(claims, SHARES - 1 - rank, &self.secret);
+        }
+        if known.is_none() && self.delegates.len() >= SHARES / 2 {
+            return Err(DelegationError::TooMany);
+        }
         let delegation = Delegation::grant(claims, known.unwrap_or(self.delegates.len()), &self.secret)?;
         self.delegates.extend(known.is_none().then_some(shelter));
         Ok(delegation)
