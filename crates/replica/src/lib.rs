@@ -417,6 +417,7 @@ impl Replica {
             self.clock_saved = self.now;
             self.disk.save(Table::State, CLOCK, &self.now);
         }
+        self.save_long_past();
         self.disk.commit()?;
         self.placed_from_waiting = 0;
         let sendable = self.take_sendable();

@@ -12,12 +12,18 @@ use serde::{Deserialize, Serialize};
 use super::counts::Counts;
 use crate::Replica;
 use crate::log::Log;
-use crate::rows::Rows;
+use crate::room::Use;
+use crate::rows::{Rows, encode};
 use crate::vector::{Heads, Vector};
 
 const KEY: &[u8] = b"seen";
-/// Beyond this many writers it is not worth the bytes, about 8 for each, in a write that is handed in.
+/// A past that names more writers than this, at about 8 bytes each, is long. No log keeps one, and nor does a shelter.
 const MAX_WRITERS: usize = 256;
+/// A pocket names this many, if its disk has this much for each, so that its next write waits only for what it showed.
+const MAX_LONG_WRITERS: u64 = 4096;
+const DISK_A_WRITER: u64 = 8 << 10;
+/// A long past, with the moment that it is of. It is written once in each commit, and the usual row has the frontier.
+const LONG: &[u8] = b"seen in full";
 /// After a repair, a shelter names the end of its log by the updates of this many writers.
 const WRITERS_AFTER_REPAIR: usize = 8;
 const MAX_RUNS: usize = 8;
@@ -36,6 +42,10 @@ pub(crate) struct Seen {
 impl Seen {
     pub fn everything_in(frontier: &Vector) -> Self {
         Self { base: frontier.clone(), updates: Heads::default() }
+    }
+
+    pub fn is_long(&self) -> bool {
+        self.updates.len() > MAX_WRITERS
     }
 
     pub fn merge(&mut self, other: &Self) {
@@ -68,6 +78,9 @@ pub(crate) struct Sights {
     runs: VecDeque<Moment>,
     /// The pocket cannot go back to before this, shown or not, since it has let go of a body that was replaced by then.
     pinned: Seen,
+    /// The row for a long past is out of date.
+    #[serde(skip)]
+    is_long_row_due: bool,
 }
 
 impl Sights {
@@ -75,6 +88,11 @@ impl Sights {
     /// newest part by ids, since those are the places that are likeliest to be lost.
     pub fn open(disk: &dyn Disk, shelters_log: Option<&Log>) -> Self {
         let Some(row) = disk.load::<Option<Self>>(Table::State, KEY) else { return Self::default() };
+        let row = row.map(|mut sights| {
+            let long = disk.load::<(Option<Moment>, Seen)>(Table::State, LONG).filter(|(of, _)| *of == sights.moment());
+            sights.seen = long.map_or(sights.seen, |(_, seen)| seen);
+            sights
+        });
         row.unwrap_or_else(|| {
             let (base, updates) =
                 shelters_log.map(|log| log.split_basis(disk, WRITERS_AFTER_REPAIR)).unwrap_or_default();
@@ -119,7 +137,8 @@ impl Replica {
     pub(crate) fn note_seen(&mut self, base: &Vector, updates: Option<impl IntoIterator<Item = UpdateId>>) {
         let mut seen = self.sights.seen.clone();
         seen.base.merge(base);
-        let seen = self.extended(seen, updates);
+        let most = if self.has_pocket() { (self.disk.capacity() / DISK_A_WRITER).min(MAX_LONG_WRITERS) } else { 0 };
+        let seen = self.extended(seen, updates, MAX_WRITERS.max(most as usize));
         if seen != self.sights.seen {
             self.replace_seen(seen);
         } else if seen.updates.is_empty() && !seen.base.is_empty() {
@@ -136,12 +155,12 @@ impl Replica {
         self.replace_seen(seen);
     }
 
-    fn extended(&self, mut seen: Seen, updates: Option<impl IntoIterator<Item = UpdateId>>) -> Seen {
+    fn extended(&self, mut seen: Seen, updates: Option<impl IntoIterator<Item = UpdateId>>, most: usize) -> Seen {
         // Its last write implies its earlier ones.
         let is_named = updates.is_some();
         let news = updates.into_iter().flatten().filter(|&id| !self.outbox.pen.written.has(id));
         news.for_each(|id| seen.updates.add(id));
-        if is_named && seen.updates.len() <= MAX_WRITERS { seen } else { Seen::everything_in(self.view_frontier()) }
+        if is_named && seen.updates.len() <= most { seen } else { Seen::everything_in(self.view_frontier()) }
     }
 
     pub(crate) fn note_record_seen(&mut self, id: UpdateId, record: &Record) {
@@ -154,18 +173,34 @@ impl Replica {
         if self.sights.seen != before && !self.sights.seen.is_only_of(self.me.device) {
             self.note_past_grew();
         }
+        self.sights.is_long_row_due |= before.is_long() || self.sights.seen.is_long();
         self.save_sights();
         before
     }
 
     pub(crate) fn save_sights(&mut self) {
-        self.disk.save(Table::State, KEY, &Some(&self.sights));
+        let Sights { seen, runs, pinned, .. } = &self.sights;
+        let seen = if seen.is_long() { Seen::everything_in(self.view_frontier()) } else { seen.clone() };
+        let row = Sights { seen, runs: runs.clone(), pinned: pinned.clone(), is_long_row_due: false };
+        self.disk.save(Table::State, KEY, &Some(row));
+    }
+
+    /// Without this row, a restart makes the next write depend on more than it need.
+    pub(crate) fn save_long_past(&mut self) {
+        if !std::mem::take(&mut self.sights.is_long_row_due) {
+            return;
+        }
+        let row = self.sights.seen.is_long().then(|| encode(&(self.sights.moment(), &self.sights.seen)));
+        match row.filter(|row| self.fits(Use::Notice, row.len() as u64)) {
+            Some(row) => self.disk.put(Table::State, LONG, &row),
+            None => self.disk.delete(Table::State, LONG),
+        }
     }
 
     /// The pocket's copy of this record may never go back from where it is now.
     pub(crate) fn pin_record(&mut self, id: RecordId) {
         let record = self.pocket.get(&*self.disk, id).unwrap_or_default();
-        self.sights.pinned = self.extended(self.sights.pinned.clone(), record.newest());
+        self.sights.pinned = self.extended(self.sights.pinned.clone(), record.newest(), MAX_WRITERS);
         self.replace_seen(self.sights.seen.clone());
     }
 
@@ -207,8 +242,35 @@ impl Replica {
 #[cfg(test)]
 mod tests {
     use floodline_disk::MemoryDisk;
+    use floodline_fleet::Role::Handheld;
 
     use super::*;
+    use crate::testbed::Testbed;
+
+    /// A phone that has shown one update of each of so many writers, one at a time.
+    fn after_showing(writers: u32) -> Replica {
+        let mut phone = Testbed::new(&[Handheld]).devices.remove(0);
+        let update = |n| UpdateId { writer: Writer { device: DeviceId(100 + n), incarnation: 0 }, seq: 1 };
+        (0..writers).for_each(|n| phone.note_seen(&Vector::default(), Some([update(n)])));
+        phone.poll().unwrap();
+        phone
+    }
+
+    #[test]
+    fn a_long_past_outlives_a_restart_and_goes_with_the_next_write() {
+        let mut phone = after_showing(1000);
+        assert_eq!(Sights::open(&*phone.disk, None).seen.updates.len(), 1000);
+        phone.replace_seen(Seen::default());
+        assert_eq!(Sights::open(&*phone.disk, None).seen, Seen::default());
+        phone.poll().unwrap();
+        assert_eq!(phone.disk.get(Table::State, LONG), None);
+    }
+
+    #[test]
+    #[should_panic(expected = "it no longer names what it showed")]
+    fn known_bug_a_past_of_over_four_thousand_writers_is_named_by_its_places() {
+        assert_eq!(after_showing(4097).sights.seen.updates.len(), 4097, "it no longer names what it showed");
+    }
 
     #[test]
     fn a_moment_from_many_restarts_ago_is_not_taken_for_one_of_a_lost_disk() {

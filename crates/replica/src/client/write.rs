@@ -170,7 +170,9 @@ impl Replica {
         let write = Write::sign(&self.enrolment.secret, chain, update, body);
         rests_on.into_iter().for_each(|record| self.renew_loan(record));
         self.return_overdue_loans();
-        if !self.has_room(Use::OwnWrite, encode(&write).len() as u64 + pocket_bytes(&write.update) + 512) {
+        let long_past = if self.sights.seen.is_long() { encode(&self.sights.seen).len() } else { 0 };
+        if !self.has_room(Use::OwnWrite, (encode(&write).len() + long_past) as u64 + pocket_bytes(&write.update) + 512)
+        {
             self.tally.refused_writes += 1;
             return Err(Refusal::Full);
         }

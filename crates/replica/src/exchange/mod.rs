@@ -116,6 +116,10 @@ pub(crate) struct Exchange {
 }
 
 impl Exchange {
+    pub fn is_paused(&self) -> bool {
+        self.paused.is_some()
+    }
+
     pub fn is_drained(&self) -> bool {
         self.drained && self.peer_drained
     }

@@ -3,6 +3,7 @@
 use floodline_record::UpdateId;
 
 use super::waiting::Wait;
+use crate::client::Seen;
 use crate::custody::Standing;
 use crate::fault::Fault;
 use crate::holdings::Lane;
@@ -113,7 +114,12 @@ impl Replica {
         Ok(())
     }
 
-    fn next_entry(&mut self, handed: Handed) -> Entry {
+    fn next_entry(&mut self, mut handed: Handed) -> Entry {
+        if handed.seen.is_long() {
+            // It has done its work, and would crowd the other writes' pasts out of their share of each disk.
+            let has_needs = self.log.vector().covers(&handed.needs);
+            handed.seen = Seen::everything_in(if has_needs { &handed.needs } else { self.log.frontier() });
+        }
         let stream = self.stream;
         let place = Place { stream, n: self.log.vector().get(stream) + 1 };
         let mut needs = self.log.frontier().clone();

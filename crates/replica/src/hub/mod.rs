@@ -8,6 +8,7 @@ mod forsaking;
 mod holding_back;
 mod intake;
 mod keepers;
+mod last_copies;
 mod own_bodies;
 mod parts;
 mod questions;
@@ -45,7 +46,7 @@ use crate::log::Chain;
 use crate::member::RecentEdits;
 use crate::room::Room;
 use crate::timers::Timer;
-use crate::vector::Vector;
+use crate::vector::{Heads, Vector};
 use crate::{LinkId, Millis, Replica};
 
 /// How long a hub waits for devices that already have a log, before it appoints others.
@@ -99,6 +100,8 @@ struct Member {
     outgoing: Outgoing,
     /// The last generation of the horizon that it has been sent.
     horizon_sent: u64,
+    /// This device's own writes that it has been sent, for want of any other log.
+    last_copies: Heads,
     /// The bodies that it has asked for, and that this device has had to send for.
     awaited_bodies: AwaitedBodies,
     /// Its writes that were refused for lack of room.
@@ -123,6 +126,7 @@ impl Member {
             held_back: VecDeque::new(),
             outgoing: Outgoing::default(),
             horizon_sent: 0,
+            last_copies: Heads::default(),
             awaited_bodies: AwaitedBodies::default(),
             refused: Vec::new(),
         }

@@ -104,7 +104,9 @@ impl Replica {
     /// Whether the log has all that a pocket has, or at least, after a while, all that its device has shown.
     fn could_serve(&self, id: LinkId, subscribe: &Subscribe) -> bool {
         let has_waited = self.hub.parked.get(&id).is_some_and(|&since| self.now - since >= AFRESH_AFTER);
-        let is_due = (has_waited && !self.log.vector().is_empty()) || self.meets(&subscribe.vector);
+        // A full vehicle's pocket is ahead of its log because a peer has brought it up to date.
+        let stays_behind = self.me.role.is_vehicle() && self.is_full();
+        let is_due = (has_waited && !stays_behind && !self.log.vector().is_empty()) || self.meets(&subscribe.vector);
         let is_ready = is_due && self.is_sequencing() && !self.is_catching_up();
         self.includes(subscribe) || (is_ready && subscribe.past.as_ref().is_some_and(|past| self.has_all(past)))
     }
@@ -376,6 +378,7 @@ impl Replica {
         }
         if !refresh.copies.is_empty() || refresh.updates.iter().any(|update| update.id.writer.device != device) {
             self.send_horizon(id);
+            self.send_last_copies(id, &refresh);
         }
         self.tell(id, ToMember::Refresh(refresh));
     }

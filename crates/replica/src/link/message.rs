@@ -527,6 +527,8 @@ pub(crate) enum ToMember {
     BodiesCame(Vec<RecordId>),
     /// It comes ahead of any refresh or answer that has other devices' writes.
     Horizon(HorizonChanges),
+    /// Writes of mine that the next refresh rests on, and that no other log has. Keep them if you can.
+    LastCopies(Vec<(Handed, Place)>),
 }
 
 /// The next bytes of an encoded refresh or answer.

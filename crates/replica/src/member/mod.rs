@@ -259,6 +259,7 @@ impl Replica {
             ToMember::Bodies(bodies) => self.take_own_bodies(bodies),
             ToMember::BodiesCame(records) => self.note_bodies_came(&records),
             ToMember::Horizon(changes) => self.take_horizon(changes),
+            ToMember::LastCopies(copies) => self.take_last_copies(copies)?,
             ToMember::Answer(answered) => {
                 self.borrow(answered.number, answered.loans());
                 self.clients.held_back_at_hub = answered.held_back;

@@ -2,6 +2,7 @@
 //!
 //! A handheld hub has only the recent log and some of the records, and may have no room for a shelter's copies.
 //! And any hub may lack places that the pocket has, for good. A vehicle has the log, and does what it can in one pass.
+//! A vehicle that has no room for more of the log asks a shelter or another vehicle in the same way.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -10,6 +11,7 @@ use floodline_fleet::Role;
 use floodline_record::{DeviceId, Record, RecordId};
 
 use crate::client::{HorizonChanges, Known, Loss};
+use crate::exchange::Exchange;
 use crate::fault::Fault;
 use crate::index::MAX_ABOUT_DEPTH;
 use crate::link::message::{Lack, Plea, Refresh, Subscribe, Trade};
@@ -20,6 +22,8 @@ use crate::{LinkId, Millis, Replica};
 
 /// A hub is given this long to catch up with a pocket, or to send for a record that was edited blind.
 const HUB_FIRST: Millis = Millis::hours(12);
+/// A full vehicle that stays in a camp asks this often at most.
+const VEHICLE_ASKS_EVERY: Millis = Millis::minutes(1);
 /// The most of its log that a device reads through for one pocket, and the most that it sends.
 const MAX_READ_BYTES: u64 = 24 << 20;
 const MAX_SENT_BYTES: usize = 2 << 20;
@@ -28,6 +32,8 @@ const MAX_SENT_BYTES: usize = 2 << 20;
 pub(crate) struct Rescue {
     pub is_wanted: bool,
     unserved_since: Option<Millis>,
+    /// When a full vehicle may next ask.
+    not_before: Millis,
     /// Who has been asked, and the fingerprint of what for.
     asked: Option<(LinkId, [u8; 8])>,
 }
@@ -51,8 +57,17 @@ impl Replica {
         }
     }
 
+    /// Whether this is a vehicle with no room for a peer's news. It is its own hub, so its crew's records would go stale.
+    fn cannot_follow(&self, id: LinkId) -> bool {
+        let has_news = |peer: &Exchange| peer.is_paused() && !self.pocket.cut.vector.covers(&peer.confirmed);
+        self.me.role.is_vehicle()
+            && self.now >= self.rescue.not_before
+            && self.pocket.records().next().is_some()
+            && self.exchanges.get(&id).is_some_and(has_news)
+    }
+
     pub(crate) fn ask_for_rescue(&mut self, id: LinkId) {
-        let is_able = self.rescue.is_wanted
+        let is_able = (self.rescue.is_wanted || self.cannot_follow(id))
             && self.peer(id).is_some_and(|peer| peer.role > Role::Handheld)
             && self.upstream != Some(id);
         let Some(exchange) = self.exchanges.get(&id).filter(|exchange| is_able && exchange.is_drained()) else {
@@ -70,6 +85,7 @@ impl Replica {
             let contents = is_ahead.then(|| self.pocket.contents(&*self.disk)).flatten();
             let pocket = self.pocket_to_rescue();
             (self.rescue.is_wanted, self.rescue.asked) = (false, Some((id, fingerprint(&pocket))));
+            self.rescue.not_before = self.now + VEHICLE_ASKS_EVERY;
             self.exchanges.entry(id).and_modify(|exchange| exchange.pleaded_at = Some(confirmed));
             self.send(id, Trade::Stale(Box::new(Plea { pocket, contents, tail: self.pocket.cut.tail.clone() })));
         }

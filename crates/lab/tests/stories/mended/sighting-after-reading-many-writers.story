@@ -1,5 +1,4 @@
-# fails: "expect s1 finds Ana Ruiz"
-# Past 256 writers a phone names its past by all that its hub had, which includes a sighting that it never showed.
+# The phone has shown the work of 257 writers. Its sighting must not wait for a lost one that it never showed.
 camp north s0 h0 h1 h2
 camp south s1 h3
 alone t0

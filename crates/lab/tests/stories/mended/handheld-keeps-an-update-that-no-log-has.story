@@ -1,4 +1,3 @@
-# fails: Broken (Identical)
 # From hostile world 93023010. The only log with the edit is a revoked laptop's, and a phone has shown it.
 camp c0 s0
 camp c0 h1
