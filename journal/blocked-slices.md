@@ -55,7 +55,7 @@ We looked with small random stories, 800 of each kind: three camps with no to th
 | A whole camp destroyed | 0 | 0 |
 | A whole camp destroyed, and its truck damaged | 7 | 5 |
 
-Those that are left are camps of three or more. Sending the pasts to the first vehicle from every camp should mend them. We did not build it: at some 100 bytes a write, it is about a byte more for each of the hundred
+Those that are left are camps of three or more. Sending the pasts to the first vehicle from every camp should mend them. We did not build it then, though we [have since](bug-writes-behind-a-lost-update-stay-put.md): at some 100 bytes a write, it is about a byte more for each of the hundred
 devices that an update floods to, and that is at its limit of 20 already. The simulator's damage always costs a row, where a real truck puts back a flipped bit.
 
 ## A summary whose body is gone
@@ -95,7 +95,7 @@ and the times to find, open and custody were the same.
 
 ## What it does not mend
 
-- A slice from a camp of three or more, which only vehicles or other camps have. They never get its pasts. That takes the loss of its hub and both keepers, and damage to every other device that has it.
+- A slice from a camp of three or more, which only vehicles or other camps have, if the pass that took it had no room for its pasts. That takes the loss of its hub and both keepers, and damage to every other device that has it.
   So does one whose first contact was cut between the slice and its pasts, with two losses.
 - What a camp seals while its pasts' room is full: a handheld's holds at most some 11,000 writes, and fewer if they name much.
 - A write whose summary is gone from every disk is gone, by any design. Its writer's later writes, and others' that depend on it, cannot be shown in order.

@@ -1,10 +1,17 @@
 # A drone in a small fleet fills for good
 
-Status: open, not tried
+Status: open, tried
 
-**How it showed.** The journal listed it, and a story shows it: with two shelters and one drone, the drone stops carrying bodies once it is full. Summaries still cross, and new writes stay custodied in their camp.
+**How it showed.** The journal listed it, and a story showed it: with two shelters and one drone, the drone stopped carrying bodies once it was full. Summaries still crossed, and new writes stayed custodied in their camp.
 
-**Cause.** A device lets go only when three of a firmer role hold a write, so that no two devices count on each other. With two shelters and no truck, the drone's copy is the third for ever.
-A fix needs handhelds to make pledges that they never take back on a drone's word, which changes the rule that the custody model proves.
+**Cause.** A device lets go only when three of a firmer role hold a write, so that no two devices count on each other. With two shelters and no truck, the drone's copy was the third for ever.
 
-**Test.** `crates/lab/tests/stories/open/drone-fills-for-good.story`, which is expected to fail.
+**Fix.** In such a fleet, a vehicle that is over 60% full leaves out of its notices any parcel that three others have pledged, and handhelds pledge their parcels at once when they hear that it is that full.
+A pledged copy is let go only on the word of notices, so none rests on the drone's, and the drone can drop the parcel after delivery (`cargo/transit.rs`).
+
+The drone must still pledge what has no three other holders when it takes it, or that write would not be called custodied. So a camp of one or two devices can still fill it,
+as can passes that end before the keepers' pledges have crossed. A drone that was full before the upgrade stays full.
+
+**Cost.** Handhelds keep the third copies that the drone would have taken over between 60% and 76% of its disk. Its receipts come 3 seconds later.
+
+**Test.** `mended/drone-fills-for-good.story` fails without the fix. `open/drone-fills-with-the-writes-of-a-camp-of-two.story` is expected to fail. Both are in `crates/lab/tests/stories`.

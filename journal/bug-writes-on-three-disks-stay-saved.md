@@ -1,9 +1,14 @@
 # Writes that are whole on three disks stay saved
 
-Status: open, not tried
+Status: open, tried
 
-**How it showed.** Hostile worlds 93037591, 98016734 and 97044874 broke `Running`. They pass now, but nothing was aimed at their cause, and 90078516 fails in the same way. Each has fewer than three shelters, very small phones that are full, and loses nothing.
+**How it showed.** Hostile worlds 90078516, 93037591, 98016734 and 97044874 broke `Running`. Each has fewer than three shelters and very small phones that are full, and loses nothing.
 
-**Cause.** A mark also promises that the write's past is on three disks. A full phone that is the third holder may lack part of that past, or a wiped laptop may have forgotten which of its earlier writes were marked ([more](bugs.md#what-is-still-so)).
+**Cause.** A mark also promises that the write's past is on three disks. Where the third copies of that past are spread over several full phones, only its writer's outbox knew that, and a wipe took the outbox.
 
-**Test.** `known_bug_writes_stay_saved_among_few_shelters_and_full_phones` in `crates/lab/tests/promises.rs`.
+**Fix.** A shelter has every summary, so every half hour it works out from the others' receipts and anchors which places are on three disks with all their past. It says so in its own anchor, and any writer's mark may rest on that (`review_anchored`).
+
+One case remains. A wiped laptop's write depends on all its earlier writes that it has taken back, even if its client has started a new session. If one of those is on two disks, with no room for a third,
+the mark is withheld. That is safe, since two losses would leave the write held back, but a new session need not have depended on them.
+
+**Test.** `writes_are_marked_among_few_shelters_and_full_phones`, in `crates/lab/tests/promises.rs`, fails without the fix. `stories/open/new-session-rests-on-old-writes.story` is expected to fail.

@@ -177,16 +177,31 @@ fn bursts_on_a_slow_radio_reach_three_disks_in_time() {
 }
 
 #[test]
-#[should_panic(expected = "Broken (ThreeDisks)")]
-fn known_bug_a_burst_on_a_slow_radio_is_late_when_devices_also_fail() {
+fn a_burst_on_a_slow_radio_is_in_time_when_devices_also_fail() {
     let draw = Draw { crowded_radio: true, harm: Some(hostile::Harm::Passing), ..Draw::default() };
     let trial = hostile::trial(21_000..21_060, draw, || ()).unwrap();
     assert!(trial.failures.is_empty(), "{}", trial.verdict);
+    for seed in [21_091, 21_130, 21_138, 21_163, 21_175, 21_217, 21_296] {
+        assert_ends_well(&hostile::world(seed, draw), &Simulator);
+    }
 }
 
 #[test]
-#[should_panic(expected = "still calls it Saved")]
-fn known_bug_writes_stay_saved_among_few_shelters_and_full_phones() {
+#[should_panic(expected = "Broken (ThreeDisks)")]
+fn known_bug_a_burst_on_a_slow_radio_is_late_when_the_hub_changes_twice() {
+    let draw = Draw { crowded_radio: true, harm: Some(hostile::Harm::Passing), ..Draw::default() };
+    assert_ends_well(&hostile::world(21_238, draw), &Simulator);
+}
+
+#[test]
+fn phones_with_many_waiting_writes_take_third_copies() {
+    for seed in [90_007_808, 90_041_759, 98_014_080, 98_019_529] {
+        assert_ends_well(&hostile::world(seed, Draw::default()), &Simulator);
+    }
+}
+
+#[test]
+fn writes_are_marked_among_few_shelters_and_full_phones() {
     for seed in [90_078_516, 93_037_591, 97_044_874, 98_016_734] {
         assert_ends_well(&hostile::world(seed, Draw::default()), &Simulator);
     }

@@ -59,7 +59,7 @@ impl Device for Talker {
                     let tally = received.entry((receiver, sender)).or_insert((0, at, at));
                     *tally = (tally.0 + bytes.len(), tally.1, at);
                 }
-                Input::Closed(_) => {}
+                Input::HearMembers(_) | Input::Closed(_) => {}
             }
         }
         Ok(Turn { outputs, ..Turn::default() })

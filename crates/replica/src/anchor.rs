@@ -2,7 +2,7 @@
 //!
 //! That copy is only as good as the write's past: were the other two holders lost, all that it depends on would
 //! have to be on some disk still. So a device that is too full to take bodies says which summaries it has, and
-//! shelters then say which of their own writes are as safe as that.
+//! shelters then say which writes are as safe as that.
 
 use std::collections::BTreeMap;
 
@@ -11,12 +11,12 @@ use floodline_record::{DeviceId, UpdateId};
 use serde::{Deserialize, Serialize};
 
 use crate::Replica;
-use crate::board::Topic;
+use crate::board::{Content, Topic};
 use crate::custody::{COPIES, Holders, Standing};
 use crate::holdings::{Holdings, Lot};
 use crate::log::{Handed, Write};
 use crate::room::Room;
-use crate::vector::{Heads, Vector};
+use crate::vector::{Heads, Place, Span, Vector};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Anchor {
@@ -25,7 +25,8 @@ pub(crate) struct Anchor {
     pub heads: Heads,
     /// The summaries that it has beyond that.
     pub further: Holdings,
-    /// Its own writes whose summaries are on three disks with all their past, as the custodied ones are.
+    /// Writes whose summaries are on three disks with all their past, as the custodied ones are. They are its own,
+    /// unless it is a shelter.
     pub marked: Heads,
     /// What it holds whole. Its receipts leave out what comes after a hole, strays, and writes that it keeps waiting.
     pub held: Holdings,
@@ -36,6 +37,10 @@ pub(crate) type Anchors = BTreeMap<DeviceId, Anchor>;
 impl Anchor {
     fn has_summary(&self, lot: Lot) -> bool {
         self.vector.has(lot.span) || self.further.covers(lot)
+    }
+
+    fn has_summary_at(&self, place: Place) -> bool {
+        Lot::both(place).into_iter().any(|lot| self.has_summary(lot) || self.held.covers(lot))
     }
 
     /// A write with no body is whole in its summary, though the device may have had no room even for an empty parcel.
@@ -75,6 +80,43 @@ impl Replica {
         }
     }
 
+    /// A shelter's part. It has every summary, so it can tell which updates are on three disks with all their past,
+    /// even if their writer has lost the disk that said so, and even if no one other device has all of them.
+    pub(crate) fn review_anchored(&mut self) {
+        if self.me.role != Role::Shelter || !self.roll.has_few_shelters() {
+            return;
+        }
+        let mut others = Anchors::new();
+        for notice in self.board.on(Topic::Anchor) {
+            if let Some(Content::Anchor(anchor)) = notice.read() {
+                others.insert(notice.pin.1, anchor);
+            }
+        }
+        if others.is_empty() {
+            return;
+        }
+        // A receipt for a place says that much of the stream up to it.
+        for (&holder, holdings) in self.board.holdings() {
+            others.entry(holder).or_default().vector.merge(&holdings.ends());
+        }
+        others.retain(|&device, _| device != self.me.device && !self.roll.is_lost(device));
+        let is_scarce = |&span: &Span| {
+            let is_scarce = |n| {
+                let has_it = |other: &&Anchor| other.has_summary_at(Place { stream: span.stream, n });
+                others.values().filter(has_it).count() < COPIES - 1
+            };
+            others.values().filter(|other| other.vector.has(span)).count() < COPIES - 1
+                && (span.first..=span.last).any(is_scarce)
+        };
+        let safe = self.log.without(self.log.items_from(0).map(|(_, item)| item.span).filter(is_scarce));
+        if !self.on_three_disks.covers(&safe) {
+            self.outbox.anchored.merge(&self.log.heads_within(&*self.disk, &safe, &self.on_three_disks));
+            self.on_three_disks.merge(&safe);
+            self.publish_anchor();
+            self.review_all_awaited();
+        }
+    }
+
     /// How far an own write has got that has just two receipts, counting this disk and the anchored copies.
     pub(crate) fn anchored_standing(
         &mut self,
@@ -105,8 +147,8 @@ impl Replica {
     fn past_outlives(&self, write: &Handed, holders: &[DeviceId], anchors: &Anchors) -> bool {
         let is_third = |device: &DeviceId| !self.roll.is_lost(*device) && !holders.contains(device);
         let thirds = || anchors.iter().filter(|(device, _)| is_third(device)).map(|(_, anchor)| anchor);
-        let has_places =
-            |places: &Vector| places.iter().all(|(stream, n)| thirds().any(|anchor| anchor.vector.get(stream) >= n));
+        let logs = || thirds().map(|anchor| &anchor.vector).chain([&self.on_three_disks]);
+        let has_places = |places: &Vector| places.iter().all(|(stream, n)| logs().any(|log| log.get(stream) >= n));
         let has_update = |id: UpdateId| {
             thirds().any(|anchor| anchor.heads.has(id)) || anchors.values().any(|anchor| anchor.marked.has(id))
         };

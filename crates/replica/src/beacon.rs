@@ -5,6 +5,7 @@ use floodline_fleet::{CampId, Claims, Fleet, Role};
 use floodline_record::DeviceId;
 use serde::{Deserialize, Serialize};
 
+use crate::Membership;
 use crate::link::WIRE_VERSION;
 use crate::rows::{decode, encode};
 
@@ -39,6 +40,15 @@ fn mask(fleet: &Fleet, tag: &[u8], bytes: &[u8]) -> Vec<u8> {
     let mut stream = vec![0; bytes.len()];
     blake3::Hasher::new_keyed(&fleet.password).update(b"beacon mask").update(tag).finalize_xof().fill(&mut stream);
     stream.iter().zip(bytes).map(|(mask, byte)| mask ^ byte).collect()
+}
+
+impl Membership {
+    pub(crate) fn of(fleet: &Fleet, hub: DeviceId) -> Self {
+        let mut name = [0; 8];
+        let mut hasher = blake3::Hasher::new_keyed(&fleet.password);
+        hasher.update(b"membership").update(&encode(&hub)).finalize_xof().fill(&mut name);
+        Self(name)
+    }
 }
 
 impl Beacon {

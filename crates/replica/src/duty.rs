@@ -131,6 +131,7 @@ impl Replica {
             Duty::Member { link, .. } => self.watch_hub(link),
             Duty::Hub | Duty::Carrier => {}
         }
+        self.announce_membership();
         self.review_repeating();
         self.try_a_better_hub();
         self.far_dials().into_iter().for_each(|dial| self.dial(dial));

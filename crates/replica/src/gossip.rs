@@ -8,6 +8,7 @@ use rand_chacha::rand_core::RngCore;
 use serde::Serialize;
 
 use crate::board::{Board, Content, Notice, Pin, Topic, Versions};
+use crate::cargo::PLEDGES_COME_WITHIN;
 use crate::custody::COPIES;
 use crate::fault::Fault;
 use crate::holdings::Holdings;
@@ -42,6 +43,9 @@ impl Replica {
 
     pub(crate) fn publish_holdings(&mut self) {
         self.timers.cancel(Timer::PublishHoldings);
+        if self.awaits_pledges() {
+            self.timers.set(Timer::PublishHoldings, self.now + PLEDGES_COME_WITHIN);
+        }
         self.publish_anchor();
         let published = self.board.volumes_of(self.me.device).map(|((topic, _), _)| (topic, Holdings::default()));
         let pledged = self.pledged_volumes().into_iter().filter(|(_, holdings)| holdings.streams().next().is_some());

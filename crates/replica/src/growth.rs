@@ -104,7 +104,7 @@ impl Replica {
         self.rewind_feeds();
         self.review_remains_soon();
         self.cargo_changed();
-        if self.has_contact() {
+        if self.has_contact() || self.pledges_for_transit() {
             self.timers.set(Timer::PublishHoldings, self.now);
         }
     }

@@ -3,7 +3,7 @@
 //! A beacon proves nothing. It may be a replay, its sender may have hung, or the radio may carry only one way. So an
 //! address that has failed is *doubted*: it is still dialled now and then, but no decision waits for it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_record::DeviceId;
 
@@ -12,7 +12,7 @@ use crate::duty::Duty;
 use crate::link::Link;
 use crate::repeater::Call;
 use crate::timers::Timer;
-use crate::{Address, Heard, LinkId, Millis, Replica};
+use crate::{Address, Heard, LinkId, Membership, Millis, Replica};
 
 const MAX_HEARD: usize = 256;
 /// An address that has failed this often in a row is doubted.
@@ -50,6 +50,10 @@ impl Neighbour {
 pub(crate) struct Hearing {
     pub neighbours: BTreeMap<Address, Neighbour>,
     pub announced: Option<Beacon>,
+    /// Those that devices in range have announced.
+    pub memberships: BTreeSet<Membership>,
+    /// The hub whose membership this device announces.
+    pub announced_hub: Option<DeviceId>,
 }
 
 impl Replica {

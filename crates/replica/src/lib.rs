@@ -127,6 +127,8 @@ pub struct Replica {
     log: Log,
     hollow: Option<Hollow>,
     sheltered: Option<vector::Vector>,
+    /// The places that a shelter has found to be on three disks with all their past, in a fleet with few shelters.
+    on_three_disks: vector::Vector,
     index: Index,
     hold: Hold,
     waiting: Waiting,
@@ -253,6 +255,7 @@ impl Replica {
             hollow: disk.load(Table::State, hollow::KEY),
             room: Room::default(),
             sheltered: None,
+            on_three_disks: vector::Vector::default(),
             room_made: None,
             last_seal: started,
             last_slice: started,
@@ -345,6 +348,14 @@ impl Replica {
     /// Every beacon that can be heard now, whenever that changes.
     pub fn hear(&mut self, heard: Vec<Heard>) {
         self.listen(heard);
+    }
+
+    /// The memberships that devices in range have lately announced, whenever that changes.
+    pub fn hear_members(&mut self, heard: BTreeSet<Membership>) {
+        self.hearing.memberships = heard;
+        if self.hears_another_hubs_member() {
+            self.reconsider();
+        }
     }
 
     /// A neighbour has connected.
@@ -499,6 +510,7 @@ impl Replica {
         self.seal_leftovers();
         self.refresh_members(false);
         self.review_holes();
+        self.review_anchored();
         self.reunite_bodies();
         self.publish_holdings();
         self.question_empty_pledgers();

@@ -2,8 +2,8 @@
 //!
 //! A slice can be taken only after every place before it. If one of those is lost everywhere, its writes need other
 //! places, and for that they must be as their writers handed them in. So the devices of the camp that sealed a slice
-//! keep the difference, in a small share of their disks, at least until the slice is safe elsewhere. It crosses
-//! a vehicle's pass only with a slice that is not yet on three disks.
+//! keep the difference, in a small share of their disks, at least until the slice is safe elsewhere. It also goes
+//! to the first vehicle that takes the slice, and on to the camps that this vehicle takes it to.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -31,6 +31,15 @@ const MAX_BYTES: u64 = 4 << 20;
 
 /// For each place of a span.
 pub(crate) type Row = Vec<(Proof, Seen)>;
+
+/// When in a contact a row is sent.
+#[derive(Clone, Copy)]
+pub(crate) enum Need {
+    /// Two losses could block its slice.
+    AfterSlices,
+    /// It guards against further losses, so it takes only room that the contact has to spare.
+    AfterBodies,
+}
 
 /// The spans that have a row.
 pub(crate) struct Pasts(BTreeSet<Span>);
@@ -85,18 +94,21 @@ impl Replica {
         Pasts::of(sealed).for_each(|(span, row)| self.pasts.put(&mut *self.disk, span, &row, limit));
     }
 
-    /// Whether a peer that is sent these places should have their pasts too. The first to take a slice from a device with
-    /// too few keepers may be left with the only copy, after one loss. Damage to its own disk could then block it.
-    pub(crate) fn needs_pasts(&self, peer: LinkId, span: Span) -> bool {
+    /// Whether a peer that is sent these places should have their pasts too, and how soon. The first to take a slice out
+    /// of a camp may be left with the only copy. Damage to its own disk could then block it.
+    pub(crate) fn needs_pasts(&self, peer: LinkId, span: Span) -> Option<Need> {
         let keepers = self.hub.keepers.iter().filter_map(|keeper| self.exchanges.get(keeper));
-        let is_scarce = self.is_sequencing()
-            && !self.hub.exported.has(span)
-            && keepers.filter(|keeper| keeper.confirmed.has(span)).count() < COPIES - 1;
-        // The camps that such a vehicle takes it to may be left with the only copies in their turn.
-        let is_entrusted = self.me.role.is_vehicle()
-            && span.stream.0.device != self.me.device
-            && self.peer(peer).is_some_and(|peer| !peer.role.is_vehicle());
-        (self.is_on_foot(peer) || is_scarce || is_entrusted) && !self.has_got_out(span)
+        let is_first = self.is_sequencing() && !self.hub.exported.has(span);
+        let is_scarce = is_first && keepers.filter(|keeper| keeper.confirmed.has(span)).count() < COPIES - 1;
+        let need = if self.me.role.is_vehicle() && span.stream.0.device != self.me.device {
+            // The camps that a vehicle takes it to may be left with the only copies in their turn.
+            (is_scarce || self.peer(peer).is_some_and(|peer| !peer.role.is_vehicle())).then_some(Need::AfterBodies)
+        } else if self.is_on_foot(peer) || is_scarce {
+            Some(Need::AfterSlices)
+        } else {
+            (is_first && self.roll.camp_of(span.stream.0.device) == self.me.camp).then_some(Need::AfterBodies)
+        };
+        need.filter(|_| !self.has_got_out(span))
     }
 
     /// They follow a slice.

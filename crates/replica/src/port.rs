@@ -65,6 +65,10 @@ pub struct Heard {
     pub beacon: Vec<u8>,
 }
 
+/// Which hub a member has. It is the same for all of one hub's members, and means nothing outside the fleet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Membership(pub [u8; 8]);
+
 /// One reliable, ordered byte stream to a neighbour. It may be cut at any byte.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LinkId(pub u64);
@@ -79,6 +83,8 @@ pub struct Ticket(pub u64);
 pub enum Action {
     /// From now on, announce these bytes to everyone in range, or nothing.
     Beacon(Option<Vec<u8>>),
+    /// From now on, tell everyone in range of this about once a minute, or of nothing.
+    Membership(Option<Membership>),
     /// Connect. The link may be used at once; if connecting fails, call `closed`.
     Dial {
         link: LinkId,

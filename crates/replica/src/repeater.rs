@@ -9,7 +9,8 @@
 //! - It hears a vehicle or a hub that has no link to its own hub. That one's beacon says so once it has, which stops
 //!   the other members from starting.
 //! - Its camp is too small to put a write on three disks.
-//! - It has just joined, or has long been quiet. Two members of different hubs would otherwise never hear each other.
+//! - It hears a member of a hub that has no link to its own. Every member announces its [`Membership`] for that purpose.
+//! - It has just joined, or has long been quiet.
 
 use floodline_fleet::Role;
 use rand_chacha::rand_core::RngCore;
@@ -21,7 +22,7 @@ use crate::hub::PARKED_AFTER;
 use crate::link::LOCAL;
 use crate::member::FRESH_FOR;
 use crate::timers::Timer;
-use crate::{Address, Millis, Replica};
+use crate::{Action, Address, Membership, Millis, Replica};
 
 const MAX_HOPS: u8 = 16;
 /// A neighbour that can hear the hub is left to dial it for this long, and for a random part of the second span.
@@ -38,6 +39,10 @@ const FIRST_ANNOUNCEMENT: Millis = Millis::seconds(8);
 const ANNOUNCEMENT_BACKOFF: u64 = 8;
 /// The longest pause under a handheld hub, and under a shelter, which others are more likely to be looking for.
 const LONGEST_QUIET: (Millis, Millis) = (Millis::hours(2), Millis::hours(24));
+/// Two hubs are left to find each other for this long, and for a random part of it again, before their members act.
+const STRANGER_WAIT: Millis = Millis::seconds(10);
+/// While a member of an unlinked hub is heard, announcements are this far apart.
+const STRANGER_AGAIN: Millis = Millis::minutes(3);
 /// A hub that takes longer than this to answer may be asleep, and a vehicle's pass cannot wait for it.
 pub(crate) const HUB_ANSWERS_WITHIN: Millis = Millis::seconds(1);
 
@@ -53,6 +58,8 @@ pub(crate) struct Repeating {
     until: Millis,
     /// When the next announcement is due, and the pause that it follows.
     announcement: Option<(Millis, Millis)>,
+    /// When the next one is due for the sake of another hub's member.
+    for_stranger: Option<Millis>,
 }
 
 fn is_unserved(other: &Beacon, hub: &Beacon) -> bool {
@@ -91,6 +98,7 @@ impl Replica {
     pub(crate) fn review_repeating(&mut self) {
         let Some(hub) = self.repeatable().cloned() else { return };
         self.announce_if_due(&hub);
+        self.announce_to_strangers();
         let unserved = self.audible().filter(|(_, heard)| is_unserved(&heard.beacon, &hub));
         let unserved: Vec<_> = unserved.map(|(address, heard)| (address, heard.call)).collect();
         self.hearing.neighbours.values_mut().for_each(|heard| heard.call = None);
@@ -127,6 +135,39 @@ impl Replica {
         };
         let due = self.now + Millis(pause.0 / 2) + self.random_part_of(pause);
         self.repeating.announcement = Some((due, pause));
+        self.timers.set(Timer::Duty, due);
+    }
+
+    pub(crate) fn announce_membership(&mut self) {
+        let hub = self.repeatable().map(|hub| hub.device);
+        if std::mem::replace(&mut self.hearing.announced_hub, hub) != hub {
+            self.actions.push(Action::Membership(hub.map(|hub| Membership::of(&self.roll.fleet, hub))));
+        }
+    }
+
+    /// Whether some member in range has a hub that is neither this device's nor linked to it.
+    pub(crate) fn hears_another_hubs_member(&self) -> bool {
+        let Some(hub) = self.repeatable() else { return false };
+        let is_known = |heard: &Membership| {
+            hub.linked.iter().chain([&hub.device]).any(|&known| Membership::of(&self.roll.fleet, known) == *heard)
+        };
+        !self.hearing.memberships.iter().all(is_known)
+    }
+
+    fn announce_to_strangers(&mut self) {
+        if !self.hears_another_hubs_member() {
+            self.repeating.for_stranger = None;
+            return;
+        }
+        let due = match self.repeating.for_stranger {
+            None => self.now + STRANGER_WAIT + self.random_part_of(STRANGER_WAIT),
+            Some(due) if self.now < due => due,
+            Some(_) => {
+                self.repeat_for(ANNOUNCE_FOR);
+                self.now + STRANGER_AGAIN
+            }
+        };
+        self.repeating.for_stranger = Some(due);
         self.timers.set(Timer::Duty, due);
     }
 

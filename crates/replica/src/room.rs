@@ -4,9 +4,10 @@
 //! last of the room is kept for the device's own writes.
 
 use floodline_disk::{Disk, Table};
-use floodline_fleet::Role;
+use floodline_fleet::{Claims, Role};
 use serde::{Deserialize, Serialize};
 
+use crate::custody::COPIES;
 use crate::holdings::Lot;
 use crate::link::message::{Load, Offer, ToHub, Urgency};
 use crate::timers::Timer;
@@ -67,6 +68,9 @@ const EMPTY_PARCEL_BYTES: u64 = 32;
 const LOW: u64 = 32;
 /// A device is full below the first of these, and until it is above the second again.
 const FULL: (u64, u64) = (27, 30);
+/// With no more than this set aside, a device whose files take half of its capacity is not full. The store keeps an
+/// eighth of that capacity for itself.
+const MOST_WITHHELD: u64 = 10;
 /// What a small device could get again, in the order in which it is given up: the most of the disk that each
 /// may take, and the least that it is squeezed to. Slices go last, because a vehicle that lacks one which this
 /// device has dropped can be given nothing that came after it, not even the camp's own news.
@@ -95,6 +99,15 @@ impl Replica {
         if self.has_pocket() { self.outbox.beyond_bytes() } else { 0 }
     }
 
+    /// As much of that room as other devices' writes must leave. Own writes that have no place cannot enter the pocket
+    /// yet, so their room is lent meanwhile, if there are enough shelters and vehicles to take the copies back.
+    fn withheld(&self) -> u64 {
+        let is_firm = |device: &&Claims| device.role > self.me.role && !self.roll.is_lost(device.device);
+        let can_be_relieved = || self.roll.certificates().map(|it| &it.claims).filter(is_firm).count() >= COPIES;
+        let (promised, most) = (self.promised(), self.share(MOST_WITHHELD));
+        if promised > most && self.outbox.unplaced().next().is_some() && can_be_relieved() { most } else { promised }
+    }
+
     fn is_free(&self, percent: u64) -> bool {
         self.disk.room() >= self.share(percent) + self.promised()
     }
@@ -103,7 +116,8 @@ impl Replica {
     pub(crate) fn fits(&self, what: Use, bytes: u64) -> bool {
         let is_least = what.least().is_some_and(|(table, least)| self.disk.bytes(table) + bytes < self.share(least));
         let bytes = bytes.saturating_add(self.index.owed_bytes());
-        let leaving = |what: Use| self.share(if is_least { Use::OwnWrite } else { what }.leaves()) + self.promised();
+        let set_aside = if matches!(what, Use::OwnWrite | Use::Spare) { self.promised() } else { self.withheld() };
+        let leaving = |what: Use| self.share(if is_least { Use::OwnWrite } else { what }.leaves()) + set_aside;
         let kept = match what {
             Use::Refresh => self.share(what.leaves()),
             // Parity costs them nothing. It lives in what they leave, and is trimmed to that.
@@ -191,7 +205,8 @@ impl Replica {
 
     pub(crate) fn make_room(&mut self) {
         self.evict(!self.is_free(LOW), self.wanted_for(0));
-        self.set_room(match self.is_free(if self.is_full() { FULL.1 } else { FULL.0 }) {
+        let needed = self.share(if self.is_full() { FULL.1 } else { FULL.0 }) + self.withheld();
+        self.set_room(match self.disk.room() >= needed {
             true if self.fits(Use::Spare, 0) => Room::Ample,
             true => Room::Tight,
             false => Room::Full,
@@ -264,7 +279,7 @@ impl Replica {
                 holders.relieve(role) && (holders.is_spread() || (low && !role.is_vehicle()))
             }
         };
-        let lots: Vec<_> = self.hold.parcels.keys().copied().filter(unneeded).collect();
+        let lots: Vec<_> = self.hold.parcels.keys().copied().filter(unneeded).chain(self.delivered()).collect();
         self.hold.evict(&mut *self.disk, &self.log, &lots);
     }
 }

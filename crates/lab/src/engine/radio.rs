@@ -1,9 +1,9 @@
 //! Beacons and links. A camp or a contact is one medium, whose senders take turns a packet at a time.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::atomic::Ordering::Relaxed;
 
-use floodline_replica::{Address, Heard, LinkId};
+use floodline_replica::{Address, Heard, LinkId, Membership};
 use serde::{Deserialize, Serialize};
 
 use super::geography::{Camp, Side};
@@ -126,6 +126,37 @@ impl Island<'_> {
         }
     }
 
+    /// Announcing a membership takes a few bytes a minute, which are not charged.
+    pub fn set_membership(&mut self, slot: Slot, membership: Option<Membership>) {
+        let had_rivals = self.has_rival_memberships();
+        self.stations[slot].membership = membership;
+        if had_rivals || self.has_rival_memberships() {
+            self.listen_soon();
+        }
+    }
+
+    fn has_rival_memberships(&self) -> bool {
+        let mut memberships = self.stations.iter().filter_map(|station| station.membership);
+        memberships.next().is_some_and(|first| memberships.any(|other| other != first))
+    }
+
+    /// A device is told only of memberships other than its own, which is all that it acts on.
+    fn listen_to_members(&mut self) {
+        let has_rivals = self.has_rival_memberships();
+        for slot in 0..self.stations.len() {
+            let (listener, mut heard) = (&self.stations[slot], BTreeSet::new());
+            if has_rivals && listener.membership.is_some() {
+                let others = self.stations.iter().filter(|other| other.membership != listener.membership);
+                let audible = others.filter(|other| self.can_hear(slot, other.index));
+                heard.extend(audible.filter_map(|other| other.membership));
+            }
+            if listener.is_up() && heard != listener.members_heard {
+                self.stations[slot].members_heard = heard.clone();
+                self.give(slot, Input::HearMembers(heard));
+            }
+        }
+    }
+
     /// A beacon is charged when it changes and when it reaches new ears. Its repeats are not.
     fn air_beacon(&mut self, slot: Slot, wanted: impl Fn(Reach) -> bool) {
         let station = &self.stations[slot];
@@ -157,16 +188,18 @@ impl Island<'_> {
         });
         let beacons: Vec<Heard> = beaconing.collect();
         for slot in 0..self.stations.len() {
-            let heard = beacons.iter().filter(|heard| {
-                let speaker = heard.address.0 as usize;
-                self.route(slot, speaker).is_some() && !self.is_deaf(self.stations[slot].index, speaker)
-            });
+            let heard = beacons.iter().filter(|heard| self.can_hear(slot, heard.address.0 as usize));
             if self.stations[slot].is_up() && !heard.clone().eq(&self.stations[slot].heard) {
                 let heard: Vec<Heard> = heard.cloned().collect();
                 self.stations[slot].heard = heard.clone();
                 self.give(slot, Input::Hear(heard));
             }
         }
+        self.listen_to_members();
+    }
+
+    fn can_hear(&self, slot: Slot, speaker: usize) -> bool {
+        self.route(slot, speaker).is_some() && !self.is_deaf(self.stations[slot].index, speaker)
     }
 
     fn is_deaf(&self, listener: usize, speaker: usize) -> bool {

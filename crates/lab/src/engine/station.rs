@@ -1,11 +1,11 @@
 //! A device, and all that the engine keeps about it from one spell to the next.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use fixedbitset::FixedBitSet;
 use floodline_api::DeviceId;
 use floodline_node::driven::FIRST_ACCEPTED_LINK;
-use floodline_replica::{Heard, LinkId};
+use floodline_replica::{Heard, LinkId, Membership};
 use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::SeedableRng;
 use serde::{Deserialize, Serialize};
@@ -84,6 +84,8 @@ pub struct Station {
     pub awaits_step: bool,
     pub beacon: Option<Vec<u8>>,
     pub heard: Vec<Heard>,
+    pub membership: Option<Membership>,
+    pub members_heard: BTreeSet<Membership>,
     pub links: BTreeMap<LinkId, LinkEnd>,
     pub next_accepted: u64,
     pub client: Client,
@@ -117,6 +119,8 @@ impl Station {
             awaits_step: false,
             beacon: None,
             heard: Vec::new(),
+            membership: None,
+            members_heard: BTreeSet::new(),
             links: BTreeMap::new(),
             next_accepted: FIRST_ACCEPTED_LINK,
             client: Client::default(),
@@ -137,7 +141,8 @@ impl Station {
         self.inputs.clear();
         self.calls.clear();
         self.heard.clear();
-        self.beacon = None;
+        self.members_heard.clear();
+        (self.beacon, self.membership) = (None, None);
     }
 
     pub fn is_on_air(&self) -> bool {

@@ -192,7 +192,7 @@ impl Rogue {
                     return None;
                 }
             }
-            Input::Drained(_) | Input::Closed(_) => {}
+            Input::HearMembers(_) | Input::Drained(_) | Input::Closed(_) => {}
         }
         (!is_stranger).then_some(input)
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::{Stage, UpdateId};
 use floodline_disk::DiskError;
-use floodline_replica::{Action, Address, Heard, LinkId, Now, Replica};
+use floodline_replica::{Action, Address, Heard, LinkId, Membership, Now, Replica};
 use serde::{Deserialize, Serialize};
 
 /// The most that a device hands over for one link at a time, as its socket would allow in the field.
@@ -16,6 +16,7 @@ pub const FIRST_ACCEPTED_LINK: u64 = 1 << 63;
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Input {
     Hear(Vec<Heard>),
+    HearMembers(BTreeSet<Membership>),
     Accept(LinkId),
     Receive(LinkId, #[serde(with = "serde_bytes")] Vec<u8>),
     /// The link's last `Send`, which had `more`, has all gone out.
@@ -26,6 +27,7 @@ pub enum Input {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Output {
     Beacon(Option<Vec<u8>>),
+    Membership(Option<Membership>),
     Dial {
         link: LinkId,
         address: Address,
@@ -67,6 +69,7 @@ impl Switchboard {
     fn take(&mut self, replica: &mut Replica, input: Input) -> Option<()> {
         match input {
             Input::Hear(heard) => replica.hear(heard),
+            Input::HearMembers(heard) => replica.hear_members(heard),
             Input::Accept(name) => self.open(replica.accept(), name),
             Input::Receive(name, bytes) => replica.receive(*self.links.get(&name)?, &bytes),
             Input::Drained(name) => self.sendable.extend(self.full.take(self.links.get(&name)?)),
@@ -83,6 +86,7 @@ impl Switchboard {
     pub fn act(&mut self, action: Action) {
         let output = match action {
             Action::Beacon(beacon) => Some(Output::Beacon(beacon)),
+            Action::Membership(membership) => Some(Output::Membership(membership)),
             Action::Dial { link, address } => {
                 self.open(link, link);
                 Some(Output::Dial { link, address })

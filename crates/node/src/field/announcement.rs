@@ -1,9 +1,11 @@
-//! The datagram that carries a beacon. A stranger learns from it only that some Floodline device is near.
+//! The datagrams that carry a beacon or a membership. A stranger learns from them only that some Floodline device is near.
 
 use floodline_fleet::Fleet;
-use floodline_replica::Address;
+use floodline_replica::{Address, Membership};
 
 const MAGIC: &[u8] = b"Fl";
+/// Programs that know only beacons take this kind of datagram for noise.
+const MEMBERSHIP_MAGIC: &[u8] = b"Fm";
 const VERSION: u8 = 1;
 const TAG_BYTES: usize = 8;
 pub const MAX_BYTES: usize = 512;
@@ -45,6 +47,18 @@ impl Seal {
         bytes
     }
 
+    pub fn close_membership(self, membership: Membership) -> Vec<u8> {
+        let mut bytes = [MEMBERSHIP_MAGIC, &membership.0].concat();
+        bytes.extend(self.tag(&bytes));
+        bytes
+    }
+
+    pub fn open_membership(self, datagram: &[u8]) -> Option<Membership> {
+        let (tagged, tag) = datagram.split_last_chunk()?;
+        let membership = tagged.strip_prefix(MEMBERSHIP_MAGIC)?.try_into().ok()?;
+        (*tag == self.tag(tagged)).then_some(Membership(membership))
+    }
+
     pub fn open(self, datagram: &[u8]) -> Result<Announcement, Foreign> {
         let (tagged, tag) = datagram.split_last_chunk().ok_or(Foreign::Noise)?;
         match tagged.strip_prefix(MAGIC) {
@@ -63,6 +77,19 @@ impl Seal {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_an_unaltered_membership_of_the_same_fleet_opens_and_never_as_a_beacon() {
+        let (membership, ours, theirs) = (Membership([7; 8]), Seal([1; 32]), Seal([2; 32]));
+        let datagram = ours.close_membership(membership);
+        assert_eq!((ours.open_membership(&datagram), theirs.open_membership(&datagram)), (Some(membership), None));
+        assert_eq!(ours.open(&datagram), Err(Foreign::Noise));
+        for at in 0..datagram.len() {
+            let mut altered = datagram.clone();
+            altered[at] ^= 2;
+            assert_eq!(ours.open_membership(&altered).or(ours.open_membership(&datagram[..at])), None);
+        }
+    }
 
     #[test]
     fn only_an_unaltered_announcement_of_the_same_fleet_opens() {

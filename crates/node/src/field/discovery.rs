@@ -1,6 +1,6 @@
 //! Announcing this device's beacon on every network that it has, and hearing others'.
 //!
-//! A device with no beacon and no fixed peers, which is most handhelds, sends nothing.
+//! A device with no beacon and no fixed peers, which is most handhelds, sends only its membership, once a minute.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::pending;
@@ -8,7 +8,7 @@ use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use floodline_replica::Address;
+use floodline_replica::{Address, Membership};
 use tokio::net::UdpSocket;
 use tokio::sync::{broadcast, oneshot, watch};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::announcement::{Announcement, Foreign, Seal};
 use super::broadcast::{everyone, receive, send};
 use super::earshot::{Earshot, InRange};
+use super::memberships::{self, Memberships};
 use crate::joining::{ANSWER, KNOCK};
 use crate::{Config, Handle};
 
@@ -79,6 +80,19 @@ impl Voice {
         }
     }
 
+    async fn broadcast_membership(self, config: Config, mut own: watch::Receiver<Option<Membership>>) {
+        loop {
+            let membership = *own.borrow_and_update();
+            if let Some(datagram) = membership.map(|membership| self.seal.close_membership(membership)) {
+                everyone(&config).into_iter().for_each(|to| send(&self.socket, &datagram, to));
+            }
+            tokio::select! {
+                () = sleep(memberships::ANNOUNCE_EVERY), if membership.is_some() => {}
+                changed = own.changed() => if changed.is_err() { return },
+            }
+        }
+    }
+
     fn fixed(&self) -> MutexGuard<'_, BTreeSet<SocketAddr>> {
         self.fixed.lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -105,6 +119,8 @@ pub struct Discovery {
     shared: Option<UdpSocket>,
     earshot: Earshot,
     in_range: watch::Sender<InEarshot>,
+    memberships: Memberships,
+    members_in_range: watch::Sender<BTreeSet<Membership>>,
     silenced: broadcast::Sender<IpAddr>,
     handle: Handle,
     next_complaint: Instant,
@@ -118,6 +134,7 @@ impl Discovery {
         own: UdpSocket,
         shared: Option<UdpSocket>,
         beacon: watch::Receiver<Option<Vec<u8>>>,
+        membership: watch::Receiver<Option<Membership>>,
         silenced: broadcast::Sender<IpAddr>,
     ) -> Self {
         let name = Address(u64::from_le_bytes(crate::random()));
@@ -127,20 +144,35 @@ impl Discovery {
         if config.discovery {
             let is_vehicle = handle.claims().role.is_vehicle();
             handle.spawn_vital(voice.clone().broadcast(config.clone(), in_range.subscribe(), is_vehicle));
+            handle.spawn_vital(voice.clone().broadcast_membership(config.clone(), membership));
         }
         for peer in &config.peers {
             handle.spawn_vital(voice.clone().ask(peer.clone()));
         }
-        Self { voice, shared, earshot, in_range, silenced, handle, next_complaint: Instant::now() }
+        let (memberships, members_in_range) = Default::default();
+        let next_complaint = Instant::now();
+        Self { voice, shared, earshot, in_range, memberships, members_in_range, silenced, handle, next_complaint }
     }
 
     pub fn in_range(&self) -> watch::Receiver<InEarshot> {
         self.in_range.subscribe()
     }
 
+    pub fn members_in_range(&self) -> watch::Receiver<BTreeSet<Membership>> {
+        self.members_in_range.subscribe()
+    }
+
+    fn report_memberships(&mut self) {
+        let current = self.memberships.current(Instant::now());
+        if *self.members_in_range.borrow() != current {
+            self.members_in_range.send_replace(current);
+            self.handle.bell.ring();
+        }
+    }
+
     pub async fn run(mut self) {
         loop {
-            let expiry = self.earshot.next_expiry();
+            let (expiry, membership_expiry) = (self.earshot.next_expiry(), self.memberships.next_expiry());
             // Datagrams come first, so that a device that was frozen does not take its own silence for others'.
             let changed = tokio::select! {
                 biased;
@@ -149,6 +181,10 @@ impl Discovery {
                 () = sleep_until(expiry.unwrap_or_else(Instant::now)), if expiry.is_some() => {
                     self.earshot.expire(Instant::now()).into_iter().for_each(|host| drop(self.silenced.send(host)));
                     true
+                }
+                () = sleep_until(membership_expiry.unwrap_or_else(Instant::now)), if membership_expiry.is_some() => {
+                    self.report_memberships();
+                    false
                 }
             };
             if changed {
@@ -161,6 +197,10 @@ impl Discovery {
     fn hear(&mut self, datagram: &[u8], from: SocketAddr, is_broadcast: bool) -> bool {
         if datagram == KNOCK && self.handle.reception.answers_knocks() {
             send(&self.voice.socket, ANSWER, from);
+        }
+        if let Some(membership) = self.voice.seal.open_membership(datagram) {
+            self.memberships.hear(membership, Instant::now());
+            self.report_memberships();
         }
         match self.voice.seal.open(datagram) {
             Ok(Announcement { sender, wants_answer, beacon }) if sender != self.voice.name => {

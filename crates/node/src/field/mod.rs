@@ -6,16 +6,17 @@ mod discovery;
 mod door;
 mod earshot;
 mod link;
+mod memberships;
 mod pace;
 mod patience;
 mod ports;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 
 use floodline_disk::DiskError;
-use floodline_replica::{Action, Address, Heard, LinkId, Millis, Now, Replica};
+use floodline_replica::{Action, Address, Heard, LinkId, Membership, Millis, Now, Replica};
 use tokio::net::TcpStream;
 use tokio::runtime;
 use tokio::sync::{mpsc, watch};
@@ -68,6 +69,8 @@ pub struct Field {
     reports: mpsc::Receiver<Report>,
     beacon: watch::Sender<Option<Vec<u8>>>,
     in_range: watch::Receiver<BTreeMap<Address, InRange>>,
+    membership: watch::Sender<Option<Membership>>,
+    members_in_range: watch::Receiver<BTreeSet<Membership>>,
     /// The hosts whose beacons stop being heard.
     silenced: tokio::sync::broadcast::Sender<IpAddr>,
     links: BTreeMap<Serial, (LinkId, Link)>,
@@ -83,8 +86,10 @@ impl Field {
         let (sender, reports) = mpsc::channel(MAX_REPORTS);
         let reporter = Reporter { reports: sender, bell: handle.bell.clone() };
         let (beacon, silenced) = (watch::Sender::new(None), tokio::sync::broadcast::Sender::new(64));
-        let discovery = Discovery::new(config, handle.clone(), own, shared, beacon.subscribe(), silenced.clone());
-        let in_range = discovery.in_range();
+        let membership = watch::Sender::new(None);
+        let (beacons, memberships) = (beacon.subscribe(), membership.subscribe());
+        let discovery = Discovery::new(config, handle.clone(), own, shared, beacons, memberships, silenced.clone());
+        let (in_range, members_in_range) = (discovery.in_range(), discovery.members_in_range());
         handle.spawn_vital(discovery.run());
         handle.spawn_vital(door::answer(listener, reporter.clone(), handle.clone()));
         Ok(Self {
@@ -96,6 +101,8 @@ impl Field {
             reports,
             beacon,
             in_range,
+            membership,
+            members_in_range,
             silenced,
             links: BTreeMap::new(),
             serials: HashMap::new(),
@@ -155,6 +162,9 @@ impl Surroundings for Field {
             let heard = self.in_range.borrow_and_update().iter().map(heard).collect();
             replica.hear(heard);
         }
+        if self.members_in_range.has_changed().unwrap_or(false) {
+            replica.hear_members(self.members_in_range.borrow_and_update().clone());
+        }
         let began = Instant::now();
         while began.elapsed() < if self.reports.len() < MAX_REPORTS / 2 { RECEIVE_FOR.0 } else { RECEIVE_FOR.1 } {
             if !replica.go_on_receiving() {
@@ -174,6 +184,7 @@ impl Surroundings for Field {
     fn act(&mut self, action: Action) {
         match action {
             Action::Beacon(beacon) => drop(self.beacon.send_replace(beacon)),
+            Action::Membership(membership) => _ = self.membership.send_replace(membership),
             Action::Dial { link, address } => {
                 let routes = self.in_range.borrow().get(&address).map(|peer| peer.routes.clone());
                 match routes {

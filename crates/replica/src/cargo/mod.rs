@@ -7,10 +7,12 @@ mod parcel;
 mod remains;
 mod reuniting;
 mod routing;
+mod transit;
 mod unpacked;
 mod wishes;
 
 pub(crate) use self::answers::Answers;
 pub(crate) use self::hold::{Hold, Provenance};
 pub(crate) use self::parcel::Parcel;
+pub(crate) use self::transit::PLEDGES_COME_WITHIN;
 pub(crate) use self::wishes::Wishes;

@@ -204,10 +204,11 @@ impl Replica {
 
     /// What a handheld pledges to the whole valley: only the parcels whose custody may hang on its copy.
     pub(crate) fn stopgaps(&self) -> Holdings {
+        let at_once = self.pledges_for_transit();
         let is_short = |&(&lot, manifest): &(&Lot, &Manifest)| {
-            self.now - manifest.arrived >= SHORT_AFTER && {
+            (at_once || self.now - manifest.arrived >= SHORT_AFTER) && {
                 let holders = self.holders_of(lot);
-                !holders.sites().is_empty() && !holders.relieve(Role::Handheld)
+                (at_once || !holders.sites().is_empty()) && !holders.relieve(Role::Handheld)
             }
         };
         self.pledgeable(&self.hold.parcels.iter().filter(is_short).map(|(&lot, _)| lot).collect())

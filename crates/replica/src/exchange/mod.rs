@@ -103,7 +103,7 @@ pub(crate) struct Exchange {
     early_notice_bytes: usize,
     /// The rows of pasts for the slices that the peer has been sent.
     pasts_due: VecDeque<Span>,
-    /// Those that a vehicle only hands on. They guard against a third loss, so they wait until no body is left to cross.
+    /// Those that guard against a third loss. They wait until no body is left to cross.
     pasts_spare: VecDeque<Span>,
     outgoing: Option<Outgoing>,
     /// How many pieces of loads the link has had room for.

@@ -10,6 +10,7 @@ use crate::fault::Fault;
 use crate::growth::LEAN_SEAL;
 use crate::link::message::{Bond, Follow, Load, Message, Trade};
 use crate::log::{Base, Entry, Position, Slice};
+use crate::pasts::Need;
 use crate::room::Use;
 use crate::timers::Timer;
 use crate::vector::{Span, Vector};
@@ -272,10 +273,14 @@ impl Replica {
             return Some(Trade::Entry(entry).into());
         }
         let offset = feeding.partial.iter().find(|(partial, _)| *partial == span).map_or(0, |&(_, offset)| offset);
-        let rows: Vec<_> = self.pasts.within(span).filter(|&row| self.needs_pasts(id, row)).collect();
-        let is_handed_on = self.me.role.is_vehicle() && span.stream.0.device != self.me.device;
+        let rows: Vec<_> = self.pasts.within(span).filter_map(|row| Some((row, self.needs_pasts(id, row)?))).collect();
         let exchange = self.exchanges.get_mut(&id)?;
-        if is_handed_on { &mut exchange.pasts_spare } else { &mut exchange.pasts_due }.extend(rows);
+        for (row, need) in rows {
+            match need {
+                Need::AfterSlices => exchange.pasts_due.push_back(row),
+                Need::AfterBodies => exchange.pasts_spare.push_back(row),
+            }
+        }
         self.start_load(id, Load::Slice(span), self.disk.get(Table::Slices, &key)?, offset)
     }
 

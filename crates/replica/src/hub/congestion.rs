@@ -6,7 +6,7 @@
 //! members are shown nothing new.
 
 use crate::exchange::Exchange;
-use crate::link::message::{Bond, Trade};
+use crate::link::message::Trade;
 use crate::{LinkId, Millis, Replica};
 
 /// A hush lasts this long, unless it is renewed.
@@ -39,9 +39,9 @@ impl Replica {
     pub(super) fn hush(&mut self) {
         let until = self.now + HUSH;
         self.hub.hushed_until = until;
-        let stays = |id, exchange: &Exchange| exchange.bond == Bond::Camp || self.stay(id) >= PARKED_AFTER;
+        let stays = |id| self.is_on_foot(id) || self.stay(id) >= PARKED_AFTER;
         let is_running_out = |exchange: &Exchange| (until - exchange.hushed_until).0 >= HUSH.0 / 2;
-        let due = self.exchanges.iter().filter(|&(&id, exchange)| is_running_out(exchange) && stays(id, exchange));
+        let due = self.exchanges.iter().filter(|&(&id, exchange)| is_running_out(exchange) && stays(id));
         for id in due.map(|(&id, _)| id).collect::<Vec<_>>() {
             self.exchanges.entry(id).and_modify(|exchange| exchange.hushed_until = until);
             self.send(id, Trade::Hush);

@@ -27,7 +27,7 @@ impl Replica {
         {
             member.refused.push(id);
         }
-        self.hub.debts.note_sent(write);
+        self.hub.debts.note_sent(write, self.now);
         Ok(())
     }
 

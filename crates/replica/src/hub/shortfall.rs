@@ -208,7 +208,14 @@ impl Replica {
     fn fallen_behind(&mut self) -> Vec<UpdateId> {
         self.hub.shortfall.forget_oldest(self.now);
         let done = self.hub.shortfall.writes.iter().filter(|(_, short)| self.known_holders(short).len() >= COPIES);
-        done.map(|(&id, _)| id).collect::<Vec<_>>().into_iter().for_each(|id| self.hub.shortfall.remove(id));
+        let done = done.map(|(&id, short)| (id, short.writer, short.answers.values().any(|&took| took)));
+        for (id, writer, has_stand_ins) in done.collect::<Vec<_>>() {
+            self.hub.shortfall.remove(id);
+            // Keepers give any later hub their receipts, but nothing would tell it of these copies.
+            if has_stand_ins {
+                self.send(writer, ToMember::Copied(id));
+            }
+        }
         let (Shortfall { writes, order, .. }, patience) = (&self.hub.shortfall, self.patience());
         let overdue = order.iter().take_while(|&&(made, _)| self.now - made >= patience);
         let mut behind: Vec<_> = overdue.map(|&(_, id)| id).collect();
@@ -252,7 +259,7 @@ impl Replica {
         // A false one would make the others drop this hub.
         handed.write.verify(&self.roll)?;
         self.hub.shortfall.keep(from, handed);
-        self.hub.debts.note_sent(Fresh::of(&handed.write, None));
+        self.hub.debts.note_sent(Fresh::of(&handed.write, None), self.now);
         self.review_shortfall_soon();
         Ok(())
     }

@@ -521,6 +521,8 @@ pub(crate) enum ToMember {
     Bodies(Vec<(RecordId, UpdateId, Body)>),
     /// Give me your receipts for these streams, if you hold any of them.
     WantReceipts(Vec<Stream>),
+    /// Stand-ins have put this fresh write of yours on three disks, so you need not mention it to any hub again.
+    Copied(UpdateId),
     /// I now have bodies of these records that I lacked when you asked for them.
     BodiesCame(Vec<RecordId>),
     /// It comes ahead of any refresh or answer that has other devices' writes.

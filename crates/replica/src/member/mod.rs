@@ -147,7 +147,7 @@ impl Replica {
 
     /// A write of this device's is fresh if it may not be on three disks yet, and is not overdue.
     fn age_if_fresh(&self, id: UpdateId) -> Option<Age> {
-        let made = self.outbox.get(id).filter(|own| own.standing() == Standing::Saved)?.made?;
+        let made = self.outbox.get(id).filter(|own| own.standing() == Standing::Saved && !own.is_copied)?.made?;
         (self.now - made < FRESH_FOR).then_some(Age { made, sent: self.now })
     }
 
@@ -238,6 +238,7 @@ impl Replica {
                     self.rush_to_hub(ToHub::Hand(Box::new(handed), self.age_if_fresh(id)));
                 }
             }
+            ToMember::Copied(id) => self.outbox.note_copied(id),
             ToMember::Evidence(evidence) => self.weigh(evidence)?,
             ToMember::Subscribed(echo) if echo != self.subscription => return Err(Fault::Garbled),
             ToMember::Subscribed(_) => {}

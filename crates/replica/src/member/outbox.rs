@@ -55,6 +55,8 @@ pub(crate) struct Own {
     /// When it was made, and when it got its place, if that was in this run.
     pub made: Option<Millis>,
     placed: Millis,
+    /// A hub has said that it is on three disks.
+    pub is_copied: bool,
 }
 
 impl Own {
@@ -136,7 +138,7 @@ impl Outbox {
 
     fn remember(&mut self, number: u64, update: &Update, seen: Seen, mark: Mark, made: Option<Millis>) {
         let (record, lane) = (update.record(), Lane::of(update));
-        let own = Own { number, record, lane, at: update.at, mark, seen, made, placed: Millis(0) };
+        let own = Own { number, record, lane, at: update.at, mark, seen, made, placed: Millis(0), is_copied: false };
         self.writes.insert(update.id, own);
         self.unplaced.extend((mark.place.is_none() && mark.standing == Standing::Saved).then_some(number));
     }
@@ -351,6 +353,10 @@ impl Outbox {
     pub fn hand_out_of_turn(&mut self, disk: &dyn Disk, id: UpdateId) -> Option<Handed> {
         let (number, _) = self.unsent.remove_entry(&self.writes.get(&id)?.number)?;
         Self::row(disk, number).inspect(|handed| _ = self.unanswered.insert(id, handed.write.bytes()))
+    }
+
+    pub fn note_copied(&mut self, id: UpdateId) {
+        self.writes.entry(id).and_modify(|own| own.is_copied = true);
     }
 
     pub fn resend(&mut self, id: UpdateId) {

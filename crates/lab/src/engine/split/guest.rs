@@ -1,10 +1,10 @@
 //! A device in a spell that another host conducts. That host has a stand-in for it, which holds its radio.
 //! At home it is alone on an island, whose clock moves when the conductor says.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use fixedbitset::FixedBitSet;
-use floodline_replica::{Heard, LinkId};
+use floodline_replica::{Heard, LinkId, Membership};
 use serde::{Deserialize, Serialize};
 
 use super::Elsewhere;
@@ -48,6 +48,8 @@ pub struct Aerial {
     camp: Option<Camp>,
     beacon: Option<Vec<u8>>,
     heard: Vec<Heard>,
+    membership: Option<Membership>,
+    members_heard: BTreeSet<Membership>,
     links: BTreeMap<LinkId, LinkEnd>,
     next_accepted: u64,
     inputs: Vec<Input>,
@@ -64,6 +66,8 @@ impl Aerial {
             camp: station.camp,
             beacon: station.beacon.take(),
             heard: std::mem::take(&mut station.heard),
+            membership: station.membership.take(),
+            members_heard: std::mem::take(&mut station.members_heard),
             links: std::mem::take(&mut station.links),
             next_accepted: station.next_accepted,
             inputs: std::mem::take(&mut station.inputs),
@@ -74,6 +78,7 @@ impl Aerial {
 
     fn fit(self, station: &mut Station) {
         (station.beacon, station.heard, station.links) = (self.beacon, self.heard, self.links);
+        (station.membership, station.members_heard) = (self.membership, self.members_heard);
         station.next_accepted = self.next_accepted;
         station.inputs.extend(self.inputs);
         station.agenda.extend(self.under_way);

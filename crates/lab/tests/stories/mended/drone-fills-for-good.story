@@ -1,5 +1,4 @@
-# fails: Broken (Remade)
-# With two shelters and no truck, a drone's copies are the third ones, so it fills and then carries no more bodies.
+# With two shelters and no truck, a drone that pledged all that it carried would fill, and carry no more bodies.
 camp north s0 h0 h1 h2
 camp south s1 h3 h4 h5
 alone d0

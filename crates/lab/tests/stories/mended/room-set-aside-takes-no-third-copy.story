@@ -1,4 +1,3 @@
-# fails: Broken (ThreeDisks)
 # h1 is under half full, but has set most of the rest aside for its own writes, which wait for their past.
 camp c0 s0
 camp c0 s1

@@ -1,0 +1,20 @@
+# h1 lends the room that it has set aside for its own writes, and has it back once a truck takes the copy on.
+camp c0 s0
+camp c0 s1
+camp c0 h0
+camp c0 h1
+camp c4 s6
+camp c4 h14
+alone t0
+capacity 431KB h1
+create h0 r0 person name=Mei_Lin status=missing text=~1531
+wait 5764313us
+edit h1 r0 notes=~2078 status=noted_1
+wait 10275us
+move h1 c4
+repeat 37
+create h1 g18.$ sighting status=seen detail*200=~40
+end
+create s6 r12 supply quantity=1000 text=~23071
+wait 4548s
+heal
