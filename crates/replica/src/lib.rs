@@ -127,6 +127,8 @@ pub struct Replica {
     log: Log,
     hollow: Option<Hollow>,
     sheltered: Option<vector::Vector>,
+    /// The places that a shelter has found to be on three disks with all their past, in a fleet with few shelters.
+    on_three_disks: vector::Vector,
     index: Index,
     hold: Hold,
     waiting: Waiting,
@@ -253,6 +255,7 @@ impl Replica {
             hollow: disk.load(Table::State, hollow::KEY),
             room: Room::default(),
             sheltered: None,
+            on_three_disks: vector::Vector::default(),
             room_made: None,
             last_seal: started,
             last_slice: started,
@@ -348,6 +351,14 @@ impl Replica {
         self.listen(heard);
     }
 
+    /// The memberships that devices in range have lately announced, whenever that changes.
+    pub fn hear_members(&mut self, heard: BTreeSet<Membership>) {
+        self.hearing.memberships = heard;
+        if self.hears_another_hubs_member() {
+            self.reconsider();
+        }
+    }
+
     /// A neighbour has connected.
     pub fn accept(&mut self) -> LinkId {
         if self.is_repeating() { self.accept_for_hub() } else { self.open_link(None) }
@@ -418,6 +429,7 @@ impl Replica {
             self.clock_saved = self.now;
             self.disk.save(Table::State, CLOCK, &self.now);
         }
+        self.save_long_past();
         self.disk.commit()?;
         self.placed_from_waiting = 0;
         let sendable = self.take_sendable();
@@ -500,6 +512,7 @@ impl Replica {
         self.seal_leftovers();
         self.refresh_members(false);
         self.review_holes();
+        self.review_anchored();
         self.reunite_bodies();
         self.publish_holdings();
         self.question_empty_pledgers();
