@@ -106,6 +106,8 @@ pub struct Damage {
     pub bytes_before: Vec<u64>,
     /// The newest commits are gone, and nothing says what was in them.
     pub took_commits: bool,
+    /// A row that is lost may have left an older value in its place.
+    pub may_leave_old_rows: bool,
 }
 
 impl Damage {

@@ -318,6 +318,7 @@ impl Replica {
         if !self.has_pocket() {
             self.save_sights();
         }
+        Pocket::save_first_cut(&mut *self.disk);
         self.shown.note_start(&mut *self.disk, self.now);
         self.outbox.cover_unplaced(&mut *self.disk);
         self.trim_parity();

@@ -79,13 +79,16 @@ pub fn salvage(disk: &mut dyn Disk, role: Role, damage: &Damage) {
     let damaged: BTreeSet<_> = Table::ALL.into_iter().filter(|&table| !damage.has_spared(disk, table)).collect();
     let has_lost = |tables: &[Table]| tables.iter().any(|table| damaged.contains(table));
     let pocket = Pocket::open(disk, DeviceId::default());
+    let has_lost_log = has_lost(&LOG) || has_lost(&[Table::State]);
     // A shelter's view is its log, and a vehicle's pocket follows its own log only. A handheld's outbox can make up for
     // its log, or its log for its outbox, but a write that both have lost must not stay in the view.
-    let keeps_view = !has_lost(&[Table::State, Table::PocketJournal])
-        && (!has_lost(&[Table::Outbox]) || Outbox::has_all_beyond(disk, &pocket.cut.heads))
-        && (!has_lost(&LOG) || (role == Role::Handheld && !has_lost(&[Table::Outbox])));
+    let keeps_view = !has_lost(&[Table::PocketJournal])
+        && (!has_lost(&[Table::State]) || (Pocket::has_cut(disk) && Outbox::last_written(disk).is_some()))
+        && (!has_lost(&[Table::State, Table::Pocket]) || !damage.may_leave_old_rows)
+        && (!has_lost(&[Table::Outbox]) || (!has_lost(&LOG) && Outbox::has_all_beyond(disk, &pocket.cut.heads)))
+        && (!has_lost_log || role == Role::Handheld);
 
-    if has_lost(&LOG) || !keeps_view {
+    if has_lost_log || !keeps_view {
         place_keyless(disk);
         let prefixes: &[&[u8]] = if keeps_view { &LOG_ROWS } else { &[&[]] };
         prefixes.iter().for_each(|prefix| disk.clear(Table::State, prefix));
@@ -102,11 +105,11 @@ pub fn salvage(disk: &mut dyn Disk, role: Role, damage: &Damage) {
     if !keeps_view {
         return empty_pocket(disk, pocket.records().collect());
     }
-    if has_lost(&[Table::Pocket]) {
-        Pocket::note_damage(disk);
+    if has_lost(&[Table::State, Table::Pocket]) {
+        Pocket::note_damage(disk, has_lost(&[Table::State]));
         raise_doubt(disk, Doubt::Repaired);
     }
-    if has_lost(&[Table::Outbox, Table::PocketBodies]) {
+    if has_lost(&[Table::State, Table::Outbox, Table::PocketBodies]) {
         pocket.records().for_each(|record| Recovery::default().add(disk, record));
     }
 }

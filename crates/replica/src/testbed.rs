@@ -133,7 +133,7 @@ impl Testbed {
             });
         }
         let bytes_before = Table::ALL.map(|table| old.disk.bytes(table)).to_vec();
-        crate::salvage(&mut fresh, old.me.role, &Damage { bytes_before, took_commits: false });
+        crate::salvage(&mut fresh, old.me.role, &Damage { bytes_before, ..Damage::default() });
         old.disk = Box::new(fresh);
         self.restart(device, false);
     }

@@ -182,7 +182,7 @@ impl SimDisk {
             let lost =
                 |table| damaged.rows(table, &[]).filter(|(_, cell)| matches!(cell, Cell::Damaged)).count() as u64;
             let bytes_before = Table::ALL.map(|table| damaged.bytes[table as usize] + lost(table)).to_vec();
-            floodline_replica::salvage(&mut fresh, role, &Damage { bytes_before, took_commits: false });
+            floodline_replica::salvage(&mut fresh, role, &Damage { bytes_before, ..Damage::default() });
             self.restore(std::mem::take(&mut fresh.state.lock().image));
         }
     }

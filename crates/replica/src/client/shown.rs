@@ -6,6 +6,7 @@ use floodline_disk::{Disk, Table};
 use floodline_record::{DeviceId, RecordId};
 use serde::{Deserialize, Serialize};
 
+use super::NO_REQUEST;
 use crate::link::message::{Query, ToHub};
 use crate::log::Log;
 use crate::member::Grip;
@@ -17,6 +18,8 @@ use crate::{Millis, Replica, SAVE_CLOCK_EVERY};
 const SHOWN: &[u8] = b"shown ";
 const SHOWN_COUNT: &[u8] = b"shown";
 const KNOWN: &[u8] = b"known";
+/// It is there until a hub has said which records were known when damage took some of these rows.
+const DAMAGED: &[u8] = b"shown: damaged";
 const RESTARTS: &[u8] = b"restarts in doubt";
 /// A copy that has not come in this long may never come.
 const COPY_DUE: Millis = Millis::hours(24);
@@ -67,6 +70,14 @@ impl Shown {
             self.restarts += 1;
             disk.save(Table::State, RESTARTS, &self.restarts);
         }
+    }
+
+    /// Any record may be missing from the rows, as if they were an earlier disk's.
+    pub fn note_damage(&mut self, disk: &mut dyn Disk, now: Millis) {
+        self.incomplete = true;
+        self.doubt(disk, now);
+        disk.delete(Table::State, KNOWN);
+        disk.put(Table::State, DAMAGED, &[0]);
     }
 
     fn doubt(&mut self, disk: &mut dyn Disk, now: Millis) {
@@ -126,6 +137,14 @@ impl Replica {
         }
     }
 
+    /// A hub answers only if its log has all that the pocket has, and so all that the device has shown.
+    pub(crate) fn ask_what_was_known(&mut self) {
+        if self.disk.get(Table::State, DAMAGED).is_some() {
+            self.shown.asked = Some(NO_REQUEST);
+            self.tell_hub(ToHub::Query(NO_REQUEST, Query::Known));
+        }
+    }
+
     /// It has no copy of a record that it has edited, and only a disk that it has lost could say what it has shown of it.
     fn has_forgotten(&self, id: RecordId) -> bool {
         let disk = &*self.disk;
@@ -147,6 +166,7 @@ impl Replica {
     pub(super) fn take_known(&mut self, number: u64, known: &Known) {
         if self.shown.asked == Some(number) && self.has_room(Use::Notice, encode(known).len() as u64) {
             self.disk.save(Table::State, KNOWN, known);
+            self.disk.delete(Table::State, DAMAGED);
         }
     }
 }

@@ -10,24 +10,33 @@ use floodline_record::{Record, RecordId};
 
 use super::{Grip, Pocket};
 use crate::Replica;
+use crate::rows::Rows;
 
 const DAMAGED: &[u8] = b"pocket is damaged";
 
 impl Pocket {
-    /// Has the next start find out which records are gone.
-    pub fn note_damage(disk: &mut dyn Disk) {
-        disk.put(Table::State, DAMAGED, &[0]);
+    /// Has the next start find out which records are gone, and do without any rows of state that are.
+    pub fn note_damage(disk: &mut dyn Disk, has_lost_state: bool) {
+        let had_lost_state = disk.load(Table::State, DAMAGED) == Some(true);
+        disk.save(Table::State, DAMAGED, &(has_lost_state || had_lost_state));
     }
 }
 
 impl Replica {
     pub(crate) fn review_damaged_pocket(&mut self) {
-        if self.disk.get(Table::State, DAMAGED).is_none() {
-            return;
-        }
+        let Some(has_lost_state) = self.disk.load(Table::State, DAMAGED) else { return };
         // The journal's updates to a lost record must not be applied again to the copy that replaces it.
         let (included, device) = (self.pocket.cut.heads.clone(), self.me.device);
         self.pocket.fold(&mut *self.disk, |id| id.writer.device == device && !included.has(id));
+
+        if has_lost_state {
+            self.assume_all_was_shown();
+            self.shown.note_damage(&mut *self.disk, self.now);
+            // A copy whose loan is lost would get no more refreshes.
+            let loans = BTreeSet::from_iter(self.pocket.loans.latest_first());
+            let orphans = self.pocket.with_loans().filter(|id| !self.pocket.owns(*id) && !loans.contains(id)).collect();
+            self.pocket.release(&mut *self.disk, orphans);
+        }
 
         let is_lost = |id: &RecordId| self.pocket.grip(*id).is_none();
         let loans: Vec<_> = self.pocket.loans.latest_first().into_iter().filter(is_lost).collect();
@@ -152,6 +161,26 @@ mod tests {
         bed.scatter();
         assert!(bed.read(PHONE, first).is_some_and(|view| view.version.updates == 2 && view.pending.is_empty()));
         assert!(!bed.devices[PHONE].recovery.may_lack_records());
+    }
+
+    #[test]
+    fn a_phone_does_without_any_rows_of_its_state_but_its_cut_and_its_pen() {
+        let (mut bed, [theirs, first, second]) = phone_that_has_left(false);
+        let all = [first, second, bed.create(PHONE, json!({ "name": "Bo Chen" }))];
+        bed.repair(PHONE, |table, key| table == Table::State && key != b"pocket" && key != b"pen");
+        assert_eq!(shown(&mut bed, PHONE, &all), [true; 3]);
+
+        // It no longer knows that it has shown this record, and must still not show its own edit as the whole of it.
+        bed.edit(PHONE, theirs, json!({ "set": { "status": "safe" } }));
+        assert!(bed.devices[PHONE].pocket.grip(theirs) == Some(Grip::Blind));
+        assert!(bed.devices[PHONE].shown.may_have(&*bed.devices[PHONE].disk, theirs));
+
+        bed.gather();
+        bed.wait(Millis::minutes(2));
+        assert_eq!(shown(&mut bed, SHELTER, &all), [true; 3]);
+        assert_eq!(bed.read(PHONE, theirs).unwrap().version.updates, 2);
+        let later = bed.create(SHELTER, json!({ "name": "Ife Okoro" }));
+        assert!(!bed.devices[PHONE].shown.may_have(&*bed.devices[PHONE].disk, later));
     }
 
     /// The phone has placed its last writes itself, so the damage takes their only places.

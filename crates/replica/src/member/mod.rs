@@ -116,6 +116,7 @@ impl Replica {
         self.send_awaited(placed);
         self.hand_in();
         self.recover();
+        self.ask_what_was_known();
         self.ask_for_horizon();
         self.ask_again();
     }

@@ -116,6 +116,17 @@ impl Pocket {
         pocket
     }
 
+    pub fn has_cut(disk: &dyn Disk) -> bool {
+        disk.get(Table::State, CUT).is_some()
+    }
+
+    /// So that a repair can tell a cut that is lost from one that has never been folded.
+    pub fn save_first_cut(disk: &mut dyn Disk) {
+        if !Self::has_cut(disk) {
+            disk.save(Table::State, CUT, &Cut::default());
+        }
+    }
+
     fn turn(&mut self, Page { refresh, replaced }: Page) {
         self.cut.tail = Tail::after(self.cut.tail.take(), &self.cut.vector, &refresh);
         if refresh.afresh {

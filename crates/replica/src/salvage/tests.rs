@@ -78,7 +78,7 @@ impl Device {
             });
         }
         let bytes_before = Table::ALL.map(|table| self.disk.bytes(table)).to_vec();
-        salvage(&mut fresh, self.replica.me.role, &Damage { bytes_before, took_commits: false });
+        salvage(&mut fresh, self.replica.me.role, &Damage { bytes_before, ..Damage::default() });
         fresh.commit().unwrap();
         Self::on(self.enrolment, fresh, 2)
     }

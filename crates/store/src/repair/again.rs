@@ -50,7 +50,7 @@ pub fn read_intact_rows(
     let copied = repair.has_sole_copies()?.then(|| repair.read_fresh(&mut take)).transpose()?.flatten();
     let Some((remains, gaps)) = repair.remains()? else { return Ok(copied.unwrap_or_default().damage()) };
     let mut rescue = Rescue::open(folder, LIVE, &remains.layout, &repair.tables)?;
-    let mut progress = copied.unwrap_or_else(|| Progress::starting(&rescue, gaps));
+    let mut progress = copied.map_or_else(|| Progress::starting(&mut rescue, gaps), Ok)?;
     while let Some(rows) = rescue.step(&remains.work, &mut progress.cursor, STEP_BYTES)? {
         take(rows)?;
     }
@@ -88,11 +88,12 @@ impl Repair<'_> {
         let Some(mut progress) = progress else { return Ok(None) };
         if progress.is_rebuilt {
             // The first damage has been dealt with, and this is an ordinary repair of the second.
-            return Ok(Some(Progress { cursor, marked_commits: rescue.commits, is_rebuilt: false }));
+            return Ok(Some(Progress { cursor, ..Progress::starting(&mut rescue, 0)? }));
         }
         // The rows that are lost here will be missing from the damaged store's tally, like those that were lost there.
         progress.cursor.gaps += cursor.gaps;
         progress.cursor.rows = rows_kept;
+        progress.may_have_old_rows |= cursor.gaps > 0;
         Ok(Some(progress))
     }
 

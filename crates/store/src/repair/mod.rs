@@ -206,7 +206,7 @@ impl<'a> Repair<'a> {
         remains.keep_room(&self.drive())?;
         let mut fresh = self.open_fresh(remains.layout.page_size, remains.room())?;
         let mut rescue = Rescue::open(self.folder, LIVE, &remains.layout, &self.tables)?;
-        let mut progress = Progress::of(&fresh)?.unwrap_or(Progress::starting(&rescue, gaps));
+        let mut progress = Progress::of(&fresh)?.map_or_else(|| Progress::starting(&mut rescue, gaps), Ok)?;
         loop {
             let rows = rescue.step(&remains.work, &mut progress.cursor, remains.step_bytes())?;
             let is_over = rows.is_none();
@@ -226,6 +226,8 @@ impl<'a> Repair<'a> {
     fn make_room(&self, remains: &mut Remains) -> Result<bool, OpenError> {
         let mut cursor = self.synced_cursor(remains.layout.page_size)?;
         let mut rescue = Rescue::open(self.folder, LIVE, &remains.layout, &self.tables)?;
+        // The fresh store may have yet to note the answer, so the pages that give it must stay.
+        rescue.may_find_old_rows()?;
         while rescue.step(&remains.work, &mut cursor, remains.step_bytes())?.is_some() {}
         Ok(shorten(&self.drive(), remains, &rescue.into_used_pages())?)
     }
@@ -249,16 +251,19 @@ struct Progress {
     /// How many commits the damaged store is known to have made.
     marked_commits: u64,
     is_rebuilt: bool,
+    may_have_old_rows: bool,
 }
 
 impl Progress {
-    fn starting(rescue: &Rescue, gaps: u64) -> Self {
-        Self { cursor: Cursor { gaps, ..Cursor::default() }, marked_commits: rescue.commits, is_rebuilt: false }
+    fn starting(rescue: &mut Rescue, gaps: u64) -> std::io::Result<Self> {
+        let (cursor, may_have_old_rows) = (Cursor { gaps, ..Cursor::default() }, rescue.may_find_old_rows()?);
+        Ok(Self { cursor, marked_commits: rescue.commits, is_rebuilt: false, may_have_old_rows })
     }
 
     fn encode(&self) -> Vec<u8> {
         let Cursor { pages, cells, rows, gaps, tally } = &self.cursor;
-        let numbers = [*pages, *cells, *rows, *gaps, self.marked_commits, self.is_rebuilt.into()];
+        let flags = u64::from(self.is_rebuilt) | u64::from(self.may_have_old_rows) << 1;
+        let numbers = [*pages, *cells, *rows, *gaps, self.marked_commits, flags];
         numbers.into_iter().flat_map(u64::to_le_bytes).chain(tally.iter().copied()).collect()
     }
 
@@ -268,15 +273,19 @@ impl Progress {
 
     fn decode(row: &[u8]) -> Self {
         let numbers = std::array::from_fn(|at| u64::from_le_bytes(row.as_chunks().0[at]));
-        let [pages, cells, rows, gaps, marked_commits, is_rebuilt] = numbers;
+        let [pages, cells, rows, gaps, marked_commits, flags] = numbers;
         let cursor = Cursor { pages, cells, rows, gaps, tally: row[size_of_val(&numbers)..].to_vec() };
-        Self { cursor, marked_commits, is_rebuilt: is_rebuilt != 0 }
+        Self { cursor, marked_commits, is_rebuilt: flags & 1 != 0, may_have_old_rows: flags & 2 != 0 }
     }
 
     fn damage(&self) -> Damage {
         let tally = (!self.cursor.tally.is_empty()).then(|| Tally::decode(&self.cursor.tally));
         let took_commits =
             tally.as_ref().map_or(self.marked_commits == u64::MAX, |it| it.commits < self.marked_commits);
-        Damage { bytes_before: tally.map(|tally| tally.bytes).unwrap_or_default(), took_commits }
+        Damage {
+            bytes_before: tally.map(|tally| tally.bytes).unwrap_or_default(),
+            took_commits,
+            may_leave_old_rows: self.may_have_old_rows,
+        }
     }
 }

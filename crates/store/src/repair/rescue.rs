@@ -138,6 +138,12 @@ impl<'a> Rescue<'a> {
         (origin >= FIRST_DROPPED).then(nearest).flatten().unwrap_or(next)
     }
 
+    /// Whether it may find an older value of a row whose newest is lost: beneath a pending change, or in a free page.
+    pub fn may_find_old_rows(&mut self) -> io::Result<bool> {
+        let (first, pending) = (self.use_page(0)?, self.use_page(ROOTS[1].0)?);
+        Ok(!first.is_sound || !pending.is_sound || pending.cells().next().is_some() || !pending.children().is_empty())
+    }
+
     /// The pages that the steps so far have needed.
     pub fn into_used_pages(self) -> BTreeSet<u32> {
         self.used

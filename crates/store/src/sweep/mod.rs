@@ -9,7 +9,7 @@ use std::ffi::OsStr;
 use std::fs;
 use std::path::Path;
 
-use floodline_disk::{Disk, DiskError, MemoryDisk, Table};
+use floodline_disk::{Damage, Disk, DiskError, MemoryDisk, Table};
 use tempfile::{TempDir, tempdir};
 
 use self::faults::{Fault, Kind, Watch};
@@ -408,6 +408,19 @@ fn a_fresh_store_that_is_lost_outright_costs_only_the_rows_that_it_had() {
     .unwrap();
     let left = rows(&start(folder.path(), 4 * SMALL).unwrap());
     assert!(!left.is_empty() && left.iter().all(|(key, value)| all[key] == *value) && damage == Some(false));
+}
+
+#[test]
+fn a_repair_says_when_a_lost_row_may_have_left_an_older_value() {
+    // The first page has the list of free pages, and the fifth is the root of the pending changes.
+    for (page, may_leave_old_rows) in [(0, true), (3, false), (4, true)] {
+        let mut files = prepared(LARGE, &[batch(0, 4, 100)], true);
+        spoil(&mut files, "store.db", page * 4096 + 200..(page + 1) * 4096);
+        let (folder, mut said) = (folder_with(&files), None);
+        let rebuild = |_: &mut dyn Disk, damage: &Damage| said = Some(damage.may_leave_old_rows);
+        recover(folder.path(), settings(LARGE), Unreadable::Keep, &[Table::Outbox], rebuild).unwrap();
+        assert_eq!(said, Some(may_leave_old_rows), "page {page}");
+    }
 }
 
 #[test]
