@@ -9,6 +9,8 @@ processes.
 **Cause.** A token named the last write of the present disk, so after the first wipe it no longer said that its session had
 written anything.
 
-**Fix.** A token goes on naming the earlier write until the device makes another.
+**Fix.** A token goes on naming the earlier write until the device makes another. A second test found that a backup's older write
+still took its place, so the later of the two is kept.
 
-**Test.** `a_phone_that_is_wiped_twice_does_not_show_its_own_text_as_pending` in `crates/lab/tests/requests.rs`.
+**Test.** `a_phone_that_is_wiped_twice_does_not_show_its_own_text_as_pending` and
+`a_phone_that_is_restored_twice_does_not_show_its_own_text_as_pending` in `crates/lab/tests/requests.rs`.

@@ -101,12 +101,22 @@ fn a_wiped_phone_releases_a_report_only_once_it_is_custodied() {
 
 #[test]
 fn a_phone_that_is_wiped_twice_does_not_show_its_own_text_as_pending() {
-    let story = "camp north s0 h0 h1 h4\ncamp south s1\ncamp east s2\ncamp hill h2 h3\nalone t0\nwait 1m
-         create h4 ana person name=Ana_Ruiz text=~60000\nwait 1m"
-        .to_string()
-        + &"\npass t0 north\npass t0 south\npass t0 east".repeat(3)
-        + "\nwipe h4 5s\nwait 1h\nmove h4 hill\nwipe h4 5s\nwait 1m\npass t0 hill\nwait 3h";
-    let mut valley = Played::until(40, &story);
+    check_own_text_after_two_losses("wipe h4 5s", "wipe h4 5s");
+}
+
+#[test]
+fn a_phone_that_is_restored_twice_does_not_show_its_own_text_as_pending() {
+    check_own_text_after_two_losses("rollback h4 30m", "rollback h4 90m");
+}
+
+fn check_own_text_after_two_losses(first: &str, second: &str) {
+    let passes = "pass t0 north\npass t0 south\npass t0 east\n".repeat(3);
+    let story = format!(
+        "camp north s0 h0 h1 h4\ncamp south s1\ncamp east s2\ncamp hill h2 h3\nalone t0\nwait 1m
+         create h4 bo person name=Bo_Chen\nwait 20m\ncreate h4 ana person name=Ana_Ruiz text=~60000\nwait 1m
+         {passes}{first}\nwait 1h\nmove h4 hill\n{second}\nwait 1m\npass t0 hill\nwait 3h"
+    );
+    let mut valley = Played::until(50, &story);
     let ana = valley.0.record("ana").unwrap();
     assert!(matches!(valley.ask("h4", Request::Read(ana)), Ok(Reply::Reading(Reading::Whole(_)))));
     valley.ask("h4", Request::Status).unwrap();
@@ -166,19 +176,29 @@ fn an_edit_replaces_a_value_that_was_shown_though_the_device_has_no_copy_of_it()
     assert!(!valley.finds("s0", "Ana Ruiz") && !valley.finds("s0", "Bo Chen"));
 }
 
-/// A search shows the phone a count of 163 on a long roster. It restarts out of range, and makes these edits, each of
-/// which has seen the last.
-fn count_after_edits_with_no_copy(edits: &[Value]) -> Value {
+/// A search shows the phone a count of 163 on a long roster, and a later one 143. At minute 27 it is out of range, and
+/// has had this fault.
+fn with_no_copy_of_a_count(fault: &str) -> (Played, RecordId) {
     let story = format!(
-        "{CAMP}\ncreate s0 hall roster cots=200\nwait 1m\nedit s0 hall cots+=-37\nwait 20m\nmove h3\ncrash h3 1s
-         wait 20m\nmove h3 north\nwait 1h"
+        "{CAMP}\ncapacity 4MB h3\ncreate s0 hall roster cots=200\nwait 1m\nedit s0 hall cots+=-37\nwait 13m
+         edit s0 hall cots+=-20\nwait 5m\n{fault}\nwait 5m\nmove h3\ncrash h3 1s\nwait 20m\nmove h3 north\nwait 1h"
     );
     let mut valley = Played::until(5, &story);
     let hall = valley.0.record("hall").unwrap();
     valley.edit("s0", hall, json!({"set": guests(0, 30, |n| json!({"name": odd_name(n)}))})).unwrap();
-    valley.wait(1);
-    assert!(valley.finds("h3", &odd_name(0)));
-    valley.wait(20);
+    for minutes in [1, 11] {
+        valley.wait(minutes);
+        assert!(valley.finds("h3", &odd_name(0)));
+    }
+    valley.wait(6);
+    valley.search("h3", "Nobody");
+    valley.wait(4);
+    (valley, hall)
+}
+
+/// Each of the edits has seen the last.
+fn count_after_edits_with_no_copy(edits: &[Value]) -> Value {
+    let (mut valley, hall) = with_no_copy_of_a_count("");
     let mut seen = hall;
     for mut edit in edits.iter().cloned() {
         edit["seen"] = json!([seen]);
@@ -199,6 +219,31 @@ fn stocktakes_and_hand_outs_with_no_copy_build_on_each_other() {
     let (count, take) = (|n: i64| json!({"set": {"cots": n}}), |n: i64| json!({"add": {"cots": -n}}));
     assert_eq!(count_after_edits_with_no_copy(&[count(150), count(140)]), json!([140]));
     assert_eq!(count_after_edits_with_no_copy(&[take(3), count(150), take(5), count(140), take(1)]), json!([139]));
+}
+
+#[test]
+fn a_count_that_a_backup_remembers_is_not_believed() {
+    let (mut valley, hall) = with_no_copy_of_a_count("rollback h3 10m");
+    valley.edit("h3", hall, json!({"set": {"cots": 150}, "seen": [hall]})).unwrap();
+    valley.wait(30);
+    assert_ne!(valley.values("s0", hall, "cots"), json!([130]));
+}
+
+#[test]
+fn a_full_phone_with_no_copy_builds_on_its_own_stocktake() {
+    let (mut valley, hall) = with_no_copy_of_a_count("");
+    let first = valley.edit("h3", hall, json!({"set": {"cots": 150}, "seen": [hall]})).unwrap().update;
+    let Ok(Reply::Reading(Reading::UnavailableHere { own_edits, .. })) = valley.ask("h3", Request::Read(hall)) else {
+        panic!("it has a copy")
+    };
+    assert_eq!(own_edits.unwrap().set["cots"], 150);
+    let fields = [("text".into(), json!("words ".repeat(5000)))].into();
+    let filler = Request::Create(Create { kind: Kind::Sighting, about: None, fields, key: None });
+    while valley.ask("h3", filler.clone()).is_ok() {}
+    valley.edit("h3", hall, json!({"add": {"cots": -5}})).unwrap();
+    valley.edit("h3", hall, json!({"set": {"cots": 140}, "seen": [first]})).unwrap();
+    valley.wait(30);
+    assert_eq!(valley.values("s0", hall, "cots"), json!([140]));
 }
 
 #[test]

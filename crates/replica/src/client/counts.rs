@@ -6,8 +6,9 @@
 use std::collections::BTreeMap;
 
 use floodline_disk::{Disk, Table};
-use floodline_record::{Action, Field, Kind, Record, RecordId, Update};
+use floodline_record::{Field, Kind, Record, RecordId, Update};
 
+use crate::member::Grip;
 use crate::rows::{Rows, encode};
 
 const PREFIX: &[u8] = b"counts ";
@@ -52,16 +53,12 @@ impl Counts {
     pub fn note_written(disk: &mut dyn Disk, update: &Update) {
         let Some(before) = Self::recall(disk, update.record()) else { return };
         let mut record = Record { fields: before.clone(), ..Record::default() };
-        record.apply(update);
-        for change in update.changes.iter().filter(|change| !matches!(change.action, Action::Add(_))) {
-            // It may have been made on a copy that had more amounts than were shown.
-            record.fields.entry(change.field.clone()).or_default().added = change.absorbed;
-        }
+        Grip::Blind.apply(&mut record, update);
         record.fields.retain(|name, _| before.contains_key(name));
         Self::save(disk, update.record(), &record.fields, false);
     }
 
-    /// For a device that no longer stands by all that it has shown.
+    /// For a device that has shown what its disk does not know of, or no longer stands by all that it has shown.
     pub fn forget(disk: &mut dyn Disk) {
         disk.clear(Table::State, PREFIX);
     }

@@ -113,7 +113,8 @@ impl Replica {
     /// The token for a reply. A session goes on naming a write from a lost disk, in case this disk is lost too.
     pub(super) fn next_token(&self, last: Option<Token>, awaits_recovery: bool) -> Token {
         let (token, last) = (self.token(), last.filter(|last| last.is_authentic && last.device == self.me.device));
-        Token { last_write: token.last_write.or(last.and_then(|last| last.last_write)), awaits_recovery, ..token }
+        let writes = last.and_then(|last| last.last_write).into_iter().chain(token.last_write);
+        Token { last_write: writes.max_by_key(|id| id.seq), awaits_recovery, ..token }
     }
 
     /// Another device's token says nothing.

@@ -6,6 +6,7 @@ use floodline_disk::{Disk, Table};
 use floodline_record::{DeviceId, RecordId};
 use serde::{Deserialize, Serialize};
 
+use super::counts::Counts;
 use crate::link::message::{Query, ToHub};
 use crate::log::Log;
 use crate::member::Grip;
@@ -122,6 +123,7 @@ impl Replica {
             (self.shown.incomplete, self.shown.asked) = (true, Some(request));
             self.shown.doubt(&mut *self.disk, self.now);
             self.disk.delete(Table::State, KNOWN);
+            Counts::forget(&mut *self.disk);
             self.tell_hub(ToHub::Query(request, Query::Known));
         }
     }

@@ -66,8 +66,10 @@ impl Replica {
 
     /// Lays this device's newest writes on a record that is as of its view.
     pub(crate) fn with_own_writes(&self, id: RecordId, mut record: Option<Record>) -> Option<Record> {
+        let has_create = record.as_ref().is_some_and(|record| record.origin.is_some());
+        let grip = self.pocket.grip(id).filter(|_| !has_create).unwrap_or(Grip::Exact);
         for update in self.outbox.beyond().filter(|update| update.record() == id && !self.view_heads().has(update.id)) {
-            record.get_or_insert_default().apply(update);
+            grip.apply(record.get_or_insert_default(), update);
         }
         record
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use floodline_disk::{Disk, Table};
 use floodline_names::{Mention, NameList};
-use floodline_record::{Body, DeviceId, Record, RecordId, Timestamp, Update, UpdateId};
+use floodline_record::{Action, Body, DeviceId, Record, RecordId, Timestamp, Update, UpdateId};
 use serde::{Deserialize, Serialize};
 
 use super::loans::Loans;
@@ -41,6 +41,14 @@ impl Grip {
     /// Whether others' edits are applied. They may depend on parts of the record that the copy lacks.
     pub fn follows(self) -> bool {
         !matches!(self, Self::Blind | Self::Early)
+    }
+
+    /// A copy that does not follow lacks others' amounts, but the device's own stocktake says what they came to.
+    pub fn apply(self, record: &mut Record, update: &Update) {
+        record.apply(update);
+        for change in update.changes.iter().filter(|it| !self.follows() && !matches!(it.action, Action::Add(_))) {
+            record.fields.entry(change.field.clone()).and_modify(|field| field.added = change.absorbed);
+        }
     }
 }
 
@@ -288,7 +296,7 @@ impl Pocket {
         let updates = self.unfolded.get(&id).into_iter().flatten();
         updates
             .filter(|update| grip.follows() || update.id.writer.device == self.device)
-            .for_each(|update| record.apply(update));
+            .for_each(|update| grip.apply(&mut record, update));
         Some(record)
     }
 
@@ -321,7 +329,7 @@ impl Pocket {
             let mut noted = Vec::new();
             for update in updates.iter().filter(|update| grip.follows() || self.is_own(update.id)) {
                 noted.extend(amounts::noted(&record, update).filter(|_| grip != Grip::Lent));
-                record.apply(update);
+                grip.apply(&mut record, update);
             }
             amounts::save(disk, id, noted);
             if !updates.is_empty() {
