@@ -3,7 +3,8 @@
 Status: open, tried
 
 **How it showed.** If a camp's lowest-numbered laptop travels and writes, that camp's news looks as fresh as its write. So it does
-if two phones leave a camp with no laptop together. This is what is left of [the visiting
+if a second laptop leaves with one of the camp's
+phones, or two phones leave a camp with no laptop together. This is what is left of [the visiting
 laptop](bug-visiting-laptop-freshens-its-camp.md) and [the stray phone](bug-stray-phone-freshens-a-silent-camp.md). It was found
 by reading those fixes.
 

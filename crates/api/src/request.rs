@@ -115,6 +115,9 @@ pub struct Search {
 }
 
 pub const MAX_RESULTS: u32 = 2000;
+/// A search's pages come from two lists, the hub's and the device's own. `skip` counts the hub's matches in ones, and the
+/// device's own in these.
+pub const OWN_STEP: u32 = 1 << 18;
 
 /// A page of the records of one kind, in id order.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use floodline_api::{
-    Create, Doubt, Edit, EntryId, Found, Kind, Links, List, Listing, MAX_RESULTS, MarkedEntry, Marks, Reading,
-    RecordId, RecordView, Refusal, Reply, Request, Scope, Search, Session, Stage, Status, UpdateId, Written,
+    Create, Doubt, Edit, EntryId, Found, Kind, Links, List, Listing, MAX_RESULTS, MarkedEntry, Marks, OWN_STEP,
+    Reading, RecordId, RecordView, Refusal, Reply, Request, Scope, Search, Session, Stage, Status, UpdateId, Written,
 };
 use floodline_names::{LIKELY, is_short_form};
 use floodline_node::Handle;
@@ -141,7 +141,7 @@ impl Device {
             }
             (more, pages) = (goes_on(&page), pages + 1);
             found.hits.extend(page.hits);
-            match page.next.saturating_sub(OVERLAP) {
+            match page.next - OVERLAP.min(page.next % OWN_STEP) {
                 next if next > skip => skip = next,
                 _ => break,
             }

@@ -73,8 +73,8 @@ fn a_hand_out_shows_beside_a_count_that_has_become_text() {
     assert_eq!(valley.values("s0", valley.0.record("water").unwrap(), "quantity"), json!(["plenty", -37]));
 }
 
-#[test]
-fn a_retry_counts_once_after_its_key_has_left_the_ring() {
+/// The answer to a retry after 600 other deliveries, and the count after that.
+fn late_retry() -> (Result<Written, Refusal>, Value) {
     let mut valley =
         Played::until(5, "camp north s0 h0 h1\ncapacity 4MB h0\nwait 1m\ncreate h0 rice supply quantity=0\nwait 1d");
     let rice = valley.0.record("rice").unwrap();
@@ -83,8 +83,20 @@ fn a_retry_counts_once_after_its_key_has_left_the_ring() {
         valley.edit("h0", rice, delivery(slip)).unwrap();
         valley.wait(1);
     }
-    assert!(valley.edit("h0", rice, delivery(0)).unwrap_err().to_string().contains("its write was made then"));
-    assert_eq!(valley.values("h0", rice, "quantity"), json!([600]));
+    (valley.edit("h0", rice, delivery(0)), valley.values("h0", rice, "quantity"))
+}
+
+#[test]
+fn a_retry_counts_once_after_its_key_has_left_the_ring() {
+    let (answer, count) = late_retry();
+    assert!(answer.unwrap_err().to_string().contains("its write was made then"));
+    assert_eq!(count, json!([600]));
+}
+
+#[test]
+#[should_panic(expected = "the first answer has been forgotten")]
+fn known_bug_a_retry_gets_the_first_answer_however_many_writes_came_between() {
+    assert!(late_retry().0.is_ok_and(|written| written.retried), "the first answer has been forgotten");
 }
 
 #[test]
@@ -127,11 +139,14 @@ fn check_own_text_after_two_losses(first: &str, second: &str) {
 
 #[test]
 fn a_few_reads_bring_a_phone_all_of_a_very_long_record() {
-    let edits: String = (0..40).map(|n| format!("edit s0 hall note{n}=~60000\n")).collect();
+    let notes = |record, count| (0..count).map(move |n| format!("edit s0 {record} note{n}=~60000\n"));
+    let edits: String =
+        notes("hall", 40).chain(["create s0 gym roster place=Gym\n".into()]).chain(notes("gym", 3)).collect();
     let mut valley = Played::until(30, &format!("{CAMP}\ncreate s0 hall roster place=Hall\n{edits}wait 1h"));
     let hall = valley.0.record("hall").unwrap();
     let is_whole = |_| {
         valley.wait(1);
+        valley.ask("h3", Request::Read(valley.0.record("gym").unwrap())).unwrap();
         matches!(valley.ask("h3", Request::Fetch(hall)), Ok(Reply::Reading(Reading::Whole(_))))
     };
     assert!((0..12).any(is_whole));

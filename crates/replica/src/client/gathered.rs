@@ -1,42 +1,45 @@
-//! The bodies of the last long record that was read from a hub.
+//! The bodies of the last few long records that were read from a hub.
 //!
 //! One answer brings only as many bodies as the link can carry while a client waits, and a loan keeps none. These stay in
-//! memory, so that each read of the record asks only for the rest.
+//! memory, so that each read of a record asks only for the rest.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use floodline_record::{Body, Record, RecordId, UpdateId};
 
 /// A record with fewer bytes of bodies comes whole in one answer.
 const LONG_BYTES: usize = 128 << 10;
 const MAX_BYTES: usize = 16 << 20;
+const MAX_RECORDS: usize = 8;
 
+type Bodies = BTreeMap<UpdateId, Body>;
+
+/// The latest first.
 #[derive(Default)]
-pub(super) struct Gathered {
-    record: RecordId,
-    bodies: BTreeMap<UpdateId, Body>,
-}
+pub(super) struct Gathered(VecDeque<(RecordId, Bodies)>);
 
-fn bytes(bodies: &BTreeMap<UpdateId, Body>) -> usize {
+fn bytes(bodies: &Bodies) -> usize {
     bodies.values().map(Body::bytes).sum()
 }
 
 impl Gathered {
     pub fn ids(&self, record: RecordId) -> Vec<UpdateId> {
-        self.bodies.keys().copied().filter(|_| record == self.record).collect()
+        self.0.iter().filter(|(id, _)| *id == record).flat_map(|(_, bodies)| bodies.keys().copied()).collect()
     }
 
     /// Keeps the bodies of an answer, even of one that has come too late, and adds those of earlier answers to it.
-    pub fn pool(&mut self, id: RecordId, record: Option<&Record>, bodies: &mut BTreeMap<UpdateId, Body>) {
-        if id != self.record && bytes(bodies) < LONG_BYTES {
+    pub fn pool(&mut self, id: RecordId, record: Option<&Record>, bodies: &mut Bodies) {
+        let earlier = self.0.iter().position(|(other, _)| *other == id).and_then(|at| self.0.remove(at));
+        bodies.extend(earlier.into_iter().flat_map(|(_, bodies)| bodies));
+        if bytes(bodies) < LONG_BYTES {
             return;
-        }
-        if id == self.record {
-            bodies.append(&mut self.bodies);
         }
         if let Some(needed) = record.map(Record::bodies) {
             bodies.retain(|by, body| needed.get(by) == Some(&body.digest(*by)));
         }
-        *self = if bytes(bodies) <= MAX_BYTES { Self { record: id, bodies: bodies.clone() } } else { Self::default() };
+        self.0.push_front((id, bodies.clone()));
+        while self.0.len() > MAX_RECORDS || self.0.iter().map(|(_, bodies)| bytes(bodies)).sum::<usize>() > MAX_BYTES {
+            self.0.pop_back();
+        }
     }
 }

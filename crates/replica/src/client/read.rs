@@ -14,10 +14,6 @@ use crate::link::message::Answer;
 use crate::member::{Grip, Pocket, list};
 use crate::rows::fingerprint;
 
-/// A search's pages come from two lists, the hub's and the device's own. `skip` counts the hub's matches in ones, and the
-/// device's own in these.
-const OWN_STEP: u32 = 1 << 18;
-
 pub(super) fn for_the_hub(search: &Search) -> Search {
     Search { skip: search.skip % OWN_STEP, ..search.clone() }
 }
