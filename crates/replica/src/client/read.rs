@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{Age, Edit, Found, Hit, List, Listing, MAX_RESULTS, OwnWrite, Reading, Refusal, Scope, Search};
+use floodline_api::{
+    Age, Edit, Found, Hit, List, Listing, MAX_RESULTS, OWN_STEP, OwnWrite, Reading, Refusal, Scope, Search,
+};
 use floodline_names::{Mention, NameList};
 use floodline_record::{Body, Digest, Record, RecordId, UpdateId};
 
