@@ -162,6 +162,10 @@ pub struct Marks {
     pub entries: Option<Vec<MarkedEntry>>,
     /// Entries that this device has marked, and that its hub does not have yet.
     pub own: Vec<MarkedEntry>,
+    /// Entries that are marked by writes which are held back, and those that are linked to them. The records do not
+    /// show these marks yet, and they count all the same.
+    #[serde(default)]
+    pub held_back: Vec<MarkedEntry>,
     /// Why this device may lack a mark. While there is a reason, nobody's place may be made public.
     pub doubt: Option<Doubt>,
 }

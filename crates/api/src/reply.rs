@@ -231,6 +231,10 @@ pub struct ValueView {
     /// added to, or its other values are not whole numbers.
     #[schema(value_type = Option<Id>)]
     pub by: Option<UpdateId>,
+    /// The update that `by` wrote again, if a shelter or that update's own device did so.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Id>)]
+    pub stands_for: Option<UpdateId>,
     /// The name of that update's device.
     pub device: Option<String>,
     /// Seconds since 1970, by that device's clock.

@@ -32,6 +32,23 @@ impl Age {
         })
     }
 
+    /// The age at `now` of somebody who was born on a date such as `2010`, `2010-03` or `2010-03-31`.
+    pub fn born(date: &str, now: i64) -> Self {
+        let numbers: Option<Vec<i16>> = date.split('-').map(|number| number.parse().ok()).collect();
+        let (year, first, last) = match numbers.as_deref() {
+            _ if date.is_empty() => return Self::Unknown,
+            Some(&[year]) => (year, (1, 1), (12, 31)),
+            Some(&[year, month]) => (year, (month, 1), (month, 31)),
+            Some(&[year, month, day]) => (year, (month, day), (month, day)),
+            _ => return Self::Unclear,
+        };
+        let today = jiff::tz::Offset::UTC.to_datetime(jiff::Timestamp::from_second(now).unwrap_or_default());
+        let years = |birthday| {
+            i32::from(today.year()) - i32::from(year) - i32::from((today.month().into(), today.day().into()) < birthday)
+        };
+        Self::parse(&format!("{}-{}", years(last).max(0), years(first)))
+    }
+
     /// Reads such ages as `34`, `34.5`, `30-35`, `34 years` and `18 months`.
     fn parse(written: &str) -> Self {
         let written = written.trim().to_lowercase();
@@ -105,5 +122,13 @@ mod tests {
         assert!(Age::parse("40-60").is_within(12, Some(72).into()));
         assert!(!Age::parse("40-60").is_within(12, Some(73).into()));
         assert!(!Age::parse("40-60").is_within(12, Some(27).into()));
+    }
+
+    #[test]
+    fn a_date_of_birth_gives_every_age_that_it_allows() {
+        let now = crate::entry::instant("2028-03-15T12:00:00Z").unwrap();
+        let ages = ["2010-03-15", "2010-03-16", "2010-03", "2010-02", "2010", "2028", "2029", "spring", ""];
+        let expected = ["18", "17", "17-18", "18", "17-18", "0", "?", "?", ""];
+        assert_eq!(ages.map(|date| Age::born(date, now).to_text()), expected);
     }
 }

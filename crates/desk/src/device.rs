@@ -30,6 +30,14 @@ const MAX_NAME_CHARS: usize = 256;
 /// The last list of marks that the device gave, with its version, so that it need not be sent again.
 pub type KnownMarks = Arc<Mutex<Option<(u32, Arc<Vec<MarkedEntry>>)>>>;
 
+/// The lists of a reply of `Marks`.
+#[derive(Default, PartialEq)]
+pub struct MarkLists {
+    pub entries: Arc<Vec<MarkedEntry>>,
+    pub own: Vec<MarkedEntry>,
+    pub held_back: Vec<MarkedEntry>,
+}
+
 #[derive(Clone)]
 pub struct Device {
     pub handle: Handle,
@@ -156,16 +164,16 @@ impl Device {
         ask!(self, Request::Links(entries), Links)
     }
 
-    /// The entries that "do not disclose" may cover: the hub's, and this device's own. Or why it may lack some.
-    pub async fn marks(&self) -> Outcome<Result<(Arc<Vec<MarkedEntry>>, Vec<MarkedEntry>), Doubt>> {
+    /// The entries that "do not disclose" may cover, or why this device may lack some.
+    pub async fn marks(&self) -> Outcome<Result<MarkLists, Doubt>> {
         let kept = || self.known_marks.lock().unwrap_or_else(PoisonError::into_inner);
         let known = kept().clone();
         let marks: Outcome<Marks> = ask!(self, Request::Marks { known: known.as_ref().map(|known| known.0) }, Marks);
-        let Marks { version, entries, own, doubt } = marks?;
+        let Marks { version, entries, own, held_back, doubt } = marks?;
         Ok(match (doubt, entries.map(Arc::new).or(known.map(|known| known.1))) {
             (None, Some(entries)) => {
                 *kept() = Some((version, entries.clone()));
-                Ok((entries, own))
+                Ok(MarkLists { entries, own, held_back })
             }
             (doubt, _) => Err(doubt.unwrap_or(Doubt::NoAnswer)),
         })

@@ -14,7 +14,7 @@ use serde::Deserialize;
 use crate::age::Age;
 use crate::device::Device;
 use crate::fields::{field, is_disputed, text};
-use crate::imported::{AS_FILED, Imported, NEWS};
+use crate::imported::{AS_FILED, BORN, FOREIGN_REST, Imported, NEWS, imports_of};
 use crate::news::CLOCKS_AGREE_WITHIN_S;
 use crate::problem::{Outcome, Problem};
 
@@ -171,6 +171,16 @@ fn distinct(texts: impl Iterator<Item = String>) -> Vec<String> {
     all
 }
 
+/// The API and the command line take any text for a sex.
+fn sex(written: String) -> String {
+    match &*written.to_lowercase() {
+        "f" | "female" => "f".into(),
+        "m" | "male" => "m".into(),
+        "x" | "other" => "x".into(),
+        _ => written,
+    }
+}
+
 fn undisputed(texts: impl Iterator<Item = String>) -> String {
     let mut all = distinct(texts);
     if all.len() == 1 { all.remove(0) } else { String::new() }
@@ -248,7 +258,7 @@ impl Entry {
         entry.expired &= !entry.imported.as_ref().is_some_and(|it| it.is_merged && it.is_corrected);
         match &guest {
             Some(guest) => entry.fill_in_guest(view, guest),
-            None => entry.fill_in_record(view),
+            None => entry.fill_in_record(view, now),
         }
         let answered = entry.links.iter().filter(|(_, link)| link.is_answer);
         entry.follows.extend(answered.map(|(other, _)| other.to_string()));
@@ -263,7 +273,7 @@ impl Entry {
         self.names = distinct(values().map(|value| text(value.value.get("name").unwrap_or(&value.value))));
         self.statuses = vec![if is_here { "sheltered" } else { CHECKED_OUT }.into()];
         self.ages = Age::of(values().map(|value| &value.value["age"]));
-        self.sex = undisputed(values().map(|value| text(&value.value["sex"])));
+        self.sex = undisputed(values().map(|value| sex(text(&value.value["sex"]))));
         self.disputed |= is_disputed(view, guest);
         self.has_trusted_traits = is_trusted(view, guest);
         if !is_here {
@@ -287,7 +297,7 @@ impl Entry {
         self.has_trusted_traits = false;
     }
 
-    fn fill_in_record(&mut self, view: &RecordView) {
+    fn fill_in_record(&mut self, view: &RecordView, now: i64) {
         let texts = |field| values(view, field).map(|value| text(&value.value));
         let aliases = view.fields.keys().filter(|field| field.starts_with(ALIAS));
         self.names = distinct(texts("name").chain(aliases.flat_map(|field| texts(field))));
@@ -299,7 +309,12 @@ impl Entry {
             true => Age::Unclear,
             false => Age::of(values(view, "age").map(|value| &value.value)),
         };
-        self.sex = undisputed(texts("sex"));
+        if self.ages == Age::Unknown {
+            // An earlier release kept a date of birth only among the fields that it had no use for.
+            let born = view.value(BORN).or_else(|| view.value(FOREIGN_REST)?.get("date_of_birth"));
+            self.ages = Age::born(&born.map(text).unwrap_or_default(), now);
+        }
+        self.sex = undisputed(texts("sex").map(sex));
         self.revoked |= view.revoked;
         self.disputed |= ["name", "status", "age", "sex"].iter().any(|field| is_disputed(view, field));
         self.has_trusted_traits = is_trusted(view, "age") && is_trusted(view, "sex");
@@ -325,6 +340,8 @@ impl Entry {
 
         // A place is where the person now is only if its writer had seen this status.
         let is_stale = |place: Stamp| match written_by(view, PLACE_FOLLOWS, place.by).next() {
+            // An imported person's place is their home.
+            _ if self.imported.is_some() && imports_of(view).contains(&place.by) => true,
             _ if place.by == by => false,
             Some(followed) => followed.value[0] != *self.label,
             None if place.by.writer.device == by.writer.device => place.by.seq < by.seq,
@@ -448,7 +465,33 @@ pub fn rfc_3339(seconds: i64) -> String {
 pub fn has_expired(view: &RecordView, now: i64) -> bool {
     let counts = |date: &&ValueView| {
         let is_creators = |by: UpdateId| by == view.id || (by.writer.device == view.id.writer.device && !date.revoked);
-        date.by_shelter || first_writer(view, EXPIRES, date).is_some_and(is_creators)
+        date.by_shelter || date.stands_for.or(first_writer(view, EXPIRES, date)).is_some_and(is_creators)
     };
     values(view, EXPIRES).filter(counts).filter_map(|date| instant(&text(&date.value))).any(|at| at <= now)
+}
+
+#[cfg(test)]
+pub mod tests {
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    /// A sighting that device 1 made.
+    pub fn sighting(fields: Value) -> RecordView {
+        let view = json!({
+            "id": "1-0000000a-1", "kind": "sighting", "fields": fields, "pending": [],
+            "version": { "updates": 1, "digest": 0 }, "age": { "seconds": 0, "clock_suspect": false },
+        });
+        serde_json::from_value(view).unwrap()
+    }
+
+    #[test]
+    fn an_expiry_that_was_written_again_counts_if_the_records_creator_first_wrote_it() {
+        let is_hidden = |original: &str| {
+            let expiry =
+                json!({ "value": "1970-01-01T00:00:00Z", "by": "2-0000000b-1", "stands_for": original, "at": 0 });
+            has_expired(&sighting(json!({ EXPIRES: [expiry] })), 1)
+        };
+        assert!(is_hidden("1-0000000a-2") && !is_hidden("3-0000000c-1"));
+    }
 }

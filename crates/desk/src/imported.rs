@@ -26,6 +26,13 @@ pub const NEWS: &str = "pfif/news";
 pub const AS_FILED: &str = "pfif/filed";
 /// The `Digests` of the version that was last imported.
 pub const DIGESTS: &str = "pfif/digests";
+/// A person's `date_of_birth`, which stands for their age if they have none.
+pub const BORN: &str = "pfif/born";
+/// The fields that the desk has no use for, as one object, so that an export gives them back.
+pub const FOREIGN_REST: &str = "pfif/rest";
+/// The fields that a volunteer can correct, each with a digest of its own. They are stored, so their order cannot
+/// change. One more digest stands for all the rest.
+pub const CORRECTABLE: [&str; 9] = ["name", "age", "sex", "place", "status", "description", "text", "contact", EXPIRES];
 /// The position of an entry's own expiry among its digests.
 pub const EXPIRY_DIGEST: usize = 8;
 
@@ -86,6 +93,8 @@ pub struct Imported {
     pub by_shelter: bool,
     /// Somebody has changed its status or its place since.
     pub is_corrected: bool,
+    /// Somebody has changed any of what its file said.
+    pub is_edited: bool,
     pub copy_of: Option<EntryId>,
     /// A Floodline desk has withdrawn this person, or this note's person, because they proved to be another.
     pub is_merged: bool,
@@ -107,6 +116,7 @@ impl Imported {
             key: field(view, IMPORT_KEY),
             version: Version::of(view),
             is_corrected: !is_as_imported(view, "status") || !is_as_imported(view, "place"),
+            is_edited: CORRECTABLE.iter().any(|field| !is_as_imported(view, field)),
             copy_of: view.value(COPY_OF).and_then(|copy_of| copy_of[0].as_str()?.parse().ok()),
         })
     }
@@ -138,6 +148,10 @@ impl Entry {
         self.id != other.id && self.source == other.source && keys.is_some_and(|(ours, theirs)| ours.key == theirs.key)
     }
 
+    pub fn is_copy_of(&self, other: &Self) -> bool {
+        self.imported.as_ref().is_some_and(|it| it.copy_of.as_ref() == Some(&other.id))
+    }
+
     /// Whether it says only what its file said.
     pub fn is_as_imported(&self) -> bool {
         self.imported.as_ref().is_some_and(|imported| !imported.is_corrected)
@@ -146,10 +160,12 @@ impl Entry {
     /// Whether the other entry adds nothing to this one.
     pub fn supersedes(&self, other: &Self) -> bool {
         let rank = |entry: &Self| {
-            entry.imported.as_ref().map(|it| (it.version.time(), it.is_corrected, Reverse(entry.id.record)))
+            entry
+                .imported
+                .as_ref()
+                .map(|it| (it.version.time(), it.is_corrected, it.is_edited, Reverse(entry.id.record)))
         };
-        let is_our_copy = other.imported.as_ref().is_some_and(|it| it.copy_of.as_ref() == Some(&self.id));
-        other.is_as_imported() && (is_our_copy || (self.is_twin_of(other) && rank(self) > rank(other)))
+        other.is_as_imported() && (other.is_copy_of(self) || (self.is_twin_of(other) && rank(self) > rank(other)))
     }
 
     /// Whether this is a twin of the other that has had their withdrawal, at a shelter.

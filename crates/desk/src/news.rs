@@ -156,7 +156,7 @@ impl Person {
 
     /// The report if there is one, because a family spells the name best.
     pub fn principal(&self) -> &Entry {
-        let rank = |entry: &&Entry| (entry.name.is_empty(), entry.source != Source::Report);
+        let rank = |entry: &&Entry| (entry.name.is_empty(), entry.source != Source::Report, self.is_duplicate(entry));
         self.entries.iter().min_by_key(rank).expect("a person has an entry")
     }
 

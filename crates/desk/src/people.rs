@@ -34,6 +34,11 @@ impl Graph {
         Self { now, entries: BTreeMap::new(), neighbours: BTreeMap::new(), cut_short: false }
     }
 
+    #[cfg(test)]
+    pub fn of(entry: Entry) -> Self {
+        Self { entries: [(entry.id.clone(), Some(entry))].into(), ..Self::new(0) }
+    }
+
     pub async fn around(device: &Device, entries: Vec<Entry>, now: i64) -> Outcome<Self> {
         let mut graph = Self::new(now);
         graph.add(device, entries).await?;
@@ -183,15 +188,32 @@ impl Graph {
     /// route then gives way: one that was only logged before one that was judged, and a report's own last.
     pub fn person(&self, id: &EntryId) -> Option<Person> {
         self.shown(id)?;
+        let shown = self.group(id, Self::joining)?.into_iter().filter_map(|entry| self.shown(&entry.id));
+        Some(Person::new(shown.cloned().collect(), self.now))
+    }
+
+    /// The same person's entries, with those that have expired.
+    pub fn person_even_if_expired(&self, id: &EntryId) -> Vec<&Entry> {
+        self.group(id, Self::get).unwrap_or_default()
+    }
+
+    /// Joins the entries that `member` gives.
+    fn group<'a>(
+        &'a self,
+        id: &EntryId,
+        member: fn(&'a Self, &EntryId) -> Option<&'a Entry>,
+    ) -> Option<Vec<&'a Entry>> {
         let pair = |one: &EntryId, other: &EntryId| {
-            self.joining(one).zip(self.joining(other)).filter(|(a, b)| a.verdict_on(b) == Some(Verdict::Same))
+            member(self, one).zip(member(self, other)).filter(|(a, b)| a.verdict_on(b) == Some(Verdict::Same))
         };
         let linked = self.reach(id, |one, other| pair(one, other).is_some());
         let pairs = linked.iter().flat_map(|one| self.neighbours(one).filter_map(|other| pair(one, other)));
         let mut pairs: Vec<_> = pairs.collect();
         pairs.sort_by_key(|(a, b)| {
             let is_judged = a.links_with(b).any(|link| link.says_same);
-            (!is_judged, a.source != Source::Report && b.source != Source::Report, &a.id, &b.id)
+            // A verdict on one import of a person or a note then holds for every other.
+            let is_one_entry = a.is_twin_of(b) || a.is_copy_of(b) || b.is_copy_of(a);
+            (!is_one_entry, !is_judged, a.source != Source::Report && b.source != Source::Report, &a.id, &b.id)
         });
 
         let mut groups: Vec<Vec<&Entry>> = linked.iter().filter_map(|id| Some(vec![self.get(id)?])).collect();
@@ -205,8 +227,8 @@ impl Graph {
                 groups[ours].extend(joined);
             }
         }
-        let group = &groups[position(&groups, id.clone())?];
-        Some(Person::new(group.iter().filter_map(|entry| self.shown(&entry.id)).cloned().collect(), self.now))
+        let own = position(&groups, id.clone())?;
+        Some(groups.swap_remove(own))
     }
 
     /// The people of these entries, once each, in the order of their first entries.

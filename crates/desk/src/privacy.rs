@@ -6,12 +6,11 @@
 //! nobody out.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
-use floodline_api::{Coverage, MarkedEntry, Scope};
+use floodline_api::{Coverage, Scope};
 use floodline_names::{Lookalikes, is_short_form};
 
-use crate::device::Device;
+use crate::device::{Device, MarkLists};
 use crate::entry::{Entry, EntryId};
 use crate::news::Person;
 use crate::people::{Graph, YEARS_OUT_FOR_A_STRANGER};
@@ -27,9 +26,11 @@ const KIOSK_BATCH: usize = 32;
 /// Decides who is withheld. Keep one for the length of an export: it notices marks and entries that arrive meanwhile.
 #[derive(Default)]
 pub struct Screen {
-    /// The device's list, and the marks that it has not yet handed to its hub, from which the rest was made.
-    source: (Arc<Vec<MarkedEntry>>, Vec<MarkedEntry>),
+    /// The device's lists, from which the rest was made.
+    source: MarkLists,
     listed: BTreeSet<EntryId>,
+    /// Those whose records do not show their marks yet.
+    held_back: BTreeSet<EntryId>,
     names: Lookalikes,
     /// The entry of each of those names.
     bearers: Vec<EntryId>,
@@ -46,13 +47,18 @@ impl Screen {
     async fn refresh(&mut self, device: &Device) -> Outcome<()> {
         let source = device.marks().await?.map_err(Problem::may_lack_marks)?;
         if source != self.source {
-            let all = || source.0.iter().chain(&source.1);
-            let named = all().flat_map(|marked| marked.names.iter().map(|name| (marked.entry.clone(), name.clone())));
-            let (bearers, names): (Vec<_>, Vec<_>) = named.unzip();
-            let listed = all().map(|marked| marked.entry.clone()).collect();
-            *self = Self { listed, names: Lookalikes::new(names), bearers, source };
+            *self = Self::new(source);
         }
         Ok(())
+    }
+
+    fn new(source: MarkLists) -> Self {
+        let all = || source.entries.iter().chain(&source.own).chain(&source.held_back);
+        let named = all().flat_map(|marked| marked.names.iter().map(|name| (marked.entry.clone(), name.clone())));
+        let (bearers, names): (Vec<_>, Vec<_>) = named.unzip();
+        let listed = all().map(|marked| marked.entry.clone()).collect();
+        let held_back = source.held_back.iter().map(|marked| marked.entry.clone()).collect();
+        Self { listed, held_back, names: Lookalikes::new(names), bearers, source }
     }
 
     /// Those of the entries that may go on paper or into a file, with the graph that tells whose they are.
@@ -89,7 +95,7 @@ impl Screen {
 
     /// A mark whose record is not here cannot be seen to have been lifted.
     fn is_marked(&self, graph: &Graph, id: &EntryId) -> bool {
-        graph.get(id).map_or_else(|| self.listed.contains(id), Entry::is_withheld)
+        self.held_back.contains(id) || graph.get(id).map_or_else(|| self.listed.contains(id), Entry::is_withheld)
     }
 
     /// Whether `other`, which has or had a name like this entry's, is of a marked person who could be this one.
@@ -130,8 +136,16 @@ pub enum PublicNews {
     AskAtTheDesk,
 }
 
+/// All that a kiosk page is told of a search.
+pub struct PublicResults {
+    pub people: Vec<PublicPerson>,
+    /// There are more people than the kiosk shows. Those who are withheld do not count.
+    pub has_more: bool,
+    pub coverage: Coverage,
+}
+
 /// A withheld person is left out, exactly as if there were no news of them.
-pub async fn kiosk_search(device: &Device, name: &str, now: i64) -> Outcome<(Vec<PublicPerson>, Coverage)> {
+pub async fn kiosk_search(device: &Device, name: &str, now: i64) -> Outcome<PublicResults> {
     let has_initials =
         name.split(|letter: char| !letter.is_alphanumeric()).any(|word| (1..3).contains(&word.chars().count()));
     let floor = if has_initials { KIOSK_FLOOR_FOR_INITIALS } else { KIOSK_FLOOR };
@@ -149,16 +163,16 @@ pub async fn kiosk_search(device: &Device, name: &str, now: i64) -> Outcome<(Vec
         let withheld = screen.withheld(device, &mut graph, ids.clone()).await?;
         public.extend(ids.into_iter().filter(|id| !withheld.contains(id)));
         people = graph.people(&public);
-        if people.len() >= KIOSK_PEOPLE {
+        if people.len() > KIOSK_PEOPLE {
             break;
         }
     }
-    let mut shown = Vec::new();
+    let (mut shown, has_more) = (Vec::new(), people.len() > KIOSK_PEOPLE);
     for person in people.into_iter().take(KIOSK_PEOPLE) {
         let around = Around::find(device, &mut graph, &person, &mut namesakes, now).await?;
         shown.push(PublicPerson { name: person.principal().title(), news: public_news(&person, &around) });
     }
-    Ok((shown, namesakes[name].coverage.clone()))
+    Ok(PublicResults { people: shown, has_more, coverage: namesakes[name].coverage.clone() })
 }
 
 fn public_news(person: &Person, around: &Around) -> PublicNews {
@@ -240,5 +254,26 @@ impl Around {
             has_a_child: all.iter().any(|entry| entry.ages.suggests_a_child()),
             is_complete,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_api::MarkedEntry;
+    use serde_json::json;
+
+    use super::*;
+    use crate::entry::tests::sighting;
+
+    #[test]
+    fn a_mark_that_is_held_back_counts_though_its_record_shows_none() {
+        let view = sighting(json!({}));
+        let entry = Entry::new(view.id.into(), &view, 0).unwrap();
+        let listed = vec![MarkedEntry { entry: entry.id.clone(), names: ["Ana Ruiz".into()].into() }];
+        let graph = Graph::of(entry.clone());
+        let lifted = Screen::new(MarkLists { entries: listed.clone().into(), ..MarkLists::default() });
+        let held_back = Screen::new(MarkLists { held_back: listed, ..MarkLists::default() });
+        assert!(held_back.is_marked(&graph, &entry.id) && !lifted.is_marked(&graph, &entry.id));
+        assert_eq!(held_back.bearers, [entry.id]);
     }
 }

@@ -468,6 +468,21 @@ impl Played {
 }
 
 #[test]
+fn a_mark_is_listed_while_its_write_is_held_back_and_its_stand_in_names_the_original() {
+    let mut valley = Played::holding_back("edit h2 ana withheld=again");
+    let names = |valley: &mut Played| match valley.ask("s1", Request::Marks { known: None }) {
+        Ok(Reply::Marks(marks)) => marks.held_back.into_iter().flat_map(|marked| marked.names).collect::<Vec<_>>(),
+        other => panic!("{other:?}"),
+    };
+    assert_eq!(names(&mut valley), ["Ana Ruiz"]);
+    let original = valley.held_back("s1")[0].update;
+    valley.rule("s1").unwrap();
+    valley.wait(Time::minutes(1));
+    assert!(names(&mut valley).is_empty());
+    assert_eq!(valley.read("s1", "ana").fields["withheld"][0].stands_for, Some(original));
+}
+
+#[test]
 fn a_ruling_refuses_a_stocktake_that_absorbed_a_missing_amount() {
     let mut valley = Played::holding_back("edit h2 rice quantity=30");
     assert!(matches!(valley.rule("s1"), Err(Refusal::Invalid(why)) if why.contains("count again")));

@@ -52,6 +52,7 @@ fn view(id: UpdateId, create: &Update) -> RecordView {
         vec![ValueView {
             value,
             counted: None,
+            stands_for: None,
             removed: false,
             by: Some(id),
             device: None,

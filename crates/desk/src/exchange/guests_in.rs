@@ -73,6 +73,10 @@ impl<'a> Guest<'a> {
         self.id.guest_field().unwrap_or_default()
     }
 
+    fn lacks_notes(&self) -> bool {
+        self.roster.pending.contains(&self.id.mark(NOTES))
+    }
+
     /// What the roster now has for one of a row's cells.
     fn current(&self, cell: &str) -> String {
         match cell {
@@ -215,7 +219,7 @@ impl Listed {
                 Some(base) => self.row.has(CELLS[at]) && base.0[at] != self.cells.0[at],
                 None => !cell.is_empty() && (!self.was_imported_as(guest) || (at > AGE && guest.details.is_some())),
             };
-            is_new && self.over(guest, CELLS[at]) != guest.current(CELLS[at])
+            is_new && ((at == NOTED && guest.lacks_notes()) || self.over(guest, CELLS[at]) != guest.current(CELLS[at]))
         };
         (NAME..CELLS.len()).filter(is_changed).collect()
     }
@@ -393,11 +397,12 @@ impl Rosters<'_> {
         let named = listed.exported_from.as_ref().and_then(|id| {
             ours.iter().find(|roster| roster.id == id.record).map(|roster| Guest::new(roster, id.clone()))
         });
-        if let Some(guest) = &named
-            && guest.details.is_none()
-            && listed.base(guest).is_none()
-        {
-            return Err(Problem::invalid(say!("exchange.not_on_the_roster")));
+        if let Some(guest) = named.as_ref().filter(|guest| guest.details.is_none()) {
+            let has_arrived =
+                guest.roster.departed.contains_key(&guest.field()) || guest.roster.pending.contains(&guest.field());
+            if !has_arrived || listed.base(guest).is_none() {
+                return Err(Problem::invalid(say!("exchange.not_on_the_roster")));
+            }
         }
         let is_unclaimed = |guest: &Guest| !self.claimed.contains(&guest.id);
         let (place, mut renamed) = (&listed.cells.0[PLACE], Vec::new());
@@ -463,6 +468,9 @@ impl Rosters<'_> {
         let (Import { device, dry_run, .. }, base) = (self.import, listed.base(guest));
         if guest.details.is_none() {
             return Err(Problem::invalid(say!("exchange.not_on_the_roster")));
+        }
+        if changes.contains(&NOTED) && guest.lacks_notes() {
+            return Err(Problem::invalid(say!("exchange.notes_on_their_way")));
         }
         let history = listed.history(guest);
         let is_in_doubt = |at: &usize| listed.goes_back(&history, *at) && !self.ancestors.have_seen(&history);

@@ -27,8 +27,6 @@ pub const ON: &str = ".on.";
 pub const FOREIGN_ID: &str = "pfif/id";
 /// For a note: its person's foreign id.
 pub const FOREIGN_PERSON: &str = "pfif/person";
-/// The fields that the desk has no use for, as one object, so that an export gives them back.
-pub const FOREIGN_REST: &str = "pfif/rest";
 
 /// Each element's fields, in the standard's order.
 const PERSON: &str = "person_record_id entry_date expiry_date author_name author_email author_phone source_name \
@@ -57,6 +55,9 @@ const STATUSES: [(&str, &str); 8] = [
     ("believed_dead", "dead"),
 ];
 
+/// The status of a guest whose check-out is in dispute.
+pub const MAY_HAVE_LEFT: &str = "alive or checked_out";
+
 /// No tag or text of an honest file is this long, and the parser would hold all of it in memory.
 const MAX_TEXT_BYTES: usize = 1 << 20;
 /// No write may be larger, so neither need a person or a note be.
@@ -77,6 +78,7 @@ pub fn our_status(theirs: &str) -> &'static str {
 /// A death that is in dispute is never given as a death.
 pub fn their_status(ours: &str, is_disputed: bool) -> &'static str {
     match ours.contains(OR) || (is_disputed && ours == "dead") {
+        true if ours == MAY_HAVE_LEFT => "believed_alive",
         true => "information_sought",
         false => STATUSES.iter().find(|status| status.1 == ours).map_or("", |status| status.0),
     }

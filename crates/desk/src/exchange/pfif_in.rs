@@ -11,14 +11,13 @@ use serde_json::Value;
 use tokio::sync::mpsc::Receiver;
 
 use super::digests::{Digests, digest};
-use super::pfif::{
-    Element, FOREIGN_ID, FOREIGN_PERSON, FOREIGN_REST, SEXES, fleet_mark, our_status, source_of, their_status,
-};
+use super::pfif::{Element, FOREIGN_ID, FOREIGN_PERSON, SEXES, fleet_mark, our_status, source_of, their_status};
 use super::{Fate, Import};
 use crate::entry::{EXPIRES, SAME, SOURCE_DATE, has_expired, instant, rfc_3339};
 use crate::fields::{field, is_disputed, seen, text};
 use crate::imported::{
-    AS_FILED, COPY_OF, DIGESTS, EDITION, EXPIRY_DIGEST, LATEST_DATE, NEWS, REVISED, Version, imports_of, is_as_imported,
+    AS_FILED, BORN, COPY_OF, CORRECTABLE, DIGESTS, EDITION, EXPIRY_DIGEST, FOREIGN_REST, LATEST_DATE, NEWS, REVISED,
+    Version, imports_of, is_as_imported,
 };
 use crate::problem::{Outcome, Problem};
 use crate::{fingerprint, random_text};
@@ -27,9 +26,6 @@ use crate::{fingerprint, random_text};
 const MAX_EARLY_BYTES: usize = 16 << 20;
 const MAX_ALIASES: usize = 8;
 
-/// The fields that a volunteer can correct, each with a digest of its own. They are stored, so their order cannot
-/// change. One more digest stands for all the rest.
-const CORRECTABLE: [&str; 9] = ["name", "age", "sex", "place", "status", "description", "text", "contact", EXPIRES];
 const PLACE: usize = 3;
 const STATUS: usize = 4;
 type Cells = Digests<{ CORRECTABLE.len() + 1 }>;
@@ -186,7 +182,7 @@ impl<'a> Incoming<'a> {
         let is_optional = |name: &&String| {
             name.starts_with(ALIAS)
                 || is_merger(name)
-                || [REVISED, EDITION, AS_FILED, SOURCE_DATE].contains(&name.as_str())
+                || [REVISED, EDITION, AS_FILED, BORN, SOURCE_DATE].contains(&name.as_str())
         };
         let optional = view.fields.keys().chain(&view.pending).filter(is_optional).map(String::as_str);
         let mut unset: BTreeSet<_> = optional.chain(CORRECTABLE).filter(|name| has(view, name)).collect();
@@ -257,6 +253,7 @@ impl People<'_> {
         let used = ["full_name", "description", "expiry_date", if sex.is_some() { "sex" } else { "" }];
         let mut incoming = Incoming::new(person, fields, &used, self.import.now)?;
         put(&mut incoming.fields, "status", if person.extra.is_only_seen { "unknown" } else { "missing" });
+        put(&mut incoming.fields, BORN, person.get("date_of_birth"));
         // What staff have logged about this person then belongs to the other.
         if let Some(other) = &person.extra.merged_into
             && let Some(other) = self.records_of(other).await?.first()

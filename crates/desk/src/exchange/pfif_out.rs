@@ -12,15 +12,15 @@ use floodline_fleet::Role;
 
 use super::download::{Download, Lack};
 use super::pfif::{
-    Element, FOOT, FOREIGN_ID, FOREIGN_PERSON, FOREIGN_REST, HEAD, ON, OUR_DOMAIN, SEXES, fleet_mark, our_status,
+    Element, FOOT, FOREIGN_ID, FOREIGN_PERSON, HEAD, MAY_HAVE_LEFT, ON, OUR_DOMAIN, SEXES, fleet_mark, our_status,
     their_status,
 };
 use crate::age::Age;
 use crate::device::Device;
-use crate::entry::{DISPUTED, EXPIRES, Entry, OR, Source, rfc_3339};
+use crate::entry::{CHECKED_OUT, DISPUTED, EXPIRES, Entry, OR, Source, rfc_3339};
 use crate::fields::{field, text};
 use crate::fingerprint;
-use crate::imported::{Edition, Version, imports_of, is_as_imported};
+use crate::imported::{Edition, FOREIGN_REST, Version, imports_of, is_as_imported};
 use crate::news::Person;
 use crate::people::Graph;
 use crate::privacy::Screen;
@@ -309,7 +309,11 @@ impl Dossier {
         note.set("last_known_location", place(entry, view));
 
         let is_disputed = is_latest && self.person.status() == DISPUTED;
-        let status = if entry.says("sheltered") || !has_news(entry) {
+        let guest = entry.id.guest_field().and_then(|field| view.fields.get(&field));
+        let may_have_left = guest.is_some_and(|values| values.iter().any(|value| value.removed));
+        let status = if may_have_left {
+            MAY_HAVE_LEFT.into()
+        } else if entry.says("sheltered") || !has_news(entry) {
             entry.status().replace("sheltered", "alive")
         } else {
             entry.statuses.join(OR)
@@ -336,9 +340,10 @@ impl Dossier {
         note.extra.is_partial = self.is_partial(entry);
         if prose.is_empty() || is_disputed || note.extra.status.is_some() || note.extra.is_partial {
             let mut words: Vec<_> = entry.statuses.iter().map(|status| term("status", status)).collect();
+            words.extend(may_have_left.then(|| term("status", CHECKED_OUT)));
             words.extend(words.is_empty().then(|| term("status", "unknown")));
             let doubts = [
-                (is_disputed, say!("exchange.accounts_differ")),
+                (is_disputed || may_have_left, say!("exchange.accounts_differ")),
                 (note.extra.is_partial, say!("exchange.text_lacking")),
             ];
             let doubts = doubts.into_iter().filter(|doubt| doubt.0).map(|doubt| format!(" ({})", doubt.1));
@@ -396,6 +401,8 @@ fn all(view: &RecordView, field: &str) -> Vec<String> {
 
 fn age(entry: &Entry, view: &RecordView) -> String {
     match entry.ages {
+        // An age that was worked out from a date of birth is not given as a second fact.
+        _ if entry.source != Source::Guest && !view.fields.contains_key("age") => String::new(),
         Age::Unclear | Age::Unknown if entry.source != Source::Guest => all(view, "age").join(" / "),
         ages => ages.to_text(),
     }

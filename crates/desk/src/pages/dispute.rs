@@ -98,6 +98,7 @@ mod tests {
             let values = PendingValues {
                 here: vec![ValueView {
                     counted: None,
+                    stands_for: None,
                     value,
                     removed: false,
                     by: Some(here),

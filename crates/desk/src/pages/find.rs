@@ -80,6 +80,7 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
             div {
                 div #results data-live {
                     @if name.is_empty() { (welcome()) } @else {
+                        (parts::links_lacking(graph.cut_short))
                         @if close.is_empty() {
                             @if !is_cut_short { (no_match(name, is_filtered)) }
                         } @else {

@@ -10,7 +10,7 @@ use super::frame::Page;
 use super::icons::icon;
 use super::parts::status;
 use crate::guard::Visit;
-use crate::privacy::{PublicNews, PublicPerson, kiosk_search};
+use crate::privacy::{PublicNews, PublicPerson, PublicResults, kiosk_search};
 use crate::problem::{Outcome, Problem};
 use crate::stash::TOKEN;
 use crate::words::since;
@@ -47,12 +47,13 @@ pub async fn page(visit: &Visit) -> Outcome<Markup> {
         @if let Some(None) = found {
             section #results .card.not-yet data-clears { h2 { (say!("status.ask")) } p { (say!("kiosk.closed")) } }
         }
-        @if let Some(Some((people, covered))) = found {
+        @if let Some(Some(PublicResults { people, has_more, coverage: covered })) = found {
             div #results data-clears {
                 @if people.is_empty() {
                     section.card.not-yet { h2 { (say!("find.not_yet")) } p { (say!("kiosk.not_yet_why")) } }
                 } @else {
                     h2 { (say!("find.people", n = people.len())) }
+                    @if has_more { p.notice.warning { (icon("warning")) (say!("kiosk.more")) } }
                     @for person in &people { (card(person, now)) }
                 }
                 p.notice { (icon("staff")) (say!("kiosk.desk_helps")) }

@@ -1,11 +1,11 @@
 //! Long lists of records: filtered, a page at a time, and on paper.
 
-use floodline_api::{Kind, RecordId, RecordView, Scope};
+use floodline_api::{HeldBack, Kind, RecordId, RecordView, Scope};
 use maud::{Markup, html};
 
 use super::form::Typed;
 use super::icons::icon;
-use super::{coverage, escaped};
+use super::{coverage, escaped, parts};
 use crate::device::Device;
 use crate::fields::field;
 use crate::problem::Outcome;
@@ -20,6 +20,9 @@ const LEAST_A_REQUEST: usize = 100;
 pub struct List {
     pub records: Vec<RecordView>,
     pub scope: Scope,
+    pub held_back: Option<HeldBack>,
+    /// The page shows people, and some of their links could not be followed.
+    pub lacks_links: bool,
     pub next: Option<RecordId>,
 }
 
@@ -36,7 +39,13 @@ impl List {
             let text = ["name", "place", "item"].map(|name| field(view, name)).join(" ").to_lowercase();
             filter.split_whitespace().all(|word| text.contains(word))
         };
-        let mut list = Self { records: Vec::new(), scope: Scope::AllArrived, next: query.get("after").parse().ok() };
+        let mut list = Self {
+            records: Vec::new(),
+            scope: Scope::AllArrived,
+            held_back: None,
+            lacks_links: false,
+            next: query.get("after").parse().ok(),
+        };
         let mut looked_through = 0;
         loop {
             let listing = device.list(kind, list.next).await?;
@@ -46,6 +55,7 @@ impl List {
                 list.records.extend(Some(view).filter(|view| fits(view) && wanted(view)));
             }
             (list.scope, list.next) = (listing.coverage.scope, listing.next);
+            list.held_back = listing.coverage.held_back;
             if list.records.len() > rows {
                 list.records.truncate(rows);
                 list.next = list.records.last().map(|last| last.id);
@@ -71,6 +81,8 @@ impl List {
                 @let filter = if query.get(TOKEN).is_empty() { "q" } else { TOKEN };
                 a.button href={ "?" (filter) "=" (escaped(query.get(filter))) "&after=" (next) } { (say!("list.next")) }
             }
+            (parts::links_lacking(self.lacks_links))
+            (coverage::held_back(self.held_back.as_ref()))
             p.aside { (coverage::scope(self.scope)) }
         }
     }
@@ -100,5 +112,18 @@ pub fn print_heading(title: &str, now: i64) -> Markup {
         }
         p.lead { (say!("list.printed", date = date)) }
         p.notice.screen-only { (icon("lock")) (say!("list.leaves_out")) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_list_says_what_it_lacks() {
+        let held_back = Some(HeldBack { writes: 1, waits_for: vec!["hill-phone".into()] });
+        let list = List { records: Vec::new(), scope: Scope::AllArrived, held_back, lacks_links: true, next: None };
+        let foot = list.foot(&Typed::default(), true).into_string();
+        assert!(foot.contains("hill-phone") && foot.contains("could not be followed"), "{foot}");
     }
 }

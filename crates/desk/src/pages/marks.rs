@@ -45,7 +45,7 @@ pub async fn link(Extension(visit): Visitor, Path(id): Path<EntryId>, Form(typed
     Ok(visit.wrote(&written, id.clone(), what, &address(&id)).await)
 }
 
-/// Setting the mark sets it on every linked entry. Lifting it lifts only the marks that were on the screen.
+/// Setting the mark sets it on every linked entry. Lifting it lifts only this person's marks that were on the screen.
 pub async fn withhold(
     Extension(visit): Visitor,
     Path(id): Path<EntryId>,
@@ -71,7 +71,7 @@ pub async fn withhold(
             written = Some(set_mark(device, &linked, true, Vec::new(), &typed.key()).await?);
         }
     } else {
-        for entry in marked(&graph, &id) {
+        for entry in marked(&graph, &id).own {
             written = Some(set_mark(device, entry, false, typed.seen(), &typed.key()).await?);
         }
     }
@@ -81,9 +81,18 @@ pub async fn withhold(
     })
 }
 
-/// The marked entries that are linked to this one, expired ones included.
-pub fn marked<'a>(graph: &'a Graph, id: &'a EntryId) -> Vec<&'a Entry> {
-    graph.possibly(id).into_iter().filter_map(|id| graph.get(id)).filter(|entry| entry.is_withheld()).collect()
+/// The marked entries that cover an entry through its links, expired ones included.
+pub struct Marked<'a> {
+    pub own: Vec<&'a Entry>,
+    /// Those of people who have been said to be somebody else. Only their own pages can lift their marks.
+    pub others: Vec<&'a Entry>,
+}
+
+pub fn marked<'a>(graph: &'a Graph, id: &'a EntryId) -> Marked<'a> {
+    let all = graph.possibly(id).into_iter().filter_map(|id| graph.get(id)).filter(|entry| entry.is_withheld());
+    let same = graph.person_even_if_expired(id);
+    let (own, others) = all.partition(|entry| same.iter().any(|it| it.id == entry.id));
+    Marked { own, others }
 }
 
 async fn set_mark(device: &Device, entry: &Entry, withheld: bool, seen: Vec<UpdateId>, key: &str) -> Outcome<Written> {

@@ -23,7 +23,7 @@ const ROWS: usize = 200;
 const MAX_BATCHES: usize = 20;
 
 async fn read(visit: &Visit, now: i64) -> Outcome<(List, Vec<Entry>)> {
-    let (mut query, mut missing, mut batches) = (visit.query(), Vec::new(), 0);
+    let (mut query, mut missing, mut batches, mut lacks_links) = (visit.query(), Vec::new(), 0, false);
     loop {
         // A report that says "alive" may have later news that says "missing", so every report is looked into.
         let list = List::read(&visit.device, Kind::Person, &query, ROWS, |_| true).await?;
@@ -35,11 +35,12 @@ async fn read(visit: &Visit, now: i64) -> Outcome<(List, Vec<Entry>)> {
             }),
         );
         batches += 1;
+        lacks_links |= graph.cut_short;
         match list.next.filter(|_| list.records.len() == ROWS && missing.len() < ROWS && batches < MAX_BATCHES) {
             Some(next) => _ = query.0.insert("after".into(), next.to_string()),
             None => {
                 missing.sort_by_cached_key(|entry: &Entry| entry.name.to_lowercase());
-                return Ok((list, missing));
+                return Ok((List { lacks_links, ..list }, missing));
             }
         }
     }

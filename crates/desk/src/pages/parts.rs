@@ -51,6 +51,10 @@ pub fn unknown_order(person: &Person) -> Markup {
     html! { @if latest.len() > 1 && differ { p.notice.warning { (icon("warning")) (say!("person.unknown_order")) } } }
 }
 
+pub fn links_lacking(is_cut_short: bool) -> Markup {
+    html! { @if is_cut_short { p.notice.warning { (icon("warning")) (say!("record.links_lacking")) } } }
+}
+
 pub fn disputed() -> Markup {
     html! { span.pill data-status="disputed" { (icon("warning")) (say!("record.disputed")) } }
 }

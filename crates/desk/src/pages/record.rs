@@ -12,7 +12,7 @@ use super::icons::icon;
 use super::marks::{marked, reunite_button};
 use super::others::Others;
 use super::parts::{self, field_label, field_value, traits};
-use super::{Path, address, dispute};
+use super::{Path, address, dispute, escaped};
 use crate::entry::{
     CHECKED_OUT, Entry, EntryId, FOLLOWS, KEPT, NOTES, PLACE_FOLLOWS, SAME, SOURCE_DATE, Source, WITHHELD, has_expired,
 };
@@ -66,15 +66,24 @@ async fn about_a_person(
     let is_latest = person.latest().iter().any(|latest| latest.id == entry.id);
     let others = Others::find(&visit.device, entry, person, graph, now).await?;
     let marked = marked(graph, &entry.id);
-    let marks = (!marked.is_empty()).then(|| marked.iter().flat_map(|entry| entry.mark.clone()).flatten().collect());
+    let marks = marked.own.iter().flat_map(|entry| entry.mark.clone()).flatten();
+    let marks = (!marked.own.is_empty()).then(|| marks.collect());
     Ok(html! {
         p.summary {
             (parts::standing(entry)) span { (traits(entry.age, &entry.sex)) } span { (parts::what_and_when(entry, now)) }
         }
         @if !is_latest { p.notice { (say!("record.later_news")) } }
-        @if marks.is_some() {
+        (parts::links_lacking(graph.cut_short))
+        @if marks.is_some() || !marked.others.is_empty() {
             p.notice.withheld {
-                (icon("lock")) span { strong { (say!("record.withheld")) } " " (say!("record.withheld_advice")) }
+                (icon("lock"))
+                span {
+                    strong { (say!("record.withheld")) } " " (say!("record.withheld_advice"))
+                    @if marks.is_none() {
+                        " " (say!("record.covered_by"))
+                        @for other in &marked.others { " " a href=(address(&other.id)) { bdi { (other.title()) } } }
+                    }
+                }
             }
         }
         div.columns {
@@ -88,10 +97,11 @@ fn deeds(visit: &Visit, view: &RecordView, entry: &Entry, person: &Person, marks
     let here = address(&entry.id);
     let age = entry.age.map(|age| age.to_string()).unwrap_or_default();
     let about = entry.id.to_string();
-    let known = [("about", &*about), ("name", &entry.name), ("age", &age), ("sex", &entry.sex)];
+    let known = [("name", &*entry.name), ("age", &age), ("sex", &entry.sex)];
     html! {
         @if entry.source == Source::Report && entry.status() != "reunited" { (reunite_button(view, person)) }
-        a.button href=(visit.address_with("/sighting", &known)) { (icon("sighting")) (say!("record.log_sighting")) }
+        // The device forgets what the address stands for when it restarts, and the link must outlast that.
+        a.button href={ (visit.address_with("/sighting", &known)) "&about=" (escaped(&about)) } { (icon("sighting")) (say!("record.log_sighting")) }
         @if entry.status() != CHECKED_OUT { a.button href={ (here) "/edit" } { (icon("edit")) (say!("record.edit")) } }
         @if entry.source == Source::Guest { a.button href={ "/rosters/" (view.id) } { (icon("rosters")) (say!("rosters.open")) } }
         (form::action(&format!("{here}/withhold"), html! {

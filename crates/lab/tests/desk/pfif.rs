@@ -427,3 +427,55 @@ fn a_stay_answers_a_report_that_was_filed_in_another_system() {
     here.record(first(&here, "person")).judge(format!("{roster}.1"), true);
     assert!(!here.lists_as_missing("Ana Ruiz") && here.kiosk("Ana Ruiz").contains("Alive Gym"));
 }
+
+#[test]
+fn a_verdict_or_a_correction_on_one_shelters_import_holds_for_the_other() {
+    let (north, mut south) = Laptop::two_camps();
+    let file = [adult("x/1", 1, "Ana Ruiz"), note("x/n", "x/1", 2, "believed_dead", "The weir")];
+    for laptop in [&north, &south] {
+        load(laptop, &file);
+    }
+    north.record(first(&north, "person")).judge(first(&north, "sighting"), false);
+    south.edit(first(&south, "person"), json!({ "set": { "age": 4 } }));
+    south.meet(&north);
+    until("South has both imports, and the verdict", || {
+        south.hits("Ana Ruiz") == 4 && south.page("/v1/records?kind=person").source.contains("same/")
+    });
+    assert!(south.page("/missing").text().contains("Ana Ruiz 4 "));
+    assert!(export(&south).contains("<pfif:age>4<"));
+}
+
+#[test]
+fn a_new_version_of_a_person_does_not_make_their_home_their_place() {
+    let laptop = Laptop::start();
+    let version = |day| [person("x/1", day, &[("full_name", "Ana Ruiz"), ("age", "34"), ("home_city", "Millbrook")])];
+    load(&laptop, &version(1));
+    laptop.edit(first(&laptop, "person"), json!({ "set": { "status": "alive" } }));
+    load(&laptop, &version(2));
+    assert!(laptop.kiosk("Ana Ruiz").contains("Ana Ruiz Ask at the desk"));
+}
+
+#[test]
+fn a_date_of_birth_shows_who_is_a_child() {
+    let laptop = Laptop::start();
+    let year = 1970 + std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() / 31_556_952;
+    load(&laptop, &[person("x/1", 1, &[("full_name", "Ana Ruiz"), ("date_of_birth", &(year - 15).to_string())])]);
+    assert!(!export(&laptop).contains("<pfif:age>"));
+    laptop.sighting_of(first(&laptop, "person"), AT_THE_HOSPITAL);
+    assert!(laptop.kiosk("Ana Ruiz").contains("Ana Ruiz Ask at the desk"));
+}
+
+#[test]
+fn an_export_has_a_sex_that_was_spelt_out_and_a_check_out_that_is_in_dispute() {
+    let (here, there) = (Laptop::start(), Laptop::start());
+    let report =
+        here.create(Kind::Person, json!({ "name": "Ana Ruiz", "age": 34, "sex": "Female", "status": "missing" }));
+    let roster = here.create(Kind::Roster, json!({ "place": "Gym", "guest/1": { "name": "Ana Ruiz", "age": 34 } }));
+    here.record(report).judge(format!("{roster}.1"), true);
+    here.edit(roster, json!({ "unset": ["guest/1"], "seen": [] }));
+    assert!(export(&here).contains("<pfif:sex>female<"));
+    load_file(&there, &export(&here));
+    for laptop in [&here, &there] {
+        assert!(!laptop.lists_as_missing("Ana Ruiz") && laptop.kiosk("Ana Ruiz").contains("Ana Ruiz Ask at the desk"));
+    }
+}

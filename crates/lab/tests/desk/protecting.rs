@@ -331,3 +331,34 @@ fn a_guest_who_has_left_is_still_a_child() {
     laptop.edit(guessed, json!({ "set": { format!("same/{guest}"): true } }));
     assert!(laptop.kiosk("Ana Ruiz").contains("Ana Ruiz Ask at the desk"));
 }
+
+#[test]
+fn lifting_a_mark_on_one_persons_page_leaves_that_of_somebody_else() {
+    let laptop = Laptop::start();
+    let hidden = marked(&laptop, "Ana Ruiz", 34);
+    let seen =
+        laptop.create_about(hidden, json!({ "name": "Ana Ruiz", "age": 34, "status": "alive", "place": REFUGE }));
+    let other = laptop.report(&[("name", "Anna Ruiz"), ("age", "40")]);
+    laptop.record(other).judge(seen, true);
+    laptop.record(other).judge(hidden, false);
+    laptop.record(other).send("/withhold", &[("withheld", "no"), ("seen", &hidden.to_string())]);
+    assert_hidden(&laptop, "Ana Ruiz", 34);
+    assert!(laptop.record(other).text().contains("can be lifted only there: Ana Ruiz"));
+
+    // An expired entry has no page, so its mark is lifted on that of any other entry of its person.
+    let lapsed = marked(&laptop, "Mariam Haddad", 34);
+    let guest = format!("{}.1", laptop.create(Kind::Roster, json!({ "guest/1": { "name": "Mariam Haddad" } })));
+    laptop.edit(lapsed, json!({ "set": { format!("same/{guest}"): true, "expires": "2001-01-01T00:00:00Z" } }));
+    laptop.record(guest).send("/withhold", &[("withheld", "no")]);
+    assert_eq!(laptop.values(lapsed, "withheld"), [false]);
+}
+
+#[test]
+fn the_kiosk_says_when_it_leaves_people_out_and_does_not_count_the_withheld() {
+    let laptop = Laptop::start();
+    marked(&laptop, "Maria Santos", 70);
+    for people in 1..=9 {
+        sighted(&laptop, "Maria Santos", 30, "Gym");
+        assert_eq!(laptop.kiosk("Maria Santos").contains("There are more people"), people > 8);
+    }
+}

@@ -649,3 +649,12 @@ fn a_sheet_takes_away_only_the_notes_that_it_brought() {
         assert_eq!(notes(), "");
     }
 }
+
+#[test]
+fn a_row_for_a_guest_who_has_not_arrived_is_left_out() {
+    let laptop = Laptop::start();
+    counts(&laptop, "rosters", "place,name\nGym,Ana Ruiz\n");
+    let id = id_of(&laptop, "Ana Ruiz");
+    let of_another = laptop.says(&["export", "rosters"]).replace(&id, &format!("{id}0"));
+    assert_eq!(left_out(&laptop, "rosters", &of_another), [3]);
+}

@@ -491,3 +491,14 @@ fn a_sighting_that_is_confirmed_for_a_report_outlasts_the_entry_that_it_answered
     laptop.edit(other, json!({ "set": { "expires": "2001-01-01T00:00:00Z" } }));
     assert!(!laptop.lists_as_missing("Ana Ruiz") && laptop.kiosk("Ana Ruiz").contains("Stadium"));
 }
+
+#[test]
+fn a_page_that_was_open_during_a_restart_still_logs_a_sighting_of_its_person() {
+    let mut laptop = Laptop::start();
+    let report = laptop.report(&[("name", "Ana Ruiz"), ("age", "34")]);
+    let page = laptop.record(report).source;
+    let address = page.split('"').find(|part| part.starts_with("/sighting?")).unwrap().replace("&amp;", "&");
+    laptop.start_again();
+    laptop.page(&address).send("/sighting", &[("name", "Ana Ruiz"), ("status", "alive"), ("place", "Stadium")]);
+    assert!(!laptop.lists_as_missing("Ana Ruiz"));
+}

@@ -1,6 +1,6 @@
 //! Answers about links and marks of "do not disclose", and whether this device may lack a mark.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::{Doubt, EntryId, Links, MAX_LINKS_LISTED, MarkedEntry, Marks, is_explicit_false};
 use floodline_disk::{Disk, Table};
@@ -16,6 +16,8 @@ use crate::rows::{Rows, decode, encode};
 const DOUBT: &[u8] = b"may lack marks ";
 /// So that an answer fits in a message.
 const MAX_MARKS_SENT_BYTES: usize = 3 << 20;
+/// The same for the marks of writes that are held back. With more, the device says that it may lack some.
+const MAX_HELD_BACK_BYTES: usize = 256 << 10;
 /// How many records of unidentified marks one question sends for.
 const MAX_SENT_FOR: usize = 8;
 
@@ -81,15 +83,44 @@ impl Replica {
         let unidentified: Vec<_> = self.index.unidentified_marks().take(MAX_SENT_FOR).collect();
         unidentified.iter().for_each(|&record| self.wish_for(record));
         let noted = self.disk.keys(Table::State, DOUBT).first().and_then(|key| decode(&key[DOUBT.len()..]));
+        let held_back = self.held_back_marks();
         let doubt = if self.me.role.is_vehicle() || self.is_suspect() {
             Some(Doubt::NoAnswer)
-        } else if self.index.lacks_marks() || !unidentified.is_empty() {
+        } else if self.index.lacks_marks() || !unidentified.is_empty() || held_back.is_none() {
             Some(Doubt::Trimmed)
         } else {
             noted
         };
         let version = self.index.marks_version();
-        Marks { version, entries: (known != Some(version)).then(|| self.index.marks()), own: Vec::new(), doubt }
+        let entries = (known != Some(version)).then(|| self.index.marks());
+        Marks { version, entries, own: Vec::new(), held_back: held_back.unwrap_or_default(), doubt }
+    }
+
+    /// A mark protects its person from when it reaches this device, even if the write must wait to be shown.
+    /// Nothing if there are too many to list.
+    fn held_back_marks(&self) -> Option<Vec<MarkedEntry>> {
+        let (mut marked, mut bytes) = (BTreeMap::<EntryId, BTreeSet<String>>::new(), 0);
+        for handed in self.held_back_with_marks() {
+            let told = Mentions::in_update(&handed.write.update);
+            let mut reached: Vec<_> = Mentions::newly_marked(&handed.write.update).collect();
+            let mut visited = BTreeSet::new();
+            while let Some(entry) = reached.pop() {
+                if !visited.insert(entry.clone()) {
+                    continue;
+                }
+                let record = self.index.get(&*self.disk, entry.record).unwrap_or_default();
+                let names = Mentions::in_record(entry.record, &record).names.into_iter().chain(told.names.clone());
+                let names: Vec<_> = names.filter(|(bearer, _)| *bearer == entry).map(|(_, name)| name).collect();
+                bytes += encode(&(&entry, &names)).len();
+                if bytes > MAX_HELD_BACK_BYTES {
+                    return None;
+                }
+                reached.extend(self.index.linked_to(&*self.disk, &entry));
+                reached.extend(told.links.iter().filter(|(from, _)| *from == entry).map(|(_, to)| to.clone()));
+                marked.entry(entry).or_default().extend(names);
+            }
+        }
+        Some(marked.into_iter().map(|(entry, names)| MarkedEntry { entry, names }).collect())
     }
 
     /// Whether the list of marks fits in an answer to a member.

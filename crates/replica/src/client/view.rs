@@ -136,6 +136,7 @@ impl Replica {
         let amounts = |sum: i64| ValueView {
             value: sum.into(),
             counted: None,
+            stands_for: None,
             removed: false,
             by: None,
             device: None,
@@ -163,6 +164,9 @@ impl Replica {
             };
             Some(ValueView {
                 counted,
+                stands_for: Some(record.original(value.by)).filter(|original| {
+                    *original != value.by && (original.writer.device == device || self.is_trusted_shelter(device))
+                }),
                 removed: shown.is_none(),
                 value: shown.unwrap_or_default(),
                 by: Some(value.by),

@@ -12,6 +12,7 @@ use floodline_record::{DeviceId, Update, UpdateId};
 
 use super::waiting::Wait;
 use crate::Replica;
+use crate::log::Handed;
 use crate::rows::Rows;
 
 const KEY: &[u8] = b"stand-in ";
@@ -61,6 +62,12 @@ impl Replica {
     /// In the order of their writers, and then their own.
     pub(crate) fn held_back_writes(&self) -> impl Iterator<Item = UpdateId> {
         self.held_back_waits().map(|(id, _)| id)
+    }
+
+    /// Those that mark somebody "do not disclose", and have not been written again.
+    pub(crate) fn held_back_with_marks(&self) -> impl Iterator<Item = Handed> {
+        let marking = self.held_back_waits().filter(|&(id, wait)| wait.has_mark && self.stand_ins.get(id).is_none());
+        marking.filter_map(|(id, _)| self.waiting.load(&*self.disk, id))
     }
 
     /// It leaves out the writes that have been written again, since what they said is now shown.

@@ -12,6 +12,7 @@ use crate::client::Seen;
 use crate::custody::{COPIES, Standing};
 use crate::duty::Duty;
 use crate::holdings::{Lane, Lot};
+use crate::index::Mentions;
 use crate::link::message::{Awaited, Message, Trade};
 use crate::log::Handed;
 use crate::member::STUCK_AFTER;
@@ -39,6 +40,8 @@ pub(super) struct Wait {
     pub seen: Seen,
     pub after: Option<UpdateId>,
     pub is_first: bool,
+    /// It marks somebody "do not disclose".
+    pub has_mark: bool,
     lane: Lane,
     bytes: u64,
     /// Once another hub has placed it, it is only kept until it is safe.
@@ -65,6 +68,7 @@ impl Wait {
             seen,
             after: *after,
             is_first: write.is_first(),
+            has_mark: Mentions::newly_marked(&write.update).next().is_some(),
             lane: Lane::of(&write.update),
             bytes: write.bytes(),
             place: None,

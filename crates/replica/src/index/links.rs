@@ -51,6 +51,18 @@ impl Mentions {
         mentions
     }
 
+    /// The entries on which an update sets a mark, as opposed to lifting one.
+    pub fn newly_marked(update: &Update) -> impl Iterator<Item = EntryId> {
+        update.changes.iter().filter_map(|change| {
+            let entry = EntryId::with_mark(update.record(), &change.field, WITHHELD)?;
+            match &change.action {
+                Action::Set(json) if is_explicit_false(&json.parse()) => None,
+                Action::Unset => None,
+                _ => Some(entry),
+            }
+        })
+    }
+
     pub fn in_record(id: RecordId, record: &Record) -> Self {
         let mut mentions = Self::default();
         mentions.links.extend(record.origin.and_then(|origin| Some((id.into(), origin.about?.record.into()))));
