@@ -136,7 +136,8 @@ pub fn stamp(view: &RecordView, field: &str, value: &ValueView) -> Option<Stamp>
     let own =
         restored.and_then(|it| Stamp::deserialize(&it.value).ok()).or(Some(Stamp { at: value.at, by: value.by? }))?;
     let kept = values(view, &format!("{KEPT}{field}")).find(|it| it.by == Some(own.by) && DATED.contains(&field));
-    kept.and_then(|it| Stamp::deserialize(&it.value).ok()).or(Some(own))
+    let Stamp { at, by } = kept.and_then(|it| Stamp::deserialize(&it.value).ok()).unwrap_or(own);
+    Some(Stamp { at, by: if view.is_create(by) { view.id } else { by } })
 }
 
 /// The update that first wrote a value.
@@ -197,8 +198,9 @@ fn links(id: &EntryId, view: &RecordView) -> BTreeMap<EntryId, Link> {
         let link = links.entry(other).or_default();
         for value in values {
             let is_true = value.value == true || value.value == "true";
-            link.is_answer |= is_true && value.by == Some(view.id);
-            link.says_same |= is_true && value.by != Some(view.id);
+            let is_created = value.by.is_some_and(|by| view.is_create(by));
+            link.is_answer |= is_true && is_created;
+            link.says_same |= is_true && !is_created;
             link.says_different |= is_explicit_false(&value.value);
             link.is_untrusted |= !value.by_shelter;
             link.seen.extend(value.by);
@@ -320,7 +322,7 @@ impl Entry {
         self.has_trusted_traits = is_trusted(view, "age") && is_trusted(view, "sex");
 
         let stamps = |field| values(view, field).filter_map(move |value| stamp(view, field, value));
-        let original = view.fields.values().flatten().find(|value| value.by == Some(view.id));
+        let original = view.fields.values().flatten().find(|value| value.by.is_some_and(|by| view.is_create(by)));
         let original = original.map(|value| Stamp { at: value.at, by: view.id });
         let Some(Stamp { at, by }) = stamps("status").max_by_key(|stamp| stamp.at).or(original) else { return };
         let written_with_it = |field| written_by(view, field, by);

@@ -5,6 +5,7 @@ use floodline_fleet::{CampId, Claims, Fleet, Role};
 use floodline_record::DeviceId;
 use serde::{Deserialize, Serialize};
 
+use crate::Membership;
 use crate::link::WIRE_VERSION;
 use crate::rows::{decode, encode};
 
@@ -19,7 +20,7 @@ pub(crate) struct Beacon {
     pub fit: bool,
     /// Others are using it as their hub, or, among vehicles, as the one that they all link to.
     pub attended: bool,
-    /// A hub in range that has been revoked. Its camp may have no other way to hear of that.
+    /// A hub in range that has been revoked. It and its camp may have no other way to hear of that.
     pub shuns: Option<DeviceId>,
     /// A hub whose camp is too small to put a write on three disks.
     pub short_handed: bool,
@@ -39,6 +40,15 @@ fn mask(fleet: &Fleet, tag: &[u8], bytes: &[u8]) -> Vec<u8> {
     let mut stream = vec![0; bytes.len()];
     blake3::Hasher::new_keyed(&fleet.password).update(b"beacon mask").update(tag).finalize_xof().fill(&mut stream);
     stream.iter().zip(bytes).map(|(mask, byte)| mask ^ byte).collect()
+}
+
+impl Membership {
+    pub(crate) fn of(fleet: &Fleet, hub: DeviceId) -> Self {
+        let mut name = [0; 8];
+        let mut hasher = blake3::Hasher::new_keyed(&fleet.password);
+        hasher.update(b"membership").update(&encode(&hub)).finalize_xof().fill(&mut name);
+        Self(name)
+    }
 }
 
 impl Beacon {

@@ -26,7 +26,7 @@ pub(crate) use self::carrying_on::Loss;
 use self::gathered::Gathered;
 use self::glimpses::Glimpses;
 pub(crate) use self::horizon::{Horizon, HorizonChanges, HorizonSource};
-pub(crate) use self::marks::{raise_doubt, settle_doubt};
+pub(crate) use self::marks::{doubt_drive, raise_doubt, review_drive_doubts, settle_doubt};
 pub(crate) use self::seen::{Moment, Seen, Sights};
 pub(crate) use self::session::Past;
 use self::session::Token;
@@ -239,7 +239,9 @@ impl Replica {
             Request::DeclareLost(device) => self.declare(device, false),
             Request::Revoke(device) => self.declare(device, true),
             _ if behind => Err(Refusal::CatchingUp),
-            Request::Create(create) => self.create(create, &answer).map(Reply::Written),
+            Request::Create(create) => {
+                self.check_markers_of_create(&create).and_then(|()| self.create(create, &answer)).map(Reply::Written)
+            }
             Request::Edit(record, edit) => {
                 self.check_markers(record, &edit).and_then(|()| self.edit(record, edit, &answer)).map(Reply::Written)
             }

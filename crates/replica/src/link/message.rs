@@ -43,6 +43,8 @@ pub(crate) enum Message {
     Tunnel(Tunnel),
     /// On a link through a repeater: how many of your bytes have come.
     Received(u64),
+    /// In place of a hello: you have been revoked, or the shelter that enrolled you has, so nothing will cross this link.
+    TurnedAway,
     Handover(Handover),
 }
 
@@ -521,10 +523,14 @@ pub(crate) enum ToMember {
     Bodies(Vec<(RecordId, UpdateId, Body)>),
     /// Give me your receipts for these streams, if you hold any of them.
     WantReceipts(Vec<Stream>),
+    /// Stand-ins have put this fresh write of yours on three disks, so you need not mention it to any hub again.
+    Copied(UpdateId),
     /// I now have bodies of these records that I lacked when you asked for them.
     BodiesCame(Vec<RecordId>),
     /// It comes ahead of any refresh or answer that has other devices' writes.
     Horizon(HorizonChanges),
+    /// Writes of mine that the next refresh rests on, and that no other log has. Keep them if you can.
+    LastCopies(Vec<(Handed, Place)>),
 }
 
 /// The next bytes of an encoded refresh or answer.

@@ -1,6 +1,7 @@
 //! A device's own side: its writes, the records that it keeps, and its dealings with its hub.
 
 mod amounts;
+mod damage;
 mod loans;
 mod outbox;
 mod outdated;
@@ -147,7 +148,7 @@ impl Replica {
 
     /// A write of this device's is fresh if it may not be on three disks yet, and is not overdue.
     fn age_if_fresh(&self, id: UpdateId) -> Option<Age> {
-        let made = self.outbox.get(id).filter(|own| own.standing() == Standing::Saved)?.made?;
+        let made = self.outbox.get(id).filter(|own| own.standing() == Standing::Saved && !own.is_copied)?.made?;
         (self.now - made < FRESH_FOR).then_some(Age { made, sent: self.now })
     }
 
@@ -238,6 +239,7 @@ impl Replica {
                     self.rush_to_hub(ToHub::Hand(Box::new(handed), self.age_if_fresh(id)));
                 }
             }
+            ToMember::Copied(id) => self.outbox.note_copied(id),
             ToMember::Evidence(evidence) => self.weigh(evidence)?,
             ToMember::Subscribed(echo) if echo != self.subscription => return Err(Fault::Garbled),
             ToMember::Subscribed(_) => {}
@@ -259,6 +261,7 @@ impl Replica {
             ToMember::Bodies(bodies) => self.take_own_bodies(bodies),
             ToMember::BodiesCame(records) => self.note_bodies_came(&records),
             ToMember::Horizon(changes) => self.take_horizon(changes),
+            ToMember::LastCopies(copies) => self.take_last_copies(copies)?,
             ToMember::Answer(answered) => {
                 self.borrow(answered.number, answered.loans());
                 self.clients.held_back_at_hub = answered.held_back;
