@@ -50,7 +50,7 @@ impl Relay {
                 // What crossed before the cut is still delivered.
                 self.connections.remove(&link).map(|mut it| it.stream.write(&it.unread));
             }
-            Input::Hear(_) => {}
+            Input::Hear(_) | Input::HearMembers(_) => {}
         }
         Ok(())
     }
