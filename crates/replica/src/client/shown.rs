@@ -7,6 +7,7 @@ use floodline_record::{DeviceId, RecordId};
 use serde::{Deserialize, Serialize};
 
 use super::NO_REQUEST;
+use super::counts::Counts;
 use crate::link::message::{Query, ToHub};
 use crate::log::Log;
 use crate::member::Grip;
@@ -133,6 +134,7 @@ impl Replica {
             (self.shown.incomplete, self.shown.asked) = (true, Some(request));
             self.shown.doubt(&mut *self.disk, self.now);
             self.disk.delete(Table::State, KNOWN);
+            Counts::forget(&mut *self.disk);
             self.tell_hub(ToHub::Query(request, Query::Known));
         }
     }
