@@ -13,7 +13,7 @@ use tokio::sync::{broadcast, mpsc};
 
 use crate::handle::{AfterSync, Answer, Errand};
 use crate::recovery::StoreFolder;
-use crate::unsaved::Unsaved;
+use crate::unsaved::{Unsaved, restore_notices};
 use crate::{Bell, Event, Surroundings};
 
 /// How many clients may wait for the next turn, and so how many one sync can serve.
@@ -188,6 +188,7 @@ impl Device {
 
     fn serve(&mut self, mut store: Store, unsaved: &mut Unsaved) -> Result<(), DiskError> {
         unsaved.apply_to(&mut store);
+        restore_notices(&self.folder.path, &mut store).map_err(|error| failure_of(error.into()))?;
         let (mut replica, mut clients) = (self.open_replica(Box::new(store), false)?, Clients::default());
         std::mem::take(unsaved).lower_flag(&self.folder.path, &mut replica).map_err(failure_of)?;
         loop {
@@ -206,14 +207,17 @@ impl Device {
         let mut next_look = Instant::now() + least;
         'opening: loop {
             self.check_present(had_store).map_err(failure_of)?;
-            let (disk, _lock): (Box<dyn Disk>, _) = match &self.unrepaired {
+            let (mut disk, _lock): (Box<dyn Disk>, _) = match &self.unrepaired {
                 Some(Unrepaired { rows, .. }) => {
                     let lock = floodline_store::lock(&self.folder.path).map_err(failure_of)?;
                     (Box::new(unsaved.over(rows.clone())), Some(lock))
                 }
                 None => (Box::new(unsaved.over(self.folder.open_read_only().map_err(failure_of)?)), None),
             };
-            unsaved.raise_flag(&self.folder.path).map_err(|error| failure_of(error.into()))?;
+            let folder = &self.folder.path;
+            restore_notices(folder, &mut *disk)
+                .and_then(|()| unsaved.raise_flag(folder))
+                .map_err(|error| failure_of(error.into()))?;
             let (mut replica, mut clients) = (self.open_replica(disk, true)?, Clients::default());
             loop {
                 let turned = self.read_only_turn(&mut replica, &mut clients, unsaved);
@@ -264,6 +268,7 @@ impl Device {
             }
         }
         let actions = replica.poll()?;
+        unsaved.keep_notices(&self.folder.path);
         self.act(actions, clients);
         self.surroundings.transmit(replica).map(|()| true)
     }

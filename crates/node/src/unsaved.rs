@@ -2,7 +2,8 @@
 //!
 //! Even a read changes a few rows, since later writes depend on what was shown. Those changes wait in memory, and are
 //! the first to be committed once there is room. In case the process ends first, an empty file says that there were
-//! some. The next process then assumes that all that the device has was shown.
+//! some. The next process then assumes that all that the device has was shown. Rulings must not be forgotten
+//! either, so each is kept in the name of an empty file.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -16,6 +17,34 @@ use floodline_store::OpenError;
 
 /// It is empty, so it takes no block of the drive.
 const FLAG: &str = "store-unsaved";
+/// Followed by a row of `Table::Notices`: its key, a hyphen and its value, in hexadecimal.
+const NOTICE: &str = "store-notice-";
+/// A ruling on a device fits. An annulment does not, and is heard again at the next contact.
+const MAX_NAME_BYTES: usize = 255;
+
+fn hex(bytes: &[u8]) -> String {
+    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+fn from_hex(text: &str) -> Option<Vec<u8>> {
+    (0..text.len()).step_by(2).map(|at| u8::from_str_radix(text.get(at..at + 2)?, 16).ok()).collect()
+}
+
+fn notice_files(folder: &Path) -> io::Result<Vec<String>> {
+    let names: io::Result<Vec<_>> = fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name())).collect();
+    Ok(names?.into_iter().filter_map(|name| name.into_string().ok()).filter(|name| name.starts_with(NOTICE)).collect())
+}
+
+/// Adds the notices that were heard while the disk was full.
+pub fn restore_notices(folder: &Path, disk: &mut dyn Disk) -> io::Result<()> {
+    for name in notice_files(folder)? {
+        let row = name[NOTICE.len()..].split_once('-').and_then(|(key, value)| from_hex(key).zip(from_hex(value)));
+        if let Some((key, value)) = row.filter(|(key, _)| disk.get(Table::Notices, key).is_none()) {
+            disk.put(Table::Notices, &key, &value);
+        }
+    }
+    Ok(())
+}
 
 /// Clones share the changes, which outlive any one opening of the store.
 #[derive(Clone, Default)]
@@ -24,6 +53,8 @@ pub struct Unsaved(Arc<Mutex<Changes>>);
 #[derive(Default)]
 struct Changes {
     rows: BTreeMap<(Table, Vec<u8>), Option<Vec<u8>>>,
+    /// The names of the files that are due for new notices.
+    notices_due: Vec<String>,
     /// While changes are being refused, the tables for which any have been.
     refused: Option<BTreeSet<Table>>,
     /// These are all the changes since the flag was raised.
@@ -44,8 +75,18 @@ impl Unsaved {
         File::open(folder)?.sync_all()
     }
 
-    /// `replica` has just been opened for writing, with these changes applied.
+    /// Even an empty file may not fit, and reads must go on then too.
+    pub fn keep_notices(&self, folder: &Path) {
+        for name in std::mem::take(&mut self.changes().notices_due) {
+            if let Err(error) = File::create(folder.join(name)).and_then(|_| File::open(folder)?.sync_all()) {
+                tracing::warn!(%error, "a ruling will have to be heard again after a restart");
+            }
+        }
+    }
+
+    /// `replica` has just been opened for writing, with these changes applied and the notices restored.
     pub fn lower_flag(self, folder: &Path, replica: &mut Replica) -> Result<(), OpenError> {
+        notice_files(folder)?.into_iter().try_for_each(|name| fs::remove_file(folder.join(name)))?;
         if folder.join(FLAG).try_exists()? {
             if !self.changes().is_complete {
                 replica.assume_all_was_shown();
@@ -89,6 +130,10 @@ impl<D> UnsavedDisk<D> {
         match &mut changes.refused {
             Some(refused) => _ = refused.insert(table),
             None => _ = changes.rows.insert((table, key.to_vec()), value.map(Vec::from)),
+        }
+        if let (Table::Notices, Some(value), None) = (table, value, &changes.refused) {
+            let name = format!("{NOTICE}{}-{}", hex(key), hex(value));
+            changes.notices_due.extend(Some(name).filter(|name| name.len() <= MAX_NAME_BYTES));
         }
         changes.refused.is_none()
     }

@@ -181,6 +181,35 @@ fn a_device_whose_drive_is_full_hands_its_writes_on() {
     assert!(has_arrived, "the write stayed on the full drive");
 }
 
+#[cfg(target_os = "linux")]
+#[test]
+fn a_revocation_that_is_heard_on_a_full_drive_outlives_a_restart() {
+    let mut site = Site::with(&["desk,shelter,North", "phone,handheld,North", "stolen,truck,"]);
+    site.tune(&["desk", "phone"], radio());
+    let pid = serve_limited(&mut site, "phone", "unlimited");
+    site.run("phone", "sighting 'Ana Ruiz'");
+    limit_files(&pid, 12_288);
+    site.refuses("phone", "sighting 'Bo Chen'", "the disk is full");
+    site.serve("desk");
+    site.run("desk", "revoke stolen --yes");
+    site.signal("desk", "TERM");
+    // It dials again only after a while, unless it is restarted.
+    site.signal("phone", "KILL");
+    serve_limited(&mut site, "phone", "12");
+    site.serve("desk");
+    let has_heard =
+        |site: &Site| site.attempt("phone", "devices").is_ok_and(|list| list.to_lowercase().contains("revoked"));
+    until("it hears", || has_heard(&site));
+    site.signal("desk", "KILL");
+
+    for sectors in ["12", "unlimited", "unlimited"] {
+        site.signal("phone", "KILL");
+        serve_limited(&mut site, "phone", sectors);
+        until("it remembers", || has_heard(&site));
+    }
+    assert_eq!(site.revoked("phone"), ["stolen"]);
+}
+
 /// The damage is more than parity can mend, and takes no row.
 #[cfg(target_os = "linux")]
 #[test]
