@@ -244,6 +244,8 @@ fn a_session_that_read_from_a_full_drive_is_not_taken_for_one_of_a_lost_disk() {
 
     let mut phone = Device::on(phone.enrolment, phone.disk, 4);
     phone.replica.assume_all_was_shown();
+    // No log can answer for it, as when its pocket is ahead of its own.
+    phone.replica.attach(None);
     let hand_out = Edit { add: [("blankets".into(), -3)].into(), ..Edit::default() };
     respond(&mut phone.replica, Request::Edit(supply, hand_out), Some(&session)).result.unwrap();
     respond(&mut phone.replica, Request::Read(supply), Some(&session)).result.unwrap();
