@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** A vehicle is its own hub, and its index has only the records that its crew created.
 
-**Fix.** It makes the copy from its log. The checker also took a view of a device's own edits alone for a cached copy, which it is not. The exception for blind edits now judges what follows such a view.
+**Fix.** It makes the copy from its log.
 
 **Cost.** Such an edit makes the vehicle read up to 24 MB of its log. A record that is older than that still needs a shelter's report.
 

@@ -317,6 +317,35 @@ fn an_unavailable_record_must_list_every_edit_even_after_a_lost_disk() {
 }
 
 #[test]
+fn a_blind_edit_that_was_shown_as_partial_may_not_become_unavailable() {
+    let mut tale = Tale::new();
+    tale.history.devices.iter_mut().for_each(|device| device.capacity_bytes = 1 << 30);
+    let (report, sighting) = (tale.write(SHELTER, None), tale.write(SHELTER, None));
+    let edit = tale.write_blind(ANA, report);
+    tale.show(ANA, &[edit], &[edit]);
+    tale.alter_last_view(|view| (view.kind, view.extent) = (None, Extent::Partial));
+    tale.show(ANA, &[sighting], &[sighting]);
+    assert_eq!(tale.broken(), []);
+    tale.say_unavailable(ANA, report, true);
+    assert_eq!(tale.broken(), [Clause::Availability]);
+}
+
+#[test]
+fn a_devices_own_record_may_be_unavailable_only_after_a_release() {
+    for is_released in [false, true] {
+        let mut tale = Tale::new();
+        let (report, sighting) = (tale.write(ANA, None), tale.write(SHELTER, None));
+        tale.show(ANA, &[sighting], &[sighting]);
+        if is_released {
+            tale.tell(ANA, What::Released(tale.writes[report].0.id));
+        }
+        tale.write_blind(ANA, report);
+        tale.say_unavailable(ANA, report, true);
+        assert_eq!(tale.broken() == [Clause::OwnWrites], !is_released);
+    }
+}
+
+#[test]
 fn a_blind_edit_must_be_readable_after_two_minutes_beside_a_shelter() {
     let mut tale = Tale::new();
     [SHELTER, ANA].into_iter().for_each(|device| tale.tell(device, What::Befell(Fate::Moved(Some("north".into())))));

@@ -1,6 +1,6 @@
 //! The two cases in which a handheld may give less than its own record whole, and the limits of each.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use floodline_api::{DeviceId, RecordId, UpdateId};
@@ -19,11 +19,17 @@ const COPY_DUE: Duration = Duration::from_secs(120);
 pub struct Uncopied {
     /// Each record that it edited with no copy that it must have had, and when, until it shows a copy from its own disk.
     pub records: HashMap<RecordId, Duration>,
+    /// The records that it created, and that a person has since released.
+    released: HashSet<RecordId>,
     /// When it last showed another device's update.
     shown_others: Option<Duration>,
 }
 
 impl Uncopied {
+    pub fn note_released(&mut self, device: DeviceId, record: RecordId) {
+        self.released.extend((record.writer.device == device).then_some(record));
+    }
+
     pub fn note_others_shown(&mut self, now: Duration) {
         self.shown_others = Some(now);
     }
@@ -44,13 +50,13 @@ impl Judge<'_> {
 
     /// The exception to reading one's own writes: a handheld edited a record that it had no copy of, and its past may
     /// include updates to that which it lacks. It cannot, if the device has lost no disk, and has shown nothing from
-    /// others since the record was created. Its own record can be here only after a release or a lost disk.
+    /// others since the record was created, unless it has let go of its own create by a release.
     pub(super) fn may_await_a_copy(&self, device: DeviceId, id: RecordId) -> bool {
         let Standing { uncopied, disk_lost_at, .. } = self.standing(device);
         let Some(&edited) = uncopied.records.get(&id) else { return false };
         let created = self.ledger.by_id.get(&id).and_then(|&create| self.ledger.entries[create].write.asked);
         let has_shown_since = uncopied.shown_others.is_some_and(|shown| created.is_none_or(|created| created <= shown));
-        let may_lack_its_past = has_shown_since || disk_lost_at.is_some() || id.writer.device == device;
+        let may_lack_its_past = has_shown_since || disk_lost_at.is_some() || uncopied.released.contains(&id);
         !self.is_shelter(device) && may_lack_its_past && !self.is_copy_overdue(device, id, edited)
     }
 

@@ -141,6 +141,7 @@ impl<'h> Judge<'h> {
             What::Reached(update, stage) => self.reached(*update, *stage),
             What::Released(record) => {
                 self.standing_mut(device).keeps.remove(record);
+                self.standing_mut(device).uncopied.note_released(device, *record);
                 self.sights.release(device, *record);
             }
             &What::Ruled { on, revoked } => self.rulings.push(Ruling { at: self.now, by: device, on, revoked }),

@@ -95,11 +95,7 @@ impl<'h> Judge<'h> {
     }
 
     fn could_keep(&self, sight: &Sight) -> bool {
-        // A device's own edits to a record of which it has no copy are no loan. `may_await_a_copy` judges those.
-        let is_a_copy =
-            sight.view.kind.is_some() || !self.standing(sight.device).uncopied.records.contains_key(&sight.view.record);
-        is_a_copy
-            && !sight.released
+        !sight.released
             && sight.view.extent != Extent::Summary
             && self.standing(sight.device).disk_lost_at.is_none_or(|lost| lost < sight.at)
             && self.has_room(sight.device)

@@ -88,7 +88,7 @@ impl Log {
 
     /// Makes these records again from their updates, if all of those come after `base`.
     pub fn replay(&mut self, disk: &dyn Disk, base: &Base, mut ids: BTreeSet<RecordId>) -> BTreeMap<RecordId, Record> {
-        ids.retain(|id| !base.writers.may_have(*id) && !base.early.contains(id));
+        ids.retain(|id| !base.writers.may_have(*id) && !base.early.contains(id) && !base.undercut.contains(id));
         let mut records = BTreeMap::<_, Record>::new();
         if !ids.is_empty() {
             for update in self.since_to(disk, &base.vector, &ids, |_| true).into_iter().flatten() {

@@ -156,7 +156,7 @@ impl Log {
 #[cfg(test)]
 mod tests {
     use floodline_disk::MemoryDisk;
-    use floodline_record::{Target, Timestamp, UpdateId, Writer};
+    use floodline_record::{Kind, Target, Timestamp, UpdateId, Writer};
 
     use super::*;
     use crate::log::{Chain, Entry, Handed, Tie, Write};
@@ -168,10 +168,13 @@ mod tests {
 
     /// Adds another writer's first update, which is an edit of this record.
     fn add_edit(log: &mut Log, disk: &mut dyn Disk, seq: u32) -> Place {
-        let (stream, secret) = (Stream::default(), [0; 32].into());
-        let place = Place { stream, n: log.vector().get(stream) + 1 };
-        let id = UpdateId { writer: Writer { incarnation: place.n, ..Writer::default() }, seq: 1 };
-        let target = Target::Edit(record(seq));
+        let incarnation = log.vector().get(Stream::default()) + 1;
+        let id = UpdateId { writer: Writer { incarnation, ..Writer::default() }, seq: 1 };
+        add(log, disk, Stream::default(), id, Target::Edit(record(seq)))
+    }
+
+    fn add(log: &mut Log, disk: &mut dyn Disk, stream: Stream, id: UpdateId, target: Target) -> Place {
+        let (place, secret) = (Place { stream, n: log.vector().get(stream) + 1 }, [0; 32].into());
         let update = Update { id, at: Timestamp(0), target, changes: vec![], replaces: vec![], body: None };
         let (needs, witnesses, seen, after) = Default::default();
         let handed =
@@ -197,6 +200,23 @@ mod tests {
         assert_eq!([1, 2, 3, 4].map(|seq| count(&mut log, &disk, seq)), [2, 1, 1, 0]);
         let opened = (0..4).filter(|&position| log.may_touch(position, &[record(1)].into()));
         assert_eq!(opened.collect::<Vec<_>>(), [0, 2]);
+    }
+
+    #[test]
+    fn a_record_is_not_made_again_without_an_edit_that_was_passed_over() {
+        let (mut log, mut disk) = (Log::default(), MemoryDisk::new(1 << 20));
+        let stream = Stream(Writer { device: DeviceId(7), incarnation: 0 });
+        let place = add(&mut log, &mut disk, stream, record(1), Target::Create { kind: Kind::Person, about: None });
+        log.seal(&mut disk, place);
+        let place = add_edit(&mut log, &mut disk, 1);
+        log.seal(&mut disk, place);
+        let updates_made = |log: &mut Log, disk: &dyn Disk| {
+            let made = log.replay(disk, &log.base_before(disk, 0), [record(1)].into());
+            made.get(&record(1)).map(|record| record.version.updates)
+        };
+        assert_eq!(updates_made(&mut log, &disk), Some(2));
+        log.pass_over_last(&mut disk);
+        assert_eq!(updates_made(&mut log, &disk), None);
     }
 
     #[test]
