@@ -6,6 +6,6 @@ Status: fixed
 
 **Cause.** A standing search left out its own report, and remembered which entries it had offered, but not what they had said.
 
-**Fix.** The report is offered once it has news. Each match keeps its last status and place, and a confirmed one calls for attention again when they change.
+**Fix.** The report is offered once it has news. Each match keeps its last status and place, and a confirmed one calls for attention again when they change. A button settles only the news that its page showed.
 
-**Test.** `a_family_is_alerted_each_time_that_its_own_report_has_other_news` in `crates/lab/tests/desk/telling.rs`.
+**Test.** `a_family_is_alerted_each_time_that_its_own_report_has_other_news` and `noting_older_news_does_not_end_the_alert_for_newer` in `crates/lab/tests/desk/telling.rs`.

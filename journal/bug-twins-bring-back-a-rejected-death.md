@@ -6,6 +6,6 @@ Status: fixed
 
 **Cause.** A verdict is on one pair of records, and the other pair was joined first. Only a corrected status or place made one twin count before the other.
 
-**Fix.** Twins, and copies of the fleet's own records, are joined before any other link, so a verdict on one holds for all. A twin with any correction counts first.
+**Fix.** Twins, and copies of the fleet's own records, are joined before any other link, so a verdict on one holds for all. A twin with any correction counts first, and an export has the corrections to all of them.
 
 **Test.** `a_verdict_or_a_correction_on_one_shelters_import_holds_for_the_other` in `crates/lab/tests/desk/pfif.rs`.

@@ -12,7 +12,7 @@ use floodline_record::{BadId, DeviceId, Writer};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{GUEST, RecordId, UpdateId};
+use crate::{GUEST, RecordId, RecordView, UpdateId};
 
 /// The mark "do not disclose".
 pub const WITHHELD: &str = "withheld";
@@ -42,6 +42,27 @@ pub struct LeftAs {
     pub names: Vec<String>,
     pub age: String,
     pub sex: String,
+}
+
+impl LeftAs {
+    /// Nothing unless the roster has the details of the guest in this field. Ages that differ are given as unclear.
+    pub fn of(roster: &RecordView, field: &str) -> Option<Self> {
+        let values: Vec<_> = roster.fields.get(field)?.iter().filter(|it| !it.removed).map(|it| &it.value).collect();
+        let all = |part: &str| -> BTreeSet<String> {
+            // A guest may be written as a name alone.
+            let parts = values.iter().filter_map(|&it| it.get(part).or((part == "name").then_some(it)));
+            parts
+                .filter(|it| !it.is_null())
+                .map(|it| it.as_str().map_or_else(|| it.to_string(), String::from))
+                .collect()
+        };
+        let agreed = |part: &str, otherwise: &str| match &Vec::from_iter(all(part))[..] {
+            [] => String::new(),
+            [only] => only.clone(),
+            _ => otherwise.into(),
+        };
+        Some(Self { names: all("name").into_iter().collect(), age: agreed("age", "?"), sex: agreed("sex", "") })
+    }
 }
 
 /// Written as the record's id, followed for a guest by a dot and the guest's.

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use anyhow::{Result, bail};
 use clap::{Args, Subcommand};
 use floodline_api::{
-    Create, Edit, GUEST, Kind, MAX_RESULTS, Reading, RecordId, Reply, Request, Scope, Search, UpdateId, ValueView,
-    check_exact,
+    Create, Edit, EntryId, GUEST, Kind, LEFT_AS, LeftAs, MAX_RESULTS, Reading, RecordId, Reply, Request, Scope, Search,
+    UpdateId, ValueView, check_exact,
 };
 use floodline_client::fresh_key;
 use serde_json::{Value, json};
@@ -294,14 +294,20 @@ impl Command {
                 let suffix = format!("-out-{:.8}", blake3::hash(guest.to_lowercase().as_bytes()).to_hex());
                 let key = retry.key.map(|key| format!("{}{suffix}", key.trim_end_matches(&suffix)));
                 let inquiry = Request::Edit(roster, Edit { key: key.clone(), ..Edit::default() });
-                let unset = match guest_field(device, roster, guest) {
-                    Ok(field) => vec![field],
+                let field = match guest_field(device, roster, guest) {
+                    Ok(field) => field,
                     Err(error) if error.is::<NoSuchGuest>() && key.is_some() && device.ask(inquiry.clone()).is_ok() => {
                         return Ok(inquiry);
                     }
                     Err(error) => return Err(error),
                 };
-                Request::Edit(roster, Edit { unset, key, ..Edit::default() })
+                let Reply::Reading(reading) = device.ask(Request::Read(roster))? else { return unexpected() };
+                let left_as = reading.view().and_then(|view| LeftAs::of(view, &field));
+                let set = left_as
+                    .map(|it| (EntryId::of_field(roster, &field).mark(LEFT_AS), json!(it)))
+                    .into_iter()
+                    .collect();
+                Request::Edit(roster, Edit { set, unset: vec![field], key, ..Edit::default() })
             }
             Self::Supply(Supply::Create { item, quantity, place, more }) => {
                 more.create(Kind::Supply, None, [json!({"item": item, "quantity": quantity, "place": place})])?

@@ -294,7 +294,7 @@ impl Entry {
         self.names = distinct(left_as.iter().flat_map(|it| it.names.clone()).chain(marked_as));
         let ages: Vec<_> = left_as.iter().map(|it| it.age.clone().into()).collect();
         self.ages = if view.pending.contains(&mark) { Age::Unclear } else { Age::of(ages.iter()) };
-        self.sex = undisputed(left_as.into_iter().map(|it| it.sex));
+        self.sex = undisputed(left_as.into_iter().map(|it| sex(it.sex)));
         // Whoever checked them out only copied what the roster said, which anybody may have written.
         self.has_trusted_traits = false;
     }
@@ -401,9 +401,9 @@ impl Entry {
         [self.label.clone()].into_iter().chain(self.other_labels.clone()).chain(check_out)
     }
 
-    /// What it says has become of its person, for comparing with what it or another said.
+    /// Stands for what it says has become of its person, for comparing with what it or another said.
     pub fn news(&self) -> String {
-        format!("{} at {}", self.statuses.join(OR), self.place)
+        crate::fingerprint([&*self.statuses.join(OR), &self.place])
     }
 
     /// Whether any of its concurrent statuses is this one.

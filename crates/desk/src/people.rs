@@ -293,12 +293,8 @@ pub async fn keep_check_in(device: &Device, entry: &EntryId) -> Outcome<()> {
 /// Notes who a guest is, since a check-out removes their value. Call it just before one.
 pub async fn keep_identity(device: &Device, entry: &EntryId) -> Outcome<()> {
     let (Some(guest), Some(view)) = (entry.guest_field(), device.read(entry.record).await?) else { return Ok(()) };
-    let Some(known) = Entry::even_if_expired(entry.clone(), &view, 0).filter(|_| view.fields.contains_key(&guest))
-    else {
-        return Ok(());
-    };
-    let (field, left_as) =
-        (entry.mark(LEFT_AS), LeftAs { age: known.ages.to_text(), names: known.names, sex: known.sex });
+    let Some(left_as) = LeftAs::of(&view, &guest) else { return Ok(()) };
+    let field = entry.mark(LEFT_AS);
     let seen = seen(&view, |name| name == field);
     device.edit(entry.record, setting(field, serde_json::json!(left_as)), seen, crate::random_text()).await.map(drop)
 }

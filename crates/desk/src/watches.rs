@@ -84,10 +84,20 @@ pub async fn set_reunited(device: &Device, id: String, is_reunited: bool) -> Out
     change(device, id, move |watch| watch.iter_mut().for_each(|watch| watch.is_reunited = is_reunited)).await
 }
 
-pub async fn decide(device: &Device, id: String, entry: EntryId, verdict: Option<bool>) -> Outcome<()> {
+/// `shown` is the entry's news as the deciding page had it. Any that has come since calls for attention again.
+pub async fn decide(
+    device: &Device,
+    id: String,
+    entry: EntryId,
+    verdict: Option<bool>,
+    shown: Option<String>,
+) -> Outcome<()> {
     let decide = move |watch: &mut Option<Watch>| {
         let matches = watch.iter_mut().flat_map(|watch| &mut watch.matches);
-        matches.filter(|found| found.entry == entry).for_each(|found| found.verdict = verdict);
+        for found in matches.filter(|found| found.entry == entry) {
+            found.verdict = verdict;
+            found.news = shown.clone().or(found.news.take());
+        }
     };
     change(device, id, decide).await
 }
@@ -154,7 +164,7 @@ async fn follow_verdicts(device: &Device, id: &str, watch: &Watch, report: &Entr
             (Some(Verdict::Same), Some(false)) | (Some(Verdict::Disputed), Some(_)) => None,
             _ => continue,
         };
-        decide(device, id.into(), found.entry.clone(), verdict).await?;
+        decide(device, id.into(), found.entry.clone(), verdict, None).await?;
     }
     Ok(())
 }

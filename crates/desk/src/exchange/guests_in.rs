@@ -456,7 +456,7 @@ impl Rosters<'_> {
             self.import.remark(listed.row.line, say!("exchange.later_notes_kept"));
         }
         let is_known = base.is_some_and(|it| listed.repeats(&it)) && listed.history(guest).has_version_of(&listed.row);
-        if !self.import.dry_run && !is_known {
+        if !self.import.dry_run && !is_known && !listed.history(guest).is_after(&listed.row) {
             let edit = listed.edit(self.import, &guest.id, Some(guest), &[]);
             let seen = seen(guest.roster, |field| edit.set.contains_key(field));
             self.import.device.edit(guest.id.record, edit, seen, random_text()).await?;
@@ -473,6 +473,9 @@ impl Rosters<'_> {
             return Err(Problem::invalid(say!("exchange.notes_on_their_way")));
         }
         let history = listed.history(guest);
+        if history.is_after(&listed.row) {
+            return Err(Problem::invalid(say!("exchange.older_export", name = guest.current("name"))));
+        }
         let is_in_doubt = |at: &usize| listed.goes_back(&history, *at) && !self.ancestors.have_seen(&history);
         let in_doubt: Vec<_> = changes.iter().copied().filter(is_in_doubt).collect();
         // A row that is left out could leave a child listed as an adult, whose place the kiosk would give.

@@ -24,9 +24,21 @@ pub const IMPORTED: &str = "imported";
 /// desk forget what a sheet said.
 pub const EDITED: &str = "imported-export";
 
+/// In a guest's `version`, it comes before the number of their roster's updates.
+pub const ROSTER_UPDATES: &str = "-u";
+
 /// Whether a supply's field is part of its history of imports.
 pub fn is_history(field: &str) -> bool {
     [IMPORTED, EDITED].contains(&field.split('/').next().unwrap_or_default())
+}
+
+/// The digest of a row's `version`, and how many updates a guest's roster had when it was exported. That number grows
+/// with changes to other guests too, so it is no part of the digest.
+fn version(row: &Row) -> (String, Option<u64>) {
+    let version = row.get("version");
+    version
+        .split_once(ROSTER_UPDATES)
+        .map_or((digest(version), None), |(own, updates)| (digest(own), updates.parse().ok()))
 }
 
 /// A row as it is remembered. An earlier release stored only the cells.
@@ -39,6 +51,8 @@ struct Past<const N: usize> {
     version: Option<String>,
     /// Which columns its notes were made from.
     columns: Option<String>,
+    /// For a guest of another fleet's export: how many updates their roster had.
+    updates: Option<u64>,
 }
 
 impl<const N: usize> Past<N> {
@@ -49,11 +63,12 @@ impl<const N: usize> Past<N> {
             version: part(1).or(part(2)),
             import: part(3),
             columns: part(4),
+            updates: stored.value[5].as_u64(),
         })
     }
 
     fn has_version_of(&self, row: &Row) -> bool {
-        self.version.as_ref().is_none_or(|version| *version == digest(row.get("version")))
+        self.version.as_ref().is_none_or(|own| *own == version(row).0)
     }
 }
 
@@ -85,7 +100,8 @@ impl<const N: usize> History<N> {
         let mut replaced: Vec<_> = fields.flat_map(|(_, values)| values).collect();
         replaced.sort_by_key(|stored| (stored.at, stored.by));
 
-        let mut earlier = vec![Past { cells: exported.clone(), import: None, version: None, columns: None }];
+        let mut earlier =
+            vec![Past { cells: exported.clone(), import: None, version: None, columns: None, updates: None }];
         earlier.extend(replaced.into_iter().filter_map(of_this_export));
         let mut last: Vec<_> = values_here(view, &mark).iter().filter_map(of_this_export).collect();
         if last.is_empty() {
@@ -108,6 +124,11 @@ impl<const N: usize> History<N> {
 
     pub fn has_version_of(&self, row: &Row) -> bool {
         self.last.iter().any(|past| past.has_version_of(row))
+    }
+
+    /// Whether a row is from an earlier export of another fleet's roster than the last one was.
+    pub fn is_after(&self, row: &Row) -> bool {
+        version(row).1.is_some_and(|updates| self.last.iter().any(|past| past.updates > Some(updates)))
     }
 
     /// The earlier rows that the file of `row` could have had. Another fleet's export has new versions for new rows.
@@ -144,10 +165,10 @@ impl Ancestors {
 
 /// How a row is stored: as a list, because a summary has room for a longer list than text. `date` is a stocktake's.
 pub fn stored<const N: usize>(row: &Row, cells: &Digests<N>, import: &str, mark: &str, date: Option<i64>) -> Value {
-    let version = digest(row.get("version"));
+    let (version, updates) = version(row);
     match mark.ends_with(EDITED) {
         true => json!([cells.to_text(), version, null, import]),
-        false => json!([cells.to_text(), date, version, import, row.note_columns()]),
+        false => json!([cells.to_text(), date, version, import, row.note_columns(), updates]),
     }
 }
 

@@ -71,7 +71,7 @@ impl Dossier {
         device: &Device,
         graph: &mut Graph,
         page: &BTreeMap<RecordId, RecordView>,
-        person: Person,
+        mut person: Person,
         now: i64,
     ) -> Outcome<Self> {
         let own: BTreeSet<_> = person.entries.iter().map(|entry| entry.id.clone()).collect();
@@ -90,6 +90,7 @@ impl Dossier {
             };
             views.insert(record, view);
         }
+        take_twins_corrections(&mut person, &mut views, now);
         let (fleet, claims) = (fleet_mark(device), device.handle.claims());
         let edition = (claims.role == Role::Shelter).then(|| Edition {
             fleet: u64::from_str_radix(&fleet, 16).expect("a fleet's mark is 12 hex digits"),
@@ -380,6 +381,26 @@ impl Dossier {
         note.set("text", say!("exchange.retracted"));
         note.extra.is_retracted = true;
         note
+    }
+}
+
+/// Only one import of a person or a note is exported, so it takes on what staff have corrected in the others.
+fn take_twins_corrections(person: &mut Person, views: &mut BTreeMap<RecordId, RecordView>, now: i64) {
+    let all = person.entries.clone();
+    for entry in person.entries.iter_mut().filter(|entry| all.iter().any(|twin| twin.is_twin_of(entry))) {
+        let mut view = views[&entry.id.record].clone();
+        for field in ["name", "age", "sex", "description", "text", "contact"] {
+            let twins =
+                all.iter().filter(|it| it.id == entry.id || it.is_twin_of(entry)).map(|it| &views[&it.id.record]);
+            let corrected = twins.filter(|twin| !is_as_imported(twin, field));
+            let values: Vec<_> =
+                corrected.flat_map(|twin| twin.fields.get(field).cloned().unwrap_or_default()).collect();
+            view.fields.extend((!values.is_empty()).then(|| (field.into(), values)));
+        }
+        if let Some(corrected) = Entry::even_if_expired(entry.id.clone(), &view, now) {
+            (entry.name, entry.ages, entry.sex) = (corrected.name, corrected.ages, corrected.sex);
+        }
+        views.insert(view.id, view);
     }
 }
 

@@ -6,7 +6,7 @@ use serde_json::{Map, Value};
 use super::digests::Digests;
 use super::download::{Download, Lack};
 use super::guests_in::details;
-use super::history::EDITED;
+use super::history::{EDITED, ROSTER_UPDATES};
 use super::pfif::fleet_mark;
 use super::sheet::{GUESTS, SUPPLIES, headings, line};
 use crate::device::Device;
@@ -77,6 +77,7 @@ fn guest_row(roster: &RecordView, id: &EntryId, fleet: &str) -> String {
     let updates = seen(roster, |field| sources.iter().any(|source| source == field));
     let (id, place) = (id.to_string(), text(&place));
     let version = Digests::of([&id, &place, &guest, &age, &sex, &bed, &notes]).to_version(&updates, fleet);
+    let version = format!("{version}{ROSTER_UPDATES}{}", roster.version.updates);
     line([place, guest, age, sex, bed, id, notes, disputed, version])
 }
 

@@ -155,6 +155,7 @@ fn candidate(
                     (hidden("entry", &found.entry.to_string()))
                     (hidden("report", &watch.report.map(|report| report.to_string()).unwrap_or_default()))
                     (hidden("name", &watch.name))
+                    @if let Some(entry) = &entry { (hidden("news", &entry.news())) }
                     @if let Some((report, entry)) = pair { (verdicts_shown(report, entry)) }
                     div.actions {
                         @if is_the_report { button.primary name="same" value="yes" { (icon("tick")) (say!("waiting.noted")) } }
@@ -208,7 +209,8 @@ pub async fn decide(Extension(visit): Visitor, Path(id): Path<String>, Form(type
         let what = if same { say!("sent.linked", name = name) } else { say!("sent.unlinked", name = name) };
         next = visit.wrote(&written, report, what, "/waiting").await;
     }
-    watches::decide(&visit.device, id, entry, Some(same)).await?;
+    watches::decide(&visit.device, id, entry, Some(same), typed.0.get("news").cloned()).await?;
+    visit.desk.watches_changed.notify_one();
     Ok(next)
 }
 

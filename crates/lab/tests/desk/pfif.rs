@@ -437,12 +437,15 @@ fn a_verdict_or_a_correction_on_one_shelters_import_holds_for_the_other() {
     }
     north.record(first(&north, "person")).judge(first(&north, "sighting"), false);
     south.edit(first(&south, "person"), json!({ "set": { "age": 4 } }));
+    let at_north = first(&north, "person");
     south.meet(&north);
     until("South has both imports, and the verdict", || {
         south.hits("Ana Ruiz") == 4 && south.page("/v1/records?kind=person").source.contains("same/")
     });
     assert!(south.page("/missing").text().contains("Ana Ruiz 4 "));
     assert!(export(&south).contains("<pfif:age>4<"));
+    south.edit(at_north, json!({ "set": { "description": "Needs insulin" } }));
+    assert!(["<pfif:age>4<", "Needs insulin"].iter().all(|it| export(&south).contains(it)));
 }
 
 #[test]

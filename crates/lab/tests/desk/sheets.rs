@@ -658,3 +658,14 @@ fn a_row_for_a_guest_who_has_not_arrived_is_left_out() {
     let of_another = laptop.says(&["export", "rosters"]).replace(&id, &format!("{id}0"));
     assert_eq!(left_out(&laptop, "rosters", &of_another), [3]);
 }
+
+#[test]
+fn another_fleets_earlier_export_leaves_a_later_one_though_it_was_never_imported() {
+    let (here, there) = (Laptop::start(), Laptop::start());
+    counts(&here, "rosters", "place,name,age,bed\nGym,Ana Ruiz,34,1\nGym,Li Na,50,2\n");
+    let earlier = here.says(&["export", "rosters"]);
+    correct(&here, "Ana Ruiz", &[("bed", "7")]);
+    counts(&there, "rosters", &here.says(&["export", "rosters"]));
+    assert_eq!(left_out(&there, "rosters", &earlier).len(), 1);
+    assert_eq!(rows(&there, "rosters", &["bed"]), ["2", "7"]);
+}

@@ -502,3 +502,19 @@ fn a_page_that_was_open_during_a_restart_still_logs_a_sighting_of_its_person() {
     laptop.page(&address).send("/sighting", &[("name", "Ana Ruiz"), ("status", "alive"), ("place", "Stadium")]);
     assert!(!laptop.lists_as_missing("Ana Ruiz"));
 }
+
+#[test]
+fn noting_older_news_does_not_end_the_alert_for_newer() {
+    let laptop = Laptop::start();
+    let report = laptop.report(&[("name", "Ana Ruiz"), ("age", "34")]);
+    laptop.edit(report, json!({ "set": { "status": "alive", "place": "Stadium" } }));
+    is_offered(&laptop, "There is news for 1 family");
+    let older = laptop.page("/waiting");
+    laptop.edit(report, json!({ "set": { "status": "injured", "place": "Hospital" } }));
+    // Once a later search has had its match, the first has been run again too.
+    laptop.report(&[("name", "Bo Chen")]);
+    laptop.create(Kind::Sighting, seen("Bo Chen", 34, "alive", "Gym"));
+    is_offered(&laptop, "There is news for 2 families");
+    older.send("/decide", &[("same", "yes")]);
+    is_offered(&laptop, "There is news for 2 families");
+}
