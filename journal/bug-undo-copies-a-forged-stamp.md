@@ -8,4 +8,4 @@ Status: fixed
 
 **Fix.** Only a stamp that a trusted shelter wrote is inherited. Any other value is stamped with its own update.
 
-**Test.** `a_stamp_that_a_thief_wrote_is_not_believed` in `crates/replica/src/undoing.rs`.
+**Test.** `a_stamp_that_a_thief_wrote_is_not_believed` in `crates/replica/src/undoing/mod.rs`.

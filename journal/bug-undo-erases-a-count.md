@@ -8,4 +8,4 @@ Status: fixed
 
 **Fix.** Only an edit that sets or unsets a field counts as replacing its values.
 
-**Test.** `an_amount_does_not_correct_a_thiefs_count` in `crates/replica/src/undoing.rs`.
+**Test.** `an_amount_does_not_correct_a_thiefs_count` in `crates/replica/src/undoing/mod.rs`.

@@ -8,4 +8,4 @@ Status: fixed
 
 **Fix.** The undo follows each detail that the thief changed through the later edits, and puts back those that nobody has changed since. It lists the guest to be corrected by hand if the thief made her up, or if a long value is not on that device.
 
-**Test.** `a_thiefs_details_of_a_guest_are_put_back_though_staff_have_changed_another_since` and the test after it in `crates/replica/src/undoing.rs`.
+**Test.** `a_thiefs_details_of_a_guest_are_put_back_though_staff_have_changed_another_since` and the test after it in `crates/replica/src/undoing/mod.rs`.

@@ -8,4 +8,4 @@ Status: fixed
 
 **Fix.** The walk also passes through edits that put a revoked device's value back, so each run goes further back than the last.
 
-**Test.** `undoing_two_thieves_by_turns_ends_with_the_honest_value` in `crates/replica/src/undoing.rs`.
+**Test.** `undoing_two_thieves_by_turns_ends_with_the_honest_value` in `crates/replica/src/undoing/mod.rs`.

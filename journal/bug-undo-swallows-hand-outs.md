@@ -8,4 +8,4 @@ Status: fixed
 
 **Fix.** The plan notes the sum of the amounts that it saw, and the device adds any later ones in the same step in which it writes the count. Honest amounts also stay where the field had no value before the thief set it.
 
-**Test.** `amounts_that_come_while_a_count_is_being_put_back_still_count` in `crates/replica/src/undoing.rs`.
+**Test.** `amounts_that_come_while_a_count_is_being_put_back_still_count` in `crates/replica/src/undoing/mod.rs`.

@@ -631,3 +631,16 @@ fn a_ruling_refuses_a_stocktake_that_would_absorb_a_later_amount_in_place_of_a_m
     valley.wait(Time::minutes(36 * 60));
     assert_eq!(valley.values("s1", "rice", "quantity"), json!([-30]));
 }
+
+#[test]
+fn a_link_between_records_that_are_written_again_still_holds() {
+    let mut valley = Played::holding_back(
+        "create h2 bo person name=Bo_Chen\ncreate h2 seen sighting name=Bob_Chan\nlose s0\nlose h0\nlose h1",
+    );
+    let [bo, seen] = ["bo", "seen"].map(|label| valley.0.record(label).unwrap());
+    valley.edit("h2", "seen", Edit { set: [(format!("same/{bo}"), json!(true))].into(), ..Edit::default() });
+    valley.wait(Time::minutes(1));
+    valley.rule_on_all("s1");
+    assert_eq!(valley.values("s1", "seen", &format!("same/{bo}")), json!([true]));
+    assert_eq!((valley.read("s1", "bo").kind, valley.read("s1", "seen").id), (Some(Kind::Person), seen));
+}

@@ -108,8 +108,10 @@ impl Draft {
 
         let (mut changes, mut long) = (Vec::new(), Vec::new());
         for (field, mut action) in actions {
-            let old = current.fields.get(&*field).filter(|_| !matches!(action, Action::Add(_)));
-            let absorbed = old.map_or(0, |old| old.added);
+            let absorbed = match current.fields.get(&*field) {
+                Some(old) if matches!(action, Action::Add(_)) => old.removal_tag(),
+                old => old.map_or(0, |old| old.added),
+            };
             if let Action::Set(json) = &action
                 && is_long(&field, json)
             {

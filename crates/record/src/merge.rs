@@ -47,6 +47,8 @@ pub enum Slot {
     },
     /// Kept, so that a concurrent value is seen to disagree with the removal.
     Removed,
+    /// A removal that somebody has seen and then added an amount to. It is a count that starts from zero.
+    Restarted,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -111,6 +113,12 @@ fn note_editor(list: &mut Option<Vec<UpdateId>>, id: UpdateId) {
     list.take_if(|editors| editors.len() > MAX_EDITORS);
 }
 
+/// A hash of an id, which is never zero.
+fn tag(id: UpdateId) -> i64 {
+    let hash = blake3::hash(&id.to_key());
+    i64::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at])) | 1
+}
+
 impl Record {
     pub fn apply(&mut self, update: &Update) {
         match update.split_advice() {
@@ -152,6 +160,7 @@ impl Record {
             let slot = match (&change.action, update.body) {
                 (Action::Add(amount), _) => {
                     field.added = field.added.wrapping_add(*amount);
+                    field.restart(change.absorbed);
                     continue;
                 }
                 (Action::Set(json), _) => Slot::Short(json.clone()),
@@ -162,7 +171,7 @@ impl Record {
             };
             field.values.reserve_exact(1);
             field.values.push(Value { by: update.id, at: update.at, slot, absorbed: change.absorbed });
-            field.values.sort_by_key(|value| (value.slot == Slot::Removed, value.by));
+            field.values.sort_by_key(|value| (matches!(value.slot, Slot::Removed | Slot::Restarted), value.by));
         }
     }
 
@@ -268,6 +277,7 @@ impl Field {
         match &value.slot {
             Slot::Short(json) => json.as_integer().and_then(|base| base.checked_add(since)),
             Slot::Removed if since != 0 => Some(since),
+            Slot::Restarted => Some(since),
             _ => None,
         }
     }
@@ -275,6 +285,17 @@ impl Field {
     /// Unset, with nothing to set against that.
     pub fn is_gone(&self) -> bool {
         !self.values.is_empty() && self.values.iter().all(|v| v.slot == Slot::Removed && v.absorbed == self.added)
+    }
+
+    /// Names the removal that a new amount follows, if the field has only removals, and is otherwise zero. Without
+    /// that, amounts that cancel would look like none.
+    pub(crate) fn removal_tag(&self) -> i64 {
+        self.values.first().filter(|first| first.slot == Slot::Removed).map_or(0, |first| tag(first.by))
+    }
+
+    fn restart(&mut self, removal_tag: i64) {
+        let mut removals = self.values.iter_mut().filter(|value| removal_tag != 0 && value.slot == Slot::Removed);
+        removals.find(|value| tag(value.by) == removal_tag).into_iter().for_each(|value| value.slot = Slot::Restarted);
     }
 
     /// What a new amount would be added to. Nothing if the field is not a count.

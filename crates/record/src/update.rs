@@ -102,6 +102,7 @@ pub struct Change {
     pub action: Action,
     /// The sum of the amounts that the writer had seen added to this field. A new value, such as a
     /// stocktake, takes their place; amounts that it had not seen still count on top of it.
+    /// An amount absorbs nothing, and here names the removal that it follows, if any.
     pub absorbed: i64,
 }
 

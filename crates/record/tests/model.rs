@@ -79,7 +79,13 @@ fn check_field(history: &[Write], name: &str, field: &Field) {
         let standing = field.values.iter().find(|value| value.by == id(number));
         let Change::Set(set) = &write.changes[name] else {
             // A removal that stands alone cannot be named, so it may also go unnamed.
-            assert!(standing.is_none_or(|value| !is_replaced && value.slot == Slot::Removed));
+            let is_restarted = history.iter().any(|later| {
+                let first = merged(history, later.past.iter().copied()).fields.remove(name).unwrap_or_default().values;
+                matches!(later.changes.get(name), Some(Change::Add(_)))
+                    && first.first().is_some_and(|it| it.by == id(number))
+            });
+            let slot = if is_restarted { Slot::Restarted } else { Slot::Removed };
+            assert!(standing.is_none_or(|value| !is_replaced && value.slot == slot));
             continue;
         };
         assert_eq!(standing.is_none(), is_replaced, "write {number} in field {name}");

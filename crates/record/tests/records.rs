@@ -135,13 +135,15 @@ fn amounts_show_even_where_the_field_is_no_longer_a_count() {
 }
 
 #[test]
-#[should_panic(expected = "the count has vanished")]
-fn known_bug_amounts_that_cancel_after_an_unset_show_as_zero() {
+fn amounts_that_cancel_after_an_unset_show_as_zero() {
     let mut record = created(set("quantity", json!(100)));
     for (draft, seq) in [unset("quantity"), add("quantity", 5), add("quantity", -5)].into_iter().zip(1..) {
         record.apply(&edit(id(1, seq), draft, &record));
     }
     assert!(!record.fields["quantity"].is_gone(), "the count has vanished");
+    assert_eq!(record.fields["quantity"].count(&record.fields["quantity"].values[0]), Some(0));
+    record.apply(&edit(id(1, 4), unset("quantity"), &record));
+    assert!(record.fields["quantity"].is_gone());
 }
 
 #[test]

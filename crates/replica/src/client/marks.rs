@@ -64,7 +64,7 @@ impl Replica {
         let lifts = |value: &Value| {
             let says_no = match &value.slot {
                 Slot::Short(json) => is_explicit_false(&json.parse()),
-                Slot::Long { .. } => false,
+                Slot::Long { .. } | Slot::Restarted => false,
                 Slot::Removed => true,
             };
             says_no

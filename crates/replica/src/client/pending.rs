@@ -102,4 +102,25 @@ mod tests {
             (vec![noise(0, 100)], vec![json!("Mill")])
         );
     }
+
+    #[test]
+    fn restoring_keeps_the_names_and_short_values_that_came_without_their_bodies() {
+        let mut bed = Testbed::new(&[Shelter, Handheld]);
+        let roster = bed.create(DESK, json!({"contact": "Tent 4"}));
+        bed.meet(PHONE, DESK);
+        let guest = json!({"name": "Maria Santos", "notes": noise(0, 30_000)});
+        bed.edit(PHONE, roster, json!({"set": {"contact": "Tent 9", "guest/1": guest}}));
+        let lost = bed.edit(PHONE, roster, json!({"set": {"contact": noise(1, 30_000)}})).update;
+        bed.meet_until(PHONE, DESK, |devices| devices[DESK].log.heads().has(lost));
+        bed.ask(DESK, Request::DeclareLost(lost.writer.device));
+        for edits in [2, 0] {
+            let mut search = Undoing::new(lost.writer.device, Timestamp(i64::MIN));
+            while bed.devices[DESK].go_on_undoing(&mut search) {}
+            assert_eq!(search.undone.edits.len(), edits);
+            search.undone.edits.into_iter().for_each(|(record, edit)| drop(bed.ask(DESK, Request::Edit(record, edit))));
+        }
+        let view = bed.read(DESK, roster).unwrap();
+        assert_eq!(texts(&view.fields["contact"]), ["Tent 9"]);
+        assert_eq!(texts(&view.fields["guest/1"]), [json!({"name": "Maria Santos"})]);
+    }
 }

@@ -155,7 +155,7 @@ impl Replica {
                 (_, Slot::Long { index, .. }) => {
                     Some(bodies.get(&value.by)?.0.get(usize::from(*index)).map(|json| json.parse()).unwrap_or_default())
                 }
-                (_, Slot::Removed) => None,
+                (_, Slot::Removed | Slot::Restarted) => None,
             };
             let device = value.by.writer.device;
             let counted = match &value.slot {

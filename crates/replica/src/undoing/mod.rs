@@ -4,13 +4,18 @@
 //! A record keeps no history, but a shelter's log does. It is read twice: for the device's edits, and then for every
 //! update to the records that they touched.
 
+mod lineage;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::{Edit, EntryId, GUEST, RESTORED, Refusal, SAME, Stamp, ValueView, WITHHELD, WITHHELD_AS};
-use floodline_record::{AGAIN, Action, DeviceId, Field, Record, RecordId, Slot, Timestamp, Update, UpdateId, Value};
+use floodline_record::{
+    AGAIN, Action, DeviceId, Field, Original, Record, RecordId, Slot, Timestamp, Update, UpdateId, Value,
+};
 use serde::{Deserialize, Serialize};
 use serde_json::Value as JsonValue;
 
+use self::lineage::Lineage;
 use crate::Replica;
 use crate::link::message::Answer;
 use crate::log::Position;
@@ -46,6 +51,18 @@ pub struct Undone {
     pub by_hand: Vec<(RecordId, String)>,
     /// Counts that the device added to, or took from. Only a new count can put those right.
     pub counts: Vec<(RecordId, String)>,
+}
+
+/// One field of a record that has a suspect edit.
+struct FieldPlan<'a> {
+    id: RecordId,
+    name: &'a str,
+    record: &'a Record,
+    history: &'a [Update],
+    tainted: Option<&'a Tainted>,
+    /// Its present values that are to go, and the rest.
+    void: Vec<&'a Value>,
+    sound: Vec<&'a Value>,
 }
 
 /// The values of one guest's field that have details from a thief, by their updates.
@@ -131,95 +148,147 @@ impl Replica {
     }
 
     fn plan_undoing(&mut self, id: RecordId, history: &[Update], suspect: &BTreeSet<UpdateId>, undone: &mut Undone) {
-        let mut now = Record::default();
-        history.iter().for_each(|update| now.apply(update));
-        let put_back = self.putting_back(&now, history, suspect);
-        let its_own = history.iter().map(|update| update.id).filter(|id| suspect.contains(id));
-        let suspect = &(&its_own.collect::<BTreeSet<_>>() | &put_back);
-        let (mut clean, mut counts) = (Record::default(), BTreeSet::new());
-        for update in history {
-            if !suspect.contains(&update.id) {
-                clean.apply(update);
-            } else if self.is_by_revoked(&now, update.id) {
-                counts.extend(update.amounts_written_again().map(|(field, _)| field));
-                let amounts = update.changes.iter().filter(|change| matches!(change.action, Action::Add(_)));
-                counts.extend(amounts.map(|change| change.field.to_string()));
-            }
-        }
-        undone.counts.extend(counts.into_iter().map(|field| (id, field)));
+        let (record, lineages) = self.replay(history);
+        let put_back = self.putting_back(&record, history, suspect);
+        let is_thiefs = |by| put_back.contains(&by) || (suspect.contains(&by) && self.is_by_revoked(&record, by));
+        let amounts = history.iter().filter(|update| is_thiefs(update.id)).flat_map(amounts_in);
+        undone.counts.extend(BTreeSet::from_iter(amounts.map(|(field, _)| (id, field))));
 
-        let copied = self.copied_details(history, |id| suspect.contains(&id) && self.is_by_revoked(&now, id));
-        for (name, field) in &now.fields {
-            let is_bad = |value: &&Value| {
-                let is_unreadable = || value.slot != Slot::Removed && self.json_of(field, value).is_none();
-                let is_thiefs = self.is_by_revoked(&now, value.by) || put_back.contains(&value.by);
-                suspect.contains(&value.by) && (is_thiefs || is_unreadable())
-            };
-            let (bad, good): (Vec<_>, Vec<_>) = field.values.iter().partition(is_bad);
-            let copied = copied.get(name);
-            if bad.is_empty()
-                && let Some(copied) = copied
-            {
-                for value in good.iter().filter(|value| copied.contains_key(&value.by)) {
-                    match self.untainted(field, value, Some(copied)).zip(self.first_writing(&now, name, value)) {
-                        Some((json, stamp)) => {
-                            let set = [(name.to_string(), json), stamp].into();
-                            undone.edits.push((id, Edit { set, seen: Some(vec![value.by]), ..Edit::default() }));
-                        }
-                        None => undone.by_hand.push((id, name.to_string())),
-                    }
-                }
-            }
+        let copied = self.copied_details(history, |by| suspect.contains(&by) && self.is_by_revoked(&record, by));
+        for (name, lineage) in &lineages {
             // A mark may have been set in good faith, and only a person should lift it. A revoked device cannot have
             // lifted one, whereas anything that a shelter wrote in its place could.
             let is_mark = [WITHHELD, WITHHELD_AS].iter().any(|mark| EntryId::with_mark(id, name, mark).is_some());
             // A stamp belongs to the update that wrote it, so writing it again would only hide that it was tampered with.
-            if bad.is_empty() || is_mark || name.starts_with(RESTORED) || name.starts_with(AGAIN) {
+            if is_mark || name.starts_with(RESTORED) || name.starts_with(AGAIN) {
                 continue;
             }
-            let seen: Vec<_> = bad.iter().map(|value| value.by).collect();
-            // An honest update that replaced a suspect value has also replaced whatever that had overwritten.
-            let is_honest = |it: &&Update| !suspect.contains(&it.id) && it.rewrites(name);
-            let corrected: Vec<_> = history.iter().filter(is_honest).flat_map(|it| it.replaces.clone()).collect();
-            let overwritten =
-                &overwritten_by(&seen, name, history, suspect) - &overwritten_by(&corrected, name, history, suspect);
-            let before = clean.fields.get(name).cloned().unwrap_or_default();
-            let earlier: Vec<_> =
-                before.values.iter().filter(|it| overwritten.contains(&it.by) && it.slot != Slot::Removed).collect();
-            // With nothing to bring back, a value that stands beside the suspect ones takes their place.
-            let (source, wanted) = match earlier.is_empty() {
-                true => (field, good.into_iter().filter(|value| value.slot != Slot::Removed).take(1).collect()),
-                false => (&before, earlier),
+            let field = &record.fields[name];
+            let is_void = |value: &Value| {
+                let is_unreadable = || value.slot != Slot::Removed && self.json_of(field, value).is_none();
+                is_thiefs(lineage.first_writer(value.by)) || (suspect.contains(&value.by) && is_unreadable())
             };
-            if name.len() > MAX_DATED_FIELD_BYTES && wanted.iter().any(|it| !self.is_by_shelter(&now, it.by)) {
-                undone.by_hand.push((id, name.to_string()));
-                continue;
-            }
-            let edit = Edit { seen: Some(seen.clone()), ..Edit::default() };
-            if wanted.is_empty() && bad.iter().any(|value| value.slot != Slot::Removed) {
-                let removal = before.values.iter().find(|it| overwritten.contains(&it.by));
-                let set = removal.and_then(|old| self.first_writing(&clean, name, old)).into_iter().collect();
-                let mut edit = Edit { set, unset: vec![name.to_string()], ..edit.clone() };
-                // Honest amounts count though nothing was there to add them to.
-                add_to_count(&mut edit, name, before.added.wrapping_sub(removal.map_or(0, |old| old.absorbed)));
-                undone.edits.push((id, edit));
-            }
-            if !name.starts_with(GUEST) && (wanted.is_empty() || wanted.iter().any(|it| source.count(it).is_some())) {
-                undone.sums.push((id, name.to_string(), field.added));
-            }
-            match wanted.iter().map(|value| self.untainted(source, value, copied)).collect::<Option<Vec<_>>>() {
-                Some(values) => undone.edits.extend(wanted.iter().zip(values).map(|(old, value)| {
-                    let seen = Some(seen.iter().copied().chain([old.by]).collect());
-                    let set =
-                        [(name.to_string(), value)].into_iter().chain(self.first_writing(&clean, name, old)).collect();
-                    (id, Edit { set, seen, ..Edit::default() })
-                })),
-                None if wanted.iter().all(|value| self.json_of(source, value).is_some()) => {
-                    undone.by_hand.push((id, name.to_string()));
-                }
-                None => undone.elsewhere.push((id, name.to_string())),
+            let earlier = lineage.to_bring_back(&field.values, is_void, |by| !self.is_by_revoked(&record, by));
+            // A count that comes back leaves out the thief's amounts since.
+            let with_amounts = |value: &Value| {
+                let since = history.iter().rev().take_while(|update| update.id != value.by);
+                let stolen = since.filter(|update| is_thiefs(update.id)).flat_map(amounts_in);
+                let stolen = stolen.filter(|(field, _)| *field == **name).map(|(_, amount)| amount);
+                Value { absorbed: stolen.fold(value.absorbed, i64::wrapping_add), ..value.clone() }
+            };
+            let (void, sound) = field.values.iter().partition(|value| is_void(value));
+            let plan = FieldPlan { id, name, record: &record, history, tainted: copied.get(name), void, sound };
+            self.plan_field(plan, earlier.into_iter().map(with_amounts).collect(), undone);
+        }
+    }
+
+    /// The record that a history leads to, and the lineage of each of its fields.
+    fn replay(&self, history: &[Update]) -> (Record, BTreeMap<Box<str>, Lineage>) {
+        let (mut record, mut lineages) = (Record::default(), BTreeMap::<_, Lineage>::new());
+        for update in history {
+            let fields = update.changes.iter().map(|change| &change.field).filter(|field| update.rewrites(field));
+            let writers = |name| record.fields.get(name).into_iter().flat_map(|it: &Field| &it.values).map(|it| it.by);
+            let before: Vec<_> = fields.map(|name| (name, Vec::from_iter(writers(name)))).collect();
+            record.apply(update);
+            for (name, mut replaced) in before {
+                let values = &record.fields[name].values;
+                let Some(value) = values.iter().find(|value| value.by == update.id) else { continue };
+                // It may name a value that a concurrent edit has replaced already, and replace a twin without naming it.
+                replaced.retain(|&by| values.iter().all(|value| value.by != by));
+                replaced.extend(&update.replaces);
+                let first = self.stamp_in(&record, update, name).map(|stamp| stamp.by);
+                lineages.entry(name.clone()).or_default().add(value.clone(), first, replaced);
             }
         }
+        (record, lineages)
+    }
+
+    /// The first writing of a value that this update has put back. Any device can write a stamp, so only a shelter's
+    /// is believed.
+    fn stamp_in(&self, record: &Record, update: &Update, field: &str) -> Option<Stamp> {
+        let change = update.changes.iter().find(|change| change.field.strip_prefix(RESTORED) == Some(field))?;
+        let Action::Set(stamp) = &change.action else { return None };
+        Stamp::deserialize(stamp.parse()).ok().filter(|_| self.is_by_shelter(record, update.id))
+    }
+
+    fn plan_field(&self, plan: FieldPlan, mut wanted: Vec<Value>, undone: &mut Undone) {
+        let FieldPlan { id, name, record, tainted, ref void, ref sound, .. } = plan;
+        let is_tainted = |value: &&&Value| tainted.is_some_and(|tainted| tainted.contains_key(&value.by));
+        wanted.extend(sound.iter().filter(is_tainted).map(|&value| value.clone()));
+        if wanted.is_empty() {
+            if void.is_empty() || void.iter().chain(sound).all(|value| value.slot == Slot::Removed) {
+                return;
+            }
+            // With nothing to bring back, a value that stands beside the void ones takes their place.
+            wanted.extend(sound.first().map(|&value| value.clone()));
+        }
+
+        let field = &record.fields[name];
+        let is_elsewhere = |value: &Value| value.slot != Slot::Removed && self.json_of(field, value).is_none();
+        if wanted.iter().any(is_elsewhere) {
+            let is_only_suspected = void.is_empty();
+            return if is_only_suspected { &mut undone.by_hand } else { &mut undone.elsewhere }.push((id, name.into()));
+        }
+        let edits: Option<Vec<_>> = wanted.iter().map(|value| self.edit_putting_back(&plan, value)).collect();
+        let Some(mut edits) = edits else { return undone.by_hand.push((id, name.into())) };
+        if edits.is_empty() {
+            edits.push(self.edit_emptying(&plan));
+        }
+        // Only the last replaces the void values, so a run that is cut short can be repeated.
+        let seen = edits.last_mut().and_then(|last| last.seen.as_mut());
+        seen.into_iter().for_each(|seen| seen.extend(void.iter().map(|value| value.by)));
+        if !name.starts_with(GUEST) && edits.iter().any(|edit| edit.set.get(name).is_none_or(JsonValue::is_i64)) {
+            undone.sums.push((id, name.into(), field.added));
+        }
+        undone.edits.extend(edits.into_iter().map(|edit| (id, edit)));
+    }
+
+    /// A value that is put back must pass neither for new nor for the shelter's, so it goes with its first writing's
+    /// stamp. Nothing if there is no room for that, or if it has details from a thief that cannot be taken out.
+    fn edit_putting_back(&self, plan: &FieldPlan, value: &Value) -> Option<Edit> {
+        let FieldPlan { name, record, tainted, .. } = *plan;
+        let (field, mut edit) = (&record.fields[name], Edit { seen: Some(vec![value.by]), ..Edit::default() });
+        match value.slot == Slot::Removed && field.count(value).is_none() {
+            true => edit.unset.push(name.into()),
+            false => _ = edit.set.insert(name.into(), self.untainted(field, value, tainted)?),
+        }
+        if name.len() <= MAX_DATED_FIELD_BYTES {
+            edit.set.insert(format!("{RESTORED}{name}"), self.first_writing(plan, value));
+        } else if value.slot != Slot::Removed && !self.is_by_shelter(record, value.by) {
+            return None;
+        }
+        Some(edit)
+    }
+
+    fn first_writing(&self, plan: &FieldPlan, value: &Value) -> JsonValue {
+        let update = plan.history.iter().rfind(|update| update.id == value.by);
+        let earlier = update.and_then(|update| self.stamp_in(plan.record, update, plan.name));
+        serde_json::json!(earlier.unwrap_or(Stamp { at: value.at.0, by: value.by }))
+    }
+
+    /// For a field that had no value before the void ones.
+    fn edit_emptying(&self, plan: &FieldPlan) -> Edit {
+        let FieldPlan { name, record, .. } = *plan;
+        let mut edit = Edit { seen: Some(Vec::new()), ..Edit::default() };
+        // A name travels in the summary, so it is not lost with the rest of a long value.
+        let named = plan.void.iter().find_map(|&value| match &value.slot {
+            Slot::Long { name: Some(json), .. } if !self.is_by_revoked(record, value.by) => Some((value, json.parse())),
+            _ => None,
+        });
+        if let Some((value, person)) = named {
+            let json = if name.starts_with(GUEST) { serde_json::json!({ "name": person }) } else { person };
+            edit.set.insert(name.into(), json);
+            let stamp = || (format!("{RESTORED}{name}"), self.first_writing(plan, value));
+            edit.set.extend((name.len() <= MAX_DATED_FIELD_BYTES).then(stamp));
+        } else {
+            edit.unset.push(name.into());
+            // Honest amounts count though nothing was there to add them to.
+            let honest = plan.history.iter().filter(|update| !self.is_by_revoked(record, update.id));
+            let amounts = honest.filter(|update| update.original() == update.id).flat_map(amounts_in);
+            let sum = amounts.filter(|(field, _)| field == name).fold(0, |sum, (_, amount)| amount.wrapping_add(sum));
+            add_to_count(&mut edit, name, sum);
+        }
+        edit
     }
 
     /// Makes an edit that was worked out when the amounts in `field` came to `sum`. The new count absorbs any that have
@@ -312,22 +381,10 @@ impl Replica {
         if let Some(Stamp { by, .. }) = first {
             value.by_shelter = self.is_by_shelter(record, by);
             value.revoked = self.is_by_revoked(record, by);
-        } else if ["age", "sex"].contains(&field) || field.starts_with(GUEST) || field.contains(SAME) {
-            // A shelter's word in these can take protection away, and a handheld may have overwritten the stamp.
+        } else if ["age", "sex", "expires"].contains(&field) || field.starts_with(GUEST) || field.contains(SAME) {
+            // A shelter's word in these can take protection away or hide a record, and a handheld may have overwritten the stamp.
             value.by_shelter = stamps.values.iter().all(|stamp| self.is_by_shelter(record, stamp.by));
         }
-    }
-
-    /// A value that is put back must pass neither for new nor for the shelter's, so it goes with its first writing's
-    /// stamp. Any device can write a stamp, so only one that a shelter wrote is believed.
-    fn first_writing(&self, record: &Record, field: &str, value: &Value) -> Option<(String, JsonValue)> {
-        let name = (field.len() <= MAX_DATED_FIELD_BYTES).then(|| format!("{RESTORED}{field}"))?;
-        let stamps = record.fields.get(&*name).filter(|_| self.is_by_shelter(record, value.by));
-        let stamp = match stamps.and_then(|stamps| stamps.values.iter().find(|it| it.by == value.by)) {
-            Some(Value { slot: Slot::Short(stamp), .. }) => stamp.parse(),
-            _ => serde_json::json!(Stamp { at: value.at.0, by: value.by }),
-        };
-        Some((name, stamp))
     }
 
     fn json_of(&self, field: &Field, value: &Value) -> Option<JsonValue> {
@@ -337,9 +394,15 @@ impl Replica {
             (_, Slot::Long { index, digest, .. }) => {
                 Some(self.body(value.by, *digest)?.0.get(usize::from(*index))?.parse())
             }
-            (_, Slot::Removed) => None,
+            (_, Slot::Removed | Slot::Restarted) => None,
         }
     }
+}
+
+/// An update's amounts, with any that it has written again.
+fn amounts_in(update: &Update) -> impl Iterator<Item = (String, i64)> {
+    let own = Original::of(update).amounts.into_iter().map(|(field, amount)| (field.into(), amount));
+    own.chain(update.amounts_written_again())
 }
 
 /// Adds to the count that an edit sets. A field that it unsets counts from zero.
@@ -372,7 +435,6 @@ fn overwritten_by(
 mod tests {
     use floodline_api::Request;
     use floodline_fleet::Role::{Handheld, Shelter};
-    use floodline_record::Original;
     use serde_json::json;
 
     use super::*;
@@ -501,5 +563,67 @@ mod tests {
             let status = &bed.read(DESK, report).unwrap().fields["status"];
             assert_eq!(Vec::from_iter(status.iter().map(|it| &it.value)), ["missing"]);
         }
+    }
+
+    /// Each step is a device and its edit to `place`, which is made before it has met the desk again if it says so.
+    fn place_after_undoing(steps: &[(usize, JsonValue, bool)], turns: [usize; 2]) -> Vec<JsonValue> {
+        let mut bed = Testbed::new(&[Shelter, Handheld, Handheld]);
+        let report = bed.create(DESK, json!({"place": "Hall"}));
+        let meet_all = |bed: &mut Testbed| [1, 2, 1].into_iter().for_each(|phone| bed.meet(phone, DESK));
+        meet_all(&mut bed);
+        for (device, edit, is_passed_on) in steps {
+            bed.read(*device, report);
+            bed.edit(*device, report, edit.clone());
+            is_passed_on.then(|| meet_all(&mut bed));
+        }
+        let undone: Vec<_> = (0..6).map(|turn| undo(&mut bed, turns[turn % 2]).edits.len()).collect();
+        assert_eq!(undone[4..], [0, 0]);
+        bed.read(DESK, report).unwrap().fields.remove("place").into_iter().flatten().map(|it| it.value).collect()
+    }
+
+    #[test]
+    fn an_honest_value_comes_back_once_however_two_thieves_overwrote_it() {
+        let (set, unset) = (json!({"set": {"place": "Weir"}}), json!({"unset": ["place"]}));
+        let beside = json!({"set": {"place": "Mill"}, "seen": []});
+        let stories = [
+            vec![(1, set.clone(), true), (2, unset.clone(), true), (1, unset, true)],
+            vec![(1, beside.clone(), true), (2, set.clone(), true), (1, beside, true)],
+            vec![(1, set.clone(), false), (2, set, true)],
+        ];
+        for (steps, turns) in stories.iter().flat_map(|steps| [(steps, [1, 2]), (steps, [2, 1])]) {
+            assert_eq!(place_after_undoing(steps, turns), ["Hall"], "{steps:?}, undone for {turns:?}");
+        }
+    }
+
+    #[test]
+    fn an_undo_that_is_cut_short_between_two_disputed_values_can_be_repeated() {
+        let mut bed = Testbed::new(&[Shelter, Handheld]);
+        let report = bed.create(DESK, json!({"place": "Hall"}));
+        bed.edit(DESK, report, json!({"set": {"place": "Mill"}, "seen": []}));
+        bed.meet(PHONE, DESK);
+        bed.edit(PHONE, report, json!({"set": {"place": "Weir"}}));
+        bed.meet(PHONE, DESK);
+        let first = plan(&mut bed, PHONE).edits.remove(0).1;
+        bed.ask(DESK, Request::Edit(report, first));
+        undo(&mut bed, PHONE);
+        let places = &bed.read(DESK, report).unwrap().fields["place"];
+        assert_eq!(Vec::from_iter(places.iter().map(|it| &it.value)), ["Hall", "Mill"]);
+    }
+
+    #[test]
+    fn an_expiry_that_was_put_back_is_not_a_shelters_without_its_stamp() {
+        let mut bed = Testbed::new(&[Shelter, Handheld, Handheld]);
+        let report = bed.create(DESK, json!({"name": "Ana Ruiz"}));
+        for (phone, date) in [(2, "2020-01-01"), (PHONE, "2021-01-01")] {
+            bed.meet(phone, DESK);
+            bed.edit(phone, report, json!({"set": {"expires": date}}));
+            bed.meet(phone, DESK);
+        }
+        undo(&mut bed, PHONE);
+        bed.meet(2, DESK);
+        bed.edit(2, report, json!({"unset": ["restored/expires"]}));
+        bed.meet(2, DESK);
+        let expiry = &bed.read(DESK, report).unwrap().fields["expires"][0];
+        assert_eq!((&expiry.value, expiry.by_shelter), (&json!("2020-01-01"), false));
     }
 }
