@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use floodline_api::{
-    Create, Doubt, Edit, EntryId, Found, Kind, Links, List, Listing, MAX_RESULTS, MarkedEntry, Marks, Reading,
-    RecordId, RecordView, Refusal, Reply, Request, Scope, Search, Session, Stage, Status, UpdateId, Written,
+    Create, Doubt, Edit, EntryId, Found, Kind, Links, List, Listing, MAX_RESULTS, MarkedEntry, Marks, OWN_STEP,
+    Reading, RecordId, RecordView, Refusal, Reply, Request, Scope, Search, Session, Stage, Status, UpdateId, Written,
 };
 use floodline_names::{LIKELY, is_short_form};
 use floodline_node::Handle;
@@ -29,6 +29,14 @@ const MAX_NAME_CHARS: usize = 256;
 
 /// The last list of marks that the device gave, with its version, so that it need not be sent again.
 pub type KnownMarks = Arc<Mutex<Option<(u32, Arc<Vec<MarkedEntry>>)>>>;
+
+/// The lists of a reply of `Marks`.
+#[derive(Default, PartialEq)]
+pub struct MarkLists {
+    pub entries: Arc<Vec<MarkedEntry>>,
+    pub own: Vec<MarkedEntry>,
+    pub held_back: Vec<MarkedEntry>,
+}
 
 #[derive(Clone)]
 pub struct Device {
@@ -141,7 +149,7 @@ impl Device {
             }
             (more, pages) = (goes_on(&page), pages + 1);
             found.hits.extend(page.hits);
-            match page.next.saturating_sub(OVERLAP) {
+            match page.next - OVERLAP.min(page.next % OWN_STEP) {
                 next if next > skip => skip = next,
                 _ => break,
             }
@@ -156,16 +164,16 @@ impl Device {
         ask!(self, Request::Links(entries), Links)
     }
 
-    /// The entries that "do not disclose" may cover: the hub's, and this device's own. Or why it may lack some.
-    pub async fn marks(&self) -> Outcome<Result<(Arc<Vec<MarkedEntry>>, Vec<MarkedEntry>), Doubt>> {
+    /// The entries that "do not disclose" may cover, or why this device may lack some.
+    pub async fn marks(&self) -> Outcome<Result<MarkLists, Doubt>> {
         let kept = || self.known_marks.lock().unwrap_or_else(PoisonError::into_inner);
         let known = kept().clone();
         let marks: Outcome<Marks> = ask!(self, Request::Marks { known: known.as_ref().map(|known| known.0) }, Marks);
-        let Marks { version, entries, own, doubt } = marks?;
+        let Marks { version, entries, own, held_back, doubt } = marks?;
         Ok(match (doubt, entries.map(Arc::new).or(known.map(|known| known.1))) {
             (None, Some(entries)) => {
                 *kept() = Some((version, entries.clone()));
-                Ok((entries, own))
+                Ok(MarkLists { entries, own, held_back })
             }
             (doubt, _) => Err(doubt.unwrap_or(Doubt::NoAnswer)),
         })

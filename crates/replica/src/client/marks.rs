@@ -1,6 +1,6 @@
 //! Answers about links and marks of "do not disclose", and whether this device may lack a mark.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::{Doubt, EntryId, Links, MAX_LINKS_LISTED, MarkedEntry, Marks, is_explicit_false};
 use floodline_disk::{Disk, Table};
@@ -8,14 +8,17 @@ use floodline_fleet::Role;
 use floodline_record::{DeviceId, Field, Record, RecordId, Slot, UpdateId, Value};
 
 use crate::Replica;
+use crate::freight::BoxId;
 use crate::index::Mentions;
 use crate::link::message::Answer;
 use crate::rows::{Rows, decode, encode};
 
-/// Followed by a `Doubt`.
+/// Followed by a `Doubt`, and for one about a drive, by the id of that drive's last box.
 const DOUBT: &[u8] = b"may lack marks ";
 /// So that an answer fits in a message.
 const MAX_MARKS_SENT_BYTES: usize = 3 << 20;
+/// The same for the marks of writes that are held back. With more, the device says that it may lack some.
+const MAX_HELD_BACK_BYTES: usize = 256 << 10;
 /// How many records of unidentified marks one question sends for.
 const MAX_SENT_FOR: usize = 8;
 
@@ -28,13 +31,27 @@ pub(crate) fn raise_doubt(disk: &mut dyn Disk, doubt: Doubt) {
     disk.put(Table::State, &key(doubt), &[0]);
 }
 
-/// Returns whether it had been raised.
-pub(crate) fn settle_doubt(disk: &mut dyn Disk, doubt: Doubt) -> bool {
-    let was_raised = disk.get(Table::State, &key(doubt)).is_some();
-    if was_raised {
-        disk.delete(Table::State, &key(doubt));
+pub(crate) fn settle_doubt(disk: &mut dyn Disk, doubt: Doubt) {
+    disk.clear(Table::State, &key(doubt));
+}
+
+/// Part of a drive has been taken in, and the rest may have a mark on somebody whom that part has brought.
+pub(crate) fn doubt_drive(disk: &mut dyn Disk, last_box: &BoxId) {
+    disk.put(Table::State, &[&key(Doubt::Restoring)[..], last_box].concat(), &[0]);
+}
+
+/// No drive is being taken in any more. A doubt about one ends only if its last box is among those of a drive that was
+/// taken `whole`. A doubt from before they named a box ends with any such drive.
+pub(crate) fn review_drive_doubts(disk: &mut dyn Disk, whole: Option<&[BoxId]>) {
+    for prefix in [Doubt::PartOfADrive, Doubt::Restoring].map(key) {
+        for row in disk.keys(Table::State, &prefix) {
+            let last_box = &row[prefix.len()..];
+            disk.delete(Table::State, &row);
+            if !whole.is_some_and(|boxes| last_box.is_empty() || boxes.iter().any(|id| id == last_box)) {
+                disk.put(Table::State, &[&key(Doubt::PartOfADrive), last_box].concat(), &[0]);
+            }
+        }
     }
-    was_raised
 }
 
 impl Replica {
@@ -90,15 +107,44 @@ impl Replica {
         let unidentified: Vec<_> = self.index.unidentified_marks().take(MAX_SENT_FOR).collect();
         unidentified.iter().for_each(|&record| self.wish_for(record));
         let noted = self.disk.keys(Table::State, DOUBT).first().and_then(|key| decode(&key[DOUBT.len()..]));
+        let held_back = self.held_back_marks();
         let doubt = if self.me.role.is_vehicle() || self.is_suspect() {
             Some(Doubt::NoAnswer)
-        } else if self.index.lacks_marks() || !unidentified.is_empty() {
+        } else if self.index.lacks_marks() || !unidentified.is_empty() || held_back.is_none() {
             Some(Doubt::Trimmed)
         } else {
             noted
         };
         let version = self.index.marks_version();
-        Marks { version, entries: (known != Some(version)).then(|| self.index.marks()), own: Vec::new(), doubt }
+        let entries = (known != Some(version)).then(|| self.index.marks());
+        Marks { version, entries, own: Vec::new(), held_back: held_back.unwrap_or_default(), doubt }
+    }
+
+    /// A mark protects its person from when it reaches this device, even if the write must wait to be shown.
+    /// Nothing if there are too many to list.
+    fn held_back_marks(&self) -> Option<Vec<MarkedEntry>> {
+        let (mut marked, mut bytes) = (BTreeMap::<EntryId, BTreeSet<String>>::new(), 0);
+        for handed in self.held_back_with_marks() {
+            let told = Mentions::in_update(&handed.write.update);
+            let mut reached: Vec<_> = Mentions::newly_marked(&handed.write.update).collect();
+            let mut visited = BTreeSet::new();
+            while let Some(entry) = reached.pop() {
+                if !visited.insert(entry.clone()) {
+                    continue;
+                }
+                let record = self.index.get(&*self.disk, entry.record).unwrap_or_default();
+                let names = Mentions::in_record(entry.record, &record).names.into_iter().chain(told.names.clone());
+                let names: Vec<_> = names.filter(|(bearer, _)| *bearer == entry).map(|(_, name)| name).collect();
+                bytes += encode(&(&entry, &names)).len();
+                if bytes > MAX_HELD_BACK_BYTES {
+                    return None;
+                }
+                reached.extend(self.index.linked_to(&*self.disk, &entry));
+                reached.extend(told.links.iter().filter(|(from, _)| *from == entry).map(|(_, to)| to.clone()));
+                marked.entry(entry).or_default().extend(names);
+            }
+        }
+        Some(marked.into_iter().map(|(entry, names)| MarkedEntry { entry, names }).collect())
     }
 
     /// Whether the list of marks fits in an answer to a member.

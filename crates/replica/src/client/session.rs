@@ -91,7 +91,8 @@ impl Replica {
             device: self.me.device,
             frontier: frontier.clone(),
             seen: if seen.updates.len() <= MAX_TOKEN_WRITERS { seen.clone() } else { Seen::everything_in(frontier) },
-            moment: self.sights.moment(),
+            // A moment that the disk may never hear of would later pass for one of a lost disk.
+            moment: self.sights.moment().filter(|_| !self.is_read_only),
             last_write: self.outbox.pen.last,
             shown: self.shown.count,
             is_authentic: true,
@@ -113,7 +114,8 @@ impl Replica {
     /// The token for a reply. A session goes on naming a write from a lost disk, in case this disk is lost too.
     pub(super) fn next_token(&self, last: Option<Token>, awaits_recovery: bool) -> Token {
         let (token, last) = (self.token(), last.filter(|last| last.is_authentic && last.device == self.me.device));
-        Token { last_write: token.last_write.or(last.and_then(|last| last.last_write)), awaits_recovery, ..token }
+        let writes = last.and_then(|last| last.last_write).into_iter().chain(token.last_write);
+        Token { last_write: writes.max_by_key(|id| id.seq), awaits_recovery, ..token }
     }
 
     /// Another device's token says nothing.

@@ -365,7 +365,7 @@ impl Subscribe {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Plea {
     pub pocket: Subscribe,
-    /// What is in the pocket's records, if they can all tell, and you lack some of my places.
+    /// What is in the pocket's records, if you lack some of my places.
     pub contents: Option<Contents>,
     pub tail: Option<Tail>,
 }
@@ -376,6 +376,8 @@ pub(crate) struct Contents {
     pub heads: Heads,
     /// For each device, the number up to which there may be updates by writers that `heads` leaves out.
     pub horizons: Prefixes<DeviceId>,
+    /// The records that have had too many editors to name, each with how many updates it has.
+    pub unnamed: Vec<(RecordId, u32)>,
 }
 
 /// What keeps a hub from serving a pocket.
@@ -523,10 +525,14 @@ pub(crate) enum ToMember {
     Bodies(Vec<(RecordId, UpdateId, Body)>),
     /// Give me your receipts for these streams, if you hold any of them.
     WantReceipts(Vec<Stream>),
+    /// Stand-ins have put this fresh write of yours on three disks, so you need not mention it to any hub again.
+    Copied(UpdateId),
     /// I now have bodies of these records that I lacked when you asked for them.
     BodiesCame(Vec<RecordId>),
     /// It comes ahead of any refresh or answer that has other devices' writes.
     Horizon(HorizonChanges),
+    /// Writes of mine that the next refresh rests on, and that no other log has. Keep them if you can.
+    LastCopies(Vec<(Handed, Place)>),
 }
 
 /// The next bytes of an encoded refresh or answer.

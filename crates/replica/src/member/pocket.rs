@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use floodline_disk::{Disk, Table};
 use floodline_names::{Mention, NameList};
-use floodline_record::{Body, DeviceId, Record, RecordId, Timestamp, Update, UpdateId};
+use floodline_record::{Action, Body, DeviceId, Record, RecordId, Timestamp, Update, UpdateId};
 use serde::{Deserialize, Serialize};
 
 use super::loans::Loans;
@@ -41,6 +41,14 @@ impl Grip {
     /// Whether others' edits are applied. They may depend on parts of the record that the copy lacks.
     pub fn follows(self) -> bool {
         !matches!(self, Self::Blind | Self::Early)
+    }
+
+    /// A copy that does not follow lacks others' amounts, but the device's own stocktake says what they came to.
+    pub fn apply(self, record: &mut Record, update: &Update) {
+        record.apply(update);
+        for change in update.changes.iter().filter(|it| !self.follows() && !matches!(it.action, Action::Add(_))) {
+            record.fields.entry(change.field.clone()).and_modify(|field| field.added = change.absorbed);
+        }
     }
 }
 
@@ -189,12 +197,14 @@ impl Pocket {
         }
     }
 
-    /// Which updates are in the records that are exact. Nothing if one of them cannot tell.
+    /// Which updates are in the records that are exact. Nothing if one of them cannot be read.
     pub fn contents(&self, disk: &dyn Disk) -> Option<Contents> {
         let mut contents = Contents::default();
         for id in self.held_with(Grip::follows) {
             let record = self.get(disk, id)?;
-            let lasts = record.last_edits()?.iter().copied().chain(record.has_create().then_some(id));
+            contents.unnamed.extend(record.last_edits().is_none().then_some((id, record.version.updates)));
+            let lasts =
+                record.last_edits().unwrap_or_default().iter().copied().chain(record.has_create().then_some(id));
             lasts.for_each(|last| contents.heads.add(last));
             record.horizons().for_each(|last| contents.horizons.raise(last.writer.device, last.seq));
         }
@@ -288,7 +298,7 @@ impl Pocket {
         let updates = self.unfolded.get(&id).into_iter().flatten();
         updates
             .filter(|update| grip.follows() || update.id.writer.device == self.device)
-            .for_each(|update| record.apply(update));
+            .for_each(|update| grip.apply(&mut record, update));
         Some(record)
     }
 
@@ -321,7 +331,7 @@ impl Pocket {
             let mut noted = Vec::new();
             for update in updates.iter().filter(|update| grip.follows() || self.is_own(update.id)) {
                 noted.extend(amounts::noted(&record, update).filter(|_| grip != Grip::Lent));
-                record.apply(update);
+                grip.apply(&mut record, update);
             }
             amounts::save(disk, id, noted);
             if !updates.is_empty() {

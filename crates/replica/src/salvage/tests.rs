@@ -78,7 +78,7 @@ impl Device {
             });
         }
         let bytes_before = Table::ALL.map(|table| self.disk.bytes(table)).to_vec();
-        salvage(&mut fresh, &Damage { bytes_before, took_commits: false });
+        salvage(&mut fresh, self.replica.me.role, &Damage { bytes_before, took_commits: false });
         fresh.commit().unwrap();
         Self::on(self.enrolment, fresh, 2)
     }
@@ -160,8 +160,17 @@ fn a_handheld_shows_its_records_at_once_if_the_damage_has_spared_them() {
 }
 
 #[test]
+fn a_handheld_whose_cache_is_damaged_shows_its_intact_writes() {
+    shows_an_intact_write_after_losing(Table::Pocket);
+}
+
+#[test]
 #[should_panic(expected = "an intact write is hidden")]
-fn known_bug_a_handheld_whose_cache_is_damaged_hides_its_intact_writes_until_it_meets_a_hub() {
+fn known_bug_a_handheld_whose_state_is_damaged_hides_its_intact_writes_until_it_meets_a_hub() {
+    shows_an_intact_write_after_losing(Table::State);
+}
+
+fn shows_an_intact_write_after_losing(lost: Table) {
     let (mut phone, _) = Device::new(Role::Handheld);
     // It has been shown another device's update, which its next write depends on.
     let writer = floodline_record::Writer { device: DeviceId(2), incarnation: 7 };
@@ -172,7 +181,7 @@ fn known_bug_a_handheld_whose_cache_is_damaged_hides_its_intact_writes_until_it_
         |phone: &mut Device| matches!(phone.ask(Request::Read(written.record)), Ok(Reply::Reading(Reading::Whole(_))));
     assert!(is_shown(&mut phone));
 
-    let mut phone = phone.repaired(|table, _| table == Table::Pocket);
+    let mut phone = phone.repaired(|table, _| table == lost);
     let is_shown_again = (0..60).any(|_| {
         phone.wait(1);
         is_shown(&mut phone)
@@ -209,6 +218,35 @@ fn entries_slices_and_parcels_are_taken_back_without_their_keys() {
     for record in records {
         assert!(matches!(shelter.ask(Request::Read(record)), Ok(Reply::Reading(Reading::Whole(_)))), "{record}");
     }
+}
+
+#[test]
+fn a_session_that_read_from_a_full_drive_is_not_taken_for_one_of_a_lost_disk() {
+    let (mut phone, _) = Device::new(Role::Handheld);
+    let writer = floodline_record::Writer { device: DeviceId(2), incarnation: 7 };
+    let (loan, supply) = (UpdateId { writer, seq: 1 }, UpdateId { writer, seq: 2 });
+    phone.replica.pocket.keep(&mut phone.disk, loan, Grip::Lent, &Record::default());
+    phone.wait(0);
+    let respond = |replica: &mut Replica, request, session: Option<&_>| {
+        replica.request(request, session);
+        let mut actions = (0..100).flat_map(|second| {
+            replica.tick(Now { steady: Millis::seconds(second), ..Now::default() });
+            replica.poll().unwrap()
+        });
+        actions.find_map(|it| if let Action::Respond { response, .. } = it { Some(response) } else { None }).unwrap()
+    };
+
+    let (unsaved, options) = (Box::new(phone.disk.image()), Options { is_read_only: true, ..Options::default() });
+    let mut full = Replica::open(phone.enrolment.clone(), unsaved, options, [3; 32], Now::default()).unwrap();
+    full.shown.add(&mut *full.disk, loan);
+    full.replace_seen(crate::client::Seen::default());
+    let session = respond(&mut full, Request::Status, None).session;
+
+    let mut phone = Device::on(phone.enrolment, phone.disk, 4);
+    phone.replica.assume_all_was_shown();
+    let hand_out = Edit { add: [("blankets".into(), -3)].into(), ..Edit::default() };
+    respond(&mut phone.replica, Request::Edit(supply, hand_out), Some(&session)).result.unwrap();
+    respond(&mut phone.replica, Request::Read(supply), Some(&session)).result.unwrap();
 }
 
 #[test]
