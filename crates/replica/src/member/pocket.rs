@@ -124,6 +124,17 @@ impl Pocket {
         pocket
     }
 
+    pub fn has_cut(disk: &dyn Disk) -> bool {
+        disk.get(Table::State, CUT).is_some()
+    }
+
+    /// So that a repair can tell a cut that is lost from one that has never been folded.
+    pub fn save_first_cut(disk: &mut dyn Disk) {
+        if !Self::has_cut(disk) {
+            disk.save(Table::State, CUT, &Cut::default());
+        }
+    }
+
     fn turn(&mut self, Page { refresh, replaced }: Page) {
         self.cut.tail = Tail::after(self.cut.tail.take(), &self.cut.vector, &refresh);
         if refresh.afresh {
@@ -197,12 +208,14 @@ impl Pocket {
         }
     }
 
-    /// Which updates are in the records that are exact. Nothing if one of them cannot tell.
+    /// Which updates are in the records that are exact. Nothing if one of them cannot be read.
     pub fn contents(&self, disk: &dyn Disk) -> Option<Contents> {
         let mut contents = Contents::default();
         for id in self.held_with(Grip::follows) {
             let record = self.get(disk, id)?;
-            let lasts = record.last_edits()?.iter().copied().chain(record.has_create().then_some(id));
+            contents.unnamed.extend(record.last_edits().is_none().then_some((id, record.version.updates)));
+            let lasts =
+                record.last_edits().unwrap_or_default().iter().copied().chain(record.has_create().then_some(id));
             lasts.for_each(|last| contents.heads.add(last));
             record.horizons().for_each(|last| contents.horizons.raise(last.writer.device, last.seq));
         }
