@@ -365,7 +365,7 @@ impl Subscribe {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Plea {
     pub pocket: Subscribe,
-    /// What is in the pocket's records, if they can all tell, and you lack some of my places.
+    /// What is in the pocket's records, if you lack some of my places.
     pub contents: Option<Contents>,
     pub tail: Option<Tail>,
 }
@@ -376,6 +376,8 @@ pub(crate) struct Contents {
     pub heads: Heads,
     /// For each device, the number up to which there may be updates by writers that `heads` leaves out.
     pub horizons: Prefixes<DeviceId>,
+    /// The records that have had too many editors to name, each with how many updates it has.
+    pub unnamed: Vec<(RecordId, u32)>,
 }
 
 /// What keeps a hub from serving a pocket.
