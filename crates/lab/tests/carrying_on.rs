@@ -114,6 +114,40 @@ fn a_drowned_laptops_edit_is_kept_and_then_written_again_on_real_processes() {
 }
 
 #[test]
+fn a_lost_create_is_written_again_though_all_its_values_had_been_replaced() {
+    let mut valley = Played::until(
+        72,
+        "camp north s0 h0 h1 h2 h3 h4
+         camp south s1
+         alone t0
+         wait 1m
+         pass t0 north
+         pass t0 south
+         create s0 hall roster place=Scool_hall
+         wait 5s
+         edit s0 hall place=School_hall guest/0=Bo_Chen
+         wait 5s
+         edit h4 hall guest/1=Ife_Okafor
+         wait 10s
+         lose s0
+         lose h0
+         lose h1
+         declare-lost s1 s0
+         declare-lost s1 h0
+         declare-lost s1 h1
+         repeat 4
+         heal
+         end",
+    );
+    assert_eq!(valley.ask("h4", Request::CarryOn), Ok(Reply::Done));
+    valley.wait(Time::minutes(60 * 60));
+    assert_eq!(valley.values("s1", "hall", "place"), json!(["School hall"]));
+    for device in ["s1", "h4"] {
+        assert_eq!(valley.read(device, "hall").kind, Some(Kind::Roster), "{device} has it with no kind");
+    }
+}
+
+#[test]
 fn a_writer_whose_lasting_report_is_lost_writes_it_again_and_goes_on_writing() {
     let mut valley = Played::until(
         216,

@@ -320,6 +320,7 @@ impl Replica {
         }
         Pocket::save_first_cut(&mut *self.disk);
         self.shown.note_start(&mut *self.disk, self.now);
+        self.recovery.note_start(&mut *self.disk, self.now);
         self.outbox.cover_unplaced(&mut *self.disk);
         self.trim_parity();
         self.clear_outbox_soon();

@@ -74,6 +74,11 @@ impl LastCopy {
     }
 }
 
+/// The record that it is about may have been lost too.
+fn add_lost_origin(set: &mut BTreeMap<String, serde_json::Value>, id: RecordId, Origin { kind, about, .. }: Origin) {
+    add_origin(set, id, kind, about.map(|about| About { seen: false, ..about }));
+}
+
 impl Replica {
     pub(super) fn carry_on(&mut self) -> Result<Reply, Refusal> {
         if self.loss.places.is_empty() {
@@ -104,6 +109,7 @@ impl Replica {
             unplaced.for_each(|own| next.apply(own));
             let values = last.writes().into_iter().filter_map(|by| self.edit_restoring(&last, by, &next));
             let edits = values.chain(last.edits_restoring_amounts(&next)).chain(last.edit_disputing_counts(&next));
+            let edits = edits.chain(self.edit_restoring_origin(&last, &next));
             // Each takes room in the outbox and in the pocket.
             let more: usize = edits.map(|edit| 2 * encode(&edit.set).len() + 1024).sum();
             last_copies.extend((more > 0).then_some(last));
@@ -138,6 +144,7 @@ impl Replica {
             for by in last.writes() {
                 self.restore(last.id, self.edit_restoring(last, by, &self.own_copy(last.id).unwrap_or_default()));
             }
+            self.restore(last.id, self.edit_restoring_origin(last, &self.own_copy(last.id).unwrap_or_default()));
             self.restore(last.id, last.edit_disputing_counts(&self.own_copy(last.id).unwrap_or_default()));
         }
         self.subscribe_afresh();
@@ -177,6 +184,14 @@ impl Replica {
         LastCopy { id, bodies: bodies.collect(), record, lost }
     }
 
+    /// A lost create that has no value left to write again must still give the record its kind.
+    fn edit_restoring_origin(&self, LastCopy { id, record: ours, .. }: &LastCopy, theirs: &Record) -> Option<Edit> {
+        let origin = ours.origin.filter(|_| theirs.origin.is_none() && self.outbox.get(*id).is_none())?;
+        let mut set = Original { id: *id, at: origin.at, amounts: Vec::new(), absorbed: Vec::new() }.markers();
+        add_lost_origin(&mut set, *id, origin);
+        Some(Edit { set, seen: Some(Vec::new()), ..Edit::default() })
+    }
+
     /// Writes an update's values again if it was lost, or if what they replaced was, so that older ones have come back.
     /// It replaces only what the last copy had seen replaced, so a value that was written meanwhile stays beside it.
     fn edit_restoring(&self, last: &LastCopy, by: UpdateId, theirs: &Record) -> Option<Edit> {
@@ -205,10 +220,7 @@ impl Replica {
         let mut edit = (!restored.fields.is_empty()).then(|| self.as_edit(&restored, bodies))?;
         let at = restored.fields.values().flat_map(|field| &field.values).map(|value| value.at).next()?;
         edit.set.extend(Original { id: ours.original(by), at, amounts: Vec::new(), absorbed: Vec::new() }.markers());
-        if let Some(Origin { kind, about, .. }) = lost_origin {
-            // The record that it is about may have been lost too.
-            add_origin(&mut edit.set, *id, kind, about.map(|about| About { seen: false, ..about }));
-        }
+        lost_origin.into_iter().for_each(|origin| add_lost_origin(&mut edit.set, *id, origin));
         Some(Edit { seen: Some(replaced), ..edit })
     }
 }

@@ -16,10 +16,11 @@ use crate::room::Use;
 use crate::rows::{Rows, encode};
 use crate::timers::Timer;
 use crate::vector::Heads;
-use crate::{LinkId, Millis, Replica};
+use crate::{LinkId, Millis, Replica, SAVE_CLOCK_EVERY};
 
 const LISTED: &[u8] = b"recovered";
 const UNLISTED: &[u8] = b"unlisted";
+const DEADLINE: &[u8] = b"recovery deadline";
 const INCOMPLETE: &[u8] = b"recovering ";
 /// A megabyte, if each is as large as a write may be.
 pub(crate) const BODIES_A_REQUEST: usize = 16;
@@ -49,8 +50,8 @@ pub(crate) struct Recovery {
     /// The bodies that have been asked for in this round, and have not come.
     sent_for: usize,
     awaits_hub: bool,
-    /// When a record was last listed, if that was in this run.
-    last_listed: Option<Millis>,
+    /// Until when a session waits for what is incomplete. Nothing, if a repair has only just made it so.
+    deadline: Option<Millis>,
     /// On a hub: the writes in the gaps of its log that shelters have been asked about.
     inquired: Heads,
 }
@@ -64,7 +65,19 @@ impl Recovery {
         let mut incomplete = BTreeSet::new();
         disk.each(Table::State, INCOMPLETE, |key, _: bool| incomplete.extend(RecordId::from_key(key)));
         let [listed, unlisted] = [LISTED, UNLISTED].map(|key| disk.load(Table::State, key).unwrap_or_default());
-        Self { listed, unlisted, incomplete, ..Self::default() }
+        Self { listed, unlisted, incomplete, deadline: disk.load(Table::State, DEADLINE), ..Self::default() }
+    }
+
+    /// The wait goes on through restarts. Each may have lost some of the count of running time.
+    pub fn note_start(&mut self, disk: &mut dyn Disk, now: Millis) {
+        if !self.incomplete.is_empty() {
+            self.wait_until(disk, self.deadline.map_or(now + WAIT_FOR, |deadline| deadline - SAVE_CLOCK_EVERY));
+        }
+    }
+
+    fn wait_until(&mut self, disk: &mut dyn Disk, deadline: Millis) {
+        self.deadline = Some(deadline);
+        disk.save(Table::State, DEADLINE, &deadline);
     }
 
     /// The pocket may lack the record of any write that this disk has `written`, or that was listed before.
@@ -106,6 +119,8 @@ impl Recovery {
         self.incomplete.insert(id);
         self.due.insert(id);
         disk.save(Table::State, &key(id), &true);
+        self.deadline = None;
+        disk.delete(Table::State, DEADLINE);
     }
 
     fn remove(&mut self, disk: &mut dyn Disk, id: RecordId) {
@@ -132,7 +147,7 @@ impl Replica {
 
     /// Whether some of its own records still lack a copy or a body that is worth waiting for.
     pub(crate) fn is_recovering(&self) -> bool {
-        !self.recovery.incomplete.is_empty() && self.now - self.recovery.last_listed.unwrap_or(self.started) < WAIT_FOR
+        !self.recovery.incomplete.is_empty() && self.recovery.deadline.is_none_or(|deadline| self.now < deadline)
     }
 
     pub(crate) fn hurry_recovery(&mut self) {
@@ -187,7 +202,7 @@ impl Replica {
 
     fn take_back_record(&mut self, id: RecordId) {
         self.recovery.add(&mut *self.disk, id);
-        self.recovery.last_listed = Some(self.now);
+        self.recovery.wait_until(&mut *self.disk, self.now + WAIT_FOR);
         if self.pocket.grip(id).is_some() {
             self.keep_loan(id);
         } else if self.has_pocket() {
