@@ -6,6 +6,6 @@ Status: fixed
 
 **Cause.** The session token counted what was shown from the full drive, and the disk never heard of that. A token that is ahead of its disk is how a lost disk is noticed.
 
-**Fix.** A read-only device's tokens name no moment of its run, so they are checked against the view itself. The next start also counts every cached record as shown.
+**Fix.** A read-only device's tokens name the last moment that is on its disk, with a flag that has them checked against the view itself too. The next start also counts every cached record as shown.
 
 **Test.** `a_session_that_read_from_a_full_drive_is_not_taken_for_one_of_a_lost_disk` in `crates/replica/src/salvage/tests.rs`.

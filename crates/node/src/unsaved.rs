@@ -88,10 +88,8 @@ impl Unsaved {
     pub fn lower_flag(self, folder: &Path, replica: &mut Replica) -> Result<(), OpenError> {
         notice_files(folder)?.into_iter().try_for_each(|name| fs::remove_file(folder.join(name)))?;
         if folder.join(FLAG).try_exists()? {
-            if !self.changes().is_complete {
-                replica.assume_all_was_shown();
-                replica.disk().commit()?;
-            }
+            replica.resume_writing(self.changes().is_complete);
+            replica.disk().commit()?;
             fs::remove_file(folder.join(FLAG))?;
         }
         Ok(())

@@ -81,9 +81,11 @@ pub fn salvage(disk: &mut dyn Disk, role: Role, damage: &Damage) {
     let pocket = Pocket::open(disk, DeviceId::default());
     let has_lost_log = has_lost(&LOG) || has_lost(&[Table::State]);
     // A shelter's view is its log, and a vehicle's pocket follows its own log only. A handheld's outbox can make up for
-    // its log, or its log for its outbox, but a write that both have lost must not stay in the view.
+    // its log, or its log for its outbox, but a write that both have lost must not stay in the view. Without its state,
+    // it can name what it has shown only by places, which must then be intact.
     let keeps_view = !has_lost(&[Table::PocketJournal])
-        && (!has_lost(&[Table::State]) || (Pocket::has_cut(disk) && Outbox::last_written(disk).is_some()))
+        && (!has_lost(&[Table::State])
+            || (!has_lost(&LOG) && Pocket::has_cut(disk) && Outbox::last_written(disk).is_some()))
         && (!has_lost(&[Table::State, Table::Pocket]) || !damage.may_leave_old_rows)
         && (!has_lost(&[Table::Outbox]) || (!has_lost(&LOG) && Outbox::has_all_beyond(disk, &pocket.cut.heads)))
         && (!has_lost_log || role == Role::Handheld);

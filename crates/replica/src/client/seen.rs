@@ -70,6 +70,8 @@ impl Seen {
 
 /// A run of the device, and how often its past has grown in that run.
 pub(crate) type Moment = (Writer, u32);
+/// Set in the count of a token's moment if the device was read-only, and so may have shown more than its disk recorded.
+pub(super) const AND_MORE: u32 = 1 << 31;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Sights {
@@ -112,7 +114,7 @@ impl Sights {
 
     /// Whether this disk has lived through that moment, and so has all that was shown by then.
     pub fn includes(&self, disk: &dyn Disk, (run, count): Moment) -> bool {
-        let reaches = |&(known, reached): &Moment| known == run && reached >= count;
+        let reaches = |&(known, reached): &Moment| known == run && reached >= count & !AND_MORE;
         self.runs.iter().any(reaches) || Self::old_runs(disk).iter().any(reaches)
     }
 
@@ -147,15 +149,39 @@ impl Replica {
         }
     }
 
-    /// For a disk that was read while it could not record what was shown. Later writes depend on the whole view.
-    pub fn assume_all_was_shown(&mut self) {
+    /// For a disk that may not have recorded what was shown. Later writes depend on the whole view.
+    pub(crate) fn assume_all_was_shown(&mut self) {
+        self.assume_loans_were_shown();
+        let mut seen = self.sights.seen.clone();
+        seen.base.merge(self.view_frontier());
+        self.replace_seen(seen);
+    }
+
+    fn assume_loans_were_shown(&mut self) {
         Counts::forget(&mut *self.disk);
         for id in self.pocket.with_loans().filter(|&id| !self.pocket.owns(id)) {
             self.shown.add(&mut *self.disk, id);
         }
-        let mut seen = self.sights.seen.clone();
-        seen.base.merge(self.view_frontier());
-        self.replace_seen(seen);
+    }
+
+    /// The disk takes writes again after it was read-only. If what was shown meanwhile `is_recorded`, it is all in
+    /// this commit. Otherwise later writes depend on all that could have been shown.
+    pub fn resume_writing(&mut self, is_recorded: bool) {
+        if !is_recorded && !self.has_pocket() {
+            return self.assume_all_was_shown();
+        }
+        if !is_recorded {
+            self.assume_loans_were_shown();
+            // With no hub, it showed only its pocket. That is named by ids, since a repair may have taken the places.
+            let newest = |id| {
+                let record = self.pocket.get(&*self.disk, id).unwrap_or_default();
+                record.newest().map(|newest| Vec::from_iter(newest.chain(record.founder(id))))
+            };
+            let updates: Option<Vec<_>> = self.pocket.with_loans().map(newest).collect();
+            self.note_seen(&Vector::default(), updates.map(|updates| updates.concat()));
+        }
+        // A backup from before now must not pass for this disk.
+        self.replace_seen(self.sights.seen.clone());
     }
 
     fn extended(&self, mut seen: Seen, updates: Option<impl IntoIterator<Item = UpdateId>>, most: usize) -> Seen {
@@ -171,7 +197,10 @@ impl Replica {
     }
 
     pub(crate) fn replace_seen(&mut self, seen: Seen) -> Seen {
-        self.sights.count_a_moment(&mut *self.disk, self.writer);
+        if !self.is_read_only {
+            // A moment that the disk never heard of would later pass for one of a lost disk.
+            self.sights.count_a_moment(&mut *self.disk, self.writer);
+        }
         let before = std::mem::replace(&mut self.sights.seen, seen);
         if self.sights.seen != before && !self.sights.seen.is_only_of(self.me.device) {
             self.note_past_grew();

@@ -7,6 +7,8 @@ use floodline_fleet::{Role, SecretKey};
 use floodline_record::{DeviceId, UpdateId};
 use serde::{Deserialize, Serialize};
 
+use super::counts::Counts;
+use super::seen::AND_MORE;
 use super::{Moment, Seen};
 use crate::holdings::Holdings;
 use crate::link::message::Bond;
@@ -91,8 +93,10 @@ impl Replica {
             device: self.me.device,
             frontier: frontier.clone(),
             seen: if seen.updates.len() <= MAX_TOKEN_WRITERS { seen.clone() } else { Seen::everything_in(frontier) },
-            // A moment that the disk may never hear of would later pass for one of a lost disk.
-            moment: self.sights.moment().filter(|_| !self.is_read_only),
+            moment: self
+                .sights
+                .moment()
+                .map(|(run, count)| (run, count | if self.is_read_only { AND_MORE } else { 0 })),
             last_write: self.outbox.pen.last,
             shown: self.shown.count,
             is_authentic: true,
@@ -123,6 +127,12 @@ impl Replica {
         token.device != self.me.device || token.moment.is_some_and(|moment| self.sights.includes(&*self.disk, moment))
     }
 
+    /// Whether the disk has recorded all that the client was shown.
+    fn has_recorded(&self, token: &Token) -> bool {
+        let is_from_read_only = token.device == self.me.device && token.moment.is_some_and(|it| it.1 & AND_MORE != 0);
+        self.has_lived_through(token) && !is_from_read_only
+    }
+
     /// What a client saw before the device lost its disk, the device has shown too, and its next write depends on.
     pub(super) fn inherit(&mut self, token: &Token, request: u64) {
         if !token.is_authentic {
@@ -133,7 +143,11 @@ impl Replica {
         if token.device == self.me.device && (forgot_write || forgot_moment || token.shown > self.shown.count) {
             self.note_forgotten_records(request);
         }
-        if !self.has_lived_through(token) {
+        if !self.has_recorded(token) {
+            if !self.is_read_only && token.moment.is_some() {
+                // This disk may be a backup from before the client was shown newer counts.
+                Counts::forget(&mut *self.disk);
+            }
             let updates = token.seen.updates.lasts();
             self.note_seen(&token.seen.base, Some(updates.chain(token.last_write)));
         }
@@ -141,7 +155,7 @@ impl Replica {
 
     /// What the client has seen, if the view is not known to include it.
     pub(super) fn unproven(&self, token: &Token) -> Option<Seen> {
-        let is_proven = self.has_lived_through(token)
+        let is_proven = self.has_recorded(token)
             || token.seen == Seen::default()
             || self.view_vector().covers(&token.frontier)
             || (!self.has_pocket() && self.has_all(&token.seen));

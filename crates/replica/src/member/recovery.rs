@@ -64,8 +64,16 @@ impl Recovery {
     pub fn open(disk: &dyn Disk) -> Self {
         let mut incomplete = BTreeSet::new();
         disk.each(Table::State, INCOMPLETE, |key, _: bool| incomplete.extend(RecordId::from_key(key)));
-        let [listed, unlisted] = [LISTED, UNLISTED].map(|key| disk.load(Table::State, key).unwrap_or_default());
-        Self { listed, unlisted, incomplete, deadline: disk.load(Table::State, DEADLINE), ..Self::default() }
+        let [listed, unlisted]: [Heads; 2] =
+            [LISTED, UNLISTED].map(|key| disk.load(Table::State, key).unwrap_or_default());
+        Self {
+            passed: listed.clone(),
+            listed,
+            unlisted,
+            incomplete,
+            deadline: disk.load(Table::State, DEADLINE),
+            ..Self::default()
+        }
     }
 
     /// The wait goes on through restarts. Each may have lost some of the count of running time.

@@ -1,4 +1,4 @@
-use floodline_api::{Create, Edit, Kind, Reading, Refusal, Reply, Request, Status, Written};
+use floodline_api::{Create, Edit, Kind, Reading, Refusal, Reply, Request, Response, Session, Status, Written};
 use floodline_disk::MemoryDisk;
 use floodline_fleet::{Applicant, Authority};
 
@@ -220,6 +220,53 @@ fn entries_slices_and_parcels_are_taken_back_without_their_keys() {
     }
 }
 
+impl Device {
+    /// The same device on a full drive, whose changes are never saved.
+    fn read_only(&self) -> Replica {
+        let (unsaved, options) = (Box::new(self.disk.image()), Options { is_read_only: true, ..Options::default() });
+        Replica::open(self.enrolment.clone(), unsaved, options, [3; 32], Now::default()).unwrap()
+    }
+}
+
+fn respond(replica: &mut Replica, request: Request, session: Option<&Session>) -> Response {
+    replica.request(request, session);
+    let mut actions = (0..100).flat_map(|second| {
+        replica.tick(Now { steady: Millis::seconds(second), ..Now::default() });
+        replica.poll().unwrap()
+    });
+    actions.find_map(|it| if let Action::Respond { response, .. } = it { Some(response) } else { None }).unwrap()
+}
+
+#[test]
+fn a_session_that_read_from_a_full_drive_still_reveals_an_older_disk() {
+    let (mut phone, _) = Device::new(Role::Handheld);
+    let (backup, other) = (phone.disk.image(), floodline_record::Writer { device: DeviceId(2), incarnation: 7 });
+    phone.replica.replace_seen(crate::client::Seen::default());
+    phone.wait(0);
+    let session = respond(&mut phone.read_only(), Request::Status, None).session;
+
+    let mut phone = Device::on(phone.enrolment, backup, 4);
+    phone.replica.attach(None);
+    respond(&mut phone.replica, Request::Status, Some(&session));
+    assert!(phone.replica.shown.may_have(&phone.disk, UpdateId { writer: other, seq: 1 }));
+}
+
+#[test]
+fn writes_after_a_full_drive_depend_on_the_cached_updates_and_not_on_their_places() {
+    let (mut phone, _) = Device::new(Role::Handheld);
+    let writer = floodline_record::Writer { device: DeviceId(2), incarnation: 7 };
+    let (id, mut copy) = (UpdateId { writer, seq: 1 }, Record::default());
+    let target = floodline_record::Target::Create { kind: Kind::Sighting, about: None };
+    let at = Default::default();
+    copy.apply(&floodline_record::Update { id, at, target, changes: vec![], replaces: vec![], body: None });
+    phone.replica.pocket.keep(&mut phone.disk, id, Grip::Lent, &copy);
+    phone.replica.pocket.cut.frontier.raise(Stream(writer), 5);
+    phone.replica.resume_writing(false);
+    let written = phone.write(sighting("Bo Chen")).update;
+    let seen = phone.replica.outbox.handed(&phone.disk, written).unwrap().seen;
+    assert!(seen.base.is_empty() && seen.updates.has(id));
+}
+
 #[test]
 fn a_session_that_read_from_a_full_drive_is_not_taken_for_one_of_a_lost_disk() {
     let (mut phone, _) = Device::new(Role::Handheld);
@@ -227,23 +274,13 @@ fn a_session_that_read_from_a_full_drive_is_not_taken_for_one_of_a_lost_disk() {
     let (loan, supply) = (UpdateId { writer, seq: 1 }, UpdateId { writer, seq: 2 });
     phone.replica.pocket.keep(&mut phone.disk, loan, Grip::Lent, &Record::default());
     phone.wait(0);
-    let respond = |replica: &mut Replica, request, session: Option<&_>| {
-        replica.request(request, session);
-        let mut actions = (0..100).flat_map(|second| {
-            replica.tick(Now { steady: Millis::seconds(second), ..Now::default() });
-            replica.poll().unwrap()
-        });
-        actions.find_map(|it| if let Action::Respond { response, .. } = it { Some(response) } else { None }).unwrap()
-    };
-
-    let (unsaved, options) = (Box::new(phone.disk.image()), Options { is_read_only: true, ..Options::default() });
-    let mut full = Replica::open(phone.enrolment.clone(), unsaved, options, [3; 32], Now::default()).unwrap();
+    let mut full = phone.read_only();
     full.shown.add(&mut *full.disk, loan);
     full.replace_seen(crate::client::Seen::default());
     let session = respond(&mut full, Request::Status, None).session;
 
     let mut phone = Device::on(phone.enrolment, phone.disk, 4);
-    phone.replica.assume_all_was_shown();
+    phone.replica.resume_writing(false);
     // No log can answer for it, as when its pocket is ahead of its own.
     phone.replica.attach(None);
     let hand_out = Edit { add: [("blankets".into(), -3)].into(), ..Edit::default() };
