@@ -8,4 +8,4 @@ Status: fixed
 
 **Fix.** Both rows are left out by name.
 
-**Test.** `a_row_for_a_guest_who_has_not_arrived_is_left_out` in `crates/lab/tests/desk/sheets.rs`. The pending notes have no test.
+**Test.** `a_row_for_a_guest_who_has_not_arrived_is_left_out` in `crates/lab/tests/desk/sheets.rs`. `a_row_leaves_notes_that_have_not_reached_the_importing_shelter` in `crates/lab/tests/desk/valley.rs`.

@@ -236,10 +236,11 @@ impl Supplies<'_> {
             edit.set.insert("quantity".into(), quantity.into());
         }
         let is_new = |at: usize| row.has(CELLS[at]) && bases.iter().all(|base| base.0[at] != cells.0[at]);
-        if is_new(NOTED) && supply.pending.iter().any(|field| field == NOTES) {
+        let changes_notes = is_new(NOTED) && !(bases.is_empty() && row.get(NOTES).is_empty());
+        if changes_notes && supply.pending.iter().any(|field| field == NOTES) {
             return Err(Problem::invalid(say!("exchange.notes_on_their_way")));
         }
-        let merged = is_new(NOTED).then(|| notes(row, supply, &bases));
+        let merged = changes_notes.then(|| notes(row, supply, &bases));
         // A sheet with a blank unit does not say that there is none.
         let unit = Some(row.get("unit")).filter(|unit| is_new(UNIT) && (is_export || !unit.is_empty()));
         for (name, new) in [("unit", unit), (NOTES, merged.as_ref().map(|merged| &*merged.notes))] {

@@ -201,3 +201,23 @@ fn a_shelter_with_only_summaries_says_what_its_exports_lack() {
     let (shelter, ..) = valley.only_a_summary_of(Kind::Supply, "water", |item| json!({ "item": item, "quantity": 5 }));
     assert!(says_it_lacks(&shelter, "supplies"));
 }
+
+#[test]
+fn a_row_leaves_notes_that_have_not_reached_the_importing_shelter() {
+    let valley = Valley::start();
+    let is_left_out = |shelter: &Member, subject: &str, file: String| {
+        let report =
+            Client::new(&shelter.url, &shelter.token).upload(&format!("/exchange/{subject}"), &mut file.as_bytes());
+        std::io::read_to_string(report.unwrap()).unwrap().contains("notes that have not reached")
+    };
+    let guest = |notes: &str| json!({ "place": "Gym", "guest/1": { "name": "Ana" }, "of/1/notes": notes });
+    let (shelter, roster, _) = valley.only_a_summary_of(Kind::Roster, "Ana", guest);
+    assert!(is_left_out(&shelter, "rosters", format!("place,name,id,notes\nGym,Ana,{roster}.1,Deaf\n")));
+
+    let stock = |notes: &str| json!({ "place": "Gym", "item": "Oil", "quantity": 5, "notes": notes });
+    let (shelter, supply, _) = valley.only_a_summary_of(Kind::Supply, "Oil", stock);
+    for (notes, is_refused) in [("Recalled", true), ("", false)] {
+        let file = format!("place,item,quantity,id,notes\nGym,Oil,4,{supply},{notes}\n");
+        assert_eq!(is_left_out(&shelter, "supplies", file), is_refused);
+    }
+}
