@@ -10,7 +10,7 @@ settled a dispute over its count, and so dropped a count that its author had nev
 which somebody has put a value back on purpose, so no guess from the row alone can be right in both cases.
 
 **Fix.** One rule, in `crates/desk/src/exchange/history.rs`. A record remembers every imported row, and which import brought it. A row that takes a cell back to an earlier
-row's value is applied only if its file repeats another row that the later import was the first to bring. Otherwise it is left out by name, and the command fails.
+row's value is applied only if its file repeats another row that the later import was the first to bring. So is a row of a [new stocktake](bug-ordinary-stocktakes-are-refused.md). Otherwise it is left out by name, and the command fails.
 An age that goes back to a child's is also kept as a dispute, because leaving it out would let the kiosk give a child's place.
 
 **Cost.** If a file's only edit is typed back, the file is the same as the older one, so the row is left out where it used to be applied

@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** An id that was unavailable counted as no id, because it could be another fleet's.
 
-**Fix.** A row's `version` ends with the mark of its fleet. A row of this fleet whose record is not here is left out by name.
+**Fix.** A row's `version` ends with the mark of its fleet and camp. A row from another camp of this fleet whose record is not here is left out by name.
 
 **Cost.** Exports that an earlier release made have no such mark.
 

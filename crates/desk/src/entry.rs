@@ -24,6 +24,8 @@ pub const EXPIRES: &str = "expires";
 pub const SOURCE_DATE: &str = "source_date";
 /// Written with a status: the labels of the accounts that its writer had been shown, and that it is later than.
 pub const FOLLOWS: &str = "follows";
+/// In `FOLLOWS`, it says that the list has every concurrent status that was shown. An earlier release listed one for each entry.
+pub const EVERY_STATUS: &str = "*";
 /// Written with a place: the label of the status that its writer had been shown.
 pub const PLACE_FOLLOWS: &str = "follows/place";
 /// Followed by `status` or `place`. Written when a dispute is settled: the `Stamp` of the value that was kept.
@@ -311,15 +313,18 @@ impl Entry {
             true => Age::Unclear,
             false => Age::of(values(view, "age").map(|value| &value.value)),
         };
+        let mut is_from_a_birth_date = false;
         if self.ages == Age::Unknown {
             // An earlier release kept a date of birth only among the fields that it had no use for.
             let born = view.value(BORN).or_else(|| view.value(FOREIGN_REST)?.get("date_of_birth"));
             self.ages = Age::born(&born.map(text).unwrap_or_default(), now);
+            is_from_a_birth_date = born.is_some();
         }
         self.sex = undisputed(texts("sex").map(sex));
         self.revoked |= view.revoked;
         self.disputed |= ["name", "status", "age", "sex"].iter().any(|field| is_disputed(view, field));
-        self.has_trusted_traits = is_trusted(view, "age") && is_trusted(view, "sex");
+        // A handheld may have written the date, or removed the age that stood before it.
+        self.has_trusted_traits = is_trusted(view, "age") && is_trusted(view, "sex") && !is_from_a_birth_date;
 
         let stamps = |field| values(view, field).filter_map(move |value| stamp(view, field, value));
         let original = view.fields.values().flatten().find(|value| value.by.is_some_and(|by| view.is_create(by)));
@@ -340,14 +345,16 @@ impl Entry {
         };
         self.is_as_filed = is_filed && self.status() == "missing";
 
-        // A place is where the person now is only if its writer had seen this status.
+        // A place is where the person now is only if its writer had seen this status. An earlier release did not say
+        // what its writers saw, so beside its statuses there are only the clocks to go by.
+        let clock_error = if self.lists_every_status() { CLOCKS_AGREE_WITHIN_S } else { 0 };
         let is_stale = |place: Stamp| match written_by(view, PLACE_FOLLOWS, place.by).next() {
             // An imported person's place is their home.
             _ if self.imported.is_some() && imports_of(view).contains(&place.by) => true,
-            _ if place.by == by => false,
-            Some(followed) => followed.value[0] != *self.label,
+            _ if stamps("status").any(|status| status.by == place.by) => false,
+            Some(followed) => self.labels().all(|label| followed.value[0] != *label),
             None if place.by.writer.device == by.writer.device => place.by.seq < by.seq,
-            None => place.by == view.id || place.at <= at.saturating_add(CLOCKS_AGREE_WITHIN_S),
+            None => place.by == view.id || place.at <= at.saturating_add(clock_error),
         };
         self.place_is_stale =
             self.source == Source::Report && self.status() != "missing" && stamps("place").any(is_stale);
@@ -399,6 +406,10 @@ impl Entry {
     pub fn labels(&self) -> impl Iterator<Item = String> {
         let check_out = self.left.map(|left| left.by.to_string());
         [self.label.clone()].into_iter().chain(self.other_labels.clone()).chain(check_out)
+    }
+
+    pub fn lists_every_status(&self) -> bool {
+        self.follows.iter().any(|label| label == EVERY_STATUS)
     }
 
     /// Stands for what it says has become of its person, for comparing with what it or another said.

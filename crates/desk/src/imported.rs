@@ -20,7 +20,7 @@ pub const REVISED: &str = "pfif/revised";
 pub const COPY_OF: &str = "pfif/copy";
 /// For what a shelter exported: its `Edition`.
 pub const EDITION: &str = "pfif/edition";
-/// Stands for the last version of a note that changed its status or its place. The first version has none.
+/// Stands for the last version of a note that brought other news. The first version has none.
 pub const NEWS: &str = "pfif/news";
 /// Written with the status of a note that says only that its author has no news yet.
 pub const AS_FILED: &str = "pfif/filed";
@@ -36,12 +36,15 @@ pub const CORRECTABLE: [&str; 9] = ["name", "age", "sex", "place", "status", "de
 /// The position of an entry's own expiry among its digests.
 pub const EXPIRY_DIGEST: usize = 8;
 
-/// Orders the exports of one shelter without its clock, or those of the writers.
+/// Orders the exports of one shelter without the clocks of the records' writers.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Edition {
     pub fleet: u64,
     pub device: DeviceId,
-    /// How many updates the person's records had there. It never falls.
+    /// When it was exported.
+    #[serde(default)]
+    pub at: i64,
+    /// How many updates the person's records had there. It falls only if the shelter loses some with its disk.
     pub updates: u64,
 }
 
@@ -65,10 +68,12 @@ impl Version {
 
     /// A note's date is that of its news, which a correction or a verdict does not change. So `revised` comes first.
     pub fn compare(self, other: Self) -> Ordering {
-        if let Some((ours, theirs)) =
-            self.editions(other).filter(|(a, b)| a.device == b.device && a.updates != b.updates)
-        {
-            return ours.updates.cmp(&theirs.updates);
+        if let Some((ours, theirs)) = self.editions(other).filter(|(ours, theirs)| ours.device == theirs.device) {
+            let order = ours.updates.cmp(&theirs.updates);
+            // A later export with fewer updates is from an older disk, whose count says nothing of what it has since had.
+            if order.is_ne() && order != theirs.at.cmp(&ours.at) {
+                return order;
+            }
         }
         match (self.revised, other.revised) {
             (Some(ours), Some(theirs)) => ours.cmp(&theirs),

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::entry::{Clock, DISPUTED, Entry, Source};
+use crate::entry::{Clock, DISPUTED, EVERY_STATUS, Entry, Source};
 
 /// Two devices' clocks are trusted to be less than this far apart. A wrong time zone is the usual mistake.
 pub const CLOCKS_AGREE_WITHIN_S: i64 = 14 * 3600;
@@ -76,8 +76,8 @@ fn followed(entries: &[Entry], positions: &BTreeMap<&str, usize>, start: usize) 
     let (mut reached, mut next) = (BTreeSet::new(), vec![start]);
     while let Some(at) = next.pop() {
         for label in &entries[at].follows {
-            let saw_all =
-                |it: &usize| entries[*it].other_labels.iter().all(|label| entries[at].follows.contains(label));
+            let has_seen = |label: &String| !entries[at].lists_every_status() || entries[at].follows.contains(label);
+            let saw_all = |it: &usize| entries[*it].other_labels.iter().all(has_seen);
             let earlier = positions.get(&**label).copied().filter(saw_all);
             next.extend(earlier.filter(|&earlier| earlier != start && reached.insert(earlier)));
         }
@@ -151,7 +151,7 @@ impl Person {
             chars += label.len() + 3;
             chars <= MAX_FOLLOWS_CHARS
         };
-        self.entries.iter().flat_map(Entry::labels).take_while(fits).collect()
+        [EVERY_STATUS.into()].into_iter().chain(self.entries.iter().flat_map(Entry::labels)).take_while(fits).collect()
     }
 
     /// The report if there is one, because a family spells the name best.

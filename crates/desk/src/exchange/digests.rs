@@ -21,8 +21,9 @@ pub fn digest(cell: &str) -> String {
     }
 }
 
-pub fn is_version_of(version: &str, fleet: &str) -> bool {
-    version.split('-').nth(2) == Some(fleet)
+/// The part of an exported row's `version` that says where it was exported: the fleet, and after a dot the camp.
+pub fn origin(version: &str) -> &str {
+    version.split('-').nth(2).unwrap_or_default()
 }
 
 impl<const N: usize> Digests<N> {
@@ -41,10 +42,10 @@ impl<const N: usize> Digests<N> {
     }
 
     /// An exported row's `version`. It also names the updates behind the row, so that a later export is not taken for
-    /// a copy of an earlier one when their cells happen to be the same, and ends with the mark of its fleet.
-    pub fn to_version(&self, updates: &[UpdateId], fleet: &str) -> String {
+    /// a copy of an earlier one when their cells happen to be the same, and ends with its `origin`.
+    pub fn to_version(&self, updates: &[UpdateId], origin: &str) -> String {
         let updates: Vec<_> = updates.iter().map(ToString::to_string).collect();
-        format!("{}-{}-{fleet}", self.to_text(), digest(&updates.join(" ")))
+        format!("{}-{}-{origin}", self.to_text(), digest(&updates.join(" ")))
     }
 
     /// The letter keeps a spreadsheet from taking it for a number.

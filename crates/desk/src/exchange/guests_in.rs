@@ -190,12 +190,12 @@ impl Listed {
 
     /// What this row would make of a guest's notes.
     fn notes(&self, guest: Option<&Guest>) -> Merged {
-        let Some(guest) = guest else { return notes::merge(&self.row, "", None, |_| false) };
+        let Some(guest) = guest else { return notes::merge(&self.row, "", Some(BTreeSet::new()), |_| false) };
         let base = self.base(guest);
         let was_in_file = |notes: &str| base.as_ref().is_some_and(|base| base.0[NOTED] == digest(notes));
         let as_exported = || guest_notes(guest.roster, &guest.id, &guest.details.clone().unwrap_or_default());
         let is_unchanged = self.row.is_exported() && was_in_file(&as_exported());
-        let said = notes::said(guest.roster, &guest.id);
+        let said = notes::said(guest.roster, &guest.id, &guest.imported);
         notes::merge(&self.row, &guest.current("notes"), said, |notes| is_unchanged || was_in_file(notes))
     }
 

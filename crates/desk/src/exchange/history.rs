@@ -122,6 +122,10 @@ impl<const N: usize> History<N> {
         self.last.is_empty()
     }
 
+    pub fn is_from_an_earlier_release(&self) -> bool {
+        self.last.iter().any(|past| past.import.is_none())
+    }
+
     pub fn has_version_of(&self, row: &Row) -> bool {
         self.last.iter().any(|past| past.has_version_of(row))
     }

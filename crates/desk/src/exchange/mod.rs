@@ -116,11 +116,15 @@ impl Import {
         self.device.read(record).await?.ok_or_else(Problem::no_answer)
     }
 
-    /// The record that a row's id names. If the row is from this fleet's own export, the record must be here, since
-    /// the row would otherwise make a second one.
+    /// The record that a row's id names. If another camp of this fleet exported the row, the record must be here, since
+    /// the row would otherwise make a second one. This camp's own export may be all that is left after a lost disk.
     async fn source_of(&self, row: &sheet::Row, record: RecordId, kind: Kind) -> Outcome<Option<RecordView>> {
         let view = self.device.read(record).await?.filter(|view| view.kind == Some(kind));
-        if view.is_none() && digests::is_version_of(row.get("version"), &pfif::fleet_mark(&self.device)) {
+        let origin = digests::origin(row.get("version"));
+        if view.is_none()
+            && origin.starts_with(&pfif::fleet_mark(&self.device))
+            && origin != sheet_out::origin(&self.device)
+        {
             return Err(Problem::invalid(say!("exchange.ahead_of_its_record")));
         }
         Ok(view)

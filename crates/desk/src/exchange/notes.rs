@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use floodline_api::{EntryId, RecordView};
 use serde_json::Value;
 
+use super::history::History;
 use super::sheet::Row;
 use crate::fields::{text, values_here};
 use crate::fingerprint;
@@ -18,6 +19,8 @@ pub const SAID: &str = "imported/notes";
 /// A key is the digest of a heading, followed by that of a part. They are short, so that many fit in a summary.
 const HEADING_DIGITS: usize = 4;
 const PART_DIGITS: usize = 4;
+/// It follows the key of a part that only looks like a column's, and was typed in the column of notes itself.
+const TYPED: char = 'n';
 
 struct Part<'a> {
     /// Its own, or that of the part which it follows. It is empty before the first.
@@ -52,10 +55,11 @@ pub struct Merged {
     pub said: Option<Value>,
 }
 
-/// The keys in a record's `SAID`. An earlier release stored none.
-pub fn said(view: &RecordView, id: &EntryId) -> Option<BTreeSet<String>> {
+/// The keys in a record's `SAID`. They are not known if an earlier release made the last import.
+pub fn said<const N: usize>(view: &RecordView, id: &EntryId, history: &History<N>) -> Option<BTreeSet<String>> {
     let lists: Vec<_> = values_here(view, &id.mark(SAID)).iter().map(|said| text(&said.value[0])).collect();
-    (!lists.is_empty()).then(|| lists.iter().flat_map(|list| list.split_whitespace().map(String::from)).collect())
+    let is_known = !lists.is_empty() || !history.is_from_an_earlier_release();
+    is_known.then(|| lists.iter().flat_map(|list| list.split_whitespace().map(String::from)).collect())
 }
 
 /// `was_in_file` says whether some notes are just what this row held when it was exported or last imported.
@@ -69,18 +73,23 @@ pub fn merge(row: &Row, present: &str, said: Option<BTreeSet<String>>, was_in_fi
         return Merged { keeps_others: keeps_others && notes != row.get("notes"), notes, said: None };
     }
 
-    let headings: BTreeSet<_> = row.note_headings().chain(new.iter().map(|part| part.heading)).collect();
-    let stored = said.clone().unwrap_or_default();
+    let (columns, stored): (BTreeSet<_>, _) = (row.note_headings().collect(), said.clone().unwrap_or_default());
+    let was_typed = |part: &&Part| columns.contains("") && stored.contains(&format!("{}{TYPED}", part.key));
+    let others = new.iter().chain(old.iter().filter(was_typed)).map(|part| part.heading);
+    let headings: BTreeSet<_> = columns.iter().copied().chain(others).collect();
+    // An earlier release took every note with a heading for a sheet's.
     let mut said = said.unwrap_or_else(|| {
         let covered: Vec<_> = old.iter().filter(|part| headings.contains(part.heading)).collect();
         let is_from_the_file = was_in_file(&joined(covered.iter().copied()));
-        covered.into_iter().filter(|_| is_from_the_file).map(|part| part.key.clone()).collect()
+        let headed = old.iter().filter(|part| part.text.contains(": "));
+        covered.into_iter().filter(|_| is_from_the_file).chain(headed).map(|part| part.key.clone()).collect()
     });
     let (mut kept, mut added): (Vec<_>, Vec<_>) = (old.iter().collect(), Vec::new());
     let (mut loose, mut keeps_others) = (Vec::new(), false);
     for heading in headings {
         let prefix = heading_key(heading);
-        let before: BTreeSet<_> = said.extract_if(.., |key| key.starts_with(&prefix)).collect();
+        let before = said.extract_if(.., |key| key.starts_with(&prefix));
+        let before: BTreeSet<String> = before.map(|key| key.trim_end_matches(TYPED).into()).collect();
         let now: BTreeSet<_> = new.iter().filter(|it| it.heading == heading).map(|it| it.key.clone()).collect();
         if before != now {
             let cell = kept.extract_if(.., |part| part.heading == heading);
@@ -92,7 +101,7 @@ pub fn merge(row: &Row, present: &str, said: Option<BTreeSet<String>>, was_in_fi
             kept.extend(headed);
             added.push(heading);
         }
-        said.extend(now);
+        said.extend(now.into_iter().map(|key| if columns.contains(heading) { key } else { format!("{key}{TYPED}") }));
     }
     let all = kept.into_iter().chain(new.iter().filter(|part| added.contains(&part.heading)));
     let (first, rest): (Vec<_>, Vec<_>) = all.partition(|part| part.heading.is_empty());

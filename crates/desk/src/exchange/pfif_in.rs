@@ -202,10 +202,13 @@ impl<'a> Incoming<'a> {
             }
         }
         if self.element.is_note {
-            // Whatever answered the note has not answered this version's news.
-            let news = |cells: &Cells| [PLACE, STATUS].map(|at| cells.0[at].clone()).join(" ");
-            if base.as_ref().is_some_and(|base| news(base) != news(&digests)) {
-                set.insert(NEWS.into(), fingerprint([&*news(&digests), &get(&self.fields, SOURCE_DATE)])[..6].into());
+            // Whatever answered the note has not answered another status. A desk's new place is a correction, as it is
+            // at that desk, and so is a new place from which somebody went missing.
+            let has_changed = |at: usize| base.as_ref().is_some_and(|base| base.0[at] != digests.0[at]);
+            let may_have_moved = self.version.revised.is_none() && get(&self.fields, "status") != "missing";
+            if has_changed(STATUS) || (has_changed(PLACE) && may_have_moved) {
+                let news = [&*digests.0[STATUS], &digests.0[PLACE], &get(&self.fields, SOURCE_DATE)].map(String::from);
+                set.insert(NEWS.into(), fingerprint(news.iter().map(String::as_str))[..6].into());
             }
             // A record's `about` cannot change, so a note that has moved to another person says so as a verdict.
             let moved = view.about.zip(subject.records.first()).filter(|(about, _)| !subject.records.contains(about));

@@ -95,6 +95,7 @@ impl Dossier {
         let edition = (claims.role == Role::Shelter).then(|| Edition {
             fleet: u64::from_str_radix(&fleet, 16).expect("a fleet's mark is 12 hex digits"),
             device: claims.device,
+            at: now,
             updates: views.values().map(|view| u64::from(view.version.updates)).sum(),
         });
         let mut dossier = Self { person, former, views, latest_at: 0, revised: 0, edition, fleet, now };
@@ -133,8 +134,10 @@ impl Dossier {
     /// When an entry got its status, or a later place.
     fn placed_at(&self, entry: &Entry) -> i64 {
         let view = self.view(entry);
-        let places =
-            view.fields.get("place").filter(|_| entry.source != Source::Guest && !is_as_imported(view, "place"));
+        let places = view
+            .fields
+            .get("place")
+            .filter(|_| entry.source != Source::Guest && !entry.is_as_filed && !is_as_imported(view, "place"));
         places.into_iter().flatten().map(|place| place.at).fold(entry.at, i64::max).min(self.now)
     }
 

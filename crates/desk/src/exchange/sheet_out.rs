@@ -19,8 +19,13 @@ use crate::words::term;
 /// The details of a guest that have columns of their own.
 const GUEST_PARTS: [&str; 4] = ["name", "age", "sex", "bed"];
 
+/// Stands for this device's fleet and camp.
+pub fn origin(device: &Device) -> String {
+    format!("{}.{}", fleet_mark(device), device.handle.claims().camp.map(|camp| camp.0.to_string()).unwrap_or_default())
+}
+
 pub async fn rosters(device: &Device, download: &mut Download) -> Outcome<()> {
-    let (now, fleet) = (device.now(), fleet_mark(device));
+    let (now, origin) = (device.now(), origin(device));
     let (mut screen, mut rosters) = (Screen::open(device).await?, device.every(Kind::Roster));
     download.begin_with(headings(GUESTS));
     while let Some(page) = rosters.next_page(|_| true).await? {
@@ -30,7 +35,7 @@ pub async fn rosters(device: &Device, download: &mut Download) -> Outcome<()> {
             if roster.pending.iter().any(|field| field == "place" || *field == guest.id.mark(NOTES)) {
                 download.lacks(Lack::Details, roster.id);
             }
-            download.write(guest_row(roster, &guest.id, &fleet)).await?;
+            download.write(guest_row(roster, &guest.id, &origin)).await?;
         }
         for roster in page.values().filter(|roster| !has_expired(roster, now)) {
             for _ in roster.pending.iter().filter(|field| field.starts_with(GUEST)) {
@@ -59,7 +64,7 @@ pub fn guest_notes(roster: &RecordView, id: &EntryId, details: &Map<String, Valu
     on_one_line(noted.chain(rest.map(|(part, value)| format!("{part}: {}", text(value)))))
 }
 
-fn guest_row(roster: &RecordView, id: &EntryId, fleet: &str) -> String {
+fn guest_row(roster: &RecordView, id: &EntryId, origin: &str) -> String {
     let name = id.guest_field().unwrap_or_default();
     let value = roster.fields[&name].iter().find(|value| !value.removed).map(|value| value.value.clone());
     let value = value.unwrap_or_default();
@@ -76,13 +81,13 @@ fn guest_row(roster: &RecordView, id: &EntryId, fleet: &str) -> String {
     let sources = [name, id.mark(NOTES), id.mark(EDITED)];
     let updates = seen(roster, |field| sources.iter().any(|source| source == field));
     let (id, place) = (id.to_string(), text(&place));
-    let version = Digests::of([&id, &place, &guest, &age, &sex, &bed, &notes]).to_version(&updates, fleet);
+    let version = Digests::of([&id, &place, &guest, &age, &sex, &bed, &notes]).to_version(&updates, origin);
     let version = format!("{version}{ROSTER_UPDATES}{}", roster.version.updates);
     line([place, guest, age, sex, bed, id, notes, disputed, version])
 }
 
 pub async fn supplies(device: &Device, download: &mut Download) -> Outcome<()> {
-    let (now, fleet, mut supplies) = (device.now(), fleet_mark(device), device.every(Kind::Supply));
+    let (now, origin, mut supplies) = (device.now(), origin(device), device.every(Kind::Supply));
     download.begin_with(headings(SUPPLIES));
     while let Some(page) = supplies.next_page(|_| true).await? {
         for supply in page.values() {
@@ -95,7 +100,7 @@ pub async fn supplies(device: &Device, download: &mut Download) -> Outcome<()> {
             let [place, item, quantity, unit, notes] = names.map(|name| on_one_line([field(supply, name)]));
             let updated = rfc_3339(now.saturating_sub_unsigned(supply.age.seconds));
             let updates = seen(supply, |field| field == EDITED);
-            let version = Digests::of([&place, &item, &unit, &quantity, &notes, ""]).to_version(&updates, &fleet);
+            let version = Digests::of([&place, &item, &unit, &quantity, &notes, ""]).to_version(&updates, &origin);
             let cells = [place, item, quantity, unit, updated, supply.id.to_string(), notes, disputed, version];
             download.write(line(cells)).await?;
         }

@@ -51,13 +51,15 @@ struct Supplies<'a> {
     /// The line that has counted each supply: by its id, or in a dry run by its label.
     counted: BTreeMap<String, u64>,
     ancestors: Ancestors,
+    /// Some row has a count that no sheet has had, so this is a new stocktake. Its other counts may equal earlier ones.
+    has_new_count: bool,
     /// A row that goes back can still wait, in case a later one shows which files this one was made from.
     may_wait: bool,
 }
 
 pub async fn import(import: &Import, mut rows: Receiver<Outcome<Row>>) -> Outcome<()> {
     let (by_place, renamed, counted, ancestors) = Default::default();
-    let mut supplies = Supplies { import, by_place, renamed, counted, ancestors, may_wait: true };
+    let mut supplies = Supplies { import, by_place, renamed, counted, ancestors, has_new_count: false, may_wait: true };
     let mut all = import.device.every(Kind::Supply);
     while let Some(view) = all.next().await? {
         let view = import.device.filled_in(view, |field| CELLS[..QUANTITY].contains(&field)).await?;
@@ -111,14 +113,8 @@ fn is_dated_before(row: &Row, other: Option<i64>) -> bool {
     date(row).zip(other).is_some_and(|(date, other)| date + span <= other)
 }
 
-/// Whether a row could be the one that a count came from, before amounts were added to it. An earlier release did not
-/// store its rows, so the number is the only trace that they have left.
-fn could_be_source_of(row: &Row, quantity: i64, count: &ValueView) -> bool {
-    count.counted == Some(quantity) && date(row).is_none_or(|date| date <= count.at)
-}
-
 /// What a row makes of a supply's notes. Of several values, it settles only those that its export showed.
-fn notes(row: &Row, supply: &RecordView, bases: &[Cells]) -> Merged {
+fn notes(row: &Row, supply: &RecordView, history: &History<{ CELLS.len() }>, bases: &[Cells]) -> Merged {
     let flat = |notes: &str| on_one_line([notes.into()]);
     let was_in_file = |notes: &str| bases.iter().any(|it| [digest(notes), digest(&flat(notes))].contains(&it.0[NOTED]));
     let disputed = format!("; {}; ", row.get("disputed"));
@@ -126,7 +122,7 @@ fn notes(row: &Row, supply: &RecordView, bases: &[Cells]) -> Merged {
     let mut present: Vec<_> =
         values.filter(|notes| !notes.is_empty() && !disputed.contains(&format!("; {}; ", flat(notes)))).collect();
     present.dedup();
-    notes::merge(row, &present.join("; "), notes::said(supply, &supply.id.into()), was_in_file)
+    notes::merge(row, &present.join("; "), notes::said(supply, &supply.id.into(), history), was_in_file)
 }
 
 impl Supplies<'_> {
@@ -240,10 +236,10 @@ impl Supplies<'_> {
         if changes_notes && supply.pending.iter().any(|field| field == NOTES) {
             return Err(Problem::invalid(say!("exchange.notes_on_their_way")));
         }
-        let merged = changes_notes.then(|| notes(row, supply, &bases));
+        let merged = notes(row, supply, &history, &bases);
         // A sheet with a blank unit does not say that there is none.
         let unit = Some(row.get("unit")).filter(|unit| is_new(UNIT) && (is_export || !unit.is_empty()));
-        for (name, new) in [("unit", unit), (NOTES, merged.as_ref().map(|merged| &*merged.notes))] {
+        for (name, new) in [("unit", unit), (NOTES, changes_notes.then_some(&*merged.notes))] {
             if let Some(new) = new.filter(|new| label([*new]) != label([&*field(supply, name)])) {
                 edit.set.insert(name.into(), new.into());
             }
@@ -252,7 +248,7 @@ impl Supplies<'_> {
         let goes_back =
             |at: &usize| edit.set.contains_key(CELLS[*at]) && history.earlier(row).any(|it| has_same(it, *at));
         let back: Vec<_> = [UNIT, QUANTITY, NOTED].into_iter().filter(goes_back).collect();
-        if !back.is_empty() && !self.ancestors.have_seen(&history) {
+        if !back.is_empty() && !self.ancestors.have_seen(&history) && (is_export || !self.has_new_count) {
             let values: Vec<_> =
                 back.iter().map(|&at| format!("{}: {}", CELLS[at], field(supply, CELLS[at]))).collect();
             let advice = say!("exchange.supply_goes_back", item = field(supply, "item"), values = values.join(", "));
@@ -260,14 +256,13 @@ impl Supplies<'_> {
         }
         let counts = values_here(supply, "quantity");
         let later = if is_export { Vec::new() } else { self.counts_after(row, supply, &bases) };
-        if history.is_empty() && !is_current && counts.iter().any(|it| could_be_source_of(row, quantity, it)) {
-            return Err(Problem::invalid(say!("exchange.may_be_the_last_count", count = count)));
-        }
         // It may be the same file again, whose author has not seen the other count, or a recount that agrees with it.
         if is_old && is_disputed && !is_export && later.is_empty() {
             return Err(Problem::invalid(say!("exchange.cannot_settle")));
         }
 
+        let is_unprecedented = history.all().all(|other| !has_same(other, QUANTITY));
+        self.has_new_count |= !is_export && is_unprecedented && edit.set.contains_key("quantity");
         let mut kept = Vec::new();
         if edit.set.contains_key("quantity") {
             let is_unknown_to_the_file = |count: &&ValueView| {
@@ -290,11 +285,11 @@ impl Supplies<'_> {
         } else if !is_current {
             self.import.remark(row.line, say!("exchange.counted_before", count = count));
         }
-        if merged.as_ref().is_some_and(|merged| merged.keeps_others) {
+        if changes_notes && merged.keeps_others {
             self.import.remark(row.line, say!("exchange.later_notes_kept"));
         }
         let fate = if edit.set.is_empty() { Fate::AlreadyHere } else { Fate::Changed };
-        edit.set.extend(merged.and_then(|merged| merged.said).map(|said| (SAID.into(), said)));
+        edit.set.extend(merged.said.map(|said| (SAID.into(), said)));
         if !self.import.dry_run && (!is_old || !edit.set.is_empty()) {
             remember(&mut edit, Some(supply), mark, stored(row, cells, &self.import.id, mark, date(row).or(latest)));
             let mut seen = seen(supply, |name| edit.set.contains_key(name));
@@ -311,10 +306,10 @@ impl Supplies<'_> {
         // A record does not say when each amount was added, so the last may be its latest update.
         let changed_at = self.import.device.now().saturating_sub_unsigned(supply.age.seconds);
         let is_later = |count: &&ValueView| {
-            let is_from_a_sheet = count.by.is_none_or(|by| imports.contains(&by))
+            let is_as_imported = (count.counted.is_none() && count.by.is_none_or(|by| imports.contains(&by)))
                 || bases.iter().any(|it| it.0[QUANTITY] == digest(&text(&count.value)));
             let at = if count.counted.is_some() { changed_at } else { count.at };
-            (count.counted.is_some() || !is_from_a_sheet)
+            !is_as_imported
                 && !count.removed
                 && at <= self.import.now.saturating_add(DAY_S)
                 && is_dated_before(row, Some(at))
@@ -332,7 +327,7 @@ impl Supplies<'_> {
         let named = ["place", "item", "unit", NOTES].into_iter().filter(|column| !row.get(column).is_empty());
         let fields = named.map(|column| (column.into(), row.get(column).into()));
         let stored = stored(row, cells, &self.import.id, IMPORTED, date(row));
-        let said = notes::merge(row, "", None, |_| false).said.map(|said| (SAID.into(), said));
+        let said = notes::merge(row, "", Some(Default::default()), |_| false).said.map(|said| (SAID.into(), said));
         let fields = fields.chain([("quantity".into(), quantity.into()), (IMPORTED.into(), stored)]).chain(said);
         let id = match self.import.dry_run {
             true => None,

@@ -482,3 +482,39 @@ fn an_export_has_a_sex_that_was_spelt_out_and_a_check_out_that_is_in_dispute() {
         assert!(!laptop.lists_as_missing("Ana Ruiz") && laptop.kiosk("Ana Ruiz").contains("Ana Ruiz Ask at the desk"));
     }
 }
+
+#[test]
+fn a_respelt_place_at_the_source_does_not_undo_the_importers_news() {
+    for kind in [Kind::Person, Kind::Sighting] {
+        let (here, there) = (Laptop::start(), Laptop::start());
+        let status = if kind == Kind::Person { "missing" } else { "injured" };
+        let entry = here.create(kind, json!({ "name": "Ana Ruiz", "age": 34, "status": status, "place": "Mil road" }));
+        load_file(&there, &export(&here));
+        there.sighting_of(first(&there, "person"), AT_THE_HOSPITAL);
+        next_second();
+        here.edit(entry, json!({ "set": { "place": "Mill road" } }));
+        load_file(&there, &export(&here));
+        assert!(!there.lists_as_missing("Ana Ruiz") && there.kiosk("Ana Ruiz").contains("Alive Hospital"));
+    }
+}
+
+#[test]
+fn news_that_is_written_on_an_older_disk_reaches_an_importer() {
+    let (mut here, there) = (Laptop::start(), Laptop::start());
+    let report = here.report(&[("name", "Ana Ruiz"), ("age", "34")]);
+    here.copy_store(false);
+    here.start_again();
+    here.edit(report, json!({ "set": { "description": "Red coat" } }));
+    next_second();
+    here.edit(report, json!({ "set": { "status": "alive", "place": "Stadium" } }));
+    load_file(&there, &export(&here));
+    here.copy_store(true);
+    here.start_again();
+    here.says(&["--new-session", "search", "Ana"]);
+    next_second();
+    load_file(&there, &export(&here));
+    assert!(there.kiosk("Ana Ruiz").contains("Stadium"));
+    here.edit(report, json!({ "set": { "status": "alive", "place": "Hospital" } }));
+    load_file(&there, &export(&here));
+    assert!(there.kiosk("Ana Ruiz").contains("Hospital"));
+}

@@ -367,3 +367,11 @@ fn the_kiosk_says_when_it_leaves_people_out_and_does_not_count_the_withheld() {
         assert_eq!(laptop.kiosk("Maria Santos").contains("There are more people"), people > 8);
     }
 }
+
+#[test]
+fn a_date_of_birth_from_a_phone_takes_no_protection_away() {
+    let (laptop, phone) = Laptop::with_phone();
+    let report = laptop.create(Kind::Person, json!({ "name": "Ana Ruiz", "status": "missing", "withheld": true }));
+    laptop.takes_edit_from(&phone, report, json!({ "set": { "pfif/born": "1930" } }));
+    assert_hidden(&laptop, "Ana Ruiz", 34);
+}

@@ -518,3 +518,50 @@ fn noting_older_news_does_not_end_the_alert_for_newer() {
     older.send("/decide", &[("same", "yes")]);
     is_offered(&laptop, "There is news for 2 families");
 }
+
+#[test]
+fn either_place_that_came_with_a_status_is_where_she_is_once_it_is_kept() {
+    let laptop = Laptop::start();
+    for (name, kept) in [("Ana Ruiz", "Stadium"), ("Bo Chen", "Library")] {
+        let report = laptop.report(&[("name", name), ("age", "34")]);
+        for place in ["Stadium", "Library"] {
+            laptop.edit(report, json!({ "set": { "status": "alive", "place": place }, "seen": [report] }));
+        }
+        laptop.record(report).send(kept, &[]);
+        assert!(laptop.kiosk(name).contains(&format!("Alive {kept}")));
+    }
+}
+
+#[test]
+fn a_check_out_that_is_kept_in_a_dispute_keeps_the_corrected_name() {
+    let laptop = Laptop::start();
+    let (roster, guest) = check_in(&laptop, "Gym", json!({ "name": "Unknown woman" }));
+    laptop.page(&format!("/rosters/{roster}")).send("/check-out", &[]);
+    laptop.edit(roster, json!({ "set": { "guest/1": { "name": "Helen Brandt" } }, "seen": [roster] }));
+    laptop.record(&guest).send("Checked out", &[]);
+    assert!(laptop.page("/?q=Helen Brandt").text().contains("Checked out Gym"));
+}
+
+#[test]
+fn what_an_earlier_release_wrote_keeps_its_order() {
+    let (laptop, phone) = Laptop::with_phone();
+    // It listed only the later of two statuses in what a sighting follows.
+    let report = laptop.report(&[("name", "Ana Ruiz"), ("age", "34")]);
+    laptop.edit(report, json!({ "set": { "status": "alive" } }));
+    next_second();
+    laptop.edit(report, json!({ "set": { "status": "missing" }, "seen": [] }));
+    until("the phone has both", || phone.values(report, "status").len() == 2);
+    let view: Value = serde_json::from_str(&phone.page(&format!("/v1/records/{report}")).source).unwrap();
+    let mut fields = seen("Ana Ruiz", 34, "alive", "Stadium");
+    fields["follows"] = json!([view["fields"]["status"][1]["by"]]);
+    let answer = phone.create_about(report, fields);
+    until("the answer has arrived", || !laptop.values(answer, "place").is_empty());
+    assert!(!laptop.lists_as_missing("Ana Ruiz"));
+
+    // It did not say which status the writer of a place had seen.
+    let report = laptop.report(&[("name", "Bo Chen"), ("age", "34")]);
+    laptop.edit(report, json!({ "set": { "status": "alive" } }));
+    next_second();
+    laptop.takes_edit_from(&phone, report, json!({ "set": { "place": "Library" } }));
+    assert!(laptop.kiosk("Bo Chen").contains("Alive Library"));
+}
