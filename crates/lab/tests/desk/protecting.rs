@@ -332,7 +332,7 @@ fn a_guest_who_has_left_is_still_a_child() {
     assert!(laptop.kiosk("Ana Ruiz").contains("Ana Ruiz Ask at the desk"));
 
     let roster = laptop.create(Kind::Roster, json!({ "place": "Gym", "guest/1": { "name": "Bo Chen", "age": 15 } }));
-    laptop.edit(sighted(&laptop, "Bo Chen", 19, REFUGE), json!({ "set": { format!("same/{roster}.1"): true } }));
+    laptop.record(sighted(&laptop, "Bo Chen", 19, REFUGE)).judge(format!("{roster}.1"), true);
     laptop.says(&["roster", "check-out", &roster.to_string(), "Bo Chen"]);
     assert!(laptop.kiosk("Bo Chen").contains("Bo Chen Ask at the desk"));
 }
