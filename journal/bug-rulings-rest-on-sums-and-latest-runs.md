@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** A record keeps the sum of its amounts, and only the last 4 runs of each device. The merge guessed from those.
 
-**Fix.** [The log tells the merge](bug-stand-in-counts-beside-its-original.md) whether the original has come. A stocktake that absorbed amounts is written again only if its writer had everything that the record has now, which the held-back write's own list of dependencies shows. One whose amounts came to zero is refused if the record has any amount that its writer had.
+**Fix.** [The log tells the merge](bug-stand-in-counts-beside-its-original.md) whether the original has come. A stocktake that absorbed amounts is written again only if its writer had everything that the record has now, which the held-back write's own list of dependencies shows. [One whose amounts came to zero](bug-ruled-stocktake-with-amounts-that-cancel.md) needed more.
 
 **Cost.** A stocktake that absorbed amounts is also refused, with the advice to count again, if the record has had some other edit that its writer had not seen.
 

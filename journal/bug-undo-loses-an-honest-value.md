@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**How it showed.** An independent random test of the undo, with two stolen phones, ended with an honest value missing where both had unset it, and with one value twice where they had disagreed. Its author also saw, by reading, that an undo which is cut short between two disputed values loses the second.
+**How it showed.** An independent random test of the undo, with two stolen phones, ended with an honest value missing where both had unset it (which an attempt to break the fixes also found), and with one value twice where they had disagreed. Its author also saw, by reading, that an undo which is cut short between two disputed values loses the second.
 
 **Cause.** The undo merged the history without the suspect updates, and patched that for each kind of earlier undo. It did not know that a value which is put back is the same value as its first writing.
 

@@ -131,13 +131,15 @@ fn values<'a>(view: &'a RecordView, field: &str) -> impl Iterator<Item = &'a Val
 }
 
 /// When a value was written. If it has been put back after vandalism, or kept in a dispute, that is when it was first written.
+/// One that was written again goes by its original, which is what other entries name.
 pub fn stamp(view: &RecordView, field: &str, value: &ValueView) -> Option<Stamp> {
     let restored = values(view, &format!("{RESTORED}{field}")).find(|it| it.by == value.by && it.by_shelter);
     let own =
         restored.and_then(|it| Stamp::deserialize(&it.value).ok()).or(Some(Stamp { at: value.at, by: value.by? }))?;
     let kept = values(view, &format!("{KEPT}{field}")).find(|it| it.by == Some(own.by) && DATED.contains(&field));
     let Stamp { at, by } = kept.and_then(|it| Stamp::deserialize(&it.value).ok()).unwrap_or(own);
-    Some(Stamp { at, by: if view.is_create(by) { view.id } else { by } })
+    let original = value.stands_for.filter(|&original| value.by == Some(by) && original != view.id);
+    Some(Stamp { at, by: if view.is_create(by) { view.id } else { original.unwrap_or(by) } })
 }
 
 /// The update that first wrote a value.
@@ -495,5 +497,13 @@ pub mod tests {
             has_expired(&sighting(json!({ EXPIRES: [expiry] })), 1)
         };
         assert!(is_hidden("1-0000000a-2") && !is_hidden("3-0000000c-1"));
+    }
+
+    #[test]
+    fn a_status_that_was_written_again_has_its_originals_label() {
+        let status = json!({ "value": "alive", "by": "2-0000000b-1", "stands_for": "1-0000000a-2", "at": 0 });
+        let view = sighting(json!({ "status": [status] }));
+        let first = first_writer(&view, "status", &view.fields["status"][0]).unwrap();
+        assert_eq!(label(&view, first), "1-0000000a-2");
     }
 }

@@ -128,6 +128,8 @@ pub fn imports_of(view: &RecordView) -> Vec<UpdateId> {
     let keys = view.fields.get(IMPORT_KEY).into_iter().flatten();
     let mut imports: Vec<_> = keys.filter_map(|key| first_writer(view, IMPORT_KEY, key)).chain([view.id]).collect();
     imports.extend(&view.created_again);
+    let keys = view.fields.get(IMPORT_KEY).into_iter().flatten();
+    imports.extend(keys.filter(|key| key.stands_for.is_some()).filter_map(|key| key.by));
     for name in view.fields.keys().filter_map(|name| name.strip_prefix(RESTORED)) {
         for value in view.fields.get(name).into_iter().flatten() {
             let is_imported = first_writer(view, name, value).is_some_and(|by| imports.contains(&by));

@@ -659,3 +659,33 @@ fn a_link_between_records_that_are_written_again_still_holds() {
     assert_eq!(valley.values("s1", "seen", &format!("same/{bo}")), json!([true]));
     assert_eq!((valley.read("s1", "bo").kind, valley.read("s1", "seen").id), (Some(Kind::Person), seen));
 }
+
+#[test]
+fn a_ruling_writes_a_correction_after_what_it_corrects() {
+    let story = "camp north s0 h0 h1 h2 h3
+        camp south s1
+        alone t0
+        wait 1m
+        create s0 ana person name=Ana_Ruiz status=missing
+        wait 1m
+        pass t0 north
+        pass t0 south
+        edit s0 ana place=Mill
+        wait 5s
+        edit FIRST ana status=injured
+        wait 5s
+        edit SECOND ana status=reunited
+        wait 5s
+        move h2 south
+        move h3 south
+        lose s0
+        lose h0
+        lose h1
+        wait 2h";
+    for (first, second) in [("h2", "h3"), ("h3", "h2")] {
+        let mut valley = Played::until(1, &story.replace("FIRST", first).replace("SECOND", second));
+        assert_eq!(valley.held_back("s1").len(), 2);
+        valley.rule_on_all("s1");
+        assert_eq!(valley.values("s1", "ana", "status"), json!(["reunited"]), "{first} wrote first");
+    }
+}

@@ -178,20 +178,24 @@ impl Update {
 
 impl Record {
     /// Refuses to write a stocktake again if this copy has amounts that could pass for those that it absorbed. Equal
-    /// sums do not show that they are the same amounts. `had` says whether the original's writer certainly had an update.
-    pub fn check_amounts_absorbed_by(&self, original: &Update, had: impl Fn(UpdateId) -> bool) -> Result<(), BadWrite> {
+    /// sums do not show that they are the same amounts. `had` says whether the original's writer certainly had an
+    /// update, and `may_have_had` whether it may have had that one or an earlier edit by the same writer.
+    pub fn check_amounts_absorbed_by(
+        &self,
+        original: &Update,
+        had: impl Fn(UpdateId) -> bool,
+        may_have_had: impl Fn(UpdateId) -> bool,
+    ) -> Result<(), BadWrite> {
         let had = |id| [id, self.original(id)].iter().any(|&it| it == original.record() || had(it));
+        let may_have_had = |&id: &UpdateId| may_have_had(id) || may_have_had(self.original(id));
+        let has_only_earlier = self.newest().is_some_and(|mut newest| newest.all(had));
+        let has_only_later = self.last_edits().is_some_and(|edits| !edits.iter().any(may_have_had));
+        // Other records have numbers too, such as ages, but amounts that cancel out are hardly to be found there.
+        let is_supply = self.origin.is_none_or(|origin| origin.kind == Kind::Supply);
         for (name, sum) in Original::of(original).absorbed {
-            let is_sound = match self.fields.get(&name).map_or(0, |field| field.added) {
-                0 => true,
-                // Its amounts came to nothing, so those that are here must all be later ones.
-                _ if sum == 0 => self
-                    .valueless
-                    .as_deref()
-                    .or(self.last_edits())
-                    .is_some_and(|amounts| amounts.iter().all(|&id| id == original.record() || !had(id))),
-                _ => self.newest().is_some_and(|mut newest| newest.all(had)),
-            };
+            let added = self.fields.get(&name).map_or(0, |field| field.added);
+            let is_sound =
+                (added == sum && has_only_earlier) || (sum == 0 && (has_only_later || (added == 0 && !is_supply)));
             if !is_sound {
                 return Err(BadWrite::OtherAmounts(name.into()));
             }
@@ -336,7 +340,7 @@ mod tests {
         let (id, copy) = (UpdateId { seq: 1, ..UpdateId::default() }, merged(before.iter().copied()));
         let (original, _) = draft.into_update(id, Timestamp(0), here[0].target, &copy).unwrap();
         let had = |id| before.iter().any(|update| update.id == id);
-        merged(here.iter().copied()).check_amounts_absorbed_by(&original, had).is_ok()
+        merged(here.iter().copied()).check_amounts_absorbed_by(&original, had, had).is_ok()
     }
 
     #[test]
@@ -348,6 +352,10 @@ mod tests {
 
         let missing = update(3, first.target, hand_out(-10));
         assert!(!may_write_stocktake_again(&[&first, &missing], &[&first]), "it would count an earlier amount again");
+        let noted = Draft { set: [("text".into(), json!("from the depot"))].into(), ..hand_out(10) };
+        let (noted, later) = (update(4, first.target, noted), update(5, first.target, hand_out(-10)));
+        assert!(!may_write_stocktake_again(&[&noted, &missing], &[&noted]), "an amount can come with a value");
+        assert!(!may_write_stocktake_again(&[&first, &missing], &[&first, &later]), "amounts can cancel out here too");
     }
 
     #[test]

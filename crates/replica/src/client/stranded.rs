@@ -32,13 +32,11 @@ impl Replica {
         Stranded { writes: rows.map(|handed| self.describe(handed.write)).collect(), next: numbers.next() }
     }
 
-    /// Creates come first, since one device's edit may be to another's record.
     pub(super) fn list_held_back(&self, from: u64) -> Result<Stranded, Refusal> {
         if self.has_pocket() {
             return Err(Refusal::NotAShelter);
         }
-        let mut ids: Vec<_> = self.held_back_writes().collect();
-        ids.sort_by_key(|&id| (!self.waiting.is_create(id), id.writer.device, id.seq));
+        let ids = self.held_back_in_order();
         let page = ids.iter().skip(from as usize).take(PAGE).filter_map(|&id| self.waiting.load(&*self.disk, id));
         let next = Some(from.saturating_add(PAGE as u64)).filter(|&next| next < ids.len() as u64);
         Ok(Stranded { writes: page.map(|handed| self.describe(handed.write)).collect(), next })
@@ -104,7 +102,13 @@ impl Replica {
                     && id.seq < update.id.seq
                     && (written.has(update.id) || !written.has(id))
             };
-            current.check_amounts_absorbed_by(update, |id| original.seen.updates.has(id) || is_own_and_earlier(id))
+            let (seen, record) = (&original.seen, update.record());
+            let may_have_had = |id: UpdateId| {
+                let before_edits = if id.writer == record.writer { record.seq } else { 0 };
+                let is_own = id.writer == update.id.writer || is_own_and_earlier(id);
+                is_own || !seen.base.is_empty() || seen.updates.get(id.writer) > before_edits
+            };
+            current.check_amounts_absorbed_by(update, |id| seen.updates.has(id) || is_own_and_earlier(id), may_have_had)
         })
     }
 

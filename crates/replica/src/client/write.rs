@@ -1,7 +1,9 @@
 //! Making a write: signed, on this device's disk, and on its way to the hub.
 
 use floodline_api::{Create, Edit, Refusal, VersionView, Written};
-use floodline_record::{About, BadWrite, Draft, Record, RecordId, Target, Update, UpdateId, Version, Writer};
+use floodline_record::{
+    About, BadWrite, Draft, Kind, Original, Record, RecordId, Target, Update, UpdateId, Version, Writer,
+};
 use rand_chacha::rand_core::RngCore;
 
 use super::Seen;
@@ -105,6 +107,11 @@ impl Replica {
             return self.note_record_seen(update.record(), copy);
         }
         self.note_seen(&Vector::default(), Some(update.replaces.iter().copied()));
+        let is_supply = copy.origin.is_some_and(|origin| origin.kind == Kind::Supply);
+        if is_supply && !Original::of(update).absorbed.is_empty() {
+            // A stocktake may have absorbed amounts that cancel out. A ruling on it must be able to tell which.
+            self.note_seen(&Vector::default(), copy.last_edits().map(|edits| edits.iter().copied()));
+        }
     }
 
     /// `answer` is the hub's, about the record that is edited or that a new one is about.

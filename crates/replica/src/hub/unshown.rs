@@ -70,6 +70,27 @@ impl Replica {
         marking.filter_map(|(id, _)| self.waiting.load(&*self.disk, id))
     }
 
+    /// Each after those that it depends on, since a write that is written again can replace only what is there.
+    /// Otherwise creates come first: an edit does not depend on a record that its writer was never shown.
+    pub(crate) fn held_back_in_order(&self) -> Vec<UpdateId> {
+        let mut left: BTreeMap<_, _> = self.held_back_waits().collect();
+        let mut starts: Vec<_> = left.keys().copied().collect();
+        starts.sort_by_key(|&id| (!self.waiting.is_create(id), id.writer.device, id.seq));
+        let (mut ordered, mut path) = (Vec::new(), Vec::new());
+        for start in starts {
+            path.extend(left.remove_entry(&start));
+            while let Some(&(id, wait)) = path.last() {
+                let lasts = wait.seen.updates.lasts().chain(wait.after).chain([id]);
+                let mut earlier = lasts.filter_map(|last| left.range(UpdateId { seq: 0, ..last }..=last).next_back());
+                match earlier.next().map(|(&earlier, _)| earlier) {
+                    Some(earlier) => path.extend(left.remove_entry(&earlier)),
+                    None => ordered.extend(path.pop().map(|(id, _)| id)),
+                }
+            }
+        }
+        ordered
+    }
+
     /// It leaves out the writes that have been written again, since what they said is now shown.
     pub(crate) fn held_back(&self) -> Option<HeldBack> {
         let (mut writes, mut awaited) = (0, BTreeSet::new());

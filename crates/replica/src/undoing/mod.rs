@@ -4,17 +4,19 @@
 //! A record keeps no history, but a shelter's log does. It is read twice: for the device's edits, and then for every
 //! update to the records that they touched.
 
+mod details;
 mod lineage;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{Edit, EntryId, GUEST, RESTORED, Refusal, SAME, Stamp, ValueView, WITHHELD, WITHHELD_AS};
+use floodline_api::{Edit, EntryId, GUEST, LEFT_AS, RESTORED, Refusal, SAME, Stamp, ValueView, WITHHELD, WITHHELD_AS};
 use floodline_record::{
-    AGAIN, Action, DeviceId, Field, Original, Record, RecordId, Slot, Timestamp, Update, UpdateId, Value,
+    AGAIN, Action, Change, DeviceId, Field, Original, Record, RecordId, Slot, Timestamp, Update, UpdateId, Value,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::Value as JsonValue;
 
+use self::details::Details;
 use self::lineage::Lineage;
 use crate::Replica;
 use crate::link::message::Answer;
@@ -65,41 +67,9 @@ struct FieldPlan<'a> {
     sound: Vec<&'a Value>,
 }
 
-/// The values of one guest's field that have details from a thief, by their updates.
-type Tainted = BTreeMap<UpdateId, Taint>;
-
-enum Taint {
-    /// Each such detail, with what it was before, if it was there.
-    Details(BTreeMap<String, Option<JsonValue>>),
-    /// The thief made the guest up, or one of the values is long and not on this device.
-    Unknown,
-}
-
-impl Taint {
-    /// For a thief's value, given the one that it replaced.
-    fn of_thief(new: Option<JsonValue>, replaced: Option<(Option<JsonValue>, Option<&Self>)>) -> Self {
-        let (Some(JsonValue::Object(new)), Some((Some(JsonValue::Object(old)), taint))) = (new, replaced) else {
-            return Self::Unknown;
-        };
-        let changed = new.keys().chain(old.keys()).filter(|&key| new.get(key) != old.get(key));
-        let mut earlier: BTreeMap<_, _> = changed.map(|key| (key.clone(), old.get(key).cloned())).collect();
-        match taint {
-            Some(Self::Unknown) => return Self::Unknown,
-            Some(Self::Details(earliest)) => earlier.extend(earliest.clone()),
-            None => {}
-        }
-        earlier.retain(|key, value| new.get(key) != value.as_ref());
-        Self::Details(earlier)
-    }
-
-    /// What is left of it when an honest edit replaces `old`, whose it is, with `new`.
-    fn copied(&self, old: Option<JsonValue>, new: Option<&JsonValue>) -> Option<Self> {
-        let (Self::Details(earlier), Some(old), Some(new)) = (self, old, new) else { return Some(Self::Unknown) };
-        let mut left = earlier.clone();
-        left.retain(|key, _| old.get(key) == new.get(key));
-        (!left.is_empty()).then_some(Self::Details(left))
-    }
-}
+/// The values of one guest's field that have details from a thief, by their updates. Each has what it would be without
+/// those, if that can be told.
+type Tainted = BTreeMap<UpdateId, Option<JsonValue>>;
 
 impl Undoing {
     /// For the edits that the device itself stamped with that time or later.
@@ -132,8 +102,7 @@ impl Replica {
                     let is_its = writer == search.device && (roll.is_revoked(writer) || is_unreadable());
                     let is_for_it = || update.stands_for().any(|original| original.writer.device == search.device);
                     let is_its = is_its || (roll.is_revoked(search.device) && is_for_it());
-                    let is_its_create = update.origin().is_some() && update.record().writer.device == search.device;
-                    if is_its && !is_its_create && update.at >= search.since {
+                    if is_its && !update.is_create() && update.at >= search.since {
                         search.suspect.insert(update.id);
                         search.histories.entry(update.record()).or_default();
                     }
@@ -149,7 +118,19 @@ impl Replica {
 
     fn plan_undoing(&mut self, id: RecordId, history: &[Update], suspect: &BTreeSet<UpdateId>, undone: &mut Undone) {
         let (record, lineages) = self.replay(history);
-        let put_back = self.putting_back(&record, history, suspect);
+        let mut suspect: BTreeSet<_> =
+            history.iter().map(|update| update.id).filter(|id| suspect.contains(id)).collect();
+        for (copy, is_checked) in self.true_copies(history, &suspect) {
+            suspect.remove(&copy.id);
+            if !is_checked && copy.origin().is_none() {
+                // Only a person can tell whether it is what it claims to be.
+                let stands = |name: &&str| record.fields[*name].values.iter().any(|value| value.by == copy.id);
+                let names = copy.changes.iter().map(|it| &*it.field).filter(|name| !name.starts_with(AGAIN));
+                undone.by_hand.extend(names.filter(stands).map(|name| (id, name.to_owned())));
+                undone.counts.extend(amounts_in(copy).map(|(field, _)| (id, field)));
+            }
+        }
+        let put_back = self.putting_back(&record, history, &suspect);
         let is_thiefs = |by| put_back.contains(&by) || (suspect.contains(&by) && self.is_by_revoked(&record, by));
         let amounts = history.iter().filter(|update| is_thiefs(update.id)).flat_map(amounts_in);
         undone.counts.extend(BTreeSet::from_iter(amounts.map(|(field, _)| (id, field))));
@@ -168,7 +149,9 @@ impl Replica {
                 let is_unreadable = || value.slot != Slot::Removed && self.json_of(field, value).is_none();
                 is_thiefs(lineage.first_writer(value.by)) || (suspect.contains(&value.by) && is_unreadable())
             };
-            let earlier = lineage.to_bring_back(&field.values, is_void, |by| !self.is_by_revoked(&record, by));
+            let mut earlier = lineage.to_bring_back(&field.values, is_void, |by| !self.is_by_revoked(&record, by));
+            let mut originals = BTreeSet::new();
+            earlier.retain(|value| originals.insert(record.original(lineage.first_writer(value.by))));
             // A count that comes back leaves out the thief's amounts since.
             let with_amounts = |value: &Value| {
                 let since = history.iter().rev().take_while(|update| update.id != value.by);
@@ -213,8 +196,16 @@ impl Replica {
 
     fn plan_field(&self, plan: FieldPlan, mut wanted: Vec<Value>, undone: &mut Undone) {
         let FieldPlan { id, name, record, tainted, ref void, ref sound, .. } = plan;
-        let is_tainted = |value: &&&Value| tainted.is_some_and(|tainted| tainted.contains_key(&value.by));
-        wanted.extend(sound.iter().filter(is_tainted).map(|&value| value.clone()));
+        for &value in sound.iter().filter(|value| tainted.is_some_and(|tainted| tainted.contains_key(&value.by))) {
+            if value.slot != Slot::Removed {
+                wanted.push(value.clone());
+                continue;
+            }
+            // The desk notes a guest's details when it checks her out.
+            let note = EntryId::of_field(id, name).mark(LEFT_AS);
+            let is_noted = record.fields.get(&*note).is_some_and(|it| it.values.iter().any(|it| it.by == value.by));
+            undone.by_hand.extend(is_noted.then_some((id, note)));
+        }
         if wanted.is_empty() {
             if void.is_empty() || void.iter().chain(sound).all(|value| value.slot == Slot::Removed) {
                 return;
@@ -250,7 +241,10 @@ impl Replica {
         let (field, mut edit) = (&record.fields[name], Edit { seen: Some(vec![value.by]), ..Edit::default() });
         match value.slot == Slot::Removed && field.count(value).is_none() {
             true => edit.unset.push(name.into()),
-            false => _ = edit.set.insert(name.into(), self.untainted(field, value, tainted)?),
+            false => {
+                let untainted = tainted.and_then(|tainted| tainted.get(&value.by).cloned());
+                edit.set.insert(name.into(), untainted.unwrap_or_else(|| self.json_of(field, value))?);
+            }
         }
         if name.len() <= MAX_DATED_FIELD_BYTES {
             edit.set.insert(format!("{RESTORED}{name}"), self.first_writing(plan, value));
@@ -303,47 +297,56 @@ impl Replica {
         self.edit(id, edit, &Answer::Nothing).map(drop)
     }
 
-    /// A guest is one value, so an honest edit to one detail copies the others, whoever wrote them. Returns the values
-    /// that have a thief's details, for each guest's field.
+    /// For each guest whom a thief has edited, the values that still have the thief's details. A check-out has those of
+    /// the value that it removed.
     fn copied_details(&self, history: &[Update], is_thiefs: impl Fn(UpdateId) -> bool) -> BTreeMap<Box<str>, Tainted> {
-        let (mut record, mut found) = (Record::default(), BTreeMap::<Box<str>, Tainted>::new());
+        let edited = history.iter().filter(|update| is_thiefs(update.id)).flat_map(|update| &update.changes);
+        let guests = edited.map(|change| &change.field).filter(|field| field.starts_with(GUEST));
+        let mut found: BTreeMap<_, BTreeMap<UpdateId, Details>> = guests.map(|name| (name, BTreeMap::new())).collect();
+        let mut record = Record::default();
         for update in history {
-            let guests = update.changes.iter().map(|change| &change.field).filter(|field| field.starts_with(GUEST));
-            let guests = guests.filter(|&field| is_thiefs(update.id) || found.contains_key(field));
-            let before: Vec<_> =
-                guests.map(|name| (name, record.fields.get(name).cloned().unwrap_or_default())).collect();
             record.apply(update);
-            for (name, old) in before {
-                let field = &record.fields[name];
-                let Some(new) = field.values.iter().find(|it| it.by == update.id && it.slot != Slot::Removed) else {
-                    continue;
+            for name in update.changes.iter().map(|change| &change.field) {
+                let (Some(details), Some(field)) = (found.get_mut(name), record.fields.get(name)) else { continue };
+                let Some(value) = field.values.iter().find(|value| value.by == update.id) else { continue };
+                let first = self.stamp_in(&record, update, name).map(|stamp| stamp.by);
+                let has_details = |by: &&UpdateId| details.contains_key(*by);
+                let earlier = update.replaces.iter().chain(&first).find(has_details).map(|by| &details[by]);
+                let new = if value.slot == Slot::Removed {
+                    earlier.cloned().unwrap_or_default()
+                } else {
+                    let json = self.json_of(field, value);
+                    let by = first.unwrap_or(update.id);
+                    Details::after(earlier, by, json.as_ref().and_then(JsonValue::as_object), first.is_some())
                 };
-                let (new, tainted) = (self.json_of(field, new), found.entry(name.clone()).or_default());
-                let replaced = old.values.iter().filter(|it| it.slot != Slot::Removed && !field.values.contains(it));
-                let replaced: Vec<_> = replaced.map(|it| (self.json_of(&old, it), tainted.get(&it.by))).collect();
-                let taint = match is_thiefs(update.id) {
-                    true => Some(Taint::of_thief(new, replaced.into_iter().next())),
-                    false => replaced.into_iter().find_map(|(old, taint)| taint?.copied(old, new.as_ref())),
-                };
-                tainted.extend(taint.map(|taint| (update.id, taint)));
+                details.insert(update.id, new);
             }
         }
-        found
+        let tainted = |details: BTreeMap<UpdateId, Details>| {
+            let tainted = details.into_iter().filter(|(_, details)| details.are_tainted(&is_thiefs));
+            tainted.map(|(by, details)| (by, details.without_thiefs(&is_thiefs))).collect()
+        };
+        found.into_iter().map(|(name, details)| (name.clone(), tainted(details))).collect()
     }
 
-    /// A value with the details that it had from a thief put back. Nothing if it, or those, cannot be read here.
-    fn untainted(&self, field: &Field, value: &Value, tainted: Option<&Tainted>) -> Option<JsonValue> {
-        let mut json = self.json_of(field, value)?;
-        match tainted.and_then(|tainted| tainted.get(&value.by)) {
-            None => {}
-            Some(Taint::Unknown) => return None,
-            Some(Taint::Details(earlier)) => {
-                let details = json.as_object_mut()?;
-                details.retain(|key, _| !earlier.contains_key(key));
-                details.extend(earlier.iter().filter_map(|(key, value)| Some((key.clone(), value.clone()?))));
-            }
-        }
-        Some(json)
+    /// Of the `suspect` updates, those that are a record's create or another device's edit, written again. Undoing one
+    /// would undo its original too. One that differs from an original that is here is forged, and is left out.
+    /// Each comes with whether its original is here.
+    fn true_copies<'a>(&self, history: &'a [Update], suspect: &BTreeSet<UpdateId>) -> Vec<(&'a Update, bool)> {
+        let is_revoked = |id: UpdateId| self.roll.is_revoked(id.writer.device);
+        let stand_ins = history.iter().filter(|it| suspect.contains(&it.id) && it.original() != it.id);
+        let copies = stand_ins.filter(|it| match it.origin() {
+            Some(_) => is_revoked(it.id) || is_revoked(it.original()),
+            None => is_revoked(it.id) && !is_revoked(it.original()),
+        });
+        let checked = copies.filter_map(|copy| {
+            let Some(original) = history.iter().find(|it| it.id == copy.original()) else { return Some((copy, false)) };
+            let mut changes = copy.changes.iter().filter(|change| !change.field.starts_with(AGAIN));
+            let is_copied =
+                |it: &Change| original.changes.iter().any(|old| (&old.field, &old.action) == (&it.field, &it.action));
+            changes.all(is_copied).then_some((copy, true))
+        });
+        checked.collect()
     }
 
     /// The updates that put a suspect value back when another stolen device's edits were undone, and those edits.
@@ -625,5 +628,72 @@ mod tests {
         bed.meet(2, DESK);
         let expiry = &bed.read(DESK, report).unwrap().fields["expires"][0];
         assert_eq!((&expiry.value, expiry.by_shelter), (&json!("2020-01-01"), false));
+    }
+
+    #[test]
+    fn a_childs_age_that_two_thieves_changed_is_put_back_though_staff_have_moved_her_bed() {
+        let guest = |age: u8, bed: u8| json!({"guest/1": {"name": "Lina Haddad", "age": age, "bed": bed}});
+        let mut bed = Testbed::new(&[Shelter, Handheld, Handheld]);
+        let roster = bed.create(DESK, guest(7, 1));
+        for phone in [1, 2] {
+            bed.meet(phone, DESK);
+            bed.edit(phone, roster, json!({"set": guest(36 + phone as u8, 1)}));
+            bed.meet(phone, DESK);
+        }
+        bed.edit(DESK, roster, json!({"set": guest(38, 2)}));
+        assert_eq!([2, 1, 2].map(|phone| undo(&mut bed, phone).edits.len()), [1, 1, 0]);
+        assert_eq!(bed.read(DESK, roster).unwrap().value("guest/1"), Some(&guest(7, 2)["guest/1"]));
+    }
+
+    #[test]
+    fn a_thiefs_details_that_were_noted_at_a_check_out_are_listed() {
+        let guest = |name: &str| json!({"guest/1": {"name": name}});
+        let (mut bed, roster) = vandalised(guest("Lina Haddad"), json!({"set": guest("Zed Nobody")}));
+        let note = EntryId::of_field(roster, "guest/1").mark(LEFT_AS);
+        bed.edit(DESK, roster, json!({"unset": ["guest/1"], "set": {&note: {"names": ["Zed Nobody"]}}}));
+        assert_eq!(undo(&mut bed, PHONE).by_hand, [(roster, note)]);
+    }
+
+    /// A device writes another's update again, without the check that a client's request would get.
+    fn write_again(bed: &mut Testbed, device: usize, record: RecordId, id: UpdateId, status: &str) {
+        let mut set = Original { id, at: Timestamp(0), amounts: Vec::new(), absorbed: Vec::new() }.markers();
+        set.insert(if id == record { "status" } else { "place" }.into(), json!(status));
+        if id == record {
+            floodline_record::add_origin(&mut set, id, floodline_record::Kind::Sighting, None);
+        }
+        bed.devices[device].edit(record, Edit { set, ..Edit::default() }, &Answer::Nothing).unwrap();
+    }
+
+    #[test]
+    fn what_a_revoked_device_wrote_again_for_another_is_not_undone() {
+        let mut bed = Testbed::new(&[Shelter, Shelter, Handheld]);
+        let report = bed.create(2, json!({"status": "missing"}));
+        let edit = bed.edit(2, report, json!({"set": {"place": "Mill"}})).update;
+        write_again(&mut bed, 1, report, report, "missing");
+        write_again(&mut bed, 1, report, edit, "Mill");
+        bed.meet(1, DESK);
+        let undone = undo(&mut bed, 1);
+        assert_eq!((undone.edits.len(), undone.by_hand), (0, vec![(report, "place".to_owned())]));
+
+        bed.meet(2, DESK);
+        let undone = undo(&mut bed, 1);
+        assert!(undone.edits.is_empty() && undone.by_hand.is_empty());
+        let view = bed.read(DESK, report).unwrap();
+        assert_eq!((view.value("status"), view.value("place")), (Some(&json!("missing")), Some(&json!("Mill"))));
+    }
+
+    #[test]
+    fn twins_are_put_back_as_one_value() {
+        let mut bed = Testbed::new(&[Shelter, Handheld, Handheld]);
+        let report = bed.create(2, json!({"status": "missing"}));
+        write_again(&mut bed, DESK, report, report, "missing");
+        [2, PHONE].into_iter().for_each(|phone| bed.meet(phone, DESK));
+        bed.edit(PHONE, report, json!({"set": {"status": "dead"}}));
+        bed.meet(PHONE, DESK);
+        undo(&mut bed, PHONE);
+        assert_eq!(
+            Vec::from_iter(bed.read(DESK, report).unwrap().fields["status"].iter().map(|it| &it.value)),
+            ["missing"]
+        );
     }
 }
