@@ -18,6 +18,9 @@ use crate::{About, Action, BadWrite, Json, Kind, Origin, Record, RecordId, Targe
 pub const AGAIN: &str = "again/";
 /// Set in the marker `again/ID` if the writer's copy gave reason to think that a record may be unable to tell whether it
 /// has the original. A record that cannot tell, and gets no advice, then takes the original to be missing.
+const DOUBTFUL: &str = "doubtful";
+/// What an earlier release wrote in its place. That release did not treat such a stand-in's values as twins of the
+/// original's, and its stored records lack the notes for that, so every replica must go on as it did.
 const UNSURE: &str = "unsure";
 
 /// What the marker of a stand-in for a create says besides.
@@ -96,7 +99,7 @@ pub(crate) fn restate(update: &mut Update, current: &Record) -> Result<(), BadWr
             && current.may_lose_track_of(record, original)
             && let JsonValue::Object(mut marker) = json.parse()
         {
-            marker.insert(UNSURE.into(), true.into());
+            marker.insert(DOUBTFUL.into(), true.into());
             *json = Json::new(&marker.into());
         }
     }
@@ -119,7 +122,14 @@ pub(crate) fn origin_in(marker: &Json, at: Timestamp) -> Option<Origin> {
 
 pub(crate) fn is_unsure(stand_in: &Update) -> bool {
     let mut flags = stand_in.changes.iter().filter(|change| flagged_by(&change.field).is_some());
-    flags.any(|flag| matches!(&flag.action, Action::Set(json) if !json.parse()[UNSURE].is_null()))
+    flags.any(
+        |flag| matches!(&flag.action, Action::Set(json) if !json.parse()[DOUBTFUL].is_null() || stands_apart(json)),
+    )
+}
+
+/// Whether the values of the stand-in with this marker are nobody's twins.
+pub(crate) fn stands_apart(marker: &Json) -> bool {
+    !marker.parse()[UNSURE].is_null()
 }
 
 /// The original, if this is the marker `again/ID` itself.
@@ -308,6 +318,32 @@ mod tests {
         let mut record = merged(&Vec::from_iter((2..=5).map(hand_out_in_run)));
         record.apply(&stand_in(&hand_out_in_run(1), &Record::default()).unwrap().with_advice(false));
         assert_eq!(record.fields["quantity"].added, -50, "the record takes the later runs to follow the original");
+    }
+
+    #[test]
+    #[should_panic(expected = "the record takes the later runs to follow the original")]
+    fn known_bug_with_no_advice_a_stand_in_is_not_counted_after_four_runs_that_do_not_follow_its_original() {
+        let mut record = merged(&Vec::from_iter((2..=5).map(hand_out_in_run)));
+        record.apply(&stand_in(&hand_out_in_run(1), &Record::default()).unwrap());
+        assert_eq!(record.fields["quantity"].added, -50, "the record takes the later runs to follow the original");
+    }
+
+    #[test]
+    fn a_record_that_an_earlier_release_stored_with_an_unsure_stand_in_merges_like_a_fresh_one() {
+        let (edit, status) = (Target::Edit(UpdateId::default()), |text| [("status".into(), json!(text))].into());
+        let original = update(2, edit, Draft { set: status("dead"), ..Draft::default() });
+        let mut again = Draft { set: status("dead"), ..Draft::default() };
+        again.set.insert(format!("{AGAIN}{}", original.id), json!({"at": 0, UNSURE: true}));
+        let again = update(3, edit, again);
+        let correction = Update {
+            replaces: vec![again.id],
+            ..update(4, edit, Draft { set: status("reunited"), ..Draft::default() })
+        };
+
+        let mut stored = merged([&again, &correction]);
+        stored.fields.retain(|name, _| !crate::is_note(name));
+        stored.apply(&original);
+        assert_eq!(stored, merged([&original, &again, &correction]));
     }
 
     #[test]

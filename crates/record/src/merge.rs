@@ -181,13 +181,13 @@ impl Record {
         if update.replaces.is_empty() || update.origin().is_some() {
             return;
         }
-        let own = update.original();
+        let own = update.twin_id();
         for change in update.changes.iter().filter(|change| !matches!(change.action, Action::Add(_))) {
             let Some(field) = self.fields.get(&change.field).filter(|_| !is_marker(&change.field)) else { continue };
             let writes = || field.values.iter().map(|value| value.by);
             let named = writes().filter(|by| update.replaces.contains(by));
-            let originals: BTreeSet<_> = named.map(|by| self.original(by)).filter(|&id| id != own).collect();
-            let replaced: BTreeSet<_> = writes().filter(|&by| originals.contains(&self.original(by))).collect();
+            let twin_ids: BTreeSet<_> = named.map(|by| self.twin_id(by)).filter(|&id| id != own).collect();
+            let replaced: BTreeSet<_> = writes().filter(|&by| twin_ids.contains(&self.twin_id(by))).collect();
             if let Some(field) = self.fields.get_mut(&change.field) {
                 field.values.retain(|value| !replaced.contains(&value.by));
             }

@@ -14,7 +14,7 @@
 use std::collections::BTreeSet;
 use std::ops::Bound;
 
-use crate::again::{AGAIN, flagged_by, is_marker, is_unsure, origin_in, original_in, parse_amount};
+use crate::again::{AGAIN, flagged_by, is_marker, is_unsure, origin_in, original_in, parse_amount, stands_apart};
 use crate::{Action, Change, Field, Json, Origin, Record, RecordId, Slot, Update, UpdateId, Value};
 
 const NOTE: &str = "again\0";
@@ -44,10 +44,21 @@ fn amount_in(marker: &Field) -> Option<(String, i64)> {
 }
 
 impl Update {
-    /// The update that it is a stand-in for, or else itself. Twins have the same.
+    /// The update that it is a stand-in for, or else itself.
     pub fn original(&self) -> UpdateId {
         let mut values = self.changes.iter().filter(|change| !matches!(change.action, Action::Add(_)));
         values.find_map(|change| flagged_by(&change.field)).unwrap_or(self.id)
+    }
+
+    /// The id that its values share with their twins, which is the original's.
+    pub(crate) fn twin_id(&self) -> UpdateId {
+        let original = self.original();
+        let mut flags = self.changes.iter().filter(|change| flagged_by(&change.field) == Some(original));
+        if flags.any(|flag| matches!(&flag.action, Action::Set(json) if stands_apart(json))) {
+            self.id
+        } else {
+            original
+        }
     }
 
     /// A copy of a stand-in that tells a record whether its original has been applied before it. The advice is not
@@ -88,6 +99,14 @@ impl Record {
         own.find_map(|(name, _)| flagged_by(name)).unwrap_or(id)
     }
 
+    /// As `Update::twin_id`, for an update that is in the record.
+    pub(crate) fn twin_id(&self, id: UpdateId) -> UpdateId {
+        let original = self.original(id);
+        let flags = self.fields_under(AGAIN).filter(|(name, _)| original != id && flagged_by(name) == Some(original));
+        let mut own = flags.flat_map(|(_, flag)| &flag.values).filter(|flag| flag.by == id);
+        if own.any(|flag| matches!(&flag.slot, Slot::Short(json) if stands_apart(json))) { id } else { original }
+    }
+
     /// The marker of one of an original's stand-ins, if the record has any.
     fn stand_in_for(&self, original: UpdateId) -> Option<&Value> {
         let mut markers = self.markers_of(original).flat_map(|marker| &marker.values);
@@ -122,7 +141,7 @@ impl Record {
     }
 
     pub(crate) fn merge_with_twins(&mut self, update: &Update, advice: Option<bool>) {
-        let original = update.original();
+        let (original, twin_id) = (update.original(), update.twin_id());
         let affected: BTreeSet<_> = update.stands_for().chain([update.id]).collect();
         self.count_markers(&affected, -1);
         self.unmark_emptied_fields();
@@ -130,12 +149,12 @@ impl Record {
         if original != update.id && self.stand_in_for(original).is_none() {
             self.decide_arrival(update, advice);
         }
-        let fallen: Vec<_> = update.rewritten_fields().filter(|field| self.have_fallen(original, field)).collect();
+        let fallen: Vec<_> = update.rewritten_fields().filter(|field| self.have_fallen(twin_id, field)).collect();
         let is_awaited = self.stand_in_for(update.id).is_some();
         self.merge(update);
-        fallen.into_iter().for_each(|field| self.drop_twins(original, field));
-        if original != update.id {
-            update.rewritten_fields().for_each(|field| self.note(field_note(original, field)));
+        fallen.into_iter().for_each(|field| self.drop_twins(twin_id, field));
+        if twin_id != update.id {
+            update.rewritten_fields().for_each(|field| self.note(field_note(twin_id, field)));
         }
         if is_awaited {
             self.take_in_original(update);
@@ -177,12 +196,12 @@ impl Record {
     fn have_fallen(&self, original: UpdateId, field: &str) -> bool {
         let mut values = self.fields.get(field).into_iter().flat_map(|field| &field.values);
         (self.has_arrived(original) || self.fields.contains_key(&field_note(original, field)))
-            && values.all(|value| self.original(value.by) != original)
+            && values.all(|value| self.twin_id(value.by) != original)
     }
 
     fn drop_twins(&mut self, original: UpdateId, name: &str) {
         let values = self.fields.get(name).into_iter().flat_map(|field| &field.values);
-        let twins: Vec<_> = values.map(|value| value.by).filter(|&by| self.original(by) == original).collect();
+        let twins: Vec<_> = values.map(|value| value.by).filter(|&by| self.twin_id(by) == original).collect();
         if let Some(field) = self.fields.get_mut(name) {
             field.values.retain(|value| !twins.contains(&value.by));
         }
@@ -193,7 +212,7 @@ impl Record {
         self.note_arrival(update.id);
         let prefix = field_note(update.id, "");
         let written: Vec<_> = self.fields_under(&prefix).map(|(note, _)| note[prefix.len()..].to_owned()).collect();
-        let is_stand_in = update.original() != update.id;
+        let is_stand_in = update.twin_id() != update.id;
         for field in written.iter().filter(|&field| is_stand_in || !update.rewrites(field)) {
             self.drop_twins(update.id, field);
         }

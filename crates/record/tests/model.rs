@@ -181,6 +181,8 @@ struct Forgery {
     flags: BTreeSet<usize>,
     amount: Option<(usize, &'static str, i64)>,
     gives_origin: bool,
+    /// Its values are nobody's twins.
+    is_unsure: bool,
     had: u8,
     replaces: u8,
 }
@@ -191,24 +193,27 @@ const CREATE: usize = 3;
 fn any_forgery() -> impl Strategy<Value = Forgery> {
     let amount = prop::option::of((0..5_usize, prop::sample::select(&FIELDS[..]), 1..99_i64));
     let flags = prop::collection::btree_set(0..5_usize, 0..=2);
-    (any_changes(), flags, amount, prop::bool::weighted(0.15), any::<[u8; 2]>()).prop_map(
-        |(changes, flags, amount, gives_origin, [had, replaces])| Forgery {
+    let rarely = prop::array::uniform2(prop::bool::weighted(0.15));
+    (any_changes(), flags, amount, rarely, any::<[u8; 2]>()).prop_map(
+        |(changes, flags, amount, [gives_origin, is_unsure], [had, replaces])| Forgery {
             changes,
             flags,
             amount,
             gives_origin,
+            is_unsure,
             had,
             replaces,
         },
     )
 }
 
-fn forge(history: &mut Vec<Write>, Forgery { changes, flags, amount, gives_origin, had, replaces }: Forgery) {
+fn forge(history: &mut Vec<Write>, forgery: Forgery) {
+    let Forgery { changes, flags, amount, gives_origin, is_unsure, had, replaces } = forgery;
     let (number, past) = (history.len(), closure(history, had));
     let mut actions = BTreeMap::new();
     let mut mark = |name: String, value: Value| actions.insert(name, Action::Set(Json::new(&value)));
     for &flag in &flags {
-        mark(format!("again/{}", id(flag)), json!({}));
+        mark(format!("again/{}", id(flag)), json!({"unsure": is_unsure.then_some(true)}));
     }
     amount.map(|(original, field, add)| mark(format!("again/{}/0", id(original)), json!({"field": field, "add": add})));
     if gives_origin {
@@ -256,17 +261,25 @@ fn check_forged(history: &[Write], had: &[usize], name: &str, field: &Field) {
         "after {had:?}"
     );
 
+    let twin_id = |number: usize| {
+        let is_unsure = |action: &Action| matches!(action, Action::Set(json) if json.parse()["unsure"] == true);
+        if history[number].update.changes.iter().any(|it| is_unsure(&it.action)) {
+            number
+        } else {
+            history[number].original
+        }
+    };
     let has_fallen = |original: usize| {
-        let is_member = |&number: &usize| history[number].original == original && history[number].rewrites(name);
-        let replaces = |(_, it): (_, &Write)| {
+        let is_member = |&number: &usize| twin_id(number) == original && history[number].rewrites(name);
+        let replaces = |(number, it): (_, &Write)| {
             it.rewrites(name)
-                && it.original != original
+                && twin_id(number) != original
                 && it.update.origin().is_none()
                 && it.seen.iter().any(is_member)
         };
         writes().any(replaces) || (had.contains(&original) && !is_member(&original))
     };
-    let standing = writes().filter(|(_, write)| write.rewrites(name) && !has_fallen(write.original));
+    let standing = writes().filter(|&(number, write)| write.rewrites(name) && !has_fallen(twin_id(number)));
     let standing: BTreeSet<_> = standing.map(|(number, _)| id(number)).collect();
     if standing.is_empty() && writes().any(|(_, write)| write.rewrites(name)) {
         assert!(matches!(&field.values[..], [value] if value.slot == Slot::Removed), "{name} after {had:?}");

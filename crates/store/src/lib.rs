@@ -84,10 +84,10 @@ pub enum OpenError {
     #[error("the data folder {} is in use: stop the floodline that is running on it, or name another folder", .0.display())]
     InUse(PathBuf),
     #[error(
-        "the store is in format {found}, and this floodline knows only formats {} and {}: nothing was changed; \
+        "the store is in format {found}, and this floodline knows only formats {} to {}: nothing was changed; \
          run the version of floodline that wrote it, or a later one",
         engine::FORMATS[0],
-        engine::FORMATS[1]
+        engine::FORMATS[2]
     )]
     UnknownFormat { found: u32 },
     #[error("a capacity of {cap} bytes is too small: give the device at least {needed}")]

@@ -20,8 +20,11 @@ fn without_twins(record: &Record, values: Vec<ValueView>) -> Vec<ValueView> {
     let mut kept: Vec<ValueView> = Vec::new();
     for value in values {
         let is_twin = |other: &ValueView| other.value == value.value && original(other) == original(&value);
-        if !kept.iter().any(is_twin) {
-            kept.push(value);
+        match kept.iter().position(is_twin) {
+            // The original does not share the fate of a device that wrote it again.
+            Some(at) if value.by == original(&value) => kept[at] = value,
+            Some(_) => {}
+            None => kept.push(value),
         }
     }
     kept

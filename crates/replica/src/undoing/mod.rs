@@ -201,9 +201,10 @@ impl Replica {
                 wanted.push(value.clone());
                 continue;
             }
-            // The desk notes a guest's details when it checks her out.
+            // The desk notes a guest's details just before it checks her out.
             let note = EntryId::of_field(id, name).mark(LEFT_AS);
-            let is_noted = record.fields.get(&*note).is_some_and(|it| it.values.iter().any(|it| it.by == value.by));
+            let is_corrected = |by| plan.history.iter().rev().take_while(|it| it.id != value.by).any(|it| it.id == by);
+            let is_noted = record.fields.get(&*note).is_some_and(|it| it.values.iter().any(|it| !is_corrected(it.by)));
             undone.by_hand.extend(is_noted.then_some((id, note)));
         }
         if wanted.is_empty() {
@@ -650,8 +651,11 @@ mod tests {
         let guest = |name: &str| json!({"guest/1": {"name": name}});
         let (mut bed, roster) = vandalised(guest("Lina Haddad"), json!({"set": guest("Zed Nobody")}));
         let note = EntryId::of_field(roster, "guest/1").mark(LEFT_AS);
-        bed.edit(DESK, roster, json!({"unset": ["guest/1"], "set": {&note: {"names": ["Zed Nobody"]}}}));
-        assert_eq!(undo(&mut bed, PHONE).by_hand, [(roster, note)]);
+        bed.edit(DESK, roster, json!({"set": {&note: {"names": ["Zed Nobody"]}}}));
+        bed.edit(DESK, roster, json!({"unset": ["guest/1"]}));
+        assert_eq!(undo(&mut bed, PHONE).by_hand, [(roster, note.clone())]);
+        bed.edit(DESK, roster, json!({"set": {&note: {"names": ["Lina Haddad"]}}}));
+        assert!(undo(&mut bed, PHONE).by_hand.is_empty());
     }
 
     /// A device writes another's update again, without the check that a client's request would get.
@@ -680,6 +684,7 @@ mod tests {
         assert!(undone.edits.is_empty() && undone.by_hand.is_empty());
         let view = bed.read(DESK, report).unwrap();
         assert_eq!((view.value("status"), view.value("place")), (Some(&json!("missing")), Some(&json!("Mill"))));
+        assert!(!view.fields["place"][0].revoked, "the original is flagged for its stand-in's writer");
     }
 
     #[test]
