@@ -46,7 +46,7 @@ fn a_folder_of_format_7_keeps_all_its_data_and_becomes_one_that_the_old_program_
         site.run(device, "sighting 'Ife Okoro'");
         assert!(site.finds(device, "Ana Ruiz") && !site.log(device).contains("repaired"));
         site.signal(device, "TERM");
-        assert_eq!(format(), 8);
+        assert_eq!(format(), 9);
     }
 }
 
