@@ -11,6 +11,8 @@ what is gone, and still reach no shelter. That happened in 8 of 400 small random
 4 of 300 stories with passes of under 2,500 bytes. Sending them ahead of the slices would close that, but would make each summary about five times as long on its first crossing. Every short pass would then carry
 fewer sightings, to guard against four losses at once, so we did not.
 
-**Cost.** About 100 bytes a write, in passes that have room to spare.
+**Cost.** Each write's signature and dependencies cross one pass, if it has room to spare. In `gorge --cut-off --seed 1`, the contacts moved 295 MB where they had moved 277, and a flooded update
+cost 34.6 bytes where it had cost 23.2. The times to find were the same.
 
-**Test.** `mended/camp-of-three-drowns-and-its-truck-is-damaged.story` fails without the fix. `open/slice-is-cut-off-from-its-pasts.story` is expected to fail. Both are in `crates/lab/tests/stories`.
+**Test.** `stories/mended/camp-of-three-drowns-and-its-truck-is-damaged.story` fails without the fix.
+`known_bug_writes_stay_on_a_damaged_truck_when_their_camp_drowns_after_full_passes`, in `promises.rs`, is expected to fail. Both are in `crates/lab/tests`.

@@ -169,6 +169,14 @@ fn worlds_with_partial_range_keep_every_promise() {
     assert!(trial.failures.is_empty(), "{}\nseeds: {:?}", trial.verdict, trial.failures);
 }
 
+/// A parked drone's hub hangs; a revoked laptop is heard only through repeaters; and a repeater hangs in a full camp.
+#[test]
+fn devices_behind_a_hung_or_revoked_neighbour_are_reached() {
+    for (seed, harm) in [(128_001_499, None), (128_010_491, None), (128_004_269, Some(hostile::Harm::TwoLosses))] {
+        assert_ends_well(&hostile::world(seed, Draw { patchy: true, harm, ..Draw::default() }), &Simulator);
+    }
+}
+
 #[test]
 fn bursts_on_a_slow_radio_reach_three_disks_in_time() {
     let trial = hostile::trial(0..100, Draw { crowded_radio: true, ..Draw::default() }, || ()).unwrap();
@@ -191,6 +199,37 @@ fn a_burst_on_a_slow_radio_is_in_time_when_devices_also_fail() {
 fn known_bug_a_burst_on_a_slow_radio_is_late_when_the_hub_changes_twice() {
     let draw = Draw { crowded_radio: true, harm: Some(hostile::Harm::Passing), ..Draw::default() };
     assert_ends_well(&hostile::world(21_238, draw), &Simulator);
+}
+
+/// No pass has room for the slices' pasts. Which row the damage takes depends on the seed.
+#[test]
+#[should_panic(expected = "Broken (Arrives)")]
+fn known_bug_writes_stay_on_a_damaged_truck_when_their_camp_drowns_after_full_passes() {
+    for seed in 0..150 {
+        let story = format!(
+            "seed {seed}
+             camp north s0 h0 h1
+             camp south s1 h2 h3
+             camp east s2
+             alone t0
+             wait 1m
+             create s0 long sighting text=~30000
+             repeat 4
+             create h0 a$ sighting name=Ana_Ruiz
+             create t0 b$ sighting name=Mei_Lin
+             create h1 c$ sighting name=Omar_Haddad
+             wait 10s
+             meet t0 north 30s 4KB
+             wait 2m
+             end
+             lose s0
+             lose h0
+             lose h1
+             flip t0 1s
+             heal"
+        );
+        assert_ends_well(&story, &Simulator);
+    }
 }
 
 #[test]

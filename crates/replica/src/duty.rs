@@ -15,7 +15,7 @@ use crate::beacon::Beacon;
 use crate::fault::Fault;
 use crate::hearing::Neighbour;
 use crate::link::message::Bond;
-use crate::link::{LOCAL, Link};
+use crate::link::{LOCAL, Link, PONG_WITHIN};
 use crate::repeater::HUB_ANSWERS_WITHIN;
 use crate::timers::Timer;
 use crate::{Action, Address, LinkId, Millis, Replica};
@@ -78,7 +78,8 @@ impl Replica {
             _ if self.is_read_only => false,
             Bond::Camp => self.duty == Duty::Hub && !role.is_vehicle(),
             Bond::Far | Bond::Handover => self.is_sequencing(),
-            Bond::Aside => self.duty == Duty::Carrier || (self.duty == Duty::Hub && self.beacon().shuns.is_some()),
+            // Any of a hub's members may have told the dialler that its own hub is revoked.
+            Bond::Aside => self.is_sequencing(),
         }
     }
 
@@ -88,16 +89,23 @@ impl Replica {
         let is_centre =
             |link: &Link| link.address.is_none() && link.peer.as_ref().is_some_and(|peer| peer.role.is_vehicle());
         let attended = if role.is_vehicle() { self.links.values().any(is_centre) } else { self.hub.has_members() };
-        let heard = self.hearing.neighbours.values().map(|heard| &heard.beacon);
-        let shuns =
-            heard.filter(|hub| self.roll.is_revoked(hub.device)).min_by_key(|hub| !hub.attended).map(|hub| hub.device);
+        let shuns = self.revoked_in_range().map(|hub| hub.device);
         let short_handed = !role.is_vehicle() && self.is_short_handed();
         Beacon { device, role, camp, fit, attended, shuns, short_handed, linked: self.linked_hubs(), hops: 0 }
     }
 
+    /// The beacon of a revoked device, if any is heard, and if possible of one that has members.
+    pub(crate) fn revoked_in_range(&self) -> Option<&Beacon> {
+        let heard = self.hearing.neighbours.values().map(|heard| &heard.beacon);
+        heard.filter(|hub| self.roll.is_revoked(hub.device)).min_by_key(|hub| !hub.attended)
+    }
+
     fn linked_hubs(&self) -> Vec<DeviceId> {
         let is_vehicle = |device| self.roll.get(device).is_some_and(|claims| claims.role.is_vehicle());
-        let links = self.links.values().filter(|link| link.address.is_some() || link.is_far());
+        // The members of a hub that has hung do not notice while they are idle, unless a vehicle's beacon leaves it out.
+        let is_answering = |id| !(self.me.role.is_vehicle() && self.is_silent(id, PONG_WITHIN));
+        let links = self.links.iter().filter(|&(&id, _)| is_answering(id)).map(|(_, link)| link);
+        let links = links.filter(|link| link.address.is_some() || link.is_far());
         let hubs = links.filter_map(|link| self.expected_peer(link)).filter(|&device| !is_vehicle(device));
         hubs.collect::<BTreeSet<_>>().into_iter().take(MAX_LINKED).collect()
     }

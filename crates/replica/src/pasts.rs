@@ -3,7 +3,7 @@
 //! A slice can be taken only after every place before it. If one of those is lost everywhere, its writes need other
 //! places, and for that they must be as their writers handed them in. So the devices of the camp that sealed a slice
 //! keep the difference, in a small share of their disks, at least until the slice is safe elsewhere. It also goes
-//! to the first vehicle that takes the slice, and on to the camps that this vehicle takes it to.
+//! to the first vehicle that takes the slice. If the slice was on under three disks, that vehicle hands it on.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -11,6 +11,7 @@ use std::sync::Arc;
 use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
 use floodline_record::Update;
+use serde::{Deserialize, Serialize};
 
 use crate::cargo::Parcel;
 use crate::client::Seen;
@@ -33,7 +34,7 @@ const MAX_BYTES: u64 = 4 << 20;
 pub(crate) type Row = Vec<(Proof, Seen)>;
 
 /// When in a contact a row is sent.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Need {
     /// Two losses could block its slice.
     AfterSlices,
@@ -41,12 +42,17 @@ pub(crate) enum Need {
     AfterBodies,
 }
 
-/// The spans that have a row.
-pub(crate) struct Pasts(BTreeSet<Span>);
+pub(crate) struct Pasts {
+    /// The spans that have a row.
+    spans: BTreeSet<Span>,
+    /// Those whose rows came in this run with [`Need::AfterBodies`]. A vehicle does not hand them on.
+    spare: BTreeSet<Span>,
+}
 
 impl Pasts {
     pub fn open(disk: &dyn Disk) -> Self {
-        Self(disk.keys(Table::Pasts, &[]).iter().filter_map(|key| decode(key)).collect())
+        let spans = disk.keys(Table::Pasts, &[]).iter().filter_map(|key| decode(key)).collect();
+        Self { spans, spare: BTreeSet::new() }
     }
 
     /// The rows for one slice's entries.
@@ -61,7 +67,7 @@ impl Pasts {
     pub fn put(&mut self, disk: &mut dyn Disk, span: Span, row: &Row, limit: u64) {
         let row = encode(row);
         let bytes = row.len() as u64;
-        if bytes <= MAX_ROW_BYTES && disk.bytes(Table::Pasts) + bytes <= limit && self.0.insert(span) {
+        if bytes <= MAX_ROW_BYTES && disk.bytes(Table::Pasts) + bytes <= limit && self.spans.insert(span) {
             disk.put(Table::Pasts, &encode(&span), &row);
         }
     }
@@ -72,12 +78,13 @@ impl Pasts {
 
     pub fn remove(&mut self, disk: &mut dyn Disk, span: Span) {
         disk.delete(Table::Pasts, &encode(&span));
-        self.0.remove(&span);
+        self.spans.remove(&span);
+        self.spare.remove(&span);
     }
 
     /// The rows that are wholly inside a slice's span.
     pub fn within(&self, span: Span) -> impl Iterator<Item = Span> + '_ {
-        let starting = self.0.range(Span { last: 0, ..span }..=Span { first: span.last, ..span });
+        let starting = self.spans.range(Span { last: 0, ..span }..=Span { first: span.last, ..span });
         starting.copied().filter(move |row| row.last <= span.last)
     }
 }
@@ -102,7 +109,8 @@ impl Replica {
         let is_scarce = is_first && keepers.filter(|keeper| keeper.confirmed.has(span)).count() < COPIES - 1;
         let need = if self.me.role.is_vehicle() && span.stream.0.device != self.me.device {
             // The camps that a vehicle takes it to may be left with the only copies in their turn.
-            (is_scarce || self.peer(peer).is_some_and(|peer| !peer.role.is_vehicle())).then_some(Need::AfterBodies)
+            let is_next = is_scarce || self.peer(peer).is_some_and(|peer| !peer.role.is_vehicle());
+            (is_next && !self.pasts.spare.contains(&span)).then_some(Need::AfterBodies)
         } else if self.is_on_foot(peer) || is_scarce {
             Some(Need::AfterSlices)
         } else {
@@ -112,7 +120,7 @@ impl Replica {
     }
 
     /// They follow a slice.
-    pub(crate) fn take_pasts(&mut self, span: Span, row: &Row) -> Result<(), Fault> {
+    pub(crate) fn take_pasts(&mut self, from: LinkId, span: Span, row: &Row, need: Need) -> Result<(), Fault> {
         let places = span.last.checked_sub(span.first).filter(|&gap| gap < MAX_ROW_WRITES).map(|gap| gap as usize + 1);
         if places != Some(row.len()) {
             return Err(Fault::Garbled);
@@ -120,6 +128,10 @@ impl Replica {
         if self.log.retains(span) && self.fits(Use::Pasts, encode(row).len() as u64) {
             let limit = self.room_for_pasts();
             self.pasts.put(&mut *self.disk, span, row, limit);
+            let is_from_its_camp = self.peer(from).is_some_and(|peer| !peer.role.is_vehicle());
+            if need == Need::AfterBodies && is_from_its_camp && self.pasts.spans.contains(&span) {
+                self.pasts.spare.insert(span);
+            }
         }
         Ok(())
     }
@@ -134,7 +146,7 @@ impl Replica {
         if self.disk.bytes(Table::Pasts) > self.room_for_pasts() / 2 {
             self.find_sheltered();
             let is_here = |span| self.log.retains(span) || !self.strays.is_empty();
-            let spare = self.pasts.0.iter().copied().filter(|&span| !is_here(span) || self.has_got_out(span));
+            let spare = self.pasts.spans.iter().copied().filter(|&span| !is_here(span) || self.has_got_out(span));
             spare.collect::<Vec<_>>().into_iter().for_each(|span| self.pasts.remove(&mut *self.disk, span));
         }
     }

@@ -8,6 +8,7 @@
 //! - Somebody is linked through it.
 //! - It hears a vehicle or a hub that has no link to its own hub. That one's beacon says so once it has, which stops
 //!   the other members from starting.
+//! - It hears a revoked hub that its own does not, whose members have to be told.
 //! - Its camp is too small to put a write on three disks.
 //! - It hears a member of a hub that has no link to its own. Every member announces its [`Membership`] for that purpose.
 //! - It has just joined, or has long been quiet.
@@ -73,8 +74,10 @@ impl Replica {
     }
 
     pub(crate) fn repeated_beacon(&self) -> Option<Beacon> {
-        let is_needed = |hub: &&Beacon| hub.short_handed || self.now < self.repeating.until || self.has_pipes();
-        self.repeatable().filter(is_needed).map(|hub| Beacon { hops: hub.hops + 1, ..hub.clone() })
+        let hub = self.repeatable()?;
+        let shuns = self.revoked_in_range().filter(|it| it.attended).map(|it| it.device).or(hub.shuns);
+        let is_needed = hub.short_handed || shuns != hub.shuns || self.now < self.repeating.until || self.has_pipes();
+        is_needed.then(|| Beacon { hops: hub.hops + 1, shuns, ..hub.clone() })
     }
 
     pub(crate) fn is_repeating(&self) -> bool {

@@ -71,6 +71,8 @@ const FULL: (u64, u64) = (27, 30);
 /// With no more than this set aside, a device whose files take half of its capacity is not full. The store keeps an
 /// eighth of that capacity for itself.
 const MOST_WITHHELD: u64 = 10;
+/// The most of a handheld's disk that parcels on their way from one vehicle to another can claim.
+const PASSING_THROUGH: u64 = 5;
 /// What a small device could get again, in the order in which it is given up: the most of the disk that each
 /// may take, and the least that it is squeezed to. Slices go last, because a vehicle that lacks one which this
 /// device has dropped can be given nothing that came after it, not even the camp's own news.
@@ -166,9 +168,18 @@ impl Replica {
             }
             // Without a lot's empty parcel, no receipt can be given for its updates that have no body.
             _ if bytes <= EMPTY_PARCEL_BYTES => self.has_room(Use::Notice, bytes),
+            Urgency::Spread if self.can_pass_through(bytes + expected) => true,
             Urgency::Spare | Urgency::Spread => self.has_room(Use::Spare, bytes + expected),
             _ => self.has_room(Use::Carry, bytes + expected),
         }
+    }
+
+    /// A busy handheld hub never has room for spare copies, and may be the only way from one route to another.
+    fn can_pass_through(&self, bytes: u64) -> bool {
+        let passing = self.hold.parcels.values().filter(|manifest| manifest.is_passing_through(self.now));
+        self.me.role == Role::Handheld
+            && self.disk.room() >= self.share(FULL.0) + self.promised() + self.index.owed_bytes() + bytes
+            && passing.map(|manifest| u64::from(manifest.bytes)).sum::<u64>() + bytes <= self.share(PASSING_THROUGH)
     }
 
     /// Whether there is room for what is only nice to have.
@@ -274,7 +285,8 @@ impl Replica {
         let unneeded = |lot: &Lot| {
             let is_read = self.keeper && !self.log.floor().has(lot.span);
             let useful = if role.is_vehicle() { self.hold.parcels[lot].spreads(*lot) } else { is_read };
-            (low || !useful) && {
+            let must_stay = self.hold.parcels[lot].is_passing_through(self.now) && !self.is_full();
+            !must_stay && (low || !useful) && {
                 let holders = self.holders_of(*lot);
                 holders.relieve(role) && (holders.is_spread() || (low && !role.is_vehicle()))
             }

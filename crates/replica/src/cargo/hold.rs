@@ -18,6 +18,7 @@ use crate::rows::{Rows, decode, encode};
 use crate::vector::{Place, Span, Stream};
 
 const SETBACKS: &[u8] = b"setbacks";
+const CARRIER_COMES_WITHIN: Millis = Millis::hours(48);
 
 /// How a parcel came to be here.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,9 +50,17 @@ pub(crate) struct Manifest {
     /// It has been found to be lasting since the last setback, which saves finding that again.
     #[serde(skip)]
     pub is_lasting: bool,
+    /// A handheld hub took it in this run for shelters further on, and no vehicle has taken it from here yet.
+    #[serde(skip)]
+    pub awaits_a_carrier: bool,
 }
 
 impl Manifest {
+    /// Whether it should stay for the next vehicle, even though it is safe elsewhere and room is short.
+    pub fn is_passing_through(&self, now: Millis) -> bool {
+        self.awaits_a_carrier && now - self.arrived < CARRIER_COMES_WITHIN
+    }
+
     pub fn age(&self, now: Millis) -> u8 {
         self.age.saturating_add(((now - self.arrived).0 / Millis::hours(1).0).try_into().unwrap_or(u8::MAX))
     }
@@ -174,6 +183,7 @@ impl Hold {
             best_carrier: 0.0,
             setbacks: self.setbacks,
             is_lasting: false,
+            awaits_a_carrier: false,
         };
         disk.put(Table::Parcels, &encode(&lot), bytes);
         disk.save(Table::Manifest, &encode(&lot), &manifest);

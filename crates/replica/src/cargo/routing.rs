@@ -61,10 +61,12 @@ impl Replica {
         };
         // A drone may have let go before a truck lost its copy, and be destroyed before it can say so.
         let firms_up = peer.role >= Role::Truck && self.roll.has_few_shelters();
+        let bridged = self.sites_beyond(peer, &own_reach);
         let mut census = None::<Census>;
         for (&lot, manifest) in self.hold.parcels.iter().filter(|&(&lot, manifest)| is_open(lot, manifest)) {
             let known_lasting = lot.lane == Lane::Remains || (manifest.is_lasting && !firms_up);
-            let spreads = manifest.spreads(lot) && peer.role != Role::Handheld;
+            let spreads =
+                manifest.spreads(lot) && (peer.role != Role::Handheld || self.is_due_at(&bridged, lot, manifest));
             if (known_lasting && !spreads) || theirs.is_some_and(|theirs| theirs.covers(lot)) {
                 continue;
             }
@@ -97,6 +99,18 @@ impl Replica {
         }
         offers.sort_by_key(|offer| (offer.rank(), Reverse(offer.age)));
         offers
+    }
+
+    /// The sites that a handheld hub is better placed to reach than this device is. Two routes may meet only in its camp.
+    fn sites_beyond(&self, peer: &Peer, own_reach: &Reach) -> BTreeSet<Site> {
+        let is_bridge = peer.role == Role::Handheld && peer.bond == Bond::Far;
+        let nearer = peer.reach.iter().filter(|&(camp, score)| is_bridge && score > own_reach.to(camp));
+        nearer.map(|(camp, _)| Site::Camp(camp)).filter(|site| self.roll.shelter_sites().contains(site)).collect()
+    }
+
+    /// Whether a parcel that is meant for every shelter has had time to reach those sites, and has not reached them all.
+    fn is_due_at(&self, sites: &BTreeSet<Site>, lot: Lot, manifest: &Manifest) -> bool {
+        !sites.is_empty() && self.now - manifest.arrived >= RESTLESS && !sites.is_subset(&self.holders_of(lot).sites())
     }
 
     fn case<'a>(&'a self, lot: Lot, manifest: &'a Manifest, pledgers: impl Iterator<Item = DeviceId>) -> Case<'a> {
@@ -164,12 +178,19 @@ impl Replica {
         // A handheld stays in its camp unless its score says otherwise, and has little room to waste.
         let travels = peer.role.is_vehicle() || worth > own_worth;
         if !travels && !matches!(self.policy, Policy::Flood | Policy::Random) {
-            return None;
+            // A vehicle with the better score may have no room in its passes. Another route may go on from this camp.
+            let is_stuck = self.me.role.is_vehicle() && !homeless && self.now - manifest.arrived >= PATIENCE;
+            let is_untried = peer.bond == Bond::Far && worth > 0.0 && !manifest.handed_to.contains(&peer.device);
+            return (is_stuck && is_untried).then_some(Urgency::Spread);
         }
         // It may have been lasting, heard of or not, and then no carrier that had it has it now.
         let fallen = self.hold.is_set_back(manifest) && worth > 0.0;
-        let impatient = fallen || self.now - manifest.moved >= if worth > 0.0 { RESTLESS } else { PATIENCE };
-        let first = native && !handed_to().any(|&device| self.may_carry(device));
+        // Its receipts do not cover the parcel, so a vehicle that once took it has lost its disk, or will decline.
+        let has_lost_it =
+            peer.role.is_vehicle() && manifest.handed_to.contains(&peer.device) && !case.holders.is_spread();
+        let impatient =
+            fallen || has_lost_it || self.now - manifest.moved >= if worth > 0.0 { RESTLESS } else { PATIENCE };
+        let first = native && (has_lost_it || !handed_to().any(|&device| self.may_carry(device)));
         let chosen = match self.policy {
             Policy::Flood => true,
             Policy::Random => crate::rows::fingerprint(&(luck, case.lot))[0] < 128,
@@ -216,6 +237,7 @@ impl Replica {
 
     /// A peer has confirmed a copy.
     pub(crate) fn note_handed(&mut self, id: LinkId, lot: Lot) {
+        self.hold.parcels.entry(lot).and_modify(|manifest| manifest.awaits_a_carrier = false);
         let (Some(peer), Some(manifest)) = (self.peer(id), self.hold.parcels.get(&lot)) else { return };
         if peer.bond != Bond::Camp && lot.lane != Lane::Remains && !manifest.is_lasting {
             let (device, worth): (DeviceId, _) =

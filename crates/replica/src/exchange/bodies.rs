@@ -395,6 +395,9 @@ impl Replica {
             };
             self.hold.stow(&mut *self.disk, lot, bytes, &bodies, provenance, self.now);
             self.hold.note_age(&mut *self.disk, lot, offer.age);
+            if offer.urgency == Urgency::Spread && self.me.role == Role::Handheld {
+                self.hold.parcels.entry(lot).and_modify(|manifest| manifest.awaits_a_carrier = true);
+            }
             // A writer may be waiting for this receipt, and the carrier may leave at any moment.
             let delay = if offer.urgency == Urgency::Custody { Millis(0) } else { Millis::seconds(4) };
             self.timers.set(Timer::PublishHoldings, self.now + delay);

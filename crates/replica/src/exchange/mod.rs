@@ -29,7 +29,7 @@ use crate::link::Shared;
 use crate::link::message::{Bond, Message, Trade, Urgency};
 use crate::log::{Handed, Verifying};
 use crate::member::{Outbox, STUCK_AFTER};
-use crate::pasts::Pasts;
+use crate::pasts::{Need, Pasts};
 use crate::timers::Timer;
 use crate::vector::{Place, Span, Stream, Vector};
 use crate::{LinkId, Millis, Replica};
@@ -133,8 +133,9 @@ impl Exchange {
         !self.pasts_due.is_empty() || (!self.pasts_spare.is_empty() && self.loading.is_through())
     }
 
-    fn take_due_pasts(&mut self) -> Option<Span> {
-        self.pasts_due.pop_front().or_else(|| self.pasts_spare.pop_front_if(|_| self.loading.is_through()))
+    fn take_due_pasts(&mut self) -> Option<(Span, Need)> {
+        let due = self.pasts_due.pop_front().map(|span| (span, Need::AfterSlices));
+        due.or_else(|| Some((self.pasts_spare.pop_front_if(|_| self.loading.is_through())?, Need::AfterBodies)))
     }
 
     fn has_leftovers_due(&self) -> bool {
@@ -303,7 +304,7 @@ impl Replica {
             Trade::Hold(handed) => self.stand_in(id, *handed)?,
             Trade::Held(write, took) => self.note_held(id, write, took),
             Trade::Hush => self.take_hush(id),
-            Trade::Pasts(span, row) => self.take_pasts(span, &row)?,
+            Trade::Pasts(span, row, need) => self.take_pasts(id, span, &row, need)?,
             Trade::Blocked(writes) => self.answer_blocked(id, writes),
             Trade::Lacking(writes) => exchange.unblocking.take_want(writes),
             Trade::Bare(handed) => self.place_bare(*handed)?,
@@ -411,7 +412,7 @@ impl Replica {
     fn next_pasts(&mut self, id: LinkId) -> Option<Message> {
         let exchange = self.exchanges.get_mut(&id)?;
         std::iter::from_fn(|| exchange.take_due_pasts())
-            .find_map(|span| Some(Trade::Pasts(span, Pasts::load(&*self.disk, span)?).into()))
+            .find_map(|(span, need)| Some(Trade::Pasts(span, Pasts::load(&*self.disk, span)?, need).into()))
     }
 
     /// No poll need follow the last of a backlog, since a peer that has no room confirms nothing.

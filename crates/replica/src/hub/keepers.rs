@@ -8,7 +8,7 @@ use floodline_record::DeviceId;
 use super::Member;
 use crate::custody::COPIES;
 use crate::exchange::Exchange;
-use crate::link::message::ToMember;
+use crate::link::message::{Bond, ToMember};
 use crate::link::{Link, PONG_WITHIN, Shared};
 use crate::room::Room;
 use crate::timers::Timer;
@@ -85,6 +85,9 @@ impl Replica {
         if has_stalled {
             self.call_the_roll();
         }
+        if self.me.role.is_vehicle() && !self.hub.shortfall.is_empty() {
+            self.check_on_camps();
+        }
         self.review_shortfall();
         if behind || !self.hub.shortfall.is_empty() {
             self.muster_soon();
@@ -103,6 +106,13 @@ impl Replica {
         self.timers.set(Timer::RollCall, self.now + PONG_WITHIN);
     }
 
+    /// A vehicle has no members, so its own fresh writes rest on the hubs that it is linked to.
+    fn check_on_camps(&mut self) {
+        let hubs = self.exchanges.iter().filter(|(_, exchange)| exchange.bond == Bond::Far).map(|(&id, _)| id);
+        hubs.collect::<Vec<_>>().into_iter().for_each(|id| self.ping(id));
+        self.timers.set(Timer::RollCall, self.now + PONG_WITHIN);
+    }
+
     /// The members that are running have had time to answer.
     pub(crate) fn end_roll_call(&mut self) {
         if self.hub.keepers.iter().any(|&id| self.is_silent(id, PONG_WITHIN)) {
@@ -112,15 +122,19 @@ impl Replica {
         self.reconsider();
     }
 
-    /// Whether this hub has too few running members to put a write on three disks.
+    /// Whether this hub has too few running members to put a write on three disks. Full ones do not count while one
+    /// with room may only be behind a repeater that has hung, and in need of another.
     pub(crate) fn is_short_handed(&self) -> bool {
-        let is_running = |&(id, _): &(LinkId, _)| !self.is_silent(id, PONG_WITHIN);
-        self.hub.neighbours().filter(is_running).nth(COPIES - 2).is_none()
+        let is_silent = |id| self.is_silent(id, PONG_WITHIN);
+        let is_cut_off = |id| is_silent(id) && self.links.get(&id).is_some_and(Link::is_relayed);
+        let misses_room = self.hub.neighbours().any(|(id, member)| !member.is_full() && is_cut_off(id));
+        let counts = |&(id, member): &(LinkId, &Member)| !is_silent(id) && !(misses_room && member.is_full());
+        self.hub.neighbours().filter(counts).nth(COPIES - 2).is_none()
     }
 
-    /// A member that had not answered has spoken, and may be of more use than those that were chosen meanwhile.
-    pub(crate) fn note_member_awake(&mut self, id: LinkId) {
-        if self.hub.has_member(id) {
+    /// A peer that had not answered has spoken. A member may be of more use than those that were chosen meanwhile.
+    pub(crate) fn note_peer_awake(&mut self, id: LinkId) {
+        if self.hub.has_member(id) || self.me.role.is_vehicle() {
             self.timers.set(Timer::RollCall, self.now);
         }
     }

@@ -267,6 +267,7 @@ impl Replica {
                     self.hub.shortfall.note_room(member.device);
                 }
                 self.timers.set(Timer::Appoint, self.now);
+                self.reconsider();
             }
         }
         Ok(())

@@ -99,7 +99,7 @@ impl Replica {
             self.send(id, Message::Pong);
         }
         if was_silent {
-            self.note_member_awake(id);
+            self.note_peer_awake(id);
         }
     }
 }

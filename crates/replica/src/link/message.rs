@@ -146,7 +146,7 @@ pub(crate) enum Trade {
     /// Send no bulk for a while. Fresh writes need the radio.
     Hush,
     /// What a slice that I have sent you leaves out.
-    Pasts(Span, pasts::Row),
+    Pasts(Span, pasts::Row, pasts::Need),
     /// These writes are in slices that nobody can take.
     Blocked(Vec<UpdateId>),
     /// Of those, send me these whole.
