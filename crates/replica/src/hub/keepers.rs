@@ -128,7 +128,7 @@ impl Replica {
         let is_silent = |id| self.is_silent(id, PONG_WITHIN);
         let is_cut_off = |id| is_silent(id) && self.links.get(&id).is_some_and(Link::is_relayed);
         let misses_room = self.hub.neighbours().any(|(id, member)| !member.is_full() && is_cut_off(id));
-        let counts = |&(id, member): &(LinkId, &Member)| !is_silent(id) && !(misses_room && member.is_full());
+        let counts = |&(id, member): &(LinkId, &Member)| !(is_silent(id) || (misses_room && member.is_full()));
         self.hub.neighbours().filter(counts).nth(COPIES - 2).is_none()
     }
 
