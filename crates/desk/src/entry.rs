@@ -24,6 +24,8 @@ pub const EXPIRES: &str = "expires";
 pub const SOURCE_DATE: &str = "source_date";
 /// Written with a status: the labels of the accounts that its writer had been shown, and that it is later than.
 pub const FOLLOWS: &str = "follows";
+/// In `FOLLOWS`, it says that the list has every concurrent status that was shown. An earlier release listed one for each entry.
+pub const EVERY_STATUS: &str = "*";
 /// Written with a place: the label of the status that its writer had been shown.
 pub const PLACE_FOLLOWS: &str = "follows/place";
 /// Followed by `status` or `place`. Written when a dispute is settled: the `Stamp` of the value that was kept.
@@ -131,13 +133,15 @@ fn values<'a>(view: &'a RecordView, field: &str) -> impl Iterator<Item = &'a Val
 }
 
 /// When a value was written. If it has been put back after vandalism, or kept in a dispute, that is when it was first written.
+/// One that was written again goes by its original, which is what other entries name.
 pub fn stamp(view: &RecordView, field: &str, value: &ValueView) -> Option<Stamp> {
     let restored = values(view, &format!("{RESTORED}{field}")).find(|it| it.by == value.by && it.by_shelter);
     let own =
         restored.and_then(|it| Stamp::deserialize(&it.value).ok()).or(Some(Stamp { at: value.at, by: value.by? }))?;
     let kept = values(view, &format!("{KEPT}{field}")).find(|it| it.by == Some(own.by) && DATED.contains(&field));
     let Stamp { at, by } = kept.and_then(|it| Stamp::deserialize(&it.value).ok()).unwrap_or(own);
-    Some(Stamp { at, by: if view.is_create(by) { view.id } else { by } })
+    let original = value.stands_for.filter(|&original| value.by == Some(by) && original != view.id);
+    Some(Stamp { at, by: if view.is_create(by) { view.id } else { original.unwrap_or(by) } })
 }
 
 /// The update that first wrote a value.
@@ -311,15 +315,18 @@ impl Entry {
             true => Age::Unclear,
             false => Age::of(values(view, "age").map(|value| &value.value)),
         };
+        let mut is_from_a_birth_date = false;
         if self.ages == Age::Unknown {
             // An earlier release kept a date of birth only among the fields that it had no use for.
             let born = view.value(BORN).or_else(|| view.value(FOREIGN_REST)?.get("date_of_birth"));
             self.ages = Age::born(&born.map(text).unwrap_or_default(), now);
+            is_from_a_birth_date = born.is_some();
         }
         self.sex = undisputed(texts("sex").map(sex));
         self.revoked |= view.revoked;
         self.disputed |= ["name", "status", "age", "sex"].iter().any(|field| is_disputed(view, field));
-        self.has_trusted_traits = is_trusted(view, "age") && is_trusted(view, "sex");
+        // A handheld may have written the date, or removed the age that stood before it.
+        self.has_trusted_traits = is_trusted(view, "age") && is_trusted(view, "sex") && !is_from_a_birth_date;
 
         let stamps = |field| values(view, field).filter_map(move |value| stamp(view, field, value));
         let original = view.fields.values().flatten().find(|value| value.by.is_some_and(|by| view.is_create(by)));
@@ -340,14 +347,16 @@ impl Entry {
         };
         self.is_as_filed = is_filed && self.status() == "missing";
 
-        // A place is where the person now is only if its writer had seen this status.
+        // A place is where the person now is only if its writer had seen this status. An earlier release did not say
+        // what its writers saw, so beside its statuses there are only the clocks to go by.
+        let clock_error = if self.lists_every_status() { CLOCKS_AGREE_WITHIN_S } else { 0 };
         let is_stale = |place: Stamp| match written_by(view, PLACE_FOLLOWS, place.by).next() {
             // An imported person's place is their home.
             _ if self.imported.is_some() && imports_of(view).contains(&place.by) => true,
-            _ if place.by == by => false,
-            Some(followed) => followed.value[0] != *self.label,
+            _ if stamps("status").any(|status| status.by == place.by) => false,
+            Some(followed) => self.labels().all(|label| followed.value[0] != *label),
             None if place.by.writer.device == by.writer.device => place.by.seq < by.seq,
-            None => place.by == view.id || place.at <= at.saturating_add(CLOCKS_AGREE_WITHIN_S),
+            None => place.by == view.id || place.at <= at.saturating_add(clock_error),
         };
         self.place_is_stale =
             self.source == Source::Report && self.status() != "missing" && stamps("place").any(is_stale);
@@ -399,6 +408,10 @@ impl Entry {
     pub fn labels(&self) -> impl Iterator<Item = String> {
         let check_out = self.left.map(|left| left.by.to_string());
         [self.label.clone()].into_iter().chain(self.other_labels.clone()).chain(check_out)
+    }
+
+    pub fn lists_every_status(&self) -> bool {
+        self.follows.iter().any(|label| label == EVERY_STATUS)
     }
 
     /// Stands for what it says has become of its person, for comparing with what it or another said.
@@ -495,5 +508,13 @@ pub mod tests {
             has_expired(&sighting(json!({ EXPIRES: [expiry] })), 1)
         };
         assert!(is_hidden("1-0000000a-2") && !is_hidden("3-0000000c-1"));
+    }
+
+    #[test]
+    fn a_status_that_was_written_again_has_its_originals_label() {
+        let status = json!({ "value": "alive", "by": "2-0000000b-1", "stands_for": "1-0000000a-2", "at": 0 });
+        let view = sighting(json!({ "status": [status] }));
+        let first = first_writer(&view, "status", &view.fields["status"][0]).unwrap();
+        assert_eq!(label(&view, first), "1-0000000a-2");
     }
 }

@@ -332,7 +332,7 @@ fn a_guest_who_has_left_is_still_a_child() {
     assert!(laptop.kiosk("Ana Ruiz").contains("Ana Ruiz Ask at the desk"));
 
     let roster = laptop.create(Kind::Roster, json!({ "place": "Gym", "guest/1": { "name": "Bo Chen", "age": 15 } }));
-    laptop.edit(sighted(&laptop, "Bo Chen", 19, REFUGE), json!({ "set": { format!("same/{roster}.1"): true } }));
+    laptop.record(sighted(&laptop, "Bo Chen", 19, REFUGE)).judge(format!("{roster}.1"), true);
     laptop.says(&["roster", "check-out", &roster.to_string(), "Bo Chen"]);
     assert!(laptop.kiosk("Bo Chen").contains("Bo Chen Ask at the desk"));
 }
@@ -366,4 +366,12 @@ fn the_kiosk_says_when_it_leaves_people_out_and_does_not_count_the_withheld() {
         sighted(&laptop, "Maria Santos", 30, "Gym");
         assert_eq!(laptop.kiosk("Maria Santos").contains("There are more people"), people > 8);
     }
+}
+
+#[test]
+fn a_date_of_birth_from_a_phone_takes_no_protection_away() {
+    let (laptop, phone) = Laptop::with_phone();
+    let report = laptop.create(Kind::Person, json!({ "name": "Ana Ruiz", "status": "missing", "withheld": true }));
+    laptop.takes_edit_from(&phone, report, json!({ "set": { "pfif/born": "1930" } }));
+    assert_hidden(&laptop, "Ana Ruiz", 34);
 }
