@@ -7,11 +7,14 @@ Status: open, tried
 **Cause.** A device lets go only when three of a firmer role hold a write, so that no two devices count on each other. With two shelters and no truck, the drone's copy was the third for ever.
 
 **Fix.** In such a fleet, a vehicle that is over 60% full leaves out of its notices any parcel that three others have pledged, and handhelds pledge their parcels at once when they hear that it is that full.
-A pledged copy is let go only on the word of notices, so none rests on the drone's, and the drone can drop the parcel after delivery (`cargo/transit.rs`).
+A pledged copy is let go only on the word of notices, so none rests on the drone's, and the drone can drop the parcel after delivery (`cargo/transit.rs`). The custody model explores that rule too.
 
 The drone must still pledge what has no three other holders when it takes it, or that write would not be called custodied. So a camp of one or two devices can still fill it,
 as can passes that end before the keepers' pledges have crossed. A drone that was full before the upgrade stays full.
 
+An independent test of the fix found that one large load can also fill a vehicle before the camp has heard that it is short of room. We had the vehicle publish its anchor with the parcel that takes it over 60%, and the phones pledge
+on hearing that. This mended the story below. But hostile world 90078516 then [left writes saved](bug-writes-on-three-disks-stay-saved.md), which we did not trace in time, so that change is not in.
+
 **Cost.** Handhelds keep the third copies that the drone would have taken over between 60% and 76% of its disk. Its receipts come 3 seconds later.
 
-**Test.** `mended/drone-fills-for-good.story` fails without the fix. `open/drone-fills-with-the-writes-of-a-camp-of-two.story` is expected to fail. Both are in `crates/lab/tests/stories`.
+**Test.** `mended/drone-fills-for-good.story` fails without the fix. `open/drone-fills-with-the-writes-of-a-camp-of-two.story` and `open/one-load-takes-a-drone-from-half-full-to-full.story` are expected to fail. All are in `crates/lab/tests/stories`.

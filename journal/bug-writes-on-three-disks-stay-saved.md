@@ -7,8 +7,9 @@ Status: open, tried
 **Cause.** A mark also promises that the write's past is on three disks. Where the third copies of that past are spread over several full phones, only its writer's outbox knew that, and a wipe took the outbox.
 
 **Fix.** A shelter has every summary, so every half hour it works out from the others' receipts and anchors which places are on three disks with all their past. It says so in its own anchor, and any writer's mark may rest on that (`review_anchored`).
+It counts again whenever it hears of a ruling.
 
-One case remains. A wiped laptop's write depends on all its earlier writes that it has taken back, even if its client has started a new session. If one of those is on two disks, with no room for a third,
+A small change of timing made 90078516 fail again, so there is at least one more cause, which is not traced. Another case remains too. A wiped laptop's write depends on all its earlier writes that it has taken back, even if its client has started a new session. If one of those is on two disks, with no room for a third,
 the mark is withheld. That is safe, since two losses would leave the write held back, but a new session need not have depended on them.
 
 **Test.** `writes_are_marked_among_few_shelters_and_full_phones`, in `crates/lab/tests/promises.rs`, fails without the fix. `stories/open/new-session-rests-on-old-writes.story` is expected to fail.

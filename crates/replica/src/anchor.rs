@@ -34,6 +34,13 @@ pub(crate) struct Anchor {
 
 pub(crate) type Anchors = BTreeMap<DeviceId, Anchor>;
 
+/// What a shelter has found to be on three disks with all its past, by place and by update.
+#[derive(Default)]
+pub(crate) struct OnThreeDisks {
+    places: Vector,
+    heads: Heads,
+}
+
 impl Anchor {
     fn has_summary(&self, lot: Lot) -> bool {
         self.vector.has(lot.span) || self.further.covers(lot)
@@ -55,6 +62,7 @@ impl Replica {
         marked.retain(|writer, _| self.outbox.writes_by(writer).next().is_none());
         self.outbox.ids_from(Standing::Custodied).for_each(|id| marked.add(id));
         marked.merge(&self.outbox.anchored);
+        marked.merge(&self.on_three_disks.heads);
         if self.me.role == Role::Shelter {
             // Its receipts say the rest.
             return Anchor { marked, ..Anchor::default() };
@@ -109,11 +117,20 @@ impl Replica {
                 && (span.first..=span.last).any(is_scarce)
         };
         let safe = self.log.without(self.log.items_from(0).map(|(_, item)| item.span).filter(is_scarce));
-        if !self.on_three_disks.covers(&safe) {
-            self.outbox.anchored.merge(&self.log.heads_within(&*self.disk, &safe, &self.on_three_disks));
-            self.on_three_disks.merge(&safe);
+        let OnThreeDisks { places, heads } = &mut self.on_three_disks;
+        if !places.covers(&safe) {
+            heads.merge(&self.log.heads_within(&*self.disk, &safe, places));
+            places.merge(&safe);
             self.publish_anchor();
             self.review_all_awaited();
+        }
+    }
+
+    /// One of those disks may just have been declared lost.
+    pub(crate) fn recount_anchored(&mut self) {
+        if !std::mem::take(&mut self.on_three_disks).places.is_empty() {
+            self.review_anchored();
+            self.publish_anchor();
         }
     }
 
@@ -147,7 +164,7 @@ impl Replica {
     fn past_outlives(&self, write: &Handed, holders: &[DeviceId], anchors: &Anchors) -> bool {
         let is_third = |device: &DeviceId| !self.roll.is_lost(*device) && !holders.contains(device);
         let thirds = || anchors.iter().filter(|(device, _)| is_third(device)).map(|(_, anchor)| anchor);
-        let logs = || thirds().map(|anchor| &anchor.vector).chain([&self.on_three_disks]);
+        let logs = || thirds().map(|anchor| &anchor.vector).chain([&self.on_three_disks.places]);
         let has_places = |places: &Vector| places.iter().all(|(stream, n)| logs().any(|log| log.get(stream) >= n));
         let has_update = |id: UpdateId| {
             thirds().any(|anchor| anchor.heads.has(id)) || anchors.values().any(|anchor| anchor.marked.has(id))
@@ -158,5 +175,39 @@ impl Replica {
         let has_own = is_third(&self.me.device) || write.after.is_none_or(has_update);
         (has_own && (is_witnessed || has_places(&write.needs)))
             || (has_places(&write.seen.base) && seen.chain(write.after).all(has_update))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use floodline_fleet::Role::{Handheld, Shelter};
+    use serde_json::json;
+
+    use super::*;
+    use crate::Millis;
+    use crate::board::Notice;
+    use crate::link::LOCAL;
+    use crate::rulings::Ruling;
+    use crate::testbed::Testbed;
+
+    #[test]
+    fn a_past_is_no_longer_on_three_disks_once_one_of_them_is_declared_lost() {
+        let mut bed = Testbed::new(&[Shelter, Handheld, Handheld]);
+        bed.wait(Millis::seconds(1));
+        let write = bed.create(0, json!({"status": "seen"}));
+        let anchor = Anchor { vector: bed.devices[0].log.vector().clone(), ..Anchor::default() };
+        for phone in 1..=2 {
+            let phone = &bed.devices[phone];
+            let notice = Notice::sign(&phone.enrolment.secret, (Topic::Anchor, phone.me.device), 1, &anchor);
+            bed.devices[0].take_notice(LOCAL, Arc::new(notice)).unwrap();
+        }
+        let lost = bed.devices[2].me.device;
+        let laptop = &mut bed.devices[0];
+        laptop.review_anchored();
+        assert!(laptop.anchor().marked.has(write));
+        laptop.publish(Topic::Ruling(Ruling::Lost(lost)), &());
+        assert!(!laptop.anchor().marked.has(write));
     }
 }

@@ -187,6 +187,7 @@ impl Replica {
         }
         if let Topic::Ruling(ruling) = pin.0 {
             self.review_refusal(ruling);
+            self.recount_anchored();
             self.await_again();
             self.review_wishes();
             self.replace_lost_keepers();

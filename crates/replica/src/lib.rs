@@ -57,6 +57,7 @@ use floodline_record::{Timestamp, Writer};
 use rand_chacha::ChaCha20Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
 
+use crate::anchor::OnThreeDisks;
 use crate::board::Board;
 use crate::cargo::{Answers, Hold, Wishes};
 pub use crate::checks::Checks;
@@ -127,8 +128,7 @@ pub struct Replica {
     log: Log,
     hollow: Option<Hollow>,
     sheltered: Option<vector::Vector>,
-    /// The places that a shelter has found to be on three disks with all their past, in a fleet with few shelters.
-    on_three_disks: vector::Vector,
+    on_three_disks: OnThreeDisks,
     index: Index,
     hold: Hold,
     waiting: Waiting,
@@ -255,7 +255,7 @@ impl Replica {
             hollow: disk.load(Table::State, hollow::KEY),
             room: Room::default(),
             sheltered: None,
-            on_three_disks: vector::Vector::default(),
+            on_three_disks: OnThreeDisks::default(),
             room_made: None,
             last_seal: started,
             last_slice: started,

@@ -47,7 +47,7 @@ impl Replica {
 
     /// The parcels in transit that have got where they were going.
     pub(crate) fn delivered(&self) -> impl Iterator<Item = Lot> {
-        self.unpledged().filter(|(.., others)| others.is_custodied() && others.is_spread()).map(|(lot, ..)| lot)
+        self.unpledged().filter(|(.., others)| others.can_do_without_a_carrier()).map(|(lot, ..)| lot)
     }
 
     /// Whether this handheld should pledge its parcels at once, since a vehicle has said that it is short of room.
