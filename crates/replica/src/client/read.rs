@@ -35,6 +35,7 @@ impl Replica {
     /// The record to show, given the hub's copy, and whose it is.
     fn choose(&self, id: RecordId, theirs: Option<Record>) -> Option<(Record, Option<String>)> {
         match theirs {
+            _ if self.lacks_salvaged_write(id) => None,
             Some(theirs) if !self.keeps(id) => Some((self.with_own_writes(id, Some(theirs))?, self.source())),
             None if self.pocket.grip(id) == Some(Grip::Lent) => self
                 .own_copy(id)
@@ -45,6 +46,11 @@ impl Replica {
                 (!self.may_lack_its_past(id)).then_some((record, None))
             }
         }
+    }
+
+    /// Whether the record as it is would be older than the device showed it before a repair.
+    fn lacks_salvaged_write(&self, id: RecordId) -> bool {
+        self.outbox.awaits_salvaged(id, !self.is_read_only)
     }
 
     /// Whether the pocket has only this device's edits to a record, while its past may include other updates to it.
@@ -66,7 +72,7 @@ impl Replica {
 
         self.take_back_if_own(id);
         let Some((record, copy_of)) = self.choose(id, theirs) else {
-            return match self.is_catching_up_on(id) {
+            return match self.is_catching_up_on(id) || self.lacks_salvaged_write(id) {
                 true => Err(Refusal::CatchingUp),
                 false => {
                     Ok(Reading::UnavailableHere { own_edits: self.own_edits(id), own_writes: self.own_writes(id) })
