@@ -216,6 +216,9 @@ impl Listed {
         let is_changed = |&at: &usize| {
             let cell = self.row.get(CELLS[at]);
             let is_new = match &base {
+                Some(_) if at == NOTED && !guest.lacks_notes() && guest.imported.has_other_columns_than(&self.row) => {
+                    true
+                }
                 Some(base) => self.row.has(CELLS[at]) && base.0[at] != self.cells.0[at],
                 None => !cell.is_empty() && (!self.was_imported_as(guest) || (at > AGE && guest.details.is_some())),
             };

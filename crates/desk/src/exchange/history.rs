@@ -122,6 +122,12 @@ impl<const N: usize> History<N> {
         self.last.is_empty()
     }
 
+    /// Whether the last row's notes were made from other columns, so that their being the same says nothing.
+    pub fn has_other_columns_than(&self, row: &Row) -> bool {
+        !row.is_exported()
+            && self.last.iter().any(|past| past.columns.as_ref().is_some_and(|it| *it != row.note_columns()))
+    }
+
     pub fn is_from_an_earlier_release(&self) -> bool {
         self.last.iter().any(|past| past.import.is_none())
     }

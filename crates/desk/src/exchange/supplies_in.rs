@@ -236,6 +236,7 @@ impl Supplies<'_> {
         if changes_notes && supply.pending.iter().any(|field| field == NOTES) {
             return Err(Problem::invalid(say!("exchange.notes_on_their_way")));
         }
+        let changes_notes = changes_notes || history.has_other_columns_than(row);
         let merged = notes(row, supply, &history, &bases);
         // A sheet with a blank unit does not say that there is none.
         let unit = Some(row.get("unit")).filter(|unit| is_new(UNIT) && (is_export || !unit.is_empty()));

@@ -737,3 +737,16 @@ fn a_sheet_replaces_its_own_notes_whatever_they_look_like_and_whichever_release_
     load("diet", "halal");
     assert_eq!(rows(&laptop, "rosters", &["notes"]), ["medical: 20 units; diet: halal"]);
 }
+
+#[test]
+fn a_note_is_cleared_though_the_last_sheet_was_blank_in_other_columns() {
+    let laptop = Laptop::start();
+    for (subject, heads, row) in
+        [("rosters", "place,name", "Gym,Ana Ruiz"), ("supplies", "place,item,quantity", "Gym,Oil,5")]
+    {
+        for (heading, cell, notes) in [("risk", "high", "risk: high"), ("zone", "", "risk: high"), ("risk", "", "")] {
+            counts(&laptop, subject, &format!("{heads},{heading}\n{row},{cell}\n"));
+            assert_eq!(rows(&laptop, subject, &["notes"]), [notes], "{subject}");
+        }
+    }
+}
