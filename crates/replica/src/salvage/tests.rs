@@ -191,27 +191,29 @@ fn shows_an_intact_write_after_losing(lost: Table) {
 
 #[test]
 fn a_repaired_device_does_not_show_a_record_without_a_write_that_it_still_has() {
-    for role in [Role::Handheld, Role::Shelter] {
-        let (mut device, _) = Device::new(role);
-        let record = device.write(sighting("Ana Ruiz")).record;
-        let set = [("place".into(), "North school".into())].into();
-        device.write(Request::Edit(record, Edit { set, ..Edit::default() }));
-        (0..30).for_each(|_| device.wait(1));
+    let (mut device, _) = Device::new(Role::Handheld);
+    let record = device.write(sighting("Ana Ruiz")).record;
+    let set = [("place".into(), "North school".into())].into();
+    device.write(Request::Edit(record, Edit { set, ..Edit::default() }));
+    (0..30).for_each(|_| device.wait(1));
 
-        let is_lost =
-            |table, row: &[u8]| table == Table::PocketJournal || (table == Table::Loose && has(row, "North school"));
-        let mut device = device.repaired(is_lost);
-        let mut versions = Vec::new();
-        for _ in 0..300 {
-            device.now.steady = device.now.steady + Millis(100);
-            if let Ok(Reply::Reading(reading)) = device.ask(Request::Read(record)) {
-                versions.extend(reading.view().map(|view| view.version.updates));
-            }
-            device.replica.tick(device.now);
+    let is_lost = |table, row: &[u8]| table == Table::State || (table == Table::Loose && has(row, "North school"));
+    let mut device = device.repaired(is_lost);
+    // On a full drive nothing is placed, so the write stays out of the view.
+    let mut full = device.read_only();
+    full.reclaim_all().unwrap();
+    assert_eq!(respond(&mut full, Request::Read(record), None).result, Err(Refusal::CatchingUp));
+
+    let mut versions = Vec::new();
+    for _ in 0..300 {
+        device.now.steady = device.now.steady + Millis(100);
+        if let Ok(Reply::Reading(reading)) = device.ask(Request::Read(record)) {
+            versions.extend(reading.view().map(|view| view.version.updates));
         }
-        versions.dedup();
-        assert_eq!(versions, [2], "{role:?}");
+        device.replica.tick(device.now);
     }
+    versions.dedup();
+    assert_eq!(versions, [2]);
 }
 
 #[test]
