@@ -395,6 +395,33 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the stocktake would absorb none of them")]
+    fn known_bug_a_stocktake_on_a_roster_is_not_written_again_without_amounts_that_cancelled() {
+        let create = Draft { set: [("quantity".into(), json!(100))].into(), ..Draft::default() };
+        let create = update(1, Target::Create { kind: Kind::Roster, about: None }, create);
+        let [here, missing, later] = [(2, 10), (3, -10), (4, -10)]
+            .map(|(device, amount)| update(device, Target::Edit(create.id), hand_out(amount)));
+        let may_write = may_write_stocktake_again(&[&here, &missing], &[&here, &create, &later]);
+        assert!(!may_write, "the stocktake would absorb none of them");
+    }
+
+    #[test]
+    #[should_panic(expected = "the record is still partial")]
+    fn known_bug_a_stand_in_for_a_create_that_an_earlier_release_merged_gives_its_record_a_kind() {
+        let name = |text| Draft { set: [("name".into(), json!(text))].into(), ..Draft::default() };
+        let create = update(1, Target::Create { kind: Kind::Person, about: None }, name("Ana"));
+        let mut again = name("Ana");
+        again.set.extend(create.markers());
+        add_origin(&mut again.set, create.id, Kind::Person, None);
+        let fresh = merged([&update(2, Target::Edit(create.id), again)]);
+        assert!(fresh.origin.is_some());
+        // That release took it for an ordinary edit.
+        let mut stored = Record { origin: None, ..fresh };
+        stored.apply(&update(3, Target::Edit(create.id), name("Anna")));
+        assert!(stored.origin.is_some(), "the record is still partial");
+    }
+
+    #[test]
     fn a_stand_in_keeps_its_originals_time_and_absorbs_no_later_amount() {
         let edit = Target::Edit(UpdateId::default());
         let recount = Draft { set: [("quantity".into(), json!(80))].into(), ..Draft::default() };

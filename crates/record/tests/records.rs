@@ -121,6 +121,17 @@ fn known_bug_a_stale_edit_that_names_no_version_disagrees_with_any_removal() {
     assert!(!undoes_the_removal_of("contact", false), "the removal has been undone");
 }
 
+/// It takes a modified program to sign such an edit.
+#[test]
+#[should_panic(expected = "the same updates give different values")]
+fn known_bug_an_edit_that_falsely_replaces_a_concurrent_one_merges_alike_in_either_order() {
+    let start = created(set("status", json!("missing")));
+    let honest = edit(id(1, 1), set("status", json!("alive")), &start);
+    let forged = Update { replaces: vec![RECORD, honest.id], ..edit(id(2, 1), set("status", json!("dead")), &start) };
+    let (one, other) = (merged(start.clone(), [&honest, &forged]), merged(start, [&forged, &honest]));
+    assert!(one == other, "the same updates give different values");
+}
+
 #[test]
 fn amounts_show_even_where_the_field_is_no_longer_a_count() {
     for value in [json!("150"), json!(1.5), json!(i64::MIN), json!("long ".repeat(20))] {
