@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 
 use crate::board::{Board, Notice};
 use crate::cargo::{Hold, Parcel, Provenance};
-use crate::client::{Sights, raise_doubt};
+use crate::client::{Shown, Sights, raise_doubt};
 use crate::custody::Standing;
 use crate::fault::Fault;
 use crate::holdings::{Holdings, Lot};
@@ -118,6 +118,7 @@ pub fn salvage(disk: &mut dyn Disk, role: Role, damage: &Damage) {
 fn empty_pocket(disk: &mut dyn Disk, mut own_records: BTreeSet<RecordId>) {
     [Table::Pocket, Table::PocketJournal, Table::PocketBodies].into_iter().for_each(|table| disk.clear(table, &[]));
     Sights::void(disk);
+    Shown::void(disk);
 
     // The next hub is asked for copies of these.
     own_records.extend(Outbox::salvage(disk));

@@ -11,8 +11,9 @@ use floodline_disk::{Disk, Table};
 use floodline_record::{DeviceId, RecordId};
 use serde::{Deserialize, Serialize};
 
-use super::{Known, NO_REQUEST};
+use super::{Known, NO_REQUEST, Shown};
 use crate::Replica;
+use crate::link::LOCAL;
 use crate::link::message::{Query, ToHub};
 use crate::log::Log;
 use crate::room::Use;
@@ -113,6 +114,9 @@ impl Replica {
     }
 
     pub(crate) fn take_horizon(&mut self, HorizonChanges { records, is_whole }: HorizonChanges) {
+        if self.upstream != Some(LOCAL) {
+            Shown::end_void(&mut *self.disk);
+        }
         let old = self.disk.get(Table::State, OF_VIEW);
         let Some(mut known) = old.as_deref().and_then(decode).or_else(|| is_whole.then(Known::default)) else { return };
         known.highest.merge(&records.highest);

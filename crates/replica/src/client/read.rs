@@ -8,7 +8,7 @@ use floodline_api::{
 use floodline_names::{Mention, NameList};
 use floodline_record::{Body, Digest, Record, RecordId, UpdateId};
 
-use super::Horizon;
+use super::{Horizon, Shown};
 use crate::Replica;
 use crate::index::{Match, headline, is_listed};
 use crate::link::LOCAL;
@@ -52,9 +52,17 @@ impl Replica {
     fn may_lack_its_past(&self, id: RecordId) -> bool {
         let disk = &*self.disk;
         let is_beyond_past = || Horizon::excludes(disk, id) || self.shown_past().is_only_of(self.me.device);
-        self.has_pocket()
-            && !self.pocket.grip(id).is_some_and(Grip::follows)
-            && (self.shown.may_have(disk, id) || self.recovery.may_lack_records() || !is_beyond_past())
+        let is_blind = !self.pocket.grip(id).is_some_and(Grip::follows);
+        let may_have_shown = || self.shown.may_have(disk, id) || self.recovery.may_lack_records() || !is_beyond_past();
+        self.has_pocket() && ((is_blind && may_have_shown()) || self.is_lone_edit_after_repair(id))
+    }
+
+    /// A device that is its own hub gives itself an empty copy of a record that its log has never heard of.
+    /// After a repair, it may have shown that record all the same.
+    fn is_lone_edit_after_repair(&self, id: RecordId) -> bool {
+        let is_own = |edit: &UpdateId| edit.writer.device == self.me.device;
+        let is_lone = |copy: Record| copy.origin.is_none() && copy.last_edits().is_some_and(|it| it.iter().all(is_own));
+        self.pocket.owns(id) && Shown::is_void(&*self.disk) && self.own_copy(id).is_some_and(is_lone)
     }
 
     /// `recovering` is for a session that wrote on a lost disk, and must not be shown its own values as pending.
@@ -95,7 +103,7 @@ impl Replica {
 
     /// What a blind copy has, for when it may not be shown as the record.
     fn own_edits(&mut self, id: RecordId) -> Option<Edit> {
-        let is_blind = self.pocket.grip(id).is_some_and(|grip| !grip.follows());
+        let is_blind = self.pocket.grip(id).is_some_and(|grip| !grip.follows()) || self.is_lone_edit_after_repair(id);
         let mut record = self.own_copy(id).filter(|record| is_blind && record.version.updates > 0)?;
         // A copy that has stopped following the log may have others' edits from before then.
         let is_own = |update: &UpdateId| update.writer.device == self.me.device;

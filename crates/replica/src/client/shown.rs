@@ -21,6 +21,8 @@ const SHOWN_COUNT: &[u8] = b"shown";
 const KNOWN: &[u8] = b"known";
 /// It is there until a hub has said which records were known when damage took some of these rows.
 const DAMAGED: &[u8] = b"shown: damaged";
+/// There is a row from a repair that emptied the pocket, until a neighbour has served the device.
+const VOID: &[u8] = b"void of what was shown";
 const RESTARTS: &[u8] = b"restarts in doubt";
 /// A copy that has not come in this long may never come.
 const COPY_DUE: Millis = Millis::hours(24);
@@ -79,6 +81,21 @@ impl Shown {
         self.doubt(disk, now);
         disk.delete(Table::State, KNOWN);
         disk.put(Table::State, DAMAGED, &[0]);
+    }
+
+    /// The rows have gone with the pocket, and the device's own log may lack any record that it has shown.
+    pub fn void(disk: &mut dyn Disk) {
+        disk.put(Table::State, VOID, &[0]);
+    }
+
+    pub fn is_void(disk: &dyn Disk) -> bool {
+        disk.get(Table::State, VOID).is_some()
+    }
+
+    pub(super) fn end_void(disk: &mut dyn Disk) {
+        if Self::is_void(disk) {
+            disk.delete(Table::State, VOID);
+        }
     }
 
     fn doubt(&mut self, disk: &mut dyn Disk, now: Millis) {
