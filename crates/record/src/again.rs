@@ -18,6 +18,9 @@ use crate::{About, Action, BadWrite, Json, Kind, Origin, Record, RecordId, Targe
 pub const AGAIN: &str = "again/";
 /// Set in the marker `again/ID` if the writer's copy gave reason to think that a record may be unable to tell whether it
 /// has the original. A record that cannot tell, and gets no advice, then takes the original to be missing.
+const DOUBTFUL: &str = "doubtful";
+/// What an earlier release wrote in its place. That release did not treat such a stand-in's values as twins of the
+/// original's, and its stored records lack the notes for that, so every replica must go on as it did.
 const UNSURE: &str = "unsure";
 
 /// What the marker of a stand-in for a create says besides.
@@ -96,7 +99,7 @@ pub(crate) fn restate(update: &mut Update, current: &Record) -> Result<(), BadWr
             && current.may_lose_track_of(record, original)
             && let JsonValue::Object(mut marker) = json.parse()
         {
-            marker.insert(UNSURE.into(), true.into());
+            marker.insert(DOUBTFUL.into(), true.into());
             *json = Json::new(&marker.into());
         }
     }
@@ -119,7 +122,14 @@ pub(crate) fn origin_in(marker: &Json, at: Timestamp) -> Option<Origin> {
 
 pub(crate) fn is_unsure(stand_in: &Update) -> bool {
     let mut flags = stand_in.changes.iter().filter(|change| flagged_by(&change.field).is_some());
-    flags.any(|flag| matches!(&flag.action, Action::Set(json) if !json.parse()[UNSURE].is_null()))
+    flags.any(
+        |flag| matches!(&flag.action, Action::Set(json) if !json.parse()[DOUBTFUL].is_null() || stands_apart(json)),
+    )
+}
+
+/// Whether the values of the stand-in with this marker are nobody's twins.
+pub(crate) fn stands_apart(marker: &Json) -> bool {
+    !marker.parse()[UNSURE].is_null()
 }
 
 /// The original, if this is the marker `again/ID` itself.
@@ -178,20 +188,24 @@ impl Update {
 
 impl Record {
     /// Refuses to write a stocktake again if this copy has amounts that could pass for those that it absorbed. Equal
-    /// sums do not show that they are the same amounts. `had` says whether the original's writer certainly had an update.
-    pub fn check_amounts_absorbed_by(&self, original: &Update, had: impl Fn(UpdateId) -> bool) -> Result<(), BadWrite> {
+    /// sums do not show that they are the same amounts. `had` says whether the original's writer certainly had an
+    /// update, and `may_have_had` whether it may have had that one or an earlier edit by the same writer.
+    pub fn check_amounts_absorbed_by(
+        &self,
+        original: &Update,
+        had: impl Fn(UpdateId) -> bool,
+        may_have_had: impl Fn(UpdateId) -> bool,
+    ) -> Result<(), BadWrite> {
         let had = |id| [id, self.original(id)].iter().any(|&it| it == original.record() || had(it));
+        let may_have_had = |&id: &UpdateId| may_have_had(id) || may_have_had(self.original(id));
+        let has_only_earlier = self.newest().is_some_and(|mut newest| newest.all(had));
+        let has_only_later = self.last_edits().is_some_and(|edits| !edits.iter().any(may_have_had));
+        // Other records have numbers too, such as ages, but amounts that cancel out are hardly to be found there.
+        let is_supply = self.origin.is_none_or(|origin| origin.kind == Kind::Supply);
         for (name, sum) in Original::of(original).absorbed {
-            let is_sound = match self.fields.get(&name).map_or(0, |field| field.added) {
-                0 => true,
-                // Its amounts came to nothing, so those that are here must all be later ones.
-                _ if sum == 0 => self
-                    .valueless
-                    .as_deref()
-                    .or(self.last_edits())
-                    .is_some_and(|amounts| amounts.iter().all(|&id| id == original.record() || !had(id))),
-                _ => self.newest().is_some_and(|mut newest| newest.all(had)),
-            };
+            let added = self.fields.get(&name).map_or(0, |field| field.added);
+            let is_sound =
+                (added == sum && has_only_earlier) || (sum == 0 && (has_only_later || (added == 0 && !is_supply)));
             if !is_sound {
                 return Err(BadWrite::OtherAmounts(name.into()));
             }
@@ -307,6 +321,32 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the record takes the later runs to follow the original")]
+    fn known_bug_with_no_advice_a_stand_in_is_not_counted_after_four_runs_that_do_not_follow_its_original() {
+        let mut record = merged(&Vec::from_iter((2..=5).map(hand_out_in_run)));
+        record.apply(&stand_in(&hand_out_in_run(1), &Record::default()).unwrap());
+        assert_eq!(record.fields["quantity"].added, -50, "the record takes the later runs to follow the original");
+    }
+
+    #[test]
+    fn a_record_that_an_earlier_release_stored_with_an_unsure_stand_in_merges_like_a_fresh_one() {
+        let (edit, status) = (Target::Edit(UpdateId::default()), |text| [("status".into(), json!(text))].into());
+        let original = update(2, edit, Draft { set: status("dead"), ..Draft::default() });
+        let mut again = Draft { set: status("dead"), ..Draft::default() };
+        again.set.insert(format!("{AGAIN}{}", original.id), json!({"at": 0, UNSURE: true}));
+        let again = update(3, edit, again);
+        let correction = Update {
+            replaces: vec![again.id],
+            ..update(4, edit, Draft { set: status("reunited"), ..Draft::default() })
+        };
+
+        let mut stored = merged([&again, &correction]);
+        stored.fields.retain(|name, _| !crate::is_note(name));
+        stored.apply(&original);
+        assert_eq!(stored, merged([&original, &again, &correction]));
+    }
+
+    #[test]
     fn a_stand_in_does_not_count_beside_an_original_that_four_later_runs_have_hidden() {
         let (original, later) = (hand_out_in_run(1), Vec::from_iter((2..=5).map(hand_out_in_run)));
         // The ruling device has seen the original's device go on without it.
@@ -336,7 +376,7 @@ mod tests {
         let (id, copy) = (UpdateId { seq: 1, ..UpdateId::default() }, merged(before.iter().copied()));
         let (original, _) = draft.into_update(id, Timestamp(0), here[0].target, &copy).unwrap();
         let had = |id| before.iter().any(|update| update.id == id);
-        merged(here.iter().copied()).check_amounts_absorbed_by(&original, had).is_ok()
+        merged(here.iter().copied()).check_amounts_absorbed_by(&original, had, had).is_ok()
     }
 
     #[test]
@@ -348,6 +388,10 @@ mod tests {
 
         let missing = update(3, first.target, hand_out(-10));
         assert!(!may_write_stocktake_again(&[&first, &missing], &[&first]), "it would count an earlier amount again");
+        let noted = Draft { set: [("text".into(), json!("from the depot"))].into(), ..hand_out(10) };
+        let (noted, later) = (update(4, first.target, noted), update(5, first.target, hand_out(-10)));
+        assert!(!may_write_stocktake_again(&[&noted, &missing], &[&noted]), "an amount can come with a value");
+        assert!(!may_write_stocktake_again(&[&first, &missing], &[&first, &later]), "amounts can cancel out here too");
     }
 
     #[test]
