@@ -25,9 +25,16 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 
 ## Open: not yet tried
 
+- [The checker excuses an unreadable blind edit more widely than was promised](bug-blind-edit-exception-is-wider.md)
 - [A modified program can make replicas differ by replacing a value that it never saw](bug-false-replaces-makes-replicas-differ.md)
+- [A wiped phone that was full when it caught up never takes its old records back](bug-full-wiped-phone-never-takes-its-records-back.md)
+- [A large store serves no reads while its repair has no room](bug-large-store-waits-for-room-to-repair.md)
+- [Two copies of the fleet's key can give two later shelters the same range of volunteers' numbers](bug-later-shelters-share-a-range.md)
+- [An unfinished repair stops if both its lists of moves are destroyed](bug-repair-loses-both-lists-of-moves.md)
 - [A stocktake on a roster that is written again can take amounts that cancelled for none](bug-ruled-stocktake-on-a-roster.md)
 - [A record that was written again stays partial at a device that took it before its upgrade](bug-ruling-before-the-upgrade-stays-partial.md)
+- [In two stories a small device ended with an older copy of a record, and neither was traced](bug-two-untraced-older-copies.md)
+- [A wiped phone does not take back a record that it only edited, if its hub's log has skipped the edit](bug-wiped-phone-skips-a-record-that-it-edited.md)
 
 ## Shown not to be bugs
 

@@ -119,6 +119,20 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "two shelters share a range of numbers")]
+    fn known_bug_two_copies_of_the_fleets_key_give_two_later_shelters_the_same_numbers() {
+        let shelter = |n: u8| Applicant { name: n.to_string(), role: Role::Shelter, camp: None, seed: [n; 32] };
+        let [north, south] = [3, 4].map(|n| {
+            let mut copy = Authority::found("valley", Timestamp(0), [1; 32]);
+            copy.enrol([shelter(2)]);
+            let later = copy.enrol([shelter(n)])[0].certificate.claims.device;
+            copy.delegate(later).unwrap()
+        });
+        assert_ne!(north.shelter(), south.shelter());
+        assert_ne!(north.number(7), south.number(7), "two shelters share a range of numbers");
+    }
+
+    #[test]
     fn a_shelter_can_enrol_only_handhelds_of_its_own_camp_with_its_own_numbers() {
         let mut authority = Authority::found("valley", Timestamp(0), [1; 32]);
         let applicant = |seed, role, camp: &str| Applicant { name: camp.into(), role, camp: Some(camp.into()), seed };

@@ -372,6 +372,32 @@ fn unfinished_repair(has_removed_it: bool) -> (Files, Rows) {
     (interrupted(&files, SMALL, 10, is_there), rows)
 }
 
+#[test]
+#[should_panic(expected = "the files of an unfinished repair are damaged too")]
+fn known_bug_a_repair_stops_when_both_its_lists_of_moves_are_destroyed() {
+    let (mut files, _) = unfinished_repair(false);
+    let lists = files.iter_mut().filter(|(name, _)| name.to_string_lossy().starts_with(MOVES));
+    lists.for_each(|(_, list)| list.fill(0xaa));
+    let folder = folder_with(&files);
+    recover(folder.path(), settings(4 * SMALL), Unreadable::GiveUp, &[Table::Outbox], |_, _| {}).unwrap();
+}
+
+/// A device that has no room for its repair passes a quarter of its free memory as the limit.
+#[test]
+#[should_panic(expected = "a store that is larger than the memory limit cannot be read: Some(Disk(Full))")]
+fn known_bug_a_store_that_awaits_its_repair_cannot_be_read_in_little_memory() {
+    let (files, all) = unfinished_repair(false);
+    let folder = folder_with(&files);
+    let failure_within = |most_bytes| {
+        let mut disk = MemoryDisk::new(LARGE);
+        read_intact_rows(folder.path(), settings(SMALL), &[Table::Outbox], &[], &mut disk, most_bytes).err()
+    };
+    let bytes = all.values().map(Vec::len).sum::<usize>() as u64;
+    assert!(failure_within(2 * bytes).is_none());
+    let failure = failure_within(bytes / 2);
+    assert!(failure.is_none(), "a store that is larger than the memory limit cannot be read: {failure:?}");
+}
+
 /// Takes the fresh store's parity, and part of its first value.
 fn damage_fresh(files: &mut Files, rows: &mut Rows) {
     let (_, value) = rows.pop_first().unwrap();

@@ -1,0 +1,16 @@
+# This broke `Identical` at 83838f7. It was not traced, so it may hold now only by timing: see journal/bug-two-untraced-older-copies.md.
+camp c0 s0
+alone d0
+capacity 1451KB d0
+existing s0 r3 person name=Ivana_Horvat status=missing text=~13418
+camp c0 h2
+repeat 37
+create h2 g5.$ sighting status=seen text=~30000
+end
+create d0 r8 sighting name=Ivana_Horvat status=missing about=r3 text=~2340
+meet d0 c0 30000ms 7500000B
+repeat 22
+create h2 g11.$ sighting status=seen detail*200=~40
+end
+edit h2 r3 notes=~2997 status=noted_12
+heal
