@@ -59,9 +59,6 @@ impl<'h> Judge<'h> {
         let now = self.now;
         let standing = self.standing_mut(device);
         standing.bytes_written += u64::from(write.bytes);
-        if write.replaced.iter().any(|id| id.writer.device != device) {
-            standing.uncopied.note_others_shown(now);
-        }
         let had_copy = write.kind.is_some() || sight.is_some() || is_kept || standing.keeps.contains_key(&write.record);
         if !had_copy {
             standing.uncopied.records.insert(write.record, now);

@@ -247,7 +247,7 @@ impl Replica {
             }
             Request::Read(record) | Request::Fetch(record) => self.read(record, answer, recovering).map(Reply::Reading),
             Request::Search(search) => Ok(Reply::Found(self.search(&search, answer))),
-            Request::List(list) => Ok(Reply::Listing(self.list(&list, answer))),
+            Request::List(list) => self.list(&list, answer).map(Reply::Listing),
             Request::Links(entries) => Ok(Reply::Links(self.links(&entries, answer))),
             Request::Marks { .. } => Ok(Reply::Marks(self.marks(answer))),
             Request::AcceptMarks => {

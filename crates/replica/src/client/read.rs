@@ -50,7 +50,7 @@ impl Replica {
 
     /// Whether the record as it is would be older than the device showed it before a repair.
     fn lacks_salvaged_write(&self, id: RecordId) -> bool {
-        self.outbox.awaits_salvaged(id, !self.is_read_only)
+        self.outbox.awaits_salvaged(id, self.view_heads(), !self.is_read_only)
     }
 
     /// Whether the pocket has only this device's edits to a record, while its past may include other updates to it.
@@ -216,7 +216,7 @@ impl Replica {
         Found { hits, more, next, sent_out, coverage: self.coverage(scope, self.source()) }
     }
 
-    pub(super) fn list(&mut self, list: &List, answer: Answer) -> Listing {
+    pub(super) fn list(&mut self, list: &List, answer: Answer) -> Result<Listing, Refusal> {
         let (theirs, mut next, scope) = match answer {
             Answer::Page { records, next, scope } => (records, next, scope),
             _ => (Vec::new(), None, Scope::OwnRecords),
@@ -227,6 +227,11 @@ impl Replica {
             .filter(|&id| Some(id) > list.after && next.is_none_or(|next| id <= next));
         let page: BTreeMap<_, _> =
             own.map(|id| (id, None)).chain(theirs.into_iter().map(|(id, copy)| (id, Some(copy)))).collect();
+        let is_of_another_kind = |id| self.own_copy(id).and_then(|it| it.origin).is_some_and(|it| it.kind != list.kind);
+        if page.keys().any(|&id| self.lacks_salvaged_write(id) && !is_of_another_kind(id)) {
+            // A list has no way to say that it has left a record out.
+            return Err(Refusal::CatchingUp);
+        }
         let mut copies = page.into_iter().filter_map(|(id, theirs)| {
             let (record, of) = self.choose(id, theirs)?;
             (record.origin?.kind == list.kind).then_some((id, record, of))
@@ -236,6 +241,6 @@ impl Replica {
             next = listed.last().map(|&(id, ..)| id);
         }
         let records = listed.into_iter().map(|(id, record, of)| self.view(id, &record, &BTreeMap::new(), of)).collect();
-        Listing { records, next, coverage: self.coverage(scope, self.source()) }
+        Ok(Listing { records, next, coverage: self.coverage(scope, self.source()) })
     }
 }

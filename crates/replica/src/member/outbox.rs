@@ -279,13 +279,16 @@ impl Outbox {
     }
 
     /// Whether a salvaged write to this record is on its way back into the view. One that a hub has had to hold back
-    /// may never come, and does not count. `has_handed_in` is false if no hub can have been asked.
-    pub fn awaits_salvaged(&self, record: RecordId, has_handed_in: bool) -> bool {
+    /// may never come, and does not count. Nor does one that is stranded.
+    /// `has_handed_in` is false if no hub can have been asked.
+    pub fn awaits_salvaged(&self, record: RecordId, included: &Heads, has_handed_in: bool) -> bool {
         let writes = self.salvaged.keys().filter_map(|&id| Some((id, self.get(id)?)));
         writes.filter(|&(id, own)| own.record == record && !self.is_restored(id)).any(|(id, own)| {
             let is_unasked =
                 !has_handed_in || self.unsent.contains_key(&own.number) || self.unanswered.contains_key(&id);
-            own.number >= self.left.from && (is_unasked || !self.unplaced.contains(&own.number))
+            own.number >= self.left.from
+                && (is_unasked || !self.unplaced.contains(&own.number))
+                && !self.stranded(included).contains(&own.number)
         })
     }
 

@@ -221,6 +221,8 @@ fn a_repaired_device_does_not_show_a_record_without_a_write_that_it_still_has() 
     let mut full = device.read_only();
     full.reclaim_all().unwrap();
     assert_eq!(respond(&mut full, Request::Read(record), None).result, Err(Refusal::CatchingUp));
+    let list = Request::List(floodline_api::List { kind: Kind::Sighting, after: None, limit: 10 });
+    assert_eq!(respond(&mut full, list, None).result, Err(Refusal::CatchingUp));
 
     let mut versions = Vec::new();
     for _ in 0..300 {
@@ -232,6 +234,23 @@ fn a_repaired_device_does_not_show_a_record_without_a_write_that_it_still_has() 
     }
     versions.dedup();
     assert_eq!(versions, [2]);
+}
+
+#[test]
+fn a_stranded_write_does_not_hide_its_record_on_a_full_drive() {
+    let (mut device, _) = Device::new(Role::Shelter);
+    let record = device.write(sighting("Ana Ruiz")).record;
+    device.write(sighting("Lost Forever"));
+    let set = [("place".into(), "North school".into())].into();
+    device.write(Request::Edit(record, Edit { set, ..Edit::default() }));
+
+    let mut device = device.repaired(|table, row| table == Table::Parity || has(row, "Lost Forever"));
+    (0..30).for_each(|_| device.wait(1));
+    assert_eq!(device.status().stranded, 1);
+    let mut full = device.read_only();
+    full.reclaim_all().unwrap();
+    let reply = respond(&mut full, Request::Read(record), None).result;
+    assert!(matches!(reply, Ok(Reply::Reading(Reading::Whole(_)))), "{reply:?}");
 }
 
 #[test]
