@@ -9,6 +9,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A burst on a crowded radio is late to its third disk when devices also fail](bug-burst-on-a-crowded-radio-is-late.md)
 - [A camp's first laptop, or a group of its phones, takes the camp's name with it](bug-camp-is-taken-to-be-with-its-first-laptop.md)
 - [Damage to its state makes a lone handheld hide its intact writes](bug-damaged-state-hides-own-writes.md)
+- [A count that came to zero before the upgrade stays unset at that device](bug-count-of-zero-before-the-upgrade.md)
 - [A drone in a small fleet fills for good](bug-drone-fills-for-good.md)
 - [A handheld that gets no advice on a stand-in still guesses](bug-handheld-guesses-without-advice.md)
 - [A handheld that has shown an update which no log has differs from the shelters](bug-handheld-keeps-what-no-log-has.md)
@@ -337,6 +338,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [Two shelters that ruled on one new record made two records](bug-two-rulings-double-a-record.md)
 - [Undoing a thief's edits gave the thief's own values a shelter's authority](bug-undo-copies-a-forged-stamp.md)
 - [`revoke --undo-since` removed a supply's count altogether](bug-undo-erases-a-count.md)
+- [`revoke --undo-since` removed a count of zero that followed an unset](bug-undo-erases-a-count-of-zero.md)
 - [Undoing a stolen shelter's edits erased an honest report that it had written again](bug-undo-erases-a-record-that-was-written-again.md)
 - [Undoing a shelter's edits erased its volunteers' too](bug-undo-erases-honest-volunteers.md)
 - [Undoing put a thief's earlier age of a child back on the shelter's word](bug-undo-launders-a-thiefs-age-for-a-guest.md)

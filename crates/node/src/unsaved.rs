@@ -84,7 +84,8 @@ impl Unsaved {
         }
     }
 
-    /// `replica` has just been opened for writing, with these changes applied and the notices restored.
+    /// `replica` has just been opened for writing, with these changes applied and the notices restored. Opening it
+    /// committed them, so the notices' files are no longer needed.
     pub fn lower_flag(self, folder: &Path, replica: &mut Replica) -> Result<(), OpenError> {
         notice_files(folder)?.into_iter().try_for_each(|name| fs::remove_file(folder.join(name)))?;
         if folder.join(FLAG).try_exists()? {

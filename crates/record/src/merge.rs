@@ -270,6 +270,14 @@ impl Record {
     }
 }
 
+impl Value {
+    /// Whether this is a removal from which one of that update's amounts counts.
+    pub fn is_restarted_by(&self, update: &Update, field: &str) -> bool {
+        let mut amounts = update.changes.iter().filter(|it| matches!(it.action, Action::Add(_)) && *it.field == *field);
+        self.slot == Slot::Removed && amounts.any(|amount| amount.absorbed == tag(self.by))
+    }
+}
+
 impl Field {
     /// The count that `value` stands for once later amounts are added, if it is a count.
     pub fn count(&self, value: &Value) -> Option<i64> {
@@ -288,9 +296,11 @@ impl Field {
     }
 
     /// Names the removal that a new amount follows, if the field has only removals, and is otherwise zero. Without
-    /// that, amounts that cancel would look like none.
+    /// that, amounts that cancel would look like none. Later amounts name it too, for the sake of a device that merged
+    /// the first with an earlier release, which ignored the name.
     pub(crate) fn removal_tag(&self) -> i64 {
-        self.values.first().filter(|first| first.slot == Slot::Removed).map_or(0, |first| tag(first.by))
+        let removal = self.values.first().filter(|first| matches!(first.slot, Slot::Removed | Slot::Restarted));
+        removal.map_or(0, |removal| tag(removal.by))
     }
 
     fn restart(&mut self, removal_tag: i64) {

@@ -145,6 +145,33 @@ fn amounts_show_even_where_the_field_is_no_longer_a_count() {
     }
 }
 
+/// A count is unset, and gets +5 and -5. One shelter merges the first `early` of those three with an earlier release,
+/// which ignored the removal that an amount names. Returns whether it agrees with a shelter that had been upgraded.
+fn agrees_after_upgrade(early: u32) -> bool {
+    let mut record = created(set("quantity", json!(100)));
+    let mut upgraded_late = record.clone();
+    for (draft, seq) in [unset("quantity"), add("quantity", 5), add("quantity", -5)].into_iter().zip(1..) {
+        let mut update = edit(id(1, seq), draft, &record);
+        record.apply(&update);
+        if seq <= early {
+            update.changes[0].absorbed = 0;
+        }
+        upgraded_late.apply(&update);
+    }
+    upgraded_late == record
+}
+
+#[test]
+fn an_amount_after_the_upgrade_restarts_a_count_that_an_earlier_release_merged() {
+    assert!(agrees_after_upgrade(2));
+}
+
+#[test]
+#[should_panic(expected = "the shelters differ on a count of zero")]
+fn known_bug_a_count_that_came_to_zero_before_the_upgrade_reads_as_it_does_elsewhere() {
+    assert!(agrees_after_upgrade(3), "the shelters differ on a count of zero");
+}
+
 #[test]
 fn amounts_that_cancel_after_an_unset_show_as_zero() {
     let mut record = created(set("quantity", json!(100)));

@@ -24,21 +24,31 @@ fn copy_files(from: &Path, to: &Path, prefix: &str) {
     }
 }
 
-/// The program of commit 0d8df1a made it. It logged Ana Ruiz and was stopped, and then logged Bo Chen and was killed.
-fn old_folder(device: &str) -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/format-7").join(device)
+/// The program of commit 0d8df1a made those of format 7, and that of commit 83838f7 made those of format 8. Each logged
+/// Ana Ruiz and was stopped, and then logged Bo Chen and was killed.
+fn old_folder(format: u8, device: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/format-{format}")).join(device)
 }
 
 #[test]
 fn a_folder_of_format_7_keeps_all_its_data_and_becomes_one_that_the_old_program_refuses() {
+    check_upgrade(7, [("desk", ["1-c7f00ffc-1", "1-251ee24e-2"]), ("phone", ["2-85cf86d2-1", "2-cb457dec-2"])]);
+}
+
+#[test]
+fn a_folder_of_format_8_keeps_all_its_data_and_becomes_one_that_the_old_program_refuses() {
+    check_upgrade(8, [("desk", ["1-ac82c3ed-1", "1-20d33e73-2"]), ("phone", ["2-a74ce780-1", "2-a6168b98-2"])]);
+}
+
+fn check_upgrade(old_format: u8, devices: [(&str, [&str; 2]); 2]) {
     let mut site = Site::with(&["other,handheld,North"]);
-    for (device, records) in [("desk", ["1-c7f00ffc-1", "1-251ee24e-2"]), ("phone", ["2-85cf86d2-1", "2-cb457dec-2"])] {
+    for (device, records) in devices {
         let folder = site.path(&format!("devices/{device}"));
         site.configure(device, "discovery = false");
-        copy_files(&old_folder(device), &folder, "");
+        copy_files(&old_folder(old_format, device), &folder, "");
         let format = || fs::read(folder.join("store.db")).unwrap()[63];
         site.shows(device, "verify", &["Sound"]);
-        assert_eq!(format(), 7);
+        assert_eq!(format(), old_format);
         site.serve(device);
         for (record, name) in records.into_iter().zip(["Ana Ruiz", "Bo Chen"]) {
             site.shows(device, &format!("read {record}"), &[name, "left the mill by boat"]);
@@ -58,7 +68,7 @@ fn a_store_of_another_fleet_or_device_is_refused() {
     drill.signal("desk", "TERM");
     let used = drill.path("devices/desk");
     for (store, site, device) in
-        [(&used, &site, "desk"), (&used, &drill, "phone"), (&old_folder("phone"), &site, "phone")]
+        [(&used, &site, "desk"), (&used, &drill, "phone"), (&old_folder(7, "phone"), &site, "phone")]
     {
         copy_files(store, &site.path(&format!("devices/{device}")), "store");
         site.refuses(device, "verify", "belongs to another fleet or another device");

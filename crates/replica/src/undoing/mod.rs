@@ -157,7 +157,10 @@ impl Replica {
                 let since = history.iter().rev().take_while(|update| update.id != value.by);
                 let stolen = since.filter(|update| is_thiefs(update.id)).flat_map(amounts_in);
                 let stolen = stolen.filter(|(field, _)| *field == **name).map(|(_, amount)| amount);
-                Value { absorbed: stolen.fold(value.absorbed, i64::wrapping_add), ..value.clone() }
+                // A removal that an honest amount followed is a count, even if it has come to zero.
+                let is_restarted = history.iter().any(|it| !is_thiefs(it.id) && value.is_restarted_by(it, name));
+                let slot = if is_restarted { Slot::Restarted } else { value.slot.clone() };
+                Value { slot, absorbed: stolen.fold(value.absorbed, i64::wrapping_add), ..value.clone() }
             };
             let (void, sound) = field.values.iter().partition(|value| is_void(value));
             let plan = FieldPlan { id, name, record: &record, history, tainted: copied.get(name), void, sound };
@@ -546,6 +549,25 @@ mod tests {
         bed.edit(DESK, rice, json!({"set": {"unit": "kg"}, "add": {"quantity": -3}}));
         undo(&mut bed, PHONE);
         assert_eq!(bed.read(DESK, rice).unwrap().value("quantity"), Some(&json!(97)));
+    }
+
+    #[test]
+    fn a_count_of_zero_after_an_unset_comes_back_only_if_its_amounts_were_honest() {
+        for (adder, count) in [(DESK, Some(json!(0))), (PHONE, None)] {
+            let mut bed = Testbed::new(&[Shelter, Handheld]);
+            let rice = bed.create(DESK, json!({"item": "rice", "quantity": 100}));
+            bed.edit(DESK, rice, json!({"unset": ["quantity"]}));
+            bed.meet(PHONE, DESK);
+            for amount in [5, -5] {
+                bed.edit(adder, rice, json!({"add": {"quantity": amount}}));
+            }
+            bed.meet(PHONE, DESK);
+            bed.edit(PHONE, rice, json!({"set": {"quantity": 10}}));
+            bed.meet(PHONE, DESK);
+            undo(&mut bed, PHONE);
+            assert_eq!(bed.read(DESK, rice).unwrap().value("quantity"), count.as_ref());
+            assert!(plan(&mut bed, PHONE).edits.is_empty());
+        }
     }
 
     #[test]
