@@ -14,11 +14,14 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A handheld that has shown an update which no log has differs from the shelters](bug-handheld-keeps-what-no-log-has.md)
 - [A large camp that was cut off for four days left writes unmarked](bug-large-cut-off-camp-stays-unmarked.md)
 - [A retry counts again once its key has been forgotten](bug-old-retry-keys-are-forgotten.md)
+- [A restored shelter's own export doubles its records when another camp brings them back](bug-own-export-doubles-records-that-return.md)
 - [A lone phone shows its own sighting without the record that it is about](bug-own-sighting-without-its-subject.md)
 - [A phone that is under half full takes no third copy](bug-room-set-aside-takes-no-third-copy.md)
+- [A sheet's column replaces a note with its heading that staff added before the upgrade](bug-sheet-erases-a-note-from-before-the-upgrade.md)
 - [An undated stocktake from before the upgrade replaces later changes, once](bug-sheet-from-before-the-upgrade.md)
 - [A version of a sheet that was skipped undoes a later one](bug-skipped-version-undoes-a-later-one.md)
 - [A stale edit that names no version can fill in a field that was cleared since](bug-stale-edit-with-no-version.md)
+- [An undated stocktake that goes back to an earlier count is misjudged both ways](bug-undated-stocktakes-are-misjudged.md)
 - [In one valley with faults, some records never became whole at three shelters](bug-valley-100-faults-leaves-records-partial.md)
 - [Writes behind an update that is gone everywhere stay on the vehicle that has them](bug-writes-behind-a-lost-update-stay-put.md)
 - [Writes that are whole on three disks stay saved](bug-writes-on-three-disks-stay-saved.md)
@@ -28,6 +31,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A modified program can make replicas differ by replacing a value that it never saw](bug-false-replaces-makes-replicas-differ.md)
 - [A stocktake on a roster that is written again can take amounts that cancelled for none](bug-ruled-stocktake-on-a-roster.md)
 - [A record that was written again stays partial at a device that took it before its upgrade](bug-ruling-before-the-upgrade-stays-partial.md)
+- [A second sheet's blank column of notes erases a note with no heading](bug-second-sheet-erases-a-plain-note.md)
 
 ## Shown not to be bugs
 
@@ -202,6 +206,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A busy camp ended a returning phone's cached copies](bug-own-edit-unavailable.md)
 - ["Unavailable here" did not give the id and age of each own edit](bug-own-edits-have-no-ids-or-ages.md)
 - [An export that came ahead of its records left a twin who was missing for good](bug-own-export-ahead-of-the-truck.md)
+- [A restored shelter's own export doubled other camps' stock and guests](bug-own-export-doubles-other-camps.md)
 - [An export that came ahead of its records doubled the guests and the stock](bug-own-sheet-ahead-of-the-truck.md)
 - [A shelter that had lost its disk could not load its own export](bug-own-sheet-cannot-restore-a-lost-shelter.md)
 - [After a lost disk, a phone's own text can stay pending though its hub has it](bug-own-text-waits-half-an-hour.md)
@@ -267,6 +272,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A revoked laptop kept its members when only phones were in range of each other](bug-revoked-hub-is-heard-only-through-its-members.md)
 - [A full phone showed a laptop's edit that no shelter could ever get](bug-revoked-laptops-edit-stays-on-a-full-phone.md)
 - [Revoking a laptop silenced phones that were never revoked](bug-revoking-a-laptop-silences-other-phones.md)
+- [Another fleet's newest roster export was refused after a restore](bug-roster-export-after-a-restore-is-refused.md)
 - [After a ruling, two shelters showed different counts for one version](bug-ruled-amounts-diverge.md)
 - [A stocktake that was written again gave a count that nobody had made](bug-ruled-stocktake-is-wrong.md)
 - [A stocktake whose earlier amounts came to zero was written again with a wrong count](bug-ruled-stocktake-with-amounts-that-cancel.md)
@@ -288,6 +294,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A field given twice lost one of its values](bug-second-add-drops-the-first.md)
 - [A second damage during an unfinished repair stops it](bug-second-damage-stops-a-repair.md)
 - [A fixed link was not used if its laptop was not the hub](bug-second-laptops-peer-is-unused.md)
+- [A second sheet's blank column of notes erased a note with a heading](bug-second-sheet-erases-a-headed-note.md)
 - [A phone that lost its disk twice showed its own text as pending](bug-second-wipe-forgets-the-session-wrote.md)
 - [An edit replaced a value that its writer had never seen](bug-seen-overwrites-an-unseen-value.md)
 - [A search that was sent out never came back](bug-sent-out-search-is-crowded-out.md)

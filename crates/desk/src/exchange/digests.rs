@@ -21,7 +21,8 @@ pub fn digest(cell: &str) -> String {
     }
 }
 
-/// The part of an exported row's `version` that says where it was exported: the fleet, and after a dot the camp.
+/// The part of an exported row's `version` that says where it was exported: the fleet, and after a dot the camp,
+/// if the record was that camp's own.
 pub fn origin(version: &str) -> &str {
     version.split('-').nth(2).unwrap_or_default()
 }

@@ -24,7 +24,7 @@ pub const IMPORTED: &str = "imported";
 /// desk forget what a sheet said.
 pub const EDITED: &str = "imported-export";
 
-/// In a guest's `version`, it comes before the number of their roster's updates.
+/// In a guest's `version`, it comes before the number of their roster's updates, a dot, and when they last changed.
 pub const ROSTER_UPDATES: &str = "-u";
 
 /// Whether a supply's field is part of its history of imports.
@@ -32,13 +32,13 @@ pub fn is_history(field: &str) -> bool {
     [IMPORTED, EDITED].contains(&field.split('/').next().unwrap_or_default())
 }
 
-/// The digest of a row's `version`, and how many updates a guest's roster had when it was exported. That number grows
-/// with changes to other guests too, so it is no part of the digest.
-fn version(row: &Row) -> (String, Option<u64>) {
+/// The digest of a row's `version`, how many updates a guest's roster had when it was exported, and when the guest had
+/// last changed. The number grows with changes to other guests too, so it is no part of the digest.
+fn version(row: &Row) -> (String, Option<u64>, Option<i64>) {
     let version = row.get("version");
-    version
-        .split_once(ROSTER_UPDATES)
-        .map_or((digest(version), None), |(own, updates)| (digest(own), updates.parse().ok()))
+    let (own, rest) = version.split_once(ROSTER_UPDATES).unwrap_or((version, ""));
+    let (updates, changed_at) = rest.split_once('.').unwrap_or((rest, ""));
+    (digest(own), updates.parse().ok(), changed_at.parse().ok())
 }
 
 /// A row as it is remembered. An earlier release stored only the cells.
@@ -53,6 +53,8 @@ struct Past<const N: usize> {
     columns: Option<String>,
     /// For a guest of another fleet's export: how many updates their roster had.
     updates: Option<u64>,
+    /// And when they had last changed there.
+    changed_at: Option<i64>,
 }
 
 impl<const N: usize> Past<N> {
@@ -64,6 +66,7 @@ impl<const N: usize> Past<N> {
             import: part(3),
             columns: part(4),
             updates: stored.value[5].as_u64(),
+            changed_at: stored.value[6].as_i64(),
         })
     }
 
@@ -100,8 +103,14 @@ impl<const N: usize> History<N> {
         let mut replaced: Vec<_> = fields.flat_map(|(_, values)| values).collect();
         replaced.sort_by_key(|stored| (stored.at, stored.by));
 
-        let mut earlier =
-            vec![Past { cells: exported.clone(), import: None, version: None, columns: None, updates: None }];
+        let mut earlier = vec![Past {
+            cells: exported.clone(),
+            import: None,
+            version: None,
+            columns: None,
+            updates: None,
+            changed_at: None,
+        }];
         earlier.extend(replaced.into_iter().filter_map(of_this_export));
         let mut last: Vec<_> = values_here(view, &mark).iter().filter_map(of_this_export).collect();
         if last.is_empty() {
@@ -136,9 +145,11 @@ impl<const N: usize> History<N> {
         self.last.iter().any(|past| past.has_version_of(row))
     }
 
-    /// Whether a row is from an earlier export of another fleet's roster than the last one was.
+    /// Whether a row is from an earlier export of another fleet's roster than the last one was. The number of updates
+    /// also falls when that fleet goes back to a backup, so a guest who has changed since is not held to it.
     pub fn is_after(&self, row: &Row) -> bool {
-        version(row).1.is_some_and(|updates| self.last.iter().any(|past| past.updates > Some(updates)))
+        let (_, updates, changed_at) = version(row);
+        updates.is_some() && self.last.iter().any(|past| past.updates > updates && past.changed_at >= changed_at)
     }
 
     /// The earlier rows that the file of `row` could have had. Another fleet's export has new versions for new rows.
@@ -175,10 +186,10 @@ impl Ancestors {
 
 /// How a row is stored: as a list, because a summary has room for a longer list than text. `date` is a stocktake's.
 pub fn stored<const N: usize>(row: &Row, cells: &Digests<N>, import: &str, mark: &str, date: Option<i64>) -> Value {
-    let (version, updates) = version(row);
+    let (version, updates, changed_at) = version(row);
     match mark.ends_with(EDITED) {
         true => json!([cells.to_text(), version, null, import]),
-        false => json!([cells.to_text(), date, version, import, row.note_columns(), updates]),
+        false => json!([cells.to_text(), date, version, import, row.note_columns(), updates, changed_at]),
     }
 }
 

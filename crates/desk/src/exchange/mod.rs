@@ -117,7 +117,8 @@ impl Import {
     }
 
     /// The record that a row's id names. If another camp of this fleet exported the row, the record must be here, since
-    /// the row would otherwise make a second one. This camp's own export may be all that is left after a lost disk.
+    /// the row would otherwise make a second one. So must another camp's record. This camp's export of its own records
+    /// may be all that is left after a lost disk.
     async fn source_of(&self, row: &sheet::Row, record: RecordId, kind: Kind) -> Outcome<Option<RecordView>> {
         let view = self.device.read(record).await?.filter(|view| view.kind == Some(kind));
         let origin = digests::origin(row.get("version"));
@@ -130,10 +131,8 @@ impl Import {
         Ok(view)
     }
 
-    /// Whether a record was made in this device's camp. Two camps may each have a "School".
     fn is_of_this_camp(&self, record: &RecordView) -> bool {
-        let handle = &self.device.handle;
-        record.camp.as_ref() == handle.claims().camp.and_then(|camp| handle.fleet().camps.get(usize::from(camp.0)))
+        sheet_out::is_of_this_camp(&self.device, record)
     }
 
     /// A row that is at fault is noted, and the import goes on. Any other problem stops it.

@@ -20,7 +20,10 @@ pub const SAID: &str = "imported/notes";
 const HEADING_DIGITS: usize = 4;
 const PART_DIGITS: usize = 4;
 /// It follows the key of a part that only looks like a column's, and was typed in the column of notes itself.
+/// After it comes the layout of that sheet, since a sheet with other columns has a column of notes of its own.
 const TYPED: char = 'n';
+/// It follows the key of a part from before the upgrade, which may be a column's or the desk's. Only a column replaces it.
+const GUESSED: char = 'g';
 
 struct Part<'a> {
     /// Its own, or that of the part which it follows. It is empty before the first.
@@ -74,22 +77,25 @@ pub fn merge(row: &Row, present: &str, said: Option<BTreeSet<String>>, was_in_fi
     }
 
     let (columns, stored): (BTreeSet<_>, _) = (row.note_headings().collect(), said.clone().unwrap_or_default());
-    let was_typed = |part: &&Part| columns.contains("") && stored.contains(&format!("{}{TYPED}", part.key));
+    let typed = |key: &str| format!("{key}{TYPED}{}", row.layout());
+    let was_typed = |part: &&Part| columns.contains("") && stored.contains(&typed(&part.key));
     let others = new.iter().chain(old.iter().filter(was_typed)).map(|part| part.heading);
     let headings: BTreeSet<_> = columns.iter().copied().chain(others).collect();
     // An earlier release took every note with a heading for a sheet's.
     let mut said = said.unwrap_or_else(|| {
         let covered: Vec<_> = old.iter().filter(|part| headings.contains(part.heading)).collect();
         let is_from_the_file = was_in_file(&joined(covered.iter().copied()));
-        let headed = old.iter().filter(|part| part.text.contains(": "));
-        covered.into_iter().filter(|_| is_from_the_file).chain(headed).map(|part| part.key.clone()).collect()
+        let headed = old.iter().filter(|part| part.text.contains(": ")).map(|part| format!("{}{GUESSED}", part.key));
+        covered.into_iter().filter(|_| is_from_the_file).map(|part| part.key.clone()).chain(headed).collect()
     });
     let (mut kept, mut added): (Vec<_>, Vec<_>) = (old.iter().collect(), Vec::new());
     let (mut loose, mut keeps_others) = (Vec::new(), false);
     for heading in headings {
         let prefix = heading_key(heading);
         let before = said.extract_if(.., |key| key.starts_with(&prefix));
-        let before: BTreeSet<String> = before.map(|key| key.trim_end_matches(TYPED).into()).collect();
+        let before = before.filter(|key| columns.contains(heading) || !key.ends_with(GUESSED));
+        let before: BTreeSet<String> =
+            before.map(|key| key.chars().take(HEADING_DIGITS + PART_DIGITS).collect()).collect();
         let now: BTreeSet<_> = new.iter().filter(|it| it.heading == heading).map(|it| it.key.clone()).collect();
         if before != now {
             let cell = kept.extract_if(.., |part| part.heading == heading);
@@ -101,7 +107,7 @@ pub fn merge(row: &Row, present: &str, said: Option<BTreeSet<String>>, was_in_fi
             kept.extend(headed);
             added.push(heading);
         }
-        said.extend(now.into_iter().map(|key| if columns.contains(heading) { key } else { format!("{key}{TYPED}") }));
+        said.extend(now.into_iter().map(|key| if columns.contains(heading) { key } else { typed(&key) }));
     }
     let all = kept.into_iter().chain(new.iter().filter(|part| added.contains(&part.heading)));
     let (first, rest): (Vec<_>, Vec<_>) = all.partition(|part| part.heading.is_empty());

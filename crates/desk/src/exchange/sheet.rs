@@ -103,6 +103,12 @@ impl Row {
         crate::fingerprint(self.note_labels.iter().map(String::as_str))[..4].into()
     }
 
+    /// Stands for all of the file's columns.
+    pub fn layout(&self) -> String {
+        let known = self.cells.keys().copied();
+        crate::fingerprint(known.chain(self.note_labels.iter().map(String::as_str)))[..4].into()
+    }
+
     pub fn bytes(&self) -> usize {
         self.cells.values().chain(&self.note_labels).map(|cell| cell.len() + 100).sum()
     }

@@ -24,8 +24,19 @@ pub fn origin(device: &Device) -> String {
     format!("{}.{}", fleet_mark(device), device.handle.claims().camp.map(|camp| camp.0.to_string()).unwrap_or_default())
 }
 
+/// Whether a record was made in this device's camp. Two camps may each have a "School".
+pub fn is_of_this_camp(device: &Device, record: &RecordView) -> bool {
+    let handle = &device.handle;
+    record.camp.as_ref() == handle.claims().camp.and_then(|camp| handle.fleet().camps.get(usize::from(camp.0)))
+}
+
+/// Another camp's record names only the fleet, so that this camp does not make it again after losing its own disk.
+fn origin_of(device: &Device, record: &RecordView) -> String {
+    if is_of_this_camp(device, record) { origin(device) } else { fleet_mark(device) }
+}
+
 pub async fn rosters(device: &Device, download: &mut Download) -> Outcome<()> {
-    let (now, origin) = (device.now(), origin(device));
+    let now = device.now();
     let (mut screen, mut rosters) = (Screen::open(device).await?, device.every(Kind::Roster));
     download.begin_with(headings(GUESTS));
     while let Some(page) = rosters.next_page(|_| true).await? {
@@ -35,7 +46,7 @@ pub async fn rosters(device: &Device, download: &mut Download) -> Outcome<()> {
             if roster.pending.iter().any(|field| field == "place" || *field == guest.id.mark(NOTES)) {
                 download.lacks(Lack::Details, roster.id);
             }
-            download.write(guest_row(roster, &guest.id, &origin)).await?;
+            download.write(guest_row(roster, &guest.id, &origin_of(device, roster))).await?;
         }
         for roster in page.values().filter(|roster| !has_expired(roster, now)) {
             for _ in roster.pending.iter().filter(|field| field.starts_with(GUEST)) {
@@ -82,12 +93,13 @@ fn guest_row(roster: &RecordView, id: &EntryId, origin: &str) -> String {
     let updates = seen(roster, |field| sources.iter().any(|source| source == field));
     let (id, place) = (id.to_string(), text(&place));
     let version = Digests::of([&id, &place, &guest, &age, &sex, &bed, &notes]).to_version(&updates, origin);
-    let version = format!("{version}{ROSTER_UPDATES}{}", roster.version.updates);
+    let changed_at = sources.iter().filter_map(|field| roster.fields.get(field)).flatten().map(|value| value.at).max();
+    let version = format!("{version}{ROSTER_UPDATES}{}.{}", roster.version.updates, changed_at.unwrap_or_default());
     line([place, guest, age, sex, bed, id, notes, disputed, version])
 }
 
 pub async fn supplies(device: &Device, download: &mut Download) -> Outcome<()> {
-    let (now, origin, mut supplies) = (device.now(), origin(device), device.every(Kind::Supply));
+    let (now, mut supplies) = (device.now(), device.every(Kind::Supply));
     download.begin_with(headings(SUPPLIES));
     while let Some(page) = supplies.next_page(|_| true).await? {
         for supply in page.values() {
@@ -100,6 +112,7 @@ pub async fn supplies(device: &Device, download: &mut Download) -> Outcome<()> {
             let [place, item, quantity, unit, notes] = names.map(|name| on_one_line([field(supply, name)]));
             let updated = rfc_3339(now.saturating_sub_unsigned(supply.age.seconds));
             let updates = seen(supply, |field| field == EDITED);
+            let origin = origin_of(device, supply);
             let version = Digests::of([&place, &item, &unit, &quantity, &notes, ""]).to_version(&updates, &origin);
             let cells = [place, item, quantity, unit, updated, supply.id.to_string(), notes, disputed, version];
             download.write(line(cells)).await?;

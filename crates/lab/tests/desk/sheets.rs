@@ -750,3 +750,141 @@ fn a_note_is_cleared_though_the_last_sheet_was_blank_in_other_columns() {
         }
     }
 }
+
+/// Ana's notes after a sheet with that cell, and then a list of beds whose own column of notes is blank.
+fn notes_after_a_list_of_beds(cell: &str) -> Vec<String> {
+    let laptop = Laptop::start();
+    counts(&laptop, "rosters", &format!("place,name,age,notes\nGym,Ana Ruiz,34,{cell}\n"));
+    counts(&laptop, "rosters", "place,name,age,bed,notes\nGym,Ana Ruiz,34,4,\n");
+    assert_eq!(rows(&laptop, "rosters", &["bed"]), ["4"]);
+    rows(&laptop, "rosters", &["notes"])
+}
+
+#[test]
+fn another_sheets_blank_column_of_notes_leaves_a_note_with_a_heading() {
+    assert_eq!(notes_after_a_list_of_beds("Allergy: penicillin"), ["Allergy: penicillin"]);
+}
+
+#[test]
+#[should_panic(expected = "the list of beds has erased a note")]
+fn known_bug_another_sheets_blank_column_of_notes_erases_a_plain_note() {
+    assert_eq!(notes_after_a_list_of_beds("Diabetic"), ["Diabetic"], "the list of beds has erased a note");
+}
+
+/// Whether a warning that staff added before the upgrade outlasts these sheets, each given as a last heading and cell.
+fn keeps_a_warning_from_before_the_upgrade(sheets: &[(&str, &str)]) -> bool {
+    let laptop = Laptop::start();
+    let load = |(heading, cell): (&str, &str), count: usize| {
+        counts(&laptop, "supplies", &format!("place,item,quantity,{heading}\nGym,Water,{count},{cell}\n"))
+    };
+    load(("notes", "Bottled"), 100);
+    let supply = rows(&laptop, "supplies", &["id"])[0].parse().unwrap();
+    // An earlier release kept only the digests of the last row.
+    let digests = &laptop.values(supply, "imported")[0][0];
+    let set = json!({ "imported": [digests], "notes": "Bottled; Warning: recalled" });
+    laptop.edit(supply, json!({ "set": set, "unset": ["imported/notes"] }));
+    for (count, &sheet) in sheets.iter().enumerate() {
+        load(sheet, count);
+    }
+    let notes = rows(&laptop, "supplies", &["notes"]).remove(0);
+    assert!(notes.contains("Warning: heavy"), "{notes}");
+    notes.contains("Warning: recalled")
+}
+
+#[test]
+fn a_note_that_is_typed_in_a_sheet_leaves_one_that_staff_added_before_the_upgrade() {
+    let typed = ("notes", "Bottled; Warning: heavy");
+    assert!(keeps_a_warning_from_before_the_upgrade(&[typed]));
+    assert!(keeps_a_warning_from_before_the_upgrade(&[("zone", "east"), typed]));
+}
+
+#[test]
+#[should_panic(expected = "the column has erased the staff's note")]
+fn known_bug_a_column_replaces_a_note_with_its_heading_that_staff_added_before_the_upgrade() {
+    assert!(keeps_a_warning_from_before_the_upgrade(&[("Warning", "heavy")]), "the column has erased the staff's note");
+}
+
+fn go_back_to_the_copy(laptop: &mut Laptop) {
+    laptop.copy_store(true);
+    laptop.start_again();
+    laptop.says(&["--new-session", "search", "Ana"]);
+}
+
+#[test]
+fn a_move_that_is_made_on_an_older_disk_reaches_another_fleet() {
+    let (mut here, there) = (Laptop::start(), Laptop::start());
+    let move_to = |here: &Laptop, bed: u32| {
+        counts(here, "rosters", &format!("place,name,age,bed\nGym,Ana Ruiz,34,{bed}\n"));
+    };
+    move_to(&here, 1);
+    here.copy_store(false);
+    here.start_again();
+    (2..6).for_each(|bed| move_to(&here, bed));
+    counts(&there, "rosters", &here.says(&["export", "rosters"]));
+    go_back_to_the_copy(&mut here);
+    // What the backup holds is older than what the other fleet has.
+    assert_eq!(left_out(&there, "rosters", &here.says(&["export", "rosters"])), [3]);
+
+    crate::telling::next_second();
+    move_to(&here, 7);
+    assert_eq!(counts(&there, "rosters", &here.says(&["export", "rosters"])), json!([0, 1, 0]));
+    assert_eq!(rows(&there, "rosters", &["bed"]), ["7"]);
+}
+
+#[test]
+fn a_restored_shelter_does_not_make_another_camps_records_again_from_its_own_export() {
+    let (mut north, mut south) = Laptop::two_camps();
+    north.copy_store(false);
+    north.start_again();
+    counts(&south, "supplies", "place,item,quantity\nDepot,Insulin,500\n");
+    counts(&south, "rosters", "place,name\nSchool,Ana Ruiz\n");
+    south.meet(&north);
+    until("the records have reached the other camp", || north.hits("Ana Ruiz") == 1);
+    let files = ["supplies", "rosters"].map(|subject| (subject, north.says(&["export", subject])));
+    south.kill();
+    go_back_to_the_copy(&mut north);
+    for (subject, file) in &files {
+        assert_eq!(import(&north, subject, file), (json!([0, 0, 0]), vec![3.into()]), "{subject}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the guest is listed twice")]
+fn known_bug_a_restored_shelters_own_export_doubles_its_records_that_another_camp_has() {
+    let (mut north, mut south) = Laptop::two_camps();
+    north.copy_store(false);
+    north.start_again();
+    counts(&north, "rosters", "place,name\nGym,Ana Ruiz\n");
+    south.meet(&north);
+    until("the guest has reached the other camp", || south.hits("Ana Ruiz") == 1);
+    let file = north.says(&["export", "rosters"]);
+    south.kill();
+    go_back_to_the_copy(&mut north);
+    import(&north, "rosters", &file);
+    counts(&north, "rosters", "place,name\nMill,Kwame Mensah\n");
+    south.meet(&north);
+    until("the later guest has reached the other camp", || south.hits("Kwame Mensah") == 1);
+    assert_eq!(rows(&south, "rosters", &["name"]), ["Ana Ruiz", "Kwame Mensah"], "the guest is listed twice");
+}
+
+/// The count of insulin after undated stocktakes of it and of water.
+fn insulin_after(stocktakes: [(u32, u32); 3]) -> String {
+    let laptop = Laptop::start();
+    for (insulin, water) in stocktakes {
+        import(&laptop, "supplies", &format!("place,item,quantity\nGym,Insulin,{insulin}\nGym,Water,{water}\n"));
+    }
+    rows(&laptop, "supplies", &["item", "quantity"]).remove(0)
+}
+
+#[test]
+#[should_panic(expected = "the third stocktake was left out")]
+fn known_bug_an_undated_stocktake_with_no_new_count_is_left_out() {
+    assert_eq!(insulin_after([(0, 30), (40, 30), (0, 30)]), "Insulin|0", "the third stocktake was left out");
+}
+
+#[test]
+#[should_panic(expected = "the corrected copy has undone a later count")]
+fn known_bug_one_new_count_in_an_old_stocktake_brings_back_its_other_counts() {
+    let count = insulin_after([(500, 900), (20, 900), (500, 901)]);
+    assert_eq!(count, "Insulin|20", "the corrected copy has undone a later count");
+}
