@@ -8,8 +8,8 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [Beyond fixed bounds, a past or a record can no longer be named exactly](bug-bounds-on-exact-pasts.md)
 - [A burst on a crowded radio is late to its third disk when devices also fail](bug-burst-on-a-crowded-radio-is-late.md)
 - [A camp's first laptop, or a group of its phones, takes the camp's name with it](bug-camp-is-taken-to-be-with-its-first-laptop.md)
-- [Damage to its state makes a lone handheld hide its intact writes](bug-damaged-state-hides-own-writes.md)
 - [A count that came to zero before the upgrade stays unset at that device](bug-count-of-zero-before-the-upgrade.md)
+- [Damage to its state makes a lone handheld hide its intact writes](bug-damaged-state-hides-own-writes.md)
 - [A drone in a small fleet fills for good](bug-drone-fills-for-good.md)
 - [A handheld that gets no advice on a stand-in still guesses](bug-handheld-guesses-without-advice.md)
 - [A handheld that has shown an update which no log has differs from the shelters](bug-handheld-keeps-what-no-log-has.md)
@@ -30,11 +30,13 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 ## Open: not yet tried
 
 - [The checker excuses an unreadable blind edit more widely than was promised](bug-blind-edit-exception-is-wider.md)
+- [A newer PFIF export is left out after its shelter's fast clock is put right](bug-export-after-a-clock-is-put-right.md)
 - [A modified program can make replicas differ by replacing a value that it never saw](bug-false-replaces-makes-replicas-differ.md)
 - [A wiped phone that was full when it caught up never takes its old records back](bug-full-wiped-phone-never-takes-its-records-back.md)
 - [A large store serves no reads while its repair has no room](bug-large-store-waits-for-room-to-repair.md)
 - [Two copies of the fleet's key can give two later shelters the same range of volunteers' numbers](bug-later-shelters-share-a-range.md)
 - [An unfinished repair stops if both its lists of moves are destroyed](bug-repair-loses-both-lists-of-moves.md)
+- [A repaired keeper can show a new session an older version of another device's record](bug-repaired-keeper-shows-an-older-version.md)
 - [A stocktake on a roster that is written again can take amounts that cancelled for none](bug-ruled-stocktake-on-a-roster.md)
 - [A record that was written again stays partial at a device that took it before its upgrade](bug-ruling-before-the-upgrade-stays-partial.md)
 - [A second sheet's blank column of notes erases a note with no heading](bug-second-sheet-erases-a-plain-note.md)
@@ -99,6 +101,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [Damage to its cache makes a lone handheld hide its intact writes](bug-damaged-cache-hides-own-writes.md)
 - [An older backup of the desk passed for a damaged later one](bug-damaged-desk-backup-called-whole.md)
 - [One flipped bit in `device.key` locked away unsent writes](bug-damaged-device-key.md)
+- [After losing its state, a phone showed its own edit as the version of a record](bug-damaged-state-shows-a-lone-edit.md)
 - [A device made a new store beneath an unmounted drive](bug-data-drive-drops-out.md)
 - [The kiosk gave the place of a child whose file had only a date of birth](bug-date-of-birth-is-not-an-age.md)
 - [A dated stocktake erased the hand-outs made since its date](bug-dated-stocktake-erases-later-hand-outs.md)
@@ -262,6 +265,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A device with no room for its repair serves no reads](bug-repair-without-room-serves-no-reads.md)
 - [After a repair that had waited for room, a phone's new writes were held back](bug-repair-without-room-strands-new-writes.md)
 - [A nearly full phone said "catching up" for ever after a repair](bug-repaired-phone-has-no-room-to-catch-up.md)
+- [A repaired phone showed an older count as whole, though it had the later write](bug-repaired-phone-shows-an-older-count.md)
 - [A value that was written again and then replaced came back with its original](bug-replaced-stand-in-comes-back.md)
 - [A device that had shown nothing called its own lone edit unavailable](bug-replaced-text-counts-as-shown.md)
 - [What came from a drive was not copied on](bug-restore-makes-no-copies.md)
@@ -335,6 +339,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A stocktake on a phone with no copy takes old hand-outs off again](bug-stocktake-with-no-copy.md)
 - [Revoking one laptop lost its volunteers' custodied writes](bug-stolen-laptop-loses-custodied.md)
 - [A new enrolment ran on another fleet's store](bug-store-of-another-fleet.md)
+- [A stranded write hid its record whenever the drive was full or the hub was lost](bug-stranded-write-hides-its-record.md)
 - [A shelter held stranded writes, and its searches said nothing of them](bug-stranded-writes-go-unseen.md)
 - [Three small holes were open to strangers](bug-strangers-small-holes.md)
 - [A stray phone made a silent camp's news look fresh](bug-stray-phone-freshens-a-silent-camp.md)
@@ -351,8 +356,8 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [Two lost blocks of the log cost every later commit](bug-two-lost-blocks-of-the-log.md)
 - [Two shelters that ruled on one new record made two records](bug-two-rulings-double-a-record.md)
 - [Undoing a thief's edits gave the thief's own values a shelter's authority](bug-undo-copies-a-forged-stamp.md)
-- [`revoke --undo-since` removed a supply's count altogether](bug-undo-erases-a-count.md)
 - [`revoke --undo-since` removed a count of zero that followed an unset](bug-undo-erases-a-count-of-zero.md)
+- [`revoke --undo-since` removed a supply's count altogether](bug-undo-erases-a-count.md)
 - [Undoing a stolen shelter's edits erased an honest report that it had written again](bug-undo-erases-a-record-that-was-written-again.md)
 - [Undoing a shelter's edits erased its volunteers' too](bug-undo-erases-honest-volunteers.md)
 - [Undoing put a thief's earlier age of a child back on the shelter's word](bug-undo-launders-a-thiefs-age-for-a-guest.md)

@@ -13,6 +13,6 @@ The 4 sightings were written in that camp, and were asked for at a shelter behin
 At least 7 of the 115 are the checker's mistake. It leaves some records out of its closing reads, and then judged those by one late read that the lab had made at a single shelter.
 
 **Fix.** Edits' text now crosses a camp with no laptop. So does a parcel that a vehicle has carried for 36 hours without its becoming lasting, though that vehicle has the better score.
-The valley takes about an hour, and has not been played since. It may well still fail: a busy handheld hub passes on at most a twentieth of its disk at a time, and the run has few passes left by then.
+That was not enough. At e034645 the valley still breaks `WholeAtThree`, for 80 of 12,581 records, and 4 sightings that could have been opened never were. We have not traced those, but a busy handheld hub passes on at most a twentieth of its disk at a time, and the run has few passes left by then.
 
 **Test.** `full-passes-beside-an-idle-route.story`, in `crates/lab/tests/stories/mended`, fails without the second change. No test plays the whole valley.

@@ -185,3 +185,20 @@ impl Entry {
             && self.imported.as_ref().zip(other.imported.as_ref()).is_some_and(is_later)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the later export is taken for the earlier")]
+    fn known_bug_an_export_is_later_though_its_shelters_fast_clock_has_been_put_right() {
+        let export = |at, updates, revised| {
+            let edition = Some(Edition { fleet: 1, device: DeviceId(1), at, updates });
+            Version { date: None, revised: Some(revised), edition }
+        };
+        // The clock was two hours fast for the create, the first edit and the first export. The second edit replaced the first.
+        let (first, second) = (export(7220, 2, 7210), export(40, 3, 7200));
+        assert!(second.compare(first).is_gt(), "the later export is taken for the earlier");
+    }
+}

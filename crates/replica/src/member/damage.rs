@@ -153,6 +153,23 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "an older version is shown")]
+    fn known_bug_a_keeper_shows_no_older_version_from_what_is_left_of_its_log() {
+        let mut bed = Testbed::new(&[Handheld, Shelter]);
+        bed.gather();
+        bed.wait(Millis::minutes(1));
+        let ana = bed.create(SHELTER, json!({ "name": "Ana Ruiz", "status": "missing" }));
+        bed.edit(SHELTER, ana, json!({ "set": { "status": "alive" } }));
+        bed.wait(Millis::seconds(5));
+        assert_eq!(bed.read(PHONE, ana).unwrap().version.updates, 2);
+        bed.scatter();
+        let edit = bed.devices[PHONE].disk.keys(Table::Loose, &[]).pop().unwrap();
+        bed.repair(PHONE, |table, key| table == Table::State || (table == Table::Loose && key == edit));
+        bed.wait(Millis::minutes(1));
+        assert!(bed.read(PHONE, ana).is_none_or(|view| view.version.updates == 2), "an older version is shown");
+    }
+
+    #[test]
     fn a_lost_record_of_which_the_phone_has_no_trace_comes_back_unasked() {
         let (mut bed, [_, first, _]) = phone_that_has_left(false);
         bed.repair(PHONE, |table, key| table == Table::Pocket && first.to_key() == key);

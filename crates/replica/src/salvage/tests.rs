@@ -237,6 +237,31 @@ fn a_repaired_device_does_not_show_a_record_without_a_write_that_it_still_has() 
 }
 
 #[test]
+fn no_role_shows_an_older_version_after_damage_to_its_log_and_journal() {
+    for role in [Role::Handheld, Role::Shelter] {
+        let (mut device, _) = Device::new(role);
+        let record = device.write(sighting("Ana Ruiz")).record;
+        let set = [("place".into(), "North school".into())].into();
+        device.write(Request::Edit(record, Edit { set, ..Edit::default() }));
+        (0..30).for_each(|_| device.wait(1));
+
+        let is_lost =
+            |table, row: &[u8]| table == Table::PocketJournal || (table == Table::Loose && has(row, "North school"));
+        let mut device = device.repaired(is_lost);
+        let mut versions = Vec::new();
+        for _ in 0..300 {
+            device.now.steady = device.now.steady + Millis(100);
+            if let Ok(Reply::Reading(reading)) = device.ask(Request::Read(record)) {
+                versions.extend(reading.view().map(|view| view.version.updates));
+            }
+            device.replica.tick(device.now);
+        }
+        versions.dedup();
+        assert_eq!(versions, [2], "{role:?}");
+    }
+}
+
+#[test]
 fn a_stranded_write_does_not_hide_its_record_on_a_full_drive() {
     let (mut device, _) = Device::new(Role::Shelter);
     let record = device.write(sighting("Ana Ruiz")).record;
