@@ -40,6 +40,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A stocktake on a roster that is written again can take amounts that cancelled for none](bug-ruled-stocktake-on-a-roster.md)
 - [A record that was written again stays partial at a device that took it before its upgrade](bug-ruling-before-the-upgrade-stays-partial.md)
 - [A second sheet's blank column of notes erases a note with no heading](bug-second-sheet-erases-a-plain-note.md)
+- [A very slow link can be reset while a phone's writes are still arriving](bug-slow-link-is-reset-while-it-works.md)
 - [In two stories a small device ended with an older copy of a record, and neither was traced](bug-two-untraced-older-copies.md)
 - [A wiped phone does not take back a record that it only edited, if its hub's log has skipped the edit](bug-wiped-phone-skips-a-record-that-it-edited.md)
 

@@ -64,3 +64,16 @@ pub async fn watch(
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "a working link is given up")]
+    fn known_bug_a_link_outlasts_an_acknowledgement_that_queues_behind_a_slow_upload() {
+        // As traced at 9,600 bit/s, it waited this long behind a phone's writes.
+        let queued = Duration::from_secs(25);
+        assert!(Duration::from_secs(SENDING.give_up_after.into()) > queued, "a working link is given up");
+    }
+}
