@@ -35,11 +35,15 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A wiped phone that was full when it caught up never takes its old records back](bug-full-wiped-phone-never-takes-its-records-back.md)
 - [A large store serves no reads while its repair has no room](bug-large-store-waits-for-room-to-repair.md)
 - [Two copies of the fleet's key can give two later shelters the same range of volunteers' numbers](bug-later-shelters-share-a-range.md)
+- [After the upgrade, a sheet's old note can stand beside its new one](bug-old-note-stands-beside-the-new.md)
 - [An unfinished repair stops if both its lists of moves are destroyed](bug-repair-loses-both-lists-of-moves.md)
 - [A repaired keeper can show a new session an older version of another device's record](bug-repaired-keeper-shows-an-older-version.md)
+- [A repaired phone can show a new session an older count for a moment](bug-repaired-phone-beside-its-hub-shows-an-older-count.md)
+- [An earlier roster export can undo a later one after a restore or a fast clock](bug-roster-exports-in-the-wrong-order.md)
 - [A stocktake on a roster that is written again can take amounts that cancelled for none](bug-ruled-stocktake-on-a-roster.md)
 - [A record that was written again stays partial at a device that took it before its upgrade](bug-ruling-before-the-upgrade-stays-partial.md)
 - [A second sheet's blank column of notes erases a note with no heading](bug-second-sheet-erases-a-plain-note.md)
+- [A sheet cannot clear its own note after another sheet's blank column](bug-sheet-cannot-clear-its-note.md)
 - [A very slow link can be reset while a phone's writes are still arriving](bug-slow-link-is-reset-while-it-works.md)
 - [In two stories a small device ended with an older copy of a record, and neither was traced](bug-two-untraced-older-copies.md)
 - [A wiped phone does not take back a record that it only edited, if its hub's log has skipped the edit](bug-wiped-phone-skips-a-record-that-it-edited.md)

@@ -804,6 +804,31 @@ fn known_bug_a_column_replaces_a_note_with_its_heading_that_staff_added_before_t
     assert!(keeps_a_warning_from_before_the_upgrade(&[("Warning", "heavy")]), "the column has erased the staff's note");
 }
 
+#[test]
+#[should_panic(expected = "the old note stands beside the new")]
+fn known_bug_a_sheet_replaces_its_own_note_from_before_the_upgrade_while_it_drops_another() {
+    let laptop = Laptop::start();
+    let load = |cell: &str| counts(&laptop, "supplies", &format!("place,item,quantity,notes\nGym,Water,100,{cell}\n"));
+    load("Status: safe to drink; Lot: 7");
+    let supply = rows(&laptop, "supplies", &["id"])[0].parse().unwrap();
+    let digests = &laptop.values(supply, "imported")[0][0];
+    laptop.edit(supply, json!({ "set": { "imported": [digests] }, "unset": ["imported/notes"] }));
+    load("Status: contaminated");
+    let notes = rows(&laptop, "supplies", &["notes"]).remove(0);
+    assert!(notes.contains("contaminated"), "{notes}");
+    assert!(!notes.contains("safe to drink"), "the old note stands beside the new");
+}
+
+#[test]
+#[should_panic(expected = "the cleared note is still there")]
+fn known_bug_a_sheet_clears_its_own_note_after_another_sheets_blank_column() {
+    let laptop = Laptop::start();
+    counts(&laptop, "rosters", "place,name,age,notes\nGym,Ana Ruiz,34,Isolate: measles\n");
+    counts(&laptop, "rosters", "place,name,age,bed,notes\nGym,Ana Ruiz,34,4,\n");
+    counts(&laptop, "rosters", "place,name,age,notes\nGym,Ana Ruiz,34,\n");
+    assert!(rows(&laptop, "rosters", &["notes"]) == [""], "the cleared note is still there");
+}
+
 fn go_back_to_the_copy(laptop: &mut Laptop) {
     laptop.copy_store(true);
     laptop.start_again();
