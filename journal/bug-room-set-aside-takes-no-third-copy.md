@@ -6,8 +6,8 @@ Status: open, tried
 
 **Cause.** The phone set aside the room that its own writes would take in its cache, which is about as much again as they take in its outbox.
 
-**Fix.** Writes that have no place cannot enter the cache yet, so meanwhile the phone lends their room, all but a tenth of its disk (`withheld`, in `room.rs`). All four worlds keep every promise.
-It lends nothing in a fleet with fewer than three shelters and vehicles, so the bug remains there. It could never let go of such a copy, and its cache would then be stale for good.
+**Fix.** Writes that have no place cannot enter the cache yet, so meanwhile the phone lends their room, all but a tenth of its disk (`leaving_for_others`, in `room.rs`). All four worlds keep every promise.
+It lends nothing in a fleet with fewer than three shelters and vehicles, so the bug remains there. It could never let go of such a copy, and its cache would then be stale for good. Where the third is a drone, it [lends only what its cache can do without](bug-two-untraced-older-copies.md).
 
 **Cost.** Once its writes have places, a phone that has lent room may show nothing newer until a vehicle has taken those copies on.
 

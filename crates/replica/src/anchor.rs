@@ -128,7 +128,8 @@ impl Replica {
 
     /// One of those disks may just have been declared lost.
     pub(crate) fn recount_anchored(&mut self) {
-        if !std::mem::take(&mut self.on_three_disks).places.is_empty() {
+        let own = std::mem::take(&mut self.outbox.anchored);
+        if !std::mem::take(&mut self.on_three_disks).places.is_empty() || !own.is_empty() {
             self.review_anchored();
             self.publish_anchor();
         }
@@ -166,9 +167,10 @@ impl Replica {
         let thirds = || anchors.iter().filter(|(device, _)| is_third(device)).map(|(_, anchor)| anchor);
         let logs = || thirds().map(|anchor| &anchor.vector).chain([&self.on_three_disks.places]);
         let has_places = |places: &Vector| places.iter().all(|(stream, n)| logs().any(|log| log.get(stream) >= n));
-        let has_update = |id: UpdateId| {
-            thirds().any(|anchor| anchor.heads.has(id)) || anchors.values().any(|anchor| anchor.marked.has(id))
-        };
+        // A lost device's marks counted on its own disk.
+        let marks = || anchors.iter().filter(|(device, _)| !self.roll.is_lost(**device)).map(|(_, it)| &it.marked);
+        let has_update =
+            |id: UpdateId| thirds().any(|anchor| anchor.heads.has(id)) || marks().any(|marked| marked.has(id));
         let is_witnessed = write.witnesses.iter().any(|witness| *witness != self.me.device && is_third(witness));
         let seen = write.seen.updates.lasts();
         // A frontier leaves out the device's own latest writes, which count only if this disk is the third.
@@ -209,5 +211,45 @@ mod tests {
         assert!(laptop.anchor().marked.has(write));
         laptop.publish(Topic::Ruling(Ruling::Lost(lost)), &());
         assert!(!laptop.anchor().marked.has(write));
+    }
+
+    /// The first phone has two writes, and the laptop and the second phone hold the second.
+    fn with_two_writes() -> (Testbed, UpdateId, Handed, [DeviceId; 2]) {
+        let mut bed = Testbed::new(&[Handheld, Shelter, Handheld, Handheld]);
+        let [first, second] = [(); 2].map(|()| bed.create(0, json!({"status": "seen"})));
+        let phone = &bed.devices[0];
+        let handed = phone.outbox.handed(&*phone.disk, second).unwrap();
+        let holders = [1, 2].map(|holder| bed.devices[holder].me.device);
+        (bed, first, handed, holders)
+    }
+
+    #[test]
+    fn a_lost_devices_anchor_does_not_vouch_for_a_past() {
+        let (mut bed, first, mut second, holders) = with_two_writes();
+        // Nothing but the anchor speaks for the first write.
+        second.needs.raise(Default::default(), 1);
+        let (lost, mut anchor) = (bed.devices[3].me.device, Anchor::default());
+        anchor.marked.add(first);
+        let anchors = Anchors::from([(lost, anchor)]);
+        assert!(bed.devices[0].past_outlives(&second, &holders, &anchors));
+        declare_lost(&mut bed, lost);
+        assert!(!bed.devices[0].past_outlives(&second, &holders, &anchors));
+    }
+
+    #[test]
+    fn a_writer_counts_its_own_writes_again_once_a_device_is_declared_lost() {
+        let (mut bed, first, _, [_, lost]) = with_two_writes();
+        bed.devices[0].outbox.anchored.add(first);
+        assert!(bed.devices[0].anchor().marked.has(first));
+        declare_lost(&mut bed, lost);
+        assert!(!bed.devices[0].anchor().marked.has(first));
+    }
+
+    /// The laptop rules, and the first phone hears of it.
+    fn declare_lost(bed: &mut Testbed, lost: DeviceId) {
+        let laptop = &bed.devices[1];
+        let notice =
+            Notice::sign(&laptop.enrolment.secret, (Topic::Ruling(Ruling::Lost(lost)), laptop.me.device), 1, &());
+        bed.devices[0].take_notice(LOCAL, Arc::new(notice)).unwrap();
     }
 }

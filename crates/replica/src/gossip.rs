@@ -151,6 +151,7 @@ impl Replica {
             Content::Anchor(_) => self.publish_above(version, topic, &self.anchor()),
             Content::Holdings(old) => {
                 self.learn_of_past(&old);
+                self.pledge_again(self.hold.parcels.keys().copied().filter(|&lot| old.touches(lot)).collect());
                 let pledged = self.pledged_volumes().into_iter().find(|&(volume, _)| Topic::Holdings(volume) == topic);
                 self.publish_above(version, topic, &pledged.unwrap_or_default().1);
             }

@@ -178,6 +178,8 @@ pub struct Replica {
     incoming_since: Millis,
     rescue: Rescue,
     recovery: Recovery,
+    /// The parcels that `pledge_again` is putting in this vehicle's notices.
+    once_pledged: BTreeSet<holdings::Lot>,
 
     // Its neighbours.
     duty: Duty,
@@ -275,6 +277,7 @@ impl Replica {
             incoming_since: started,
             rescue: Rescue::default(),
             recovery: Recovery::open(&*disk),
+            once_pledged: BTreeSet::new(),
             duty: Duty::Carrier,
             keeper: false,
             hearing: Hearing::default(),
@@ -322,7 +325,7 @@ impl Replica {
         self.shown.note_start(&mut *self.disk, self.now);
         self.recovery.note_start(&mut *self.disk, self.now);
         self.outbox.cover_unplaced(&mut *self.disk);
-        self.trim_parity();
+        self.trim_parity(0);
         self.clear_outbox_soon();
         self.review_strays();
         self.announce_self();

@@ -101,13 +101,23 @@ impl Replica {
         if self.has_pocket() { self.outbox.beyond_bytes() } else { 0 }
     }
 
-    /// As much of that room as other devices' writes must leave. Own writes that have no place cannot enter the pocket
-    /// yet, so their room is lent meanwhile, if there are enough shelters and vehicles to take the copies back.
-    fn withheld(&self) -> u64 {
-        let is_firm = |device: &&Claims| device.role > self.me.role && !self.roll.is_lost(device.device);
-        let can_be_relieved = || self.roll.certificates().map(|it| &it.claims).filter(is_firm).count() >= COPIES;
+    /// What other devices' writes must leave, so as to leave `percent` of the disk besides the room that is promised.
+    /// Own writes that have no place cannot enter the pocket yet, so their room is lent meanwhile, if there are enough
+    /// shelters and vehicles to take the copies back.
+    fn leaving_for_others(&self, percent: u64) -> u64 {
+        let can_be_relieved = |weakest: Role| {
+            let is_firm = |it: &&Claims| it.role > self.me.role && it.role >= weakest && !self.roll.is_lost(it.device);
+            self.roll.certificates().map(|it| &it.claims).filter(is_firm).count() >= COPIES
+        };
         let (promised, most) = (self.promised(), self.share(MOST_WITHHELD));
-        if promised > most && self.outbox.unplaced().next().is_some() && can_be_relieved() { most } else { promised }
+        if promised <= most || self.outbox.unplaced().next().is_none() || !can_be_relieved(Role::Drone) {
+            self.share(percent) + promised
+        } else if can_be_relieved(Role::Truck) {
+            self.share(percent) + most
+        } else {
+            // A drone may be full for good, so it lends only what the pocket can do without.
+            (self.share(percent) + most).max(self.share(Use::OwnWrite.leaves()) + promised)
+        }
     }
 
     fn is_free(&self, percent: u64) -> bool {
@@ -118,8 +128,11 @@ impl Replica {
     pub(crate) fn fits(&self, what: Use, bytes: u64) -> bool {
         let is_least = what.least().is_some_and(|(table, least)| self.disk.bytes(table) + bytes < self.share(least));
         let bytes = bytes.saturating_add(self.index.owed_bytes());
-        let set_aside = if matches!(what, Use::OwnWrite | Use::Spare) { self.promised() } else { self.withheld() };
-        let leaving = |what: Use| self.share(if is_least { Use::OwnWrite } else { what }.leaves()) + set_aside;
+        let may_borrow = !matches!(what, Use::OwnWrite | Use::Spare);
+        let leaving = |what: Use| {
+            let percent = if is_least { Use::OwnWrite } else { what }.leaves();
+            if may_borrow { self.leaving_for_others(percent) } else { self.share(percent) + self.promised() }
+        };
         let kept = match what {
             Use::Refresh => self.share(what.leaves()),
             // Parity costs them nothing. It lives in what they leave, and is trimmed to that.
@@ -140,8 +153,10 @@ impl Replica {
         self.share(FULL.1).max(self.share(Use::Carry.leaves()).saturating_add(bytes))
     }
 
-    pub(crate) fn trim_parity(&mut self) {
-        while !self.is_free(Use::Refresh.leaves()) && self.outbox.parity.give_up_a_stripe(&mut *self.disk) {}
+    /// Gives up parity until `bytes` more would leave the pocket its room.
+    pub(crate) fn trim_parity(&mut self, bytes: u64) {
+        let needed = bytes.saturating_add(self.share(Use::Refresh.leaves()) + self.promised());
+        while self.disk.room() < needed && self.outbox.parity.give_up_a_stripe(&mut *self.disk) {}
     }
 
     /// As `fits`, but lets go of what it may before saying no.
@@ -156,7 +171,12 @@ impl Replica {
         if what != Use::Spare && !self.fits(what, bytes) && !has_looked {
             self.evict(true, self.wanted_for(bytes));
         }
-        self.fits(what, bytes)
+        let fits = self.fits(what, bytes);
+        if fits && what == Use::OwnWrite {
+            // It counted on the room that parity takes.
+            self.trim_parity(bytes);
+        }
+        fits
     }
 
     pub(crate) fn has_room_for(&mut self, offer: Offer, expected: u64) -> bool {
@@ -216,7 +236,7 @@ impl Replica {
 
     pub(crate) fn make_room(&mut self) {
         self.evict(!self.is_free(LOW), self.wanted_for(0));
-        let needed = self.share(if self.is_full() { FULL.1 } else { FULL.0 }) + self.withheld();
+        let needed = self.leaving_for_others(if self.is_full() { FULL.1 } else { FULL.0 });
         self.set_room(match self.disk.room() >= needed {
             true if self.fits(Use::Spare, 0) => Room::Ample,
             true => Room::Tight,

@@ -292,9 +292,12 @@ impl Replica {
         for position in self.strays.slices.keys().copied().collect::<Vec<_>>() {
             bytes += if bytes < BATCH_BYTES { self.reclaim_slice(position).unwrap_or(0) } else { 0 };
         }
-        for lot in self.strays.parcels.clone() {
+        let strays = self.strays.parcels.clone();
+        for &lot in &strays {
             bytes += if bytes < BATCH_BYTES { self.reclaim_parcel(lot).unwrap_or(0) } else { 0 };
         }
+        // The damage may have taken the notices in which they were pledged.
+        self.pledge_again(strays.difference(&self.strays.parcels).copied().collect());
         if bytes > 0 {
             self.cargo_changed();
             self.review_strays();

@@ -137,6 +137,9 @@ impl Replica {
         if self.is_catching_up() || !asked().all(is_reached) {
             return None;
         }
+        // The id of an edit stands for the record that it is to.
+        let edits = asked().filter(|&id| self.log.heads().has(id) && self.index.get(disk, id).is_none()).collect();
+        let edited = self.log.records_of(disk, edits);
         let mut named = Vec::new();
         for name in inquiry.names.iter().take(MAX_INQUIRY_NAMES) {
             let search = Search { name: name.clone(), limit: MATCHES_PER_NAME.1 as u32, ..Search::default() };
@@ -148,7 +151,9 @@ impl Replica {
         named.sort();
         let (mut records, mut bytes, mut unlikely_bytes) = (BTreeMap::new(), 0, 0);
         let (mut too_large, mut unanswered) = (BTreeSet::new(), Vec::new());
-        for (is_unlikely, rank, id, name) in asked().map(|id| (false, 0, id, None)).chain(named) {
+        for (is_unlikely, rank, id, name) in
+            asked().chain(edited.into_values()).map(|id| (false, 0, id, None)).chain(named)
+        {
             if !records.contains_key(&id)
                 && !too_large.contains(&id)
                 && let Some(record) = self.index.get(disk, id)
@@ -253,6 +258,7 @@ impl Replica {
             return false;
         }
         let mut records: BTreeMap<_, _> = report.records.into_iter().collect();
+        let reported: Vec<_> = records.keys().copied().collect();
         // A record can outlast its name, so one that is here already is adopted too, as it is here.
         let kept: Vec<_> = records.keys().filter_map(|&id| Some((id, self.index.get(&*self.disk, id)?))).collect();
         kept.iter().for_each(|(id, _)| drop(records.remove(id)));
@@ -261,7 +267,7 @@ impl Replica {
         updates.iter().for_each(|it| _ = records.entry(it.record()).and_modify(|record| record.apply(it)));
         self.index.fold_all(&mut *self.disk, &self.log, self.now);
         self.index.adopt(&mut *self.disk, records.into_iter().chain(kept).collect(), self.now + OUTLASTS_NEWS_FOR);
-        self.copies_arrived();
+        self.copies_arrived(&reported);
         true
     }
 

@@ -4,6 +4,8 @@
 //! pledged. Once it is short of room, it leaves out of its notices any parcel that three others have pledged. No device
 //! then counts on that copy to let go of its own, so the vehicle may drop it after delivery, even counting on handhelds.
 
+use std::collections::BTreeSet;
+
 use floodline_fleet::Role;
 
 use super::hold::Manifest;
@@ -24,7 +26,16 @@ impl Replica {
     /// The holders of a lot, if this vehicle has pledged none of it. Its own notices are on its disk before they leave.
     fn holders_if_unpledged(&self, lot: Lot) -> Option<Holders<'_>> {
         let is_pledged = self.board.holdings().get(&self.me.device).is_some_and(|own| own.touches(lot));
-        (!is_pledged).then(|| self.holders_of(lot))
+        (!is_pledged && !self.once_pledged.contains(&lot)).then(|| self.holders_of(lot))
+    }
+
+    /// Pledges these parcels at once, since others may have let go of them on a pledge that this disk has lost.
+    pub(crate) fn pledge_again(&mut self, lots: BTreeSet<Lot>) {
+        if !lots.is_empty() && self.me.role.is_vehicle() && self.roll.has_few_shelters() && !self.is_read_only {
+            self.once_pledged = lots;
+            self.publish_holdings();
+            self.once_pledged.clear();
+        }
     }
 
     fn unpledged(&self) -> impl Iterator<Item = (Lot, &Manifest, Holders<'_>)> {

@@ -18,6 +18,8 @@ const KEY: &[u8] = b"wishes";
 const GIVE_UP_AFTER: Millis = Millis::hours(14 * 24);
 const MAX_WISHES: usize = 1024;
 const MAX_INQUIRIES: usize = 16;
+/// With this many out, the rest are kept for what somebody is waiting for.
+const MAX_UNHURRIED_INQUIRIES: usize = 4;
 pub(super) const MAX_INQUIRY_RECORDS: usize = 256;
 pub(super) const MAX_INQUIRY_NAMES: usize = 32;
 
@@ -42,6 +44,11 @@ impl Wishes {
     pub fn asks(&self) -> Asks {
         let inquiries = self.inquiries.iter().map(|(&number, (inquiry, _))| (number, inquiry.clone()));
         Asks { bodies: self.bodies.keys().copied().collect(), inquiries: inquiries.collect() }
+    }
+
+    /// Whether the next inquiry could take a record that nobody is waiting for.
+    pub fn has_room_to_spare(&self) -> bool {
+        self.inquiries.len() < MAX_UNHURRIED_INQUIRIES && self.draft.records.len() < MAX_INQUIRY_RECORDS
     }
 
     pub fn inquire_after_record(&mut self, id: RecordId) {

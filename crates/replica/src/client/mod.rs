@@ -311,6 +311,7 @@ impl Replica {
         } else if self.own_copy(record).is_none() && !self.has_known(record) {
             return Err(Refusal::Invalid(format!("this device keeps no record {record}: check the id")));
         }
+        self.note_released(record);
         Ok(Reply::Done)
     }
 

@@ -208,7 +208,7 @@ impl Replica {
         let handed = Handed { write, needs, witnesses, seen, after: self.outbox.pen.last };
         self.start_waiting();
         self.outbox.add(&mut *self.disk, handed, self.now);
-        self.trim_parity();
+        self.trim_parity(0);
         self.hand_in();
         Ok(written)
     }

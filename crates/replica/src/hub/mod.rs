@@ -17,6 +17,7 @@ mod subscription;
 mod unshown;
 mod waiting;
 mod watchers;
+mod written;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -37,6 +38,7 @@ use self::subscription::Subscription;
 pub(crate) use self::unshown::StandIns;
 pub(crate) use self::waiting::Waiting;
 use self::watchers::Watchers;
+use self::written::{Gap, GapQueue};
 use crate::client::HorizonSource;
 use crate::fault::Fault;
 use crate::holdings::Lot;
@@ -61,6 +63,7 @@ pub(crate) struct Hub {
     watchers: Watchers,
     recent_edits: RecentEdits,
     horizon: HorizonSource,
+    gaps: GapQueue,
     /// Members with messages held back.
     holding_back: BTreeSet<LinkId>,
     /// Members whose subscription waits for this log to catch up with their pocket, and since when.
@@ -104,6 +107,8 @@ struct Member {
     last_copies: Heads,
     /// The bodies that it has asked for, and that this device has had to send for.
     awaited_bodies: AwaitedBodies,
+    /// Its forgotten writes whose records the log could not name.
+    gap: Option<Gap>,
     /// Its writes that were refused for lack of room.
     refused: Vec<UpdateId>,
 }
@@ -128,6 +133,7 @@ impl Member {
             horizon_sent: 0,
             last_copies: Heads::default(),
             awaited_bodies: AwaitedBodies::default(),
+            gap: None,
             refused: Vec::new(),
         }
     }

@@ -189,7 +189,7 @@ impl Replica {
         }
     }
 
-    pub(crate) fn copies_arrived(&mut self) {
+    pub(crate) fn copies_arrived(&mut self, records: &[RecordId]) {
         for member in self.hub.members.values_mut() {
             if let Subscription::Live(feed) = &mut member.subscription {
                 feed.owed.append(&mut feed.lacking);
@@ -198,7 +198,7 @@ impl Replica {
         self.retry_parked(true);
         // A short disk may not keep them for long.
         self.refresh_members(false);
-        self.list_own_records_again();
+        self.supplement_listings(records);
         self.actions.push(crate::Action::News);
     }
 
@@ -222,6 +222,7 @@ impl Replica {
             }
         }
         lacking.into_iter().for_each(|record| self.wishes.inquire_after_record(record));
+        self.inquire_after_gaps();
         unserved.into_iter().for_each(|(id, lack)| self.send(id, ToMember::Unserved(lack)));
     }
 

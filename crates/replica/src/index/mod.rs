@@ -177,9 +177,9 @@ impl Index {
         self.records.get(disk, id)
     }
 
-    /// Those of a device's records that have rows here.
-    pub fn created_by(&self, disk: &dyn Disk, device: DeviceId) -> Vec<RecordId> {
-        Records::created_by(disk, device)
+    /// The records whose rows are wanted. It reads every row, so it is only for a small device's index.
+    pub fn find(&self, disk: &dyn Disk, is_wanted: impl Fn(RecordId, &Record) -> bool) -> Vec<RecordId> {
+        Records::find(disk, is_wanted)
     }
 
     /// The record, if it may be shown: that takes the record that it is about as well.

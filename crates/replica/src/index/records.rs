@@ -142,8 +142,12 @@ impl Records {
         self.merged(id, self.merged(id, folded, self.folding.get(&id)), self.gathered.get(&id))
     }
 
-    pub fn created_by(disk: &dyn Disk, device: DeviceId) -> Vec<RecordId> {
-        disk.keys(Table::Records, &device.0.to_be_bytes()).iter().filter_map(|key| RecordId::from_key(key)).collect()
+    pub fn find(disk: &dyn Disk, is_wanted: impl Fn(RecordId, &Record) -> bool) -> Vec<RecordId> {
+        let mut found = Vec::new();
+        disk.each(Table::Records, &[], |key, (_, record): Row| {
+            found.extend(RecordId::from_key(key).filter(|&id| is_wanted(id, &record)));
+        });
+        found
     }
 
     /// Starts on what has gathered. `vector` is the log's.

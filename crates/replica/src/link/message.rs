@@ -558,6 +558,17 @@ pub(crate) struct WrittenPage {
     pub has_gap: bool,
 }
 
+impl WrittenPage {
+    /// More records from a gap, which a shelter has named since. It answers no request, and passes no writes.
+    pub fn supplement(records: Vec<(RecordId, u64)>) -> Self {
+        Self { records, through: Heads::default(), has_gap: true }
+    }
+
+    pub fn is_supplement(&self) -> bool {
+        self.has_gap && self.through.is_empty()
+    }
+}
+
 /// Signed proof of who holds these writes.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Evidence {

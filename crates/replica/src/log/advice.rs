@@ -33,7 +33,7 @@ impl Log {
     }
 
     /// The records that these updates are to, for those whose summaries are still on the disk.
-    fn records_of(&mut self, disk: &dyn Disk, mut ids: BTreeSet<UpdateId>) -> BTreeMap<UpdateId, RecordId> {
+    pub fn records_of(&mut self, disk: &dyn Disk, mut ids: BTreeSet<UpdateId>) -> BTreeMap<UpdateId, RecordId> {
         let mut found: BTreeMap<Position, BTreeSet<UpdateId>> = BTreeMap::new();
         if !ids.is_empty() {
             // A writer's updates enter a log in order, so the first item that reaches one has it.

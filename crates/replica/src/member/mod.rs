@@ -117,6 +117,7 @@ impl Replica {
         placed.extend(self.waiting.awaited().filter(|write| self.outbox.get(write.id).is_none()));
         self.send_awaited(placed);
         self.hand_in();
+        self.take_back_postponed();
         self.recover();
         self.ask_what_was_known();
         self.ask_for_horizon();

@@ -3,32 +3,32 @@
 //! A device keeps what it wrote readable, and a lost disk does not end that. When its view has writes of its own that
 //! its disk does not remember, it asks its hub which records those were to, and then for copies and for its own bodies.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_disk::{Disk, Table};
-use floodline_record::{Body, DeviceId, Digest, Record, RecordId, UpdateId};
+use floodline_record::{Body, Digest, Record, RecordId, UpdateId};
 
 use super::{Grip, Pocket};
 use crate::client::NO_REQUEST;
-use crate::link::LOCAL;
-use crate::link::message::{Query, Refresh, ToHub, ToMember, WrittenPage};
+use crate::link::message::{Query, Refresh, ToHub, WrittenPage};
 use crate::room::Use;
-use crate::rows::{Rows, encode};
+use crate::rows::Rows;
 use crate::timers::Timer;
 use crate::vector::Heads;
-use crate::{LinkId, Millis, Replica, SAVE_CLOCK_EVERY};
+use crate::{Millis, Replica, SAVE_CLOCK_EVERY};
 
 const LISTED: &[u8] = b"recovered";
 const UNLISTED: &[u8] = b"unlisted";
 const DEADLINE: &[u8] = b"recovery deadline";
 const INCOMPLETE: &[u8] = b"recovering ";
+const POSTPONED: &[u8] = b"postponed ";
+/// One postponed record is remembered for this much of the disk, so their rows take about a third of a percent of it.
+const CAPACITY_A_POSTPONED: u64 = 16 << 10;
 /// A megabyte, if each is as large as a write may be.
 pub(crate) const BODIES_A_REQUEST: usize = 16;
 const RECORDS_A_STEP: usize = 256;
 /// A round stops once the hub has had to send for this many bodies, so that other people's wishes are not crowded out.
 const MAX_SENT_FOR: usize = 256;
-/// What a record takes in a pocket and here, besides its own bytes.
-const ROW_OVERHEAD_BYTES: u64 = 128;
 const ROUND_EVERY: Millis = Millis::minutes(30);
 /// While a client is waiting.
 const HURRIED_ROUND_EVERY: Millis = Millis::seconds(2);
@@ -52,18 +52,26 @@ pub(crate) struct Recovery {
     awaits_hub: bool,
     /// Until when a session waits for what is incomplete. Nothing, if a repair has only just made it so.
     deadline: Option<Millis>,
-    /// On a hub: the writes in the gaps of its log that shelters have been asked about.
-    inquired: Heads,
+    /// The listed records that there was no room for, each with about the room that a copy takes.
+    postponed: BTreeMap<RecordId, u64>,
 }
 
 fn key(id: RecordId) -> Vec<u8> {
     [INCOMPLETE, &id.to_key()].concat()
 }
 
+fn postponed_key(id: RecordId) -> Vec<u8> {
+    [POSTPONED, &id.to_key()].concat()
+}
+
 impl Recovery {
     pub fn open(disk: &dyn Disk) -> Self {
         let mut incomplete = BTreeSet::new();
         disk.each(Table::State, INCOMPLETE, |key, _: bool| incomplete.extend(RecordId::from_key(key)));
+        let mut postponed = BTreeMap::new();
+        disk.each(Table::State, POSTPONED, |key, bytes| {
+            postponed.extend(RecordId::from_key(key).map(|id| (id, bytes)))
+        });
         let [listed, unlisted]: [Heads; 2] =
             [LISTED, UNLISTED].map(|key| disk.load(Table::State, key).unwrap_or_default());
         Self {
@@ -71,6 +79,7 @@ impl Recovery {
             listed,
             unlisted,
             incomplete,
+            postponed,
             deadline: disk.load(Table::State, DEADLINE),
             ..Self::default()
         }
@@ -135,6 +144,17 @@ impl Recovery {
         self.incomplete.remove(&id);
         disk.delete(Table::State, &key(id));
     }
+
+    fn postpone(&mut self, disk: &mut dyn Disk, id: RecordId, bytes: u64) {
+        self.postponed.insert(id, bytes);
+        disk.save(Table::State, &postponed_key(id), &bytes);
+    }
+
+    fn end_postponement(&mut self, disk: &mut dyn Disk, id: RecordId) {
+        if self.postponed.remove(&id).is_some() {
+            disk.delete(Table::State, &postponed_key(id));
+        }
+    }
 }
 
 impl Replica {
@@ -180,15 +200,28 @@ impl Replica {
         }
     }
 
-    pub(super) fn take_written(&mut self, WrittenPage { records, through, has_gap }: WrittenPage) {
+    pub(super) fn take_written(&mut self, page: WrittenPage) {
+        let is_supplement = page.is_supplement();
+        let WrittenPage { records, through, mut has_gap } = page;
         let mut room = 0_u64;
         for (id, bytes) in records {
-            // The copies come later, and a refresh that does not fit would stop the whole pocket.
-            let needed = room.saturating_add(if self.pocket.grip(id).is_some() { 0 } else { bytes.saturating_mul(2) });
+            let needed = room.saturating_add(self.room_to_take_back(id, bytes));
             if !self.has_pocket() || self.has_room(Use::OwnWrite, needed) {
                 room = needed;
                 self.take_back_record(id);
+            } else if self.can_postpone(id) {
+                self.recovery.postpone(&mut *self.disk, id, bytes);
+            } else {
+                // The next hub will have to list it again.
+                has_gap = true;
             }
+        }
+        if room > 0 && self.has_pocket() {
+            self.tell_hub(ToHub::Query(NO_REQUEST, Query::Nothing));
+        }
+        self.timers.set(Timer::Recover, self.now + Millis(1));
+        if is_supplement {
+            return;
         }
         let (mut through, before) = (through.of(self.me.device), self.accounted_for());
         let is_exact = !has_gap && self.recovery.listed == self.recovery.passed;
@@ -200,15 +233,49 @@ impl Replica {
             self.disk.save(Table::State, LISTED, &self.recovery.listed);
         }
         self.recovery.passed.merge(&through);
-        if room > 0 && self.has_pocket() {
-            self.tell_hub(ToHub::Query(NO_REQUEST, Query::Nothing));
-        }
         self.timers.set(Timer::Requests, self.now);
         self.recovery.awaits_hub = false;
-        self.timers.set(Timer::Recover, self.now + Millis(1));
+    }
+
+    /// The copy comes later, and a refresh that does not fit would stop the whole pocket.
+    fn room_to_take_back(&self, id: RecordId, bytes: u64) -> u64 {
+        if self.pocket.grip(id).is_some() { 0 } else { bytes.saturating_mul(2) }
+    }
+
+    fn can_postpone(&self, id: RecordId) -> bool {
+        let (postponed, most) = (&self.recovery.postponed, self.disk.capacity() / CAPACITY_A_POSTPONED);
+        postponed.contains_key(&id) || ((postponed.len() as u64) < most && self.fits(Use::Refresh, 0))
+    }
+
+    /// Takes back as many of the postponed records as fit now, and still leave room for new writes.
+    pub(super) fn take_back_postponed(&mut self) {
+        let awaits_copies = || self.is_recovering() && self.pocket.blind().any(|id| self.recovery.awaits(id));
+        if self.recovery.postponed.is_empty() || !self.subscribed || awaits_copies() {
+            return;
+        }
+        let mut room = 0_u64;
+        for (id, bytes) in self.recovery.postponed.clone() {
+            let needed = room.saturating_add(self.room_to_take_back(id, bytes));
+            if self.fits(Use::Notice, needed) {
+                room = needed;
+                self.take_back_record(id);
+            }
+        }
+        if room > 0 {
+            self.tell_hub(ToHub::Query(NO_REQUEST, Query::Nothing));
+        }
+    }
+
+    /// A record that a person has released is not taken back, and may have left room for others.
+    pub(crate) fn note_released(&mut self, id: RecordId) {
+        self.recovery.end_postponement(&mut *self.disk, id);
+        if !self.recovery.postponed.is_empty() {
+            self.hurry_recovery();
+        }
     }
 
     fn take_back_record(&mut self, id: RecordId) {
+        self.recovery.end_postponement(&mut *self.disk, id);
         self.recovery.add(&mut *self.disk, id);
         self.recovery.wait_until(&mut *self.disk, self.now + WAIT_FOR);
         if self.pocket.grip(id).is_some() {
@@ -235,7 +302,7 @@ impl Replica {
     }
 
     /// A hub cannot always tell how large the records are that it lists, and the disk may have filled since. Those that
-    /// turn out not to fit are not taken back, or none of the others would be, and the pocket would stop for them.
+    /// turn out not to fit are postponed, or none of the others would be taken back, and the pocket would stop for them.
     pub(super) fn decline_own_records_without_room(&mut self, refresh: &mut Refresh) {
         let is_optional = |id: RecordId| {
             let is_unwritten = || self.own_copy(id).is_some_and(|copy| copy.version.updates == 0);
@@ -257,13 +324,17 @@ impl Replica {
         refresh.copies.retain(|(id, copy)| {
             let stays = !optional.contains(id) || self.fits(Use::Notice, bytes);
             if !stays {
-                bytes -= Pocket::growth(&*self.disk, *id, copy);
-                declined.push(*id);
+                let growth = Pocket::growth(&*self.disk, *id, copy);
+                bytes -= growth;
+                declined.push((*id, growth));
             }
             stays
         });
-        declined.iter().for_each(|&id| self.recovery.remove(&mut *self.disk, id));
-        self.pocket.release(&mut *self.disk, declined);
+        self.pocket.release(&mut *self.disk, declined.iter().map(|&(id, _)| id).collect());
+        for (id, growth) in declined {
+            self.recovery.remove(&mut *self.disk, id);
+            self.recovery.postpone(&mut *self.disk, id, growth);
+        }
     }
 
     fn recover_bodies(&mut self) {
@@ -287,12 +358,13 @@ impl Replica {
         } else if !self.recovery.due.is_empty() && self.recovery.sent_for < MAX_SENT_FOR {
             self.timers.set(Timer::Recover, self.now + Millis(1));
         }
-        if !self.recovery.incomplete.is_empty() {
+        if !self.recovery.incomplete.is_empty() || !self.recovery.postponed.is_empty() {
             self.timers.set(Timer::RecoveryRound, self.now + ROUND_EVERY);
         }
     }
 
     pub(crate) fn start_recovery_round(&mut self) {
+        self.take_back_postponed();
         self.recovery.start_round();
         self.recover();
     }
@@ -328,45 +400,5 @@ impl Replica {
         }
         self.recovery.awaits_hub = false;
         self.timers.set(Timer::Recover, self.now + Millis(1));
-    }
-}
-
-/// The hub's part.
-impl Replica {
-    pub(crate) fn list_written(&mut self, member: LinkId, listed: &Heads) {
-        let device = self.peer(member).map_or(self.me.device, |peer| peer.device);
-        let page = self.written_page(device, listed);
-        self.send(member, ToMember::Written(page));
-    }
-
-    fn written_page(&mut self, device: DeviceId, listed: &Heads) -> WrittenPage {
-        let below_floor = self.log.heads_below_floor().of(device);
-        let has_gap = !listed.covers(&below_floor);
-        let (mut records, mut through) = self.log.written_by(&*self.disk, device, listed);
-        if has_gap {
-            through.merge(&below_floor);
-            self.inquire_after_gap(&below_floor, listed);
-            records.extend(self.index.created_by(&*self.disk, device).into_iter().filter(|&id| !listed.has(id)));
-        }
-        let room = |id| encode(&self.index.get(&*self.disk, id)).len() as u64 + ROW_OVERHEAD_BYTES;
-        WrittenPage { records: records.into_iter().map(|id| (id, room(id))).collect(), through, has_gap }
-    }
-
-    /// A record's id is that of its create, so a shelter can say which of the writes in a gap made records.
-    fn inquire_after_gap(&mut self, gap: &Heads, listed: &Heads) {
-        for UpdateId { writer, seq: last } in gap.lasts() {
-            let known = listed.get(writer).max(self.recovery.inquired.get(writer));
-            let latest = (known + 1..=last).rev().take(RECORDS_A_STEP);
-            latest.for_each(|seq| self.wishes.inquire_after_record(RecordId { writer, seq }));
-        }
-        self.recovery.inquired.merge(gap);
-    }
-
-    /// A shelter's copies have come, and this device's own records from a gap may be among them.
-    pub(crate) fn list_own_records_again(&mut self) {
-        if self.upstream == Some(LOCAL) && self.recovery.passed != self.recovery.listed && !self.recovery.awaits_hub {
-            self.recovery.passed.clone_from(&self.recovery.listed);
-            self.recover();
-        }
     }
 }

@@ -1,4 +1,4 @@
-# This broke `Identical` at 83838f7. It was not traced, so it may hold now only by timing: see journal/bug-two-untraced-older-copies.md.
+# A full drone takes no more of the log, so a shelter must refresh the record that its sighting is about.
 camp c0 s0
 alone d0
 capacity 1451KB d0

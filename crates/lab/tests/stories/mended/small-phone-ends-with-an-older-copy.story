@@ -1,4 +1,4 @@
-# This broke `Identical` on a build after 83838f7. It was not traced, so it may hold now only by timing: see journal/bug-two-untraced-older-copies.md.
+# From hostile world 8701038. A phone lent the room that its own writes needed, and a full drone never took the copies back.
 seed 1
 ragged
 latency 476us

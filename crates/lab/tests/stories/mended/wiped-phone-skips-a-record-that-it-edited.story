@@ -1,5 +1,4 @@
-# fails: "expect h1 whole r0" got Some(Ok(Reading(UnavailableHere
-# A wiped phone starts its new log above its first two writes. It takes back the record that it made, but not the one that it edited.
+# A wiped phone starts its new log above its first two writes. It takes back the record that it made, and the one that it edited.
 camp c0 s0 h1
 alone t0 d0
 capacity 816KB h1

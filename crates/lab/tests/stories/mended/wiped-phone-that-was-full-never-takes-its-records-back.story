@@ -1,4 +1,3 @@
-# fails: "expect h1 whole old3" got Some(Ok(Reading(UnavailableHere
 # A wiped phone is full of new reports when its hub lists its old ones. It releases the new ones, and has room again.
 camp north s0 h0 h1 h2
 camp south s1

@@ -1,0 +1,119 @@
+//! Telling a member that has lost its disk which records it wrote to.
+//!
+//! The log says that of the writes above its floor. Those below are a gap, which the hub asks the shelters about.
+
+use std::ops::RangeInclusive;
+
+use floodline_record::{DeviceId, Record, RecordId, UpdateId, Writer};
+
+use crate::link::message::{ToMember, WrittenPage};
+use crate::rows::encode;
+use crate::vector::Heads;
+use crate::{LinkId, Replica};
+
+/// What a record takes in a member's pocket and its list of what to recover, besides its own bytes.
+const ROW_OVERHEAD_BYTES: u64 = 128;
+
+/// Those of a device's writes that it wants listed, and that are below the log's floor.
+pub(super) struct Gap {
+    listed: Heads,
+    below_floor: Heads,
+}
+
+impl Gap {
+    fn has(&self, write: UpdateId) -> bool {
+        self.below_floor.has(write) && !self.listed.has(write)
+    }
+
+    fn has_write_to(&self, id: RecordId, record: &Record) -> bool {
+        self.has(id) || record.last_edits().unwrap_or_default().iter().any(|&edit| self.has(edit))
+    }
+}
+
+/// The writes in gaps that the shelters are still to be asked about.
+#[derive(Default)]
+pub(super) struct GapQueue {
+    queued: Heads,
+    unasked: Vec<(Writer, RangeInclusive<u32>)>,
+}
+
+impl GapQueue {
+    fn add(&mut self, gap: &Gap) {
+        let mut lasts: Vec<_> = gap.below_floor.lasts().collect();
+        lasts.sort_by_key(|last| last.seq);
+        let (mut likely, mut previous) = (Vec::new(), 0);
+        for UpdateId { writer, seq: last } in lasts {
+            // A run goes on from the numbers of the run before, unless a disk was lost in between.
+            let known = gap.listed.get(writer).max(self.queued.get(writer));
+            self.unasked.push((writer, known.saturating_add(1)..=previous));
+            likely.push((writer, known.max(previous).saturating_add(1)..=last));
+            previous = last;
+        }
+        self.unasked.append(&mut likely);
+        self.unasked.retain(|(_, numbers)| !numbers.is_empty());
+        self.queued.merge(&gap.below_floor);
+    }
+
+    /// The latest go first.
+    fn pop(&mut self) -> Option<UpdateId> {
+        let (writer, numbers) = self.unasked.last_mut()?;
+        let write = numbers.next_back().map(|seq| UpdateId { writer: *writer, seq });
+        self.unasked.pop_if(|(_, numbers)| numbers.is_empty());
+        write
+    }
+}
+
+impl Replica {
+    pub(super) fn list_written(&mut self, id: LinkId, listed: &Heads) {
+        let device = self.peer(id).map_or(self.me.device, |peer| peer.device);
+        let (page, gap) = (self.written_page(device, listed), self.gap(device, listed));
+        if let Some((member, gap)) = self.hub.members.get_mut(&id).zip(gap) {
+            // The floor may have risen since an earlier page.
+            member.gap = Some(Gap { listed: member.gap.take().map_or(gap.listed, |it| it.listed), ..gap });
+        }
+        self.send(id, ToMember::Written(page));
+    }
+
+    fn gap(&self, device: DeviceId, listed: &Heads) -> Option<Gap> {
+        let below_floor = self.log.heads_below_floor().of(device);
+        (!listed.covers(&below_floor)).then(|| Gap { listed: listed.clone(), below_floor })
+    }
+
+    pub(crate) fn written_page(&mut self, device: DeviceId, listed: &Heads) -> WrittenPage {
+        let (mut records, mut through) = self.log.written_by(&*self.disk, device, listed);
+        let gap = self.gap(device, listed);
+        if let Some(gap) = &gap {
+            through.merge(&gap.below_floor);
+            self.hub.gaps.add(gap);
+            records.extend(self.index.find(&*self.disk, |id, record| gap.has_write_to(id, record)));
+        }
+        WrittenPage { records: self.with_sizes(records), through, has_gap: gap.is_some() }
+    }
+
+    fn with_sizes(&self, records: impl IntoIterator<Item = RecordId>) -> Vec<(RecordId, u64)> {
+        let room = |id| encode(&self.index.get(&*self.disk, id)).len() as u64 + ROW_OVERHEAD_BYTES;
+        records.into_iter().map(|id| (id, room(id))).collect()
+    }
+
+    /// A shelter that is asked for a write's id answers with the record that the write made or edited.
+    pub(super) fn inquire_after_gaps(&mut self) {
+        while self.wishes.has_room_to_spare()
+            && let Some(write) = self.hub.gaps.pop()
+        {
+            self.wishes.inquire_after_record(write);
+        }
+    }
+
+    /// A shelter's copies of these records have come, and some may be from members' gaps.
+    pub(super) fn supplement_listings(&mut self, records: &[RecordId]) {
+        let mut pages = Vec::new();
+        for (&id, member) in &self.hub.members {
+            let Some(gap) = &member.gap else { continue };
+            let is_theirs =
+                |&id: &RecordId| self.index.get(&*self.disk, id).is_some_and(|it| gap.has_write_to(id, &it));
+            let theirs = self.with_sizes(records.iter().copied().filter(is_theirs));
+            pages.extend((!theirs.is_empty()).then(|| (id, WrittenPage::supplement(theirs))));
+        }
+        pages.into_iter().for_each(|(id, page)| self.send(id, ToMember::Written(page)));
+    }
+}
