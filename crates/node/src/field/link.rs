@@ -77,7 +77,7 @@ async fn carry(
     serial: Serial,
     reporter: &Reporter,
 ) -> io::Result<()> {
-    let (written, spoken) = (Notify::new(), Notify::new());
+    let (written, spoken, arrived) = (Notify::new(), Notify::new(), Notify::new());
     let stream = match end {
         End::Accepted(stream) => stream,
         End::Dial(routes) => timeout(CONNECT_WITHIN, connect(routes)).await??,
@@ -87,9 +87,9 @@ async fn carry(
     #[cfg(any(target_os = "linux", target_os = "android"))]
     SockRef::from(&stream).set_tcp_notsent_lowat(CHUNK as u32)?;
     tokio::select! {
-        ended = read(&stream, &spoken, serial, reporter) => ended,
+        ended = read(&stream, &spoken, &arrived, serial, reporter) => ended,
         ended = write(&stream, chunks, [&written, &spoken], serial, reporter) => ended,
-        Err(error) = patience::watch(&stream, &written, silenced) => Err(error),
+        Err(error) = patience::watch(&stream, &written, &arrived, silenced) => Err(error),
         never = pace::keep_sending(&stream) => match never {},
     }
 }
@@ -111,7 +111,13 @@ async fn connect(routes: Vec<SocketAddr>) -> io::Result<TcpStream> {
     outcome
 }
 
-async fn read(stream: &TcpStream, spoken: &Notify, serial: Serial, reporter: &Reporter) -> io::Result<()> {
+async fn read(
+    stream: &TcpStream,
+    spoken: &Notify,
+    arrived: &Notify,
+    serial: Serial,
+    reporter: &Reporter,
+) -> io::Result<()> {
     let mut reading = pace::Reading::begin();
     loop {
         // The buffer is made only when there are bytes for it, so that hundreds of idle links cost nothing.
@@ -120,6 +126,7 @@ async fn read(stream: &TcpStream, spoken: &Notify, serial: Serial, reporter: &Re
         match stream.try_read_buf(&mut bytes) {
             Ok(0) => return Ok(()),
             Ok(length) => {
+                arrived.notify_one();
                 bytes.shrink_to_fit();
                 reporter.report(super::Report::Link(serial, Report::Received(bytes))).await;
                 reading.count(length);
@@ -175,6 +182,42 @@ mod tests {
             socket.local_addr().ok()?.as_socket().filter(|address| *address == local)?;
             socket.tcp_user_timeout().ok()?
         })
+    }
+
+    /// Makes a socket lose every packet that is longer than a bare acknowledgement. Its own bytes go on flowing.
+    fn lose_data(stream: &TcpStream) {
+        let (load_length, jump_if_greater, keep_bytes) = (0x80, 0x25, 0x06);
+        let program = [(load_length, 0, 0), (jump_if_greater, 1, 100), (keep_bytes, 0, u32::MAX), (keep_bytes, 0, 0)];
+        let program = program.map(|(code, skip, operand)| socket2::SockFilter::new(code, skip, 0, operand));
+        SockRef::from(stream).attach_filter(&program).unwrap();
+    }
+
+    /// On a slow uplink, a phone's acknowledgements wait behind its own upload. Here they never come at all.
+    #[tokio::test]
+    async fn a_link_with_unacknowledged_bytes_is_kept_for_as_long_as_bytes_arrive_on_it() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let phone = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (end, silenced) = (End::Accepted(listener.accept().await.unwrap().0), broadcast::Sender::new(1));
+        let (reports, mut reported) = mpsc::channel(1);
+        let mut link = Link::spawn(end, Serial(1), Reporter { reports, bell: Bell::default() }, silenced.subscribe());
+        lose_data(&phone);
+        link.send(vec![0; 500]);
+
+        let upload = async {
+            for _ in 0..150 {
+                phone.writable().await.unwrap();
+                phone.try_write(&[0; 10]).expect("a working link is given up");
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        let closed =
+            async { while !matches!(reported.recv().await, Some(crate::field::Report::Link(_, Report::Closed))) {} };
+        tokio::pin!(closed);
+        tokio::select! {
+            () = upload => {}
+            () = &mut closed => panic!("a working link is given up"),
+        }
+        timeout(Duration::from_secs(90), closed).await.expect("a dead link is kept");
     }
 
     #[tokio::test]

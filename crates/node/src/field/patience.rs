@@ -2,6 +2,9 @@
 //!
 //! Probing a camp's 200 links every few seconds would take several percent of it. So a link is watched closely only
 //! while there is reason to: it has just been written to, or the beacon at its far end has stopped.
+//!
+//! No link is given up while new bytes are arriving on it. On a slow uplink, the far end's acknowledgements can wait
+//! for half a minute behind its own upload.
 
 use std::convert::Infallible;
 use std::io;
@@ -11,7 +14,7 @@ use std::time::Duration;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, broadcast};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep_until};
 
 /// In seconds: when to probe an idle link, and when to give up on one that acknowledges nothing.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -29,51 +32,61 @@ const DOUBTFUL: Patience = Patience { probe_after: 1, give_up_after: 3 };
 
 impl Patience {
     fn apply(self, stream: &TcpStream) -> io::Result<()> {
-        let (socket, second) = (SockRef::from(stream), Duration::from_secs(1));
+        let second = Duration::from_secs(1);
         let keepalive = TcpKeepalive::new().with_time(second * self.probe_after).with_interval(second);
-        socket
-            .set_tcp_keepalive(&keepalive.with_retries(self.give_up_after.saturating_sub(self.probe_after).max(1)))?;
-        #[cfg(any(target_os = "linux", target_os = "android"))]
-        socket.set_tcp_user_timeout(Some(second * self.give_up_after))?;
-        Ok(())
+        let retries = self.give_up_after.saturating_sub(self.probe_after).max(1);
+        SockRef::from(stream).set_tcp_keepalive(&keepalive.with_retries(retries))
     }
 
-    /// Long enough for the kernel to have given up, if it is going to.
-    async fn lapse(self) {
-        sleep(Duration::from_secs(2) * self.give_up_after).await;
+    fn limit(self) -> Duration {
+        Duration::from_secs(self.give_up_after.into())
     }
+}
+
+/// Limits how long sent bytes may stay unacknowledged. `None` leaves that to the system, which waits many minutes.
+#[cfg(any(target_os = "linux", target_os = "android"))]
+fn set_limit(stream: &TcpStream, limit: Option<Duration>) -> io::Result<()> {
+    SockRef::from(stream).set_tcp_user_timeout(limit)
+}
+
+#[cfg(not(any(target_os = "linux", target_os = "android")))]
+fn set_limit(_: &TcpStream, _: Option<Duration>) -> io::Result<()> {
+    Ok(())
 }
 
 /// Keeps the kernel's timeouts suited to the link. When they run out, reading from it fails.
 pub async fn watch(
     stream: &TcpStream,
     written: &Notify,
+    arrived: &Notify,
     mut silenced: broadcast::Receiver<IpAddr>,
 ) -> io::Result<Infallible> {
     let host = stream.peer_addr()?.ip().to_canonical();
-    let mut patience = IDLE;
+    let (mut patience, mut since) = (IDLE, Instant::now());
+    let (mut limit, mut last_arrival) = (None, None::<Instant>);
     patience.apply(stream)?;
     loop {
+        // The kernel consults the limit only when it retransmits, at doubling intervals. So the limit must be back
+        // halfway through a silence, if a dead link is to end on time.
+        let quiet_from = last_arrival.map(|at| at + patience.limit() / 2).filter(|&from| Instant::now() < from);
+        let due = quiet_from.is_none().then(|| patience.limit());
+        if std::mem::replace(&mut limit, due) != due {
+            set_limit(stream, due)?;
+        }
         let next = tokio::select! {
             () = async { while silenced.recv().await.is_ok_and(|silent| silent != host) {} } => DOUBTFUL,
             () = written.notified(), if patience != DOUBTFUL => SENDING,
-            () = patience.lapse(), if patience != IDLE => IDLE,
+            // By then the kernel has given up, if it is going to.
+            () = sleep_until(since + 2 * patience.limit()), if patience != IDLE => IDLE,
+            () = arrived.notified() => {
+                last_arrival = Some(Instant::now());
+                continue;
+            }
+            () = sleep_until(quiet_from.unwrap_or(since)), if quiet_from.is_some() => continue,
         };
+        since = Instant::now();
         if std::mem::replace(&mut patience, next) != next {
             patience.apply(stream)?;
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "a working link is given up")]
-    fn known_bug_a_link_outlasts_an_acknowledgement_that_queues_behind_a_slow_upload() {
-        // As traced at 9,600 bit/s, it waited this long behind a phone's writes.
-        let queued = Duration::from_secs(25);
-        assert!(Duration::from_secs(SENDING.give_up_after.into()) > queued, "a working link is given up");
     }
 }
