@@ -4,7 +4,7 @@
 //! have to be on some disk still. So a device that is too full to take bodies says which summaries it has, and
 //! shelters then say which writes are as safe as that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_fleet::Role;
 use floodline_record::{DeviceId, UpdateId};
@@ -81,7 +81,7 @@ impl Replica {
     pub(crate) fn publish_anchor(&mut self) {
         let is_needed = match self.me.role {
             Role::Shelter => self.board.on(Topic::Anchor).next().is_some(),
-            _ => self.room != Room::Ample || self.hollow.is_some(),
+            _ => self.room != Room::Ample || self.hollow.is_some() || self.is_saving_room_for_transit(),
         };
         if is_needed && self.roll.has_few_shelters() {
             self.publish(Topic::Anchor, &self.anchor());
@@ -170,11 +170,26 @@ impl Replica {
             thirds().any(|anchor| anchor.heads.has(id)) || anchors.values().any(|anchor| anchor.marked.has(id))
         };
         let is_witnessed = write.witnesses.iter().any(|witness| *witness != self.me.device && is_third(witness));
-        let seen = write.seen.updates.lasts();
         // A frontier leaves out the device's own latest writes, which count only if this disk is the third.
         let has_own = is_third(&self.me.device) || write.after.is_none_or(has_update);
-        (has_own && (is_witnessed || has_places(&write.needs)))
-            || (has_places(&write.seen.base) && seen.chain(write.after).all(has_update))
+        if has_own && (is_witnessed || has_places(&write.needs)) {
+            return true;
+        }
+        // An update that no anchor speaks for may be among the writes that this disk keeps whole. Then this disk is
+        // its third, and the question passes to its own dependencies.
+        let kept: BTreeSet<_> = self.waiting.placed().map(|(id, _)| id).filter(|_| is_third(&self.me.device)).collect();
+        let (mut unproved, mut visited) = (Vec::new(), BTreeSet::new());
+        let mut follow = |write: &Handed, unproved: &mut Vec<UpdateId>| {
+            let dependencies = write.seen.updates.lasts().chain(write.after);
+            unproved.extend(dependencies.filter(|&id| !has_update(id) && visited.insert(id)));
+            has_places(&write.seen.base)
+        };
+        let mut outlives = follow(write, &mut unproved);
+        while outlives && let Some(id) = unproved.pop() {
+            outlives = kept.contains(&id)
+                && self.waiting.load(&*self.disk, id).is_some_and(|earlier| follow(&earlier, &mut unproved));
+        }
+        outlives
     }
 }
 

@@ -164,7 +164,12 @@ impl Replica {
         if is_own || pin.0.is_about_the_roll() || self.fits(Use::Notice, notice.bytes() as u64) {
             Board::save(&mut *self.disk, &notice);
         }
+        let is_first_anchor = pin.0 == Topic::Anchor && self.board.get(pin).is_none();
         let is_setback = self.board.pin(&mut self.roll, notice, content);
+        if is_first_anchor && self.pledges_for_transit() {
+            // Its vehicle may be loading now, and waits only seconds for pledges.
+            self.timers.set(Timer::PublishHoldings, self.now);
+        }
         if is_setback {
             self.hold.note_setback(&mut *self.disk);
         }

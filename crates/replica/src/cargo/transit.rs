@@ -17,8 +17,15 @@ use crate::{Millis, Replica};
 pub(crate) const PLEDGES_COME_WITHIN: Millis = Millis::seconds(3);
 
 impl Replica {
-    fn is_saving_room_for_transit(&self) -> bool {
+    pub(crate) fn is_saving_room_for_transit(&self) -> bool {
         self.me.role.is_vehicle() && self.roll.has_few_shelters() && !self.fits(Use::Spare, 0)
+    }
+
+    /// A load may have taken this vehicle over the mark. Its first anchor is what makes handhelds pledge at once.
+    pub(crate) fn call_for_pledges(&mut self) {
+        if self.is_saving_room_for_transit() && self.board.get((Topic::Anchor, self.me.device)).is_none() {
+            self.publish_anchor();
+        }
     }
 
     /// The holders of a lot, if this vehicle has pledged none of it. Its own notices are on its disk before they leave.

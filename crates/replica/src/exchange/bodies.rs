@@ -401,6 +401,7 @@ impl Replica {
             // A writer may be waiting for this receipt, and the carrier may leave at any moment.
             let delay = if offer.urgency == Urgency::Custody { Millis(0) } else { Millis::seconds(4) };
             self.timers.set(Timer::PublishHoldings, self.now + delay);
+            self.call_for_pledges();
             self.send(id, Trade::Got(load));
             if lot.lane == Lane::Edits {
                 self.review_remains_soon();

@@ -1,4 +1,3 @@
-# fails: Broken (Remade)
 # The camp has not yet heard that the drone is short of room when it gives it enough to fill it.
 camp north s0 h0 h1 h2
 camp south s1 h3 h4 h5
