@@ -6,6 +6,6 @@ Status: fixed
 
 **Cause.** A shelter's range was its place in a list that each copy of the key keeps for itself.
 
-**Fix.** A shelter of the first enrolment gets a range by its place among those shelters, which every copy knows. Earlier delegations keep theirs. A shelter that was enrolled later still goes by the list, since no copy can know what another has enrolled. Its volunteers' numbers are still random, and two devices with one number are reported and lose nothing.
+**Fix.** A shelter of the first enrolment gets a range by its place among those shelters, which every copy knows. Earlier delegations keep theirs. Shelters that were enrolled later have [a fix of their own](bug-later-shelters-share-a-range.md).
 
 **Test.** `two_copies_of_the_fleets_key_give_two_founding_shelters_different_numbers` in `crates/fleet/src/delegation.rs`.

@@ -119,8 +119,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "two shelters share a range of numbers")]
-    fn known_bug_two_copies_of_the_fleets_key_give_two_later_shelters_the_same_numbers() {
+    fn two_copies_of_the_fleets_key_give_two_later_shelters_different_numbers() {
         let shelter = |n: u8| Applicant { name: n.to_string(), role: Role::Shelter, camp: None, seed: [n; 32] };
         let [north, south] = [3, 4].map(|n| {
             let mut copy = Authority::found("valley", Timestamp(0), [1; 32]);
@@ -130,6 +129,22 @@ mod tests {
         });
         assert_ne!(north.shelter(), south.shelter());
         assert_ne!(north.number(7), south.number(7), "two shelters share a range of numbers");
+    }
+
+    #[test]
+    fn one_copy_of_the_key_gives_each_later_shelter_a_lasting_range_of_its_own() {
+        let shelter = |n: usize| {
+            let seed = *blake3::hash(&n.to_le_bytes()).as_bytes();
+            Applicant { name: n.to_string(), role: Role::Shelter, camp: None, seed }
+        };
+        let mut authority = Authority::found("valley", Timestamp(0), [1; 32]);
+        authority.enrol([shelter(0)]);
+        let later = authority.enrol((1..=SHARES / 2 + 1).map(shelter));
+        let mut delegate = |it: &crate::Enrolment| authority.delegate(it.certificate.claims.device);
+        let shares: Vec<_> = later[1..].iter().map(|it| delegate(it).unwrap().terms.share).collect();
+        assert_eq!(std::collections::BTreeSet::from_iter(&shares).len(), SHARES / 2);
+        assert_eq!(delegate(&later[0]), Err(DelegationError::TooMany));
+        assert_eq!(delegate(&later[9]).unwrap().terms.share, shares[8]);
     }
 
     #[test]

@@ -11,6 +11,8 @@ use crate::{CampId, Certificate, Claims, Delegation, DelegationError, PublicKey,
 
 /// The numbers of devices that are enrolled after the founders. Volunteers have the numbers above these.
 const LATER_NUMBERS: std::ops::Range<u32> = 1 << 20..1 << 31;
+/// Marks a share that is free. No device has this number.
+const NOBODY: DeviceId = DeviceId(0);
 
 /// What every member knows of its fleet.
 #[derive(Clone, Serialize, Deserialize)]
@@ -99,11 +101,13 @@ impl Authority {
         if let Some(rank) = founders.position(|it| it == shelter).filter(|_| known.is_none()) {
             return Delegation::grant(claims, SHARES - 1 - rank, &self.secret);
         }
-        if known.is_none() && self.delegates.len() >= SHARES / 2 {
-            return Err(DelegationError::TooMany);
-        }
-        let delegation = Delegation::grant(claims, known.unwrap_or(self.delegates.len()), &self.secret)?;
-        self.delegates.extend(known.is_none().then_some(shelter));
+        // No copy knows whom another has enrolled, so any other shelter's share is drawn from its own random number.
+        let candidates = (0..SHARES / 2).map(|step| (shelter.0 as usize + step) % (SHARES / 2));
+        let mut free = candidates.filter(|&share| self.delegates.get(share).is_none_or(|&holder| holder == NOBODY));
+        let share = known.or_else(|| free.next()).ok_or(DelegationError::TooMany)?;
+        let delegation = Delegation::grant(claims, share, &self.secret)?;
+        self.delegates.resize(self.delegates.len().max(share + 1), NOBODY);
+        self.delegates[share] = shelter;
         Ok(delegation)
     }
 

@@ -723,3 +723,69 @@ fn a_ruling_writes_a_correction_after_what_it_corrects() {
         assert_eq!(valley.values("s1", "ana", "status"), json!(["reunited"]), "{first} wrote first");
     }
 }
+
+fn adding(field: &str, amount: i64) -> Edit {
+    Edit { add: [(field.into(), amount)].into(), ..Edit::default() }
+}
+
+fn unsetting(field: &str) -> Edit {
+    Edit { unset: vec![field.into()], ..Edit::default() }
+}
+
+#[test]
+fn amounts_that_follow_an_unset_and_cancel_show_as_zero_once_they_are_written_again() {
+    let mut valley = Played::holding_back("edit h2 ana meals=3");
+    for edit in [unsetting("meals"), adding("meals", 5), adding("meals", -5)] {
+        valley.edit("h2", "ana", edit);
+    }
+    valley.wait(Time::minutes(1));
+    valley.rule_on_all("s1");
+    assert_eq!(valley.values("s1", "ana", "meals"), json!([0]));
+    valley.wait(Time::minutes(36 * 60));
+    for device in ["s0", "s1", "h2"] {
+        assert_eq!(valley.values(device, "ana", "meals"), json!([0]), "at {device}");
+    }
+}
+
+#[test]
+fn an_unset_that_is_written_again_absorbs_no_amount_that_its_writer_had_not_seen() {
+    let mut valley = Played::holding_back("wait 1s");
+    valley.edit("h2", "ana", unsetting("meals"));
+    valley.edit("s1", "ana", adding("meals", 5));
+    valley.wait(Time::minutes(1));
+    valley.rule("s1").unwrap();
+    assert_eq!(valley.values("s1", "ana", "meals"), json!([5]));
+}
+
+#[test]
+fn a_ruling_refuses_a_count_in_any_record_if_it_absorbed_amounts_that_cancel_and_one_is_missing() {
+    let story = AHEAD_OF_THE_TRUCK
+        .replacen("pass t0 north", "edit s0 ana meals+=10\nwait 5s\npass t0 north", 1)
+        .replace("edit s0 rice quantity+=-60", "edit s0 ana meals+=-10")
+        .replace("WRITES", "edit h2 rice item=rice");
+    for later in [None, Some(-10)] {
+        let mut valley = Played::until(1, &story);
+        valley.rule("s1").unwrap();
+        valley.edit("h2", "ana", Edit { set: [("meals".into(), json!(80))].into(), ..Edit::default() });
+        later.into_iter().for_each(|amount| valley.edit("s1", "ana", adding("meals", amount)));
+        valley.wait(Time::minutes(1));
+        let ruled = valley.held_back("s1").pop().unwrap().into_request(&Default::default());
+        let ruled = valley.ask("s1", ruled);
+        assert!(matches!(&ruled, Err(Refusal::Invalid(why)) if why.contains("count again")), "{later:?}: {ruled:?}");
+    }
+}
+
+#[test]
+fn lost_amounts_that_followed_an_unset_and_cancel_show_as_zero_after_carrying_on() {
+    let story = LOST_AMOUNTS
+        .replace("edit h3 rice unit=kg", "edit h3 rice unit=kg\nwait 10m")
+        .replace("edit s0 rice quantity+=-30", "edit s0 rice sacks+=5\nedit s0 rice sacks+=-5");
+    let mut valley = Played::until(0, &story);
+    valley.wait(Time::minutes(5));
+    valley.edit("h3", "rice", unsetting("sacks"));
+    valley.wait(Time::minutes(72 * 60));
+    assert_eq!(["s2", "h3"].map(|device| valley.values(device, "rice", "sacks")), [json!([]), json!([0])]);
+    assert_eq!(valley.ask("h3", Request::CarryOn), Ok(Reply::Done));
+    valley.wait(Time::minutes(40 * 60));
+    assert_eq!(["s2", "h3"].map(|device| valley.values(device, "rice", "sacks")), [json!([0]), json!([0])]);
+}

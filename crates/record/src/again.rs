@@ -11,8 +11,11 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as JsonValue, json};
 
+use crate::merge::tag;
 use crate::update::is_field_name;
-use crate::{About, Action, BadWrite, Json, Kind, Origin, Record, RecordId, Target, Timestamp, Update, UpdateId};
+use crate::{
+    About, Action, BadWrite, Change, Json, Kind, Origin, Record, RecordId, Target, Timestamp, Update, UpdateId,
+};
 
 /// The marker `again/ID` has the original's time, and each `again/ID/N` has one of its amounts or stocktakes.
 pub const AGAIN: &str = "again/";
@@ -174,6 +177,14 @@ impl Update {
         Original::of(self).markers()
     }
 
+    /// Makes the values of a stand-in absorb the same amounts as those of its `original`. Markers say that only of counts.
+    pub fn absorb_as(&mut self, original: &Update) {
+        for change in self.changes.iter_mut().filter(|change| !change.is_amount()) {
+            let same = original.changes.iter().find(|it| it.field == change.field && !it.is_amount());
+            change.absorbed = same.map_or(change.absorbed, |same| same.absorbed);
+        }
+    }
+
     /// What it says of its record, if it is a create or a stand-in for one.
     pub fn origin(&self) -> Option<Origin> {
         match self.target {
@@ -200,17 +211,35 @@ impl Record {
         let may_have_had = |&id: &UpdateId| may_have_had(id) || may_have_had(self.original(id));
         let has_only_earlier = self.newest().is_some_and(|mut newest| newest.all(had));
         let has_only_later = self.last_edits().is_some_and(|edits| !edits.iter().any(may_have_had));
-        // Other records have numbers too, such as ages, but amounts that cancel out are hardly to be found there.
-        let is_supply = self.origin.is_none_or(|origin| origin.kind == Kind::Supply);
-        for (name, sum) in Original::of(original).absorbed {
-            let added = self.fields.get(&name).map_or(0, |field| field.added);
-            let is_sound =
-                (added == sum && has_only_earlier) || (sum == 0 && (has_only_later || (added == 0 && !is_supply)));
+        let rewrites = original.changes.iter().filter(|it| !original.is_create() && !it.is_amount());
+        for change in rewrites {
+            let (added, sum) = (self.fields.get(&change.field).map_or(0, |field| field.added), change.absorbed);
+            let is_sound = (added == sum && has_only_earlier)
+                || (sum == 0 && (has_only_later || !self.may_have_amounts_for(change)));
             if !is_sound {
-                return Err(BadWrite::OtherAmounts(name.into()));
+                return Err(BadWrite::OtherAmounts(change.field.to_string()));
             }
         }
         Ok(())
+    }
+
+    /// Whether the field that a change sets or unsets may have had amounts. A record that an earlier release stored has
+    /// no note of amounts that cancel out, so a supply's counts are always taken to have had some.
+    pub fn may_have_amounts_for(&self, change: &Change) -> bool {
+        let is_supply = self.origin.is_none_or(|origin| origin.kind == Kind::Supply);
+        let is_count = matches!(&change.action, Action::Set(json) if json.as_integer().is_some());
+        !change.is_amount() && (self.has_amounts_in(&change.field) || (is_supply && is_count))
+    }
+
+    /// The fields in which an amount of `original` followed a removal that stands here, or a stand-in for one that does.
+    /// A marker cannot name a removal, so a stand-in for `original` adds zero to each.
+    pub fn counts_restarted_by<'a>(&'a self, original: &'a Update) -> impl Iterator<Item = &'a str> {
+        let restarts = original.changes.iter().filter(|change| change.is_amount()).filter(|amount| {
+            let is_named = |by| [by, self.original(by)].map(tag).contains(&amount.absorbed);
+            let field = self.fields.get(&amount.field).filter(|field| field.removal_tag() != 0);
+            field.is_some_and(|field| field.values.iter().any(|value| is_named(value.by)))
+        });
+        restarts.map(|amount| &*amount.field)
     }
 
     /// Whether it names no editors, or has later edits from the original's device that do not follow the original.
@@ -395,8 +424,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the stocktake would absorb none of them")]
-    fn known_bug_a_stocktake_on_a_roster_is_not_written_again_without_amounts_that_cancelled() {
+    fn a_stocktake_on_a_roster_is_not_written_again_without_amounts_that_cancelled() {
         let create = Draft { set: [("quantity".into(), json!(100))].into(), ..Draft::default() };
         let create = update(1, Target::Create { kind: Kind::Roster, about: None }, create);
         let [here, missing, later] = [(2, 10), (3, -10), (4, -10)]

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::again::is_marker;
-use crate::twins::LACKS_CREATE;
+use crate::twins::{LACKS_CREATE, NOTE};
 use crate::update::name_in;
 use crate::{About, Action, DeviceId, Digest, Json, Kind, RecordId, Target, Timestamp, Update, UpdateId};
 
@@ -113,8 +113,13 @@ fn note_editor(list: &mut Option<Vec<UpdateId>>, id: UpdateId) {
     list.take_if(|editors| editors.len() > MAX_EDITORS);
 }
 
+/// The amounts that have been added to that field come to zero.
+fn cancelled_note(field: &str) -> Box<str> {
+    format!("{NOTE}={field}").into()
+}
+
 /// A hash of an id, which is never zero.
-fn tag(id: UpdateId) -> i64 {
+pub(crate) fn tag(id: UpdateId) -> i64 {
     let hash = blake3::hash(&id.to_key());
     i64::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at])) | 1
 }
@@ -156,11 +161,9 @@ impl Record {
         self.drop_replaced(update);
         let mut indexes = 0..;
         for change in &update.changes {
-            let field = self.fields.entry(change.field.clone()).or_default();
             let slot = match (&change.action, update.body) {
                 (Action::Add(amount), _) => {
-                    field.added = field.added.wrapping_add(*amount);
-                    field.restart(change.absorbed);
+                    self.add(&change.field, *amount).restart(change.absorbed);
                     continue;
                 }
                 (Action::Set(json), _) => Slot::Short(json.clone()),
@@ -169,10 +172,30 @@ impl Record {
                 }
                 (Action::Unset | Action::SetLong(_), _) => Slot::Removed,
             };
+            let field = self.fields.entry(change.field.clone()).or_default();
             field.values.reserve_exact(1);
             field.values.push(Value { by: update.id, at: update.at, slot, absorbed: change.absorbed });
             field.values.sort_by_key(|value| (matches!(value.slot, Slot::Removed | Slot::Restarted), value.by));
         }
+    }
+
+    /// Adds an amount to a field. While its amounts come to zero, a note tells it from a field that has had none.
+    pub(crate) fn add(&mut self, name: &str, amount: i64) -> &mut Field {
+        let before = self.fields.get(name).map_or(0, |field| field.added);
+        let added = before.wrapping_add(amount);
+        if added == 0 {
+            self.note(cancelled_note(name));
+        } else if before == 0 {
+            self.fields.remove(&cancelled_note(name));
+        }
+        let field = self.fields.entry(name.into()).or_default();
+        field.added = added;
+        field
+    }
+
+    /// Whether amounts have been added to that field, even if they cancel out.
+    pub fn has_amounts_in(&self, name: &str) -> bool {
+        self.fields.get(name).is_some_and(|field| field.added != 0) || self.fields.contains_key(&cancelled_note(name))
     }
 
     /// A value goes together with its twins. Markers stay, since they say which updates are twins.

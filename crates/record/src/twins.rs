@@ -17,7 +17,7 @@ use std::ops::Bound;
 use crate::again::{AGAIN, flagged_by, is_marker, is_unsure, origin_in, original_in, parse_amount, stands_apart};
 use crate::{Action, Change, Field, Json, Origin, Record, RecordId, Slot, Update, UpdateId, Value};
 
-const NOTE: &str = "again\0";
+pub(crate) const NOTE: &str = "again\0";
 /// The record's origin is a stand-in's.
 pub(crate) const LACKS_CREATE: &str = "again\0origin";
 /// Followed by a field whose values have all fallen.
@@ -161,12 +161,12 @@ impl Record {
         }
         self.settle_origin(update);
 
-        update.amounts_written_again().for_each(|(field, _)| _ = self.fields.entry(field.into()).or_default());
+        update.amounts_written_again().for_each(|(field, _)| _ = self.add(&field, 0));
         self.mark_emptied_fields();
         self.count_markers(&affected, 1);
     }
 
-    fn note(&mut self, name: Box<str>) {
+    pub(crate) fn note(&mut self, name: Box<str>) {
         self.fields.entry(name).or_default();
     }
 
@@ -257,8 +257,7 @@ impl Record {
             originals.contains(original) && !self.has_arrived(*original) && self.stand_in_for(*original).is_some()
         });
         for (name, amount) in due.filter_map(|(_, marker)| amount_in(marker)).collect::<Vec<_>>() {
-            let field = self.fields.entry(name.into()).or_default();
-            field.added = field.added.wrapping_add(amount.wrapping_mul(sign));
+            self.add(&name, amount.wrapping_mul(sign));
         }
     }
 }

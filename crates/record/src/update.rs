@@ -107,6 +107,10 @@ pub struct Change {
 }
 
 impl Change {
+    pub fn is_amount(&self) -> bool {
+        matches!(self.action, Action::Add(_))
+    }
+
     fn text(&self) -> &str {
         match &self.action {
             Action::Set(json) | Action::SetLong(Some(json)) => &json.0,

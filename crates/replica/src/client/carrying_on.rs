@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::{Edit, Refusal, Reply, Request};
-use floodline_record::{About, Body, Field, Origin, Original, Record, RecordId, UpdateId, add_origin};
+use floodline_record::{About, Body, Field, Origin, Original, Record, RecordId, Slot, UpdateId, add_origin};
 use rand_chacha::rand_core::RngCore;
 
 use super::Seen;
@@ -56,7 +56,19 @@ impl LastCopy {
     /// Stand-ins for the lost amounts, but for those that another device has written again.
     fn edits_restoring_amounts(&self, theirs: &Record) -> Vec<Edit> {
         let due = self.lost.edits.iter().filter(|edit| !edit.amounts.is_empty() && !theirs.has_amounts_of(edit.id));
-        due.map(|edit| Edit { set: edit.original().markers(), ..Edit::default() }).collect()
+        // A marker cannot name the removal that its amount followed, but an amount of zero does.
+        let was_restarted = |name: &str| {
+            let [ours, theirs] = [&self.record, theirs].map(|it| it.fields.get(name).and_then(|it| it.values.first()));
+            ours.zip(theirs).is_some_and(|(ours, theirs)| {
+                (ours.by, &ours.slot, &theirs.slot) == (theirs.by, &Slot::Restarted, &Slot::Removed)
+            })
+        };
+        let stand_ins = due.map(|edit| {
+            let restarted = edit.amounts.iter().filter(|(name, _)| was_restarted(name));
+            let add = restarted.map(|(name, _)| (name.to_string(), 0)).collect();
+            Edit { set: edit.original().markers(), add, ..Edit::default() }
+        });
+        stand_ins.collect()
     }
 
     /// If it cannot tell which amounts were lost, it sets each count that it last showed beside the one that survives.

@@ -84,7 +84,9 @@ impl Replica {
                 Slot::Long { .. } | Slot::Restarted => false,
                 Slot::Removed => true,
             };
+            // An amount that the value has not absorbed is shown with it, so the mark no longer reads as false.
             says_no
+                && value.absorbed == field.added
                 && (value.by == id
                     || self.is_by_shelter(record, value.by)
                     || self.created_again(id, record).contains(&value.by))
@@ -189,5 +191,33 @@ impl Replica {
     pub(super) fn accept_marks(&mut self) {
         self.disk.clear(Table::State, DOUBT);
         self.index.accept_marks(&mut *self.disk);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_fleet::Role::{Handheld, Shelter};
+    use serde_json::json;
+
+    use crate::testbed::Testbed;
+
+    #[test]
+    fn a_mark_that_reads_as_an_amount_is_in_force_whether_or_not_the_amount_followed_the_lifting() {
+        for follows in [true, false] {
+            let mut bed = Testbed::new(&[Shelter, Handheld]);
+            let report = bed.create(0, json!({"name": "Ana Ruiz"}));
+            bed.edit(0, report, json!({"unset": ["withheld"]}));
+            if follows {
+                bed.meet(1, 0);
+            }
+            assert!(bed.read(0, report).unwrap().withheld.is_empty());
+            bed.edit(1, report, json!({"add": {"withheld": 1}}));
+            bed.meet(1, 0);
+            let view = bed.read(0, report).unwrap();
+            assert_eq!((view.value("withheld"), view.withheld.len()), (Some(&json!(1)), 1), "follows: {follows}");
+
+            bed.edit(0, report, json!({"set": {"withheld": false}}));
+            assert!(bed.read(0, report).unwrap().withheld.is_empty());
+        }
     }
 }

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::{Create, Edit, Refusal, Stranded, StrandedWrite};
-use floodline_record::{BadWrite, Draft, Record, RecordId, Target, UpdateId, add_origin, original_in};
+use floodline_record::{BadWrite, Body, Draft, Record, RecordId, Target, Update, UpdateId, add_origin, original_in};
 
 use super::retries::Retries;
 use crate::Replica;
@@ -91,25 +91,41 @@ impl Replica {
         Target::Edit(original.update)
     }
 
-    /// Refuses a copy of a stranded or held-back stocktake that would give a wrong count in `current`.
-    pub(super) fn check_stocktake(&self, draft: &Draft, current: &Record) -> Result<(), BadWrite> {
+    /// As `Draft::into_update`. A copy of a stranded or held-back write treats amounts as its original did, or is refused.
+    pub(super) fn make_update(
+        &self,
+        mut draft: Draft,
+        id: UpdateId,
+        target: Target,
+        current: &Record,
+    ) -> Result<(Update, Option<Body>), BadWrite> {
         let named: BTreeSet<_> = draft.set.keys().filter_map(|name| original_in(name)).collect();
-        named.into_iter().filter_map(|id| self.load_stranded_or_held_back(id)).try_for_each(|original| {
-            let (update, written) = (&original.write.update, &self.outbox.pen.written);
-            // A write does not name its device's earlier ones. After a repair, numbers alone do not tell which those are.
-            let is_own_and_earlier = |id: UpdateId| {
-                id.writer.device == update.id.writer.device
-                    && id.seq < update.id.seq
-                    && (written.has(update.id) || !written.has(id))
-            };
-            let (seen, record) = (&original.seen, update.record());
-            let may_have_had = |id: UpdateId| {
-                let before_edits = if id.writer == record.writer { record.seq } else { 0 };
-                let is_own = id.writer == update.id.writer || is_own_and_earlier(id);
-                is_own || !seen.base.is_empty() || seen.updates.get(id.writer) > before_edits
-            };
-            current.check_amounts_absorbed_by(update, |id| seen.updates.has(id) || is_own_and_earlier(id), may_have_had)
-        })
+        let originals: Vec<_> = named.into_iter().filter_map(|id| self.load_stranded_or_held_back(id)).collect();
+        for original in &originals {
+            self.check_stocktake(original, current)?;
+            draft.add.extend(current.counts_restarted_by(&original.write.update).map(|field| (field.into(), 0)));
+        }
+        let (mut update, body) = draft.into_update(id, self.wall, target, current)?;
+        originals.iter().for_each(|original| update.absorb_as(&original.write.update));
+        Ok((update, body))
+    }
+
+    /// Refuses a stocktake that would give a wrong count if it were written again in `current`.
+    fn check_stocktake(&self, original: &Handed, current: &Record) -> Result<(), BadWrite> {
+        let (update, written) = (&original.write.update, &self.outbox.pen.written);
+        // A write does not name its device's earlier ones. After a repair, numbers alone do not tell which those are.
+        let is_own_and_earlier = |id: UpdateId| {
+            id.writer.device == update.id.writer.device
+                && id.seq < update.id.seq
+                && (written.has(update.id) || !written.has(id))
+        };
+        let (seen, record) = (&original.seen, update.record());
+        let may_have_had = |id: UpdateId| {
+            let before_edits = if id.writer == record.writer { record.seq } else { 0 };
+            let is_own = id.writer == update.id.writer || is_own_and_earlier(id);
+            is_own || !seen.base.is_empty() || seen.updates.get(id.writer) > before_edits
+        };
+        current.check_amounts_absorbed_by(update, |id| seen.updates.has(id) || is_own_and_earlier(id), may_have_had)
     }
 
     /// The id under which a record is shown. Earlier releases gave a new one to a record that was written again.

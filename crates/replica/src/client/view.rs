@@ -164,7 +164,7 @@ impl Replica {
             let device = value.by.writer.device;
             let counted = match &value.slot {
                 Slot::Short(json) if field.added != value.absorbed => json.as_integer(),
-                Slot::Removed if field.added != value.absorbed => Some(0),
+                Slot::Removed | Slot::Restarted if field.added != value.absorbed => Some(0),
                 _ => None,
             };
             Some(ValueView {
@@ -254,5 +254,16 @@ mod tests {
         assert!(!bed.devices[0].bears_on_revoked(&record));
         bed.ask(0, Request::Revoke(thief));
         assert!(bed.devices[0].bears_on_revoked(&record), "a revoked editor cannot be flagged");
+    }
+
+    #[test]
+    fn a_count_that_restarts_from_an_unset_says_that_amounts_have_changed_it() {
+        let mut bed = Testbed::new(&[Shelter, Handheld]);
+        let report = bed.create(0, json!({"age": 7}));
+        bed.edit(0, report, json!({"unset": ["age"]}));
+        bed.meet(1, 0);
+        bed.edit(1, report, json!({"add": {"age": 30}}));
+        let age = &bed.read(1, report).unwrap().fields["age"][0];
+        assert_eq!((&age.value, age.counted), (&json!(30), Some(0)));
     }
 }

@@ -1,9 +1,7 @@
 //! Making a write: signed, on this device's disk, and on its way to the hub.
 
 use floodline_api::{Create, Edit, Refusal, VersionView, Written};
-use floodline_record::{
-    About, BadWrite, Draft, Kind, Original, Record, RecordId, Target, Update, UpdateId, Version, Writer,
-};
+use floodline_record::{About, BadWrite, Draft, Record, RecordId, Target, Update, UpdateId, Version, Writer};
 use rand_chacha::rand_core::RngCore;
 
 use super::Seen;
@@ -104,11 +102,11 @@ impl Replica {
     /// An edit depends on what it takes the place of, and not on the rest of a copy that may never have been shown.
     fn note_edited(&mut self, update: &Update, copy: &Record) {
         if update.changes.iter().any(|change| change.absorbed != 0) {
-            return self.note_record_seen(update.record(), copy);
+            self.note_record_seen(update.record(), copy);
+        } else {
+            self.note_seen(&Vector::default(), Some(update.replaces.iter().copied()));
         }
-        self.note_seen(&Vector::default(), Some(update.replaces.iter().copied()));
-        let is_supply = copy.origin.is_some_and(|origin| origin.kind == Kind::Supply);
-        if is_supply && !Original::of(update).absorbed.is_empty() {
+        if copy.origin.is_some() && update.changes.iter().any(|it| it.absorbed == 0 && copy.may_have_amounts_for(it)) {
             // A stocktake may have absorbed amounts that cancel out. A ruling on it must be able to tell which.
             self.note_seen(&Vector::default(), copy.last_edits().map(|edits| edits.iter().copied()));
         }
@@ -167,9 +165,7 @@ impl Replica {
             add_twins(&current, seen);
         }
         let target = self.retarget(target, &mut draft);
-        let made =
-            self.check_stocktake(&draft, &current).and_then(|()| draft.into_update(id, self.wall, target, &current));
-        let (update, body) = made.map_err(|error| match error {
+        let (update, body) = self.make_update(draft, id, target, &current).map_err(|error| match error {
             BadWrite::TooLarge(_) | BadWrite::TooManyFields(_) => Refusal::TooLarge(error.to_string()),
             _ => Refusal::Invalid(error.to_string()),
         })?;

@@ -345,7 +345,10 @@ impl Replica {
         });
         let checked = copies.filter_map(|copy| {
             let Some(original) = history.iter().find(|it| it.id == copy.original()) else { return Some((copy, false)) };
-            let mut changes = copy.changes.iter().filter(|change| !change.field.starts_with(AGAIN));
+            let mut changes = copy
+                .changes
+                .iter()
+                .filter(|change| !change.field.starts_with(AGAIN) && change.action != Action::Add(0));
             let is_copied =
                 |it: &Change| original.changes.iter().any(|old| (&old.field, &old.action) == (&it.field, &it.action));
             changes.all(is_copied).then_some((copy, true))
