@@ -15,10 +15,8 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A handheld that has shown an update which no log has differs from the shelters](bug-handheld-keeps-what-no-log-has.md)
 - [A large camp that was cut off for four days left writes unmarked](bug-large-cut-off-camp-stays-unmarked.md)
 - [A retry counts again once its key has been forgotten](bug-old-retry-keys-are-forgotten.md)
-- [A restored shelter's own export doubles its records when another camp brings them back](bug-own-export-doubles-records-that-return.md)
 - [A lone phone shows its own sighting without the record that it is about](bug-own-sighting-without-its-subject.md)
 - [A phone that is under half full takes no third copy](bug-room-set-aside-takes-no-third-copy.md)
-- [A sheet's column replaces a note with its heading that staff added before the upgrade](bug-sheet-erases-a-note-from-before-the-upgrade.md)
 - [An undated stocktake from before the upgrade replaces later changes, once](bug-sheet-from-before-the-upgrade.md)
 - [A version of a sheet that was skipped undoes a later one](bug-skipped-version-undoes-a-later-one.md)
 - [A stale edit that names no version can fill in a field that was cleared since](bug-stale-edit-with-no-version.md)
@@ -30,20 +28,15 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 ## Open: not yet tried
 
 - [The checker excuses an unreadable blind edit more widely than was promised](bug-blind-edit-exception-is-wider.md)
-- [A newer PFIF export is left out after its shelter's fast clock is put right](bug-export-after-a-clock-is-put-right.md)
 - [A modified program can make replicas differ by replacing a value that it never saw](bug-false-replaces-makes-replicas-differ.md)
 - [A wiped phone that was full when it caught up never takes its old records back](bug-full-wiped-phone-never-takes-its-records-back.md)
 - [A large store serves no reads while its repair has no room](bug-large-store-waits-for-room-to-repair.md)
 - [Two copies of the fleet's key can give two later shelters the same range of volunteers' numbers](bug-later-shelters-share-a-range.md)
-- [After the upgrade, a sheet's old note can stand beside its new one](bug-old-note-stands-beside-the-new.md)
 - [An unfinished repair stops if both its lists of moves are destroyed](bug-repair-loses-both-lists-of-moves.md)
 - [A repaired keeper can show a new session an older version of another device's record](bug-repaired-keeper-shows-an-older-version.md)
 - [A repaired phone can show a new session an older count for a moment](bug-repaired-phone-beside-its-hub-shows-an-older-count.md)
-- [An earlier roster export can undo a later one after a restore or a fast clock](bug-roster-exports-in-the-wrong-order.md)
 - [A stocktake on a roster that is written again can take amounts that cancelled for none](bug-ruled-stocktake-on-a-roster.md)
 - [A record that was written again stays partial at a device that took it before its upgrade](bug-ruling-before-the-upgrade-stays-partial.md)
-- [A second sheet's blank column of notes erases a note with no heading](bug-second-sheet-erases-a-plain-note.md)
-- [A sheet cannot clear its own note after another sheet's blank column](bug-sheet-cannot-clear-its-note.md)
 - [A very slow link can be reset while a phone's writes are still arriving](bug-slow-link-is-reset-while-it-works.md)
 - [In two stories a small device ended with an older copy of a record, and neither was traced](bug-two-untraced-older-copies.md)
 - [A wiped phone does not take back a record that it only edited, if its hub's log has skipped the edit](bug-wiped-phone-skips-a-record-that-it-edited.md)
@@ -125,6 +118,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [Edits' text never crossed a camp with no laptop](bug-edits-stop-at-a-camp-with-no-laptop.md)
 - [Edits to records that do not exist filled other phones for good](bug-edits-to-nothing-fill-phones.md)
 - [A failed `enrol` used up names](bug-enrol-cannot-be-repeated.md)
+- [A newer PFIF export is left out after its shelter's fast clock is put right](bug-export-after-a-clock-is-put-right.md)
 - [After a shelter was put back from a backup, importers ignored its news](bug-export-after-a-restore-is-ignored.md)
 - [A cell that was corrected back in an export was ignored](bug-export-corrected-back-is-ignored.md)
 - [An export dropped a sex that was spelt out](bug-export-drops-a-sex.md)
@@ -207,6 +201,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [Long numbers and one odd key came back changed](bug-odd-numbers-come-back-changed.md)
 - [A fill relied on unsigned boxes, which a take refuses after a revocation](bug-old-drive-is-not-made-whole.md)
 - [An old copy of the fleet's key gave two shelters the same range of volunteers' numbers](bug-old-key-gives-two-shelters-one-range.md)
+- [After the upgrade, a sheet's old note can stand beside its new one](bug-old-note-stands-beside-the-new.md)
 - [A token from nine restarts ago made a sound phone say "catching up"](bug-old-token-makes-a-phone-catch-up.md)
 - [An older copy of a file undid a later one](bug-older-copy-undoes-a-later-one.md)
 - [An older copy of a store did not get its standing searches back](bug-older-store-skips-the-desk.md)
@@ -223,6 +218,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - ["Unavailable here" did not give the id and age of each own edit](bug-own-edits-have-no-ids-or-ages.md)
 - [An export that came ahead of its records left a twin who was missing for good](bug-own-export-ahead-of-the-truck.md)
 - [A restored shelter's own export doubled other camps' stock and guests](bug-own-export-doubles-other-camps.md)
+- [A restored shelter's own export doubles its records when another camp brings them back](bug-own-export-doubles-records-that-return.md)
 - [An export that came ahead of its records doubled the guests and the stock](bug-own-sheet-ahead-of-the-truck.md)
 - [A shelter that had lost its disk could not load its own export](bug-own-sheet-cannot-restore-a-lost-shelter.md)
 - [After a lost disk, a phone's own text can stay pending though its hub has it](bug-own-text-waits-half-an-hour.md)
@@ -290,6 +286,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A full phone showed a laptop's edit that no shelter could ever get](bug-revoked-laptops-edit-stays-on-a-full-phone.md)
 - [Revoking a laptop silenced phones that were never revoked](bug-revoking-a-laptop-silences-other-phones.md)
 - [Another fleet's newest roster export was refused after a restore](bug-roster-export-after-a-restore-is-refused.md)
+- [An earlier roster export can undo a later one after a restore or a fast clock](bug-roster-exports-in-the-wrong-order.md)
 - [After a ruling, two shelters showed different counts for one version](bug-ruled-amounts-diverge.md)
 - [A stocktake that was written again gave a count that nobody had made](bug-ruled-stocktake-is-wrong.md)
 - [A stocktake whose earlier amounts came to zero was written again with a wrong count](bug-ruled-stocktake-with-amounts-that-cancel.md)
@@ -312,6 +309,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A second damage during an unfinished repair stops it](bug-second-damage-stops-a-repair.md)
 - [A fixed link was not used if its laptop was not the hub](bug-second-laptops-peer-is-unused.md)
 - [A second sheet's blank column of notes erased a note with a heading](bug-second-sheet-erases-a-headed-note.md)
+- [A second sheet's blank column of notes erases a note with no heading](bug-second-sheet-erases-a-plain-note.md)
 - [A phone that lost its disk twice showed its own text as pending](bug-second-wipe-forgets-the-session-wrote.md)
 - [An edit replaced a value that its writer had never seen](bug-seen-overwrites-an-unseen-value.md)
 - [A search that was sent out never came back](bug-sent-out-search-is-crowded-out.md)
@@ -319,6 +317,8 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A place that was kept in a dispute was told as where she was last seen](bug-settled-place-is-not-where-she-is.md)
 - [Settling an old dispute made it the latest news](bug-settling-makes-old-news-the-latest.md)
 - [A row was called already here although its guest had not arrived](bug-sheet-at-a-shelter-that-lacks-its-guest.md)
+- [A sheet cannot clear its own note after another sheet's blank column](bug-sheet-cannot-clear-its-note.md)
+- [A sheet's column replaces a note with its heading that staff added before the upgrade](bug-sheet-erases-a-note-from-before-the-upgrade.md)
 - [A sheet did not replace its own notes](bug-sheet-keeps-its-own-replaced-notes.md)
 - [Sheets took a disputed or absent value for a plain one](bug-sheets-hide-disputes-and-pending-values.md)
 - [A sheet erased notes that it never had](bug-sheets-still-erase-added-notes.md)

@@ -89,6 +89,8 @@ fn import(mut connection: Connection, subject: Subject, path: &Path, dry_run: bo
     ensure!(!path.is_dir(), "{} is a folder: name a file", path.display());
     let bar =
         bar(ProgressBar::new(file.metadata()?.len()), "{wide_bar} {decimal_bytes} of {decimal_total_bytes}, {msg}");
+    let saved = file.metadata().ok().filter(|file| file.is_file()).and_then(|file| file.modified().ok());
+    let age = saved.map(|saved| saved.elapsed().unwrap_or_default().as_secs().to_string()).unwrap_or_default();
     let client = &connection.client;
     let (finished, waiting) = mpsc::channel::<()>();
     let report = std::thread::scope(|scope| {
@@ -104,7 +106,7 @@ fn import(mut connection: Connection, subject: Subject, path: &Path, dry_run: bo
             }
         });
         let _finished = finished;
-        client.upload(&format!("{}?dry_run={dry_run}", subject.path()), &mut file)
+        client.upload(&format!("{}?dry_run={dry_run}&file_age_s={age}", subject.path()), &mut file)
     });
     bar.finish_and_clear();
     let mut progress: Progress = serde_json::from_reader(io::BufReader::new(report?))?;

@@ -76,7 +76,8 @@ async function importFile(form, button) {
     if (progress.running) bar.value = progress.bytes_read;
   }, 500);
   try {
-    const address = `/exchange/${form.elements.subject.value}?dry_run=${button.value}`;
+    const age = Math.round((Date.now() - file.lastModified) / 1000);
+    const address = `/exchange/${form.elements.subject.value}?dry_run=${button.value}&file_age_s=${age}`;
     const response = await ask(address, { method: "POST", body: file, signal: null });
     const page = parse(await response.text());
     if (response.ok) outcome.replaceChildren(...page.body.childNodes);

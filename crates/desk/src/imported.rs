@@ -6,9 +6,10 @@
 
 use std::cmp::{Ordering, Reverse};
 
-use floodline_api::{DeviceId, EntryId, IMPORT_KEY, Kind, RESTORED, RecordView, UpdateId};
+use floodline_api::{DeviceId, EntryId, IMPORT_KEY, Kind, RESTORED, RecordView, UpdateId, VersionView};
 use serde::{Deserialize, Serialize};
 
+use crate::device::Device;
 use crate::entry::{EXPIRES, Entry, SOURCE_DATE, first_writer, instant};
 use crate::fields::{field, seen};
 
@@ -41,11 +42,27 @@ pub const EXPIRY_DIGEST: usize = 8;
 pub struct Edition {
     pub fleet: u64,
     pub device: DeviceId,
-    /// When it was exported.
+    /// When it was exported, by a clock that never runs backwards on one disk.
     #[serde(default)]
     pub at: i64,
     /// How many updates the person's records had there. It falls only if the shelter loses some with its disk.
     pub updates: u64,
+}
+
+impl Edition {
+    /// The `at` for an export of `subject`. It stays the same while a given `version` does, and so does the file.
+    /// A full disk must not stop an export, which then goes by the plain clock.
+    pub async fn time(device: &Device, subject: &str, version: Option<VersionView>) -> i64 {
+        let (row, now) = (format!("exported/{subject}"), device.now());
+        let time = device.rows(move |rows| {
+            let (last, of): (i64, Option<VersionView>) = rows.get(&row).unwrap_or((now, None));
+            if version.is_some() && version == of {
+                return Ok(last);
+            }
+            rows.put(&row, &(now.max(last), version)).map(|()| now.max(last))
+        });
+        time.await.unwrap_or(now)
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -183,22 +200,5 @@ impl Entry {
         self.expired
             && self.is_twin_of(other)
             && self.imported.as_ref().zip(other.imported.as_ref()).is_some_and(is_later)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "the later export is taken for the earlier")]
-    fn known_bug_an_export_is_later_though_its_shelters_fast_clock_has_been_put_right() {
-        let export = |at, updates, revised| {
-            let edition = Some(Edition { fleet: 1, device: DeviceId(1), at, updates });
-            Version { date: None, revised: Some(revised), edition }
-        };
-        // The clock was two hours fast for the create, the first edit and the first export. The second edit replaced the first.
-        let (first, second) = (export(7220, 2, 7210), export(40, 3, 7200));
-        assert!(second.compare(first).is_gt(), "the later export is taken for the earlier");
     }
 }

@@ -181,11 +181,7 @@ impl Listed {
 
     /// Whether a cell that has changed in the file is back at a value that an earlier row had.
     fn goes_back(&self, history: &History<{ CELLS.len() }>, at: usize) -> bool {
-        let has_the_value = |earlier: &Cells| earlier.0[at] == self.cells.0[at];
-        match at {
-            NOTED => history.earlier_notes(&self.row).any(has_the_value),
-            _ => history.earlier(&self.row).any(has_the_value),
-        }
+        history.earlier(&self.row, at == NOTED).any(|earlier| earlier.0[at] == self.cells.0[at])
     }
 
     /// What this row would make of a guest's notes.
@@ -285,7 +281,7 @@ impl Listed {
         }
         edit.set.extend(self.notes(guest).said.map(|said| (id.mark(SAID), said)));
         let mark = self.mark(id);
-        let stored = stored(&self.row, &digests, &import.id, &mark, None);
+        let stored = stored(&self.row, &digests, import, &mark, None);
         remember(&mut edit, guest.map(|guest| guest.roster), &mark, stored);
         edit
     }
@@ -458,7 +454,13 @@ impl Rosters<'_> {
         if listed.keeps_later_notes(guest) {
             self.import.remark(listed.row.line, say!("exchange.later_notes_kept"));
         }
+        let (notes, is_another_sheet) = (listed.notes(Some(guest)), guest.imported.has_other_columns_than(&listed.row));
+        if is_another_sheet {
+            self.import.remark_if_not_cleared(&listed.row, &notes);
+        }
         let is_known = base.is_some_and(|it| listed.repeats(&it)) && listed.history(guest).has_version_of(&listed.row);
+        // A sheet with other columns that repeats a note may change it from now on.
+        let is_known = is_known && !(is_another_sheet && notes.said.is_some() && !guest.lacks_notes());
         if !self.import.dry_run && !is_known && !listed.history(guest).is_after(&listed.row) {
             let edit = listed.edit(self.import, &guest.id, Some(guest), &[]);
             let seen = seen(guest.roster, |field| edit.set.contains_key(field));
@@ -479,13 +481,20 @@ impl Rosters<'_> {
         if history.is_after(&listed.row) {
             return Err(Problem::invalid(say!("exchange.older_export", name = guest.current("name"))));
         }
-        let is_in_doubt = |at: &usize| listed.goes_back(&history, *at) && !self.ancestors.have_seen(&history);
+        let (notes, is_older) = (listed.notes(Some(guest)), history.was_saved_after(self.import, &listed.row));
+        let replaces = |at: usize| if at == NOTED { notes.replaces } else { !guest.current(CELLS[at]).is_empty() };
+        let is_in_doubt = |&at: &usize| {
+            (is_older && replaces(at)) || (listed.goes_back(&history, at) && !self.ancestors.have_seen(&history))
+        };
         let in_doubt: Vec<_> = changes.iter().copied().filter(is_in_doubt).collect();
         // A row that is left out could leave a child listed as an adult, whose place the kiosk would give.
         let is_child = |age: &str| Age::of([&age.into()].into_iter()).suggests_a_child();
         let may_be_a_child =
             in_doubt.contains(&AGE) && is_child(listed.row.get("age")) && !is_child(&guest.current("age"));
         if !in_doubt.is_empty() && !may_be_a_child {
+            if is_older {
+                return Err(Problem::invalid(say!("exchange.older_file", name = guest.current("name"))));
+            }
             let values: Vec<_> =
                 in_doubt.iter().map(|&at| format!("{}: {}", CELLS[at], guest.current(CELLS[at]))).collect();
             let advice = say!("exchange.guest_goes_back", name = guest.current("name"), values = values.join(", "));
@@ -501,7 +510,10 @@ impl Rosters<'_> {
         if keeps_notes {
             self.import.remark(listed.row.line, say!("exchange.later_notes_kept"));
         }
-        let replaced = changes.iter().filter(|&&at| at != NOTED || !keeps_notes);
+        if history.has_other_columns_than(&listed.row) {
+            self.import.remark_if_not_cleared(&listed.row, &notes);
+        }
+        let replaced = changes.iter().filter(|&&at| at != NOTED || !keeps_notes || notes.replaces);
         let replaced = replaced.map(|&at| (CELLS[at], guest.current(CELLS[at]))).filter(|it| !it.1.is_empty());
         let replaced: Vec<_> = replaced.map(|(cell, was)| format!("{cell}: {was}")).collect();
         if is_contested && !may_be_a_child {

@@ -9,13 +9,15 @@
 
 use std::collections::BTreeSet;
 
-use floodline_api::{Edit, EntryId, RecordView, ValueView};
+use floodline_api::{DeviceId, Edit, EntryId, RecordView, ValueView};
 use serde_json::{Value, json};
 
+use super::Import;
 use super::digests::{Digests, digest};
 use super::sheet::Row;
 use crate::fields::{text, values_here};
 use crate::fingerprint;
+use crate::imported::{Edition, Version};
 
 /// The mark that holds the last row of a sheet that was imported for a guest or a supply. Each earlier row is in a
 /// mark of its own, which is named after this one.
@@ -24,21 +26,49 @@ pub const IMPORTED: &str = "imported";
 /// desk forget what a sheet said.
 pub const EDITED: &str = "imported-export";
 
-/// In a guest's `version`, it comes before the number of their roster's updates, a dot, and when they last changed.
+/// In a guest's `version`, it comes before the numbers of an `Export`, which dots separate.
 pub const ROSTER_UPDATES: &str = "-u";
+/// Two files that were saved within this time are in no known order.
+pub const SAVED_SLACK_S: i64 = 60;
 
 /// Whether a supply's field is part of its history of imports.
 pub fn is_history(field: &str) -> bool {
     [IMPORTED, EDITED].contains(&field.split('/').next().unwrap_or_default())
 }
 
-/// The digest of a row's `version`, how many updates a guest's roster had when it was exported, and when the guest had
-/// last changed. The number grows with changes to other guests too, so it is no part of the digest.
-fn version(row: &Row) -> (String, Option<u64>, Option<i64>) {
+/// What orders the exports of a guest. It changes with other guests too, so it is no part of a row's digests.
+#[derive(Clone, Copy, Default)]
+struct Export {
+    /// How many updates the guest's roster had.
+    updates: Option<u64>,
+    /// When the guest had last changed.
+    changed_at: Option<i64>,
+    /// For a shelter's export: its device, and the time of its `Edition`.
+    device: Option<u32>,
+    at: Option<i64>,
+}
+
+impl Export {
+    fn is_after(self, other: Self) -> bool {
+        let version = |it: Self| {
+            let edition = Edition { fleet: 0, device: DeviceId(it.device?), at: it.at?, updates: it.updates? };
+            Some(Version { date: None, revised: it.changed_at, edition: Some(edition) })
+        };
+        match version(self).zip(version(other)).filter(|_| self.device == other.device) {
+            Some((ours, theirs)) => ours.compare(theirs).is_gt(),
+            // The number also falls when a fleet goes back to a backup, so a guest who has changed since is not held to it.
+            None => other.updates.is_some() && self.updates > other.updates && self.changed_at >= other.changed_at,
+        }
+    }
+}
+
+/// The digest of a row's `version`, and what that says of its export.
+fn version(row: &Row) -> (String, Export) {
     let version = row.get("version");
     let (own, rest) = version.split_once(ROSTER_UPDATES).unwrap_or((version, ""));
-    let (updates, changed_at) = rest.split_once('.').unwrap_or((rest, ""));
-    (digest(own), updates.parse().ok(), changed_at.parse().ok())
+    let number = |nth: usize| rest.split('.').nth(nth).unwrap_or_default();
+    let (updates, changed_at) = (number(0).parse().ok(), number(1).parse().ok());
+    (digest(own), Export { updates, changed_at, device: number(2).parse().ok(), at: number(3).parse().ok() })
 }
 
 /// A row as it is remembered. An earlier release stored only the cells.
@@ -49,24 +79,25 @@ struct Past<const N: usize> {
     import: Option<String>,
     /// The digest of its `version`, which is empty unless it came from some fleet's export.
     version: Option<String>,
-    /// Which columns its notes were made from.
+    /// The layout of its sheet.
     columns: Option<String>,
-    /// For a guest of another fleet's export: how many updates their roster had.
-    updates: Option<u64>,
-    /// And when they had last changed there.
-    changed_at: Option<i64>,
+    /// For a guest of another fleet's export.
+    export: Export,
+    /// For a sheet that is no export: when its file was last saved.
+    saved_at: Option<i64>,
 }
 
 impl<const N: usize> Past<N> {
     fn parse(stored: &ValueView) -> Option<Self> {
         let part = |at: usize| stored.value[at].as_str().map(String::from);
+        let (device, at) = (stored.value[8].as_u64().and_then(|it| it.try_into().ok()), stored.value[7].as_i64());
         Some(Self {
             cells: Digests::parse(&part(0)?)?,
             version: part(1).or(part(2)),
             import: part(3),
             columns: part(4),
-            updates: stored.value[5].as_u64(),
-            changed_at: stored.value[6].as_i64(),
+            export: Export { updates: stored.value[5].as_u64(), changed_at: stored.value[6].as_i64(), device, at },
+            saved_at: at.filter(|_| device.is_none()),
         })
     }
 
@@ -108,8 +139,8 @@ impl<const N: usize> History<N> {
             import: None,
             version: None,
             columns: None,
-            updates: None,
-            changed_at: None,
+            export: Export::default(),
+            saved_at: None,
         }];
         earlier.extend(replaced.into_iter().filter_map(of_this_export));
         let mut last: Vec<_> = values_here(view, &mark).iter().filter_map(of_this_export).collect();
@@ -131,10 +162,9 @@ impl<const N: usize> History<N> {
         self.last.is_empty()
     }
 
-    /// Whether the last row's notes were made from other columns, so that their being the same says nothing.
+    /// Whether the last row was from a sheet with other columns, so that its having the same notes says nothing.
     pub fn has_other_columns_than(&self, row: &Row) -> bool {
-        !row.is_exported()
-            && self.last.iter().any(|past| past.columns.as_ref().is_some_and(|it| *it != row.note_columns()))
+        !row.is_exported() && self.last.iter().any(|past| past.columns.as_ref().is_some_and(|it| *it != row.layout()))
     }
 
     pub fn is_from_an_earlier_release(&self) -> bool {
@@ -145,22 +175,24 @@ impl<const N: usize> History<N> {
         self.last.iter().any(|past| past.has_version_of(row))
     }
 
-    /// Whether a row is from an earlier export of another fleet's roster than the last one was. The number of updates
-    /// also falls when that fleet goes back to a backup, so a guest who has changed since is not held to it.
+    /// Whether a row is from an earlier export of another fleet's roster than the last one was.
     pub fn is_after(&self, row: &Row) -> bool {
-        let (_, updates, changed_at) = version(row);
-        updates.is_some() && self.last.iter().any(|past| past.updates > updates && past.changed_at >= changed_at)
+        self.last.iter().any(|past| past.export.is_after(version(row).1))
+    }
+
+    /// Whether some row was from a file that was saved after this one. Copying can make a file look newer than it is,
+    /// so this is only ever a reason to change less. A time in the future holds up no file.
+    pub fn was_saved_after(&self, import: &Import, row: &Row) -> bool {
+        let mut times = self.last.iter().chain(&self.earlier).filter_map(|past| past.saved_at);
+        let own = import.saved_at.filter(|_| !row.is_exported());
+        own.is_some_and(|own| times.any(|at| own + SAVED_SLACK_S <= at && at <= import.now))
     }
 
     /// The earlier rows that the file of `row` could have had. Another fleet's export has new versions for new rows.
-    pub fn earlier<'a>(&'a self, row: &'a Row) -> impl Iterator<Item = &'a Digests<N>> {
-        self.earlier.iter().filter(|past| past.has_version_of(row)).map(|past| &past.cells)
-    }
-
-    /// The same, for comparing notes. Blank notes from other columns say something else than this row's would.
-    pub fn earlier_notes<'a>(&'a self, row: &'a Row) -> impl Iterator<Item = &'a Digests<N>> {
-        let is_comparable = |past: &&Past<N>| {
-            !row.get("notes").is_empty() || past.columns.as_ref().is_none_or(|it| *it == row.note_columns())
+    /// Blank notes from other columns say something else than this row's would, so they are left out `for_notes`.
+    pub fn earlier<'a>(&'a self, row: &'a Row, for_notes: bool) -> impl Iterator<Item = &'a Digests<N>> {
+        let is_comparable = move |past: &&Past<N>| {
+            !for_notes || !row.get("notes").is_empty() || past.columns.as_ref().is_none_or(|it| *it == row.layout())
         };
         self.earlier.iter().filter(|past| past.has_version_of(row)).filter(is_comparable).map(|past| &past.cells)
     }
@@ -185,11 +217,12 @@ impl Ancestors {
 }
 
 /// How a row is stored: as a list, because a summary has room for a longer list than text. `date` is a stocktake's.
-pub fn stored<const N: usize>(row: &Row, cells: &Digests<N>, import: &str, mark: &str, date: Option<i64>) -> Value {
-    let (version, updates, changed_at) = version(row);
+pub fn stored<const N: usize>(row: &Row, cells: &Digests<N>, import: &Import, mark: &str, date: Option<i64>) -> Value {
+    let (version, Export { updates, changed_at, device, at }) = version(row);
+    let at = if row.is_exported() { at } else { import.saved_at };
     match mark.ends_with(EDITED) {
-        true => json!([cells.to_text(), version, null, import]),
-        false => json!([cells.to_text(), date, version, import, row.note_columns(), updates, changed_at]),
+        true => json!([cells.to_text(), version, null, import.id]),
+        false => json!([cells.to_text(), date, version, import.id, row.layout(), updates, changed_at, at, device]),
     }
 }
 

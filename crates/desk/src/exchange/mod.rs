@@ -36,6 +36,8 @@ use crate::problem::{Outcome, Problem};
 
 /// Beyond this many, bad rows are counted but not listed. The same goes for remarks.
 const MAX_BAD_ROWS: usize = 1000;
+/// A file that seems older than this was saved by a clock that had not been set.
+const MAX_FILE_AGE_S: i64 = 365 * 24 * 60 * 60;
 /// How far reading may run ahead of writing.
 const ROWS_AHEAD: usize = 64;
 
@@ -98,6 +100,8 @@ struct Import {
     device: Device,
     dry_run: bool,
     now: i64,
+    /// When the file was last saved, by this device's clock, if the client has said.
+    saved_at: Option<i64>,
     /// Stored with each row of a sheet, so that a later file can be shown to be made from this one.
     id: String,
 }
@@ -111,20 +115,26 @@ impl Import {
         remark(&self.desk, line, reason);
     }
 
+    /// Says which notes a blank cell has left, in case its sheet has only gained a column and meant to clear them.
+    fn remark_if_not_cleared(&self, row: &sheet::Row, merged: &notes::Merged) {
+        if !merged.not_cleared.is_empty() {
+            self.remark(row.line, say!("exchange.other_notes_kept", notes = merged.not_cleared));
+        }
+    }
+
     /// A record that is known to exist. Going on without it could write a second one.
     async fn read(&self, record: RecordId) -> Outcome<RecordView> {
         self.device.read(record).await?.ok_or_else(Problem::no_answer)
     }
 
-    /// The record that a row's id names. If another camp of this fleet exported the row, the record must be here, since
-    /// the row would otherwise make a second one. So must another camp's record. This camp's export of its own records
-    /// may be all that is left after a lost disk.
+    /// The record that a row's id names. If this fleet exported the row, the record must be here, since the row would
+    /// otherwise make a second one. Only the export of a fleet's one shelter may be all that is left after a lost disk.
     async fn source_of(&self, row: &sheet::Row, record: RecordId, kind: Kind) -> Outcome<Option<RecordView>> {
         let view = self.device.read(record).await?.filter(|view| view.kind == Some(kind));
-        let origin = digests::origin(row.get("version"));
+        let (origin, fleet) = (digests::origin(row.get("version")), pfif::fleet_mark(&self.device));
         if view.is_none()
-            && origin.starts_with(&pfif::fleet_mark(&self.device))
-            && origin != sheet_out::origin(&self.device)
+            && origin.starts_with(&fleet)
+            && (origin == fleet || origin != sheet_out::origin(&self.device).await?)
         {
             return Err(Problem::invalid(say!("exchange.ahead_of_its_record")));
         }
@@ -215,6 +225,7 @@ pub(crate) async fn import(
     device: Device,
     subject: Subject,
     dry_run: bool,
+    file_age_s: Option<i64>,
     body: Body,
 ) -> Outcome<Progress> {
     let now = device.now();
@@ -222,7 +233,8 @@ pub(crate) async fn import(
         progress if progress.running => return Err(Problem::new(StatusCode::CONFLICT, say!("exchange.one_at_a_time"))),
         mut progress => *progress = Progress { running: true, dry_run, ..Progress::default() },
     }
-    let import = Import { desk, device, dry_run, now, id: crate::random_text()[..8].into() };
+    let saved_at = file_age_s.filter(|&age| age <= MAX_FILE_AGE_S).map(|age| now - age.max(0));
+    let import = Import { desk, device, dry_run, now, saved_at, id: crate::random_text()[..8].into() };
     let outcome = match subject {
         Subject::People => pfif_in::import(&import, import.rows(body, pfif::parse)).await,
         Subject::Rosters => guests_in::import(&import, import.rows(body, sheet::parse_guests)).await,

@@ -19,11 +19,15 @@ pub const SAID: &str = "imported/notes";
 /// A key is the digest of a heading, followed by that of a part. They are short, so that many fit in a summary.
 const HEADING_DIGITS: usize = 4;
 const PART_DIGITS: usize = 4;
-/// It follows the key of a part that only looks like a column's, and was typed in the column of notes itself.
+const KEY_DIGITS: usize = HEADING_DIGITS + PART_DIGITS;
+/// It follows the key of a part that was typed in the column of notes itself.
 /// After it comes the layout of that sheet, since a sheet with other columns has a column of notes of its own.
 const TYPED: char = 'n';
-/// It follows the key of a part from before the upgrade, which may be a column's or the desk's. Only a column replaces it.
+/// It follows the key of a part from before the upgrade, which may be any sheet's or the desk's. The key of a part with
+/// no heading means the same if it has no layout.
 const GUESSED: char = 'g';
+/// The heading that such a part is given when a sheet would replace it.
+const EARLIER: &str = "earlier";
 
 struct Part<'a> {
     /// Its own, or that of the part which it follows. It is empty before the first.
@@ -50,8 +54,13 @@ fn joined<'a>(parts: impl IntoIterator<Item = &'a Part<'a>>) -> String {
 }
 
 /// What a row makes of some notes.
+#[derive(Default)]
 pub struct Merged {
     pub notes: String,
+    /// A sheet's row takes away some note that it once brought.
+    pub replaces: bool,
+    /// The notes with no heading that the row's blank cell leaves, since a sheet with other columns brought them.
+    pub not_cleared: String,
     /// Some of the notes that the row would replace were not from its file, and stay beside its own.
     pub keeps_others: bool,
     /// The new value of `SAID`, if that changes.
@@ -73,50 +82,72 @@ pub fn merge(row: &Row, present: &str, said: Option<BTreeSet<String>>, was_in_fi
         let keeps_others = !present.is_empty() && !was_in_file(present);
         let added = new.iter().filter(|part| old.iter().all(|it| it.text != part.text));
         let notes = if keeps_others { joined(old.iter().chain(added)) } else { row.get("notes").into() };
-        return Merged { keeps_others: keeps_others && notes != row.get("notes"), notes, said: None };
+        return Merged { keeps_others: keeps_others && notes != row.get("notes"), notes, ..Merged::default() };
     }
 
     let (columns, stored): (BTreeSet<_>, _) = (row.note_headings().collect(), said.clone().unwrap_or_default());
-    let typed = |key: &str| format!("{key}{TYPED}{}", row.layout());
-    let was_typed = |part: &&Part| columns.contains("") && stored.contains(&typed(&part.key));
+    let layout = format!("{TYPED}{}", row.layout());
+    let was_typed = |part: &&Part| columns.contains("") && stored.contains(&format!("{}{layout}", part.key));
     let others = new.iter().chain(old.iter().filter(was_typed)).map(|part| part.heading);
     let headings: BTreeSet<_> = columns.iter().copied().chain(others).collect();
-    // An earlier release took every note with a heading for a sheet's.
-    let mut said = said.unwrap_or_else(|| {
-        let covered: Vec<_> = old.iter().filter(|part| headings.contains(part.heading)).collect();
-        let is_from_the_file = was_in_file(&joined(covered.iter().copied()));
-        let headed = old.iter().filter(|part| part.text.contains(": ")).map(|part| format!("{}{GUESSED}", part.key));
-        covered.into_iter().filter(|_| is_from_the_file).map(|part| part.key.clone()).chain(headed).collect()
-    });
+    let mut said = said.unwrap_or_else(|| guess(&old, &headings, was_in_file));
     let (mut kept, mut added): (Vec<_>, Vec<_>) = (old.iter().collect(), Vec::new());
-    let (mut loose, mut keeps_others) = (Vec::new(), false);
+    let (mut loose, mut earlier, mut merged) = (Vec::new(), Vec::new(), Merged::default());
     for heading in headings {
-        let prefix = heading_key(heading);
-        let before = said.extract_if(.., |key| key.starts_with(&prefix));
-        let before = before.filter(|key| columns.contains(heading) || !key.ends_with(GUESSED));
-        let before: BTreeSet<String> =
-            before.map(|key| key.chars().take(HEADING_DIGITS + PART_DIGITS).collect()).collect();
+        let (prefix, is_plain) = (heading_key(heading), heading.is_empty());
         let now: BTreeSet<_> = new.iter().filter(|it| it.heading == heading).map(|it| it.key.clone()).collect();
-        if before != now {
-            let cell = kept.extract_if(.., |part| part.heading == heading);
-            let others: Vec<_> = cell.filter(|part| !before.contains(&part.key) && !now.contains(&part.key)).collect();
-            keeps_others |= !others.is_empty();
-            // Text with no heading of its own goes first, where it is not taken for the rest of another cell.
-            let (headed, bare): (Vec<_>, Vec<_>) = others.into_iter().partition(|part| part.text.contains(": "));
-            loose.extend(bare);
-            kept.extend(headed);
+        let is_cleared = now.is_empty() && !is_plain && columns.contains(heading);
+        let is_guessed = |key: &String| key.ends_with(GUESSED) || (is_plain && key.len() == KEY_DIGITS);
+        let mut take = |wanted: &dyn Fn(&String) -> bool| -> BTreeSet<String> {
+            let keys = said.extract_if(.., |key| key.starts_with(&prefix) && wanted(key));
+            keys.map(|key| key.chars().take(KEY_DIGITS).collect()).collect()
+        };
+        let mut before = take(&|key| !is_guessed(key) && (!is_plain || key.ends_with(&layout)));
+        let guessed = take(&|key| is_guessed(key) && (is_cleared || !now.is_empty()));
+        before.extend(guessed.intersection(&now).cloned());
+        if before != now || (is_cleared && !guessed.is_empty()) {
+            for part in kept.extract_if(.., |part| part.heading == heading).collect::<Vec<_>>() {
+                match () {
+                    _ if now.contains(&part.key) => continue,
+                    _ if before.contains(&part.key) => {
+                        merged.replaces = true;
+                        continue;
+                    }
+                    _ if guessed.contains(&part.key) => earlier.push(format!("{EARLIER}: {}", part.text)),
+                    _ if part.text.contains(": ") => kept.push(part),
+                    // Text with no heading of its own goes first, where it is not taken for the rest of another cell.
+                    _ => loose.push(part),
+                }
+                merged.keeps_others = true;
+            }
             added.push(heading);
+        } else if is_plain && now.is_empty() {
+            let is_a_sheets = |part: &&Part| part.heading.is_empty() && said.iter().any(|it| it.starts_with(&part.key));
+            merged.not_cleared = joined(old.iter().filter(is_a_sheets));
         }
-        said.extend(now.into_iter().map(|key| if columns.contains(heading) { key } else { typed(&key) }));
+        let is_typed = is_plain || !columns.contains(heading);
+        said.extend(now.into_iter().map(|key| if is_typed { key + &layout } else { key }));
     }
     let all = kept.into_iter().chain(new.iter().filter(|part| added.contains(&part.heading)));
     let (first, rest): (Vec<_>, Vec<_>) = all.partition(|part| part.heading.is_empty());
-    let all: Vec<_> = loose.into_iter().chain(first).chain(rest).collect();
-    let texts = |parts: &[&Part]| parts.iter().map(|part| part.text.to_owned()).collect::<BTreeSet<_>>();
-    let is_the_same = texts(&all) == texts(&old.iter().collect::<Vec<_>>());
-    Merged {
-        notes: if is_the_same { present.into() } else { joined(all) },
-        keeps_others: keeps_others && !is_the_same,
-        said: (said != stored).then(|| vec![Vec::from_iter(said).join(" ")].into()),
-    }
+    let first = loose.into_iter().chain(first).map(|part| part.text);
+    let all: Vec<_> = first.chain(earlier.iter().map(String::as_str)).chain(rest.iter().map(|it| it.text)).collect();
+    let is_the_same = BTreeSet::from_iter(&all) == old.iter().map(|part| &part.text).collect();
+    merged.notes = if is_the_same { present.into() } else { all.join("; ") };
+    merged.keeps_others &= !is_the_same;
+    merged.said = (said != stored).then(|| vec![Vec::from_iter(said).join(" ")].into());
+    merged
+}
+
+/// The keys for notes that an earlier release imported. It kept only a digest of the last row's notes, which shows that
+/// those were a sheet's. Any other note with a heading may be a sheet's or the desk's.
+fn guess(old: &[Part], headings: &BTreeSet<&str>, was_in_file: impl Fn(&str) -> bool) -> BTreeSet<String> {
+    let covered = old.iter().filter(|part| headings.contains(part.heading)).collect();
+    let cells = old.chunk_by(|one, next| one.heading == next.heading).map(Vec::from_iter);
+    let mut rows = [covered, Vec::from_iter(old)].into_iter().chain(cells);
+    let last_row = rows.find(|parts| was_in_file(&joined(parts.iter().copied()))).unwrap_or_default();
+    let mut keys: BTreeSet<_> = last_row.iter().map(|part| part.key.clone()).collect();
+    let others = old.iter().filter(|part| part.text.contains(": ") && !keys.contains(&part.key));
+    keys.extend(others.map(|part| format!("{}{GUESSED}", part.key)).collect::<Vec<_>>());
+    keys
 }

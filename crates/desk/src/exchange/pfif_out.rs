@@ -31,6 +31,7 @@ pub async fn export(device: &Device, download: &mut Download) -> Outcome<()> {
     let (now, mut screen, mut gaps) = (device.now(), Screen::open(device).await?, Vec::new());
     // Links can change while this runs, so it keeps track of what it has written.
     let mut written = BTreeSet::<RecordId>::new();
+    let exported_at = Edition::time(device, "people", None).await;
     download.begin_with(HEAD.into());
     for kind in [Kind::Person, Kind::Sighting] {
         let mut records = device.every(kind);
@@ -40,7 +41,7 @@ pub async fn export(device: &Device, download: &mut Download) -> Outcome<()> {
             let (entries, mut graph) = screen.public(device, entries, now).await?;
             for entry in entries {
                 if let Some(person) = graph.person(&entry.id).filter(|_| !written.contains(&entry.id.record)) {
-                    let dossier = Dossier::gather(device, &mut graph, &page, person, now).await?;
+                    let dossier = Dossier::gather(device, &mut graph, &page, person, now, exported_at).await?;
                     let elements = dossier.elements(&written, download);
                     written.extend(dossier.person.entries.iter().map(|entry| entry.id.record));
                     download.write(elements.iter().map(Element::to_xml).collect()).await?;
@@ -73,6 +74,7 @@ impl Dossier {
         page: &BTreeMap<RecordId, RecordView>,
         mut person: Person,
         now: i64,
+        exported_at: i64,
     ) -> Outcome<Self> {
         let own: BTreeSet<_> = person.entries.iter().map(|entry| entry.id.clone()).collect();
         let (mut ever, mut next) = (own.clone(), own.clone());
@@ -95,7 +97,7 @@ impl Dossier {
         let edition = (claims.role == Role::Shelter).then(|| Edition {
             fleet: u64::from_str_radix(&fleet, 16).expect("a fleet's mark is 12 hex digits"),
             device: claims.device,
-            at: now,
+            at: exported_at,
             updates: views.values().map(|view| u64::from(view.version.updates)).sum(),
         });
         let mut dossier = Self { person, former, views, latest_at: 0, revised: 0, edition, fleet, now };

@@ -98,12 +98,7 @@ impl Row {
         headings.chain(self.has("sex").then_some("sex"))
     }
 
-    /// Stands for the columns that the notes are made from.
-    pub fn note_columns(&self) -> String {
-        crate::fingerprint(self.note_labels.iter().map(String::as_str))[..4].into()
-    }
-
-    /// Stands for all of the file's columns.
+    /// Stands for all of the file's columns, which are all that tells one sheet from another.
     pub fn layout(&self) -> String {
         let known = self.cells.keys().copied();
         crate::fingerprint(known.chain(self.note_labels.iter().map(String::as_str)))[..4].into()

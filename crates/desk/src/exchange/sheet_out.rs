@@ -1,6 +1,9 @@
 //! Rosters and supplies as spreadsheets.
 
+use std::collections::BTreeMap;
+
 use floodline_api::{GUEST, Kind, RecordView, ValueView};
+use floodline_fleet::Role;
 use serde_json::{Map, Value};
 
 use super::digests::Digests;
@@ -12,6 +15,7 @@ use super::sheet::{GUESTS, SUPPLIES, headings, line};
 use crate::device::Device;
 use crate::entry::{CHECKED_OUT, Entry, EntryId, NOTES, has_expired, rfc_3339};
 use crate::fields::{field, seen, text};
+use crate::imported::Edition;
 use crate::privacy::Screen;
 use crate::problem::Outcome;
 use crate::words::term;
@@ -19,9 +23,13 @@ use crate::words::term;
 /// The details of a guest that have columns of their own.
 const GUEST_PARTS: [&str; 4] = ["name", "age", "sex", "bed"];
 
-/// Stands for this device's fleet and camp.
-pub fn origin(device: &Device) -> String {
-    format!("{}.{}", fleet_mark(device), device.handle.claims().camp.map(|camp| camp.0.to_string()).unwrap_or_default())
+/// Stands for this device's fleet. It also has the camp, if the device knows of no other camp, shelter or vehicle, so
+/// that nobody could bring its records back if it lost them.
+pub async fn origin(device: &Device) -> Outcome<String> {
+    let (own, members) = (device.handle.claims(), device.handle.fleet().members.values());
+    let mut others = members.map(|member| &member.claims).filter(|it| it.device != own.device);
+    let is_alone = others.all(|it| it.role == Role::Handheld) && device.status().await?.news.len() <= 1;
+    Ok(fleet_mark(device) + &own.camp.filter(|_| is_alone).map(|camp| format!(".{}", camp.0)).unwrap_or_default())
 }
 
 /// Whether a record was made in this device's camp. Two camps may each have a "School".
@@ -30,23 +38,24 @@ pub fn is_of_this_camp(device: &Device, record: &RecordView) -> bool {
     record.camp.as_ref() == handle.claims().camp.and_then(|camp| handle.fleet().camps.get(usize::from(camp.0)))
 }
 
-/// Another camp's record names only the fleet, so that this camp does not make it again after losing its own disk.
-fn origin_of(device: &Device, record: &RecordView) -> String {
-    if is_of_this_camp(device, record) { origin(device) } else { fleet_mark(device) }
-}
-
 pub async fn rosters(device: &Device, download: &mut Download) -> Outcome<()> {
-    let now = device.now();
+    let (now, origin) = (device.now(), origin(device).await?);
     let (mut screen, mut rosters) = (Screen::open(device).await?, device.every(Kind::Roster));
     download.begin_with(headings(GUESTS));
     while let Some(page) = rosters.next_page(|_| true).await? {
         let guests = page.values().flat_map(|roster| Entry::all_in(roster, now)).collect();
+        let (claims, mut editions) = (device.handle.claims(), BTreeMap::new());
+        for roster in page.values().filter(|_| claims.role == Role::Shelter) {
+            let at = Edition::time(device, &roster.id.to_string(), Some(roster.version)).await;
+            editions.insert(roster.id, format!(".{}.{at}", claims.device.0));
+        }
         for guest in screen.public(device, guests, now).await?.0 {
             let roster = &page[&guest.id.record];
             if roster.pending.iter().any(|field| field == "place" || *field == guest.id.mark(NOTES)) {
                 download.lacks(Lack::Details, roster.id);
             }
-            download.write(guest_row(roster, &guest.id, &origin_of(device, roster))).await?;
+            let edition = editions.get(&roster.id).map_or("", String::as_str);
+            download.write(guest_row(roster, &guest.id, &origin, edition)).await?;
         }
         for roster in page.values().filter(|roster| !has_expired(roster, now)) {
             for _ in roster.pending.iter().filter(|field| field.starts_with(GUEST)) {
@@ -75,7 +84,7 @@ pub fn guest_notes(roster: &RecordView, id: &EntryId, details: &Map<String, Valu
     on_one_line(noted.chain(rest.map(|(part, value)| format!("{part}: {}", text(value)))))
 }
 
-fn guest_row(roster: &RecordView, id: &EntryId, origin: &str) -> String {
+fn guest_row(roster: &RecordView, id: &EntryId, origin: &str, edition: &str) -> String {
     let name = id.guest_field().unwrap_or_default();
     let value = roster.fields[&name].iter().find(|value| !value.removed).map(|value| value.value.clone());
     let value = value.unwrap_or_default();
@@ -94,12 +103,13 @@ fn guest_row(roster: &RecordView, id: &EntryId, origin: &str) -> String {
     let (id, place) = (id.to_string(), text(&place));
     let version = Digests::of([&id, &place, &guest, &age, &sex, &bed, &notes]).to_version(&updates, origin);
     let changed_at = sources.iter().filter_map(|field| roster.fields.get(field)).flatten().map(|value| value.at).max();
-    let version = format!("{version}{ROSTER_UPDATES}{}.{}", roster.version.updates, changed_at.unwrap_or_default());
+    let version =
+        format!("{version}{ROSTER_UPDATES}{}.{}{edition}", roster.version.updates, changed_at.unwrap_or_default());
     line([place, guest, age, sex, bed, id, notes, disputed, version])
 }
 
 pub async fn supplies(device: &Device, download: &mut Download) -> Outcome<()> {
-    let (now, mut supplies) = (device.now(), device.every(Kind::Supply));
+    let (now, origin, mut supplies) = (device.now(), origin(device).await?, device.every(Kind::Supply));
     download.begin_with(headings(SUPPLIES));
     while let Some(page) = supplies.next_page(|_| true).await? {
         for supply in page.values() {
@@ -112,7 +122,6 @@ pub async fn supplies(device: &Device, download: &mut Download) -> Outcome<()> {
             let [place, item, quantity, unit, notes] = names.map(|name| on_one_line([field(supply, name)]));
             let updated = rfc_3339(now.saturating_sub_unsigned(supply.age.seconds));
             let updates = seen(supply, |field| field == EDITED);
-            let origin = origin_of(device, supply);
             let version = Digests::of([&place, &item, &unit, &quantity, &notes, ""]).to_version(&updates, &origin);
             let cells = [place, item, quantity, unit, updated, supply.id.to_string(), notes, disputed, version];
             download.write(line(cells)).await?;

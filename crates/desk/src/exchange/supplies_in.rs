@@ -6,7 +6,7 @@ use floodline_api::{Edit, Kind, RecordId, RecordView, ValueView};
 use tokio::sync::mpsc::Receiver;
 
 use super::digests::{Digests, digest};
-use super::history::{Ancestors, EDITED, History, IMPORTED, remember, stored};
+use super::history::{Ancestors, EDITED, History, IMPORTED, SAVED_SLACK_S, remember, stored};
 use super::notes::{self, Merged, SAID};
 use super::sheet::Row;
 use super::sheet_out::on_one_line;
@@ -246,8 +246,13 @@ impl Supplies<'_> {
             }
         }
 
-        let goes_back =
-            |at: &usize| edit.set.contains_key(CELLS[*at]) && history.earlier(row).any(|it| has_same(it, *at));
+        let replaces = edit.set.contains_key("quantity") || (changes_notes && merged.replaces);
+        if replaces && date(row).is_none() && history.was_saved_after(self.import, row) {
+            return Err(Problem::invalid(say!("exchange.older_file", name = field(supply, "item"))));
+        }
+        let goes_back = |&at: &usize| {
+            edit.set.contains_key(CELLS[at]) && history.earlier(row, at == NOTED).any(|it| has_same(it, at))
+        };
         let back: Vec<_> = [UNIT, QUANTITY, NOTED].into_iter().filter(goes_back).collect();
         if !back.is_empty() && !self.ancestors.have_seen(&history) && (is_export || !self.has_new_count) {
             let values: Vec<_> =
@@ -289,10 +294,13 @@ impl Supplies<'_> {
         if changes_notes && merged.keeps_others {
             self.import.remark(row.line, say!("exchange.later_notes_kept"));
         }
+        if history.has_other_columns_than(row) {
+            self.import.remark_if_not_cleared(row, &merged);
+        }
         let fate = if edit.set.is_empty() { Fate::AlreadyHere } else { Fate::Changed };
         edit.set.extend(merged.said.map(|said| (SAID.into(), said)));
         if !self.import.dry_run && (!is_old || !edit.set.is_empty()) {
-            remember(&mut edit, Some(supply), mark, stored(row, cells, &self.import.id, mark, date(row).or(latest)));
+            remember(&mut edit, Some(supply), mark, stored(row, cells, self.import, mark, date(row).or(latest)));
             let mut seen = seen(supply, |name| edit.set.contains_key(name));
             seen.retain(|by| !kept.contains(by));
             edit.unset.extend(edit.set.extract_if(.., |_, value| value == "").map(|(name, _)| name));
@@ -301,11 +309,13 @@ impl Supplies<'_> {
         Ok(Some(fate))
     }
 
-    /// The counts that the desk has made, or changed by amounts, after a row's date. A time in the future holds up no row.
+    /// The counts that the desk has made, or changed by amounts, after a row's date, or with none after its file was
+    /// saved. A time in the future holds up no row.
     fn counts_after<'a>(&self, row: &Row, supply: &'a RecordView, bases: &[Cells]) -> Vec<&'a ValueView> {
         let imports = seen(supply, |name| name == IMPORTED);
         // A record does not say when each amount was added, so the last may be its latest update.
         let changed_at = self.import.device.now().saturating_sub_unsigned(supply.age.seconds);
+        let saved_at = self.import.saved_at.filter(|_| date(row).is_none() && !row.is_exported());
         let is_later = |count: &&ValueView| {
             let is_as_imported = (count.counted.is_none() && count.by.is_none_or(|by| imports.contains(&by)))
                 || bases.iter().any(|it| it.0[QUANTITY] == digest(&text(&count.value)));
@@ -313,7 +323,7 @@ impl Supplies<'_> {
             !is_as_imported
                 && !count.removed
                 && at <= self.import.now.saturating_add(DAY_S)
-                && is_dated_before(row, Some(at))
+                && (is_dated_before(row, Some(at)) || saved_at.is_some_and(|saved| saved + SAVED_SLACK_S <= at))
         };
         values_here(supply, "quantity").iter().filter(is_later).collect()
     }
@@ -327,7 +337,7 @@ impl Supplies<'_> {
     async fn add(&mut self, row: &Row, quantity: i64, cells: &Cells) -> Outcome<Fate> {
         let named = ["place", "item", "unit", NOTES].into_iter().filter(|column| !row.get(column).is_empty());
         let fields = named.map(|column| (column.into(), row.get(column).into()));
-        let stored = stored(row, cells, &self.import.id, IMPORTED, date(row));
+        let stored = stored(row, cells, self.import, IMPORTED, date(row));
         let said = notes::merge(row, "", Some(Default::default()), |_| false).said.map(|said| (SAID.into(), said));
         let fields = fields.chain([("quantity".into(), quantity.into()), (IMPORTED.into(), stored)]).chain(said);
         let id = match self.import.dry_run {

@@ -68,8 +68,8 @@ pub async fn import(
     headers: HeaderMap,
     file: Body,
 ) -> Outcome<Response> {
-    let dry_run = visit.query().get("dry_run") == "true";
-    let progress = exchange::import(visit.desk, visit.device, subject, dry_run, file).await?;
+    let (dry_run, age) = (visit.query().get("dry_run") == "true", visit.query().get("file_age_s").parse().ok());
+    let progress = exchange::import(visit.desk, visit.device, subject, dry_run, age, file).await?;
     let wants_html = headers.get(header::ACCEPT).is_some_and(|accept| accept == "text/html");
     Ok(if wants_html { outcome(&progress).into_response() } else { Json(progress).into_response() })
 }

@@ -24,6 +24,8 @@ pub struct Laptop {
     name: &'static str,
     /// Lines for its `floodline.toml`.
     peers: String,
+    /// In seconds.
+    clock_ahead: i64,
     process: Option<Child>,
 }
 
@@ -41,7 +43,7 @@ impl Laptop {
         laptop.serve("127.0.0.1:0");
         let links = Folder::open(laptop.folder()).unwrap().addresses().unwrap().links.unwrap();
         let (scratch, peers) = (laptop.scratch.clone(), format!("peers = ['{links}']"));
-        let mut phone = Self { url: String::new(), scratch, name: "phone", peers, process: None };
+        let mut phone = Self { url: String::new(), scratch, name: "phone", peers, clock_ahead: 0, process: None };
         phone.serve("127.0.0.1:0");
         (laptop, phone)
     }
@@ -51,7 +53,8 @@ impl Laptop {
         let mut north = Self::enrol();
         north.says(&["enrol", "south", "--role", "shelter", "--camp", "South"]);
         let scratch = north.scratch.clone();
-        let mut south = Self { url: String::new(), scratch, name: "south", peers: String::new(), process: None };
+        let mut south =
+            Self { url: String::new(), scratch, name: "south", peers: String::new(), clock_ahead: 0, process: None };
         north.serve("127.0.0.1:0");
         south.serve("127.0.0.1:0");
         (north, south)
@@ -65,7 +68,8 @@ impl Laptop {
 
     fn enrol() -> Self {
         let scratch = Arc::new(TempDir::new().unwrap());
-        let laptop = Self { url: String::new(), scratch, name: "desk", peers: String::new(), process: None };
+        let laptop =
+            Self { url: String::new(), scratch, name: "desk", peers: String::new(), clock_ahead: 0, process: None };
         laptop.says(&["fleet", "create", "Elm Valley"]);
         laptop.says(&["enrol", "desk", "--role", "shelter", "--camp", "North"]);
         laptop
@@ -78,12 +82,32 @@ impl Laptop {
     fn serve(&mut self, api: &str) {
         let config = format!("api = '{api}'\nlinks = '127.0.0.1:0'\ndiscovery = false\n{}\n", self.peers);
         std::fs::write(self.folder().join("floodline.toml"), config).unwrap();
-        self.process = Some(self.command(&["serve", "--log", "error"]).spawn().unwrap());
+        let mut command = self.command(&["serve", "--log", "error"]);
+        if self.clock_ahead != 0 {
+            command.env("LD_PRELOAD", self.wrong_clock());
+        }
+        self.process = Some(command.spawn().unwrap());
         until("the laptop serves", || {
             let api = Folder::open(self.folder()).unwrap().addresses().and_then(|addresses| addresses.api);
             self.url = api.map(|api| format!("http://{api}")).unwrap_or_default();
             api.is_some() && self.client().ask(&Request::Status).is_ok()
         });
+    }
+
+    /// Starts the laptop again, with its clock this many seconds fast.
+    pub fn set_clock_ahead(&mut self, seconds: i64) {
+        self.clock_ahead = seconds;
+        self.start_again();
+    }
+
+    /// Builds a library that moves the time of day for a program which loads it.
+    fn wrong_clock(&self) -> PathBuf {
+        let library = self.scratch.path().join("wrong-clock.so");
+        let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/desk/wrong_clock.rs");
+        let mut rustc = Command::new("rustc");
+        rustc.args(["--edition=2024", "--crate-type=cdylib", source, "-o"]).arg(&library);
+        assert!(rustc.env("CLOCK_AHEAD", self.clock_ahead.to_string()).status().unwrap().success());
+        library
     }
 
     pub fn kill(&mut self) {
