@@ -12,9 +12,9 @@ A pledged copy is let go only on the word of notices, so none rests on the drone
 The drone must still pledge what has no three other holders when it takes it, or that write would not be called custodied. So a camp of one or two devices can still fill it,
 as can passes that end before the keepers' pledges have crossed. A drone that was full before the upgrade stays full.
 
-An independent test of the fix found that one large load can also fill a vehicle before the camp has heard that it is short of room. We had the vehicle publish its anchor with the parcel that takes it over 60%, and the phones pledge
-on hearing that. This mended the story below. But hostile world 90078516 then [left writes saved](bug-writes-on-three-disks-stay-saved.md), which we did not trace in time, so that change is not in.
+An independent test of the fix found that one large load could also fill a vehicle before the camp had heard that it was short of room. Now the vehicle publishes its anchor with the parcel that takes it over 60%, and the phones pledge
+on hearing that. The change of timing brought out [another bug](bug-writes-on-three-disks-stay-saved.md) in hostile world 90078516, which is fixed too.
 
 **Cost.** Handhelds keep the third copies that the drone would have taken over between 60% and 76% of its disk. Its receipts come 3 seconds later.
 
-**Test.** `mended/drone-fills-for-good.story` fails without the fix. `open/drone-fills-with-the-writes-of-a-camp-of-two.story` and `open/one-load-takes-a-drone-from-half-full-to-full.story` are expected to fail. All are in `crates/lab/tests/stories`.
+**Test.** `mended/drone-fills-for-good.story` and `mended/one-load-takes-a-drone-from-half-full-to-full.story` fail without the fixes. `open/drone-fills-with-the-writes-of-a-camp-of-two.story` is expected to fail. All are in `crates/lab/tests/stories`.
