@@ -289,18 +289,16 @@ impl Command {
                 Request::Edit(roster, Edit { set, key: Some(key), ..Edit::default() })
             }
             Self::Roster(Roster::CheckOut { roster, guest, retry }) => {
-                // Once the guest has gone, their name leads to no field. An edit with only the key finds the first try,
+                // Once the guest has gone, their name leads to no field, or to a namesake's. An edit with only the key finds the first try,
                 // so the key must say which guest it was for.
                 let suffix = format!("-out-{:.8}", blake3::hash(guest.to_lowercase().as_bytes()).to_hex());
-                let key = retry.key.map(|key| format!("{}{suffix}", key.trim_end_matches(&suffix)));
+                let may_be_a_retry = retry.key.is_some();
+                let key = Some(format!("{}{suffix}", retry.key.unwrap_or_else(fresh_key).trim_end_matches(&suffix)));
                 let inquiry = Request::Edit(roster, Edit { key: key.clone(), ..Edit::default() });
-                let field = match guest_field(device, roster, guest) {
-                    Ok(field) => field,
-                    Err(error) if error.is::<NoSuchGuest>() && key.is_some() && device.ask(inquiry.clone()).is_ok() => {
-                        return Ok(inquiry);
-                    }
-                    Err(error) => return Err(error),
-                };
+                if may_be_a_retry && device.ask(inquiry.clone()).is_ok() {
+                    return Ok(inquiry);
+                }
+                let field = guest_field(device, roster, guest)?;
                 let Reply::Reading(reading) = device.ask(Request::Read(roster))? else { return unexpected() };
                 let left_as = reading.view().and_then(|view| LeftAs::of(view, &field));
                 let set = left_as

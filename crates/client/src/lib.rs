@@ -121,7 +121,13 @@ impl Client {
 
     /// For the desk's routes, whose files may be of any size and take any time.
     pub fn download(&self, path: &str) -> Result<impl Read + use<>, ClientError> {
-        self.body_of(self.patient(self.agent.get(format!("{}{path}", self.url))).call())
+        let sent = self.patient(self.agent.get(format!("{}{path}", self.url))).call();
+        // The desk sends a stranger to its page for signing in.
+        if sent.as_ref().is_ok_and(|response| response.status().is_redirection()) {
+            let message = "the device wants its API token: give it with `--token`, or use `--data`".into();
+            return Err(ClientError::Failed { code: "refused".into(), message });
+        }
+        self.body_of(sent)
     }
 
     pub fn upload(&self, path: &str, file: &mut dyn Read) -> Result<impl Read + use<>, ClientError> {

@@ -30,10 +30,13 @@ addEventListener("input", ({ target: { form } }) => (hasTyped ||= form?.method =
 
 function swap(region, fresh) {
   const controls = () => [...region.querySelectorAll("a, button")];
-  const label = (control) => `${control.href ?? control.form?.action} ${control.textContent}`;
+  // Many buttons share their words and their address, and differ only in what their forms would send.
+  const sent = (form) => [...new FormData(form)].filter(([name]) => name !== "key");
+  const label = ({ href, form, textContent }) => JSON.stringify([href ?? form?.action, form && sent(form), textContent]);
   const focused = controls().find((control) => control === document.activeElement);
+  const sought = focused && label(focused);
   region.replaceChildren(...fresh.childNodes);
-  if (focused) controls().find((control) => label(control) === label(focused))?.focus({ preventScroll: true });
+  if (focused) controls().find((control) => label(control) === sought)?.focus({ preventScroll: true });
 }
 
 async function refresh() {
@@ -41,9 +44,14 @@ async function refresh() {
   try {
     const response = await ask(document.body.dataset.refresh);
     const page = parse(await response.text());
-    // Once signed out, what the staff were reading must leave the screen, but not what they were typing.
+    // Once signed out, what the staff were reading must leave the screen. What they were typing is hidden until they are back.
     const signedOut = page.body.classList.contains("public");
     if (signedOut && !hasTyped) return location.replace("/");
+    if (signedOut) document.querySelectorAll("[data-live]").forEach((region) => region.replaceChildren());
+    if (response.ok) document.body.classList.toggle("locked", signedOut);
+    // A device that has restarted no longer knows which search this address stood for.
+    const search = document.querySelector("form[role=search]");
+    if (page.getElementById("forgotten") && search.checkValidity() && search.elements.q.defaultValue) return search.submit();
     document.getElementById("stale").hidden = response.ok;
     for (const region of response.ok && !signedOut ? document.querySelectorAll("[data-live]") : []) {
       const fresh = page.getElementById(region.id);

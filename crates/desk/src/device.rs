@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use floodline_api::{
-    Create, Doubt, Edit, EntryId, Found, Kind, Links, List, Listing, MAX_RESULTS, MarkedEntry, Marks, OWN_STEP,
+    Create, Doubt, Edit, EntryId, Found, Hit, Kind, Links, List, Listing, MAX_RESULTS, MarkedEntry, Marks, OWN_STEP,
     Reading, RecordId, RecordView, Refusal, Reply, Request, Scope, Search, Session, Stage, Status, UpdateId, Written,
 };
-use floodline_names::{LIKELY, is_short_form};
+use floodline_names::{LIKELY, THRESHOLD, is_short_form, similarity};
 use floodline_node::Handle;
 use serde_json::Value;
 
@@ -124,11 +124,24 @@ impl Device {
         ask!(self, Request::Search(Search { name, ..search }), Found)
     }
 
-    /// Every hit that could be of the person with this name, and perhaps also the guests who have `departed`.
-    pub async fn matches(&self, name: &str, departed: bool) -> Outcome<Found> {
-        let mut found = self.search_pages(name, SHORT_FORM_SCORES, departed).await?;
-        found.hits.retain(|hit| hit.score >= LIKELY || is_short_form(&hit.name, name));
+    /// Every hit that could be of the person with this name.
+    pub async fn matches(&self, name: &str) -> Outcome<Found> {
+        let mut found = self.search_pages(name, SHORT_FORM_SCORES, false).await?;
+        found.hits.retain(|hit| is_alike(hit, name));
         Ok(found)
+    }
+
+    /// What staff are offered for a name: also guests who have left, and for a single word, every name that has it.
+    pub async fn candidates(&self, name: &str) -> Outcome<Vec<Hit>> {
+        let is_one_word = name.split_whitespace().count() == 1;
+        let has_the_word = |hit: &Hit| hit.name.split([' ', '-']).any(|word| similarity(name, word) >= LIKELY);
+        let hits = self.search_pages(name, if is_one_word { THRESHOLD } else { SHORT_FORM_SCORES }, true).await?.hits;
+        Ok(hits.into_iter().filter(|hit| is_alike(hit, name) || (is_one_word && has_the_word(hit))).collect())
+    }
+
+    /// Fails if the device has lost some of what this visitor was shown. Every request for records does so anyway.
+    pub async fn check_session(&self) -> Outcome<()> {
+        self.links(Vec::new()).await.map(drop)
     }
 
     /// Every hit that scores at least `floor`, however many pages that takes. `more` says if it could not get them all.
@@ -207,6 +220,10 @@ impl Device {
     ) -> Outcome<T> {
         self.handle.desk(|rows| work(&mut Rows(rows))).await?
     }
+}
+
+fn is_alike(hit: &Hit, name: &str) -> bool {
+    hit.score >= LIKELY || is_short_form(&hit.name, name)
 }
 
 /// Why a list, as far as it has been read, may lack some of what has reached the camp.

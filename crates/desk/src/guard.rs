@@ -20,6 +20,9 @@ use crate::{Admission, Desk, fingerprint, staff};
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; \
                       form-action 'self'; base-uri 'none'; frame-ancestors 'none'";
 
+/// The cookie that holds the session of a browser's staff.
+const SEEN: &str = "seen";
+
 /// One request, and who made it.
 #[derive(Clone)]
 pub struct Visit {
@@ -56,9 +59,10 @@ impl Visit {
         Some(percent_decode_str(value).decode_utf8_lossy().into_owned()).filter(|value| !value.is_empty())
     }
 
-    /// It lasts until the browser is closed.
+    /// A sign-in lasts until the browser is closed. What staff have seen must outlast that, since a restore closes it.
     pub fn set_cookie(&self, response: &mut Response, purpose: &str, value: &str) {
-        let cookie = format!("{}={}; Path=/; HttpOnly; SameSite=Lax", self.cookie_name(purpose), escaped(value));
+        let (name, age) = (self.cookie_name(purpose), if purpose == SEEN { "; Max-Age=31536000" } else { "" });
+        let cookie = format!("{name}={}; Path=/; HttpOnly; SameSite=Lax{age}", escaped(value));
         response.headers_mut().append(header::SET_COOKIE, cookie.parse().expect("it has been escaped"));
     }
 
@@ -126,7 +130,7 @@ pub async fn admit(
     let mut visit = Visit { desk, device, staff: None, token: None, address, is_local, has_own_name, uri };
     // The command line sends its session as it does to the API, and a browser in a cookie.
     let sent = headers.get(SESSION_HEADER).and_then(|session| session.to_str().ok()).filter(|it| !it.is_empty());
-    let known = sent.map(String::from).or_else(|| visit.cookie(&headers, "seen")).map(Session);
+    let known = sent.map(String::from).or_else(|| visit.cookie(&headers, SEEN)).map(Session);
     visit.device.session().clone_from(&known);
 
     let mut response = match visit.identify(&method, &headers).await {
@@ -144,7 +148,7 @@ pub async fn admit(
     let latest = visit.device.session().clone();
     // A token changes with what a search has looked at, so it would tell the public that a withheld name is known.
     if latest != known && visit.staff.is_some() {
-        visit.set_cookie(&mut response, "seen", &latest.unwrap_or_default().0);
+        visit.set_cookie(&mut response, SEEN, &latest.unwrap_or_default().0);
     }
     for (name, value) in [
         (header::CONTENT_SECURITY_POLICY, POLICY),

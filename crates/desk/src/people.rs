@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use floodline_api::{LEFT_AS, LeftAs, MAX_LINKS_ASKED, MAX_LINKS_LISTED, RecordId, RecordView, UpdateId, Written};
 
 use crate::device::Device;
-use crate::entry::{Entry, EntryId, SAME, SINCE, Source, Verdict, check_in};
+use crate::entry::{Entry, EntryId, Link, SAME, SINCE, Source, Verdict, check_in};
 use crate::fields::{seen, setting};
 use crate::imported::Imported;
 use crate::news::Person;
@@ -229,6 +229,16 @@ impl Graph {
         }
         let own = position(&groups, id.clone())?;
         Some(groups.swap_remove(own))
+    }
+
+    /// The entries that a person's own are linked to, and that are not on this device. They may have later news.
+    pub fn absent<'a>(&self, person: &'a Person) -> BTreeSet<&'a EntryId> {
+        let links = person.entries.iter().flat_map(|entry| entry.links.iter().map(move |link| (entry, link)));
+        let is_absent = |(entry, (id, link)): &(&Entry, (&EntryId, &Link))| {
+            let is_its_original = entry.imported.as_ref().is_some_and(|it| it.copy_of.as_ref() == Some(*id));
+            link.says_same && !link.says_different && !is_its_original && self.get(id).is_none()
+        };
+        links.filter(is_absent).map(|(_, (id, _))| id).collect()
     }
 
     /// The people of these entries, once each, in the order of their first entries.

@@ -111,6 +111,30 @@ impl Screen {
     }
 }
 
+/// Why staff must not tell a searcher of an entry.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Caution {
+    /// It could be of a marked person, though nobody has linked them.
+    Alike,
+    /// It is marked, or linked to one that is.
+    Marked,
+}
+
+/// Those of these entries that the kiosk would withhold. Staff can search while the device may lack marks, so those
+/// that links lead to are then all that it gives.
+pub async fn cautions(device: &Device, graph: &mut Graph, ids: Vec<EntryId>) -> Outcome<BTreeMap<EntryId, Caution>> {
+    if ids.is_empty() {
+        return Ok(BTreeMap::new());
+    }
+    graph.look_up(device, ids.iter().cloned().collect()).await?;
+    let withheld = Screen::default().withheld(device, graph, ids.clone()).await.unwrap_or_default();
+    let caution = |id: &EntryId| {
+        let is_marked = graph.possibly(id).into_iter().filter_map(|id| graph.get(id)).any(Entry::is_withheld);
+        if is_marked { Some(Caution::Marked) } else { withheld.contains(id).then_some(Caution::Alike) }
+    };
+    Ok(ids.iter().filter_map(|id| Some((id.clone(), caution(id)?))).collect())
+}
+
 /// "Not them" frees only the person of whom a shelter said it.
 fn is_ruled_out(graph: &Graph, one: &EntryId, other: &EntryId) -> bool {
     let theirs = graph.certainly(other);
@@ -181,7 +205,7 @@ fn public_news(person: &Person, around: &Around) -> PublicNews {
     let only_missing = person.entries.iter().all(|entry| entry.status() == "missing");
     match (person.status(), person.age()) {
         _ if around.has_a_death || is_doubtful => PublicNews::AskAtTheDesk,
-        ("missing", _) if only_missing => PublicNews::Missing { at: person.latest()[0].at },
+        ("missing", _) if only_missing && !around.lacks_their_news => PublicNews::Missing { at: person.latest()[0].at },
         _ if person.latest().iter().any(|entry| entry.place_is_stale) => PublicNews::AskAtTheDesk,
         ("alive" | "sheltered", Some(age)) if !around.has_a_child && around.is_complete => {
             let mut places: Vec<(String, i64)> = Vec::new();
@@ -205,7 +229,7 @@ struct Namesakes {
 
 impl Namesakes {
     async fn find(device: &Device, name: &str, now: i64) -> Outcome<Self> {
-        let found = device.matches(name, false).await?;
+        let found = device.matches(name).await?;
         let has_leads = found.hits.iter().any(|hit| hit.summary.is_none());
         Ok(Self {
             entries: found.hits.iter().filter_map(|hit| Some((Entry::of_hit(hit, now)?, hit.score))).collect(),
@@ -221,6 +245,8 @@ struct Around {
     has_a_child: bool,
     /// No entry that could say otherwise was out of reach.
     is_complete: bool,
+    /// One that is linked to the person was.
+    lacks_their_news: bool,
 }
 
 impl Around {
@@ -253,6 +279,7 @@ impl Around {
             has_a_death: all.iter().any(|entry| entry.says("dead")),
             has_a_child: all.iter().any(|entry| entry.ages.suggests_a_child()),
             is_complete,
+            lacks_their_news: !graph.absent(person).is_empty(),
         })
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodline_api::{RecordId, Scope};
+use floodline_api::{RecordId, RecordView, Scope};
 use floodline_node::Event;
 use serde::{Deserialize, Serialize};
 use tokio::sync::broadcast::error::RecvError;
@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep};
 use crate::Desk;
 use crate::device::Device;
 use crate::entry::{Entry, EntryId, Source, Verdict};
+use crate::fields::{text, values_here};
 use crate::people::{Graph, YEARS_OUT_FOR_A_STRANGER};
 use crate::problem::Outcome;
 
@@ -27,7 +28,7 @@ const WATCH: &str = "watch/";
 /// The name that each watch with undecided matches is for. Every page shows these, so they are kept apart.
 const ALERT: &str = "alert/";
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Watch {
     pub name: String,
     pub age: Option<u32>,
@@ -46,7 +47,7 @@ pub struct Watch {
     pub has_asked_a_shelter: bool,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Match {
     pub entry: EntryId,
     pub verdict: Option<bool>,
@@ -56,6 +57,18 @@ pub struct Match {
 }
 
 impl Watch {
+    /// Takes on any corrections to its report.
+    pub fn follow(&mut self, view: &RecordView, report: &Entry) {
+        if !report.name.is_empty() && report.name != self.name {
+            (self.name, self.has_asked_a_shelter) = (report.name.clone(), false);
+        }
+        (self.age, self.sex) = (report.age, report.sex.clone());
+        if !view.pending.iter().any(|field| field == "contact") {
+            let contacts = values_here(view, "contact").iter().map(|contact| text(&contact.value));
+            self.family = contacts.filter(|it| !it.is_empty()).collect::<Vec<_>>().join(" / ");
+        }
+    }
+
     pub fn undecided(&self) -> usize {
         self.matches.iter().filter(|found| found.verdict.is_none()).count()
     }
@@ -100,6 +113,15 @@ pub async fn decide(
         }
     };
     change(device, id, decide).await
+}
+
+/// Puts the matches that were rejected before staff again.
+pub async fn reconsider(device: &Device, id: String) -> Outcome<()> {
+    let reconsider = |watch: &mut Option<Watch>| {
+        let matches = watch.iter_mut().flat_map(|watch| &mut watch.matches);
+        matches.filter(|found| found.verdict == Some(false)).for_each(|found| found.verdict = None);
+    };
+    change(device, id, reconsider).await
 }
 
 async fn change(device: &Device, id: String, change: impl FnOnce(&mut Option<Watch>) + Send + 'static) -> Outcome<()> {
@@ -169,12 +191,20 @@ async fn follow_verdicts(device: &Device, id: &str, watch: &Watch, report: &Entr
     Ok(())
 }
 
-async fn run(device: &Device, id: String, watch: Watch) -> Outcome<()> {
+async fn run(device: &Device, id: String, mut watch: Watch) -> Outcome<()> {
     let now = device.now();
-    let report = match watch.report {
-        Some(report) => Entry::read(device, &report.into(), now).await?,
+    let view = match watch.report {
+        Some(report) => device.read(report).await?,
         None => None,
     };
+    let report = view.as_ref().and_then(|view| Entry::new(view.id.into(), view, now));
+    if let Some((view, report)) = view.zip(report.clone()) {
+        let before = watch.clone();
+        watch.follow(&view, &report);
+        if watch != before {
+            change(device, id.clone(), move |watch| watch.iter_mut().for_each(|it| it.follow(&view, &report))).await?;
+        }
+    }
     let is_reunited = report.as_ref().map_or(watch.is_reunited, |report| report.status() == "reunited");
     if is_reunited != watch.is_reunited {
         set_reunited(device, id.clone(), is_reunited).await?;
@@ -200,17 +230,18 @@ async fn run(device: &Device, id: String, watch: Watch) -> Outcome<()> {
         follow_verdicts(device, &id, &watch, report, &graph).await?;
     }
     let roots = report.as_ref().map_or_else(|| confirmed.iter().collect(), |report| vec![&report.id]);
+    let people = graph.people(roots.iter().copied());
     let linked: Vec<_> = roots.into_iter().flat_map(|id| graph.possibly(id)).filter_map(|id| graph.shown(id)).collect();
     let mut news: BTreeMap<_, _> = linked.iter().map(|entry| (entry.id.clone(), entry.news())).collect();
     let mut fitting: Vec<_> =
         linked.iter().filter(|it| is_news(it) && !is_rejected(it)).map(|it| it.id.clone()).collect();
-    // The report may have been corrected since it was filed.
+    fitting.extend(people.iter().flat_map(|person| graph.absent(person)).cloned());
     let (names, ages, sex) = match &report {
         Some(report) => (report.names.clone(), report.ages, &report.sex),
         None => (vec![watch.name.clone()], watch.age.into(), &watch.sex),
     };
     for name in &names {
-        for hit in device.matches(name, true).await?.hits {
+        for hit in device.candidates(name).await? {
             let entry =
                 Entry::of_hit(&hit, now).filter(|entry| !entry.expired && is_news(entry)).filter(|entry| match report
                     .as_ref()

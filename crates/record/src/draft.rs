@@ -7,7 +7,7 @@ use crate::json::{MAX_DEPTH, is_storable};
 use crate::update::{MAX_FIELD_NAME_BYTES, MAX_REPLACED, is_field_name, name_in};
 use crate::{
     Action, Body, Change, Field, GUEST, Json, MAX_FIELDS, MAX_WRITE_BYTES, Record, Target, Timestamp, Update, UpdateId,
-    Version,
+    Value, Version,
 };
 
 /// Text up to this many characters is a short value. More is prose, and travels in the body.
@@ -86,6 +86,17 @@ impl Draft {
         let unsets = self.unset.into_iter().map(|field| (field, Action::Unset));
         let adds = self.add.into_iter().map(|(field, amount)| (field, Action::Add(amount)));
         let mut actions: Vec<_> = sets.chain(unsets).chain(adds).collect();
+        // An amount leaves a count's writer as it was, so only a version can tell that one may have been added since.
+        let is_stale = self.version.is_some_and(|it| it != current.version && it.updates <= current.version.updates);
+        let mut counted_on = BTreeSet::new();
+        for (name, _) in actions.iter().filter(|(_, action)| is_stale && !matches!(action, Action::Add(_))) {
+            let Some(old) = current.fields.get(&**name) else { continue };
+            if old.values.is_empty() && old.added != 0 {
+                return Err(BadWrite::OtherAmounts(name.clone()));
+            }
+            let has_amounts = |value: &&Value| value.absorbed != old.added && old.count(value).is_some();
+            counted_on.extend(old.values.iter().filter(has_amounts).map(|value| value.by));
+        }
         for (name, by) in self.keep {
             let count = current.fields.get(&*name).and_then(|old| old.count(old.values.iter().find(|it| it.by == by)?));
             let count = count.ok_or_else(|| BadWrite::NothingToKeep(name.clone()))?;
@@ -105,6 +116,7 @@ impl Draft {
         if !rewritten.is_empty() {
             replaces.extend(self.seen_elsewhere);
         }
+        replaces.retain(|by| !counted_on.contains(by));
 
         let (mut changes, mut long) = (Vec::new(), Vec::new());
         for (field, mut action) in actions {

@@ -99,6 +99,21 @@ fn a_stale_edit_disagrees_with_a_removal_that_it_missed() {
     }
 }
 
+#[test]
+fn a_stocktake_from_an_older_version_leaves_a_count_that_amounts_have_changed() {
+    let start = created(set("quantity", json!(100)));
+    let replaces_after = |change: Draft, is_fresh: bool| {
+        let record = merged(start.clone(), [&edit(id(1, 1), change, &start)]);
+        let version = Some(if is_fresh { record.version } else { start.version });
+        edit(id(2, 1), Draft { seen: Some(vec![RECORD]), version, ..set("quantity", json!(98)) }, &record)
+            .replaces
+            .len()
+    };
+    assert_eq!(replaces_after(add("quantity", -30), false), 0, "the hand-out has been swallowed");
+    assert_eq!(replaces_after(add("quantity", -30), true), 1);
+    assert_eq!(replaces_after(set("unit", json!("litres")), false), 1);
+}
+
 /// Whether an edit from before a field was unset replaces the removal, when the create has another value.
 fn undoes_the_removal_of(field: &str, names_its_version: bool) -> bool {
     let fields = [field, "guest/2"].map(|field| (field.into(), json!({"name": "Ana", "bed": 1})));

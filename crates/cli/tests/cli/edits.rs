@@ -167,6 +167,21 @@ fn a_hand_out_whose_answer_is_lost_counts_once() {
 }
 
 #[test]
+fn a_check_out_whose_answer_is_lost_never_takes_a_namesake() {
+    let site = shelter();
+    let roster = site.write("desk", "roster create Hall");
+    let check_in = |age: u32| site.write("desk", &format!("roster check-in {roster} 'Ana Ruiz' --age {age}"));
+    check_in(34);
+    let relay = lossy_relay(site.addresses("desk").api.unwrap(), Arc::new(AtomicUsize::new(usize::MAX)));
+    let check_out = format!("roster check-out {roster} 'Ana Ruiz'");
+    let complaint = site.attempt("desk", &format!("--url http://{relay} {check_out} --json")).unwrap_err();
+    let key = &serde_json::from_str::<Value>(&complaint).unwrap()["key"];
+    check_in(71);
+    site.shows("desk", &format!("{check_out} --key {key}"), &["Already saved"]);
+    site.shows("desk", "list roster", &["1 guest"]);
+}
+
+#[test]
 fn a_check_out_by_name_counts_the_guests_whose_details_have_not_arrived() {
     let mut site = Site::with(&["desk,shelter,North", "a,handheld,North", "b,handheld,North", "c,handheld,North"]);
     site.tune(&["desk", "a", "b", "c"], crate::site::radio());

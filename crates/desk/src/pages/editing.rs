@@ -147,7 +147,12 @@ pub async fn save(Extension(visit): Visitor, Path(id): Path<EntryId>, Form(typed
         {
             edit.set.insert(PLACE_FOLLOWS.into(), vec![typed.get(PLACE_FOLLOWS)].into());
         }
-        edit.version = serde_json::from_str(typed.get("version")).ok();
+        // Filling in a field that was shown empty, and still is, contradicts nobody, whatever else has changed.
+        let is_cleared_since = |input: &Input| !typed.get(&was(input)).is_empty() && view.value(input.field).is_none();
+        let is_written = |input: &Input| edit.set.contains_key(input.field);
+        let opened_at = serde_json::from_str(typed.get("version")).ok();
+        let is_contradicted = offered(&entry, &typed).into_iter().filter(is_written).any(|it| is_cleared_since(&it));
+        edit.version = opened_at.map(|opened_at| if is_contradicted { opened_at } else { view.version });
         let written = visit.device.edit(id.record, edit, typed.seen(), typed.key()).await?;
         Ok(visit.wrote(&written, id.clone(), say!("sent.edit", name = entry.title()), &address(&id)).await)
     };

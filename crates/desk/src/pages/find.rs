@@ -18,7 +18,9 @@ use crate::entry::{CHECKED_OUT, Entry, EntryId};
 use crate::guard::{Visit, Visitor};
 use crate::news::Person;
 use crate::people::Graph;
+use crate::privacy::{Caution, cautions};
 use crate::problem::{Outcome, Problem};
+use crate::stash::TOKEN;
 use crate::words::term;
 
 const HITS: u32 = 60;
@@ -65,13 +67,17 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
     let likely: BTreeSet<_> = likely.map(|hit| EntryId::of_field(hit.record, &hit.field)).collect();
     let is_close = |person: &Person| person.entries.iter().any(|entry| likely.contains(&entry.id));
     let entries: Vec<_> = found.hits.iter().filter_map(|hit| Entry::of_hit(hit, now)).collect();
-    let graph = Graph::around(&visit.device, entries.clone(), now).await?;
+    let mut graph = Graph::around(&visit.device, entries.clone(), now).await?;
     let people = graph.people(entries.iter().map(|entry| &entry.id));
     let (mut close, mut others): (Vec<_>, Vec<_>) = people.into_iter().filter(fits).partition(is_close);
     let room = if wants_all { MANY_PEOPLE } else { PEOPLE };
     let has_more = close.len() > room || is_cut_short;
     close.truncate(room);
     others.truncate(LESS_ALIKE);
+    let lacks_links = graph.cut_short;
+    let shown = close.iter().chain(&others).map(|person| person.principal().id.clone()).collect();
+    let cautions = cautions(&visit.device, &mut graph, shown).await?;
+    let card = |person: &Person| card(person, &graph, cautions.get(&person.principal().id), now);
 
     let body = html! {
         h1 { (say!("find.title")) }
@@ -79,13 +85,15 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
         div.columns {
             div {
                 div #results data-live {
-                    @if name.is_empty() { (welcome()) } @else {
-                        (parts::links_lacking(graph.cut_short))
+                    @if name.is_empty() && !query.get(TOKEN).is_empty() {
+                        p #forgotten .notice.warning { (say!("find.forgotten")) }
+                    } @else if name.is_empty() { (welcome()) } @else {
+                        (parts::links_lacking(lacks_links))
                         @if close.is_empty() {
                             @if !is_cut_short { (no_match(name, is_filtered)) }
                         } @else {
                             h2 { (say!("find.people", n = close.len())) }
-                            @for person in &close { (card(person, now)) }
+                            @for person in &close { (card(person)) }
                         }
                         @if has_more {
                             p { (say!("find.more")) }
@@ -95,7 +103,7 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
                         (next_steps(&visit, &query, &found))
                         @if !others.is_empty() {
                             h2 { (say!("find.less_alike")) }
-                            @for person in &others { (card(person, now)) }
+                            @for person in &others { (card(person)) }
                         }
                     }
                 }
@@ -199,16 +207,17 @@ fn leads(found: &Found) -> Markup {
     }
 }
 
-fn card(person: &Person, now: i64) -> Markup {
+fn card(person: &Person, graph: &Graph, caution: Option<&Caution>, now: i64) -> Markup {
     let name = &person.principal().title();
     html! {
         article.card.person {
             div.who {
                 h3 { bdi { (name) } }
                 p { (traits(person.age(), person.sex())) }
-                @if person.entries.iter().any(Entry::is_withheld) { (parts::withheld()) }
+                (parts::caution(caution))
             }
             (parts::unknown_order(person))
+            (parts::absent(graph, person))
             @for entry in &person.entries { (entry_line(entry, name, now)) }
         }
     }

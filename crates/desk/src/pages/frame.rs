@@ -99,6 +99,11 @@ impl Visit {
                     }
                     main #main {
                         p #stale .notice.warning role="status" hidden { (say!("frame.stale")) }
+                        @if is_staff {
+                            p #locked .notice.warning role="status" {
+                                span { (say!("frame.locked")) " " a href="/sign-in" target="_blank" { (say!("frame.unlock")) } }
+                            }
+                        }
                         (news)
                         p #problem .notice.danger role="alert" tabindex="-1" hidden[problem.is_none()] {
                             @if let Some(problem) = problem { (problem.advice) }

@@ -59,7 +59,7 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
             a.button href={ "/missing/print?" (visit.uri.query().unwrap_or_default()) } { (icon("print")) (say!("list.print")) }
         }
         (list::filter_by(&query, say!("missing.filter"), "post"))
-        (table(&entries, now))
+        (parts::not_for_paper(table(&entries, now)))
         (list.foot(&query, entries.is_empty()))
     };
     Ok(visit.show(Page::new("missing", say!("missing.title"), body)).await)
@@ -82,7 +82,7 @@ fn table(entries: &[Entry], now: i64) -> Markup {
                     th { (say!("field.last_seen")) } th.wide { (say!("missing.reported")) }
                 } }
                 tbody { @for entry in entries {
-                    tr.screen-only[entry.is_withheld()] {
+                    tr {
                         th scope="row" { a href=(address(&entry.id)) { bdi { (entry.title()) } } @if entry.is_withheld() { " " (parts::withheld()) } }
                         td { @if let Some(age) = entry.age { (age) } }
                         td.wide { (term("sex", &entry.sex)) }

@@ -62,6 +62,7 @@ pub fn routes() -> Router {
         .route("/records/{entry}/check-out", post(rosters::check_out))
         .route("/waiting", get(waiting::page).post(waiting::start))
         .route("/waiting/{watch}/decide", post(waiting::decide))
+        .route("/waiting/{watch}/reconsider", post(waiting::reconsider))
         .route("/waiting/{watch}/stop", post(waiting::stop))
         .route("/missing", get(missing::page).post(missing::filter))
         .route("/missing/print", get(missing::print))

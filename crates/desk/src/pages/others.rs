@@ -38,7 +38,7 @@ impl Others {
         for id in entry.links.keys() {
             candidates.extend(Entry::read(device, id, now).await?);
         }
-        let mut hits = device.matches(&entry.name, true).await?.hits;
+        let mut hits = device.candidates(&entry.name).await?;
         // Guests who have left are offered last.
         hits.sort_by_cached_key(|hit| Entry::of_hit(hit, now).is_some_and(|entry| entry.says(CHECKED_OUT)));
         candidates.extend(hits.iter().filter_map(|hit| Entry::of_hit(hit, now)).filter(|other| {

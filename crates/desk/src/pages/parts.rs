@@ -9,6 +9,8 @@ use super::icons::icon;
 use crate::entry::{DISPUTED, Entry, Source};
 use crate::fields::text;
 use crate::news::Person;
+use crate::people::Graph;
+use crate::privacy::Caution;
 use crate::words::{since, term};
 
 pub fn ticks(stage: Stage) -> Markup {
@@ -61,6 +63,26 @@ pub fn disputed() -> Markup {
 
 pub fn withheld() -> Markup {
     html! { span.pill data-status="withheld" { (icon("lock")) (say!("record.withheld")) } }
+}
+
+pub fn caution(caution: Option<&Caution>) -> Markup {
+    html! {
+        @match caution {
+            Some(Caution::Marked) => (withheld()),
+            Some(Caution::Alike) => span.pill data-status="withheld" { (icon("lock")) (say!("record.may_be_withheld")) },
+            None => {}
+        }
+    }
+}
+
+/// A way to each entry that is linked to a person and is not here, whose page offers to send for it.
+pub fn absent(graph: &Graph, person: &Person) -> Markup {
+    html! { @for id in graph.absent(person) { a.notice.warning href=(address(id)) { (icon("warning")) (say!("record.linked_not_here")) } } }
+}
+
+/// Keeps a list off paper, since only its Print page goes by the whole rule for who is withheld.
+pub fn not_for_paper(list: Markup) -> Markup {
+    html! { div.screen-only { (list) } p.paper-only { (say!("list.use_print")) } }
 }
 
 /// Age and sex, as far as they are known.

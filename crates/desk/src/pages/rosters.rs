@@ -112,7 +112,7 @@ pub async fn page(Extension(visit): Visitor, Path(id): Path<RecordId>) -> Outcom
                 @if roster.pending.iter().any(|field| field.starts_with(GUEST)) {
                     a.notice.warning href=(address(&id.into())) { (say!("record.partial")) }
                 }
-                (table(&roster, &guests, now, true))
+                (parts::not_for_paper(table(&roster, &guests, now, true)))
             }
         }
     };
@@ -154,7 +154,7 @@ fn table(roster: &RecordView, guests: &[Entry], now: i64, with_actions: bool) ->
                 } }
                 tbody { @for guest in guests {
                     @let name = guest.id.guest_field().unwrap_or_default();
-                    tr.screen-only[guest.is_withheld()] {
+                    tr {
                         th scope="row" {
                             a href=(address(&guest.id)) { bdi { (guest.name) } }
                             @if guest.is_withheld() { " " (parts::withheld()) }

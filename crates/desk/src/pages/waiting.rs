@@ -1,6 +1,7 @@
 //! Families who are waiting, and the matches that have come for them.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use axum::response::{Redirect, Response};
 use axum::{Extension, Form};
@@ -17,6 +18,7 @@ use crate::entry::{Entry, EntryId, Verdict};
 use crate::fields::field;
 use crate::guard::{Visit, Visitor};
 use crate::people::{self, Graph};
+use crate::privacy::{Caution, cautions};
 use crate::problem::Outcome;
 use crate::watches::{self, Match, Watch};
 use crate::words::since;
@@ -31,15 +33,22 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
         return Ok(visit.show(form_page(&query)).await);
     }
     let now = visit.device.now();
+    visit.device.check_session().await?;
     let mut all = watches::all(&visit.device).await?;
     all.retain(|(_, watch)| !watch.is_reunited);
     all.sort_by_key(|(_, watch)| {
         (watch.undecided() == 0, watch.matches.iter().all(|found| found.verdict != Some(true)), Reverse(watch.since))
     });
     let from = query.get("from").parse().unwrap_or(0usize).min(all.len());
-    let mut cards = Vec::new();
-    for (id, watch) in all.iter().skip(from).take(WATCHES_SHOWN) {
-        cards.push(card(&visit, id, watch, now).await?);
+    let (shown, mut cards) = (&all[from..all.len().min(from + WATCHES_SHOWN)], Vec::new());
+    let matches = shown.iter().flat_map(|(_, watch)| {
+        let with = |verdict| watch.matches.iter().filter(move |found| found.verdict == verdict);
+        with(None).take(MATCHES_SHOWN).chain(with(Some(true))).map(|found| found.entry.clone())
+    });
+    let matches: Vec<_> = matches.collect();
+    let cautions = cautions(&visit.device, &mut Graph::new(now), matches).await?;
+    for (id, watch) in shown {
+        cards.push(card(&visit, id, watch.clone(), &cautions, now).await?);
     }
     let alerts = all.iter().filter(|watch| watch.1.undecided() > 0).count();
     let body = html! {
@@ -59,13 +68,24 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
     Ok(visit.show(Page::new("waiting", say!("waiting.title"), body).live()).await)
 }
 
-async fn card(visit: &Visit, id: &str, watch: &Watch, now: i64) -> Outcome<Markup> {
+async fn card(
+    visit: &Visit,
+    id: &str,
+    mut watch: Watch,
+    cautions: &BTreeMap<EntryId, Caution>,
+    now: i64,
+) -> Outcome<Markup> {
     let report = match watch.report {
         Some(report) => visit.device.read(report).await?,
         None => None,
     };
     let sought = report.as_ref().and_then(|view| Entry::new(view.id.into(), view, now));
+    if let Some((view, report)) = report.as_ref().zip(sought.as_ref()) {
+        watch.follow(view, report);
+    }
+    let watch = &watch;
     let with = |verdict| watch.matches.iter().filter(move |found| found.verdict == verdict);
+    let rejected = with(Some(false)).count();
     let is_confirmed = with(Some(true)).next().is_some();
     // A search with no report is for the person whom staff have confirmed.
     let root = sought.as_ref().map(|entry| &entry.id).or(with(Some(true)).next().map(|found| &found.entry));
@@ -80,7 +100,8 @@ async fn card(visit: &Visit, id: &str, watch: &Watch, now: i64) -> Outcome<Marku
     });
     let mut matches = Vec::new();
     for found in with(None).take(MATCHES_SHOWN).chain(confirmed.into_iter().take(MATCHES_SHOWN)) {
-        matches.push(candidate(id, watch, sought.as_ref(), found, visit.device.read(found.entry.record).await?, now));
+        let view = visit.device.read(found.entry.record).await?;
+        matches.push(candidate(id, watch, sought.as_ref(), found, view, cautions.get(&found.entry), now));
     }
     let is_withheld = person.iter().flat_map(|person| &person.entries).any(Entry::is_withheld);
     Ok(html! {
@@ -103,6 +124,12 @@ async fn card(visit: &Visit, id: &str, watch: &Watch, now: i64) -> Outcome<Marku
                     @if let Some(person) = person.as_ref().filter(|_| is_confirmed) { (reunite_button(report, person)) }
                     a.button.quiet href=(address(&report.id.into())) { (say!("waiting.open_report")) }
                 }
+                // A report's verdicts are undone on its own page.
+                @if watch.report.is_none() && rejected > 0 {
+                    (form::action(&format!("/waiting/{}/reconsider", escaped(id)), html! {
+                        button.quiet { (say!("waiting.reconsider", n = rejected)) }
+                    }))
+                }
                 (form::action(&format!("/waiting/{}/stop", escaped(id)), html! {
                     button.quiet data-confirm=(say!("waiting.stop_sure", name = watch.name)) { (say!("waiting.stop")) }
                 }))
@@ -117,6 +144,7 @@ fn candidate(
     report: Option<&Entry>,
     found: &Match,
     view: Option<RecordView>,
+    caution: Option<&Caution>,
     now: i64,
 ) -> Markup {
     let entry = view.as_ref().and_then(|view| Entry::new(found.entry.clone(), view, now));
@@ -142,7 +170,7 @@ fn candidate(
                     div.who {
                         h3 { bdi { (title) } }
                         p { (traits(entry.age, &entry.sex)) }
-                        @if entry.is_withheld() { (parts::withheld()) }
+                        @if entry.is_withheld() { (parts::withheld()) } @else { (parts::caution(caution)) }
                     }
                     (entry_line(entry, &entry.name, now))
                     @if !view.pending.is_empty() { p.aside { (say!("waiting.details_coming")) } }
@@ -150,7 +178,7 @@ fn candidate(
                 }
                 _ => p { a href=(address(&found.entry)) { (say!("waiting.not_shown", name = watch.name)) } },
             }
-            @if found.verdict.is_none() {
+            @if found.verdict.is_none() || watch.report.is_none() {
                 (form::action(&format!("/waiting/{}/decide", escaped(id)), html! {
                     (hidden("entry", &found.entry.to_string()))
                     (hidden("report", &watch.report.map(|report| report.to_string()).unwrap_or_default()))
@@ -159,6 +187,7 @@ fn candidate(
                     @if let Some((report, entry)) = pair { (verdicts_shown(report, entry)) }
                     div.actions {
                         @if is_the_report { button.primary name="same" value="yes" { (icon("tick")) (say!("waiting.noted")) } }
+                        @else if found.verdict.is_some() { button.quiet name="same" value="no" { (say!("record.unlink")) } }
                         @else { (verdict_buttons()) }
                     }
                 }))
@@ -212,6 +241,11 @@ pub async fn decide(Extension(visit): Visitor, Path(id): Path<String>, Form(type
     watches::decide(&visit.device, id, entry, Some(same), typed.0.get("news").cloned()).await?;
     visit.desk.watches_changed.notify_one();
     Ok(next)
+}
+
+pub async fn reconsider(Extension(visit): Visitor, Path(id): Path<String>) -> Outcome<Redirect> {
+    watches::reconsider(&visit.device, id).await?;
+    Ok(Redirect::to("/waiting"))
 }
 
 pub async fn stop(Extension(visit): Visitor, Path(id): Path<String>) -> Outcome<Redirect> {

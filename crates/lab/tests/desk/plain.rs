@@ -31,7 +31,7 @@ fn attribute(tag: &str, name: &str) -> Option<String> {
 }
 
 impl Laptop {
-    fn bearer(&self) -> String {
+    pub fn bearer(&self) -> String {
         format!("Bearer {}", Folder::open(self.folder()).unwrap().token().unwrap())
     }
 

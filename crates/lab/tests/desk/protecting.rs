@@ -375,3 +375,20 @@ fn a_date_of_birth_from_a_phone_takes_no_protection_away() {
     laptop.takes_edit_from(&phone, report, json!({ "set": { "pfif/born": "1930" } }));
     assert_hidden(&laptop, "Ana Ruiz", 34);
 }
+
+#[test]
+fn staff_are_warned_wherever_they_could_tell_a_searcher_of_a_marked_person() {
+    for (is_linked, warning) in [(true, "Do not disclose"), (false, "May be a person marked")] {
+        let laptop = Laptop::start();
+        let report = laptop.create(Kind::Person, json!({ "name": "Ana Ruiz", "age": 34, "status": "missing" }));
+        laptop.record(report).send("/withhold", &[("withheld", "yes")]);
+        let fields = json!({ "name": "Ana Ruiz", "age": 34, "status": "alive", "place": "Refuge" });
+        let sighting =
+            if is_linked { laptop.create_about(report, fields) } else { laptop.create(Kind::Sighting, fields) };
+        laptop.page("/waiting?name=Ana Ruiz").send("action=\"/waiting\"", &[]);
+        until("the sighting is offered", || laptop.page("/waiting").text().contains("Refuge"));
+        for page in [laptop.page("/waiting"), laptop.page("/?q=Ana Ruiz"), laptop.record(sighting)] {
+            assert!(page.text().contains(warning), "{}", page.text());
+        }
+    }
+}

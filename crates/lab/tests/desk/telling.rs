@@ -565,3 +565,62 @@ fn what_an_earlier_release_wrote_keeps_its_order() {
     laptop.takes_edit_from(&phone, report, json!({ "set": { "place": "Library" } }));
     assert!(laptop.kiosk("Bo Chen").contains("Alive Library"));
 }
+
+#[test]
+fn a_waiting_family_is_given_as_their_report_now_has_them() {
+    let laptop = Laptop::start();
+    let report = laptop.report(&[("name", "Ellen Grant"), ("age", "17"), ("contact", "Luis, tent 4")]);
+    let corrected = [("name", "Helen Brandt"), ("age", "71"), ("contact", "Luis, at the Library")];
+    laptop.page(&format!("/records/{report}/edit")).send("/edit", &corrected);
+    laptop.create(Kind::Sighting, seen("Helen Brandt", 70, "alive", "Stadium"));
+    is_offered(&laptop, "Stadium");
+    let (card, banner) = (laptop.page("/waiting").text(), laptop.page("/news").source);
+    assert!(card.contains("Helen Brandt 71 years old") && card.contains("Library") && !card.contains("tent"), "{card}");
+    assert!(banner.contains("Helen Brandt"), "{banner}");
+}
+
+#[test]
+fn a_search_for_one_word_alerts_to_names_that_have_it_and_its_verdicts_can_be_undone() {
+    let laptop = Laptop::start();
+    laptop.page("/waiting?name=Farida").send("action=\"/waiting\"", &[]);
+    for (name, place) in [("Frieda Novak", "Mill"), ("Faridah Noor Begum Ali", "Stadium"), ("Farida", "Bakery")] {
+        laptop.create(Kind::Sighting, seen(name, 30, "alive", place));
+    }
+    is_offered(&laptop, "Bakery");
+    let card = || laptop.page("/waiting").text();
+    assert!(card().contains("Stadium") && !card().contains("Mill"), "{}", card());
+
+    for same in ["no", "yes"] {
+        laptop.page("/waiting").send("Same person", &[("same", same)]);
+    }
+    laptop.page("/waiting").send("This is somebody else", &[("same", "no")]);
+    assert!(card().contains("No match here yet"), "{}", card());
+    laptop.page("/waiting").send("Look again at 2", &[]);
+    assert_eq!(card().matches("Possible match").count(), 2);
+}
+
+#[test]
+fn news_that_is_linked_to_a_report_and_is_not_here_is_never_passed_over() {
+    let (north, south) = Laptop::two_camps();
+    let sighting = south.create(Kind::Sighting, seen("Mrs Keller", 34, "alive", "Stadium"));
+    let report = north.report(&[("name", "Ana Ruiz"), ("age", "34")]);
+    // As at a phone that has the report's new version, and no room for the sighting.
+    north.edit(report, json!({ "set": { format!("same/{sighting}"): true } }));
+    for page in [north.record(report).text(), north.page("/?q=Ana Ruiz").text()] {
+        assert!(page.contains("is not on this device"), "{page}");
+    }
+    assert!(north.kiosk("Ana Ruiz").contains("Ask at the desk"));
+    is_offered(&north, "its details are not here now");
+}
+
+#[test]
+fn a_field_that_the_form_showed_empty_is_filled_in_with_no_dispute() {
+    let laptop = Laptop::start();
+    let report = laptop.report(&[("name", "Ana Ruiz"), ("age", "34"), ("place", "Wrong place")]);
+    let form = || laptop.page(&format!("/records/{report}/edit"));
+    form().send("/edit", &[("place", "")]);
+    let opened = form();
+    form().send("/edit", &[("contact", "Luis")]);
+    opened.send("/edit", &[("status", "alive"), ("place", "Stadium")]);
+    assert_eq!(laptop.values(report, "place"), ["Stadium"]);
+}

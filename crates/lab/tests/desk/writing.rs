@@ -172,3 +172,77 @@ fn the_desk_speaks_the_language_in_its_data_folder() {
     kiosk.sees("هل تبحث عن شخص؟");
     assert_eq!(kiosk.run("return document.dir"), "rtl");
 }
+
+#[test]
+fn the_keyboard_stays_on_its_own_button_when_the_page_changes() {
+    let laptop = Laptop::start();
+    let sighting = |status, place| {
+        laptop.create(Kind::Sighting, json!({ "name": "Ana Ruiz", "age": 34, "status": status, "place": place }))
+    };
+    laptop.report(&[("name", "Ana Ruiz"), ("age", "34")]);
+    let alive = sighting("alive", "Stadium");
+    let desk = laptop.sign_in(Browser::laptop());
+    desk.go(&format!("{}/waiting", laptop.url));
+    desk.sees("Stadium");
+    desk.run("document.querySelector('main button[value=yes]').focus()");
+    sighting("dead", "The weir");
+    desk.sees("The weir");
+    assert_eq!(desk.run("return document.activeElement.form.elements.entry.value"), alive.to_string());
+}
+
+#[test]
+fn locking_the_desk_hides_a_page_that_was_typed_in_until_staff_are_back() {
+    let laptop = Laptop::start();
+    let roster = laptop.create(Kind::Roster, json!({ "place": "Gym", "guest/1": { "name": "Ana Ruiz", "age": 9 } }));
+    let desk = laptop.sign_in(Browser::laptop());
+    desk.go(&format!("{}/rosters/{roster}", laptop.url));
+    desk.fill(&[("Name", "Bo")]);
+    // As another tab would.
+    let post = |path: &str, body: &str| {
+        desk.run(&format!(
+            "return fetch('{path}', {{ method: 'POST', body: new URLSearchParams({body}) }}).then(() => 0)"
+        ))
+    };
+    post("/sign-out", "{}");
+    desk.sees("This desk is locked");
+    desk.lacks("Ana Ruiz");
+    assert!(!desk.text().contains("Gym"), "{}", desk.text());
+    post("/sign-in", &json!({ "name": "Noor", "password": crate::laptop::PASSWORD }).to_string());
+    desk.sees("Ana Ruiz");
+    assert_eq!(desk.typed("name"), "Bo");
+}
+
+#[test]
+fn an_open_search_goes_on_after_a_restart() {
+    let mut laptop = Laptop::start();
+    let desk = laptop.sign_in(Browser::laptop());
+    desk.search(&laptop.url, "Ana Ruiz");
+    laptop.start_again();
+    laptop.create(Kind::Sighting, json!({ "name": "Ana Ruiz", "status": "alive", "place": "Stadium" }));
+    desk.sees("Stadium");
+}
+
+#[test]
+fn what_a_browser_has_shown_outlasts_its_closing_and_holds_for_waiting_families() {
+    let mut laptop = Laptop::start();
+    laptop.page("/waiting?name=Ana Ruiz").send("action=\"/waiting\"", &[]);
+    laptop.copy_store(false);
+    laptop.start_again();
+    let fields = [("name", "Li Na"), ("status", "alive"), ("place", "Stadium")];
+    let response = laptop.page("/sighting").post("/sighting", &fields);
+    let cookie = response.headers()["set-cookie"].to_str().unwrap().to_owned();
+    laptop.copy_store(true);
+    laptop.start_again();
+    let request = crate::plain::agent().get(format!("{}/waiting", laptop.url)).header("authorization", laptop.bearer());
+    let page = request.header("cookie", cookie.split(';').next().unwrap()).call().unwrap().body_mut().read_to_string();
+    assert_eq!((cookie.contains("Max-Age"), page.unwrap().contains("catching up")), (true, true));
+}
+
+#[test]
+fn an_export_with_no_token_leaves_the_earlier_file() {
+    let laptop = Laptop::start();
+    let path = laptop.file("people.xml", "earlier");
+    let output = laptop.run(&["--data", "nowhere", "--url", &laptop.url, "export", "people", &path]);
+    assert_eq!(std::fs::read_to_string(path).unwrap(), "earlier");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("--token"), "{output:?}");
+}
