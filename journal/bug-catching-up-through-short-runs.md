@@ -6,6 +6,6 @@ Status: fixed
 
 **Cause.** It waits a day of running time for a copy, and saves its count of that only every 15 minutes.
 
-**Fix.** Each start in that day counts as 15 minutes.
+**Fix.** Each start in that day counts as [up to 15 minutes](bug-quick-restarts-end-the-wait-for-own-text.md).
 
 **Test.** The story `a-day-of-short-runs` in `crates/lab/tests/stories/mended`.

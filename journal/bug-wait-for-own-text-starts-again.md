@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** The day was counted from the last start.
 
-**Fix.** The deadline is kept on disk, in running time. Each restart brings it 15 minutes nearer, since a stop can lose that much of the count.
+**Fix.** The deadline is kept on disk, in running time. Each restart brings it [up to 15 minutes](bug-quick-restarts-end-the-wait-for-own-text.md) nearer, since a stop can lose that much of the count.
 
 **Cost.** One new row. An older folder starts its day at the upgrade.
 

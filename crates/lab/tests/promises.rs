@@ -240,6 +240,12 @@ fn phones_with_many_waiting_writes_take_third_copies() {
 }
 
 #[test]
+fn a_hub_takes_a_parcel_from_members_that_never_hear_a_vehicle() {
+    let draw = Draw { patchy: true, tiny_disks: true, ..Draw::default() };
+    assert_ends_well(&hostile::world(120_025_025, draw), &Simulator);
+}
+
+#[test]
 fn writes_are_marked_among_few_shelters_and_full_phones() {
     for seed in [90_078_516, 93_037_591, 97_044_874, 98_016_734] {
         assert_ends_well(&hostile::world(seed, Draw::default()), &Simulator);

@@ -96,6 +96,8 @@ const SCORES: &[u8] = b"scores";
 const CLOCK: &[u8] = b"clock";
 /// A device that is awake anyway saves its running time this often. A restart forgets the rest.
 const SAVE_CLOCK_EVERY: Millis = Millis::minutes(15);
+/// The most running time that the last run can have forgotten. There is no row if that is `SAVE_CLOCK_EVERY`.
+const UNCOUNTED: &[u8] = b"uncounted";
 const TIDY_EVERY: Millis = Millis::minutes(30);
 /// The most timers in one poll. The rest stay due, so that no chain of them can keep the host waiting.
 const MAX_RINGS: usize = 4096;
@@ -322,8 +324,10 @@ impl Replica {
             self.save_sights();
         }
         Pocket::save_first_cut(&mut *self.disk);
-        self.shown.note_start(&mut *self.disk, self.now);
-        self.recovery.note_start(&mut *self.disk, self.now);
+        let uncounted = self.disk.load(Table::State, UNCOUNTED).unwrap_or(SAVE_CLOCK_EVERY);
+        self.shown.note_start(&mut *self.disk, self.now, uncounted);
+        self.recovery.note_start(&mut *self.disk, self.now, uncounted);
+        self.count_short_run();
         self.outbox.cover_unplaced(&mut *self.disk);
         self.trim_parity(0);
         self.clear_outbox_soon();
@@ -338,6 +342,23 @@ impl Replica {
         }
         self.reconsider();
         self.timers.set(Timer::MakeRoom, self.now + Millis::seconds(if self.has_room_to_spare() { 60 } else { 0 }));
+    }
+
+    /// A device that is catching up waits for a day of running, and each restart is charged for what it may have
+    /// forgotten. So that a short run costs little, the clock is saved each time that the run's length has doubled.
+    fn count_short_run(&mut self) {
+        let next = (self.now - self.started).max(Millis::seconds(1));
+        if next < SAVE_CLOCK_EVERY && (self.is_recovering() || self.shown.is_in_doubt(self.now)) {
+            self.disk.save(Table::State, UNCOUNTED, &next);
+            self.timers.set(Timer::CountRun, self.now + next);
+        } else if self.disk.get(Table::State, UNCOUNTED).is_some() {
+            self.disk.delete(Table::State, UNCOUNTED);
+        }
+    }
+
+    fn save_clock(&mut self) {
+        self.clock_saved = self.now;
+        self.disk.save(Table::State, CLOCK, &self.now);
     }
 
     /// Sets the clock. Call it before any other input, and at `next_wake`. Then `poll`.
@@ -431,8 +452,7 @@ impl Replica {
             }
         }
         if self.now - self.clock_saved >= SAVE_CLOCK_EVERY {
-            self.clock_saved = self.now;
-            self.disk.save(Table::State, CLOCK, &self.now);
+            self.save_clock();
         }
         self.save_long_past();
         self.disk.commit()?;
@@ -472,6 +492,10 @@ impl Replica {
             Timer::Appoint => self.appoint(true),
             Timer::Requests => self.expire_requests(),
             Timer::Resubscribe => self.resubscribe(),
+            Timer::CountRun => {
+                self.save_clock();
+                self.count_short_run();
+            }
             Timer::Recover => self.recover(),
             Timer::RecoveryRound => self.start_recovery_round(),
             Timer::ClearOutbox => self.clear_outbox(),

@@ -62,6 +62,8 @@ pub(crate) enum Timer {
     Recount,
     Offer,
     MakeRoom,
+    /// Save the running time, early in a run.
+    CountRun,
     /// The occasional chores of a device that keeps a log.
     Tidy,
 }

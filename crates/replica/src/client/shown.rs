@@ -23,6 +23,8 @@ const KNOWN: &[u8] = b"known";
 const DAMAGED: &[u8] = b"shown: damaged";
 /// There is a row from a repair that emptied the pocket, until a neighbour has served the device.
 const VOID: &[u8] = b"void of what was shown";
+const UNCOUNTED: &[u8] = b"uncounted in doubt";
+/// Earlier releases kept the number of restarts instead.
 const RESTARTS: &[u8] = b"restarts in doubt";
 /// A copy that has not come in this long may never come.
 const COPY_DUE: Millis = Millis::hours(24);
@@ -57,9 +59,9 @@ pub(crate) struct Shown {
     asked: Option<u64>,
     /// When it last learnt of such a disk, or edited with no copy a record that one may have shown.
     doubted: Millis,
-    /// How often the device has started since then. Each start may have lost some of its count of running time.
+    /// The running time that restarts may have forgotten since then.
     #[serde(skip)]
-    restarts: u64,
+    uncounted: Millis,
 }
 
 impl Shown {
@@ -67,11 +69,12 @@ impl Shown {
         disk.load(Table::State, SHOWN_COUNT).unwrap_or_default()
     }
 
-    pub fn note_start(&mut self, disk: &mut dyn Disk, now: Millis) {
-        self.restarts = disk.load(Table::State, RESTARTS).unwrap_or_default();
+    pub fn note_start(&mut self, disk: &mut dyn Disk, now: Millis, uncounted: Millis) {
+        let of_restarts = || disk.load(Table::State, RESTARTS).map(|count: u64| Millis(count * SAVE_CLOCK_EVERY.0));
+        self.uncounted = disk.load(Table::State, UNCOUNTED).or_else(of_restarts).unwrap_or_default();
         if self.is_in_doubt(now) {
-            self.restarts += 1;
-            disk.save(Table::State, RESTARTS, &self.restarts);
+            self.uncounted = self.uncounted + uncounted;
+            disk.save(Table::State, UNCOUNTED, &self.uncounted);
         }
     }
 
@@ -99,14 +102,14 @@ impl Shown {
     }
 
     fn doubt(&mut self, disk: &mut dyn Disk, now: Millis) {
-        (self.doubted, self.restarts) = (now, 0);
+        (self.doubted, self.uncounted) = (now, Millis(0));
         disk.save(Table::State, SHOWN_COUNT, self);
-        disk.delete(Table::State, RESTARTS);
+        [UNCOUNTED, RESTARTS].into_iter().for_each(|key| disk.delete(Table::State, key));
     }
 
     /// Whether a copy of a record that a lost disk may have shown is still worth waiting for.
-    fn is_in_doubt(&self, now: Millis) -> bool {
-        self.incomplete && now - self.doubted + Millis(self.restarts * SAVE_CLOCK_EVERY.0) < COPY_DUE
+    pub fn is_in_doubt(&self, now: Millis) -> bool {
+        self.incomplete && now - self.doubted + self.uncounted < COPY_DUE
     }
 
     /// The row's key and contents, unless they stand for the record already.
@@ -187,5 +190,29 @@ impl Replica {
             self.disk.save(Table::State, KNOWN, known);
             self.disk.delete(Table::State, DAMAGED);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_fleet::Role::Handheld;
+    use floodline_record::UpdateId;
+
+    use super::*;
+    use crate::testbed::Testbed;
+
+    #[test]
+    fn quick_restarts_do_not_use_up_the_day_of_catching_up() {
+        let mut bed = Testbed::new(&[Handheld]);
+        let phone = &mut bed.devices[0];
+        phone.note_forgotten_records(NO_REQUEST);
+        phone.pocket.keep(&mut *phone.disk, UpdateId::default(), Grip::Blind, &Default::default());
+        phone.recovery.add(&mut *phone.disk, UpdateId::default());
+        for _ in 0..200 {
+            bed.wait(Millis(100));
+            bed.restart(0, false);
+        }
+        let phone = &bed.devices[0];
+        assert_eq!((phone.shown.is_in_doubt(phone.now), phone.is_recovering()), (true, true));
     }
 }

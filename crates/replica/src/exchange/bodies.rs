@@ -261,7 +261,7 @@ impl Replica {
         let Some((offers, early)) = their_offer else { return };
         let (mut wanted, mut expected) = (Vec::new(), Vec::new());
         for (index, offer) in offers.into_iter().enumerate() {
-            let is_spread = in_camp && matches!(offer.load, Load::Parcel(lot) if self.leaves_to_members(lot));
+            let is_spread = in_camp && matches!(offer.load, Load::Parcel(lot) if self.leaves_to_members(lot, offer));
             if is_spread || coming.contains(&offer.load) || !self.lacks(offer.load) {
                 continue;
             }

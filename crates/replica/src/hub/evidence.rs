@@ -11,9 +11,10 @@ use crate::custody::{COPIES, Holders, Receipt, Standing};
 use crate::fault::Fault;
 use crate::holdings::{Holdings, Lane, Lot};
 use crate::link::LOCAL;
-use crate::link::message::{Awaited, Bond, Evidence, ToHub, ToMember};
+use crate::link::message::{Awaited, Bond, Evidence, Offer, ToHub, ToMember};
 use crate::log::Entry;
 use crate::member::STUCK_AFTER;
+use crate::room::Use;
 use crate::timers::Timer;
 use crate::vector::{Heads, Place, Span, Stream};
 use crate::{LinkId, Millis, Replica};
@@ -188,8 +189,11 @@ impl Replica {
 
     /// Whether a handheld hub can do without a parcel: three members have it, and one will take it to a vehicle itself.
     /// This is how a camp that fills up spreads what it holds.
-    pub(crate) fn leaves_to_members(&self, lot: Lot) -> bool {
+    /// That member may never hear a vehicle, so a hub with room to spare takes a parcel that has been left too long.
+    pub(crate) fn leaves_to_members(&self, lot: Lot, offer: Offer) -> bool {
+        let is_overdue = || Millis::hours(offer.age.into()) >= STUCK_AFTER && !self.holders_of(lot).has_firm();
         self.me.role == Role::Handheld
+            && !(is_overdue() && self.fits(Use::Spare, offer.bytes.into()))
             && self.members_holding(lot).count() >= COPIES
             && !self.members_holding(lot).all(|holder| self.hub.is_steady_keeper(holder))
     }

@@ -74,10 +74,12 @@ impl Replica {
     }
 
     /// Whether the log has all that a write depends on. No lapse of time makes up for that.
-    pub(super) fn has_past_of(&self, id: UpdateId, Wait { needs, seen, after, is_first, .. }: &Wait) -> bool {
-        let heads = self.log.heads();
+    pub(super) fn has_past_of(&self, id: UpdateId, wait: &Wait) -> bool {
+        let (Wait { needs, seen, after, is_first, replaces, .. }, heads) = (wait, self.log.heads());
         let in_turn = (*is_first || heads.get(id.writer) >= id.seq - 1) && after.is_none_or(|after| heads.has(after));
-        in_turn && (self.log.vector().covers(needs) || self.has_all(seen))
+        in_turn
+            && (self.log.vector().covers(needs) || self.has_all(seen))
+            && replaces.iter().all(|&replaced| self.log.writers().may_have(replaced))
     }
 
     pub(crate) fn can_place_now(&self, handed: &Handed) -> bool {

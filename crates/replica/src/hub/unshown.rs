@@ -80,7 +80,8 @@ impl Replica {
         for start in starts {
             path.extend(left.remove_entry(&start));
             while let Some(&(id, wait)) = path.last() {
-                let lasts = wait.seen.updates.lasts().chain(wait.after).chain([id]);
+                let lasts =
+                    wait.seen.updates.lasts().chain(wait.after).chain(wait.replaces.iter().copied()).chain([id]);
                 let mut earlier = lasts.filter_map(|last| left.range(UpdateId { seq: 0, ..last }..=last).next_back());
                 match earlier.next().map(|(&earlier, _)| earlier) {
                     Some(earlier) => path.extend(left.remove_entry(&earlier)),
@@ -105,7 +106,7 @@ impl Replica {
     /// The devices that wrote or placed what a write lacks, apart from other writes that are held back here.
     fn awaited_by(&self, id: UpdateId, wait: &Wait) -> impl Iterator<Item = DeviceId> {
         let previous = (!wait.is_first).then(|| UpdateId { seq: id.seq - 1, ..id });
-        let updates = wait.seen.updates.lasts().chain(wait.after).chain(previous);
+        let updates = wait.seen.updates.lasts().chain(wait.after).chain(previous).chain(wait.replaces.iter().copied());
         let missing = updates.filter(|&id| !self.log.heads().has(id) && !self.waiting.has_unplaced(id));
         let streams = wait.seen.base.iter().filter(|&(stream, n)| self.log.vector().get(stream) < n);
         missing.map(|id| id.writer.device).chain(streams.map(|(stream, _)| stream.0.device))
@@ -120,6 +121,7 @@ mod tests {
     use serde_json::json;
 
     use super::*;
+    use crate::link::LOCAL;
     use crate::link::message::Answer;
     use crate::testbed::Testbed;
 
@@ -134,5 +136,60 @@ mod tests {
         bed.meet(1, 0);
         assert!(bed.read(0, forged.unwrap().record).is_some());
         assert_eq!(bed.devices[0].stand_ins.get(original), None);
+    }
+
+    const NORTH: usize = 0;
+    const SOUTH: usize = 1;
+    const BASE: usize = 2;
+
+    /// Gives the base one of the south's writes as a modified carrier could, with nothing that it depends on.
+    fn hand_in_stripped(bed: &mut Testbed, id: UpdateId) {
+        let south = &bed.devices[SOUTH];
+        let (needs, witnesses, seen, after) = Default::default();
+        let write = south.outbox.handed(&*south.disk, id).unwrap().write;
+        bed.devices[BASE].take_waiting(LOCAL, Handed { write, needs, witnesses, seen, after }).unwrap();
+    }
+
+    #[test]
+    fn a_carrier_cannot_have_an_edit_placed_before_the_value_that_it_replaces() {
+        let mut bed = Testbed::new(&[Shelter, Shelter, Shelter]);
+        let ana = bed.create(NORTH, json!({"status": "missing"}));
+        bed.meet(NORTH, BASE);
+        bed.edit(NORTH, ana, json!({"set": {"status": "dead"}}));
+        bed.meet(NORTH, SOUTH);
+        let correction = bed.edit(SOUTH, ana, json!({"set": {"status": "alive"}})).update;
+
+        hand_in_stripped(&mut bed, correction);
+        assert_eq!(bed.devices[BASE].held_back().map(|held| held.waits_for), Some(vec!["shelter-0".into()]));
+        bed.meet(NORTH, BASE);
+        let [south, base] = [SOUTH, BASE].map(|shelter| bed.devices[shelter].own_copy(ana).unwrap().fields);
+        assert_eq!(base, south);
+    }
+
+    #[test]
+    #[should_panic(expected = "it is shown without its past")]
+    fn known_bug_a_carrier_cannot_have_a_write_placed_before_another_record_that_it_depends_on() {
+        let mut bed = Testbed::new(&[Shelter, Shelter, Shelter]);
+        let ana = bed.create(NORTH, json!({"status": "missing"}));
+        bed.meet(NORTH, SOUTH);
+        bed.read(SOUTH, ana).unwrap();
+        let sighting = bed.create(SOUTH, json!({"status": "seen"}));
+        hand_in_stripped(&mut bed, sighting);
+        assert!(bed.read(BASE, sighting).is_none(), "it is shown without its past");
+    }
+
+    #[test]
+    #[should_panic(expected = "the shelters differ")]
+    fn known_bug_shelters_agree_though_a_device_signs_two_updates_under_one_id() {
+        // The same seeds give the phone's copy the same key, and the same number for its run.
+        let [mut bed, mut copy] = [(); 2].map(|()| Testbed::new(&[Shelter, Shelter, Handheld]));
+        let ana = bed.create(2, json!({"status": "dead"}));
+        assert_eq!(copy.create(2, json!({"status": "alive"})), ana);
+        let [first, second] = [&bed, &copy].map(|it| it.devices[2].outbox.handed(&*it.devices[2].disk, ana).unwrap());
+        bed.devices[NORTH].take_waiting(LOCAL, first).unwrap();
+        bed.devices[SOUTH].take_waiting(LOCAL, second).unwrap();
+        bed.meet(NORTH, SOUTH);
+        let [north, south] = [NORTH, SOUTH].map(|shelter| bed.devices[shelter].own_copy(ana).unwrap().fields);
+        assert_eq!(north, south, "the shelters differ");
     }
 }

@@ -40,6 +40,8 @@ pub(super) struct Wait {
     pub seen: Seen,
     pub after: Option<UpdateId>,
     pub is_first: bool,
+    /// The part of its past that its writer signed. Whoever passed it on could have changed the rest.
+    pub replaces: Vec<UpdateId>,
     /// It marks somebody "do not disclose".
     pub has_mark: bool,
     lane: Lane,
@@ -68,6 +70,7 @@ impl Wait {
             seen,
             after: *after,
             is_first: write.is_first(),
+            replaces: write.update.replaces.clone(),
             has_mark: Mentions::newly_marked(&write.update).next().is_some(),
             lane: Lane::of(&write.update),
             bytes: write.bytes(),

@@ -15,7 +15,7 @@ use crate::room::Use;
 use crate::rows::Rows;
 use crate::timers::Timer;
 use crate::vector::Heads;
-use crate::{Millis, Replica, SAVE_CLOCK_EVERY};
+use crate::{Millis, Replica};
 
 const LISTED: &[u8] = b"recovered";
 const UNLISTED: &[u8] = b"unlisted";
@@ -85,10 +85,10 @@ impl Recovery {
         }
     }
 
-    /// The wait goes on through restarts. Each may have lost some of the count of running time.
-    pub fn note_start(&mut self, disk: &mut dyn Disk, now: Millis) {
+    /// The wait goes on through restarts. The last run may have left some of its time `uncounted`.
+    pub fn note_start(&mut self, disk: &mut dyn Disk, now: Millis, uncounted: Millis) {
         if !self.incomplete.is_empty() {
-            self.wait_until(disk, self.deadline.map_or(now + WAIT_FOR, |deadline| deadline - SAVE_CLOCK_EVERY));
+            self.wait_until(disk, self.deadline.map_or(now + WAIT_FOR, |deadline| deadline - uncounted));
         }
     }
 

@@ -2,7 +2,8 @@
 //!
 //! A handheld hub has only the recent log and some of the records, and may have no room for a shelter's copies.
 //! And any hub may lack places that the pocket has, for good. A vehicle has the log, and does what it can in one pass.
-//! A vehicle that has no room for more of the log asks a shelter or another vehicle in the same way.
+//! A vehicle that has no room for more of the log asks a shelter or another vehicle in the same way, and one that
+//! lacks a record which its crew has edited asks a shelter.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -22,7 +23,7 @@ use crate::{LinkId, Millis, Replica};
 
 /// A hub is given this long to catch up with a pocket, or to send for a record that was edited blind.
 const HUB_FIRST: Millis = Millis::hours(12);
-/// A full vehicle that stays in a camp asks this often at most.
+/// A vehicle that stays in a camp asks this often at most.
 const VEHICLE_ASKS_EVERY: Millis = Millis::minutes(1);
 /// The most of its log that a device reads through for one pocket, and the most that it sends.
 const MAX_READ_BYTES: u64 = 24 << 20;
@@ -32,7 +33,7 @@ const MAX_SENT_BYTES: usize = 2 << 20;
 pub(crate) struct Rescue {
     pub is_wanted: bool,
     unserved_since: Option<Millis>,
-    /// When a full vehicle may next ask.
+    /// When a vehicle may next ask.
     not_before: Millis,
     /// Who has been asked, and the fingerprint of what for.
     asked: Option<(LinkId, [u8; 8])>,
@@ -66,8 +67,20 @@ impl Replica {
             && self.exchanges.get(&id).is_some_and(has_news)
     }
 
+    /// Whether this is a vehicle that lacks a copy, beside a shelter that has the same log. It would otherwise wait
+    /// for its next contact to send for one.
+    fn could_have_a_copy(&self, id: LinkId) -> bool {
+        let is_level =
+            |peer: &Exchange| peer.confirmed.covers(self.log.vector()) && self.log.vector().covers(&peer.confirmed);
+        self.me.role.is_vehicle()
+            && self.now >= self.rescue.not_before
+            && self.peer(id).is_some_and(|peer| peer.role == Role::Shelter)
+            && self.pocket.blind().next().is_some()
+            && self.exchanges.get(&id).is_some_and(is_level)
+    }
+
     pub(crate) fn ask_for_rescue(&mut self, id: LinkId) {
-        let is_able = (self.rescue.is_wanted || self.cannot_follow(id))
+        let is_able = (self.rescue.is_wanted || self.cannot_follow(id) || self.could_have_a_copy(id))
             && self.peer(id).is_some_and(|peer| peer.role > Role::Handheld)
             && self.upstream != Some(id);
         let Some(exchange) = self.exchanges.get(&id).filter(|exchange| is_able && exchange.is_drained()) else {

@@ -1,0 +1,12 @@
+# A modified carrier can have a write shown without its past
+
+Status: open, tried
+
+**How it showed.** An independent test with a modified truck among plain processes. The truck blanked the dependencies of a held-back correction. A shelter showed the correction at once, and kept the replaced value beside it when that came, so shelters differed for good.
+
+**Cause.** A writer signs its update, but not the dependencies that travel with it (`Handed`, in `crates/replica/src/log/entry.rs`).
+
+**Fix.** The updates that an edit replaces are signed, so a hub now waits for those whatever it is told. That ends the difference between shelters. A write can still be shown before other records that it depends on, and before amounts that a stocktake absorbed.
+Signing the rest was not built. Hubs shorten a long past and rebuild one from a blocked slice, and older outboxes and drives have no such signature, so unsigned pasts would have to be accepted anyway. Nor would it stop a modified vehicle, which is a hub and can place a write itself.
+
+**Test.** `a_carrier_cannot_have_an_edit_placed_before_the_value_that_it_replaces` fails without the fix. `known_bug_a_carrier_cannot_have_a_write_placed_before_another_record_that_it_depends_on` is expected to fail. Both are in `crates/replica/src/hub/unshown.rs`.
