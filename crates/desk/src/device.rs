@@ -162,7 +162,7 @@ impl Device {
             }
             (more, pages) = (goes_on(&page), pages + 1);
             found.hits.extend(page.hits);
-            match page.next - OVERLAP.min(page.next % OWN_STEP) {
+            match overlapping(page.next) {
                 next if next > skip => skip = next,
                 _ => break,
             }
@@ -222,6 +222,11 @@ impl Device {
     }
 }
 
+/// Where the next page of hits starts. Only the part of `next` that counts the hub's hits may go back.
+fn overlapping(next: u32) -> u32 {
+    next - OVERLAP.min(next % OWN_STEP)
+}
+
 fn is_alike(hit: &Hit, name: &str) -> bool {
     hit.score >= LIKELY || is_short_form(&hit.name, name)
 }
@@ -267,5 +272,16 @@ impl Every<'_> {
             page.insert(summary.id, self.device.filled_in(summary, needed).await?);
         }
         Ok(Some(page))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_overlap_of_pages_never_borrows_from_the_count_of_a_phones_own_hits() {
+        assert_eq!(overlapping(3 * OWN_STEP + 500), 3 * OWN_STEP + 500 - OVERLAP);
+        assert_eq!(overlapping(3 * OWN_STEP + 5), 3 * OWN_STEP);
     }
 }

@@ -382,6 +382,20 @@ fn known_bug_a_first_laptop_that_has_left_its_camp_brings_no_news_from_it() {
     check_news_after_a_laptop_leaves("s0", "s2");
 }
 
+#[test]
+#[should_panic(expected = "the bookkeeping still grows")]
+fn known_bug_a_shelters_bookkeeping_does_not_grow_with_its_restarts() {
+    let day = "crash s0 5s\nwait 1m\nedit s0 water quantity+=1\nwait 1m\n";
+    let story = format!("camp north s0 h0 h1\nwait 1m\ncreate s0 water supply quantity=0\n{}wait 1h", day.repeat(150));
+    let mut valley = Played::until(2, &story);
+    let [first, second, third] = [(); 3].map(|()| {
+        valley.wait(100);
+        let Ok(Reply::Status(status)) = valley.ask("s0", Request::Status) else { panic!("no status") };
+        status.disk["vectors, scores and receipts"]
+    });
+    assert!(third < second + 100, "the bookkeeping still grows: {first}, {second} and {third} bytes");
+}
+
 fn check_news_after_a_laptop_leaves(leaves: &str, stays: &str) {
     let story = format!(
         "camp north s0 s2\ncamp south s1\nwait 1m\nmove {leaves}\nwait 1m\ncreate {stays} ana sighting name=Ana_Ruiz
