@@ -151,6 +151,7 @@ impl Replica {
             Content::Anchor(_) => self.publish_above(version, topic, &self.anchor()),
             Content::Holdings(old) => {
                 self.learn_of_past(&old);
+                self.pledge_again(self.hold.parcels.keys().copied().filter(|&lot| old.touches(lot)).collect());
                 let pledged = self.pledged_volumes().into_iter().find(|&(volume, _)| Topic::Holdings(volume) == topic);
                 self.publish_above(version, topic, &pledged.unwrap_or_default().1);
             }
@@ -164,7 +165,12 @@ impl Replica {
         if is_own || pin.0.is_about_the_roll() || self.fits(Use::Notice, notice.bytes() as u64) {
             Board::save(&mut *self.disk, &notice);
         }
+        let is_first_anchor = pin.0 == Topic::Anchor && self.board.get(pin).is_none();
         let is_setback = self.board.pin(&mut self.roll, notice, content);
+        if is_first_anchor && self.pledges_for_transit() {
+            // Its vehicle may be loading now, and waits only seconds for pledges.
+            self.timers.set(Timer::PublishHoldings, self.now);
+        }
         if is_setback {
             self.hold.note_setback(&mut *self.disk);
         }
