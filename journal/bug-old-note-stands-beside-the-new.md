@@ -9,4 +9,4 @@ It takes a note from another sheet too, or dropping a second note.
 
 **Fix.** The digest of the last row is tried against all of the notes, and against each heading's, so more of them are shown to be the sheet's and are replaced. Any other is [marked as earlier](bug-sheet-erases-a-note-from-before-the-upgrade.md).
 
-**Test.** `a_sheet_replaces_its_own_note_from_before_the_upgrade_while_it_drops_another` and `a_sheet_replaces_its_own_notes_whatever_they_look_like_and_whichever_release_imported_them` in `crates/lab/tests/desk/sheets.rs`.
+**Test.** `a_sheet_replaces_its_own_note_from_before_the_upgrade_while_it_drops_another` and `a_sheet_replaces_its_own_notes_whatever_they_look_like_and_marks_those_of_unknown_source` in `crates/lab/tests/desk/sheets.rs`.

@@ -6,6 +6,6 @@ Status: fixed
 
 **Cause.** [The fix](bug-own-sheet-ahead-of-the-truck.md) for exports that come ahead of their records applied to the exporting camp too.
 
-**Fix.** It does not apply to a fleet's only shelter. [Elsewhere the record may come back](bug-own-export-doubles-records-that-return.md), so the message says how to load a row whose record is lost for good.
+**Fix.** It does not apply to a laptop that has never heard of another device. [Elsewhere the record may come back](bug-own-export-doubles-records-that-return.md), so the message says how to load a row whose record is lost for good.
 
 **Test.** `a_shelter_that_has_lost_its_records_loads_its_own_exports` in `crates/lab/tests/desk/sheets.rs`.

@@ -8,6 +8,6 @@ Status: fixed
 
 **Fix.** Each such note remembers the columns of the sheet that brought it, and only a sheet with those columns replaces or clears it. Another sheet that repeats the note may change it from then on.
 
-**Cost.** A sheet that gains a column and changes a plain note in one step cannot be told from another sheet. Both notes then stand, with a remark.
+**Cost.** [A sheet that gains a column](bug-added-column-strands-a-note.md) can look like another sheet.
 
 **Test.** `another_sheets_blank_column_of_notes_leaves_a_plain_note` and `each_sheet_changes_its_own_plain_notes_and_no_others` in `crates/lab/tests/desk/sheets.rs`.

@@ -10,4 +10,4 @@ Status: fixed
 
 **Cost.** A sheet's own note from before the upgrade may stay as an earlier one, until somebody takes it out.
 
-**Test.** `a_column_leaves_a_note_with_its_heading_that_staff_added_before_the_upgrade` and `a_note_that_is_typed_in_a_sheet_leaves_one_that_staff_added_before_the_upgrade` in `crates/lab/tests/desk/sheets.rs`.
+**Test.** `a_plain_note_from_before_the_upgrade_is_marked_as_earlier_when_a_sheet_clears_it`, `a_column_leaves_a_note_with_its_heading_that_staff_added_before_the_upgrade` and `a_note_that_is_typed_in_a_sheet_leaves_one_that_staff_added_before_the_upgrade` in `crates/lab/tests/desk/sheets.rs`.

@@ -9,6 +9,8 @@ was found by an independent test of the clients.
 
 **Fix.** If the edit's `version` is not the present one, a count that amounts have changed stays beside the new one. Where there
 are only amounts, the edit is refused.
+So it is where the count's update also wrote another of the edit's fields, since an independent test of this fix found that field
+left in a false dispute.
 
 **Cost.** A version does not say which field changed, so a change to another field also makes such a stocktake a dispute.
 

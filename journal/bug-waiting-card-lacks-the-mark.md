@@ -9,6 +9,8 @@ mark. It was found by an independent test of the clients.
 
 **Fix.** The waiting page, the search and a person's page warn of every entry that the kiosk would withhold, unlinked namesakes
 included. A roster or the list of the missing goes on paper only from its *Print* page.
+An independent test of that fix found that the other people on a person's page still had no warning, and that the warning ran off a
+phone's screen. Both are mended.
 
 **Cost.** Those pages also ask for the list of marks.
 

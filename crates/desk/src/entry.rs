@@ -116,6 +116,8 @@ pub struct Entry {
     pub lists_what_it_follows: bool,
     pub follows: Vec<String>,
     pub about: Option<RecordId>,
+    /// Only edits of its record are here, such as a verdict that this device has given.
+    pub lacks_create: bool,
     pub disputed: bool,
     pub expired: bool,
     /// Some of it was written on a device that has been revoked.
@@ -234,6 +236,7 @@ impl Entry {
         let mark = id.mark(WITHHELD);
         let mut entry = Self {
             source,
+            lacks_create: view.kind.is_none(),
             name: String::new(),
             names: Vec::new(),
             statuses: Vec::new(),

@@ -236,7 +236,7 @@ impl Graph {
         let links = person.entries.iter().flat_map(|entry| entry.links.iter().map(move |link| (entry, link)));
         let is_absent = |(entry, (id, link)): &(&Entry, (&EntryId, &Link))| {
             let is_its_original = entry.imported.as_ref().is_some_and(|it| it.copy_of.as_ref() == Some(*id));
-            link.says_same && !link.says_different && !is_its_original && self.get(id).is_none()
+            link.says_same && !link.says_different && !is_its_original && self.get(id).is_none_or(|it| it.lacks_create)
         };
         links.filter(is_absent).map(|(_, (id, _))| id).collect()
     }

@@ -89,6 +89,11 @@ impl Handle {
         self.with_replica(|replica| work(&mut DeskRows(replica.disk()))).await
     }
 
+    /// Whether this device is known never to have heard of another in its fleet.
+    pub async fn is_alone(&self) -> bool {
+        self.with_replica(|replica| replica.is_alone()).await.unwrap_or(false)
+    }
+
     /// Returns what `work` does, but only once the disk has been synced after it.
     pub(crate) async fn with_replica<T: Send + 'static>(
         &self,

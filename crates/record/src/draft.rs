@@ -62,6 +62,8 @@ pub enum BadWrite {
     OtherAmounts(String),
     #[error("the record has had too many editors to tell if the amount for field {0:?} counts already: count again")]
     MayCountTwice(String),
+    #[error("the record has changed since that version, and field {0:?} may have had new amounts: read it again")]
+    MayHaveNewAmounts(String),
 }
 
 impl Draft {
@@ -88,15 +90,10 @@ impl Draft {
         let mut actions: Vec<_> = sets.chain(unsets).chain(adds).collect();
         // An amount leaves a count's writer as it was, so only a version can tell that one may have been added since.
         let is_stale = self.version.is_some_and(|it| it != current.version && it.updates <= current.version.updates);
-        let mut counted_on = BTreeSet::new();
-        for (name, _) in actions.iter().filter(|(_, action)| is_stale && !matches!(action, Action::Add(_))) {
-            let Some(old) = current.fields.get(&**name) else { continue };
-            if old.values.is_empty() && old.added != 0 {
-                return Err(BadWrite::OtherAmounts(name.clone()));
-            }
-            let has_amounts = |value: &&Value| value.absorbed != old.added && old.count(value).is_some();
-            counted_on.extend(old.values.iter().filter(has_amounts).map(|value| value.by));
-        }
+        let recounted: Vec<_> = match is_stale {
+            true => actions.iter().filter(|it| !matches!(it.1, Action::Add(_))).map(|it| it.0.clone()).collect(),
+            false => Vec::new(),
+        };
         for (name, by) in self.keep {
             let count = current.fields.get(&*name).and_then(|old| old.count(old.values.iter().find(|it| it.by == by)?));
             let count = count.ok_or_else(|| BadWrite::NothingToKeep(name.clone()))?;
@@ -116,7 +113,10 @@ impl Draft {
         if !rewritten.is_empty() {
             replaces.extend(self.seen_elsewhere);
         }
-        replaces.retain(|by| !counted_on.contains(by));
+        for count in recounted {
+            let kept = counts_to_keep(&count, &old_fields).ok_or(BadWrite::MayHaveNewAmounts(count))?;
+            replaces.retain(|by| !kept.contains(by));
+        }
 
         let (mut changes, mut long) = (Vec::new(), Vec::new());
         for (field, mut action) in actions {
@@ -171,6 +171,17 @@ fn replaced(
     let must_be_named = writers(must_be_named.map(|&(_, field)| field));
     replaced.retain(|by| seen.contains(by) || !must_be_named.contains(by));
     replaced
+}
+
+/// The writers of the values of the field `count` that amounts have changed. Nothing if an edit of `fields` cannot
+/// leave just those beside its own: there is no such value, or leaving its update would leave another field's too.
+fn counts_to_keep(count: &str, fields: &[(&str, &Field)]) -> Option<BTreeSet<UpdateId>> {
+    let Some((_, old)) = fields.iter().find(|(name, _)| *name == count) else { return Some(BTreeSet::new()) };
+    let has_amounts = |value: &&Value| value.absorbed != old.added && old.count(value).is_some();
+    let kept: BTreeSet<_> = old.values.iter().filter(has_amounts).map(|value| value.by).collect();
+    let mut others = fields.iter().filter(|(name, _)| *name != count).flat_map(|(_, field)| &field.values);
+    let has_only_amounts = old.values.is_empty() && old.added != 0;
+    (!has_only_amounts && others.all(|value| !kept.contains(&value.by))).then_some(kept)
 }
 
 fn check(actions: &[(String, Action)], current: &Record) -> Result<(), BadWrite> {

@@ -112,6 +112,15 @@ fn a_stocktake_from_an_older_version_leaves_a_count_that_amounts_have_changed() 
     assert_eq!(replaces_after(add("quantity", -30), false), 0, "the hand-out has been swallowed");
     assert_eq!(replaces_after(add("quantity", -30), true), 1);
     assert_eq!(replaces_after(set("unit", json!("litres")), false), 1);
+
+    // The place, which the same update wrote, must not be left in dispute with the count.
+    let both = |count: i64, place: &str| [("quantity".into(), json!(count)), ("place".into(), json!(place))].into();
+    let start = created(Draft { set: both(100, "Gym"), ..Draft::default() });
+    let record = merged(start.clone(), [&edit(id(1, 1), add("quantity", -30), &start)]);
+    let moved =
+        Draft { set: both(98, "Hall"), seen: Some(vec![RECORD]), version: Some(start.version), ..Draft::default() };
+    let made = moved.into_update(id(2, 1), Timestamp(0), Target::Edit(RECORD), &record);
+    assert_eq!(made.err(), Some(BadWrite::MayHaveNewAmounts("quantity".into())));
 }
 
 /// Whether an edit from before a field was unset replaces the removal, when the create has another value.

@@ -455,6 +455,11 @@ impl Replica {
         &mut *self.disk
     }
 
+    /// Whether this device has never heard of another in its fleet.
+    pub fn is_alone(&self) -> bool {
+        self.roll.certificates().all(|other| other.claims.device == self.enrolment.certificate.claims.device)
+    }
+
     fn ring(&mut self, timer: Timer) {
         match timer {
             Timer::Greeting(link) | Timer::Overflow(link) => self.drop_link(link, Fault::Overloaded),

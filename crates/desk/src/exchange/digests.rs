@@ -22,7 +22,7 @@ pub fn digest(cell: &str) -> String {
 }
 
 /// The part of an exported row's `version` that says where it was exported: the fleet, and after a dot the camp,
-/// if that was the fleet's only one.
+/// if the device was the fleet's only one.
 pub fn origin(version: &str) -> &str {
     version.split('-').nth(2).unwrap_or_default()
 }

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use axum::body::Body;
 use axum::http::StatusCode;
-use floodline_api::{RecordId, Session};
+use floodline_api::{Doubt, RecordId, Session};
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
@@ -76,6 +76,10 @@ impl Download {
         if named.len() < MAX_NAMED {
             named.insert(record);
         }
+    }
+
+    pub fn may_lack_records(&mut self, why: Doubt) {
+        self.lacks.push(say!("exchange.lacks_records", why = crate::words::doubt(why)));
     }
 
     /// Ends the file with what it lacks, each as `notice` writes it, and then `foot`.

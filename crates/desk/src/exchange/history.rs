@@ -180,10 +180,11 @@ impl<const N: usize> History<N> {
         self.last.iter().any(|past| past.export.is_after(version(row).1))
     }
 
-    /// Whether some row was from a file that was saved after this one. Copying can make a file look newer than it is,
+    /// Whether some row was from a version of this sheet that was saved after this one. Copying can make a file look newer than it is,
     /// so this is only ever a reason to change less. A time in the future holds up no file.
     pub fn was_saved_after(&self, import: &Import, row: &Row) -> bool {
-        let mut times = self.last.iter().chain(&self.earlier).filter_map(|past| past.saved_at);
+        let is_of_this_sheet = |past: &&Past<N>| past.columns.as_ref().is_some_and(|it| row.has_had(it));
+        let mut times = self.last.iter().chain(&self.earlier).filter(is_of_this_sheet).filter_map(|past| past.saved_at);
         let own = import.saved_at.filter(|_| !row.is_exported());
         own.is_some_and(|own| times.any(|at| own + SAVED_SLACK_S <= at && at <= import.now))
     }
@@ -192,7 +193,7 @@ impl<const N: usize> History<N> {
     /// Blank notes from other columns say something else than this row's would, so they are left out `for_notes`.
     pub fn earlier<'a>(&'a self, row: &'a Row, for_notes: bool) -> impl Iterator<Item = &'a Digests<N>> {
         let is_comparable = move |past: &&Past<N>| {
-            !for_notes || !row.get("notes").is_empty() || past.columns.as_ref().is_none_or(|it| *it == row.layout())
+            !for_notes || !row.get("notes").is_empty() || past.columns.as_ref().is_none_or(|it| row.has_had(it))
         };
         self.earlier.iter().filter(|past| past.has_version_of(row)).filter(is_comparable).map(|past| &past.cells)
     }

@@ -128,13 +128,13 @@ impl Import {
     }
 
     /// The record that a row's id names. If this fleet exported the row, the record must be here, since the row would
-    /// otherwise make a second one. Only the export of a fleet's one shelter may be all that is left after a lost disk.
+    /// otherwise make a second one. Only a lone device's export is all that is left after a lost disk.
     async fn source_of(&self, row: &sheet::Row, record: RecordId, kind: Kind) -> Outcome<Option<RecordView>> {
         let view = self.device.read(record).await?.filter(|view| view.kind == Some(kind));
         let (origin, fleet) = (digests::origin(row.get("version")), pfif::fleet_mark(&self.device));
         if view.is_none()
             && origin.starts_with(&fleet)
-            && (origin == fleet || origin != sheet_out::origin(&self.device).await?)
+            && (origin == fleet || origin != sheet_out::origin(&self.device).await)
         {
             return Err(Problem::invalid(say!("exchange.ahead_of_its_record")));
         }

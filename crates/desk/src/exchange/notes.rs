@@ -86,8 +86,9 @@ pub fn merge(row: &Row, present: &str, said: Option<BTreeSet<String>>, was_in_fi
     }
 
     let (columns, stored): (BTreeSet<_>, _) = (row.note_headings().collect(), said.clone().unwrap_or_default());
-    let layout = format!("{TYPED}{}", row.layout());
-    let was_typed = |part: &&Part| columns.contains("") && stored.contains(&format!("{}{layout}", part.key));
+    let layouts = row.layouts().map(|layout| format!("{TYPED}{layout}"));
+    let was_typed =
+        |part: &&Part| columns.contains("") && layouts.iter().any(|it| stored.contains(&(part.key.clone() + it)));
     let others = new.iter().chain(old.iter().filter(was_typed)).map(|part| part.heading);
     let headings: BTreeSet<_> = columns.iter().copied().chain(others).collect();
     let mut said = said.unwrap_or_else(|| guess(&old, &headings, was_in_file));
@@ -96,13 +97,13 @@ pub fn merge(row: &Row, present: &str, said: Option<BTreeSet<String>>, was_in_fi
     for heading in headings {
         let (prefix, is_plain) = (heading_key(heading), heading.is_empty());
         let now: BTreeSet<_> = new.iter().filter(|it| it.heading == heading).map(|it| it.key.clone()).collect();
-        let is_cleared = now.is_empty() && !is_plain && columns.contains(heading);
+        let is_cleared = now.is_empty() && columns.contains(heading);
         let is_guessed = |key: &String| key.ends_with(GUESSED) || (is_plain && key.len() == KEY_DIGITS);
         let mut take = |wanted: &dyn Fn(&String) -> bool| -> BTreeSet<String> {
             let keys = said.extract_if(.., |key| key.starts_with(&prefix) && wanted(key));
             keys.map(|key| key.chars().take(KEY_DIGITS).collect()).collect()
         };
-        let mut before = take(&|key| !is_guessed(key) && (!is_plain || key.ends_with(&layout)));
+        let mut before = take(&|key| !is_guessed(key) && (!is_plain || layouts.iter().any(|it| key.ends_with(it))));
         let guessed = take(&|key| is_guessed(key) && (is_cleared || !now.is_empty()));
         before.extend(guessed.intersection(&now).cloned());
         if before != now || (is_cleared && !guessed.is_empty()) {
@@ -126,7 +127,7 @@ pub fn merge(row: &Row, present: &str, said: Option<BTreeSet<String>>, was_in_fi
             merged.not_cleared = joined(old.iter().filter(is_a_sheets));
         }
         let is_typed = is_plain || !columns.contains(heading);
-        said.extend(now.into_iter().map(|key| if is_typed { key + &layout } else { key }));
+        said.extend(now.into_iter().map(|key| if is_typed { key + &layouts[0] } else { key }));
     }
     let all = kept.into_iter().chain(new.iter().filter(|part| added.contains(&part.heading)));
     let (first, rest): (Vec<_>, Vec<_>) = all.partition(|part| part.heading.is_empty());
@@ -147,7 +148,7 @@ fn guess(old: &[Part], headings: &BTreeSet<&str>, was_in_file: impl Fn(&str) -> 
     let mut rows = [covered, Vec::from_iter(old)].into_iter().chain(cells);
     let last_row = rows.find(|parts| was_in_file(&joined(parts.iter().copied()))).unwrap_or_default();
     let mut keys: BTreeSet<_> = last_row.iter().map(|part| part.key.clone()).collect();
-    let others = old.iter().filter(|part| part.text.contains(": ") && !keys.contains(&part.key));
+    let others = old.iter().filter(|part| !part.heading.is_empty() && !keys.contains(&part.key));
     keys.extend(others.map(|part| format!("{}{GUESSED}", part.key)).collect::<Vec<_>>());
     keys
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use floodline_api::{GUEST, Kind, RecordView, ValueView};
+use floodline_api::{Doubt, GUEST, Kind, RecordView, ValueView};
 use floodline_fleet::Role;
 use serde_json::{Map, Value};
 
@@ -23,13 +23,11 @@ use crate::words::term;
 /// The details of a guest that have columns of their own.
 const GUEST_PARTS: [&str; 4] = ["name", "age", "sex", "bed"];
 
-/// Stands for this device's fleet. It also has the camp, if the device knows of no other camp, shelter or vehicle, so
-/// that nobody could bring its records back if it lost them.
-pub async fn origin(device: &Device) -> Outcome<String> {
-    let (own, members) = (device.handle.claims(), device.handle.fleet().members.values());
-    let mut others = members.map(|member| &member.claims).filter(|it| it.device != own.device);
-    let is_alone = others.all(|it| it.role == Role::Handheld) && device.status().await?.news.len() <= 1;
-    Ok(fleet_mark(device) + &own.camp.filter(|_| is_alone).map(|camp| format!(".{}", camp.0)).unwrap_or_default())
+/// Stands for this device's fleet. It also has the camp if the device is alone, so that nobody could bring its records
+/// back if it lost them.
+pub async fn origin(device: &Device) -> String {
+    let (camp, is_alone) = (device.handle.claims().camp, device.handle.is_alone().await);
+    fleet_mark(device) + &camp.filter(|_| is_alone).map(|camp| format!(".{}", camp.0)).unwrap_or_default()
 }
 
 /// Whether a record was made in this device's camp. Two camps may each have a "School".
@@ -39,7 +37,7 @@ pub fn is_of_this_camp(device: &Device, record: &RecordView) -> bool {
 }
 
 pub async fn rosters(device: &Device, download: &mut Download) -> Outcome<()> {
-    let (now, origin) = (device.now(), origin(device).await?);
+    let (now, origin) = (device.now(), origin(device).await);
     let (mut screen, mut rosters) = (Screen::open(device).await?, device.every(Kind::Roster));
     download.begin_with(headings(GUESTS));
     while let Some(page) = rosters.next_page(|_| true).await? {
@@ -109,7 +107,7 @@ fn guest_row(roster: &RecordView, id: &EntryId, origin: &str, edition: &str) -> 
 }
 
 pub async fn supplies(device: &Device, download: &mut Download) -> Outcome<()> {
-    let (now, origin, mut supplies) = (device.now(), origin(device).await?, device.every(Kind::Supply));
+    let (now, origin, mut supplies) = (device.now(), origin(device).await, device.every(Kind::Supply));
     download.begin_with(headings(SUPPLIES));
     while let Some(page) = supplies.next_page(|_| true).await? {
         for supply in page.values() {
@@ -126,6 +124,9 @@ pub async fn supplies(device: &Device, download: &mut Download) -> Outcome<()> {
             let cells = [place, item, quantity, unit, updated, supply.id.to_string(), notes, disputed, version];
             download.write(line(cells)).await?;
         }
+    }
+    if let Err(doubt @ (Doubt::Repaired | Doubt::Restoring | Doubt::PartOfADrive)) = device.marks().await? {
+        download.may_lack_records(doubt);
     }
     download.end(&[supplies.gaps], |lack| line([lack.into()]), "").await
 }

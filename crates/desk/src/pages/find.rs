@@ -85,7 +85,7 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
         div.columns {
             div {
                 div #results data-live {
-                    @if name.is_empty() && !query.get(TOKEN).is_empty() {
+                    @if !query.0.contains_key("q") && !query.get(TOKEN).is_empty() {
                         p #forgotten .notice.warning { (say!("find.forgotten")) }
                     } @else if name.is_empty() { (welcome()) } @else {
                         (parts::links_lacking(lacks_links))

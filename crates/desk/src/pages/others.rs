@@ -1,6 +1,6 @@
 //! The other entries that a person's page shows: those that are the same person, might be, or are said not to be.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use maud::{Markup, html};
 
@@ -10,9 +10,10 @@ use super::icons::icon;
 use super::marks::{verdict_buttons, verdicts_shown};
 use super::parts::{self, entry_line, traits};
 use crate::device::Device;
-use crate::entry::{CHECKED_OUT, Entry, Verdict};
+use crate::entry::{CHECKED_OUT, Entry, EntryId, Verdict};
 use crate::news::Person;
 use crate::people::{Graph, YEARS_OUT_FOR_A_STRANGER};
+use crate::privacy::{Caution, cautions};
 use crate::problem::Outcome;
 
 /// How many possible duplicates are offered at a time.
@@ -27,6 +28,8 @@ pub struct Others {
     rejected: Vec<Entry>,
     /// Judged both ways.
     disputed: Vec<Entry>,
+    /// For the page's own entry, and each of the others that is shown.
+    pub cautions: BTreeMap<EntryId, Caution>,
 }
 
 impl Others {
@@ -47,7 +50,8 @@ impl Others {
         }));
 
         let mut placed: BTreeSet<_> = person.entries.iter().map(|entry| entry.id.clone()).collect();
-        let mut others = Self { person, maybe: Vec::new(), rejected: Vec::new(), disputed: Vec::new() };
+        let mut others =
+            Self { person, maybe: Vec::new(), rejected: Vec::new(), disputed: Vec::new(), cautions: BTreeMap::new() };
         for other in candidates.into_iter().filter(|other| placed.insert(other.id.clone())) {
             match entry.verdict_on(&other) {
                 Some(Verdict::Different) => others.rejected.push(other),
@@ -56,6 +60,10 @@ impl Others {
                 None => others.maybe.push(other),
             }
         }
+        let shown =
+            others.maybe.iter().take(SUGGESTIONS).chain(&others.rejected).chain(&others.disputed).chain([entry]);
+        let shown = shown.map(|entry| entry.id.clone()).collect();
+        others.cautions = cautions(device, &mut Graph::new(now), shown).await?;
         Ok(others)
     }
 
@@ -69,7 +77,11 @@ impl Others {
         let card = |other: &Entry, buttons: Markup| {
             html! {
                 article.card.person {
-                    div.who { h3 { bdi { (other.title()) } } p { (traits(other.age, &other.sex)) } }
+                    div.who {
+                        h3 { bdi { (other.title()) } }
+                        p { (traits(other.age, &other.sex)) }
+                        (parts::caution(self.cautions.get(&other.id)))
+                    }
                     (entry_line(other, &other.name, now))
                     (verdict(other, buttons))
                 }

@@ -21,7 +21,7 @@ use crate::fields::{field, is_disputed, text};
 use crate::guard::{Visit, Visitor};
 use crate::news::Person;
 use crate::people::Graph;
-use crate::privacy::{Caution, cautions};
+use crate::privacy::Caution;
 use crate::problem::Outcome;
 use crate::words::ago;
 
@@ -66,14 +66,13 @@ async fn about_a_person(
 ) -> Outcome<Markup> {
     let is_latest = person.latest().iter().any(|latest| latest.id == entry.id);
     let others = Others::find(&visit.device, entry, person, graph, now).await?;
-    let cautions = cautions(&visit.device, &mut Graph::new(now), vec![entry.id.clone()]).await?;
     let marked = marked(graph, &entry.id);
     let marks = marked.own.iter().flat_map(|entry| entry.mark.clone()).flatten();
     let marks = (!marked.own.is_empty()).then(|| marks.collect());
     Ok(html! {
         p.summary {
             (parts::standing(entry)) span { (traits(entry.age, &entry.sex)) } span { (parts::what_and_when(entry, now)) }
-            (parts::caution(cautions.get(&entry.id).filter(|it| **it == Caution::Alike)))
+            (parts::caution(others.cautions.get(&entry.id).filter(|it| **it == Caution::Alike)))
         }
         @if !is_latest { p.notice { (say!("record.later_news")) } }
         (parts::links_lacking(graph.cut_short))

@@ -48,6 +48,16 @@ impl Laptop {
         (laptop, phone)
     }
 
+    pub fn with_a_phone_that_it_has_not_met() -> (Self, Self) {
+        let mut laptop = Self::enrol();
+        laptop.says(&["enrol", "phone", "--role", "handheld", "--camp", "North"]);
+        let (scratch, peers) = (laptop.scratch.clone(), String::new());
+        let mut phone = Self { url: String::new(), scratch, name: "phone", peers, clock_ahead: 0, process: None };
+        laptop.serve("127.0.0.1:0");
+        phone.serve("127.0.0.1:0");
+        (laptop, phone)
+    }
+
     /// The laptops of two camps, which are out of each other's range until they `meet`.
     pub fn two_camps() -> (Self, Self) {
         let mut north = Self::enrol();

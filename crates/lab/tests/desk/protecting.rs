@@ -390,5 +390,10 @@ fn staff_are_warned_wherever_they_could_tell_a_searcher_of_a_marked_person() {
         for page in [laptop.page("/waiting"), laptop.page("/?q=Ana Ruiz"), laptop.record(sighting)] {
             assert!(page.text().contains(warning), "{}", page.text());
         }
+        let searchers = laptop.report(&[("name", "Ana Ruiz"), ("age", "34")]);
+        laptop.record(searchers).judge(sighting, false);
+        let page = laptop.record(searchers).text();
+        let card = page.split_once("Judged to be somebody else").unwrap().1;
+        assert!(card.contains("Refuge") && card.contains(warning), "{page}");
     }
 }

@@ -721,7 +721,7 @@ fn a_shelter_that_has_lost_its_records_loads_its_own_exports() {
 }
 
 #[test]
-fn a_sheet_replaces_its_own_notes_whatever_they_look_like_and_whichever_release_imported_them() {
+fn a_sheet_replaces_its_own_notes_whatever_they_look_like_and_marks_those_of_unknown_source() {
     let laptop = Laptop::start();
     for cell in ["Warning: contaminated", "Tested", "Note: boil", ""] {
         counts(&laptop, "supplies", &format!("place,item,quantity,notes\nGym,Water,100,{cell}\n"));
@@ -855,6 +855,86 @@ fn each_sheet_changes_its_own_plain_notes_and_no_others() {
     }
 }
 
+/// A supply's notes after its sheet has gained a column, and changed a plain note in the same step.
+fn notes_after_gaining(column: &str) -> Vec<String> {
+    let laptop = Laptop::start();
+    counts(&laptop, "supplies", "place,item,quantity,notes\nGym,Water,100,Safe to drink\n");
+    counts(&laptop, "supplies", &format!("place,item,quantity,notes,{column}\nGym,Water,90,Contaminated,\n"));
+    rows(&laptop, "supplies", &["notes"])
+}
+
+#[test]
+fn a_sheet_that_gains_dates_or_ids_is_the_same_sheet() {
+    for column in ["updated", "id"] {
+        assert_eq!(notes_after_gaining(column), ["Contaminated"]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the old note stands beside the new")]
+fn known_bug_a_sheet_that_gains_any_other_column_replaces_its_plain_note() {
+    assert_eq!(notes_after_gaining("aisle"), ["Contaminated"], "the old note stands beside the new");
+}
+
+#[test]
+fn a_plain_note_from_before_the_upgrade_is_marked_as_earlier_when_a_sheet_clears_it() {
+    let laptop = Laptop::start();
+    let sheet = |cell: &str| format!("place,item,quantity,notes\nGym,Water,100,{cell}\n");
+    counts(&laptop, "supplies", &sheet("Safe to drink"));
+    let supply = rows(&laptop, "supplies", &["id"])[0].parse().unwrap();
+    let digests = &laptop.values(supply, "imported")[0][0];
+    laptop.edit(supply, json!({ "set": { "imported": [digests] }, "unset": ["imported/notes"] }));
+    assert!(remarks(&laptop, "supplies", &sheet("")).contains("not known to be this sheet's"));
+    assert_eq!(rows(&laptop, "supplies", &["notes"]), ["earlier: Safe to drink"]);
+}
+
+#[test]
+fn an_export_of_supplies_says_when_its_device_may_lack_records() {
+    let mut laptop = Laptop::start();
+    counts(&laptop, "supplies", "place,item,quantity\nGym,Water,100\n");
+    laptop.kill();
+    laptop.salvage();
+    laptop.start_again();
+    let output = laptop.run(&["--new-session", "export", "supplies"]);
+    let file = String::from_utf8_lossy(&output.stdout);
+    assert!(!output.status.success() && file.contains("Water") && file.contains("may be incomplete"), "{output:?}");
+}
+
+/// The guests that a restored laptop lists after importing its own export, once its phone has brought back the original.
+fn guests_after_a_restore(exports_before_meeting: bool) -> Vec<String> {
+    let (mut laptop, mut phone) = Laptop::with_a_phone_that_it_has_not_met();
+    laptop.copy_store(false);
+    laptop.start_again();
+    counts(&laptop, "rosters", "place,name\nGym,Ana Ruiz\n");
+    let mut file = laptop.says(&["export", "rosters"]);
+    phone.start_again_near(&laptop);
+    until("the phone has the guest", || phone.hits("Ana Ruiz") == 1);
+    phone.create(Kind::Roster, json!({ "place": "Mill", "guest/1": { "name": "Kwame Mensah" } }));
+    until("the laptop has heard from the phone", || laptop.hits("Kwame Mensah") == 1);
+    if !exports_before_meeting {
+        file = laptop.says(&["export", "rosters"]);
+    }
+    phone.kill();
+    go_back_to_the_copy(&mut laptop);
+    import(&laptop, "rosters", &file);
+    phone.start_again_near(&laptop);
+    phone.create(Kind::Roster, json!({ "place": "Hall", "guest/1": { "name": "Tomas Keller" } }));
+    until("the phone has brought its records back", || laptop.hits("Tomas Keller") == 1);
+    rows(&laptop, "rosters", &["name"])
+}
+
+#[test]
+fn a_restored_shelters_own_export_does_not_double_its_records_that_a_phone_has() {
+    assert_eq!(guests_after_a_restore(false), ["Ana Ruiz", "Kwame Mensah", "Tomas Keller"]);
+}
+
+#[test]
+#[should_panic(expected = "the guest is listed twice")]
+fn known_bug_an_export_from_before_a_shelter_met_any_device_does_not_double_its_records() {
+    let guests = guests_after_a_restore(true);
+    assert!(guests.iter().filter(|name| *name == "Ana Ruiz").count() < 2, "the guest is listed twice");
+}
+
 /// The lines that are left out of a file which was last saved some hours ago.
 fn left_out_of_an_old_file(laptop: &Laptop, subject: &str, text: &str, hours: u64) -> usize {
     let path = laptop.file("saved", text);
@@ -880,7 +960,8 @@ fn a_sheet_that_was_saved_before_the_last_one_does_not_undo_it() {
     }
     // A sheet with other columns is another sheet, and not an older version.
     assert_eq!(left_out_of_an_old_file(&laptop, "rosters", "place,name,age,diet\nGym,Ana Ruiz,34,halal\n", 20), 0);
-    assert_eq!(rows(&laptop, "rosters", &["notes"]), ["diet: halal"]);
+    assert_eq!(left_out_of_an_old_file(&laptop, "rosters", "place,name,age,diet\nGym,Ana Ruiz,34,vegan\n", 15), 0);
+    assert_eq!(rows(&laptop, "rosters", &["notes"]), ["diet: vegan"]);
 }
 
 #[test]
@@ -921,7 +1002,8 @@ fn exports_keep_their_order_when_a_fast_clock_is_put_right() {
     let (mut here, there) = (Laptop::start(), Laptop::start());
     here.set_clock_ahead(7200);
     counts(&here, "rosters", "place,name,age,bed\nGym,Ana Ruiz,34,1\n");
-    let person = here.create(Kind::Sighting, json!({ "name": "Li Na", "age": 50, "status": "alive", "place": "Mill" }));
+    let person = here.create(Kind::Sighting, json!({ "name": "Li Na", "age": 50, "status": "alive", "place": "Gym" }));
+    here.edit(person, json!({ "set": { "place": "Mill" } }));
     let export = |here: &Laptop| ["rosters", "people"].map(|subject| (subject, here.says(&["export", subject])));
     let earlier = export(&here);
     counts(&there, "people", &earlier[1].1);

@@ -611,6 +611,8 @@ fn news_that_is_linked_to_a_report_and_is_not_here_is_never_passed_over() {
     }
     assert!(north.kiosk("Ana Ruiz").contains("Ask at the desk"));
     is_offered(&north, "its details are not here now");
+    north.page("/waiting").send("Same person", &[("same", "yes")]);
+    assert!(north.record(report).text().contains("is not on this device"));
 }
 
 #[test]

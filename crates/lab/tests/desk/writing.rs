@@ -216,6 +216,8 @@ fn locking_the_desk_hides_a_page_that_was_typed_in_until_staff_are_back() {
 fn an_open_search_goes_on_after_a_restart() {
     let mut laptop = Laptop::start();
     let desk = laptop.sign_in(Browser::laptop());
+    desk.search(&laptop.url, " ");
+    desk.lacks("has restarted");
     desk.search(&laptop.url, "Ana Ruiz");
     laptop.start_again();
     laptop.create(Kind::Sighting, json!({ "name": "Ana Ruiz", "status": "alive", "place": "Stadium" }));
