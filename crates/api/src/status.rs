@@ -17,6 +17,10 @@ pub struct Status {
     /// `hub`, `keeper`, `member`, `carrier`, `searching` for a hub, or `read_only` while its disk is full.
     pub duty: String,
     pub catching_up: bool,
+    /// It is catching up because a repair has left it with less than it may have shown. It does not show those records
+    /// to any session until it has met its camp or a vehicle, or is told to carry on.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub rolled_back: bool,
     /// It has shown updates that its hub has given up for lost. It shows only its own records until told to carry on.
     pub has_shown_lost: bool,
     /// The device that has said that this one, or the shelter that enrolled it, is revoked. Devices that know of the

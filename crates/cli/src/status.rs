@@ -36,6 +36,9 @@ fn identity(status: &Status) -> String {
         _ => "It carries between camps.",
     };
     let behind = match (status.catching_up, status.has_shown_lost) {
+        _ if status.rolled_back => {
+            " It is CATCHING UP after a repair: bring it to its camp or a vehicle, or see `floodline carry-on --help`."
+        }
         (true, _) => " It is CATCHING UP with what it knew before.",
         (_, true) => {
             " It shows ONLY ITS OWN RECORDS, since others that it showed are lost: see `floodline carry-on --help`."

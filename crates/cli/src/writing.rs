@@ -69,7 +69,7 @@ pub enum Command {
     },
     /// Stop keeping a record that this device wrote, once it is safe elsewhere
     Release { record: RecordId },
-    /// Go on without updates that this device has shown, and that have been given up for lost
+    /// Go on without updates that this device has shown, and that have been given up for lost or that damage has taken
     ///
     /// Records may then be older than it has shown them. Values that only it still has are written again.
     CarryOn,

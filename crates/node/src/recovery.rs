@@ -93,7 +93,7 @@ impl StoreFolder {
 
     fn rebuild(&self, disk: &mut dyn Disk, damage: &Damage) {
         DeskRows(disk).note_repair(damage);
-        floodline_replica::salvage(disk, self.enrolment.certificate.claims.role, damage);
+        floodline_replica::salvage(disk, &self.enrolment.certificate.claims, damage);
     }
 
     fn tables(&self) -> Vec<Table> {

@@ -85,6 +85,10 @@ impl Ranges {
         self.reaching(span.first).is_some_and(|(first, last)| first <= span.first && span.last <= last)
     }
 
+    pub fn last(&self) -> Option<u32> {
+        self.0.last().map(|&(_, last)| last)
+    }
+
     pub fn has(&self, n: u32) -> bool {
         self.reaching(n).is_some_and(|(first, _)| first <= n)
     }

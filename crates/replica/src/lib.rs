@@ -84,7 +84,7 @@ use crate::roll::Roll;
 use crate::room::Room;
 use crate::rows::Rows;
 pub use crate::rulings::{Annulment, Enrolled, Readers, Ruled};
-use crate::salvage::Strays;
+use crate::salvage::{Rollback, Strays};
 pub use crate::salvage::{is_another_devices, salvage, tables_to_salvage};
 use crate::score::Scores;
 use crate::timers::{Timer, Timers};
@@ -135,6 +135,7 @@ pub struct Replica {
     /// Bytes, since the last commit.
     placed_from_waiting: u64,
     strays: Strays,
+    rollback: Option<Rollback>,
     pasts: Pasts,
     stand_ins: StandIns,
     forsaken: Forsaken,
@@ -245,6 +246,7 @@ impl Replica {
             hold: Hold::open(&*disk, &log),
             waiting: Waiting::open(&*disk),
             placed_from_waiting: 0,
+            rollback: Rollback::open(&*disk),
             pasts: Pasts::open(&*disk),
             stand_ins: StandIns::open(&*disk),
             forsaken: Forsaken::open(&*disk),

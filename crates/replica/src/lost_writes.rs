@@ -8,7 +8,6 @@ use floodline_record::{Draft, UpdateId};
 use serde::{Deserialize, Serialize};
 
 use crate::Replica;
-use crate::log::Handed;
 use crate::member::{Outbox, Settled};
 use crate::rows::Rows;
 
@@ -31,13 +30,8 @@ impl LostWrites {
     /// Each write names the one before it, and the pen names the last. The outbox must have been rebuilt from its parity.
     pub fn note(disk: &mut dyn Disk, damage: &Damage) {
         let (mut lost, last) = (Self::open(disk), Outbox::last_written(disk));
-        let (mut named, mut present) = (Vec::from_iter(last.flatten()), BTreeSet::new());
-        disk.each(Table::Outbox, &[], |_, handed: Handed| {
-            present.insert(handed.write.update.id);
-            named.extend(handed.after);
-        });
         if !damage.has_spared(disk, Table::Outbox) {
-            lost.ids.extend(named.into_iter().filter(|&id| !present.contains(&id) && !Settled::has(disk, id)));
+            lost.ids.extend(Outbox::named_and_absent(disk).into_iter().filter(|&id| !Settled::has(disk, id)));
             lost.are_uncounted |= damage.took_commits || (last.is_none() && !damage.has_spared(disk, Table::State));
         }
         if lost.are_uncounted || !lost.ids.is_empty() {

@@ -4,15 +4,18 @@
 //! the log has all that it needs: at once up to the first gap, and the rest when others have refilled it.
 //! Nobody else may have the camp's latest writes, so those are handed in again if the gap stays.
 
+mod rollback;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::Doubt;
 use floodline_disk::{Damage, Disk, DiskError, KEYLESS, Table};
-use floodline_fleet::{Enrolment, Role};
+use floodline_fleet::{Claims, Enrolment, Role};
 use floodline_record::{DeviceId, Record, RecordId, UpdateId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub(crate) use self::rollback::Rollback;
 use crate::board::{Board, Notice};
 use crate::cargo::{Hold, Parcel, Provenance};
 use crate::client::{Shown, Sights, raise_doubt};
@@ -73,7 +76,7 @@ pub fn tables_to_salvage(role: Role) -> Vec<Table> {
 
 /// Makes a disk that has only the intact rows of those tables into one that a replica can open.
 /// The caller commits.
-pub fn salvage(disk: &mut dyn Disk, role: Role, damage: &Damage) {
+pub fn salvage(disk: &mut dyn Disk, me: &Claims, damage: &Damage) {
     Outbox::rebuild_rows(disk);
     LostWrites::note(disk, damage);
     let damaged: BTreeSet<_> = Table::ALL.into_iter().filter(|&table| !damage.has_spared(disk, table)).collect();
@@ -88,8 +91,11 @@ pub fn salvage(disk: &mut dyn Disk, role: Role, damage: &Damage) {
             || (!has_lost(&LOG) && Pocket::has_cut(disk) && Outbox::last_written(disk).is_some()))
         && (!has_lost(&[Table::State, Table::Pocket]) || !damage.may_leave_old_rows)
         && (!has_lost(&[Table::Outbox]) || (!has_lost(&LOG) && Outbox::has_all_beyond(disk, &pocket.cut.heads)))
-        && (!has_lost_log || role == Role::Handheld);
+        && (!has_lost_log || me.role == Role::Handheld);
 
+    if !keeps_view {
+        Rollback::note(disk, me, damage, &damaged);
+    }
     if has_lost_log || !keeps_view {
         place_keyless(disk);
         let prefixes: &[&[u8]] = if keeps_view { &LOG_ROWS } else { &[&[]] };
@@ -246,6 +252,19 @@ impl Strays {
             all.raise(span.stream, span.first - 1);
         }
         all
+    }
+
+    /// How far a log gets from `vector` by taking back the slices that fit in.
+    fn reach_from(&self, vector: &Vector) -> Vector {
+        let (mut reach, mut before) = (vector.clone(), None);
+        while before.replace(reach.total()) != Some(reach.total()) {
+            for (span, needs) in self.slices.values() {
+                if reach.admits(*span, needs) {
+                    reach.raise(span.stream, span.last);
+                }
+            }
+        }
+        reach
     }
 
     /// The parcels whose summaries are here too.

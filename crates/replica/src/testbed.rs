@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use floodline_api::{Create, Edit, Kind, RecordView, Reply, Request, Written};
+use floodline_api::{Create, Edit, Kind, RecordView, Refusal, Reply, Request, Written};
 use floodline_disk::{Damage, Disk, MemoryDisk, Table};
 use floodline_fleet::{Applicant, Authority, Role};
 use floodline_record::{RecordId, Timestamp};
@@ -133,7 +133,7 @@ impl Testbed {
             });
         }
         let bytes_before = Table::ALL.map(|table| old.disk.bytes(table)).to_vec();
-        crate::salvage(&mut fresh, old.me.role, &Damage { bytes_before, ..Damage::default() });
+        crate::salvage(&mut fresh, &old.me, &Damage { bytes_before, ..Damage::default() });
         old.disk = Box::new(fresh);
         self.restart(device, false);
     }
@@ -149,11 +149,15 @@ impl Testbed {
     }
 
     pub fn ask(&mut self, device: usize, request: Request) -> Reply {
+        self.try_to_ask(device, request).unwrap()
+    }
+
+    pub fn try_to_ask(&mut self, device: usize, request: Request) -> Result<Reply, Refusal> {
         self.devices[device].request(request, None);
         loop {
             for action in self.step() {
                 if let Action::Respond { response, .. } = action {
-                    return response.result.unwrap();
+                    return response.result;
                 }
             }
         }
@@ -176,6 +180,15 @@ impl Testbed {
     pub fn read(&mut self, device: usize, record: RecordId) -> Option<RecordView> {
         let Reply::Reading(reading) = self.ask(device, Request::Read(record)) else { panic!("not a reading") };
         reading.view().cloned()
+    }
+
+    /// As `read`, for a device that may be catching up.
+    pub fn shown(&mut self, device: usize, record: RecordId) -> Option<RecordView> {
+        match self.try_to_ask(device, Request::Read(record)) {
+            Ok(Reply::Reading(reading)) => reading.view().cloned(),
+            Err(Refusal::CatchingUp) => None,
+            other => panic!("not a reading: {other:?}"),
+        }
     }
 
     pub fn connect(&mut self, dialler: usize, other: usize) -> Contact {

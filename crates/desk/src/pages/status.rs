@@ -23,12 +23,13 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
         .sort_by_key(|neighbour| (neighbour.role == "handheld", std::cmp::Reverse(neighbour.backlog_bytes)));
     let may_lack_marks = visit.device.marks().await.ok().and_then(Result::err);
     let is_vehicle = matches!(&*status.role, "truck" | "drone");
+    let way_on = if status.rolled_back { "/status/carry-on" } else { "/status/new-session" };
     let used = status.capacity_bytes.saturating_sub(status.room_bytes);
     let body = html! {
         h1 { (say!("section.status")) }
         div #status data-live {
             p.lead { bdi { (status.name) } " · " (term("role", &status.role)) " · " (term("duty", &status.duty)) }
-            @if status.catching_up { (held_up(&say!("device.catching_up"), "/status/new-session")) }
+            @if status.catching_up { (held_up(&say!("device.catching_up"), way_on)) }
             @if status.turned_away_by.is_some() { p.notice.danger { (icon("warning")) (say!("device.turned_away")) } }
             @if status.has_shown_lost { (held_up(&say!("device.has_shown_lost"), "/status/carry-on")) }
             (super::coverage::held_back(status.held_back.as_ref()))

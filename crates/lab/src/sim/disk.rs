@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use floodline_api::DeviceId;
 use floodline_disk::{Damage, Disk, DiskError, Table};
-use floodline_fleet::Role;
+use floodline_fleet::Claims;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
@@ -170,10 +170,10 @@ impl SimDisk {
     }
 
     /// Does what a real device's repair does. Like a fault, it is not reported as a commit.
-    pub fn repair_if_found_damaged(&self, role: Role) {
+    pub fn repair_if_found_damaged(&self, me: &Claims) {
         if self.state.lock().found_damaged {
             let (damaged, mut fresh) = (self.image(), Self::new(u64::MAX, self.values.clone()));
-            for table in floodline_replica::tables_to_salvage(role) {
+            for table in floodline_replica::tables_to_salvage(me.role) {
                 for (key, cell) in damaged.rows(table, &[]).filter(|(_, cell)| matches!(cell, Cell::Value(_))) {
                     fresh.change(table, key, cell.clone());
                 }
@@ -182,7 +182,7 @@ impl SimDisk {
             let lost =
                 |table| damaged.rows(table, &[]).filter(|(_, cell)| matches!(cell, Cell::Damaged)).count() as u64;
             let bytes_before = Table::ALL.map(|table| damaged.bytes[table as usize] + lost(table)).to_vec();
-            floodline_replica::salvage(&mut fresh, role, &Damage { bytes_before, ..Damage::default() });
+            floodline_replica::salvage(&mut fresh, me, &Damage { bytes_before, ..Damage::default() });
             self.restore(std::mem::take(&mut fresh.state.lock().image));
         }
     }

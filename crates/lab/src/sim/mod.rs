@@ -76,7 +76,7 @@ struct Running {
 impl Device for Simulated {
     fn start(&mut self, at: Time, now: Now, seed: [u8; 32]) -> Result<(), Trouble> {
         self.disk.set_time(at);
-        self.disk.repair_if_found_damaged(self.enrolment.certificate.claims.role);
+        self.disk.repair_if_found_damaged(&self.enrolment.certificate.claims);
         let disk = Box::new(self.disk.clone());
         let replica = Replica::open(self.enrolment.clone(), disk, self.options.clone(), seed, now)?;
         self.running = Some(Running { replica, switchboard: Switchboard::default(), tickets: BTreeMap::new() });

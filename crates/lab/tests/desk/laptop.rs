@@ -101,10 +101,11 @@ impl Laptop {
     /// Does to the stopped laptop's store what a repair does when damage cannot be mended.
     pub fn salvage(&self) {
         let settings = floodline_store::Settings { cap: 1 << 30, syncing: floodline_store::Syncing::Simulated };
-        let tables = floodline_replica::tables_to_salvage(floodline_fleet::Role::Shelter);
+        let me = Folder::open(self.folder()).unwrap().enrolment().unwrap().certificate.claims;
+        let tables = floodline_replica::tables_to_salvage(me.role);
         // As if nothing were known of what the damage took.
         floodline_store::repair(&self.folder(), settings, &tables, |disk, _| {
-            floodline_replica::salvage(disk, floodline_fleet::Role::Shelter, &Default::default())
+            floodline_replica::salvage(disk, &me, &Default::default())
         })
         .unwrap();
     }

@@ -81,6 +81,10 @@ fn add_lost_origin(set: &mut BTreeMap<String, serde_json::Value>, id: RecordId, 
 
 impl Replica {
     pub(super) fn carry_on(&mut self) -> Result<Reply, Refusal> {
+        if self.rollback.is_some() && self.loss.places.is_empty() {
+            self.end_rollback();
+            return Ok(Reply::Done);
+        }
         if self.loss.places.is_empty() {
             return Err(Refusal::Invalid("nothing that this device has shown has been given up for lost".into()));
         }

@@ -194,6 +194,9 @@ impl Replica {
             return self.take_known(number, known);
         }
         if let Answer::Vouched = answer {
+            if number == NO_REQUEST && self.subscribed {
+                self.end_rollback();
+            }
             let token = self.clients.pending.get_mut(&number).and_then(|pending| pending.token.as_mut());
             return token.filter(|_| self.subscribed).into_iter().for_each(Token::vouch);
         }

@@ -34,8 +34,11 @@ impl Replica {
 
     /// The record to show, given the hub's copy, and whose it is.
     fn choose(&self, id: RecordId, theirs: Option<Record>) -> Option<(Record, Option<String>)> {
+        self.newest_copy(id, theirs).filter(|_| !self.lacks_salvaged_write(id) && !self.may_be_rolled_back(id))
+    }
+
+    fn newest_copy(&self, id: RecordId, theirs: Option<Record>) -> Option<(Record, Option<String>)> {
         match theirs {
-            _ if self.lacks_salvaged_write(id) => None,
             Some(theirs) if !self.keeps(id) => Some((self.with_own_writes(id, Some(theirs))?, self.source())),
             None if self.pocket.grip(id) == Some(Grip::Lent) => self
                 .own_copy(id)
@@ -79,8 +82,12 @@ impl Replica {
         };
 
         self.take_back_if_own(id);
-        let Some((record, copy_of)) = self.choose(id, theirs) else {
-            return match self.is_catching_up_on(id) || self.lacks_salvaged_write(id) {
+        let copy = self.newest_copy(id, theirs);
+        if self.lacks_salvaged_write(id) || (copy.is_some() && self.may_be_rolled_back(id)) {
+            return Err(Refusal::CatchingUp);
+        }
+        let Some((record, copy_of)) = copy else {
+            return match self.is_catching_up_on(id) {
                 true => Err(Refusal::CatchingUp),
                 false => {
                     Ok(Reading::UnavailableHere { own_edits: self.own_edits(id), own_writes: self.own_writes(id) })
@@ -228,7 +235,13 @@ impl Replica {
         let page: BTreeMap<_, _> =
             own.map(|id| (id, None)).chain(theirs.into_iter().map(|(id, copy)| (id, Some(copy)))).collect();
         let is_of_another_kind = |id| self.own_copy(id).and_then(|it| it.origin).is_some_and(|it| it.kind != list.kind);
-        if page.keys().any(|&id| self.lacks_salvaged_write(id) && !is_of_another_kind(id)) {
+        let is_withheld = |id, theirs: &Option<Record>| {
+            self.lacks_salvaged_write(id)
+                || (self.may_be_rolled_back(id) && self.newest_copy(id, theirs.clone()).is_some())
+        };
+        if page.iter().any(|(&id, theirs)| is_withheld(id, theirs) && !is_of_another_kind(id))
+            || (scope == Scope::AllArrived && self.is_rolled_back())
+        {
             // A list has no way to say that it has left a record out.
             return Err(Refusal::CatchingUp);
         }

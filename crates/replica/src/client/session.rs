@@ -223,6 +223,9 @@ impl Replica {
 
     /// What even a drained contact did not bring may be gone for good. Tokens still guard the clients that saw it.
     pub(crate) fn settle_past(&mut self, id: LinkId) {
+        if self.has_caught_up_with(id) {
+            self.note_caught_up_after_repair(id);
+        }
         if self.strays.spans().next().is_none() && self.has_caught_up_with(id) {
             // The peer has made good what it could of any marks of "do not disclose" that were lost.
             for doubt in [Doubt::Repaired, Doubt::PartOfADrive] {

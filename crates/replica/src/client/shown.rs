@@ -92,7 +92,7 @@ impl Shown {
         disk.get(Table::State, VOID).is_some()
     }
 
-    pub(super) fn end_void(disk: &mut dyn Disk) {
+    pub fn end_void(disk: &mut dyn Disk) {
         if Self::is_void(disk) {
             disk.delete(Table::State, VOID);
         }

@@ -42,7 +42,7 @@ impl Replica {
         Ok(Stranded { writes: page.map(|handed| self.describe(handed.write)).collect(), next })
     }
 
-    fn stand_in_for(&self, original: UpdateId) -> Option<UpdateId> {
+    pub(crate) fn stand_in_for(&self, original: UpdateId) -> Option<UpdateId> {
         let own = Retries::earlier(&*self.disk, &retry_key(original)).map(|written| written.update);
         own.or_else(|| self.stand_ins.get(original))
     }

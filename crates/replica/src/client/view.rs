@@ -227,6 +227,7 @@ impl Replica {
 
     pub(super) fn coverage(&self, scope: Scope, source: Option<String>) -> Coverage {
         let held_back = self.clients.held_back_at_hub.clone().or_else(|| self.held_back());
+        let scope = if scope == Scope::AllArrived && self.is_rolled_back() { Scope::Recent } else { scope };
         Coverage { scope, copy_of: source.filter(|_| scope != Scope::OwnRecords), held_back, news: self.camp_news() }
     }
 }

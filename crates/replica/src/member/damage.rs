@@ -153,8 +153,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "an older version is shown")]
-    fn known_bug_a_keeper_shows_no_older_version_from_what_is_left_of_its_log() {
+    fn a_keeper_shows_no_older_version_from_what_is_left_of_its_log() {
         let mut bed = Testbed::new(&[Handheld, Shelter]);
         bed.gather();
         bed.wait(Millis::minutes(1));
@@ -166,7 +165,7 @@ mod tests {
         let edit = bed.devices[PHONE].disk.keys(Table::Loose, &[]).pop().unwrap();
         bed.repair(PHONE, |table, key| table == Table::State || (table == Table::Loose && key == edit));
         bed.wait(Millis::minutes(1));
-        assert!(bed.read(PHONE, ana).is_none_or(|view| view.version.updates == 2), "an older version is shown");
+        assert!(bed.shown(PHONE, ana).is_none_or(|view| view.version.updates == 2), "an older version is shown");
     }
 
     #[test]

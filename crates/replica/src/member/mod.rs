@@ -249,6 +249,9 @@ impl Replica {
             ToMember::Refresh(refresh) => {
                 self.take_refresh(refresh)?;
                 self.note_served();
+                if self.subscribed {
+                    self.note_refreshed_after_repair();
+                }
             }
             ToMember::Unserved(lack) => self.note_unserved(lack),
             ToMember::Forsaken(places) => self.loss.places = places,

@@ -169,6 +169,17 @@ impl Outbox {
         disk.load(Table::State, PEN).map(|pen: Pen| pen.last)
     }
 
+    /// The writes that have no row, though the pen or the next write names them. They have settled, or are lost.
+    pub fn named_and_absent(disk: &dyn Disk) -> Vec<UpdateId> {
+        let (mut named, mut present) = (Vec::from_iter(Self::last_written(disk).flatten()), BTreeSet::new());
+        disk.each(Table::Outbox, &[], |_, handed: Handed| {
+            present.insert(handed.write.update.id);
+            named.extend(handed.after);
+        });
+        named.retain(|id| !present.contains(id));
+        named
+    }
+
     /// Whether it has a row for each of its latest writes that are not `included`.
     pub fn has_all_beyond(disk: &dyn Disk, included: &Heads) -> bool {
         let mut earlier = BTreeMap::new();
@@ -282,14 +293,17 @@ impl Outbox {
     /// may never come, and does not count. Nor does one that is stranded.
     /// `has_handed_in` is false if no hub can have been asked.
     pub fn awaits_salvaged(&self, record: RecordId, included: &Heads, has_handed_in: bool) -> bool {
-        let writes = self.salvaged.keys().filter_map(|&id| Some((id, self.get(id)?)));
-        writes.filter(|&(id, own)| own.record == record && !self.is_restored(id)).any(|(id, own)| {
+        self.salvaged_to(record).filter_map(|id| Some((id, self.get(id)?))).any(|(id, own)| {
             let is_unasked =
                 !has_handed_in || self.unsent.contains_key(&own.number) || self.unanswered.contains_key(&id);
-            own.number >= self.left.from
-                && (is_unasked || !self.unplaced.contains(&own.number))
-                && !self.stranded(included).contains(&own.number)
+            (is_unasked || !self.unplaced.contains(&own.number)) && !self.stranded(included).contains(&own.number)
         })
+    }
+
+    /// The salvaged writes to this record that are not shown, but for those that a person has given up on.
+    pub fn salvaged_to(&self, record: RecordId) -> impl Iterator<Item = UpdateId> {
+        let is_to_it = move |own: &Own| own.record == record && own.number >= self.left.from;
+        self.salvaged.keys().copied().filter(move |&id| self.get(id).is_some_and(is_to_it) && !self.is_restored(id))
     }
 
     pub fn has_salvaged(&self) -> bool {

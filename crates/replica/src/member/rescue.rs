@@ -111,6 +111,9 @@ impl Replica {
             self.subscribed_at = self.sights.moment();
             self.take_horizon(horizon);
             self.take_refresh(refresh)?;
+            if self.subscribed {
+                self.end_rollback();
+            }
             self.subscribe_afresh();
         } else {
             self.exchanges.entry(from).and_modify(|exchange| exchange.pleaded_at = None);

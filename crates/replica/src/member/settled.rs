@@ -7,7 +7,8 @@ use floodline_disk::{Disk, Table};
 use floodline_record::{UpdateId, Writer};
 
 use crate::holdings::Ranges;
-use crate::rows::{Rows, encode};
+use crate::rows::{Rows, decode, encode};
+use crate::vector::Heads;
 
 pub(crate) struct Settled;
 
@@ -22,6 +23,15 @@ impl Settled {
 
     pub fn has(disk: &dyn Disk, id: UpdateId) -> bool {
         Self::of(disk, id.writer).has(id.seq)
+    }
+
+    /// The last of each writer's.
+    pub fn lasts(disk: &dyn Disk) -> Heads {
+        let mut lasts = Heads::default();
+        disk.each(Table::Retries, b"s", |writer, settled: Ranges| {
+            decode(writer).zip(settled.last()).into_iter().for_each(|(writer, seq)| lasts.raise(writer, seq));
+        });
+        lasts
     }
 
     /// Its writer's writes from `first` up to this one.

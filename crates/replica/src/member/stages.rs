@@ -57,6 +57,7 @@ impl Replica {
     pub(crate) fn note_view_moved(&mut self) {
         let included = if self.has_pocket() { &self.pocket.cut.heads } else { self.log.heads() };
         self.outbox.note_included(included);
+        self.review_rollback();
         self.recover();
         self.clear_outbox_soon();
     }

@@ -78,7 +78,7 @@ impl Device {
             });
         }
         let bytes_before = Table::ALL.map(|table| self.disk.bytes(table)).to_vec();
-        salvage(&mut fresh, self.replica.me.role, &Damage { bytes_before, ..Damage::default() });
+        salvage(&mut fresh, &self.replica.me, &Damage { bytes_before, ..Damage::default() });
         fresh.commit().unwrap();
         Self::on(self.enrolment, fresh, 2)
     }
@@ -261,9 +261,9 @@ fn no_role_shows_an_older_version_after_damage_to_its_log_and_journal() {
     }
 }
 
-#[test]
-fn a_stranded_write_does_not_hide_its_record_on_a_full_drive() {
-    let (mut device, _) = Device::new(Role::Shelter);
+/// A lone device on which damage has stranded the edit of a record.
+fn with_a_stranded_edit(role: Role) -> (Device, RecordId) {
+    let (mut device, _) = Device::new(role);
     let record = device.write(sighting("Ana Ruiz")).record;
     device.write(sighting("Lost Forever"));
     let set = [("place".into(), "North school".into())].into();
@@ -272,10 +272,30 @@ fn a_stranded_write_does_not_hide_its_record_on_a_full_drive() {
     let mut device = device.repaired(|table, row| table == Table::Parity || has(row, "Lost Forever"));
     (0..30).for_each(|_| device.wait(1));
     assert_eq!(device.status().stranded, 1);
-    let mut full = device.read_only();
-    full.reclaim_all().unwrap();
-    let reply = respond(&mut full, Request::Read(record), None).result;
-    assert!(matches!(reply, Ok(Reply::Reading(Reading::Whole(_)))), "{reply:?}");
+    (device, record)
+}
+
+#[test]
+fn a_lone_device_does_not_show_a_record_without_its_stranded_edit() {
+    for role in [Role::Handheld, Role::Shelter] {
+        let (mut device, record) = with_a_stranded_edit(role);
+        assert_eq!(device.ask(Request::Read(record)), Err(Refusal::CatchingUp), "{role:?}");
+    }
+}
+
+#[test]
+fn a_stranded_write_does_not_hide_its_record_on_a_full_drive() {
+    for is_written_again in [true, false] {
+        let (mut device, record) = with_a_stranded_edit(Role::Shelter);
+        let Ok(Reply::Stranded(mut stranded)) = device.ask(Request::Stranded { from: 0 }) else { panic!("no list") };
+        let again = stranded.writes.remove(0).into_request(&BTreeMap::new());
+        device.ask(if is_written_again { again } else { Request::CarryOn }).unwrap();
+        let mut full = device.read_only();
+        full.reclaim_all().unwrap();
+        let reply = respond(&mut full, Request::Read(record), None).result;
+        let Ok(Reply::Reading(Reading::Whole(view))) = reply else { panic!("{reply:?}") };
+        assert_eq!(view.value("place").is_some(), is_written_again);
+    }
 }
 
 #[test]

@@ -1,0 +1,318 @@
+//! Not showing older versions from a view that a repair has had to build again.
+//!
+//! The new view has only what the damage spared, so any record in it may be older than the device has shown it. A
+//! client's token says so too, but a new session has none. The repair therefore notes what the device may have shown,
+//! and records read as "catching up" until the view has that again. If the damage took the rows that would tell, any
+//! neighbour's log has to do. So does a shelter's or a vehicle's in any case, since the rest may be gone for good.
+
+use std::collections::BTreeSet;
+
+use floodline_disk::{Damage, Disk, Table};
+use floodline_fleet::{Claims, Role};
+use floodline_record::{DeviceId, Record, RecordId, UpdateId};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::board::Notice;
+use crate::client::{NO_REQUEST, Seen, Shown, Sights};
+use crate::index::MAX_ABOUT_DEPTH;
+use crate::link::LOCAL;
+use crate::link::message::{Query, ToHub};
+use crate::log::{Entry, Handed, Sealed};
+use crate::member::{Outbox, Pocket, Settled};
+use crate::rows::{Rows, decode};
+use crate::{LinkId, Replica};
+
+/// In `Table::Retries`, which outlives the next repair too.
+const KEY: &[u8] = b"view rolled back";
+
+/// A device has one from such a repair until it has caught up with a neighbour, or a person tells it to carry on.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Rollback {
+    /// What the view must have again, besides the writes in the outbox. Nothing if that is not known.
+    past: Option<Seen>,
+    has_met_neighbour: bool,
+}
+
+impl Rollback {
+    pub fn open(disk: &dyn Disk) -> Option<Self> {
+        disk.load(Table::Retries, KEY)
+    }
+
+    /// The disk must still have all its intact rows.
+    pub(super) fn note(disk: &mut dyn Disk, me: &Claims, damage: &Damage, damaged: &BTreeSet<Table>) {
+        let past = match has_trace_of_others(disk, me.device) {
+            true => past_shown(disk, me, damage, damaged),
+            // It has shown only its own writes, and its outbox has all of those that are left.
+            false => Some(Seen::default()),
+        };
+        let earlier = Self::open(disk).map_or(Some(Seen::default()), |earlier| earlier.past);
+        let past = past.zip(earlier).map(|(mut past, earlier)| {
+            past.merge(&earlier);
+            past
+        });
+        disk.save(Table::Retries, KEY, &Self { past, has_met_neighbour: false });
+    }
+}
+
+fn any_row<T: DeserializeOwned>(disk: &dyn Disk, table: Table, test: impl Fn(T) -> bool) -> bool {
+    let mut is_found = false;
+    disk.scan(table, &[], &mut |_, row| {
+        is_found = decode(row).is_some_and(&test);
+        !is_found
+    });
+    is_found
+}
+
+/// Whether any intact row shows that the device has ever had news of another.
+fn has_trace_of_others(disk: &dyn Disk, me: DeviceId) -> bool {
+    let is_anothers = |id: UpdateId| id.writer.device != me;
+    let has_anothers = |seen: &Seen| {
+        seen.updates.lasts().any(is_anothers) || seen.base.iter().any(|(stream, _)| stream.0.device != me)
+    };
+    let pocket = Pocket::open(disk, me);
+    let has_anothers_edit = |copy: Record| copy.last_edits().is_none_or(|edits| edits.iter().copied().any(is_anothers));
+    has_anothers(&Seen::everything_in(&pocket.cut.vector))
+        || has_anothers(&Sights::open(disk, None).seen)
+        || Settled::lasts(disk).lasts().next().is_some()
+        || any_row(disk, Table::Notices, |notice: Notice| notice.pin.1 != me)
+        || any_row(disk, Table::Slices, |slice: Sealed| slice.span.stream.0.device != me)
+        || any_row(disk, Table::Loose, |it: Entry| it.place.stream.0.device != me || is_anothers(it.write.update.id))
+        || any_row(disk, Table::Outbox, |Handed { needs, seen, .. }| {
+            has_anothers(&seen) || has_anothers(&Seen::everything_in(&needs))
+        })
+        || pocket
+            .with_loans()
+            .filter_map(|id| Some((id, pocket.get(disk, id)?)))
+            .any(|(id, copy)| (is_anothers(id) && copy.has_create()) || has_anothers_edit(copy))
+}
+
+/// At least all that the device has shown, if the intact rows can tell.
+fn past_shown(disk: &dyn Disk, me: &Claims, damage: &Damage, damaged: &BTreeSet<Table>) -> Option<Seen> {
+    let (cut, is_spared) = (Pocket::open(disk, me.device).cut, |table| !damaged.contains(&table));
+    let outbox = Outbox::open(disk, &cut.heads);
+    let mut past = Seen::default();
+    if is_spared(Table::State) {
+        past = Sights::open(disk, None).seen;
+        outbox.pasts().for_each(|more| past.merge(more));
+        past.updates.merge(&cut.heads.beyond(&outbox.pen.written));
+    } else if me.role == Role::Shelter {
+        (is_spared(Table::Slices) && is_spared(Table::Loose)).then_some(())?;
+        disk.each(Table::Slices, &[], |_, Sealed { span, .. }| past.base.raise(span.stream, span.last));
+        disk.each(Table::Loose, &[], |_, Entry { place, .. }| past.base.raise(place.stream, place.n));
+    } else {
+        // Each page of the journal has the whole frontier.
+        let has_frontier =
+            disk.bytes(Table::PocketJournal) > 0 || (Pocket::has_cut(disk) && !damage.may_leave_old_rows);
+        (is_spared(Table::PocketJournal) && has_frontier).then_some(())?;
+        past.base = cut.frontier;
+    }
+    if !is_spared(Table::Outbox) && !is_spared(Table::State) {
+        // Nothing may name its last writes.
+        return None;
+    }
+    // Its own writes that have left the outbox, or have been lost from it.
+    past.updates.merge(&Settled::lasts(disk));
+    Outbox::named_and_absent(disk).into_iter().for_each(|id| past.updates.add(id));
+    Some(past)
+}
+
+impl Replica {
+    /// Whether the view may lack an update that the device showed before a repair.
+    pub(crate) fn is_rolled_back(&self) -> bool {
+        self.rollback.as_ref().is_some_and(|rollback| !rollback.past.as_ref().is_some_and(|past| self.view_has(past)))
+    }
+
+    /// A pocket cannot name other devices' updates, but one that is as new as the log has all of the log's.
+    fn view_has(&self, past: &Seen) -> bool {
+        let view = self.view_vector();
+        past.is_within(self.view_heads(), |base| view.covers(base))
+            || (self.has_all(past) && view.covers(self.log.vector()))
+    }
+
+    /// Whether a copy of this record, or of one that it is about, may be older than the device showed it before a repair.
+    pub(crate) fn may_be_rolled_back(&self, id: RecordId) -> bool {
+        // A repair starts a new pen.
+        let is_new = |id| self.outbox.pen.written.has(id);
+        if self.rollback.is_none() || is_new(id) {
+            return false;
+        }
+        let lacks_own_write = |id| self.outbox.salvaged_to(id).any(|write| self.stand_in_for(write).is_none());
+        let records = std::iter::successors(Some(id), |&id| self.own_copy(id)?.subject());
+        self.is_rolled_back() || records.take(MAX_ABOUT_DEPTH + 1).any(lacks_own_write)
+    }
+
+    /// The pocket has taken a refresh from its hub.
+    pub(crate) fn note_refreshed_after_repair(&mut self) {
+        let Some(Rollback { past, .. }) = &self.rollback else { return };
+        let Some(hub) = self.upstream.filter(|&hub| hub != LOCAL) else { return };
+        match past.clone().filter(|_| self.is_handheld(hub) && self.is_rolled_back()) {
+            Some(past) => self.tell_hub(ToHub::Query(NO_REQUEST, Query::Vouch(past))),
+            None => self.end_rollback(),
+        }
+    }
+
+    /// The log has all that this peer's has.
+    pub(crate) fn note_caught_up_after_repair(&mut self, peer: LinkId) {
+        if !self.is_handheld(peer) {
+            Shown::end_void(&mut *self.disk);
+        }
+        let Some(Rollback { past, .. }) = &self.rollback else { return };
+        // Slices that were behind a gap may still be on their way back into the log.
+        let within_reach = || Seen::everything_in(&self.strays.reach_from(self.log.vector()));
+        let past = past.clone().filter(|_| self.is_handheld(peer)).unwrap_or_else(within_reach);
+        self.set_rollback(Rollback { past: Some(past), has_met_neighbour: true });
+        self.review_rollback();
+    }
+
+    fn is_handheld(&self, link: LinkId) -> bool {
+        self.peer(link).is_none_or(|peer| peer.role == Role::Handheld)
+    }
+
+    /// The view has moved on, and may have all that was shown.
+    pub(crate) fn review_rollback(&mut self) {
+        match &self.rollback {
+            Some(_) if self.is_rolled_back() => {}
+            Some(Rollback { has_met_neighbour: true, .. }) => self.end_rollback(),
+            Some(_) => self.set_rollback(Rollback { past: Some(Seen::default()), has_met_neighbour: false }),
+            None => {}
+        }
+    }
+
+    fn set_rollback(&mut self, rollback: Rollback) {
+        if self.rollback.as_ref() != Some(&rollback) {
+            self.disk.save(Table::Retries, KEY, &rollback);
+            self.rollback = Some(rollback);
+        }
+    }
+
+    pub(crate) fn end_rollback(&mut self) {
+        if self.rollback.take().is_some() {
+            self.disk.delete(Table::Retries, KEY);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_api::{Kind, List, Refusal, Request};
+    use floodline_fleet::Role::{Handheld, Shelter, Truck};
+    use serde_json::json;
+
+    use super::*;
+    use crate::Millis;
+    use crate::testbed::Testbed;
+
+    const DAMAGED: usize = 0;
+    const DESK: usize = 1;
+    const STRANGER: usize = 2;
+
+    /// The versions of a record that new sessions are shown in the next half minute.
+    fn versions(bed: &mut Testbed, record: RecordId) -> BTreeSet<u32> {
+        (0..3000).filter_map(|_| bed.shown(DAMAGED, record)).map(|view| view.version.updates).collect()
+    }
+
+    fn last_row(bed: &Testbed, table: Table) -> Vec<u8> {
+        bed.devices[DAMAGED].disk.keys(table, &[]).pop().unwrap()
+    }
+
+    /// A device that has shown a record's create and its edit, which are in two slices of its log, and is now alone.
+    fn after_showing_an_edit(role: Role) -> (Testbed, RecordId) {
+        let mut bed = Testbed::new(&[role, Shelter, Handheld]);
+        // A vehicle shows only its crew's records.
+        let writer = if role.is_vehicle() { DAMAGED } else { DESK };
+        let ana = bed.create(writer, json!({ "name": "Ana Ruiz", "status": "missing" }));
+        bed.meet(DAMAGED, DESK);
+        bed.edit(DESK, ana, json!({ "set": { "status": "alive" } }));
+        bed.meet(DAMAGED, DESK);
+        assert_eq!(bed.read(DAMAGED, ana).unwrap().version.updates, 2);
+        (bed, ana)
+    }
+
+    fn lose_last_slice_and(bed: &mut Testbed, tables: &[Table]) {
+        let edit = last_row(bed, Table::Slices);
+        bed.repair(DAMAGED, |table, key| tables.contains(&table) || (table == Table::Slices && key == edit));
+    }
+
+    #[test]
+    fn no_role_shows_what_is_left_of_a_record_until_a_neighbour_has_brought_the_rest() {
+        for role in [Handheld, Shelter, Truck] {
+            for tables in [&[Table::State][..], &[Table::PocketJournal], &[Table::State, Table::PocketJournal]] {
+                let (mut bed, ana) = after_showing_an_edit(role);
+                lose_last_slice_and(&mut bed, tables);
+                assert_eq!(versions(&mut bed, ana), [].into(), "{role:?} without {tables:?}");
+                let list = Request::List(List { kind: Kind::Sighting, after: None, limit: 10 });
+                assert_eq!(bed.try_to_ask(DAMAGED, list), Err(Refusal::CatchingUp));
+                let new = bed.create(DAMAGED, json!({ "name": "Bo Chen" }));
+                assert!(bed.read(DAMAGED, new).is_some());
+
+                // Neither a restart nor a second repair makes it forget.
+                bed.restart(DAMAGED, false);
+                assert_eq!(versions(&mut bed, ana), [].into(), "{role:?} without {tables:?}");
+                bed.repair(DAMAGED, |table, _| table == Table::PocketJournal);
+                assert_eq!(versions(&mut bed, ana), [].into(), "{role:?} without {tables:?}");
+
+                bed.meet(DAMAGED, DESK);
+                assert_eq!(versions(&mut bed, ana), [2].into(), "{role:?} without {tables:?}");
+                assert!(bed.devices[DAMAGED].rollback.is_none());
+            }
+        }
+    }
+
+    #[test]
+    fn a_device_whose_log_has_all_that_it_showed_needs_no_neighbour() {
+        for (role, lost) in [(Handheld, Table::PocketJournal), (Shelter, Table::State), (Truck, Table::State)] {
+            let (mut bed, ana) = after_showing_an_edit(role);
+            bed.repair(DAMAGED, |table, _| table == lost);
+            assert_eq!(versions(&mut bed, ana), [2].into(), "{role:?}");
+        }
+    }
+
+    #[test]
+    fn a_handheld_that_lacks_what_was_shown_does_not_end_the_wait() {
+        let (mut bed, ana) = after_showing_an_edit(Handheld);
+        lose_last_slice_and(&mut bed, &[Table::PocketJournal]);
+        bed.wait(Millis::minutes(1));
+        bed.meet(DAMAGED, STRANGER);
+        assert_eq!(versions(&mut bed, ana), [].into());
+    }
+
+    #[test]
+    fn a_person_can_have_a_lone_device_carry_on() {
+        let (mut bed, ana) = after_showing_an_edit(Shelter);
+        lose_last_slice_and(&mut bed, &[]);
+        assert_eq!(versions(&mut bed, ana), [].into());
+        bed.ask(DAMAGED, Request::CarryOn);
+        bed.restart(DAMAGED, false);
+        assert_eq!(versions(&mut bed, ana), [1].into());
+    }
+
+    /// The hand-out follows the lost sighting, so it looks stranded until the hub has brought that back.
+    #[test]
+    fn a_phone_beside_its_hub_shows_no_older_count_while_it_gets_a_lost_write_back() {
+        let mut bed = Testbed::new(&[Handheld, Shelter]);
+        bed.gather();
+        bed.wait(Millis::minutes(1));
+        let rice = bed.create(DAMAGED, json!({ "quantity": 100 }));
+        bed.create(DAMAGED, json!({ "name": "Ana Ruiz" }));
+        bed.edit(DAMAGED, rice, json!({ "add": { "quantity": -30 } }));
+        bed.wait(Millis::seconds(5));
+        bed.scatter();
+        let second_row = |table| (table, bed.devices[DAMAGED].disk.keys(table, &[]).swap_remove(1));
+        let lost = [Table::Outbox, Table::Loose].map(second_row);
+        bed.repair(DAMAGED, |table, key| lost.contains(&(table, key.to_vec())));
+        assert_eq!(versions(&mut bed, rice), [].into());
+        bed.gather();
+        assert_eq!(versions(&mut bed, rice), [2].into());
+    }
+
+    #[test]
+    fn a_repaired_vehicle_that_has_caught_up_shows_its_edit_of_a_record_that_has_yet_to_reach_it() {
+        let (mut bed, _) = after_showing_an_edit(Truck);
+        bed.repair(DAMAGED, |table, _| table == Table::State);
+        bed.meet(DAMAGED, DESK);
+        let far = bed.create(STRANGER, json!({ "name": "Bo Chen" }));
+        bed.edit(DAMAGED, far, json!({ "set": { "place": "Mill" } }));
+        assert_eq!(versions(&mut bed, far), [1].into());
+    }
+}
