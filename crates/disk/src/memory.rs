@@ -1,4 +1,4 @@
-//! A disk in memory, for tests, and for reading a store that has no room for its repair.
+//! A disk in memory, for tests.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};

@@ -6,9 +6,9 @@ use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::{Duration, Instant};
 
 use floodline_api::{Request, Session};
-use floodline_disk::{Disk, DiskError, MemoryDisk, Table};
+use floodline_disk::{Disk, DiskError, Table};
 use floodline_replica::{Action, Options, Replica, Ticket};
-use floodline_store::{OpenError, Store};
+use floodline_store::{IntactRows, OpenError, Store};
 use tokio::sync::{broadcast, mpsc};
 
 use crate::handle::{AfterSync, Answer, Errand};
@@ -43,7 +43,7 @@ pub struct Device {
 
 /// What a device reads from while its store has no room for its repair.
 pub struct Unrepaired {
-    rows: MemoryDisk,
+    rows: IntactRows,
     /// It says what room is needed.
     refusal: DiskError,
 }
@@ -51,11 +51,7 @@ pub struct Unrepaired {
 impl Unrepaired {
     pub fn read(folder: &StoreFolder, shortage: OpenError) -> Result<Self, OpenError> {
         tracing::error!("{shortage}");
-        match folder.repair_in_memory() {
-            Ok(rows) => Ok(Self { rows, refusal: failure_of(shortage) }),
-            Err(OpenError::Disk(DiskError::Full)) => Err(shortage),
-            Err(error) => Err(error),
-        }
+        Ok(Self { rows: folder.repair_in_memory()?, refusal: failure_of(shortage) })
     }
 }
 
@@ -152,9 +148,10 @@ impl Device {
             }
             let is_persistent = Streak::note(&mut streak, &failure, Instant::now());
             let began = Instant::now();
+            self.unrepaired.take_if(|store| store.rows.reads_files());
             let reopened = self.check_present(had_store).and_then(|()| self.folder.reopen(&failure, is_persistent));
-            last_try = began.elapsed();
             opened = self.note_reopening(reopened).map_err(failure_of);
+            last_try = began.elapsed();
         }
     }
 

@@ -2,10 +2,10 @@
 
 use std::path::PathBuf;
 
-use floodline_disk::{Damage, Disk, DiskError, MemoryDisk, Table};
+use floodline_disk::{Damage, Disk, DiskError, Table};
 use floodline_fleet::Enrolment;
 use floodline_replica::{Now, Options, Replica};
-use floodline_store::{OpenError, Rescued, Settings, Store, Unreadable};
+use floodline_store::{IntactRows, OpenError, Rescued, Settings, Store, Unreadable};
 
 use crate::DeskRows;
 
@@ -40,22 +40,20 @@ impl StoreFolder {
     }
 
     /// Repairs the store in memory, and changes nothing in the folder. The result is only for reading.
-    pub fn repair_in_memory(&self) -> Result<MemoryDisk, OpenError> {
-        let (mut disk, tables) = (MemoryDisk::new(self.settings.cap), self.tables());
-        // A shelter's index is then built in memory too.
-        let most_bytes = memory_to_spare() / 2;
-        let damage = floodline_store::read_intact_rows(
-            &self.path,
-            self.settings,
-            &tables,
-            &self.owner(),
-            &mut disk,
-            most_bytes,
-        )?;
+    pub fn repair_in_memory(&self) -> Result<IntactRows, OpenError> {
+        self.repair_within(memory_to_spare())
+    }
+
+    /// Most of the `memory` is for a shelter's index. If that does not fit, it has only the earlier part of the log, and
+    /// the replica knows that it is behind.
+    fn repair_within(&self, memory: u64) -> Result<IntactRows, OpenError> {
+        let (mut disk, damage) =
+            floodline_store::read_intact_rows(&self.path, self.settings, &self.tables(), &self.owner(), memory / 4)?;
         self.rebuild(&mut disk, &damage);
         let options = Options { is_read_only: true, ..Options::default() };
         let now = Now { wall: crate::wall_clock(), ..Now::default() };
-        Replica::open(self.enrolment.clone(), Box::new(disk.clone()), options, crate::random(), now)?.reclaim_all()?;
+        let mut replica = Replica::open(self.enrolment.clone(), Box::new(disk.clone()), options, crate::random(), now)?;
+        replica.reclaim_while(|| disk.memory_bytes() < memory)?;
         Ok(disk)
     }
 
@@ -133,8 +131,9 @@ mod tests {
     use std::fs;
     use std::path::Path;
 
-    use floodline_api::{Create, Kind, Request};
+    use floodline_api::{Create, Kind, Reading, Reply, Request};
     use floodline_fleet::{Applicant, Authority, Role};
+    use floodline_replica::{Action, Millis};
     use floodline_store::Syncing;
 
     use super::*;
@@ -144,7 +143,12 @@ mod tests {
     const BLOCK_BYTES: usize = 4096;
 
     fn phone(folder: &Path) -> StoreFolder {
-        let applicant = Applicant { name: "phone".into(), role: Role::Handheld, camp: None, seed: [1; 32] };
+        device(folder, Role::Handheld)
+    }
+
+    fn device(folder: &Path, role: Role) -> StoreFolder {
+        let camp = (role == Role::Shelter).then(|| "north".into());
+        let applicant = Applicant { name: role.name().into(), role, camp, seed: [1; 32] };
         let enrolment = Authority::found("valley", Default::default(), [2; 32]).enrol([applicant]).remove(0);
         StoreFolder { path: folder.to_owned(), settings: SETTINGS, enrolment }
     }
@@ -200,6 +204,49 @@ mod tests {
         bytes.last_chunk_mut::<2>().unwrap().iter_mut().for_each(|byte| *byte ^= 0xff);
         fs::write(&path, bytes).unwrap();
         assert!(phone(folder.path()).verify().is_err() && all_rows(folder.path()) == written);
+    }
+
+    #[test]
+    fn a_shelter_that_awaits_its_repair_shows_more_text_than_it_has_memory_for() {
+        const MEMORY: u64 = 300_000;
+        let folder = tempfile::tempdir().unwrap();
+        let shelter = device(folder.path(), Role::Shelter);
+        let open = |disk: Box<dyn Disk>, is_read_only| {
+            let options = Options { is_read_only, ..Options::default() };
+            Replica::open(shelter.enrolment.clone(), disk, options, crate::random(), Now::default()).unwrap()
+        };
+        let (mut replica, mut now) = (open(Box::new(shelter.open().unwrap()), false), Now::default());
+        let mut ask = |replica: &mut Replica, request| {
+            replica.request(request, None);
+            loop {
+                now.steady = now.steady + Millis::minutes(1);
+                replica.tick(now);
+                let mut actions = replica.poll().unwrap().into_iter();
+                if let Some(Action::Respond { response, .. }) = actions.find(|it| matches!(it, Action::Respond { .. }))
+                {
+                    return response.result.unwrap();
+                }
+            }
+        };
+        let mut records = Vec::new();
+        for _ in 0..40 {
+            let text: String =
+                (0..500).flat_map(|_| crate::random::<32>()).map(|byte| char::from(b'0' + byte % 40)).collect();
+            let create =
+                Create { kind: Kind::Sighting, about: None, fields: [("text".into(), text.into())].into(), key: None };
+            let Reply::Written(written) = ask(&mut replica, Request::Create(create)) else { panic!("not a write") };
+            records.push(written.record);
+        }
+        drop(replica);
+        // This seals the entries, as a shelter with so much more than its memory would have done long ago.
+        shelter.salvage().unwrap();
+
+        let rows = shelter.repair_within(MEMORY).unwrap();
+        assert!(rows.capacity() - rows.room() > 2 * MEMORY && rows.memory_bytes() < MEMORY, "{}", rows.memory_bytes());
+        let mut replica = open(Box::new(rows), true);
+        for record in records {
+            assert!(matches!(ask(&mut replica, Request::Read(record)), Reply::Reading(Reading::Whole(_))));
+        }
     }
 
     fn all_rows(folder: &Path) -> BTreeMap<(Table, Vec<u8>), Vec<u8>> {

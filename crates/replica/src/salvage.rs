@@ -287,10 +287,11 @@ impl Replica {
         }
     }
 
-    /// Takes back at once all the strays that fit in. It is for a read-only replica, which runs no timers to do so.
-    pub fn reclaim_all(&mut self) -> Result<(), DiskError> {
+    /// Takes back at once the strays that fit in, for as long as the disk `has_memory`. It is for a read-only replica,
+    /// which runs no timers to do so.
+    pub fn reclaim_while(&mut self, has_memory: impl Fn() -> bool) -> Result<(), DiskError> {
         let mut before = None;
-        while before != Some(self.strays.count()) {
+        while before != Some(self.strays.count()) && has_memory() {
             before = Some(self.strays.count());
             self.reclaim_strays();
             self.index.fold_all(&mut *self.disk, &self.log, self.now);

@@ -53,7 +53,7 @@ use floodline_disk::DiskError;
 pub use folder::{Lock, erase, exists, has_space, lock};
 pub use mend::{Unreadable, mend};
 pub use plan::MIN_CAP;
-pub use repair::{Rescued, read_intact_rows, recover, repair};
+pub use repair::{IntactRows, Rescued, read_intact_rows, recover, repair};
 pub use store::Store;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -60,10 +60,42 @@ pub fn unflip(page: &mut [u8], offset: u64) {
     }
 }
 
+/// Tells from a sound page's sum which page of its file it is, wherever it now lies.
+///
+/// The sum is linear in the offset, so each bit of the difference from the sum at offset zero stands for fixed bits of
+/// the page's number. Every sum gives some number, and a damaged page's is almost always far beyond the file's end.
+pub struct PageNumbers([u32; 32]);
+
+impl PageNumbers {
+    pub fn for_size(page_size: u64) -> Self {
+        let step_back = |sum: u32| if sum >> 31 == 1 { (sum ^ POLYNOMIAL) << 1 | 1 } else { sum << 1 };
+        // The bits that are summed from the number's lowest on.
+        let steps = 8 * (size_of::<u64>() + page_size as usize - PAGE_SUM_BYTES) - page_size.ilog2() as usize;
+        Self(std::array::from_fn(|bit| (0..steps).fold(1 << bit, |sum, _| step_back(sum))))
+    }
+
+    pub fn of(&self, page: &[u8]) -> u32 {
+        let stored = page.last_chunk().copied().unwrap_or_default();
+        let difference = u32::from_le_bytes(stored) ^ u32::from_le_bytes(page_sum(page, 0));
+        (0..32).filter(|bit| difference >> bit & 1 == 1).fold(0, |number, bit| number ^ self.0[bit])
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::plan::PAGE_SIZES;
+
+    #[test]
+    fn a_page_tells_its_own_number() {
+        for size in PAGE_SIZES {
+            let (numbers, page) =
+                (PageNumbers::for_size(size), Vec::from_iter((0..size).map(|at| (at * at / 7) as u8)));
+            for number in [0, 1, 77, 1 << 20, u32::MAX] {
+                assert_eq!(numbers.of(&summed(&page, u64::from(number) * size)), number);
+            }
+        }
+    }
 
     #[test]
     fn any_one_bit_is_put_back_and_two_are_not_guessed_at() {

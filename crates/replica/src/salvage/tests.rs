@@ -219,7 +219,7 @@ fn a_repaired_device_does_not_show_a_record_without_a_write_that_it_still_has() 
     let mut device = device.repaired(is_lost);
     // On a full drive nothing is placed, so the write stays out of the view.
     let mut full = device.read_only();
-    full.reclaim_all().unwrap();
+    full.reclaim_while(|| true).unwrap();
     assert_eq!(respond(&mut full, Request::Read(record), None).result, Err(Refusal::CatchingUp));
     let list = Request::List(floodline_api::List { kind: Kind::Sighting, after: None, limit: 10 });
     assert_eq!(respond(&mut full, list, None).result, Err(Refusal::CatchingUp));
@@ -291,7 +291,7 @@ fn a_stranded_write_does_not_hide_its_record_on_a_full_drive() {
         let again = stranded.writes.remove(0).into_request(&BTreeMap::new());
         device.ask(if is_written_again { again } else { Request::CarryOn }).unwrap();
         let mut full = device.read_only();
-        full.reclaim_all().unwrap();
+        full.reclaim_while(|| true).unwrap();
         let reply = respond(&mut full, Request::Read(record), None).result;
         let Ok(Reply::Reading(Reading::Whole(view))) = reply else { panic!("{reply:?}") };
         assert_eq!(view.value("place").is_some(), is_written_again);

@@ -1,94 +1,58 @@
-//! Rescuing the rows of an unfinished repair's own store, when that is damaged too, and reading a store that has no
-//! room for its repair.
+//! Rescuing the rows of an unfinished repair's own store, when that is damaged too.
 
-use std::path::Path;
-
-use floodline_disk::{Damage, Disk, DiskError, Table};
+use floodline_disk::{Disk, DiskError, Table};
 
 use super::rescue::{Cursor, Rescue, Row};
 use super::shorten::Remains;
 use super::{Progress, Repair};
 use crate::drive::Layout;
 use crate::engine::page_size_of;
-use crate::folder::{LIVE, REPAIRED, RESCUED, lock};
+use crate::folder::{LIVE, REPAIRED, RESCUED};
 use crate::mend::mend_locked;
 use crate::plan::Plan;
 use crate::store::{OWNER_KEY, REPAIR_KEY};
 use crate::system::bytes_beside;
-use crate::{OpenError, Settings, Store, Unreadable};
+use crate::{OpenError, Store, Unreadable};
 
 /// The ending of a whole, synced store that is about to take the fresh store's place.
 pub const NEXT: &str = "next";
-const STEP_BYTES: usize = 256 << 10;
-
-/// Copies into `disk` the rows that a repair would, and changes nothing in the folder, so it needs no room there.
-/// It fails as full once the rows take more than `most_bytes`.
-pub fn read_intact_rows(
-    folder: &Path,
-    settings: Settings,
-    tables: &[Table],
-    owner: &[u8],
-    disk: &mut dyn Disk,
-    most_bytes: u64,
-) -> Result<Damage, OpenError> {
-    let _lock = lock(folder)?;
-    let repair = Repair::new(folder, settings, tables);
-    let mut take = |rows: Vec<Row>| {
-        for (key, value) in rows {
-            match (Table::ALL.get(usize::from(key[0])), value) {
-                (Some(&table), Some(value)) => disk.put(table, &key[1..], &value),
-                (Some(&table), None) => disk.delete(table, &key[1..]),
-                (None, Some(found)) if found != owner => return Err(OpenError::ForeignStore(folder.to_owned())),
-                (None, _) => {}
-            }
-        }
-        if disk.capacity() - disk.room() > most_bytes {
-            return Err(DiskError::Full.into());
-        }
-        Ok(disk.commit()?)
-    };
-    let copied = repair.has_sole_copies()?.then(|| repair.read_fresh(&mut take)).transpose()?.flatten();
-    let Some((remains, gaps)) = repair.remains()? else { return Ok(copied.unwrap_or_default().damage()) };
-    let mut rescue = Rescue::open(folder, LIVE, &remains.layout, &repair.tables)?;
-    let mut progress = copied.map_or_else(|| Progress::starting(&mut rescue, gaps), Ok)?;
-    while let Some(rows) = rescue.step(&remains.work, &mut progress.cursor, STEP_BYTES)? {
-        take(rows)?;
-    }
-    Ok(progress.damage())
-}
+pub const STEP_BYTES: usize = 256 << 10;
 
 impl Repair<'_> {
     /// Whether the damaged store has given up some rows to the fresh one.
     pub(super) fn has_sole_copies(&self) -> Result<bool, OpenError> {
         let drive = self.read_only_drive();
-        Ok(drive.find(&LIVE.database())?.is_none() || Remains::read(&drive)?.is_some())
+        Ok(drive.find(&LIVE.database())?.is_none() || Remains::exist(&drive)?)
     }
 
-    /// Gives `take` the intact rows of the fresh store, and returns how the repair should go on from just those.
-    /// With no note of its progress, the repair goes through what is left from the start.
-    fn read_fresh(
-        &self,
-        take: &mut dyn FnMut(Vec<Row>) -> Result<(), OpenError>,
-    ) -> Result<Option<Progress>, OpenError> {
+    pub(super) fn open_rescue_of_fresh(&self) -> Result<Rescue, OpenError> {
         let tables: Vec<_> = Table::ALL.iter().map(|&it| it as u8).chain(OWNER_KEY).chain(REPAIR_KEY).collect();
         let database = self.read_only_drive().open(&REPAIRED.database())?;
         let page_size = page_size_of(&database)?.unwrap_or(Plan::page_size_for(self.settings.cap));
         let layout = Layout { page_size, length: database.length(), ..Layout::default() };
-        let mut rescue = Rescue::open(self.folder, REPAIRED, &layout, &tables)?;
+        Rescue::open(self.folder, REPAIRED, &layout, &tables)
+    }
+
+    /// Gives `take` the intact rows of the fresh store, and returns how the repair should go on from just those.
+    /// With no note of its progress, the repair goes through what is left from the start.
+    pub(super) fn read_fresh(
+        rescue: &mut Rescue,
+        take: &mut dyn FnMut(Vec<Row>) -> Result<(), OpenError>,
+    ) -> Result<Option<Progress>, OpenError> {
         let (work, gaps) = rescue.survey()?;
         let mut progress = None;
         let (mut cursor, mut rows_kept) = (Cursor { gaps, ..Cursor::default() }, 0);
         while let Some(mut rows) = rescue.step(&work, &mut cursor, STEP_BYTES)? {
-            if let Some((_, Some(row))) = rows.extract_if(.., |(key, _)| *key == REPAIR_KEY).last() {
+            if let Some(Row { value: Some(row), .. }) = rows.extract_if(.., |row| row.key == REPAIR_KEY).last() {
                 progress = Some(Progress::decode(&row));
             }
-            rows_kept += rows.iter().filter(|(_, value)| value.is_some()).count() as u64;
+            rows_kept += rows.iter().filter(|row| row.value.is_some()).count() as u64;
             take(rows)?;
         }
         let Some(mut progress) = progress else { return Ok(None) };
         if progress.is_rebuilt {
             // The first damage has been dealt with, and this is an ordinary repair of the second.
-            return Ok(Some(Progress { cursor, ..Progress::starting(&mut rescue, 0)? }));
+            return Ok(Some(Progress { cursor, ..Progress::starting(rescue, 0)? }));
         }
         // The rows that are lost here will be missing from the damaged store's tally, like those that were lost there.
         progress.cursor.gaps += cursor.gaps;
@@ -115,8 +79,8 @@ impl Repair<'_> {
         let beside = bytes_beside(self.folder, RESCUED.0)?;
         let plan = Plan::for_repair(self.settings.cap, beside, page_size).ok_or(DiskError::Full)?;
         let mut copy = Store::open_named(self.drive(), RESCUED, plan)?;
-        let progress = self.read_fresh(&mut |rows| {
-            rows.into_iter().for_each(|(key, value)| copy.set(key, value));
+        let progress = Self::read_fresh(&mut self.open_rescue_of_fresh()?, &mut |rows| {
+            rows.into_iter().for_each(|row| copy.set(row.key, row.value));
             Ok(copy.commit().and_then(|()| copy.fold())?)
         })?;
         copy.set(REPAIR_KEY.to_vec(), progress.as_ref().map(Progress::encode));

@@ -108,6 +108,11 @@ impl Page {
         (pointer(&self.bytes, 0), &self.usable()[4..])
     }
 
+    /// As the database's first page: how many pages the database has.
+    pub fn page_count(&self) -> u32 {
+        word(&self.bytes, 28).unwrap_or(0)
+    }
+
     /// As the database's first page: the first trunk of the list of free pages, and how many pages that has in all.
     pub fn free_list(&self) -> (Option<u32>, usize) {
         (pointer(&self.bytes, 32), word(&self.bytes, 36).unwrap_or(0) as usize)

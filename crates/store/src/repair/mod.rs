@@ -6,6 +6,7 @@
 
 mod again;
 mod btree;
+mod intact;
 mod rescue;
 mod shorten;
 
@@ -14,9 +15,9 @@ use std::path::Path;
 use floodline_disk::{Damage, Disk, DiskError, Table};
 
 use self::again::NEXT;
-pub use self::again::read_intact_rows;
-use self::rescue::{Cursor, Rescue};
-use self::shorten::{LISTS, Remains, shorten};
+pub use self::intact::{IntactRows, read_intact_rows};
+use self::rescue::{Cursor, Rescue, Work};
+use self::shorten::{LISTS, Remains, find_layout, shorten};
 use crate::drive::{Drive, DriveFile, Layout};
 use crate::engine::{check_format, page_size_of};
 use crate::folder::{LIVE, REPAIRED, lock};
@@ -61,7 +62,7 @@ pub fn recover(
 fn give_up_lost_blocks(folder: &Path, settings: Settings) -> Result<(), OpenError> {
     mend_locked(folder, REPAIRED, settings, Unreadable::GiveUp)?;
     let drive = Drive::writable(folder, settings.syncing);
-    if Remains::read(&drive)?.is_none() {
+    if !Remains::exist(&drive)? {
         return mend_locked(folder, LIVE, settings, Unreadable::GiveUp).map(drop);
     }
     // The damaged store's pages have moved, so it cannot be mended any more.
@@ -134,7 +135,7 @@ impl<'a> Repair<'a> {
 
     fn finish(&self, rebuild: &mut dyn FnMut(&mut dyn Disk, &Damage)) -> Result<Rescued, OpenError> {
         let mut page_size = Plan::page_size_for(self.settings.cap);
-        if let Some((remains, gaps)) = self.remains()? {
+        if let Some((remains, gaps)) = self.remains(|page_size| self.synced_cursor(page_size))? {
             if !self.has_sole_copies()? {
                 // The damaged store is still whole, so an earlier attempt has nothing that it lacks.
                 REPAIRED.remove(&self.drive())?;
@@ -161,8 +162,11 @@ impl<'a> Repair<'a> {
     }
 
     /// Returns what is left to rescue, and how many damaged pages that has met. Nothing if an interrupted repair has
-    /// already removed the damaged store.
-    fn remains(&self) -> Result<Option<(Remains, u64)>, OpenError> {
+    /// already removed the damaged store. Given the size of a page, `done` says how far the fresh store has got.
+    fn remains(
+        &self,
+        done: impl FnOnce(u64) -> Result<Cursor, OpenError>,
+    ) -> Result<Option<(Remains, u64)>, OpenError> {
         let drive = self.read_only_drive();
         let Some(database) = drive.find(&LIVE.database())? else {
             return if is_under_way(&drive)? { Ok(None) } else { Err(OpenError::Missing(self.folder.to_owned())) };
@@ -172,6 +176,11 @@ impl<'a> Repair<'a> {
         }
         check_format(&database)?;
         let page_size = page_size_of(&database)?.unwrap_or(Plan::page_size_for(self.settings.cap));
+        if Remains::exist(&drive)? {
+            let layout = find_layout(&database, page_size, self.settings.cap)?;
+            let work = Rescue::open(self.folder, LIVE, &layout, &self.tables)?.survey_again(&done(page_size)?)?;
+            return Ok(Some((Remains { layout, work }, 0)));
+        }
         let layout = Layout { page_size, length: database.length(), ..Layout::default() };
         let (work, gaps) = Rescue::open(self.folder, LIVE, &layout, &self.tables)?.survey()?;
         Ok(Some((Remains { layout, work }, gaps)))
@@ -207,10 +216,11 @@ impl<'a> Repair<'a> {
         let mut fresh = self.open_fresh(remains.layout.page_size, remains.room())?;
         let mut rescue = Rescue::open(self.folder, LIVE, &remains.layout, &self.tables)?;
         let mut progress = Progress::of(&fresh)?.map_or_else(|| Progress::starting(&mut rescue, gaps), Ok)?;
+        progress.take_up(&remains.work);
         loop {
             let rows = rescue.step(&remains.work, &mut progress.cursor, remains.step_bytes())?;
             let is_over = rows.is_none();
-            rows.into_iter().flatten().for_each(|(key, value)| fresh.set(key, value));
+            rows.into_iter().flatten().for_each(|row| fresh.set(row.key, row.value));
             fresh.set(REPAIR_KEY.to_vec(), Some(progress.encode()));
             fresh.commit()?;
             if is_over {
@@ -258,6 +268,13 @@ impl Progress {
     fn starting(rescue: &mut Rescue, gaps: u64) -> std::io::Result<Self> {
         let (cursor, may_have_old_rows) = (Cursor { gaps, ..Cursor::default() }, rescue.may_find_old_rows()?);
         Ok(Self { cursor, marked_commits: rescue.commits, is_rebuilt: false, may_have_old_rows })
+    }
+
+    /// A second list of work may bring back older rows, so the result must not pass for the store's last commit.
+    fn take_up(&mut self, work: &Work) {
+        if work.is_second_list() {
+            (self.marked_commits, self.may_have_old_rows) = (u64::MAX, true);
+        }
     }
 
     fn encode(&self) -> Vec<u8> {

@@ -27,8 +27,20 @@ const MAX_KEYLESS_BYTES: usize = 256 << 20;
 const FIRST_DROPPED: u32 = 1 << 31;
 const PAGES_A_READ: usize = 64;
 
-/// A row's key, with its table's number, and its value. No value means a removal.
-pub type Row = (Vec<u8>, Option<Vec<u8>>);
+pub struct Row {
+    /// It starts with its table's number.
+    pub key: Vec<u8>,
+    /// No value means a removal.
+    pub value: Option<Vec<u8>>,
+    /// The page and the cell from which it can be read again. A value with no key of its own has none.
+    pub source: Option<[u32; 2]>,
+}
+
+impl Row {
+    fn bytes(&self) -> usize {
+        self.key.len() + self.value.as_ref().map_or(0, Vec::len)
+    }
+}
 
 /// What there is to rescue, in order.
 #[derive(Default)]
@@ -37,6 +49,19 @@ pub struct Work {
     pub pages: Vec<u32>,
     /// The long values to which no row leads, each as a page and one of its cells. A page has the keys of many.
     pub keyless: Vec<[u32; 2]>,
+}
+
+impl Work {
+    /// The same work, to follow an earlier list that is lost, and of which a rescue has done this much. The first page
+    /// has no rows, and stands for each entry that is done.
+    fn after(self, done: &Cursor) -> Self {
+        Self { pages: std::iter::repeat_n(0, done.pages as usize + 1).chain(self.pages).collect(), ..self }
+    }
+
+    /// Whether it follows a list that is lost. It may then have pages that were free, or whose rows have been replaced.
+    pub fn is_second_list(&self) -> bool {
+        self.pages.first() == Some(&0)
+    }
 }
 
 /// How far a rescue has got.
@@ -51,7 +76,7 @@ pub struct Cursor {
     pub tally: Vec<u8>,
 }
 
-pub struct Rescue<'a> {
+pub struct Rescue {
     names: Names,
     database: DriveFile,
     log: Option<DriveFile>,
@@ -64,7 +89,7 @@ pub struct Rescue<'a> {
     page_size: u64,
     page_count: u32,
     /// The first byte of each table's keys.
-    tables: &'a [u8],
+    tables: Vec<u8>,
     /// Each id of `long` or `apart` with a page that has it, in order. Free pages are among them, and do no harm.
     long_values: Vec<(i64, u32)>,
     /// The pages that have been of use.
@@ -79,8 +104,8 @@ fn long_ids(page: &Page) -> impl Iterator<Item = i64> {
     })
 }
 
-impl<'a> Rescue<'a> {
-    pub fn open(folder: &Path, names: Names, layout: &Layout, tables: &'a [u8]) -> Result<Self, OpenError> {
+impl Rescue {
+    pub fn open(folder: &Path, names: Names, layout: &Layout, tables: &[u8]) -> Result<Self, OpenError> {
         let (drive, page_size) = (Drive::read_only(folder), layout.page_size);
         let database = drive.open(&names.database())?;
         database.follow(layout.clone());
@@ -104,7 +129,7 @@ impl<'a> Rescue<'a> {
             commits,
             page_size,
             page_count,
-            tables,
+            tables: tables.to_vec(),
             long_values: Vec::new(),
             used,
         };
@@ -182,11 +207,7 @@ impl<'a> Rescue<'a> {
     fn free_pages(&self) -> io::Result<Option<BTreeSet<u32>>> {
         let (first, mut free) = (self.page(0)?, BTreeSet::new());
         if !first.is_sound {
-            // A page that only looks like a trunk can do no more than hide a page that has lost its parent.
-            for number in 1..self.page_count {
-                free.extend(self.page(number)?.as_trunk(self.page_count).into_iter().flat_map(|(_, listed)| listed));
-            }
-            return Ok(Some(free));
+            return self.listed_in_trunks().map(Some);
         }
         let (mut next, count) = first.free_list();
         while let Some(trunk) = next.filter(|&trunk| free.insert(trunk)) {
@@ -197,10 +218,28 @@ impl<'a> Rescue<'a> {
         Ok(Some(free).filter(|free| free.len() == count))
     }
 
+    /// A page that only looks like a trunk can do no more than hide a page that has lost its parent.
+    fn listed_in_trunks(&self) -> io::Result<BTreeSet<u32>> {
+        let mut free = BTreeSet::new();
+        for number in 1..self.page_count {
+            free.extend(self.page(number)?.as_trunk(self.page_count).into_iter().flat_map(|(_, listed)| listed));
+        }
+        Ok(free)
+    }
+
     /// Also returns how many pages of the trees are damaged. It must be asked while the damaged store is still whole.
     pub fn survey(&self) -> io::Result<(Work, u64)> {
-        let mut keyed = BTreeSet::new();
-        let (free, mut pages, mut gaps) = (self.free_pages()?, Vec::new(), 0);
+        self.survey_without(self.free_pages()?)
+    }
+
+    /// Finds the work that is left in a store that has been shortened, and has given up most of its trees' pages.
+    pub fn survey_again(&self, done: &Cursor) -> io::Result<Work> {
+        let free = self.free_pages()?.map_or_else(|| self.listed_in_trunks(), Ok)?;
+        Ok(self.survey_without(Some(free))?.0.after(done))
+    }
+
+    fn survey_without(&self, free: Option<BTreeSet<u32>>) -> io::Result<(Work, u64)> {
+        let (mut keyed, mut pages, mut gaps) = (BTreeSet::new(), Vec::new(), 0);
         let is_free = |number| free.as_ref().is_some_and(|free| free.contains(&number));
         for (root, tree) in ROOTS {
             let (mut reached, mut ahead, gaps_before) = (BTreeSet::new(), vec![root], gaps);
@@ -279,20 +318,21 @@ impl<'a> Rescue<'a> {
                 if !self.may_be_wanted(&cell) {
                     continue;
                 }
-                match self.row(number, &cell, page.is_sound)? {
+                match self.row([number, cursor.cells as u32 - 1], &cell, page.is_sound)? {
                     row if number >= FIRST_DROPPED => {
                         // If no commit is missing, these frames were never acknowledged.
                         let is_due = Tally::decode(&cursor.tally).commits < self.commits;
-                        if let Some((key, Some(value))) = row.filter(|(key, _)| is_due && self.is_independent(key)) {
-                            taken += key.len() + value.len();
-                            rows.push((key, Some(value)));
+                        if let Some(row) = row.filter(|it| is_due && it.value.is_some() && self.is_independent(&it.key))
+                        {
+                            taken += row.bytes();
+                            rows.push(row);
                         }
                     }
-                    Some((key, value)) if key == TALLY_KEY => cursor.tally = value.unwrap_or_default(),
-                    Some((key, value)) if self.is_wanted(&key) => {
-                        cursor.rows += u64::from(value.is_some());
-                        taken += key.len() + value.as_ref().map_or(0, Vec::len);
-                        rows.push((key, value));
+                    Some(row) if row.key == TALLY_KEY => cursor.tally = row.value.unwrap_or_default(),
+                    Some(row) if self.is_wanted(&row.key) => {
+                        cursor.rows += u64::from(row.value.is_some());
+                        taken += row.bytes();
+                        rows.push(row);
                     }
                     Some(_) => {}
                     None => cursor.gaps += 1,
@@ -312,26 +352,34 @@ impl<'a> Rescue<'a> {
                 && page.is_sound
             {
                 taken += value.len();
-                rows.push((
-                    [&[Table::State as u8], KEYLESS, self.names.0.as_bytes(), &cursor.pages.to_be_bytes()].concat(),
-                    Some(value.to_vec()),
-                ));
+                let key = [&[Table::State as u8], KEYLESS, self.names.0.as_bytes(), &cursor.pages.to_be_bytes()];
+                rows.push(Row { key: key.concat(), value: Some(value.to_vec()), source: None });
             }
         }
         Ok(Some(rows).filter(|rows| !rows.is_empty()))
     }
 
+    /// Reads a row again. Nothing if it has been damaged since.
+    pub fn row_at(&mut self, source: [u32; 2]) -> io::Result<Option<Row>> {
+        let page = self.page(source[0])?;
+        page.cells().nth(source[1] as usize).map_or(Ok(None), |cell| self.row(source, &cell, page.is_sound))
+    }
+
     /// Nothing if it is damaged.
-    fn row(&mut self, page: u32, cell: &Cell, is_sound: bool) -> io::Result<Option<Row>> {
-        let (record, _) = self.record(page, cell)?;
+    fn row(&mut self, source: [u32; 2], cell: &Cell, is_sound: bool) -> io::Result<Option<Row>> {
+        let (record, _) = self.record(source[0], cell)?;
+        let row = |key: &[u8], value: Option<&[u8]>| Row {
+            key: key.to_vec(),
+            value: value.map(Vec::from),
+            source: Some(source),
+        };
         let (key, sum, value) = match columns(&record)[..] {
             [Column::Blob(key), Column::Integer(sum), value] => (key, sum, value),
             // A pending removal has no checksum but its page's.
-            [Column::Blob(key), Column::Null, Column::Null] if is_sound => return Ok(Some((key.to_vec(), None))),
+            [Column::Blob(key), Column::Null, Column::Null] if is_sound => return Ok(Some(row(key, None))),
             _ => return Ok(None),
         };
-        let intact =
-            |value: &[u8]| (i64::from(row_sum(key, value)) == sum).then(|| (key.to_vec(), Some(value.to_vec())));
+        let intact = |value: &[u8]| (i64::from(row_sum(key, value)) == sum).then(|| row(key, Some(value)));
         let id = match value {
             Column::Blob(value) => return Ok(intact(value)),
             Column::Integer(id) => id.wrapping_abs(),

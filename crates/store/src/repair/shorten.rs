@@ -3,19 +3,21 @@
 //! The pages that are still needed move from the end of the file into the places of those that are not, and the end is
 //! cut off. Each is on the drive in its new place, and the list of moves too, before its old place goes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
-use floodline_disk::DiskError;
-
+use super::btree::Page;
 use super::rescue::Work;
-use crate::OpenError;
-use crate::drive::{Drive, Layout};
+use crate::drive::{Drive, DriveFile, Layout};
 use crate::folder::{LIVE, REPAIRED};
+use crate::pages::{PageNumbers, each_page, page_is_summed};
 
 /// The endings of the two copies of the list of moves. Each is replaced in one step, and no page moves between the two
 /// steps, so either copy will do.
 pub const LISTS: [&str; 2] = ["moves", "moves-copy"];
+
+/// The place of a page that has been given up.
+const NOWHERE: u32 = u32::MAX;
 
 /// What a repair must remember of a damaged store once it has begun to shorten it.
 pub struct Remains {
@@ -45,17 +47,21 @@ impl Remains {
         draft.flush()
     }
 
-    /// Nothing if the damaged store has not been shortened.
-    pub fn read(drive: &Drive) -> Result<Option<Self>, OpenError> {
+    /// Whether the repair has begun to shorten the damaged store.
+    pub fn exist(drive: &Drive) -> io::Result<bool> {
+        LISTS.into_iter().try_fold(false, |found, ending| Ok(found || drive.find(&REPAIRED.with(ending))?.is_some()))
+    }
+
+    /// Nothing if there is no list that is intact.
+    pub fn read(drive: &Drive) -> io::Result<Option<Self>> {
         let mut found = Ok(None);
         for ending in LISTS {
             let Some(file) = drive.find(&REPAIRED.with(ending))? else { continue };
             let mut bytes = vec![0; file.length() as usize];
-            let damaged = || DiskError::Failed("the files of an unfinished repair are damaged too".into()).into();
             match file.read(&mut bytes, 0).map(|()| Self::decode(&bytes)) {
                 Ok(Some(remains)) => return Ok(Some(remains)),
-                Ok(None) => found = Err(damaged()),
-                Err(error) => found = Err(error.into()),
+                Ok(None) => {}
+                Err(error) => found = Err(error),
             }
         }
         found
@@ -91,6 +97,28 @@ impl Remains {
         }
         Ok(())
     }
+}
+
+/// Works out where the pages have moved from their own checksums, for when both lists are destroyed.
+/// If the first page does not say how long the file was, it was no longer than `cap`.
+pub fn find_layout(database: &DriveFile, page_size: u64, cap: u64) -> io::Result<Layout> {
+    let (numbers, mut places) = (PageNumbers::for_size(page_size), BTreeMap::new());
+    let mut most_pages = cap / page_size;
+    each_page(database, page_size as usize, |page, offset| {
+        if offset == 0 && page_is_summed(page, 0) {
+            most_pages = Page { bytes: page.to_vec(), is_sound: true }.page_count().into();
+        }
+        let (number, place) = (numbers.of(page), (offset / page_size) as u32);
+        // Pages only move towards the start. Of two copies, the later one is the original, which is sure to be synced.
+        if number == place || (number > place && u64::from(number) < most_pages) {
+            places.insert(number, place);
+        }
+    })?;
+    let length = places.last_key_value().map_or(0, |(&last, _)| (u64::from(last) + 1) * page_size);
+    places.retain(|number, place| number != place);
+    let mut moved: BTreeMap<_, _> = places.values().map(|&place| (place, NOWHERE)).collect();
+    moved.append(&mut places);
+    Ok(Layout { page_size, length: length.max(database.length()), moved })
 }
 
 /// Leaves only the `needed` pages in the damaged store's file. Returns whether that made it shorter.

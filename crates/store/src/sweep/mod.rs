@@ -9,11 +9,11 @@ use std::ffi::OsStr;
 use std::fs;
 use std::path::Path;
 
-use floodline_disk::{Damage, Disk, DiskError, MemoryDisk, Table};
+use floodline_disk::{Damage, Disk, DiskError, Table};
 use tempfile::{TempDir, tempdir};
 
 use self::faults::{Fault, Kind, Watch};
-use crate::{OpenError, Settings, Store, Syncing, Unreadable, read_intact_rows, recover};
+use crate::{IntactRows, OpenError, Settings, Store, Syncing, Unreadable, read_intact_rows, recover};
 
 /// Its log is folded every few commits, and it has parity.
 const SMALL: u64 = 330_000;
@@ -41,7 +41,7 @@ fn start(folder: &Path, cap: u64) -> Result<Store, OpenError> {
     Store::open(folder, settings(cap))
 }
 
-fn rows(store: &Store) -> Rows {
+fn rows(store: &impl Disk) -> Rows {
     let mut rows = Rows::new();
     store.scan(Table::Outbox, &[], &mut |key, value| rows.insert(key.to_vec(), value.to_vec()).is_none());
     rows
@@ -372,30 +372,73 @@ fn unfinished_repair(has_removed_it: bool) -> (Files, Rows) {
     (interrupted(&files, SMALL, 10, is_there), rows)
 }
 
-#[test]
-#[should_panic(expected = "the files of an unfinished repair are damaged too")]
-fn known_bug_a_repair_stops_when_both_its_lists_of_moves_are_destroyed() {
-    let (mut files, _) = unfinished_repair(false);
+fn destroy_lists(files: &mut Files) {
     let lists = files.iter_mut().filter(|(name, _)| name.to_string_lossy().starts_with(MOVES));
     lists.for_each(|(_, list)| list.fill(0xaa));
-    let folder = folder_with(&files);
-    recover(folder.path(), settings(4 * SMALL), Unreadable::GiveUp, &[Table::Outbox], |_, _| {}).unwrap();
 }
 
-/// A device that has no room for its repair passes a quarter of its free memory as the limit.
 #[test]
-#[should_panic(expected = "a store that is larger than the memory limit cannot be read: Some(Disk(Full))")]
-fn known_bug_a_store_that_awaits_its_repair_cannot_be_read_in_little_memory() {
-    let (files, all) = unfinished_repair(false);
+fn repairing_on_after_both_lists_of_moves_are_destroyed() {
+    let (mut files, all) = unfinished_repair(false);
+    destroy_lists(&mut files);
     let folder = folder_with(&files);
-    let failure_within = |most_bytes| {
-        let mut disk = MemoryDisk::new(LARGE);
-        read_intact_rows(folder.path(), settings(SMALL), &[Table::Outbox], &[], &mut disk, most_bytes).err()
-    };
-    let bytes = all.values().map(Vec::len).sum::<usize>() as u64;
-    assert!(failure_within(2 * bytes).is_none());
-    let failure = failure_within(bytes / 2);
-    assert!(failure.is_none(), "a store that is larger than the memory limit cannot be read: {failure:?}");
+    recover(folder.path(), settings(4 * SMALL), Unreadable::GiveUp, &[Table::Outbox], |_, _| {}).unwrap();
+    assert!(rows(&start(folder.path(), 4 * SMALL).unwrap()) == all);
+    assert!(rows(&intact_rows(folder_with(&files).path(), SMALL).0) == all);
+    assert!(Scenario { cap: SMALL, files, batches: Vec::new(), is_rebuilt: true }.sweep() == all);
+}
+
+/// The store has free pages with older values, and the kill may fall while pages are being moved.
+#[test]
+fn both_lists_of_moves_may_be_destroyed_at_any_moment_of_a_repair() {
+    let earlier = [batch(0, 300, 200), batch(300, 30, 3000), batch(100, 150, 40), batch(320, 20, 2000)];
+    let mut files = prepared(SMALL, &earlier, false);
+    // The parity, and the root of a table that is empty.
+    spoil(&mut files, "store.db", 8 << 10..24 << 10);
+    spoil(&mut files, "store.db", 3 << 10..4 << 10);
+    let mut tried = 0;
+    for call in (1..).step_by(7) {
+        let folder = folder_with(&files);
+        let watch = Watch::begin(folder.path(), Some(Fault::Error(call, call)), 0);
+        let repaired = recover(folder.path(), settings(SMALL), Unreadable::Keep, &[Table::Outbox], |_, _| {});
+        if repaired.is_ok() && !watch.has_failed() {
+            break;
+        }
+        let mut unfinished = files_of(folder.path());
+        if unfinished.contains_key(OsStr::new(MOVES)) {
+            destroy_lists(&mut unfinished);
+            let folder = folder_with(&unfinished);
+            let _watch = Watch::begin(folder.path(), None, 0);
+            let store = match start(folder.path(), SMALL) {
+                Err(OpenError::NoRoomToRepair { cap, .. }) => start(folder.path(), cap),
+                started => started,
+            };
+            let found = rows(&store.unwrap());
+            assert!(found == merged(&earlier), "killed at call {call}: {} rows", found.len());
+            tried += 1;
+        }
+    }
+    assert!(tried > 20, "the repair shortened the store in only {tried} of the tries");
+}
+
+fn intact_rows(folder: &Path, most_bytes: u64) -> (IntactRows, Damage) {
+    read_intact_rows(folder, settings(SMALL), &[Table::Outbox], &[], most_bytes).unwrap()
+}
+
+#[test]
+fn a_store_that_awaits_its_repair_is_read_in_little_memory() {
+    let (files, all) = unfinished_repair(false);
+    let (folder, bytes) = (folder_with(&files), all.values().map(Vec::len).sum::<usize>() as u64);
+    for most_bytes in [2 * bytes, bytes / 2, 2000] {
+        let (mut disk, damage) = intact_rows(folder.path(), most_bytes);
+        assert!(rows(&disk) == all && damage.has_spared(&disk, Table::Outbox) && disk.commit().is_ok());
+        assert!(disk.memory_bytes() <= most_bytes && disk.reads_files() == (most_bytes < bytes));
+    }
+
+    // A value that is damaged meanwhile is neither shown nor taken for absent.
+    let (mut disk, _) = intact_rows(folder.path(), 2000);
+    files.iter().for_each(|(name, file)| fs::write(folder.path().join(name), vec![0xaa; file.len()]).unwrap());
+    assert!(rows(&disk).is_empty() && matches!(disk.commit(), Err(DiskError::Damaged(_))));
 }
 
 /// Takes the fresh store's parity, and part of its first value.
@@ -456,10 +499,9 @@ fn the_intact_rows_can_be_read_at_any_stage_of_a_repair_without_changing_a_byte(
         if is_damaged_again {
             damage_fresh(&mut files, &mut intact);
         }
-        let (folder, mut disk, mut found) = (folder_with(&files), MemoryDisk::new(SMALL), Rows::new());
-        let damage = read_intact_rows(folder.path(), settings(SMALL), &[Table::Outbox], &[], &mut disk, SMALL).unwrap();
-        disk.scan(Table::Outbox, &[], &mut |key, value| found.insert(key.to_vec(), value.to_vec()).is_none());
-        assert!(found == intact && files_of(folder.path()) == files);
+        let folder = folder_with(&files);
+        let (disk, damage) = intact_rows(folder.path(), SMALL);
+        assert!(rows(&disk) == intact && files_of(folder.path()) == files);
         assert_eq!(damage.has_spared(&disk, Table::Outbox), !is_damaged_again);
     }
 }
