@@ -1,13 +1,19 @@
-# A repaired keeper can show a new session an older version of another device's record
+# A repaired keeper showed a new session an older version of another device's record
 
-Status: open, not tried
+Status: fixed
 
 **How it showed.** In an independent test of the repairs, a phone that keeps its camp's log showed a person as found, and left. Damage then took its cache and
-its log's entry for that edit. A new session read the person as missing, as a whole record. The old session was told that the phone was catching up.
+its log's entry for that edit. A new session read the person as missing, as a whole record. The old session was told that the phone was catching up. A lone shelter or vehicle did the same.
 
-**Cause.** The phone, as its own hub, fills its cache again from its log as far as the gap. [An earlier fix](bug-repaired-phone-shows-an-older-count.md) guards only
-records to which the phone itself has written.
+**Cause.** A repair builds the view again from the log as far as its gap. Only a client's token said that this was less than the device had shown.
+[An earlier fix](bug-repaired-phone-shows-an-older-count.md) guarded only records to which the phone itself had written.
 
-**Fix.** None yet. Until it meets a hub, such a phone could mark every copy from its own log as outdated.
+**Fix.** The repair notes what the device may have shown, from whichever of its state, its cache's journal and its log are intact (`crates/replica/src/salvage/rollback.rs`). Until the view has all that, records from before the repair
+and lists read as "catching up", and a search gives names without claiming to cover all that has arrived. A device that has never had news of another, or whose log has all that it showed, waits for nobody.
 
-**Test.** `known_bug_a_keeper_shows_no_older_version_from_what_is_left_of_its_log` in `crates/replica/src/member/damage.rs`.
+The wait must end even if the update is gone for good. It ends once a shelter or a vehicle has given the device all that it has, or on `floodline carry-on`. If the damage took the rows that say what was shown, any neighbour ends it.
+A new session can then be shown less than before, as on a wiped device. An earlier session never is.
+
+**Cost.** Such a device, while it is alone, withholds intact records too, since it cannot tell which ones the lost updates were to. There is one new row, and `status` has `rolled_back`.
+
+**Test.** `a_keeper_shows_no_older_version_from_what_is_left_of_its_log` in `crates/replica/src/member/damage.rs`, and the tests in `crates/replica/src/salvage/rollback.rs`.

@@ -9,7 +9,7 @@ list that claimed to be complete.
 **Cause.** A stranded write stays among the salvaged ones for good, and counted as being on its way back until a hub had been asked about it.
 A list dropped any record that could not be shown.
 
-**Fix.** A stranded write is not waited for. A list that would lack a record for this reason answers "catching up".
+**Fix.** A stranded write is not waited for, once it [has been written again or a neighbour has been asked](bug-stranded-hand-out-gives-an-older-count.md). A list that would lack a record for this reason answers "catching up".
 
 **Test.** `a_stranded_write_does_not_hide_its_record_on_a_full_drive` and `a_repaired_device_does_not_show_a_record_without_a_write_that_it_still_has`
 in `crates/replica/src/salvage/tests.rs`.

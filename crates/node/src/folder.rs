@@ -58,16 +58,22 @@ pub struct Folder(PathBuf);
 impl Folder {
     pub fn open(path: impl Into<PathBuf>) -> Result<Self, FolderError> {
         let path = path.into();
-        match fs::metadata(path.join(KEY)).map_err(FileError::at(&path)) {
-            Err(error) if error.is_missing() => Err(FolderError::NotEnrolled(path)),
-            Err(error) => Err(error.into()),
-            Ok(_) => Ok(Self(path)),
-        }
+        if Self::has_key(&path)? { Ok(Self(path)) } else { Err(FolderError::NotEnrolled(path)) }
+    }
+
+    /// Either copy of the key makes a folder a device's.
+    fn has_key(path: &Path) -> Result<bool, FileError> {
+        let [key, spare] =
+            [KEY, SPARE_KEY].map(|name| match fs::metadata(path.join(name)).map_err(FileError::at(path)) {
+                Err(error) if error.is_missing() => Ok(false),
+                found => found.map(|_| true),
+            });
+        if matches!(key, Ok(true)) || matches!(spare, Ok(true)) { Ok(true) } else { key.and(spare) }
     }
 
     /// Makes sure that `create` will find the folder there and free, and returns any settings that are already in it.
     pub fn prepare(path: &Path) -> Result<Config, FolderError> {
-        if path.join(KEY).try_exists().map_err(FileError::at(path))? {
+        if Self::has_key(path)? {
             return Err(FolderError::Taken(path.to_owned()));
         }
         let is_new = |folder: &&Path| !folder.as_os_str().is_empty() && !folder.exists();
@@ -124,7 +130,9 @@ impl Folder {
         // A map that was filled in order has its nodes half empty.
         fleet.members = fleet.members.into_iter().collect();
         let (certificate, secret): (Certificate, SecretKey) = match self.key(KEY) {
-            Err(damage @ FileError::Damaged { .. }) => self.key(SPARE_KEY).map_err(|_| damage)?,
+            Err(error @ (FileError::Damaged { .. } | FileError::Io { .. })) => {
+                self.key(SPARE_KEY).map_err(|_| error)?
+            }
             key => key?,
         };
         if !certificate.is_issued_by(&fleet.root) {
@@ -137,7 +145,7 @@ impl Folder {
         stamped::read(&self.0.join(name), "device key")
     }
 
-    /// Writes whichever copy of the device's key is missing or damaged.
+    /// Writes whichever copy of the device's key is missing, damaged or unreadable.
     pub(crate) fn keep_key_twice(&self, enrolment: &Enrolment) {
         for name in [KEY, SPARE_KEY] {
             if !self.key(name).is_ok_and(|(certificate, _)| certificate == enrolment.certificate)

@@ -76,7 +76,7 @@ pub use crate::link::WIRE_VERSION;
 use crate::link::message::Message;
 use crate::link::{LOCAL, Link, Tunnels};
 use crate::log::Log;
-use crate::member::{Outbox, Outdated, Pocket, Recovery, Rescue};
+use crate::member::{Outbox, Outdated, Pocket, Recovery, Rescue, Spares};
 use crate::pasts::Pasts;
 pub use crate::port::*;
 use crate::repeater::Repeating;
@@ -321,6 +321,7 @@ impl Replica {
             self.save_sights();
         }
         Pocket::save_first_cut(&mut *self.disk);
+        Spares::renew(&mut *self.disk);
         self.shown.note_start(&mut *self.disk, self.now);
         self.recovery.note_start(&mut *self.disk, self.now);
         self.outbox.cover_unplaced(&mut *self.disk);

@@ -25,7 +25,7 @@ use crate::holdings::{Holdings, Lot};
 use crate::link::LOCAL;
 use crate::log::{Entry, Handed, Position, Sealed, Slice};
 use crate::lost_writes::LostWrites;
-use crate::member::{Grip, Outbox, Pocket, Recovery};
+use crate::member::{Grip, Outbox, Pocket, Recovery, Spares};
 use crate::pasts::Pasts;
 use crate::roll::Roll;
 use crate::room::Use;
@@ -78,6 +78,7 @@ pub fn tables_to_salvage(role: Role) -> Vec<Table> {
 /// The caller commits.
 pub fn salvage(disk: &mut dyn Disk, me: &Claims, damage: &Damage) {
     Outbox::rebuild_rows(disk);
+    Spares::restore(disk, damage);
     LostWrites::note(disk, damage);
     let damaged: BTreeSet<_> = Table::ALL.into_iter().filter(|&table| !damage.has_spared(disk, table)).collect();
     let has_lost = |tables: &[Table]| tables.iter().any(|table| damaged.contains(table));
@@ -130,6 +131,7 @@ fn empty_pocket(disk: &mut dyn Disk, mut own_records: BTreeSet<RecordId>) {
 
     // The next hub is asked for copies of these.
     own_records.extend(Outbox::salvage(disk));
+    Spares::renew(disk);
     let mut pocket = Pocket::open(disk, DeviceId::default());
     for record in own_records {
         pocket.keep(disk, record, Grip::Blind, &Record::default());

@@ -117,6 +117,24 @@ fn a_damaged_key_is_mended_from_its_spare() {
 }
 
 #[test]
+fn a_key_that_is_gone_or_cannot_be_read_is_taken_from_its_spare() {
+    let mut site = Site::with(&["north,shelter,North"]);
+    site.serve("north");
+    let (record, key) = (site.sighting("north", "Ana Ruiz"), site.path("devices/north/device.key"));
+    for is_unreadable in [false, true] {
+        site.signal("north", "TERM");
+        fs::remove_file(&key).unwrap();
+        if is_unreadable {
+            // Reading a folder fails, even for root.
+            std::os::unix::fs::symlink(".", &key).unwrap();
+        }
+        site.run("north", "verify");
+        site.serve("north");
+        assert!(site.has_whole("north", &record) && key.is_file());
+    }
+}
+
+#[test]
 fn the_address_that_a_volunteer_joined_at_is_kept() {
     let mut site = Site::with(&["north,shelter,North"]);
     site.run("", "delegate north");

@@ -13,7 +13,7 @@ use crate::Replica;
 use crate::index::{Match, headline, is_listed};
 use crate::link::LOCAL;
 use crate::link::message::Answer;
-use crate::member::{Grip, Pocket, list};
+use crate::member::{Grip, Outbox, Pocket, list};
 use crate::rows::fingerprint;
 
 pub(super) fn for_the_hub(search: &Search) -> Search {
@@ -117,18 +117,31 @@ impl Replica {
     /// What a blind copy has, for when it may not be shown as the record.
     fn own_edits(&mut self, id: RecordId) -> Option<Edit> {
         let is_blind = self.pocket.grip(id).is_some_and(|grip| !grip.follows()) || self.is_lone_edit_after_repair(id);
-        let mut record = self.own_copy(id).filter(|record| is_blind && record.version.updates > 0)?;
-        // A copy that has stopped following the log may have others' edits from before then.
+        let mut record = self.pocket.get(&*self.disk, id).filter(|_| is_blind)?;
+        // Salvaged writes are listed too, but later writes must not come to depend on them.
+        let salvaged = self.outbox.salvaged_to(id).filter(|&write| self.stand_in_for(write).is_none());
+        for number in salvaged.filter_map(|write| Some(self.outbox.get(write)?.number)).collect::<BTreeSet<_>>() {
+            Grip::Blind.apply(&mut record, &Outbox::row(&*self.disk, number)?.write.update);
+        }
+        let record = self.own_part(self.with_own_writes(id, Some(record)))?;
+        let bodies = record.bodies().into_iter().filter_map(|(by, digest)| Some((by, self.own_body(id, by, digest)?)));
+        let edits = self.as_edit(&record, &bodies.collect());
+        if let Some(shown) = self.own_part(self.own_copy(id)) {
+            self.note_record_seen(id, &shown);
+        }
+        Some(edits)
+    }
+
+    /// A copy that has stopped following the log may have others' edits from before then.
+    fn own_part(&self, copy: Option<Record>) -> Option<Record> {
+        let mut record = copy.filter(|copy| copy.version.updates > 0)?;
         let is_own = |update: &UpdateId| update.writer.device == self.me.device;
         let has_only_own_amounts = record.last_edits().is_some_and(|edits| edits.iter().all(is_own));
         record.fields.retain(|_, field| {
             field.values.retain(|value| is_own(&value.by));
             !field.values.is_empty() || (has_only_own_amounts && field.added != 0)
         });
-        let bodies = record.bodies().into_iter().filter_map(|(by, digest)| Some((by, self.own_body(id, by, digest)?)));
-        let edits = self.as_edit(&record, &bodies.collect());
-        self.note_record_seen(id, &record);
-        Some(edits)
+        Some(record)
     }
 
     /// The outbox has those that an earlier release made, and those that a repair has salvaged.

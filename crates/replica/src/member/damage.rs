@@ -181,9 +181,18 @@ mod tests {
 
     #[test]
     fn a_phone_does_without_any_rows_of_its_state_but_its_cut_and_its_pen() {
+        does_without(|table, key| table == Table::State && key != b"pocket" && key != b"pen");
+    }
+
+    #[test]
+    fn a_phone_does_without_its_cut_and_its_pen_too_if_it_has_their_copies() {
+        does_without(|table, _| table == Table::State);
+    }
+
+    fn does_without(lost: fn(Table, &[u8]) -> bool) {
         let (mut bed, [theirs, first, second]) = phone_that_has_left(false);
         let all = [first, second, bed.create(PHONE, json!({ "name": "Bo Chen" }))];
-        bed.repair(PHONE, |table, key| table == Table::State && key != b"pocket" && key != b"pen");
+        bed.repair(PHONE, lost);
         assert_eq!(shown(&mut bed, PHONE, &all), [true; 3]);
 
         // It no longer knows that it has shown this record, and must still not show its own edit as the whole of it.

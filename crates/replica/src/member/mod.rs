@@ -11,6 +11,7 @@ mod recovery;
 mod refresh;
 mod rescue;
 mod settled;
+mod spares;
 mod stages;
 mod tail;
 
@@ -25,6 +26,7 @@ pub(crate) use self::pocket::{Cut, Grip, Pocket, list, pocket_bytes};
 pub(crate) use self::recovery::{BODIES_A_REQUEST, Recovery};
 pub(crate) use self::rescue::{Rescue, with_subjects};
 pub(crate) use self::settled::Settled;
+pub(crate) use self::spares::Spares;
 pub(crate) use self::tail::{Edits, RecentEdits, Tail};
 use crate::custody::Standing;
 use crate::fault::Fault;

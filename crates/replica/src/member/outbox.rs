@@ -7,7 +7,7 @@ use floodline_record::{Body, RecordId, Timestamp, Update, UpdateId, Writer};
 use serde::{Deserialize, Serialize};
 
 use super::parity::Parity;
-use super::{Settled, pocket_bytes};
+use super::{Settled, Spares, pocket_bytes};
 use crate::Millis;
 use crate::client::Seen;
 use crate::custody::Standing;
@@ -17,7 +17,7 @@ use crate::log::{Handed, Tie, Write};
 use crate::rows::{Rows, number_in};
 use crate::vector::{Heads, Place, Vector};
 
-const PEN: &[u8] = b"pen";
+pub(super) const PEN: &[u8] = b"pen";
 const LEFT: &[u8] = b"left";
 const MARK: &[u8] = b"mark ";
 /// Writes handed to the hub and not yet answered. Whatever the device says next waits behind them for the radio.
@@ -150,7 +150,7 @@ impl Outbox {
         (self.pen.last, self.pen.count) = (Some(handed.write.update.id), number + 1);
         disk.save(Table::Outbox, &number.to_be_bytes(), &handed);
         self.parity.cover(disk, number);
-        disk.save(Table::State, PEN, &self.pen);
+        Spares::save_with_row(disk, PEN, &self.pen);
         self.chain = handed.write.head().tie();
         self.unsent.insert(number, handed.write.update.id);
         self.beyond_bytes += pocket_bytes(&handed.write.update);
@@ -160,7 +160,7 @@ impl Outbox {
     /// For a device whose first writes are settled already.
     pub fn start_after(disk: &mut dyn Disk, last: UpdateId) {
         let written = [(last.writer, last.seq)].into_iter().collect();
-        disk.save(Table::State, PEN, &Pen { written, last: Some(last), ..Pen::default() });
+        Spares::save_with_row(disk, PEN, &Pen { written, last: Some(last), ..Pen::default() });
         Settled::note(disk, 1, last);
     }
 
@@ -203,7 +203,7 @@ impl Outbox {
             count = number_in(key) + 1;
             records.insert(write.update.record());
         });
-        disk.save(Table::State, PEN, &Pen { count, salvaged: count, ..Pen::default() });
+        Spares::save_with_row(disk, PEN, &Pen { count, salvaged: count, ..Pen::default() });
         records
     }
 
@@ -211,7 +211,7 @@ impl Outbox {
     pub fn write_off(&mut self, disk: &mut dyn Disk, included: &Heads) {
         if self.pen.last.is_some_and(|last| !included.has(last)) {
             (self.pen.last, self.pen.salvaged) = (None, self.pen.count);
-            disk.save(Table::State, PEN, &self.pen);
+            Spares::save_with_row(disk, PEN, &self.pen);
         }
     }
 

@@ -11,13 +11,13 @@ use floodline_record::{Action, Body, DeviceId, Record, RecordId, Timestamp, Upda
 use serde::{Deserialize, Serialize};
 
 use super::loans::Loans;
-use super::{Tail, amounts};
+use super::{Spares, Tail, amounts};
 use crate::index::MAX_ABOUT_DEPTH;
 use crate::link::message::{Contents, Refresh, Subscribe};
 use crate::rows::{Rows, encode, number_in};
 use crate::vector::{Heads, Stream, Vector};
 
-const CUT: &[u8] = b"pocket";
+pub(super) const CUT: &[u8] = b"pocket";
 /// The list of names is thrown away once it has doubled, and grown by this many, since most may be stale.
 const MAX_STALE_NAMES: usize = 1024;
 const MAX_JOURNAL_BYTES: u64 = 48 << 10;
@@ -131,7 +131,7 @@ impl Pocket {
     /// So that a repair can tell a cut that is lost from one that has never been folded.
     pub fn save_first_cut(disk: &mut dyn Disk) {
         if !Self::has_cut(disk) {
-            disk.save(Table::State, CUT, &Cut::default());
+            Spares::save_with_row(disk, CUT, &Cut::default());
         }
     }
 
@@ -360,7 +360,7 @@ impl Pocket {
         self.names.take_if(|(names, built_with)| names.count() > 2 * *built_with + MAX_STALE_NAMES);
         self.unfolded.clear();
         self.unswept.clear();
-        disk.save(Table::State, CUT, &self.cut);
+        Spares::save_with_row(disk, CUT, &self.cut);
         (0..std::mem::take(&mut self.pages)).for_each(|page| disk.delete(Table::PocketJournal, &page.to_be_bytes()));
     }
 

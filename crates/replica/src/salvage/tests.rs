@@ -161,27 +161,53 @@ fn a_handheld_shows_its_records_at_once_if_the_damage_has_spared_them() {
 
 #[test]
 fn a_handheld_whose_cache_is_damaged_shows_its_intact_writes() {
-    shows_an_intact_write_after_losing(Table::Pocket);
+    shows_an_intact_write_after_losing(&[Table::Pocket]);
+}
+
+#[test]
+fn a_handheld_whose_state_is_damaged_shows_its_intact_writes() {
+    shows_an_intact_write_after_losing(&[Table::State]);
 }
 
 #[test]
 #[should_panic(expected = "an intact write is hidden")]
-fn known_bug_a_handheld_whose_state_is_damaged_hides_its_intact_writes_until_it_meets_a_hub() {
-    shows_an_intact_write_after_losing(Table::State);
+fn known_bug_a_handheld_that_loses_its_state_and_the_copies_hides_its_intact_writes_until_it_meets_a_hub() {
+    shows_an_intact_write_after_losing(&[Table::State, Table::Retries]);
 }
 
-fn shows_an_intact_write_after_losing(lost: Table) {
+#[test]
+fn a_handheld_that_hides_an_intact_write_still_says_what_is_in_it() {
+    let (phone, written) = phone_with_a_write_that_follows_anothers();
+    let mut phone = phone.repaired(|table, _| matches!(table, Table::State | Table::Retries));
+    (0..30).for_each(|_| phone.wait(1));
+    let reply = phone.ask(Request::Read(written.record));
+    let Ok(Reply::Reading(Reading::UnavailableHere { own_edits: Some(edits), .. })) = reply else {
+        panic!("{reply:?}")
+    };
+    assert_eq!(edits.set["name"], "Ana Ruiz");
+
+    // That is no version, so the next write does not wait for it.
+    let next = phone.write(sighting("Bo Chen")).update;
+    assert!(!phone.replica.outbox.handed(&phone.disk, next).unwrap().seen.updates.has(written.update));
+}
+
+fn phone_with_a_write_that_follows_anothers() -> (Device, Written) {
     let (mut phone, _) = Device::new(Role::Handheld);
     // It has been shown another device's update, which its next write depends on.
     let writer = floodline_record::Writer { device: DeviceId(2), incarnation: 7 };
     phone.replica.note_seen(&Vector::default(), Some([UpdateId { writer, seq: 1 }]));
     phone.replica.pocket.cut.frontier.raise(Stream(writer), 1);
     let written = phone.write(sighting("Ana Ruiz"));
+    (phone, written)
+}
+
+fn shows_an_intact_write_after_losing(lost: &[Table]) {
+    let (mut phone, written) = phone_with_a_write_that_follows_anothers();
     let is_shown =
         |phone: &mut Device| matches!(phone.ask(Request::Read(written.record)), Ok(Reply::Reading(Reading::Whole(_))));
     assert!(is_shown(&mut phone));
 
-    let mut phone = phone.repaired(|table, _| table == lost);
+    let mut phone = phone.repaired(|table, _| lost.contains(&table));
     let is_shown_again = (0..60).any(|_| {
         phone.wait(1);
         is_shown(&mut phone)
@@ -192,7 +218,7 @@ fn shows_an_intact_write_after_losing(lost: Table) {
 #[test]
 fn a_handheld_that_has_lost_its_state_does_not_show_a_lone_edit_as_a_version() {
     let record = UpdateId { writer: floodline_record::Writer { device: DeviceId(2), incarnation: 7 }, seq: 1 };
-    let mut phone = phone_with_two_writes().0.repaired(|table, _| table == Table::State);
+    let mut phone = phone_with_two_writes().0.repaired(|table, _| matches!(table, Table::State | Table::Retries));
     let (mut sound, edit) = (Device::new(Role::Handheld).0, [("place".into(), "Mill".into())]);
     let edit = Request::Edit(record, Edit { set: edit.into(), ..Edit::default() });
     sound.write(edit.clone());
