@@ -304,7 +304,7 @@ impl Replica {
         let has_business = || {
             let is_member = matches!(self.duty, Duty::Member { .. });
             self.must_stand_in_for_hub()
-                || (is_member && (self.needs_a_vehicle() || self.has_stuck_writes() || self.rescue.is_wanted))
+                || (is_member && (self.needs_a_vehicle() || self.has_stuck_writes() || self.wants_rescue()))
         };
         let aside = hears_a_vehicle && has_business();
         // The beacon proves nothing, but the greeting brings the signed ruling.

@@ -66,8 +66,13 @@ impl Replica {
             && self.exchanges.get(&id).is_some_and(has_news)
     }
 
+    /// After a repair, a hub that is a handheld may never have all that the device had shown.
+    pub(crate) fn wants_rescue(&self) -> bool {
+        self.rescue.is_wanted || (self.has_pocket() && self.is_rolled_back())
+    }
+
     pub(crate) fn ask_for_rescue(&mut self, id: LinkId) {
-        let is_able = (self.rescue.is_wanted || self.cannot_follow(id))
+        let is_able = (self.wants_rescue() || self.cannot_follow(id))
             && self.peer(id).is_some_and(|peer| peer.role > Role::Handheld)
             && self.upstream != Some(id);
         let Some(exchange) = self.exchanges.get(&id).filter(|exchange| is_able && exchange.is_drained()) else {

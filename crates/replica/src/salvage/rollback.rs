@@ -278,6 +278,31 @@ mod tests {
     }
 
     #[test]
+    fn a_member_of_a_camp_with_no_laptop_waits_for_a_write_that_is_gone_only_until_a_vehicle_passes() {
+        let mut bed = Testbed::new(&[Handheld, Handheld, Truck]);
+        let truck = bed.devices.pop().unwrap();
+        bed.gather();
+        bed.wait(Millis::minutes(1));
+        let member = bed.devices.iter().position(|phone| phone.upstream != Some(LOCAL)).unwrap();
+        let rice = bed.create(member, json!({ "quantity": 100 }));
+        bed.wait(Millis::minutes(1));
+        bed.scatter();
+        bed.edit(member, rice, json!({ "add": { "quantity": -30 } }));
+        let gone = bed.devices[member].disk.keys(Table::Outbox, &[]).pop().unwrap();
+        bed.repair(member, |table, key| {
+            matches!(table, Table::Parity | Table::Loose | Table::Waiting) || (table == Table::Outbox && key == gone)
+        });
+        bed.gather();
+        bed.wait(Millis::minutes(2));
+        assert!(bed.devices[member].upstream.is_some_and(|hub| hub != LOCAL) && bed.shown(member, rice).is_none());
+
+        bed.devices.push(truck);
+        bed.restart(2, false);
+        bed.wait(Millis::minutes(1));
+        assert_eq!(bed.shown(member, rice).map(|view| view.version.updates), Some(1));
+    }
+
+    #[test]
     fn a_person_can_have_a_lone_device_carry_on() {
         let (mut bed, ana) = after_showing_an_edit(Shelter);
         lose_last_slice_and(&mut bed, &[]);
