@@ -7,7 +7,7 @@ use floodline_record::{Body, RecordId, Timestamp, Update, UpdateId, Writer};
 use serde::{Deserialize, Serialize};
 
 use super::parity::Parity;
-use super::{Settled, pocket_bytes};
+use super::{Settled, Spares, pocket_bytes};
 use crate::Millis;
 use crate::client::Seen;
 use crate::custody::Standing;
@@ -17,7 +17,7 @@ use crate::log::{Handed, Tie, Write};
 use crate::rows::{Rows, number_in};
 use crate::vector::{Heads, Place, Vector};
 
-const PEN: &[u8] = b"pen";
+pub(super) const PEN: &[u8] = b"pen";
 const LEFT: &[u8] = b"left";
 const MARK: &[u8] = b"mark ";
 /// Writes handed to the hub and not yet answered. Whatever the device says next waits behind them for the radio.
@@ -150,7 +150,7 @@ impl Outbox {
         (self.pen.last, self.pen.count) = (Some(handed.write.update.id), number + 1);
         disk.save(Table::Outbox, &number.to_be_bytes(), &handed);
         self.parity.cover(disk, number);
-        disk.save(Table::State, PEN, &self.pen);
+        Spares::save_with_row(disk, PEN, &self.pen);
         self.chain = handed.write.head().tie();
         self.unsent.insert(number, handed.write.update.id);
         self.beyond_bytes += pocket_bytes(&handed.write.update);
@@ -160,13 +160,24 @@ impl Outbox {
     /// For a device whose first writes are settled already.
     pub fn start_after(disk: &mut dyn Disk, last: UpdateId) {
         let written = [(last.writer, last.seq)].into_iter().collect();
-        disk.save(Table::State, PEN, &Pen { written, last: Some(last), ..Pen::default() });
+        Spares::save_with_row(disk, PEN, &Pen { written, last: Some(last), ..Pen::default() });
         Settled::note(disk, 1, last);
     }
 
     /// The device's last write, if any, unless the pen's row is absent.
     pub fn last_written(disk: &dyn Disk) -> Option<Option<UpdateId>> {
         disk.load(Table::State, PEN).map(|pen: Pen| pen.last)
+    }
+
+    /// The writes that have no row, though the pen or the next write names them. They have settled, or are lost.
+    pub fn named_and_absent(disk: &dyn Disk) -> Vec<UpdateId> {
+        let (mut named, mut present) = (Vec::from_iter(Self::last_written(disk).flatten()), BTreeSet::new());
+        disk.each(Table::Outbox, &[], |_, handed: Handed| {
+            present.insert(handed.write.update.id);
+            named.extend(handed.after);
+        });
+        named.retain(|id| !present.contains(id));
+        named
     }
 
     /// Whether it has a row for each of its latest writes that are not `included`.
@@ -192,7 +203,7 @@ impl Outbox {
             count = number_in(key) + 1;
             records.insert(write.update.record());
         });
-        disk.save(Table::State, PEN, &Pen { count, salvaged: count, ..Pen::default() });
+        Spares::save_with_row(disk, PEN, &Pen { count, salvaged: count, ..Pen::default() });
         records
     }
 
@@ -200,7 +211,7 @@ impl Outbox {
     pub fn write_off(&mut self, disk: &mut dyn Disk, included: &Heads) {
         if self.pen.last.is_some_and(|last| !included.has(last)) {
             (self.pen.last, self.pen.salvaged) = (None, self.pen.count);
-            disk.save(Table::State, PEN, &self.pen);
+            Spares::save_with_row(disk, PEN, &self.pen);
         }
     }
 
@@ -282,14 +293,17 @@ impl Outbox {
     /// may never come, and does not count. Nor does one that is stranded.
     /// `has_handed_in` is false if no hub can have been asked.
     pub fn awaits_salvaged(&self, record: RecordId, included: &Heads, has_handed_in: bool) -> bool {
-        let writes = self.salvaged.keys().filter_map(|&id| Some((id, self.get(id)?)));
-        writes.filter(|&(id, own)| own.record == record && !self.is_restored(id)).any(|(id, own)| {
+        self.salvaged_to(record).filter_map(|id| Some((id, self.get(id)?))).any(|(id, own)| {
             let is_unasked =
                 !has_handed_in || self.unsent.contains_key(&own.number) || self.unanswered.contains_key(&id);
-            own.number >= self.left.from
-                && (is_unasked || !self.unplaced.contains(&own.number))
-                && !self.stranded(included).contains(&own.number)
+            (is_unasked || !self.unplaced.contains(&own.number)) && !self.stranded(included).contains(&own.number)
         })
+    }
+
+    /// The salvaged writes to this record that are not shown, but for those that a person has given up on.
+    pub fn salvaged_to(&self, record: RecordId) -> impl Iterator<Item = UpdateId> {
+        let is_to_it = move |own: &Own| own.record == record && own.number >= self.left.from;
+        self.salvaged.keys().copied().filter(move |&id| self.get(id).is_some_and(is_to_it) && !self.is_restored(id))
     }
 
     pub fn has_salvaged(&self) -> bool {
