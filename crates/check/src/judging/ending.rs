@@ -208,6 +208,13 @@ impl<'h> Judge<'h> {
         self.homes_needed().saturating_sub(group.absent_shelters).clamp(1, reachable)
     }
 
+    /// Shelters that share a camp count separately here, so that a fleet with few camps still owes three.
+    fn whole_copies_due(&self, group: &Group) -> usize {
+        let in_fleet = self.shelters.iter().filter(|shelter| !self.is_ruled_out(**shelter)).count();
+        let due = in_fleet.min(3).saturating_sub(group.absent_shelters).min(group.shelters.len());
+        due.max(self.homes_due(group))
+    }
+
     fn check_copies(&self, group: &Group, number: WriteNo, unmarkable: bool, verdict: &mut Verdict) {
         let (entry, holders) = (&self.ledger.entries[number], || self.whole_holders(group, number));
         let still_counted = self.holders.holds[number].iter().filter(|hold| {
@@ -299,7 +306,7 @@ impl<'h> Judge<'h> {
                     .filter(|(device, (view, _))| self.is_shelter(*device) && is_whole(view))
                     .map(|(device, _)| device)
             };
-            verdict.expect(Clause::WholeAtThree, whole().count() >= self.homes_due(group), || {
+            verdict.expect(Clause::WholeAtThree, whole().count() >= self.whole_copies_due(group), || {
                 let mut story: Vec<_> = record.writes.iter().map(|number| self.tell_write(*number)).collect();
                 story.push(format!("in the end {id} reads as whole only at {}", self.names(whole())));
                 story

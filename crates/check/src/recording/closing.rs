@@ -11,6 +11,9 @@ use crate::history::{Fate, What};
 
 /// Records are sampled further until their reads number about this many.
 const MOST_READS: usize = 200_000;
+/// A record that was read this shortly before the end is in the sample too. Its reader may be polling, and a read that
+/// came after the end would otherwise be judged as if no other shelter had the record.
+const STILL_POLLED_FOR: Duration = Duration::from_hours(2);
 
 impl Recorder {
     /// Reads of each record at every shelter and at every device that has written or read it, and the stage
@@ -22,14 +25,17 @@ impl Recorder {
         let shelters: BTreeSet<_> = shelters.map(|(_, id)| DeviceId(id)).collect();
 
         let mut readers = BTreeMap::<RecordId, BTreeSet<DeviceId>>::new();
-        let (mut unsettled, mut destroyed) = (BTreeSet::new(), BTreeSet::new());
+        let (mut unsettled, mut destroyed, mut polled) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
         for event in lock(&self.events).iter() {
             match &event.what {
                 What::Wrote(write) => {
                     readers.entry(write.record).or_default().insert(event.device);
                     unsettled.extend(write.asked.map(|_| write.id));
                 }
-                What::Read { record, .. } => _ = readers.entry(*record).or_default().insert(event.device),
+                What::Read { record, .. } => {
+                    readers.entry(*record).or_default().insert(event.device);
+                    polled.extend((event.at + STILL_POLLED_FOR >= at).then_some(*record));
+                }
                 What::Reached(update, Stage::Lasting) => _ = unsettled.remove(update),
                 What::Befell(Fate::Destroyed) => _ = destroyed.insert(event.device),
                 _ => {}
@@ -44,8 +50,11 @@ impl Recorder {
             reads = readers.len() * (shelters.len() + 1);
         }
         let mut requests = Vec::new();
-        for (record, devices) in readers.into_iter().step_by(reads.div_ceil(MOST_READS).max(1)) {
-            requests.extend(devices.union(&shelters).map(|device| (*device, Request::Read(record))));
+        let step = reads.div_ceil(MOST_READS).max(1);
+        for (number, (record, devices)) in readers.into_iter().enumerate() {
+            if number % step == 0 || polled.contains(&record) {
+                requests.extend(devices.union(&shelters).map(|device| (*device, Request::Read(record))));
+            }
         }
         requests.extend(unsettled.into_iter().map(|update| (update.writer.device, Request::Stage(update))));
         requests.retain(|(device, _)| !destroyed.contains(device));
