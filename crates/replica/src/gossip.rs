@@ -203,7 +203,9 @@ impl Replica {
             self.reconsider();
         }
         self.cargo_changed();
-        if pin.0 != Topic::Asks {
+        if pin.0 == Topic::Asks {
+            self.ask_writers_soon();
+        } else {
             self.timers.set(Timer::Evidence, self.now + EVIDENCE_DELAY);
             self.timers
                 .set(Timer::MakeRoom, self.now + if self.is_full() { EVIDENCE_DELAY } else { Millis::minutes(1) });

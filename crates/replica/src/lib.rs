@@ -526,6 +526,7 @@ impl Replica {
             Timer::Seal => self.seal_all(),
             Timer::PublishHoldings => self.publish_holdings(),
             Timer::PublishAsks => self.publish_asks(),
+            Timer::AskWriters => self.ask_writers(),
             Timer::Evidence => self.review_all_awaited(),
             Timer::Recount => self.recount_copies(),
             Timer::Roundup => self.round_up(),

@@ -62,6 +62,7 @@ pub(crate) enum Timer {
     Recount,
     Offer,
     MakeRoom,
+    AskWriters,
     /// Save the running time, early in a run.
     CountRun,
     /// The occasional chores of a device that keeps a log.

@@ -204,6 +204,25 @@ impl Replica {
         }
     }
 
+    /// The bodies that are asked for, and that this device cannot give.
+    pub(crate) fn unanswered_bodies(&self) -> impl Iterator<Item = UpdateId> {
+        let asks = self.board.asks().iter().filter(|&(&asker, _)| self.is_worth_answering(asker));
+        let bodies = asks.flat_map(|(_, asks)| asks.bodies.iter().copied());
+        bodies.filter(|&id| !self.answers.has_body(id) && !self.hold.has_body(&*self.disk, id))
+    }
+
+    /// Keeps a body that its writer has supplied, if it is still asked for and there is room.
+    pub(crate) fn keep_as_answer(&mut self, id: UpdateId, body: &Body) {
+        let (load, bytes) = (Load::Body(id), compress(body));
+        if self.lacks_answer(load)
+            && self.has_room(Use::Carry, bytes.len() as u64)
+            && self.take_answer(load, &bytes).is_ok()
+        {
+            self.cargo_changed();
+            self.review_wishes();
+        }
+    }
+
     pub(crate) fn answer_bytes(&self, load: Load) -> Option<Vec<u8>> {
         let held = if let Load::Body(id) = load { self.hold.body(&*self.disk, &self.log, id) } else { None };
         held.map(|body| compress(&body)).or_else(|| self.disk.get(Table::Answers, &encode(&load)))

@@ -14,5 +14,6 @@ mod wishes;
 pub(crate) use self::answers::Answers;
 pub(crate) use self::hold::{Hold, Provenance};
 pub(crate) use self::parcel::Parcel;
+pub(crate) use self::remains::is_light;
 pub(crate) use self::transit::PLEDGES_COME_WITHIN;
 pub(crate) use self::wishes::Wishes;

@@ -27,16 +27,16 @@ const REST_AN_HOUR_FOR_BYTES: u64 = 8 << 20;
 const REVIEW_DELAY: Millis = Millis::seconds(2);
 const LONGEST_REST: Millis = Millis::hours(72);
 
+/// Whether a parcel of that size is a light one of edits.
+pub(crate) fn is_light(Lot { lane, span }: Lot, bytes: u32) -> bool {
+    let places = u64::from(span.last.saturating_sub(span.first));
+    lane == Lane::Edits && u64::from(bytes) <= LIGHT_BYTES + LIGHT_BYTES_A_PLACE * places
+}
+
 impl Manifest {
     /// Whether the parcel is meant for every shelter.
-    pub fn spreads(&self, Lot { lane, span }: Lot) -> bool {
-        match lane {
-            Lane::Creates => false,
-            Lane::Edits => {
-                u64::from(self.bytes) <= LIGHT_BYTES + LIGHT_BYTES_A_PLACE * u64::from(span.last - span.first)
-            }
-            Lane::Remains => true,
-        }
+    pub fn spreads(&self, lot: Lot) -> bool {
+        lot.lane == Lane::Remains || is_light(lot, self.bytes)
     }
 }
 

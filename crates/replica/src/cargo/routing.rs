@@ -14,6 +14,7 @@ use floodline_record::DeviceId;
 use rand_chacha::rand_core::RngCore;
 
 use super::hold::{Manifest, Provenance};
+use super::remains::is_light;
 use crate::custody::{COPIES, Holders};
 use crate::duty::Duty;
 use crate::holdings::{Census, Holdings, Lane, Lot};
@@ -75,6 +76,11 @@ impl Replica {
                 let census = census.get_or_insert_with(|| Census::around(lot, self.board.holdings()));
                 self.case(lot, manifest, census.holders(lot))
             });
+            // Where few camps have a shelter, a camp's second laptop makes up the three.
+            let needs_a_shelter = firms_up
+                && peer.role == Role::Shelter
+                && case.as_ref().is_some_and(|case| !case.holders.relieve(Role::Truck));
+            let spreads = spreads || needs_a_shelter;
             let (urgency, age) = match case {
                 Some(case) if case.holders.standing() < crate::custody::Standing::Settled => {
                     // A camp's other laptop may have the record's create, and an absent shelter can put lasting off for good.
@@ -84,7 +90,10 @@ impl Replica {
                 _ => {
                     lasting.push(lot);
                     let is_frail = case.is_some_and(|case| firms_up && !case.holders.relieve(Role::Drone));
-                    ((spreads || is_frail).then_some(Urgency::Spread), 0)
+                    // Age brings a light parcel forward, but a handheld's little room is first for what is not lasting.
+                    let ages = is_light(lot, manifest.bytes) && peer.role != Role::Handheld;
+                    let age = if ages { manifest.age(self.now) } else { 0 };
+                    ((spreads || is_frail).then_some(Urgency::Spread), age)
                 }
             };
             offers.extend(urgency.map(|urgency| Offer {
@@ -237,7 +246,9 @@ impl Replica {
 
     /// A peer has confirmed a copy.
     pub(crate) fn note_handed(&mut self, id: LinkId, lot: Lot) {
-        self.hold.parcels.entry(lot).and_modify(|manifest| manifest.awaits_a_carrier = false);
+        if self.hold.parcels.get_mut(&lot).is_some_and(|manifest| std::mem::take(&mut manifest.awaits_a_carrier)) {
+            self.invite_swap(id);
+        }
         let (Some(peer), Some(manifest)) = (self.peer(id), self.hold.parcels.get(&lot)) else { return };
         if peer.bond != Bond::Camp && lot.lane != Lane::Remains && !manifest.is_lasting {
             let (device, worth): (DeviceId, _) =

@@ -304,8 +304,12 @@ impl Replica {
     }
 
     fn refuse_load(&mut self, id: LinkId, offer: Offer) {
-        if offer.urgency < Urgency::Spare {
-            self.tally.refused_carries += 1;
+        self.tally.refused_carries += u64::from(offer.urgency < Urgency::Spare);
+        // A hub between two routes gets room for this once the vehicle has taken what was waiting for it.
+        let may_swap = offer.urgency == Urgency::Spread
+            && self.exchanges[&id].bond == Bond::Far
+            && self.hold.parcels.values().any(|manifest| manifest.is_passing_through(self.now));
+        if offer.urgency < Urgency::Spare || may_swap {
             let room = self.disk.room();
             self.exchanges.entry(id).and_modify(|exchange| exchange.loading.refused_with = Some(room));
         }
@@ -323,6 +327,14 @@ impl Replica {
         {
             self.timers.set(Timer::PublishHoldings, self.now);
         }
+    }
+
+    /// The peer has taken a parcel that was passing through, and may have had another refused for want of its place.
+    pub(crate) fn invite_swap(&mut self, id: LinkId) {
+        if let Some(room) = self.exchanges.get_mut(&id).and_then(|exchange| exchange.loading.refused_with.as_mut()) {
+            *room = 0;
+        }
+        self.timers.set(Timer::MakeRoom, self.now + OFFER_EVERY);
     }
 
     /// Room has been made, so what was refused may fit now.

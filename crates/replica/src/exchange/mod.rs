@@ -9,6 +9,7 @@ mod bodies;
 mod carrying;
 mod overtaking;
 mod pieces;
+mod placed;
 mod summaries;
 mod turns;
 
@@ -308,10 +309,7 @@ impl Replica {
             Trade::Blocked(writes) => self.answer_blocked(id, writes),
             Trade::Lacking(writes) => exchange.unblocking.take_want(writes),
             Trade::Bare(handed) => self.place_bare(*handed)?,
-            Trade::Placed(write, place) => {
-                self.note_placed_afar(write, place);
-                self.ask_for_receipts_soon(id);
-            }
+            Trade::Placed(write, place) => self.take_placed(id, write, place)?,
             Trade::Piece(piece) => self.take_piece(id, piece)?,
             Trade::Offer { offers, early } => exchange.loading.take_offer(offers, early)?,
             Trade::Want(wanted) => exchange.loading.take_want(&wanted)?,

@@ -1,5 +1,6 @@
 //! A hub's work for its camp: placing writes, appointing keepers, relaying receipts, and answering questions.
 
+mod asking_writers;
 mod congestion;
 mod debts;
 mod evidence;
@@ -24,6 +25,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use floodline_fleet::Role;
 use floodline_record::{DeviceId, UpdateId};
 
+use self::asking_writers::AskedOfWriter;
 use self::congestion::Lag;
 pub(crate) use self::congestion::PARKED_AFTER;
 use self::debts::Debts;
@@ -107,6 +109,7 @@ struct Member {
     last_copies: Heads,
     /// The bodies that it has asked for, and that this device has had to send for.
     awaited_bodies: AwaitedBodies,
+    asked: AskedOfWriter,
     /// Its forgotten writes whose records the log could not name.
     gap: Option<Gap>,
     /// Its writes that were refused for lack of room.
@@ -133,6 +136,7 @@ impl Member {
             horizon_sent: 0,
             last_copies: Heads::default(),
             awaited_bodies: AwaitedBodies::default(),
+            asked: AskedOfWriter::default(),
             gap: None,
             refused: Vec::new(),
         }
@@ -208,6 +212,7 @@ impl Replica {
             self.start_exchange(id, Shared::default());
         }
         self.question_empty_pledgers();
+        self.ask_writers_soon();
         if !self.hub.is_keeper(id) {
             self.send(id, ToMember::Appoint(false));
         }
@@ -265,6 +270,7 @@ impl Replica {
             ToHub::NextPart { wants_the_rest } => self.send_next_part(id, wants_the_rest),
             ToHub::ListWritten(listed) => self.list_written(id, &listed),
             ToHub::SendBodies(wanted) => self.send_bodies(id, &wanted)?,
+            ToHub::Bodies(bodies) => self.take_asked_bodies(id, bodies),
             ToHub::Receipt(receipt) => self.take_receipt(id, receipt)?,
             ToHub::MoreReceipts => self.note_more_receipts(id),
             ToHub::Room(room) => {

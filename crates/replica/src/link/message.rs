@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::tunnel::Tunnel;
 use crate::board::{Notice, Versions};
+use crate::cargo::is_light;
 use crate::client::{HorizonChanges, Known, Seen};
 use crate::custody::{Receipt, Standing};
 use crate::handover::Handover;
@@ -220,6 +221,9 @@ pub(crate) struct Piece {
     pub bytes: Vec<u8>,
 }
 
+/// A light parcel of edits that is this old goes ahead of the backlog of other parcels.
+const EDITS_OVERDUE_HOURS: u8 = 36;
+
 /// Why a load should cross a link, most pressing first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Urgency {
@@ -256,6 +260,11 @@ impl Offer {
     /// Lowest first. On the way to lasting, age makes up for urgency, so that a backlog leaves no parcel behind.
     /// The steps are coarse, since the two directions of a link take turns whenever the rank changes.
     pub fn rank(&self) -> (Urgency, Reverse<u32>) {
+        // Edits' bodies are a small part of a backlog, and records are partial wherever they are missing.
+        let is_light = matches!(self.load, Load::Parcel(lot) if is_light(lot, self.bytes));
+        if is_light && self.age >= EDITS_OVERDUE_HOURS && self.urgency >= Urgency::Departure {
+            return (Urgency::Departure, Reverse(u32::MAX));
+        }
         let weight = match self.urgency {
             Urgency::Departure => 16,
             Urgency::Delivery => 8,
@@ -299,6 +308,8 @@ pub(crate) enum ToHub {
     SendBodies(Vec<(RecordId, UpdateId, Digest)>),
     /// I hold more streams than I am giving receipts for.
     MoreReceipts,
+    /// Those that I have of the bodies that you asked for.
+    Bodies(BTreeMap<UpdateId, Body>),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -533,6 +544,8 @@ pub(crate) enum ToMember {
     Horizon(HorizonChanges),
     /// Writes of mine that the next refresh rests on, and that no other log has. Keep them if you can.
     LastCopies(Vec<(Handed, Place)>),
+    /// Somebody has asked for these bodies, which you wrote and I lack.
+    WantBodies(Vec<UpdateId>),
 }
 
 /// The next bytes of an encoded refresh or answer.

@@ -268,6 +268,7 @@ impl Replica {
             ToMember::Part(part) => self.take_part(part)?,
             ToMember::Written(page) => self.take_written(page),
             ToMember::Bodies(bodies) => self.take_own_bodies(bodies),
+            ToMember::WantBodies(wanted) => self.give_asked_bodies(&wanted)?,
             ToMember::BodiesCame(records) => self.note_bodies_came(&records),
             ToMember::Horizon(changes) => self.take_horizon(changes),
             ToMember::LastCopies(copies) => self.take_last_copies(copies)?,

@@ -395,6 +395,20 @@ impl Pocket {
         disk.load(Table::PocketBodies, &body_key(record, id))
     }
 
+    /// Those that it has of some bodies whose records are not known.
+    pub fn find_bodies(disk: &dyn Disk, ids: &[UpdateId]) -> BTreeMap<UpdateId, Body> {
+        // A create's id is its record's. Only an edit needs a search.
+        let mut found: BTreeMap<_, _> = ids.iter().filter_map(|&id| Some((id, Self::body(disk, id, id)?))).collect();
+        let others: Vec<_> = ids.iter().filter(|id| !found.contains_key(id)).map(|&id| (id, id.to_key())).collect();
+        if !others.is_empty() {
+            for key in disk.keys(Table::PocketBodies, &[]) {
+                let id = others.iter().find(|(_, suffix)| key.ends_with(suffix)).map(|&(id, _)| id);
+                found.extend(id.and_then(|id| Some((id, disk.load(Table::PocketBodies, &key)?))));
+            }
+        }
+        found
+    }
+
     pub fn body_ids(&self, disk: &dyn Disk, record: RecordId) -> Vec<UpdateId> {
         let prefix = record.to_key();
         disk.keys(Table::PocketBodies, &prefix)

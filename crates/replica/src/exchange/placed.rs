@@ -1,0 +1,78 @@
+//! A passing device's word that it has given a write a place.
+//!
+//! Receipts speak of places, and nothing in them names the write. A writer that believed a false place would take the
+//! receipts for another write as its own, so the word is refused wherever this device can tell that it is false.
+
+use floodline_record::UpdateId;
+
+use crate::fault::Fault;
+use crate::link::message::Bond;
+use crate::vector::Place;
+use crate::{LinkId, Replica};
+
+impl Replica {
+    pub(super) fn take_placed(&mut self, link: LinkId, write: UpdateId, place: Place) -> Result<(), Fault> {
+        // Within a camp only the hub gives places, and it has its own message for that.
+        if self.exchanges[&link].bond == Bond::Camp {
+            return Err(Fault::OutOfTurn);
+        }
+        if self.update_at(place).is_some_and(|found| found != write) {
+            return Err(Fault::Forged);
+        }
+        self.note_placed_afar(write, place);
+        self.ask_for_receipts_soon(link);
+        Ok(())
+    }
+
+    fn update_at(&mut self, place: Place) -> Option<UpdateId> {
+        let mut found = self.log.entry(&*self.disk, place).map(|entry| entry.write.update.id);
+        if found.is_none() {
+            self.log.visit(&*self.disk, place.into(), |_, update| found = Some(update.id));
+        }
+        found
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_api::{Reply, Request, Stage};
+    use floodline_fleet::Role::{Handheld, Shelter, Truck};
+    use serde_json::json;
+
+    use super::*;
+    use crate::Millis;
+    use crate::testbed::Testbed;
+
+    /// A truck tells a lone phone that its report has the place of another write, which then gets its three copies.
+    fn stage_after_a_lie(has_the_place_come: bool) -> Stage {
+        let (laptop, liar, honest, phone) = (0, 1, 2, 3);
+        let mut bed = Testbed::new(&[Shelter, Truck, Truck, Handheld]);
+        bed.create(laptop, json!({"status": "seen"}));
+        let place = Place { stream: bed.devices[laptop].stream, n: 1 };
+        let report = bed.create(phone, json!({"status": "missing"}));
+        if has_the_place_come {
+            bed.meet(liar, laptop);
+        }
+
+        let contact = bed.connect(liar, phone);
+        bed.run(contact, Millis::seconds(15), |_| false);
+        let _ = bed.devices[phone].take_placed(contact.0[1].1, report, place);
+        bed.cut(contact);
+
+        bed.meet(honest, laptop);
+        bed.meet(honest, phone);
+        let Reply::Stage(stage) = bed.ask(phone, Request::Stage(report)) else { panic!("not a stage") };
+        stage
+    }
+
+    #[test]
+    fn a_false_place_that_the_log_has_marks_nothing() {
+        assert_eq!(stage_after_a_lie(true), Stage::Saved);
+    }
+
+    #[test]
+    #[should_panic(expected = "the lie was believed")]
+    fn known_bug_a_false_place_that_the_log_lacks_marks_nothing() {
+        assert_eq!(stage_after_a_lie(false), Stage::Saved, "the lie was believed");
+    }
+}

@@ -1,0 +1,16 @@
+# A modified program can make a write lasting with a false place
+
+Status: open, tried
+
+**How it showed.** In an independent check of the promises, an enrolled truck with a patched program told a lone phone that its report had the first place of another stream. The phone called the report lasting,
+though no shelter had it. A phone did the same to its laptop.
+
+**Cause.** Receipts speak of places, and do not name the writes in them. A writer took any peer's `Placed` message at its word, and then took the receipts for that place as its own.
+
+**Fix.** The message is now refused on a link within a camp, and wherever the device's own log has another write at that place (`exchange/placed.rs`). A liar can still name a place that the log does not have yet, or no longer has.
+
+We also built a stricter rule, in which the writer believes nothing until its hub's log agrees. A claim was then lost whenever the writer changed hubs, so an honest write got a second place, and in
+`small-drone-keeps-a-stale-subject.story` three writes were never marked. We took that out. It could not have closed the bug anyway, since a full hub has no room for the summaries that it would check.
+That takes receipts which name the contents of a stream, and would change every stored notice.
+
+**Test.** `a_false_place_that_the_log_has_marks_nothing` fails without the fix. `known_bug_a_false_place_that_the_log_lacks_marks_nothing` is expected to fail. Both are in `crates/replica/src/exchange/placed.rs`.
