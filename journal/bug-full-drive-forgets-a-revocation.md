@@ -6,6 +6,6 @@ Status: fixed
 
 **Cause.** Its store takes no commits.
 
-**Fix.** Each ruling is kept in the name of an empty file, which takes no block of the drive, and goes into the store once there is room. An annulment is too long for that, so a reinstated device may be refused again after a restart, until the next contact.
+**Fix.** Each ruling is kept in the name of an empty file, which takes no block of the drive, and goes into the store once there is room. [An annulment takes several names](bug-full-drive-forgets-an-annulment.md).
 
 **Test.** `a_revocation_that_is_heard_on_a_full_drive_outlives_a_restart` in `crates/cli/tests/cli/store.rs`.

@@ -3,7 +3,7 @@
 //! Even a read changes a few rows, since later writes depend on what was shown. Those changes wait in memory, and are
 //! the first to be committed once there is room. In case the process ends first, an empty file says that there were
 //! some. The next process then assumes that all that the device has was shown. Rulings must not be forgotten
-//! either, so each is kept in the name of an empty file.
+//! either, so each is kept in the names of empty files.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -17,10 +17,11 @@ use floodline_store::OpenError;
 
 /// It is empty, so it takes no block of the drive.
 const FLAG: &str = "store-unsaved";
-/// Followed by a row of `Table::Notices`: its key, a hyphen and its value, in hexadecimal.
+/// Followed by a row of `Table::Notices`: its key, a hyphen and its value, in hexadecimal. A longer value, such as an
+/// annulment, is in parts. The names of those have the key, the value's fingerprint, the part's number and the part.
 const NOTICE: &str = "store-notice-";
-/// A ruling on a device fits. An annulment does not, and is heard again at the next contact.
 const MAX_NAME_BYTES: usize = 255;
+const PART_BYTES: usize = 80;
 
 fn hex(bytes: &[u8]) -> String {
     bytes.iter().map(|byte| format!("{byte:02x}")).collect()
@@ -35,11 +36,36 @@ fn notice_files(folder: &Path) -> io::Result<Vec<String>> {
     Ok(names?.into_iter().filter_map(|name| name.into_string().ok()).filter(|name| name.starts_with(NOTICE)).collect())
 }
 
-/// Adds the notices that were heard while the disk was full.
+fn fingerprint(value: &[u8]) -> String {
+    hex(&blake3::hash(value).as_bytes()[..8])
+}
+
+fn names_for(key: &[u8], value: &[u8]) -> Vec<String> {
+    let (key, print) = (hex(key), fingerprint(value));
+    let whole = format!("{NOTICE}{key}-{}", hex(value));
+    if whole.len() <= MAX_NAME_BYTES {
+        return vec![whole];
+    }
+    let parts = value.chunks(PART_BYTES).enumerate();
+    parts.map(|(number, part)| format!("{NOTICE}{key}-{print}-{number:04x}-{}", hex(part))).collect()
+}
+
+/// Adds the notices that were heard while the disk was full, but for any that lack a part.
 pub fn restore_notices(folder: &Path, disk: &mut dyn Disk) -> io::Result<()> {
-    for name in notice_files(folder)? {
-        let row = name[NOTICE.len()..].split_once('-').and_then(|(key, value)| from_hex(key).zip(from_hex(value)));
-        if let Some((key, value)) = row.filter(|(key, _)| disk.get(Table::Notices, key).is_none()) {
+    let (mut names, mut values) = (notice_files(folder)?, BTreeMap::<_, String>::new());
+    names.sort();
+    for name in &names {
+        match Vec::from_iter(name[NOTICE.len()..].split('-'))[..] {
+            [key, value] => _ = values.insert((key, None), value.into()),
+            [key, print, _, part] => values.entry((key, Some(print))).or_default().push_str(part),
+            _ => {}
+        }
+    }
+    for ((key, print), value) in values {
+        if let Some((key, value)) = from_hex(key).zip(from_hex(&value))
+            && print.is_none_or(|print| print == fingerprint(&value))
+            && disk.get(Table::Notices, &key).is_none()
+        {
             disk.put(Table::Notices, &key, &value);
         }
     }
@@ -130,9 +156,10 @@ impl<D> UnsavedDisk<D> {
             Some(refused) => _ = refused.insert(table),
             None => _ = changes.rows.insert((table, key.to_vec()), value.map(Vec::from)),
         }
-        if let (Table::Notices, Some(value), None) = (table, value, &changes.refused) {
-            let name = format!("{NOTICE}{}-{}", hex(key), hex(value));
-            changes.notices_due.extend(Some(name).filter(|name| name.len() <= MAX_NAME_BYTES));
+        if let (Table::Notices, Some(value), None) = (table, value, &changes.refused)
+            && floodline_replica::is_key_of_a_ruling(key)
+        {
+            changes.notices_due.extend(names_for(key, value));
         }
         changes.refused.is_none()
     }

@@ -83,7 +83,7 @@ use crate::repeater::Repeating;
 use crate::roll::Roll;
 use crate::room::Room;
 use crate::rows::Rows;
-pub use crate::rulings::{Annulment, Enrolled, Readers, Ruled};
+pub use crate::rulings::{Annulment, Enrolled, Readers, Ruled, is_key_of_a_ruling};
 use crate::salvage::{Rollback, Strays};
 pub use crate::salvage::{is_another_devices, salvage, tables_to_salvage};
 use crate::score::Scores;

@@ -10,8 +10,8 @@ use floodline_record::DeviceId;
 use serde::{Deserialize, Serialize};
 
 use crate::Replica;
-use crate::board::Topic;
-use crate::rows::{encode, fingerprint};
+use crate::board::{Pin, Topic};
+use crate::rows::{decode, encode, fingerprint};
 
 const ANNULMENT: &str = "annulment";
 
@@ -30,6 +30,11 @@ pub(crate) enum Ruling {
     Readmitted(DeviceId, KeyPrint),
     /// The notice holds an [`Annulment`] with this fingerprint. Any device may post it.
     Annulled([u8; 8]),
+}
+
+/// Whether a row of `Table::Notices` is a ruling or an annulment.
+pub fn is_key_of_a_ruling(key: &[u8]) -> bool {
+    matches!(decode::<Pin>(key), Some((Topic::Ruling(_), _)))
 }
 
 pub(crate) type KeyPrint = [u8; 8];

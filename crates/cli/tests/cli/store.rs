@@ -220,6 +220,37 @@ fn a_revocation_that_is_heard_on_a_full_drive_outlives_a_restart() {
     assert_eq!(site.revoked("phone"), ["stolen"]);
 }
 
+#[cfg(target_os = "linux")]
+#[test]
+fn an_annulment_that_is_heard_on_a_full_drive_outlives_a_restart() {
+    let mut site = Site::with(&["desk,shelter,North", "phone,handheld,North", "mistaken,truck,"]);
+    site.tune(&["desk", "phone"], radio());
+    let pid = serve_limited(&mut site, "phone", "unlimited");
+    site.run("phone", "sighting 'Ana Ruiz'");
+    limit_files(&pid, 12_288);
+    site.refuses("phone", "sighting 'Bo Chen'", "the disk is full");
+    let says_revoked =
+        |site: &Site| site.attempt("phone", "devices").ok().map(|it| it.to_lowercase().contains("revoked"));
+    for (ruling, is_revoked) in [("revoke", true), ("reinstate", false)] {
+        site.serve("desk");
+        site.run("desk", &format!("{ruling} mistaken --yes"));
+        site.signal("desk", "TERM");
+        // It dials again only after a while, unless it is restarted.
+        site.signal("phone", "KILL");
+        serve_limited(&mut site, "phone", "12");
+        site.serve("desk");
+        until("it hears", || says_revoked(&site) == Some(is_revoked));
+        site.signal("desk", "KILL");
+    }
+
+    for sectors in ["12", "unlimited"] {
+        site.signal("phone", "KILL");
+        serve_limited(&mut site, "phone", sectors);
+        until("it answers", || says_revoked(&site).is_some());
+        assert!(site.revoked("phone").is_empty());
+    }
+}
+
 /// The damage is more than parity can mend, and takes no row.
 #[cfg(target_os = "linux")]
 #[test]

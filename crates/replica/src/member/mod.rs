@@ -252,8 +252,8 @@ impl Replica {
             ToMember::Refresh(refresh) => {
                 self.take_refresh(refresh)?;
                 self.note_served();
-                if self.subscribed {
-                    self.note_refreshed_after_repair();
+                if let Some(hub) = self.upstream.filter(|_| self.subscribed) {
+                    self.note_refreshed_after_repair(hub);
                 }
             }
             ToMember::Unserved(lack) => self.note_unserved(lack),

@@ -66,9 +66,8 @@ impl Replica {
             && self.exchanges.get(&id).is_some_and(has_news)
     }
 
-    /// After a repair, a hub that is a handheld may never have all that the device had shown.
     pub(crate) fn wants_rescue(&self) -> bool {
-        self.rescue.is_wanted || (self.has_pocket() && self.is_rolled_back())
+        self.rescue.is_wanted || self.awaits_a_vehicle_after_repair()
     }
 
     pub(crate) fn ask_for_rescue(&mut self, id: LinkId) {
@@ -117,7 +116,7 @@ impl Replica {
             self.take_horizon(horizon);
             self.take_refresh(refresh)?;
             if self.subscribed {
-                self.end_rollback();
+                self.note_refreshed_after_repair(from);
             }
             self.subscribe_afresh();
         } else {

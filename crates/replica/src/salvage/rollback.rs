@@ -3,7 +3,7 @@
 //! The new view has only what the damage spared, so any record in it may be older than the device has shown it. A
 //! client's token says so too, but a new session has none. The repair therefore notes what the device may have shown,
 //! and records read as "catching up" until the view has that again. If the damage took the rows that would tell, any
-//! neighbour's log has to do. So does a shelter's or a vehicle's in any case, since the rest may be gone for good.
+//! neighbour's log has to do. What a shelter or a vehicle lacks may be gone for good, so the wait for that is bounded.
 
 use std::collections::BTreeSet;
 
@@ -21,10 +21,12 @@ use crate::link::message::{Query, ToHub};
 use crate::log::{Entry, Handed, Sealed};
 use crate::member::{Outbox, Pocket, Settled};
 use crate::rows::{Rows, decode};
-use crate::{LinkId, Replica};
+use crate::{LinkId, Millis, Replica};
 
 /// In `Table::Retries`, which outlives the next repair too.
 const KEY: &[u8] = b"view rolled back";
+/// A device that moves may have come to a camp that lacks what it showed. A vehicle passes each camp at least this often.
+const NEWS_DUE: Millis = Millis::hours(12);
 
 /// A device has one from such a repair until it has caught up with a neighbour, or a person tells it to carry on.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -32,6 +34,8 @@ pub(crate) struct Rollback {
     /// What the view must have again, besides the writes in the outbox. Nothing if that is not known.
     past: Option<Seen>,
     has_met_neighbour: bool,
+    /// When it stops waiting, once a shelter or a vehicle has given it all that it has.
+    deadline: Option<Millis>,
 }
 
 impl Rollback {
@@ -51,7 +55,7 @@ impl Rollback {
             past.merge(&earlier);
             past
         });
-        disk.save(Table::Retries, KEY, &Self { past, has_met_neighbour: false });
+        disk.save(Table::Retries, KEY, &Self { past, has_met_neighbour: false, deadline: None });
     }
 }
 
@@ -120,7 +124,15 @@ fn past_shown(disk: &dyn Disk, me: &Claims, damage: &Damage, damaged: &BTreeSet<
 impl Replica {
     /// Whether the view may lack an update that the device showed before a repair.
     pub(crate) fn is_rolled_back(&self) -> bool {
-        self.rollback.as_ref().is_some_and(|rollback| !rollback.past.as_ref().is_some_and(|past| self.view_has(past)))
+        self.rollback.as_ref().is_some_and(|Rollback { past, deadline, .. }| {
+            deadline.is_none_or(|deadline| self.now < deadline)
+                && !past.as_ref().is_some_and(|past| self.view_has(past))
+        })
+    }
+
+    /// A hub that is a handheld may never have all that the device had shown.
+    pub(crate) fn awaits_a_vehicle_after_repair(&self) -> bool {
+        self.has_pocket() && self.is_rolled_back() && self.rollback.as_ref().is_some_and(|it| it.deadline.is_none())
     }
 
     /// A pocket cannot name other devices' updates, but one that is as new as the log has all of the log's.
@@ -133,22 +145,19 @@ impl Replica {
     /// Whether a copy of this record, or of one that it is about, may be older than the device showed it before a repair.
     pub(crate) fn may_be_rolled_back(&self, id: RecordId) -> bool {
         // A repair starts a new pen.
-        let is_new = |id| self.outbox.pen.written.has(id);
-        if self.rollback.is_none() || is_new(id) {
-            return false;
-        }
+        let Some(rollback) = self.rollback.as_ref().filter(|_| !self.outbox.pen.written.has(id)) else { return false };
         let lacks_own_write = |id| self.outbox.salvaged_to(id).any(|write| self.stand_in_for(write).is_none());
         let records = std::iter::successors(Some(id), |&id| self.own_copy(id)?.subject());
-        self.is_rolled_back() || records.take(MAX_ABOUT_DEPTH + 1).any(lacks_own_write)
+        self.is_rolled_back() || (rollback.deadline.is_none() && records.take(MAX_ABOUT_DEPTH + 1).any(lacks_own_write))
     }
 
-    /// The pocket has taken a refresh from its hub.
-    pub(crate) fn note_refreshed_after_repair(&mut self) {
-        let Some(Rollback { past, .. }) = &self.rollback else { return };
-        let Some(hub) = self.upstream.filter(|&hub| hub != LOCAL) else { return };
-        match past.clone().filter(|_| self.is_handheld(hub) && self.is_rolled_back()) {
-            Some(past) => self.tell_hub(ToHub::Query(NO_REQUEST, Query::Vouch(past))),
-            None => self.end_rollback(),
+    /// The pocket has taken a refresh from this link: its hub's, or a passing vehicle's.
+    pub(crate) fn note_refreshed_after_repair(&mut self, from: LinkId) {
+        if from != LOCAL {
+            self.note_neighbour_after_repair(from, Seen::default());
+        }
+        if let Some(past) = self.rollback.as_ref().and_then(|it| it.past.clone()).filter(|_| from != LOCAL) {
+            self.tell_hub(ToHub::Query(NO_REQUEST, Query::Vouch(past)));
         }
     }
 
@@ -157,11 +166,30 @@ impl Replica {
         if !self.is_handheld(peer) {
             Shown::end_void(&mut *self.disk);
         }
-        let Some(Rollback { past, .. }) = &self.rollback else { return };
-        // Slices that were behind a gap may still be on their way back into the log.
-        let within_reach = || Seen::everything_in(&self.strays.reach_from(self.log.vector()));
-        let past = past.clone().filter(|_| self.is_handheld(peer)).unwrap_or_else(within_reach);
-        self.set_rollback(Rollback { past: Some(past), has_met_neighbour: true });
+        if self.rollback.is_some() {
+            // Slices that were behind a gap may still be on their way back into the log.
+            let within_reach = Seen::everything_in(&self.strays.reach_from(self.log.vector()));
+            self.note_neighbour_after_repair(peer, within_reach);
+        }
+    }
+
+    /// A neighbour has given all that it has. With that, the view will soon have all that is `within_reach`.
+    fn note_neighbour_after_repair(&mut self, neighbour: LinkId, within_reach: Seen) {
+        let Some(Rollback { mut past, mut deadline, .. }) = self.rollback.clone() else { return };
+        if !self.is_handheld(neighbour) && deadline.is_none() {
+            deadline = Some(self.now + NEWS_DUE);
+            // A shelter is in the camp where it showed its past, and what it lacks now was most likely on its disk alone.
+            // So, on any device, were its own places and its unsettled writes.
+            past = past.filter(|_| self.has_pocket()).map(|mut past| {
+                let (me, disk) = (self.me.device, &*self.disk);
+                past.base.retain(|stream, _| stream.0.device != me);
+                past.updates.retain(|writer, _| writer.device != me);
+                past.updates.merge(&Settled::lasts(disk));
+                past.merge(&within_reach);
+                past
+            });
+        }
+        self.set_rollback(Rollback { past: past.or(Some(within_reach)), has_met_neighbour: true, deadline });
         self.review_rollback();
     }
 
@@ -174,7 +202,9 @@ impl Replica {
         match &self.rollback {
             Some(_) if self.is_rolled_back() => {}
             Some(Rollback { has_met_neighbour: true, .. }) => self.end_rollback(),
-            Some(_) => self.set_rollback(Rollback { past: Some(Seen::default()), has_met_neighbour: false }),
+            Some(_) => {
+                self.set_rollback(Rollback { past: Some(Seen::default()), has_met_neighbour: false, deadline: None })
+            }
             None => {}
         }
     }
@@ -200,7 +230,6 @@ mod tests {
     use serde_json::json;
 
     use super::*;
-    use crate::Millis;
     use crate::testbed::Testbed;
 
     const DAMAGED: usize = 0;
@@ -300,6 +329,30 @@ mod tests {
         bed.restart(2, false);
         bed.wait(Millis::minutes(1));
         assert_eq!(bed.shown(member, rice).map(|view| view.version.updates), Some(1));
+    }
+
+    #[test]
+    fn a_phone_that_has_come_to_a_shelter_which_lacks_what_it_showed_waits_for_as_long_as_a_vehicle_takes() {
+        const FAR_DESK: usize = 2;
+        for is_brought in [true, false] {
+            let mut bed = Testbed::new(&[Handheld, Shelter, Shelter]);
+            let ana = bed.create(DESK, json!({ "name": "Ana Ruiz", "status": "missing" }));
+            bed.meet(FAR_DESK, DESK);
+            bed.edit(DESK, ana, json!({ "set": { "status": "alive" } }));
+            bed.meet(DAMAGED, DESK);
+            assert_eq!(bed.read(DAMAGED, ana).unwrap().version.updates, 2);
+            bed.repair(DAMAGED, |table, _| matches!(table, Table::PocketJournal | Table::Slices | Table::Loose));
+
+            bed.meet(DAMAGED, FAR_DESK);
+            assert_eq!(versions(&mut bed, ana), [].into());
+            if is_brought {
+                bed.meet(FAR_DESK, DESK);
+                bed.meet(DAMAGED, FAR_DESK);
+            } else {
+                bed.wait(NEWS_DUE);
+            }
+            assert_eq!(versions(&mut bed, ana), [if is_brought { 2 } else { 1 }].into());
+        }
     }
 
     #[test]
