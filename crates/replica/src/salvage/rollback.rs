@@ -356,6 +356,18 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "it does not depend on what the phone had shown")]
+    fn known_bug_a_new_sessions_write_after_a_repair_depends_on_what_was_shown_before() {
+        let (mut bed, ana) = after_showing_an_edit(Handheld);
+        lose_last_slice_and(&mut bed, &[Table::PocketJournal]);
+        let sighting = bed.create(DAMAGED, json!({ "name": "Bo Chen" }));
+        let phone = &bed.devices[DAMAGED];
+        let seen = phone.outbox.handed(&*phone.disk, sighting).unwrap().seen;
+        let edit = UpdateId { seq: ana.seq + 1, ..ana };
+        assert!(seen.updates.has(edit), "it does not depend on what the phone had shown");
+    }
+
+    #[test]
     fn a_person_can_have_a_lone_device_carry_on() {
         let (mut bed, ana) = after_showing_an_edit(Shelter);
         lose_last_slice_and(&mut bed, &[]);

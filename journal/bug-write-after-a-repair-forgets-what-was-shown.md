@@ -1,0 +1,13 @@
+# After heavy damage, a new session's write does not depend on what the device had shown
+
+Status: open, tried
+
+**How it showed.** An independent test destroyed a phone's cut or its write cursor, wherever its name appeared in the store, and went on in a new session. Another camp showed the phone's next sighting before an edit that the phone had shown.
+Its stocktake of 50, of a supply whose hand-outs it had forgotten, ended as a dispute between 74 and 24.
+
+**Cause.** A repair that empties the cache starts the device's past afresh, as a lost disk does. Only an earlier session's token carries it over.
+
+**Fix.** In part. Those rows are [kept twice](bug-damaged-state-hides-own-writes.md), so it now takes the loss of both copies, or of the cache's journal. The phone itself [shows nothing older](bug-repaired-phone-shows-an-older-version-at-another-camp.md) meanwhile.
+Its writes could be made to depend on what the repair notes, where that is known. We did not build that: if the same damage took the last copy of any of it, every later report would be held back, and a new session is how a person gets out of that.
+
+**Test.** `known_bug_a_new_sessions_write_after_a_repair_depends_on_what_was_shown_before` in `crates/replica/src/salvage/rollback.rs` is expected to fail.
