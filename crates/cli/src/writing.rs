@@ -5,10 +5,11 @@ use std::collections::BTreeMap;
 use anyhow::{Result, bail};
 use clap::{Args, Subcommand};
 use floodline_api::{
-    Create, Edit, EntryId, GUEST, Kind, LEFT_AS, LeftAs, MAX_RESULTS, Reading, RecordId, Reply, Request, Scope, Search,
-    UpdateId, ValueView, check_exact,
+    Create, Edit, EntryId, GUEST, Kind, LEFT_AS, LeftAs, MAX_RESULTS, Reading, RecordId, Refusal, Reply, Request,
+    Scope, Search, UpdateId, ValueView, check_exact,
 };
 use floodline_client::fresh_key;
+use floodline_desk::check_in_note;
 use serde_json::{Value, json};
 
 use crate::connection::{Connection, unexpected};
@@ -295,16 +296,21 @@ impl Command {
                 let may_be_a_retry = retry.key.is_some();
                 let key = Some(format!("{}{suffix}", retry.key.unwrap_or_else(fresh_key).trim_end_matches(&suffix)));
                 let inquiry = Request::Edit(roster, Edit { key: key.clone(), ..Edit::default() });
-                if may_be_a_retry && device.ask(inquiry.clone()).is_ok() {
-                    return Ok(inquiry);
+                if may_be_a_retry {
+                    match device.ask(inquiry.clone()) {
+                        Ok(_) => return Ok(inquiry),
+                        // An edit that changes nothing is invalid unless its key has been used.
+                        Err(error) if matches!(error.downcast_ref(), Some(Refusal::Invalid(_))) => {}
+                        Err(error) => return Err(error),
+                    }
                 }
                 let field = guest_field(device, roster, guest)?;
                 let Reply::Reading(reading) = device.ask(Request::Read(roster))? else { return unexpected() };
-                let left_as = reading.view().and_then(|view| LeftAs::of(view, &field));
-                let set = left_as
-                    .map(|it| (EntryId::of_field(roster, &field).mark(LEFT_AS), json!(it)))
-                    .into_iter()
-                    .collect();
+                let (entry, mut set) = (EntryId::of_field(roster, &field), BTreeMap::new());
+                if let Some(view) = reading.view() {
+                    set.extend(LeftAs::of(view, &field).map(|left_as| (entry.mark(LEFT_AS), json!(left_as))));
+                    set.extend(check_in_note(view, &entry).map(|(field, check_in)| (field, json!(check_in))));
+                }
                 Request::Edit(roster, Edit { set, unset: vec![field], key, ..Edit::default() })
             }
             Self::Supply(Supply::Create { item, quantity, place, more }) => {

@@ -468,6 +468,13 @@ pub fn check_in(view: &RecordView, guest: &EntryId) -> Option<Stamp> {
     noted.min_by_key(|check_in| check_in.at).or_else(current)
 }
 
+/// The field and the value that note when a guest was checked in, unless the roster has that note already.
+/// They must be written no later than the guest's value is replaced or removed.
+pub fn check_in_note(view: &RecordView, guest: &EntryId) -> Option<(String, Stamp)> {
+    let field = guest.mark(SINCE);
+    check_in(view, guest).filter(|_| !view.fields.contains_key(&field)).map(|check_in| (field, check_in))
+}
+
 pub fn instant(rfc_3339: &str) -> Option<i64> {
     rfc_3339.parse::<jiff::Timestamp>().ok().map(|time| time.as_second())
 }

@@ -31,6 +31,7 @@ use axum::Router;
 use axum::middleware::from_fn_with_state;
 use floodline_node::Handle;
 
+pub use entry::check_in_note;
 pub use exchange::{BadRow, Exported, Progress};
 pub use words::{BadWording, ENGLISH, translate};
 

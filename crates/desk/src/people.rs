@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use floodline_api::{LEFT_AS, LeftAs, MAX_LINKS_ASKED, MAX_LINKS_LISTED, RecordId, RecordView, UpdateId, Written};
 
 use crate::device::Device;
-use crate::entry::{Entry, EntryId, Link, SAME, SINCE, Source, Verdict, check_in};
+use crate::entry::{Entry, EntryId, Link, SAME, Source, Verdict, check_in_note};
 use crate::fields::{seen, setting};
 use crate::imported::Imported;
 use crate::news::Person;
@@ -289,10 +289,9 @@ pub async fn link(
 
 /// Notes when a guest was checked in, unless that has been done. Call it before a guest's value is replaced.
 pub async fn keep_check_in(device: &Device, entry: &EntryId) -> Outcome<()> {
-    let field = entry.mark(SINCE);
     if entry.guest.is_some()
-        && let Some(view) = device.read(entry.record).await?.filter(|view| !view.fields.contains_key(&field))
-        && let Some(check_in) = check_in(&view, entry)
+        && let Some(view) = device.read(entry.record).await?
+        && let Some((field, check_in)) = check_in_note(&view, entry)
     {
         let key = crate::fingerprint([&*entry.to_string(), &check_in.by.to_string()]);
         device.edit(entry.record, setting(field, serde_json::json!(check_in)), Vec::new(), key).await?;

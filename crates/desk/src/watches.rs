@@ -42,9 +42,9 @@ pub struct Watch {
     /// Its report says so. The search rests, and goes on if that is taken back.
     #[serde(default)]
     pub is_reunited: bool,
-    /// It has been put to a shelter, or sent out to one, for the news from before it began.
+    /// The names that have been put to a shelter, or sent out to one, for the news from before it began.
     #[serde(default)]
-    pub has_asked_a_shelter: bool,
+    pub asked_names: BTreeSet<String>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -59,8 +59,8 @@ pub struct Match {
 impl Watch {
     /// Takes on any corrections to its report.
     pub fn follow(&mut self, view: &RecordView, report: &Entry) {
-        if !report.name.is_empty() && report.name != self.name {
-            (self.name, self.has_asked_a_shelter) = (report.name.clone(), false);
+        if !report.name.is_empty() {
+            self.name.clone_from(&report.name);
         }
         (self.age, self.sex) = (report.age, report.sex.clone());
         if !view.pending.iter().any(|field| field == "contact") {
@@ -212,10 +212,19 @@ async fn run(device: &Device, id: String, mut watch: Watch) -> Outcome<()> {
     if is_reunited {
         return Ok(());
     }
-    if !watch.has_asked_a_shelter {
-        let found = device.search(&watch.name, 1, true).await?;
+    let (names, ages, sex) = match &report {
+        Some(report) => (report.names.clone(), report.ages, &report.sex),
+        None => (vec![watch.name.clone()], watch.age.into(), &watch.sex),
+    };
+    for name in names.iter().filter(|name| !watch.asked_names.contains(*name)).cloned() {
+        let found = device.search(&name, 1, true).await?;
         if found.sent_out || found.coverage.scope == Scope::AllArrived {
-            change(device, id.clone(), |watch| watch.iter_mut().for_each(|it| it.has_asked_a_shelter = true)).await?;
+            let note = move |watch: &mut Option<Watch>| {
+                if let Some(watch) = watch {
+                    watch.asked_names.insert(name);
+                }
+            };
+            change(device, id.clone(), note).await?;
         }
     }
     // Whatever is linked to the report, or to a confirmed match, comes first, under any name.
@@ -236,10 +245,6 @@ async fn run(device: &Device, id: String, mut watch: Watch) -> Outcome<()> {
     let mut fitting: Vec<_> =
         linked.iter().filter(|it| is_news(it) && !is_rejected(it)).map(|it| it.id.clone()).collect();
     fitting.extend(people.iter().flat_map(|person| graph.absent(person)).cloned());
-    let (names, ages, sex) = match &report {
-        Some(report) => (report.names.clone(), report.ages, &report.sex),
-        None => (vec![watch.name.clone()], watch.age.into(), &watch.sex),
-    };
     for name in &names {
         for hit in device.candidates(name).await? {
             let entry =

@@ -477,6 +477,27 @@ fn a_phone_that_has_just_left_its_laptop_sends_a_search_out() {
 }
 
 #[test]
+fn the_pages_of_a_search_give_each_match_once_in_a_camp_with_no_laptop() {
+    let story = "camp north h0 h1 h2 h3\nwait 1m\nrepeat 30\ncreate h1 r$ sighting name=Ana_Ruiz\nend\nwait 1h";
+    let mut valley = Played::until(5, story);
+    // The second time, each phone has copies of them all from the start.
+    for phone in ["h0", "h1", "h2", "h3"].repeat(2) {
+        let (mut hits, mut skip, mut more) = (Vec::new(), 0, true);
+        while more {
+            let search = Request::Search(Search { name: "Ana Ruiz".into(), limit: 7, skip, ..Search::default() });
+            let [first, again] = [(); 2].map(|()| match valley.ask(phone, search.clone()) {
+                Ok(Reply::Found(found)) => found,
+                other => panic!("{other:?}"),
+            });
+            assert_eq!(first.hits.len(), again.hits.len(), "a page that is asked for again has its hits again");
+            hits.extend(first.hits.iter().map(|hit| hit.record));
+            (skip, more) = (first.next, first.more);
+        }
+        assert_eq!((hits.len(), BTreeSet::from_iter(&hits).len()), (30, 30), "{phone}");
+    }
+}
+
+#[test]
 fn a_phone_lists_hundreds_of_rosters_in_pages_that_its_radio_carries_in_time() {
     let mut valley = Played::until(5, &format!("{CAMP}\nwait 1h"));
     for batch in 0..300 {

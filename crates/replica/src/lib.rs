@@ -61,7 +61,7 @@ use crate::anchor::OnThreeDisks;
 use crate::board::Board;
 use crate::cargo::{Answers, Hold, Wishes};
 pub use crate::checks::Checks;
-use crate::client::{Clients, Horizon, Loss, Moment, Past, Shown, Sights, Tally};
+use crate::client::{Clients, Horizon, Loss, Moment, Past, SentFor, Shown, Sights, Tally};
 use crate::duty::Duty;
 use crate::exchange::{Backfill, Exchange, Partials};
 use crate::fault::Fault;
@@ -161,6 +161,7 @@ pub struct Replica {
     horizon: Horizon,
     sights: Sights,
     clients: Clients,
+    sent_for: SentFor,
     past: Past,
     /// The link to its hub.
     upstream: Option<LinkId>,
@@ -266,6 +267,7 @@ impl Replica {
             shown: Shown::open(&*disk),
             horizon: Horizon::default(),
             clients: Clients::default(),
+            sent_for: SentFor::open(&*disk),
             past: Past::default(),
             upstream: None,
             subscription: [0; 8],
@@ -471,6 +473,7 @@ impl Replica {
             Timer::Shortfall => self.review_shortfall(),
             Timer::Appoint => self.appoint(true),
             Timer::Requests => self.expire_requests(),
+            Timer::SendOutAgain => self.send_out_again(),
             Timer::Resubscribe => self.resubscribe(),
             Timer::Recover => self.recover(),
             Timer::RecoveryRound => self.start_recovery_round(),

@@ -31,6 +31,8 @@ pub(crate) enum Timer {
     Shortfall,
     /// Requests have waited long enough for a neighbour.
     Requests,
+    /// Repeat to the hub the searches that have been sent out.
+    SendOutAgain,
     /// The pocket had no room to follow its hub, and may have now.
     Resubscribe,
     /// Take back a few more of the records that were written on a lost disk.

@@ -182,6 +182,32 @@ fn a_check_out_whose_answer_is_lost_never_takes_a_namesake() {
 }
 
 #[test]
+fn a_check_out_that_is_run_again_and_gets_no_answer_says_so() {
+    let site = shelter();
+    let roster = site.write("desk", "roster create Hall");
+    site.write("desk", &format!("roster check-in {roster} 'Ana Ruiz'"));
+    let check_out = format!("roster check-out {roster} 'Ana Ruiz' --key k");
+    site.write("desk", &check_out);
+    let relay = lossy_relay(site.addresses("desk").api.unwrap(), Arc::new(AtomicUsize::new(usize::MAX)));
+    site.refuses("desk", &format!("--url http://{relay} {check_out}"), "may or may not have been made");
+}
+
+#[test]
+fn a_check_out_notes_when_the_guest_came() {
+    let site = shelter();
+    let roster = site.write("desk", "roster create Hall");
+    site.write("desk", &format!("roster check-in {roster} 'Ana Ruiz'"));
+    let field = |suffix: fn(&str) -> bool| {
+        let fields = site.json("desk", &format!("read {roster}"))["fields"].clone();
+        fields.as_object().unwrap().iter().find(|(name, _)| suffix(name)).map(|(_, values)| values[0].clone())
+    };
+    let guest = field(|name| name.starts_with("guest/")).unwrap();
+    site.write("desk", &format!("roster check-out {roster} 'Ana Ruiz'"));
+    let since = field(|name| name.ends_with("/since")).expect("the desk orders a guest's stays by this");
+    assert_eq!((&since["value"]["by"], &since["value"]["at"]), (&guest["by"], &guest["at"]));
+}
+
+#[test]
 fn a_check_out_by_name_counts_the_guests_whose_details_have_not_arrived() {
     let mut site = Site::with(&["desk,shelter,North", "a,handheld,North", "b,handheld,North", "c,handheld,North"]);
     site.tune(&["desk", "a", "b", "c"], crate::site::radio());

@@ -1,6 +1,7 @@
 //! What a family is told: who is one person, what their latest news is, and when a waiting family is alerted.
 
 use floodline_api::{Kind, RecordId};
+use floodline_disk::{Disk, Table};
 use serde_json::{Value, json};
 
 use crate::laptop::Laptop;
@@ -623,4 +624,24 @@ fn a_field_that_the_form_showed_empty_is_filled_in_with_no_dispute() {
     form().send("/edit", &[("contact", "Luis")]);
     opened.send("/edit", &[("status", "alive"), ("place", "Stadium")]);
     assert_eq!(laptop.values(report, "place"), ["Stadium"]);
+}
+
+#[test]
+fn a_standing_search_on_a_lone_phone_sends_out_every_name_of_its_report() {
+    let (mut laptop, mut phone) = Laptop::with_phone();
+    laptop.kill();
+    until("the phone is its own hub", || {
+        serde_json::from_str::<Value>(&phone.says(&["status", "--json"])).unwrap()["duty"] == "hub"
+    });
+    let report = phone.report(&[("name", "Lena Keller"), ("age", "71")]);
+    phone.edit(report, json!({ "set": { "name": "Helen Brandt", "name/1": "Nelly Osterhaus" } }));
+    // A round sends names out before it looks for them here.
+    phone.create(Kind::Sighting, seen("Nelly Osterhaus", 70, "alive", "Stadium"));
+    is_offered(&phone, "Stadium");
+
+    phone.kill();
+    let settings = floodline_store::Settings { cap: 1 << 30, syncing: floodline_store::Syncing::Simulated };
+    let store = floodline_store::Store::open(&phone.folder(), settings).unwrap();
+    let asks = String::from_utf8_lossy(&store.get(Table::State, b"wishes").unwrap()).into_owned();
+    assert!(asks.contains("Helen Brandt") && asks.contains("Nelly Osterhaus"), "{asks:?}");
 }

@@ -230,12 +230,10 @@ impl Replica {
     pub(super) fn adopt_reports(&mut self) {
         for number in self.wishes.inquiries.keys().copied().collect::<Vec<_>>() {
             let load = Load::Report(self.me.device, number);
-            let Some(bytes) = self.answers.0.get(&load).and_then(|_| self.disk.get(Table::Answers, &encode(&load)))
-            else {
+            if !self.answers.0.contains_key(&load) {
                 continue;
-            };
-            let signed = decode::<SignedReport>(&bytes).filter(|signed| !self.roll.is_revoked(signed.shelter));
-            let report = signed.and_then(|signed| decode::<Report>(&inflate(&signed.packed, MAX_REPORT_BYTES).ok()?));
+            }
+            let report = self.open_report(load);
             if report.as_ref().is_some_and(|report| !self.log.vector().covers(&report.vector)) {
                 continue;
             }
@@ -244,11 +242,42 @@ impl Replica {
             self.answers.remove(&mut *self.disk, load);
             // Whatever record is still lacking is asked for again in any case.
             if let Some((inquiry, _)) = self.wishes.inquiries.remove(&number) {
-                for name in inquiry.names.iter().filter(|name| !adopted || unanswered.contains(name)) {
-                    self.inquire_after_name(name);
+                for name in &inquiry.names {
+                    if adopted && !unanswered.contains(name) {
+                        self.wishes.note_answered(name, self.now);
+                    } else {
+                        self.inquire_after_name(name);
+                    }
                 }
             }
         }
+    }
+
+    /// A report that was made for the camp's last hub serves this one too, a round trip sooner than its own would.
+    /// Without that, a camp whose hub changed between passes would never have an answer.
+    pub(super) fn adopt_reports_for_others(&mut self) {
+        self.wishes.shared.retain(|load| self.answers.0.contains_key(load));
+        let mut loads = Vec::new();
+        for (&asker, asks) in self.board.asks().iter().filter(|&(&asker, _)| asker != self.me.device) {
+            let alike = asks.inquiries.iter().filter(|(_, inquiry)| self.wishes.overlaps(inquiry));
+            loads.extend(alike.map(|(&number, _)| Load::Report(asker, number)));
+        }
+        loads.retain(|load| self.answers.0.contains_key(load) && !self.wishes.shared.contains(load));
+        for load in loads {
+            if let Some(report) = self.open_report(load).filter(|report| self.log.vector().covers(&report.vector)) {
+                self.adopt_report(report);
+                self.wishes.shared.insert(load);
+            }
+        }
+    }
+
+    /// Nothing if it cannot be read, or its shelter has been revoked.
+    fn open_report(&self, load: Load) -> Option<Report> {
+        let signed: SignedReport = decode(&self.disk.get(Table::Answers, &encode(&load))?)?;
+        if self.roll.is_revoked(signed.shelter) {
+            return None;
+        }
+        decode(&inflate(&signed.packed, MAX_REPORT_BYTES).ok()?)
     }
 
     /// Returns whether it could be brought up to date, which one from below the floor cannot.

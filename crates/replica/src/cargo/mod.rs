@@ -15,4 +15,4 @@ pub(crate) use self::answers::Answers;
 pub(crate) use self::hold::{Hold, Provenance};
 pub(crate) use self::parcel::Parcel;
 pub(crate) use self::transit::PLEDGES_COME_WITHIN;
-pub(crate) use self::wishes::Wishes;
+pub(crate) use self::wishes::{GIVE_UP_AFTER, Wishes};

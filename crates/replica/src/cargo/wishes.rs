@@ -9,13 +9,14 @@ use serde::{Deserialize, Serialize};
 
 use super::answers::OUTLASTS_NEWS_FOR;
 use crate::board::{Asks, Inquiry, Topic};
+use crate::link::message::Load;
 use crate::rows::Rows;
 use crate::timers::Timer;
 use crate::{Millis, Replica};
 
 const KEY: &[u8] = b"wishes";
 /// A body may be gone for good, with a writer lost before custody, so nothing is asked for for ever.
-const GIVE_UP_AFTER: Millis = Millis::hours(14 * 24);
+pub(crate) const GIVE_UP_AFTER: Millis = Millis::hours(14 * 24);
 const MAX_WISHES: usize = 1024;
 const MAX_INQUIRIES: usize = 16;
 /// With this many out, the rest are kept for what somebody is waiting for.
@@ -34,6 +35,12 @@ pub(crate) struct Wishes {
     pub(super) inquiries: BTreeMap<u32, (Inquiry, Millis)>,
     /// Gathers until the next contact.
     draft: Inquiry,
+    /// The names that a shelter has lately answered, and when.
+    #[serde(skip)]
+    answered: BTreeMap<String, Millis>,
+    /// The reports for other devices that have been taken in here too.
+    #[serde(skip)]
+    pub(super) shared: BTreeSet<Load>,
 }
 
 impl Wishes {
@@ -44,6 +51,23 @@ impl Wishes {
     pub fn asks(&self) -> Asks {
         let inquiries = self.inquiries.iter().map(|(&number, (inquiry, _))| (number, inquiry.clone()));
         Asks { bodies: self.bodies.keys().copied().collect(), inquiries: inquiries.collect() }
+    }
+
+    pub fn is_answered(&self, name: &str, now: Millis) -> bool {
+        self.answered.get(name).is_some_and(|&when| now - when < OUTLASTS_NEWS_FOR)
+    }
+
+    pub(super) fn note_answered(&mut self, name: &str, now: Millis) {
+        self.answered.retain(|_, when| now - *when < OUTLASTS_NEWS_FOR);
+        if self.answered.len() < MAX_WISHES {
+            self.answered.insert(name.into(), now);
+        }
+    }
+
+    /// Whether one of this device's own inquiries has a name or a record of the other's.
+    pub(super) fn overlaps(&self, other: &Inquiry) -> bool {
+        let mut own = self.inquiries.values().map(|(inquiry, _)| inquiry);
+        own.any(|own| !own.names.is_disjoint(&other.names) || !own.records.is_disjoint(&other.records))
     }
 
     /// Whether the next inquiry could take a record that nobody is waiting for.
@@ -71,6 +95,7 @@ impl Replica {
 
     /// Returns whether the search will go out. It will not if too many are out already.
     pub(crate) fn inquire_after_name(&mut self, name: &str) -> bool {
+        self.wishes.answered.remove(name);
         if self.wishes.inquiries.values().any(|(inquiry, _)| inquiry.names.contains(name)) {
             return true;
         }
@@ -110,6 +135,7 @@ impl Replica {
     }
 
     pub(crate) fn publish_asks(&mut self) {
+        self.adopt_reports_for_others();
         self.adopt_reports();
         self.announce_bodies();
         let (now, mut bodies, mut fulfilled) = (self.now, BTreeMap::new(), BTreeSet::new());

@@ -6,10 +6,12 @@ mod gathered;
 mod glimpses;
 mod horizon;
 mod marks;
+mod paging;
 mod pending;
 mod read;
 mod retries;
 mod seen;
+mod sent_for;
 mod session;
 mod shown;
 mod status;
@@ -17,9 +19,9 @@ mod stranded;
 mod view;
 mod write;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
-use floodline_api::{HeldBack, MAX_LINKS_ASKED, Reading, Refusal, Reply, Request, Response, Session, Stage};
+use floodline_api::{HeldBack, MAX_LINKS_ASKED, Refusal, Reply, Request, Response, Session, Stage};
 use floodline_record::{RecordId, UpdateId};
 
 pub(crate) use self::carrying_on::Loss;
@@ -27,7 +29,9 @@ use self::gathered::Gathered;
 use self::glimpses::Glimpses;
 pub(crate) use self::horizon::{Horizon, HorizonChanges, HorizonSource};
 pub(crate) use self::marks::{doubt_drive, raise_doubt, review_drive_doubts, settle_doubt};
+use self::paging::Paging;
 pub(crate) use self::seen::{Moment, Seen, Sights};
+pub(crate) use self::sent_for::SentFor;
 pub(crate) use self::session::Past;
 use self::session::Token;
 pub(crate) use self::shown::{Known, Shown};
@@ -48,7 +52,6 @@ const FIRST_WORD: Millis = Millis(1200);
 /// The number of a query that no client is waiting on. Tickets count from 1.
 pub(crate) const NO_REQUEST: u64 = 0;
 const MAX_PENDING: usize = 1024;
-const MAX_FETCHING: usize = 32;
 const MAX_NAME_BYTES: usize = 1024;
 
 #[derive(Default)]
@@ -61,8 +64,7 @@ pub(crate) struct Clients {
     gathered: Gathered,
     /// What came with the hub's answer that is being dealt with.
     pub held_back_at_hub: Option<HeldBack>,
-    /// Records that have been sent for, and not yet read whole. Each new hub is asked for them.
-    fetching: VecDeque<RecordId>,
+    paging: Paging,
 }
 
 struct Pending {
@@ -167,9 +169,8 @@ impl Replica {
 
     /// The hub has changed.
     pub(crate) fn ask_again(&mut self) {
-        if let Some(hub) = self.upstream.filter(|&hub| hub != LOCAL || self.is_sequencing()) {
-            self.clients.fetching.clone().into_iter().for_each(|record| self.send(hub, ToHub::Fetch(record)));
-        }
+        self.fetch_again();
+        self.send_out_again();
         self.clients.pending.keys().copied().collect::<Vec<_>>().into_iter().for_each(|number| self.pursue(number));
     }
 
@@ -189,6 +190,9 @@ impl Replica {
     }
 
     pub(crate) fn take_reply(&mut self, number: u64, mut answer: Answer) {
+        if let (NO_REQUEST, &Answer::Matches { search, scope, .. }) = (number, &answer) {
+            return self.take_reply_to_repeat(search, scope);
+        }
         self.clients.vouched_for |= self.upstream != Some(LOCAL);
         if let Answer::Known(known) = &answer {
             return self.take_known(number, known);
@@ -268,16 +272,6 @@ impl Replica {
         };
         let session = token.session(&self.enrolment.secret);
         self.actions.push(Action::Respond { ticket: Ticket(number), response: Response { session, result } });
-    }
-
-    fn note_fetching(&mut self, record: RecordId, fetch: bool, reply: &Reply) {
-        let (is_whole, has_pocket) = (matches!(reply, Reply::Reading(Reading::Whole(_))), self.has_pocket());
-        let fetching = &mut self.clients.fetching;
-        fetching.retain(|&other| other != record || !(fetch || is_whole));
-        if fetch && !is_whole && has_pocket {
-            fetching.truncate(MAX_FETCHING - 1);
-            fetching.push_front(record);
-        }
     }
 
     fn stage(&self, id: UpdateId) -> Result<Stage, Refusal> {

@@ -193,14 +193,15 @@ impl Replica {
         let is_put_off = |own: &Option<u32>| search.skip > 0 && own.is_some();
         merged.sort_by(|a, b| is_put_off(&a.1).cmp(&is_put_off(&b.1)).then(b.0.score.total_cmp(&a.0.score)));
 
-        let (mut hits, mut listed, mut next) = (Vec::new(), BTreeSet::new(), search.skip);
+        let (mut hits, mut given, mut next) = (Vec::new(), self.clients.paging.given_before(search), search.skip);
         for (Match { record, field, name, score, copy, .. }, own_count) in merged {
             let chosen = self.choose(record, copy);
             let is_current = match &chosen {
                 Some((copy, _)) => is_listed(copy, &field, &name, search.departed),
                 None => !self.contradicts(record, &field, &name),
             };
-            let is_hit = is_current && listed.insert((record, field.clone()));
+            let hit = fingerprint(&(record, &field));
+            let is_hit = is_current && !given.contains(&hit);
             if is_hit && hits.len() == search.limit.clamp(1, MAX_RESULTS) as usize {
                 more = true;
                 break;
@@ -209,10 +210,17 @@ impl Replica {
             if !is_hit {
                 continue;
             }
+            given.insert(hit);
             let summary = chosen.map(|(copy, of)| self.view(record, &headline(copy, &field), &BTreeMap::new(), of));
             hits.push(Hit { record, field, name, score, summary });
         }
         hits.sort_by(|a, b| b.score.total_cmp(&a.score));
+        if more && next != search.skip && self.has_pocket() {
+            self.clients.paging.note(search, next, given);
+        }
+        if sent_out {
+            self.note_sent_out(&search.name);
+        }
         Found { hits, more, next, sent_out, coverage: self.coverage(scope, self.source()) }
     }
 

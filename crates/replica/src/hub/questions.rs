@@ -5,12 +5,12 @@
 
 use std::collections::BTreeMap;
 
-use floodline_api::{MAX_LINKS_ASKED, MAX_RESULTS};
+use floodline_api::{MAX_LINKS_ASKED, MAX_RESULTS, Scope, Search};
 use floodline_fleet::Role;
 use floodline_record::{Record, RecordId};
 
 use super::subscription::{MAX_WATCHED, Subscription};
-use crate::client::Known;
+use crate::client::{Known, NO_REQUEST};
 use crate::fault::Fault;
 use crate::index::MAX_ANSWER_BYTES;
 use crate::link::LOCAL;
@@ -25,6 +25,11 @@ const MAX_SENT_PAGE_BYTES: usize = 128 << 10;
 impl Replica {
     pub(super) fn query(&mut self, id: LinkId, number: u64, query: &Query) -> Result<(), Fault> {
         let live = matches!(self.subscription(id)?, Subscription::Live(_));
+        if let (NO_REQUEST, Query::Search(search)) = (number, query) {
+            let answer = self.take_repeated_search(search);
+            self.send(id, ToMember::Answer(Answered { number, answer, ..Answered::default() }));
+            return Ok(());
+        }
         let held_back = matches!(query, Query::Search(_) | Query::List(_)).then(|| self.held_back()).flatten();
         if !live || self.is_catching_up() {
             self.send(id, ToMember::Answer(Answered { number, held_back, ..Answered::default() }));
@@ -50,6 +55,19 @@ impl Replica {
             member.outgoing.trim(bodies, &record);
         }
         self.lend(id, Answered { number, answer, subjects: Vec::new(), held_back })
+    }
+
+    /// A member repeats a search that it has sent out, perhaps through another hub. It wants no matches, but only to
+    /// know whether a shelter has answered, which a scope of every record tells it.
+    fn take_repeated_search(&mut self, search: &Search) -> Answer {
+        let is_answered = self.index.is_complete() || self.wishes.is_answered(&search.name, self.now);
+        Answer::Matches {
+            search: crate::rows::fingerprint(search),
+            matches: Vec::new(),
+            scope: if is_answered { Scope::AllArrived } else { self.index.scope() },
+            more: true,
+            sent_out: !is_answered && self.inquire_after_name(&search.name),
+        }
     }
 
     /// The member is about to be sent what it could show of other devices' writes.

@@ -1,0 +1,110 @@
+//! The searches that this device's clients have sent out, and the records that they have fetched.
+//!
+//! Only a hub meets vehicles, and a camp's hub can change at any time. So the device that was asked keeps each request
+//! on its own disk, and puts it to every hub that it has.
+
+use floodline_api::{Reading, Reply, Scope, Search};
+use floodline_disk::{Disk, Table};
+use floodline_record::RecordId;
+use serde::{Deserialize, Serialize};
+
+use super::NO_REQUEST;
+use crate::cargo::GIVE_UP_AFTER;
+use crate::link::LOCAL;
+use crate::link::message::{Query, ToHub};
+use crate::rows::{Rows, encode, fingerprint};
+use crate::timers::Timer;
+use crate::{LinkId, Millis, Replica};
+
+const KEY: &[u8] = b"sent for";
+/// Names take at most this much of the row, and so do records. The oldest are then left to the hubs that have them.
+const MAX_BYTES: usize = 4 << 10;
+/// A hub may have had no room for a search, and does not say by itself when one has been answered.
+const REPEAT_EVERY: Millis = Millis::hours(1);
+/// An answer is on one hub's disk, and the family may not be back for a day or two.
+const KEEP_ANSWERED_FOR: Millis = Millis::hours(48);
+
+/// Each request has the time at which it is given up. The latest come first.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct SentFor {
+    names: Vec<(String, Millis)>,
+    /// They have not yet been read whole.
+    records: Vec<(RecordId, Millis)>,
+}
+
+impl SentFor {
+    pub fn open(disk: &dyn Disk) -> Self {
+        disk.load(Table::State, KEY).unwrap_or_default()
+    }
+}
+
+fn put_first<T: PartialEq + Serialize>(requests: &mut Vec<(T, Millis)>, request: T, now: Millis) {
+    requests.retain(|(other, _)| *other != request);
+    requests.insert(0, (request, now + GIVE_UP_AFTER));
+    while encode(requests).len() > MAX_BYTES {
+        requests.pop();
+    }
+}
+
+fn repeat_of(name: &str) -> Search {
+    Search { name: name.into(), limit: 1, send_out: true, ..Search::default() }
+}
+
+impl Replica {
+    fn save_sent_for(&mut self) {
+        if !self.is_read_only {
+            self.disk.save(Table::State, KEY, &self.sent_for);
+        }
+    }
+
+    pub(super) fn note_sent_out(&mut self, name: &str) {
+        put_first(&mut self.sent_for.names, name.into(), self.now);
+        self.save_sent_for();
+        self.timers.set(Timer::SendOutAgain, self.now + REPEAT_EVERY);
+    }
+
+    pub(super) fn note_fetching(&mut self, record: RecordId, fetch: bool, reply: &Reply) {
+        let is_whole = matches!(reply, Reply::Reading(Reading::Whole(_)));
+        let at = self.sent_for.records.iter().position(|&(other, _)| other == record);
+        match at {
+            Some(at) if is_whole => _ = self.sent_for.records.remove(at),
+            None if fetch && !is_whole && self.has_pocket() => put_first(&mut self.sent_for.records, record, self.now),
+            _ => return,
+        }
+        self.save_sent_for();
+    }
+
+    /// The hub, unless this device is only serving itself while it looks for one.
+    fn hub_that_meets_vehicles(&self) -> Option<LinkId> {
+        self.upstream.filter(|&hub| hub != LOCAL || self.is_sequencing())
+    }
+
+    pub(super) fn fetch_again(&mut self) {
+        let Some(hub) = self.hub_that_meets_vehicles() else { return };
+        self.sent_for.records.retain(|&(_, until)| self.now < until);
+        for (record, _) in self.sent_for.records.clone() {
+            self.send(hub, ToHub::Fetch(record));
+        }
+    }
+
+    pub(crate) fn send_out_again(&mut self) {
+        let Some(hub) = self.hub_that_meets_vehicles() else { return };
+        if self.sent_for.names.extract_if(.., |&mut (_, until)| until <= self.now).count() > 0 {
+            self.save_sent_for();
+        }
+        for (name, _) in self.sent_for.names.clone() {
+            self.send(hub, ToHub::Query(NO_REQUEST, Query::Search(repeat_of(&name))));
+            self.timers.set(Timer::SendOutAgain, self.now + REPEAT_EVERY);
+        }
+    }
+
+    /// The hub has replied to the repeat with this fingerprint. A scope of every record means that a shelter has answered.
+    pub(super) fn take_reply_to_repeat(&mut self, search: [u8; 8], scope: Scope) {
+        let last = self.now + KEEP_ANSWERED_FOR;
+        let repeated = self.sent_for.names.iter_mut().find(|(name, _)| fingerprint(&repeat_of(name)) == search);
+        if let Some((_, until)) = repeated.filter(|(_, until)| scope == Scope::AllArrived && *until > last) {
+            *until = last;
+            self.save_sent_for();
+        }
+    }
+}

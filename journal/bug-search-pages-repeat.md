@@ -1,0 +1,14 @@
+# The pages of a search gave each match twice in a camp with no laptop
+
+Status: fixed
+
+**How it showed.** Following `next` through a search for 30 namesakes gave 60 hits. It was found by an independent test of the API.
+
+**Cause.** A phone whose hub lacks some records adds the matches in its own cache. By the last page, that cache had copies of the hits of all the earlier pages.
+
+**Fix.** The phone remembers which hits led up to each recent value of `next`, and leaves them out of that page. If two clients come to the same `next` by
+different hits, it leaves out only those that both have had, so no match is missed.
+
+**Cost.** Up to 65,536 fingerprints in memory, for the last 256 pages. If the phone restarts between two pages, the later one can still repeat a hit.
+
+**Test.** `the_pages_of_a_search_give_each_match_once_in_a_camp_with_no_laptop` in `crates/lab/tests/requests.rs`.
