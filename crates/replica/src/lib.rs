@@ -76,7 +76,7 @@ pub use crate::link::WIRE_VERSION;
 use crate::link::message::Message;
 use crate::link::{LOCAL, Link, Tunnels};
 use crate::log::Log;
-use crate::member::{Outbox, Outdated, Pocket, Recovery, Rescue};
+use crate::member::{Outbox, Outdated, Pocket, Recovery, Rescue, Spares};
 use crate::pasts::Pasts;
 pub use crate::port::*;
 use crate::repeater::Repeating;
@@ -84,7 +84,7 @@ use crate::roll::Roll;
 use crate::room::Room;
 use crate::rows::Rows;
 pub use crate::rulings::{Annulment, Enrolled, Readers, Ruled};
-use crate::salvage::Strays;
+use crate::salvage::{Rollback, Strays};
 pub use crate::salvage::{is_another_devices, salvage, tables_to_salvage};
 use crate::score::Scores;
 use crate::timers::{Timer, Timers};
@@ -135,6 +135,7 @@ pub struct Replica {
     /// Bytes, since the last commit.
     placed_from_waiting: u64,
     strays: Strays,
+    rollback: Option<Rollback>,
     pasts: Pasts,
     stand_ins: StandIns,
     forsaken: Forsaken,
@@ -248,6 +249,7 @@ impl Replica {
             hold: Hold::open(&*disk, &log),
             waiting: Waiting::open(&*disk),
             placed_from_waiting: 0,
+            rollback: Rollback::open(&*disk),
             pasts: Pasts::open(&*disk),
             stand_ins: StandIns::open(&*disk),
             forsaken: Forsaken::open(&*disk),
@@ -324,6 +326,7 @@ impl Replica {
             self.save_sights();
         }
         Pocket::save_first_cut(&mut *self.disk);
+        Spares::renew(&mut *self.disk);
         self.shown.note_start(&mut *self.disk, self.now);
         self.recovery.note_start(&mut *self.disk, self.now);
         self.outbox.cover_unplaced(&mut *self.disk);
@@ -455,6 +458,11 @@ impl Replica {
     /// For rows of `Table::Desk`. The next `poll` syncs them.
     pub fn disk(&mut self) -> &mut dyn Disk {
         &mut *self.disk
+    }
+
+    /// Whether this device has never heard of another in its fleet.
+    pub fn is_alone(&self) -> bool {
+        self.roll.certificates().all(|other| other.claims.device == self.enrolment.certificate.claims.device)
     }
 
     fn ring(&mut self, timer: Timer) {

@@ -48,6 +48,16 @@ impl Laptop {
         (laptop, phone)
     }
 
+    pub fn with_a_phone_that_it_has_not_met() -> (Self, Self) {
+        let mut laptop = Self::enrol();
+        laptop.says(&["enrol", "phone", "--role", "handheld", "--camp", "North"]);
+        let (scratch, peers) = (laptop.scratch.clone(), String::new());
+        let mut phone = Self { url: String::new(), scratch, name: "phone", peers, clock_ahead: 0, process: None };
+        laptop.serve("127.0.0.1:0");
+        phone.serve("127.0.0.1:0");
+        (laptop, phone)
+    }
+
     /// The laptops of two camps, which are out of each other's range until they `meet`.
     pub fn two_camps() -> (Self, Self) {
         let mut north = Self::enrol();
@@ -125,10 +135,11 @@ impl Laptop {
     /// Does to the stopped laptop's store what a repair does when damage cannot be mended.
     pub fn salvage(&self) {
         let settings = floodline_store::Settings { cap: 1 << 30, syncing: floodline_store::Syncing::Simulated };
-        let tables = floodline_replica::tables_to_salvage(floodline_fleet::Role::Shelter);
+        let me = Folder::open(self.folder()).unwrap().enrolment().unwrap().certificate.claims;
+        let tables = floodline_replica::tables_to_salvage(me.role);
         // As if nothing were known of what the damage took.
         floodline_store::repair(&self.folder(), settings, &tables, |disk, _| {
-            floodline_replica::salvage(disk, floodline_fleet::Role::Shelter, &Default::default())
+            floodline_replica::salvage(disk, &me, &Default::default())
         })
         .unwrap();
     }
