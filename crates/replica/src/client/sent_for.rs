@@ -65,10 +65,12 @@ impl Replica {
 
     pub(super) fn note_fetching(&mut self, record: RecordId, fetch: bool, reply: &Reply) {
         let is_whole = matches!(reply, Reply::Reading(Reading::Whole(_)));
-        let at = self.sent_for.records.iter().position(|&(other, _)| other == record);
-        match at {
-            Some(at) if is_whole => _ = self.sent_for.records.remove(at),
-            None if fetch && !is_whole && self.has_pocket() => put_first(&mut self.sent_for.records, record, self.now),
+        let (has_pocket, records) = (self.has_pocket(), &mut self.sent_for.records);
+        match records.iter().position(|&(other, _)| other == record) {
+            Some(at) if is_whole => _ = records.remove(at),
+            // A client that polls does not cause a write each time.
+            Some(at) if records[at].1 + REPEAT_EVERY > self.now + GIVE_UP_AFTER => return,
+            _ if fetch && !is_whole && has_pocket => put_first(records, record, self.now),
             _ => return,
         }
         self.save_sent_for();
