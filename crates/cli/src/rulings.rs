@@ -145,13 +145,14 @@ impl Roll<'_> {
         if self.known(device).next().is_none() {
             notes += "\nNo device with that number has been heard of here yet, so check the number.";
         }
-        let volunteers = self.devices.iter().filter(|it| revoke && it.sponsor == Some(device) && !it.revoked);
+        let volunteers = self.devices.iter().filter(|it| revoke && it.vouched_by == [device].into() && !it.revoked);
         let cut_off: Vec<_> = volunteers.map(|it| it.device).collect();
         if !cut_off.is_empty() {
             let names: Vec<_> = cut_off.iter().map(|&device| self.describe(device)).collect();
             notes += &format!(
-                "\nThis also cuts off the volunteers that it enrolled: {}. They may hold the only copies of their \
-                 camp's reports. Readmit each one that you trust with `floodline reinstate NAME`, or have them join again.",
+                "\nThis also cuts off the volunteers that it enrolled or readmitted: {}. They may hold the only copies \
+                 of their camp's reports. Readmit each one that you trust with `floodline reinstate NAME`, or have them \
+                 join again.",
                 names.join(", ")
             );
         }

@@ -1,5 +1,7 @@
 //! The desk's rows that go on a drive: the standing searches, and the staff list.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use floodline_disk::DiskError;
 use serde::{Deserialize, Serialize};
 
@@ -10,6 +12,9 @@ const EDITION: &[u8] = b"\0backup/edition";
 /// With the id of each backup that this store has made or restored. These rows are backed up too, so a backup says
 /// which older ones it has absorbed.
 const ABSORBED: &[u8] = b"\0backup/absorbed/";
+/// With the key of each row that a backup has restored. The value is the `Edition` of that row alone.
+const RESTORED: &[u8] = b"\0backup/restored/";
+const SIGN_IN: &[u8] = b"sign-in/";
 const SEARCH: &[u8] = b"watch/";
 const STAFF: &[u8] = b"staff/";
 const SHARED: [&[u8]; 2] = [SEARCH, b"alert/"];
@@ -58,17 +63,19 @@ impl DeskBackup {
         self.shared.iter().filter(|(key, _)| key.starts_with(SEARCH)).count() as u64
     }
 
-    /// Adds the rows that the desk lacks, and returns how many standing searches and staff accounts those were.
+    /// Adds the rows that the desk lacks, and returns how many standing searches and staff accounts those were. It also
+    /// corrects what an earlier backup, which this one has absorbed, restored.
     /// It does nothing if the store has absorbed this backup, so nothing comes back that has been removed since.
     pub(crate) fn restore(self, rows: &mut DeskRows) -> Result<(u64, u64), DiskError> {
         if rows.get(&[ABSORBED, &self.edition.id].concat()).is_some() {
             return Ok((0, 0));
         }
+        let seen_to = self.correct_earlier(rows)?;
         let (mut searches, mut staff) = (0, 0);
         for (key, value) in self.shared.iter().chain(&self.private) {
             let is_wanted = SHARED.iter().chain(&PRIVATE).any(|prefix| key.starts_with(prefix));
-            if is_wanted && rows.get(key).is_none() {
-                rows.put(key, value)?;
+            if is_wanted && rows.get(key).is_none() && !seen_to.contains(key) {
+                self.put(rows, key, value)?;
                 searches += u64::from(key.starts_with(SEARCH));
                 staff += u64::from(key.starts_with(STAFF));
             }
@@ -77,6 +84,45 @@ impl DeskBackup {
             rows.put_reserved(key, &[0])?;
         }
         Ok((searches, staff))
+    }
+
+    fn put(&self, rows: &mut DeskRows, key: &[u8], value: &[u8]) -> Result<(), DiskError> {
+        rows.put(key, value)?;
+        let restored = Edition { id: self.edition.id, digest: *blake3::hash(value).as_bytes() };
+        rows.put_reserved(&[RESTORED, key].concat(), &encode(&restored))
+    }
+
+    /// Replaces or removes each row that a backup which this one has absorbed restored, unless somebody has changed or
+    /// removed it here since. Returns the keys of all such rows.
+    fn correct_earlier(&self, rows: &mut DeskRows) -> Result<BTreeSet<Vec<u8>>, DiskError> {
+        let later: BTreeMap<_, _> = self.shared.iter().chain(&self.private).map(|(key, it)| (&key[..], it)).collect();
+        let absorbed: BTreeSet<_> = self.absorbed.iter().filter_map(|(key, _)| key.strip_prefix(ABSORBED)).collect();
+        let mut seen_to = BTreeSet::new();
+        for (note, restored) in under(rows, &[RESTORED]) {
+            let (key, Ok(restored)) = (&note[RESTORED.len()..], postcard::from_bytes::<Edition>(&restored)) else {
+                continue;
+            };
+            // A backup comes without its private rows if it is another laptop's, or if they may be out of date.
+            let is_unknown = self.private.is_empty() && PRIVATE.iter().any(|prefix| key.starts_with(prefix));
+            // After a repair, a row may be absent though nobody removed it.
+            let (here, later) = (rows.get(key), later.get(key).copied());
+            if is_unknown || !absorbed.contains(&restored.id[..]) || (here.is_none() && rows.may_have_lost_some()) {
+                continue;
+            }
+            seen_to.insert(key.to_vec());
+            if here.as_ref().is_none_or(|here| blake3::hash(here) != restored.digest) {
+                continue;
+            }
+            match later {
+                Some(value) => self.put(rows, key, value)?,
+                None => [key, &note].into_iter().for_each(|key| rows.delete(key)),
+            }
+            if key.starts_with(STAFF) && later != here.as_ref() {
+                // Somebody may have signed in with the old password.
+                under(rows, &[SIGN_IN]).iter().for_each(|(sign_in, _)| rows.delete(sign_in));
+            }
+        }
+        Ok(seen_to)
     }
 }
 
@@ -97,4 +143,32 @@ fn under(rows: &DeskRows, prefixes: &[&[u8]]) -> Rows {
 
 fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("rows always encode")
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_disk::MemoryDisk;
+
+    use super::*;
+
+    #[test]
+    fn a_later_backup_corrects_what_an_earlier_one_restored_unless_that_has_been_changed_since() {
+        let [mut lost, mut new] = [(); 2].map(|()| MemoryDisk::new(1 << 20));
+        let (lost, new) = (&mut DeskRows(&mut lost), &mut DeskRows(&mut new));
+        let keys = ["staff/leaked", "staff/sacked", "staff/changed here", "staff/removed here", "watch/stopped"];
+        keys.iter().for_each(|key| lost.put(key.as_bytes(), b"old").unwrap());
+        let monday = DeskBackup::make(lost).unwrap().unwrap();
+        [keys[0], keys[2]].iter().for_each(|key| lost.put(key.as_bytes(), b"later").unwrap());
+        [keys[1], keys[4]].iter().for_each(|key| lost.delete(key.as_bytes()));
+        let tuesday = DeskBackup::make(lost).unwrap().unwrap();
+
+        monday.restore(new).unwrap();
+        new.put(keys[2].as_bytes(), b"here").unwrap();
+        new.delete(keys[3].as_bytes());
+        new.put(b"sign-in/token", b"leaked").unwrap();
+        tuesday.restore(new).unwrap();
+        assert_eq!(new.get(b"sign-in/token"), None);
+        let values = keys.map(|key| new.get(key.as_bytes()));
+        assert_eq!(values, [Some(b"later".to_vec()), None, Some(b"here".to_vec()), None, None]);
+    }
 }

@@ -350,11 +350,11 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the record takes the later runs to follow the original")]
-    fn known_bug_with_no_advice_a_stand_in_is_not_counted_after_four_runs_that_do_not_follow_its_original() {
-        let mut record = merged(&Vec::from_iter((2..=5).map(hand_out_in_run)));
-        record.apply(&stand_in(&hand_out_in_run(1), &Record::default()).unwrap());
-        assert_eq!(record.fields["quantity"].added, -50, "the record takes the later runs to follow the original");
+    fn a_record_needs_advice_on_a_stand_in_only_after_four_later_runs() {
+        let again = stand_in(&hand_out_in_run(1), &Record::default()).unwrap();
+        let [three, four] = [4, 5].map(|last| merged(&Vec::from_iter((2..=last).map(hand_out_in_run))));
+        assert!(four.needs_advice_on(&again));
+        assert!(!three.needs_advice_on(&again) && !four.needs_advice_on(&again.with_advice(false)));
     }
 
     #[test]
@@ -434,8 +434,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the record is still partial")]
-    fn known_bug_a_stand_in_for_a_create_that_an_earlier_release_merged_gives_its_record_a_kind() {
+    fn a_stand_in_for_a_create_that_an_earlier_release_merged_gives_its_record_a_kind() {
         let name = |text| Draft { set: [("name".into(), json!(text))].into(), ..Draft::default() };
         let create = update(1, Target::Create { kind: Kind::Person, about: None }, name("Ana"));
         let mut again = name("Ana");

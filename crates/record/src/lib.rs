@@ -3,6 +3,7 @@
 //! Nothing here knows of devices meeting, disks or clocks.
 
 mod again;
+mod claims;
 mod columns;
 mod compact;
 mod compression;

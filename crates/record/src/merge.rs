@@ -1,13 +1,12 @@
 //! A record's state, and how updates merge into it.
 //!
-//! Each update must be applied once, and after the updates that it replaces. Given that, any order
-//! gives the same state, and the state keeps no history.
+//! Each update must be applied once, and after those that its writer had seen. Given that, any order gives the same
+//! state, and the state keeps no history. `claims` deals with an edit that replaces what its writer had not seen.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::again::is_marker;
 use crate::twins::{LACKS_CREATE, NOTE};
 use crate::update::name_in;
 use crate::{About, Action, DeviceId, Digest, Json, Kind, RecordId, Target, Timestamp, Update, UpdateId};
@@ -158,7 +157,11 @@ impl Record {
             }
         }
 
-        self.drop_replaced(update);
+        // A stand-in for a create has a create's say in marks of "do not disclose", so like a create it replaces nothing.
+        if !update.replaces.is_empty() && update.origin().is_none() {
+            self.drop_replaced(update.rewritten_fields(), &update.replaces, update.twin_id());
+            self.note_claim(update);
+        }
         let mut indexes = 0..;
         for change in &update.changes {
             let slot = match (&change.action, update.body) {
@@ -177,6 +180,7 @@ impl Record {
             field.values.push(Value { by: update.id, at: update.at, slot, absorbed: change.absorbed });
             field.values.sort_by_key(|value| (matches!(value.slot, Slot::Removed | Slot::Restarted), value.by));
         }
+        self.settle_claims_on(update.id);
     }
 
     /// Adds an amount to a field. While its amounts come to zero, a note tells it from a field that has had none.
@@ -193,25 +197,33 @@ impl Record {
         field
     }
 
+    /// Restarts the counts whose removals the amounts in `update` name, for a record into which an earlier release merged
+    /// that update. For any other record that has the update, it changes nothing.
+    pub fn restart_counts(&mut self, update: &Update) {
+        for amount in update.changes.iter().filter(|change| change.is_amount()) {
+            self.fields.get_mut(&amount.field).into_iter().for_each(|field| field.restart(amount.absorbed));
+        }
+    }
+
     /// Whether amounts have been added to that field, even if they cancel out.
     pub fn has_amounts_in(&self, name: &str) -> bool {
         self.fields.get(name).is_some_and(|field| field.added != 0) || self.fields.contains_key(&cancelled_note(name))
     }
 
-    /// A value goes together with its twins. Markers stay, since they say which updates are twins.
-    /// A stand-in for a create has a create's say in marks of "do not disclose", so like a create it replaces nothing.
-    fn drop_replaced(&mut self, update: &Update) {
-        if update.replaces.is_empty() || update.origin().is_some() {
-            return;
-        }
-        let own = update.twin_id();
-        for change in update.changes.iter().filter(|change| !matches!(change.action, Action::Add(_))) {
-            let Some(field) = self.fields.get(&change.field).filter(|_| !is_marker(&change.field)) else { continue };
+    /// A value goes together with its twins, unless they are those of the replacing edit, whose twin id is `own`.
+    pub(crate) fn drop_replaced<'a>(
+        &mut self,
+        fields: impl Iterator<Item = &'a str>,
+        replaces: &[UpdateId],
+        own: UpdateId,
+    ) {
+        for name in fields {
+            let Some(field) = self.fields.get(name) else { continue };
             let writes = || field.values.iter().map(|value| value.by);
-            let named = writes().filter(|by| update.replaces.contains(by));
+            let named = writes().filter(|by| replaces.contains(by));
             let twin_ids: BTreeSet<_> = named.map(|by| self.twin_id(by)).filter(|&id| id != own).collect();
             let replaced: BTreeSet<_> = writes().filter(|&by| twin_ids.contains(&self.twin_id(by))).collect();
-            if let Some(field) = self.fields.get_mut(&change.field) {
+            if let Some(field) = self.fields.get_mut(name) {
                 field.values.retain(|value| !replaced.contains(&value.by));
             }
         }

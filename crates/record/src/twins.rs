@@ -69,6 +69,11 @@ impl Update {
         advised
     }
 
+    /// Whether it is a stand-in with no advice.
+    pub fn lacks_advice(&self) -> bool {
+        self.original() != self.id && self.changes.last().is_some_and(|last| !is_note(&last.field))
+    }
+
     /// The update as it was signed, and the advice. Nothing if it has none.
     pub fn split_advice(&self) -> Option<(Self, bool)> {
         let (advice, changes) = self.changes.split_last().filter(|(last, _)| is_note(&last.field))?;
@@ -76,7 +81,7 @@ impl Update {
         Some((Self { changes: changes.to_vec(), replaces: self.replaces.clone(), ..*self }, follows_original))
     }
 
-    fn rewritten_fields(&self) -> impl Iterator<Item = &str> {
+    pub(crate) fn rewritten_fields(&self) -> impl Iterator<Item = &str> {
         let rewrites = self.changes.iter().filter(|change| !matches!(change.action, Action::Add(_)));
         rewrites.map(|change| &*change.field).filter(|field| !is_marker(field))
     }
@@ -84,7 +89,7 @@ impl Update {
 
 impl Record {
     /// The fields whose names start with `prefix`.
-    fn fields_under<'a>(&'a self, prefix: &'a str) -> impl Iterator<Item = (&'a str, &'a Field)> {
+    pub(crate) fn fields_under<'a>(&'a self, prefix: &'a str) -> impl Iterator<Item = (&'a str, &'a Field)> {
         let from = self.fields.range::<str, _>((Bound::Included(prefix), Bound::Unbounded));
         from.take_while(move |(name, _)| name.starts_with(prefix)).map(|(name, field)| (&**name, field))
     }
@@ -159,7 +164,11 @@ impl Record {
         if is_awaited {
             self.take_in_original(update);
         }
-        self.settle_origin(update);
+        if update.is_create() {
+            self.fields.remove(LACKS_CREATE);
+        } else if self.origin.is_none() || update.origin().is_some() {
+            self.take_origin_from_stand_ins(update.record());
+        }
 
         update.amounts_written_again().for_each(|(field, _)| _ = self.add(&field, 0));
         self.mark_emptied_fields();
@@ -180,13 +189,21 @@ impl Record {
         self.fields.contains_key(&arrival_note(original))
     }
 
+    /// Whether applying `update` would take a guess, because it is a stand-in that has no advice and needs some.
+    pub fn needs_advice_on(&self, update: &Update) -> bool {
+        let original = update.original();
+        update.lacks_advice()
+            && self.stand_in_for(original).is_none()
+            && self.includes(update.record(), original).is_none()
+    }
+
     /// Notes whether the original has come before this, its first stand-in.
     fn decide_arrival(&mut self, stand_in: &Update, advice: Option<bool>) {
         let original = stand_in.original();
         match self.includes(stand_in.record(), original).or(advice) {
             Some(true) => self.note_arrival(original),
-            // Not even the log can tell. The record names only later runs of the original's device, and unless a device
-            // has lost data, its edits follow its earlier ones.
+            // Not even the log can tell, and a device does not keep the result: see `needs_advice_on`. The record names only
+            // later runs of the original's device, and unless a device has lost data, its edits follow its earlier ones.
             None if self.last_edits().is_some() && !is_unsure(stand_in) => self.note(arrival_note(original)),
             _ => {}
         }
@@ -218,12 +235,11 @@ impl Record {
         }
     }
 
-    fn settle_origin(&mut self, update: &Update) {
-        if update.is_create() {
-            self.fields.remove(LACKS_CREATE);
-        } else if update.origin().is_some() && !self.has_create() {
-            let first = self.stand_ins_for_create(update.record()).next();
-            self.origin = first.map(|(_, origin)| origin);
+    /// Until the record `id` has its create, the first stand-in for that gives it its origin.
+    pub fn take_origin_from_stand_ins(&mut self, id: RecordId) {
+        let first = self.stand_ins_for_create(id).next();
+        if let Some((_, origin)) = first.filter(|_| !self.has_create()) {
+            self.origin = Some(origin);
             self.note(LACKS_CREATE.into());
         }
     }

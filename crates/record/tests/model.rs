@@ -362,4 +362,27 @@ proptest! {
             }
         }
     }
+
+    #[test]
+    fn whatever_edits_claim_to_replace_the_same_writes_give_the_same_record(
+        forgeries in prop::collection::vec((any_forgery(), any::<bool>()), 2..=5),
+    ) {
+        let mut history = Vec::new();
+        for (forgery, has_markers) in forgeries {
+            let claimed: BTreeSet<_> = (0..6).filter(|number| forgery.replaces >> number & 1 == 1).collect();
+            let flags = if has_markers { forgery.flags.clone() } else { BTreeSet::new() };
+            forge(&mut history, Forgery { flags, ..forgery });
+            let write = history.last_mut().unwrap();
+            (write.update.replaces, write.seen) = (claimed.iter().copied().map(id).collect(), claimed);
+        }
+        let mut states = BTreeMap::new();
+        for order in causal_orders(&history, Vec::new()) {
+            let mut record = Record::default();
+            for (at, &number) in order.iter().enumerate() {
+                record.apply(&history[number].update);
+                let first = states.entry(BTreeSet::from_iter(order[..=at].iter().copied())).or_insert(record.clone());
+                prop_assert_eq!(&record, &*first, "after {:?}", &order[..=at]);
+            }
+        }
+    }
 }

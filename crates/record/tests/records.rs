@@ -123,13 +123,21 @@ fn known_bug_a_stale_edit_that_names_no_version_disagrees_with_any_removal() {
 
 /// It takes a modified program to sign such an edit.
 #[test]
-#[should_panic(expected = "the same updates give different values")]
-fn known_bug_an_edit_that_falsely_replaces_a_concurrent_one_merges_alike_in_either_order() {
+fn an_edit_that_falsely_replaces_a_concurrent_one_merges_alike_in_either_order() {
     let start = created(set("status", json!("missing")));
     let honest = edit(id(1, 1), set("status", json!("alive")), &start);
     let forged = Update { replaces: vec![RECORD, honest.id], ..edit(id(2, 1), set("status", json!("dead")), &start) };
     let (one, other) = (merged(start.clone(), [&honest, &forged]), merged(start, [&forged, &honest]));
     assert!(one == other, "the same updates give different values");
+}
+
+#[test]
+fn false_claims_take_no_more_room_than_their_edit_weighs() {
+    let start = created(set("status", json!("missing")));
+    let replaces = (1..=4096).map(|device| id(device, 9)).collect();
+    let forged = Update { replaces, ..edit(id(2, 1), set("status", json!("dead")), &start) };
+    let bytes = |record: &Record| postcard::to_stdvec(record).unwrap().len();
+    assert!(bytes(&merged(start.clone(), [&forged])) <= bytes(&start) + forged.weight());
 }
 
 #[test]
@@ -147,29 +155,32 @@ fn amounts_show_even_where_the_field_is_no_longer_a_count() {
 
 /// A count is unset, and gets +5 and -5. One shelter merges the first `early` of those three with an earlier release,
 /// which ignored the removal that an amount names. Returns whether it agrees with a shelter that had been upgraded.
-fn agrees_after_upgrade(early: u32) -> bool {
+fn agrees_after_upgrade(early: u32, has_log: bool) -> bool {
     let mut record = created(set("quantity", json!(100)));
-    let mut upgraded_late = record.clone();
+    let (mut upgraded_late, mut log) = (record.clone(), Vec::new());
     for (draft, seq) in [unset("quantity"), add("quantity", 5), add("quantity", -5)].into_iter().zip(1..) {
         let mut update = edit(id(1, seq), draft, &record);
         record.apply(&update);
+        log.extend((seq <= early).then(|| update.clone()));
         if seq <= early {
             update.changes[0].absorbed = 0;
         }
         upgraded_late.apply(&update);
+    }
+    if has_log {
+        log.iter().for_each(|update| upgraded_late.restart_counts(update));
     }
     upgraded_late == record
 }
 
 #[test]
 fn an_amount_after_the_upgrade_restarts_a_count_that_an_earlier_release_merged() {
-    assert!(agrees_after_upgrade(2));
+    assert!(agrees_after_upgrade(2, false));
 }
 
 #[test]
-#[should_panic(expected = "the shelters differ on a count of zero")]
-fn known_bug_a_count_that_came_to_zero_before_the_upgrade_reads_as_it_does_elsewhere() {
-    assert!(agrees_after_upgrade(3), "the shelters differ on a count of zero");
+fn a_count_that_came_to_zero_before_the_upgrade_reads_as_it_does_elsewhere() {
+    assert!(agrees_after_upgrade(3, true), "the shelters differ on a count of zero");
 }
 
 #[test]

@@ -377,7 +377,7 @@ impl Replica {
         self.timers.set(Timer::PublishHoldings, self.now + Millis::seconds(1));
     }
 
-    /// All of a drive has been tried. `whole` has its boxes, unless some of it was damaged, early, or too much for the disk.
+    /// All of a drive has been tried. `whole` has its boxes, unless some of it was left out for any reason.
     pub fn finish_unloading(&mut self, whole: Option<&[BoxId]>) {
         review_drive_doubts(&mut *self.disk, whole);
     }

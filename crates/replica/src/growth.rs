@@ -9,7 +9,7 @@ use floodline_record::Update;
 use crate::fault::Fault;
 use crate::holdings::Lane;
 use crate::link::message::{Bond, Trade};
-use crate::log::Entry;
+use crate::log::{Entry, needing_advice};
 use crate::timers::Timer;
 use crate::vector::{Place, Vector};
 use crate::{Action, Millis, Replica};
@@ -55,9 +55,12 @@ impl Replica {
         let advised = self.log.advise(&*self.disk, &Vec::from_iter(new.iter().map(|update| update.as_ref())));
         let advised: BTreeMap<_, _> = advised.into_iter().map(|(index, update)| (index, Arc::new(update))).collect();
         let new = &Vec::from_iter(new.iter().enumerate().map(|(index, &update)| advised.get(&index).unwrap_or(update)));
+        let mut doubted =
+            needing_advice(new.iter().map(|update| update.as_ref()), |id| self.index.get(&*self.disk, id));
+        doubted.retain(|_| !self.index.is_complete());
+        doubted.append(&mut self.log.take_doubted());
         self.index.merge(&mut *self.disk, &self.log, new, self.now);
         self.note_stand_ins(new);
-        let doubted = self.log.take_doubted();
         if !doubted.is_empty() {
             self.index.forget(&mut *self.disk, &self.log, &doubted, self.now);
             self.restart_subscriptions();

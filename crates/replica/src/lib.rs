@@ -45,6 +45,7 @@ pub mod staging;
 mod testbed;
 mod timers;
 mod undoing;
+mod upgrade;
 mod vector;
 mod volumes;
 
@@ -319,6 +320,7 @@ impl Replica {
             self.save_sights();
         }
         Pocket::save_first_cut(&mut *self.disk);
+        self.mend_after_upgrade();
         self.shown.note_start(&mut *self.disk, self.now);
         self.recovery.note_start(&mut *self.disk, self.now);
         self.outbox.cover_unplaced(&mut *self.disk);

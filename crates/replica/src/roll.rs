@@ -9,7 +9,7 @@ use floodline_record::DeviceId;
 
 use crate::Checks;
 use crate::fault::Fault;
-use crate::rulings::{Annulment, Ruled, Ruling, Verdicts, key_print};
+use crate::rulings::{Annulment, Ruled, Ruling, Verdicts};
 
 /// Where one flood could take everything.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -181,9 +181,7 @@ impl Roll {
     /// Whoever has a revoked shelter can enrol any number of handhelds. So those that it enrolled are refused too,
     /// until another shelter readmits them.
     pub fn is_cut_off(&self, certificate: &Certificate) -> bool {
-        let claims = &certificate.claims;
-        certificate.sponsor().is_some_and(|shelter| self.verdicts.is_revoked(shelter))
-            && !self.verdicts.is_readmitted(claims.device, key_print(claims))
+        certificate.sponsor().is_some() && self.verdicts.vouchers(certificate).next().is_none()
     }
 
     pub fn name(&self, device: DeviceId) -> String {

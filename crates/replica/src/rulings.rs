@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use floodline_api::{Refusal, Reply};
 use floodline_fleet::{Authority, Certificate, Claims, PublicKey, Role, Signature};
 use floodline_record::DeviceId;
+use rand_chacha::rand_core::RngCore;
 use serde::{Deserialize, Serialize};
 
 use crate::Replica;
@@ -14,13 +15,15 @@ use crate::board::Topic;
 use crate::rows::{encode, fingerprint};
 
 const ANNULMENT: &str = "annulment";
+/// How many rounds each ruling draws. An earlier ruling has drawn the same ones once in 32,640 times.
+const ROUNDS_DRAWN: usize = 2;
 
 /// Stores hold this encoding, so new kinds go at the end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Ruling {
     Lost(DeviceId),
     Revoked(DeviceId),
-    /// One of those two, by a shelter whose earlier ruling on the device has been annulled.
+    /// One of those two, in a form that an annulment of the shelter's earlier rulings on the device does not cover.
     Renewed {
         device: DeviceId,
         revoked: bool,
@@ -112,6 +115,10 @@ impl Verdicts {
         standing.into_iter().for_each(|ruled| self.add(ruled));
     }
 
+    fn knows(&self, ruled: Ruled) -> bool {
+        self.standing.contains(&ruled) || self.annulled.contains(&ruled)
+    }
+
     pub fn is_lost(&self, device: DeviceId) -> bool {
         self.lost.contains(&device)
     }
@@ -124,10 +131,15 @@ impl Verdicts {
         self.revoked.contains(&device)
     }
 
+    /// The shelters on whose word a volunteer is in the fleet: the one that enrolled it, and any that readmitted it.
     /// A revoked shelter's word does not count, or a thief could readmit the handhelds that it has enrolled.
-    pub fn is_readmitted(&self, device: DeviceId, key: KeyPrint) -> bool {
-        let by = |shelter| Ruled { ruling: Ruling::Readmitted(device, key), by: DeviceId(shelter) };
-        self.standing.range(by(0)..=by(u32::MAX)).any(|ruled| !self.is_revoked(ruled.by))
+    pub fn vouchers(&self, certificate: &Certificate) -> impl Iterator<Item = DeviceId> {
+        let readmitters = std::iter::once(&certificate.claims).flat_map(|claims| {
+            let ruling = Ruling::Readmitted(claims.device, key_print(claims));
+            let by = |shelter| Ruled { ruling, by: DeviceId(shelter) };
+            self.standing.range(by(0)..=by(u32::MAX)).map(|ruled| ruled.by)
+        });
+        certificate.sponsor().into_iter().chain(readmitters).filter(|&shelter| !self.is_revoked(shelter))
     }
 }
 
@@ -139,6 +151,8 @@ pub struct Enrolled {
     pub role: Role,
     /// The shelter that enrolled it, if it is a volunteer's.
     pub sponsor: Option<DeviceId>,
+    /// The shelters, other than revoked ones, that have enrolled or readmitted it. A volunteer needs one.
+    pub vouched_by: BTreeSet<DeviceId>,
     pub lost: bool,
     pub revoked: bool,
 }
@@ -159,7 +173,7 @@ impl Replica {
             self.roll.all_numbered(known.device).map(move |it| Enrolled {
                 name: it.name.clone(),
                 role: it.role,
-                ..known
+                ..known.clone()
             })
         });
         devices.collect()
@@ -178,7 +192,8 @@ impl Replica {
         let Claims { device, role, .. } = certificate.claims;
         let (name, sponsor) = (certificate.claims.name.clone(), certificate.sponsor());
         let revoked = self.roll.verdicts.is_revoked(device) || self.roll.is_cut_off(certificate);
-        Enrolled { device, name, role, sponsor, lost: revoked || self.roll.is_lost(device), revoked }
+        let vouched_by = self.roll.verdicts.vouchers(certificate).collect();
+        Enrolled { device, name, role, sponsor, vouched_by, lost: revoked || self.roll.is_lost(device), revoked }
     }
 
     /// Those that have not been annulled.
@@ -198,14 +213,21 @@ impl Replica {
         if device == self.me.device || device.0 == 0 {
             return Err(Refusal::Invalid(format!("no other device of this fleet has the number {device}")));
         }
+        // An annulment names a ruling by its form, and this disk may not know of one: it may have been restored, or not
+        // have heard yet. So the ruling is also made in forms that are drawn at random, and stands while any of them does.
+        let is_unused = |&ruling: &Ruling| !self.roll.verdicts.knows(Ruled { ruling, by: self.me.device });
         let first = if revoked { Ruling::Revoked(device) } else { Ruling::Lost(device) };
-        let mut rulings =
-            [first].into_iter().chain((0..=u8::MAX).map(|round| Ruling::Renewed { device, revoked, round }));
-        let ruling =
-            rulings.find(|&ruling| !self.roll.verdicts.annulled.contains(&Ruled { ruling, by: self.me.device }));
-        let ruling =
-            ruling.ok_or_else(|| Refusal::Invalid("this ruling has been annulled too often to be made here".into()))?;
-        self.publish(Topic::Ruling(ruling), &());
+        let mut forms = Vec::from_iter(Some(first).filter(is_unused));
+        let rounds = (0..=u8::MAX).map(|round| Ruling::Renewed { device, revoked, round });
+        let mut unused: Vec<_> = rounds.filter(is_unused).collect();
+        for _ in 0..ROUNDS_DRAWN.min(unused.len()) {
+            forms.push(unused.swap_remove(self.rng.next_u32() as usize % unused.len()));
+        }
+        let stands = if revoked { self.roll.verdicts.is_revoked(device) } else { self.roll.verdicts.is_lost(device) };
+        if forms.is_empty() && !stands {
+            return Err(Refusal::Invalid("this ruling has been annulled too often to be made here".into()));
+        }
+        forms.into_iter().for_each(|ruling| self.publish(Topic::Ruling(ruling), &()));
         Ok(Reply::Done)
     }
 

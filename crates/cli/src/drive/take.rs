@@ -90,12 +90,9 @@ pub fn run(boxes: &Boxes, device: &Client, me: &Certificate, trust_revoked: bool
     let (locked, damaged): (Vec<_>, Vec<_>) = taking.lacking().partition(|number| taking.unopened[number]);
     let damaged_files = damaged.len() as u64 + boxes.missing_before(last_sound.unwrap_or(0));
     let report = Report { damaged_files, locked_files: locked.len() as u64, ..taking.report };
-    let Unloaded { early, no_room, refused, .. } = report.pieces;
-    let is_whole = early + no_room + refused + report.damaged_files + report.locked_files == 0
-        && report.disputed_fillers.is_empty();
-    device.post_packed::<()>("/v1/freight/finish", &is_whole.then_some(ids))?;
-    output.show(&report, || report.describe())?;
     let left_out = report.left_out();
+    device.post_packed::<()>("/v1/freight/finish", &left_out.is_empty().then_some(ids))?;
+    output.show(&report, || report.describe())?;
     ensure!(left_out.is_empty(), "not everything was taken in:\n  {}", left_out.join("\n  "));
     Ok(())
 }

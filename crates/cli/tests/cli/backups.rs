@@ -5,6 +5,7 @@ use std::io::Read;
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 
+use floodline_api::{Doubt, Reply, Request};
 use floodline_client::Client;
 use floodline_disk::{Disk, Table};
 use serde_json::{Value, json};
@@ -506,4 +507,29 @@ fn a_drive_has_the_writes_that_a_repair_has_set_aside() {
     site.empty("north");
     ["earlier", "later"].into_iter().for_each(|drive| drop(site.run("north", &format!("drive take {drive}"))));
     until("it is back", || site.has_whole("north", &behind_the_gap));
+}
+
+#[test]
+fn a_take_that_leaves_out_a_revoked_shelters_writes_may_lack_its_marks() {
+    let mut site = Site::with(&["stolen,shelter,North", "south,shelter,South", "spare,shelter,North"]);
+    for drive in ["news", "backup"] {
+        site.plug_in(drive);
+    }
+    ["stolen", "south", "spare"].into_iter().for_each(|shelter| site.serve(shelter));
+    let sighting = site.sighting("south", "Mariam Haddad");
+    site.run("south", "drive fill news");
+    site.run("stolen", "drive take news");
+    site.run("stolen", &format!("edit {sighting} --set withheld=true"));
+    site.run("stolen", "drive fill backup");
+
+    site.run("spare", "revoke stolen --yes");
+    site.refuses("spare", "drive take backup", "only a revoked device vouches");
+    let doubt = || match site.api("spare").ask(&Request::Marks { known: None }).unwrap().result {
+        Ok(Reply::Marks(marks)) => marks.doubt,
+        other => panic!("{other:?}"),
+    };
+    assert!(site.has_whole("spare", &sighting));
+    assert_eq!(doubt(), Some(Doubt::PartOfADrive));
+    site.run("spare", "drive take backup --trust-revoked");
+    assert_eq!(doubt(), None);
 }

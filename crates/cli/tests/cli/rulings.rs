@@ -321,3 +321,35 @@ fn a_value_that_is_too_long_to_put_back_does_not_hold_up_the_rest() {
     assert_eq!(said["by_hand"], serde_json::json!([[long, "text"]]));
     assert!(value(&report, "status") == "missing" && value(&rice, "quantity") == 100);
 }
+
+#[test]
+fn a_revocation_at_a_restored_shelter_is_not_voided_by_an_annulment_that_it_has_forgotten() {
+    let mut site = Site::with(&["north,shelter,North", "phone,handheld,North"]);
+    site.plug_in("usb");
+    site.serve("north");
+    site.run("north", "revoke phone --yes");
+    site.run("north", "reinstate phone --yes");
+    site.run("north", "drive fill usb");
+    site.empty("north");
+    site.run("north", "revoke phone --yes");
+    site.run("north", "drive take usb");
+    assert_eq!(site.revoked("north"), ["phone"]);
+}
+
+#[test]
+fn revoking_a_shelter_names_the_volunteers_that_only_it_had_readmitted() {
+    let mut site = Site::with(&["north,shelter,North", "south,shelter,South", "east,shelter,East"]);
+    site.plug_in("usb");
+    site.tune(&["south", "ana"], radio());
+    site.run("", "delegate north");
+    ["north", "south", "east"].into_iter().for_each(|shelter| site.serve(shelter));
+    site.run("ana", &format!("{} --name Ana", site.invite("north")));
+    site.serve("ana");
+    until("she has met the other shelter", || site.is_linked("south", "Ana"));
+    site.run("south", "revoke north --yes");
+    site.run("south", "reinstate Ana --yes");
+    site.run("south", "drive fill usb");
+    site.run("east", "drive take usb");
+    assert_eq!(site.json("east", "revoke north --yes")["cut_off"], serde_json::json!([]));
+    site.shows("east", "revoke south --yes", &["cuts off", "Ana (device"]);
+}

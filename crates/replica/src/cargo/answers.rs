@@ -258,6 +258,9 @@ impl Replica {
         kept.iter().for_each(|(id, _)| drop(records.remove(id)));
         let updates = self.log.since_to(&*self.disk, &report.vector, &records.keys().copied().collect(), |_| true);
         let Some(updates) = updates else { return false };
+        if !crate::log::needing_advice(updates.iter(), |id| records.get(&id).cloned()).is_empty() {
+            return false;
+        }
         updates.iter().for_each(|it| _ = records.entry(it.record()).and_modify(|record| record.apply(it)));
         self.index.fold_all(&mut *self.disk, &self.log, self.now);
         self.index.adopt(&mut *self.disk, records.into_iter().chain(kept).collect(), self.now + OUTLASTS_NEWS_FOR);

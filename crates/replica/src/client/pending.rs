@@ -10,6 +10,28 @@ use floodline_record::{Body, Field, Record, RecordId, Slot, UpdateId, Value};
 use crate::Replica;
 
 impl Replica {
+    /// Whether a long value lacks its body, while a twin that is known to have the same text has one. Any device can write
+    /// a marker, so only an original and a ruling on it are known to.
+    pub(super) fn is_shown_by_twin(
+        &self,
+        record: &Record,
+        field: &Field,
+        value: &Value,
+        bodies: &BTreeMap<UpdateId, Body>,
+    ) -> bool {
+        if !matches!(value.slot, Slot::Long { .. }) || bodies.contains_key(&value.by) {
+            return false;
+        }
+        let original = record.original(value.by);
+        let is_true_copy = |it: &Value| {
+            let device = it.by.writer.device;
+            matches!(it.slot, Slot::Long { .. })
+                && record.original(it.by) == original
+                && (device == original.writer.device || self.is_trusted_shelter(device))
+        };
+        is_true_copy(value) && field.values.iter().any(|twin| bodies.contains_key(&twin.by) && is_true_copy(twin))
+    }
+
     /// The fields that lack a body. A field that is known to have changed in a later version shows only own values.
     pub(super) fn pending_values(
         &self,
@@ -20,7 +42,11 @@ impl Replica {
         let is_missing = |value: &Value| matches!(value.slot, Slot::Long { .. }) && !bodies.contains_key(&value.by);
         let mut pending = BTreeMap::new();
         for (name, field) in record.fields.iter().filter(|(_, field)| field.values.iter().any(is_missing)) {
-            let (awaited, mut values): (Vec<_>, Vec<_>) = field.values.iter().cloned().partition(is_missing);
+            let (mut awaited, mut values): (Vec<_>, Vec<_>) = field.values.iter().cloned().partition(is_missing);
+            awaited.retain(|value| !self.is_shown_by_twin(record, field, value, bodies));
+            if awaited.is_empty() {
+                continue;
+            }
             if self.outdated.fields(id).is_some_and(|stale| stale.contains(name)) {
                 values.retain(|value| value.by.writer.device == self.me.device);
             }
@@ -122,5 +148,32 @@ mod tests {
         let view = bed.read(DESK, roster).unwrap();
         assert_eq!(texts(&view.fields["contact"]), ["Tent 9"]);
         assert_eq!(texts(&view.fields["guest/1"]), [json!({"name": "Maria Santos"})]);
+    }
+
+    #[test]
+    fn a_text_is_whole_with_the_body_of_either_its_original_or_a_ruling() {
+        let mut bed = Testbed::new(&[Shelter, Handheld, Handheld]);
+        let report = bed.create(DESK, json!({"name": "Ana Ruiz"}));
+        let set: std::collections::BTreeMap<_, _> = [("text".to_owned(), noise(0, 100))].into();
+        let id = bed.edit(PHONE, report, json!({"set": set})).update;
+        let mut edit = floodline_api::Edit { set, ..Default::default() };
+        let original = floodline_record::Original { id, at: Timestamp(0), amounts: Vec::new(), absorbed: Vec::new() };
+        edit.set.extend(original.markers());
+        let mut write_again = |device: usize| {
+            let answer = crate::link::message::Answer::Nothing;
+            bed.devices[device].edit(report, edit.clone(), &answer).unwrap().update
+        };
+        let (ruling, forgery) = (write_again(DESK), write_again(2));
+        let mut is_whole_with = |device: usize, body: floodline_record::UpdateId| {
+            bed.meet(device, DESK);
+            let desk = &mut bed.devices[DESK];
+            let record = desk.own_copy(report).unwrap();
+            let bodies = [(body, desk.body(body, record.bodies()[&body]).unwrap())].into();
+            let is_pending = !desk.pending_values(report, &record, &bodies).is_empty();
+            assert_eq!(desk.view(report, &record, &bodies, None).fields.contains_key("text"), !is_pending);
+            !is_pending
+        };
+        assert!(is_whole_with(PHONE, id) && is_whole_with(PHONE, ruling));
+        assert!(!is_whole_with(2, forgery), "any device can write a marker");
     }
 }

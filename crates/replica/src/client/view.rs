@@ -181,7 +181,8 @@ impl Replica {
                 by_shelter: self.is_by_shelter(record, value.by),
             })
         };
-        field.values.iter().map(view).chain(field.uncounted().into_iter().map(amounts).map(Some)).collect()
+        let shown = field.values.iter().filter(|value| !self.is_shown_by_twin(record, field, value, bodies));
+        shown.map(view).chain(field.uncounted().into_iter().map(amounts).map(Some)).collect()
     }
 
     /// Whether a write is stamped in the future, or before the fleet was founded.

@@ -55,9 +55,13 @@ impl Replica {
         let (writer, chain) = match pen.last.filter(|_| !chain.is_start()) {
             None => (self.writer, Tie::default()),
             Some(last) if last.seq == highest => (last.writer, *chain),
-            Some(_) => (Writer { device, incarnation: self.rng.next_u32() }, Tie::default()),
+            Some(_) => return self.first_write_of_new_writer(highest + 1),
         };
         (UpdateId { writer, seq: highest + 1 }, chain)
+    }
+
+    fn first_write_of_new_writer(&mut self, seq: u32) -> (UpdateId, Tie) {
+        (UpdateId { writer: Writer { device: self.me.device, incarnation: self.rng.next_u32() }, seq }, Tie::default())
     }
 
     fn has_no_copy(&self, id: RecordId) -> bool {
@@ -161,6 +165,8 @@ impl Replica {
                 Record::default()
             }
         };
+        // A modified program can guess a writer's next ids, and claim to replace them. It cannot guess a new writer's.
+        let (id, chain) = if current.has_claim_on(id) { self.first_write_of_new_writer(id.seq) } else { (id, chain) };
         if let Some(seen) = &mut draft.seen {
             add_twins(&current, seen);
         }

@@ -115,6 +115,13 @@ impl Replica {
         let is_sure = self.is_sure_of(id, &subscribe.beyond);
         let may_replay = is_sure && !subscribe.needs_copies && self.includes(&subscribe);
         let updates = may_replay.then(|| self.missed(&subscribe, &subscribe.own, &self.log.floor().clone())).flatten();
+        // A member that asks for a copy of a record may be unable to apply a stand-in that has no advice.
+        let is_unusable = |update: &Update| {
+            update.lacks_advice()
+                && subscribe.inexact.contains(&update.record())
+                && self.copy(update.record()).is_none()
+        };
+        let updates = updates.filter(|updates| !updates.iter().any(is_unusable));
         let (afresh, has_updates) = (!self.log.vector().covers(&subscribe.vector), updates.is_some());
         let is_ready = is_sure && self.could_serve(id, &subscribe);
         subscribe.needs_copies = is_ready && !has_updates;

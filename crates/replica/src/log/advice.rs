@@ -3,10 +3,28 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_disk::{Disk, Table};
-use floodline_record::{RecordId, Update, UpdateId};
+use floodline_record::{Record, RecordId, Update, UpdateId};
 
 use super::{Log, Position, Shelved};
 use crate::rows::{decode, number_in};
+
+/// The records that could only guess at one of these updates, since a log that has forgotten its original's writer could
+/// not advise on it. `copy` gives a record as it is before them all.
+pub(crate) fn needing_advice<'a>(
+    updates: impl Iterator<Item = &'a Update> + Clone,
+    copy: impl Fn(RecordId) -> Option<Record>,
+) -> BTreeSet<RecordId> {
+    let unadvised: BTreeSet<_> = updates.clone().filter(|it| it.lacks_advice()).map(Update::record).collect();
+    let mut copies: BTreeMap<_, _> = unadvised.into_iter().map(|id| (id, copy(id).unwrap_or_default())).collect();
+    let mut needing = BTreeSet::new();
+    for update in updates {
+        if let Some(record) = copies.get_mut(&update.record()) {
+            needing.extend(record.needs_advice_on(update).then(|| update.record()));
+            record.apply(update);
+        }
+    }
+    needing
+}
 
 impl Log {
     /// Gives advice with the stand-ins among `due`, which are the updates in this log that some copies of records have
@@ -111,5 +129,39 @@ mod tests {
     #[test]
     fn an_update_to_another_record_is_never_taken_for_the_original() {
         assert_eq!(counts(|bed, _| bed.create(WRITER, json!({"name": "Ana Ruiz"}))), [Some(50); 2]);
+    }
+
+    #[test]
+    fn a_handheld_whose_log_cannot_advise_shows_no_guess_and_gets_a_shelters_copy() {
+        let mut bed = Testbed::new(&[Shelter, Shelter, Handheld, Handheld]);
+        let rice = bed.create(READER, json!({"quantity": 100}));
+        [RULER, WRITER].into_iter().for_each(|device| bed.meet(READER, device));
+        let lost =
+            UpdateId { writer: floodline_record::Writer { incarnation: 0, ..bed.devices[WRITER].writer }, seq: 1 };
+        (0..9).for_each(|_| _ = hand_out(&mut bed, rice));
+        bed.meet(WRITER, READER);
+        assert_eq!(bed.read(READER, rice).unwrap().version.updates, 10);
+        let crate::Replica { index, disk, log, now, .. } = &mut bed.devices[READER];
+        index.fold_all(&mut **disk, log, *now);
+        let positions: Vec<_> = log.items_from(0).map(|(position, _)| position).collect();
+        log.drop_slices(&mut **disk, &positions);
+        assert!(log.writers.is_unsure_of(lost));
+
+        let amounts = vec![("quantity".into(), -10)];
+        let set = Original { id: lost, at: Timestamp(0), amounts, absorbed: Vec::new() }.markers();
+        bed.devices[RULER].edit(rice, Edit { set, ..Edit::default() }, &Answer::Nothing).unwrap();
+        bed.meet(WRITER, RULER);
+        let count = |bed: &mut Testbed| {
+            let view = bed.read(READER, rice).expect("its own record stays readable");
+            (view.version.updates, view.value("quantity").and_then(|count| count.as_i64()))
+        };
+        bed.meet_until(RULER, READER, |devices| devices[READER].log.vector().covers(devices[RULER].log.vector()));
+        let shown = count(&mut bed);
+        assert!(shown.0 == 10 || shown == (11, Some(0)), "it shows {shown:?}");
+        for _ in 0..2 {
+            bed.wait(crate::Millis::minutes(1));
+            bed.meet(RULER, READER);
+        }
+        assert_eq!(count(&mut bed), (11, Some(0)));
     }
 }

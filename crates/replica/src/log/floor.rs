@@ -6,7 +6,7 @@ use floodline_disk::{Disk, Table};
 use floodline_record::{Record, RecordId};
 use serde::{Deserialize, Serialize};
 
-use super::{Item, Log, Position, Shelved, Slice, Writers};
+use super::{Item, Log, Position, Shelved, Slice, Writers, needing_advice};
 use crate::rows::{Rows, number_in};
 use crate::vector::{Place, Span, Vector};
 
@@ -24,6 +24,10 @@ pub(crate) struct Base {
 }
 
 impl Base {
+    pub fn may_have_updates_to(&self, id: RecordId) -> bool {
+        self.writers.may_have(id) || self.early.contains(&id) || self.undercut.contains(&id)
+    }
+
     fn add(&mut self, shelved: Shelved) {
         self.vector.raise(shelved.item.span.stream, shelved.item.span.last);
         self.writers.heads.merge(&shelved.heads);
@@ -88,11 +92,13 @@ impl Log {
 
     /// Makes these records again from their updates, if all of those come after `base`.
     pub fn replay(&mut self, disk: &dyn Disk, base: &Base, mut ids: BTreeSet<RecordId>) -> BTreeMap<RecordId, Record> {
-        ids.retain(|id| !base.writers.may_have(*id) && !base.early.contains(id) && !base.undercut.contains(id));
+        ids.retain(|&id| !base.may_have_updates_to(id));
         let mut records = BTreeMap::<_, Record>::new();
         if !ids.is_empty() {
-            for update in self.since_to(disk, &base.vector, &ids, |_| true).into_iter().flatten() {
-                records.entry(update.record()).or_default().apply(&update);
+            let updates = self.since_to(disk, &base.vector, &ids, |_| true).unwrap_or_default();
+            let guessed = needing_advice(updates.iter(), |_| None);
+            for update in updates.iter().filter(|update| !guessed.contains(&update.record())) {
+                records.entry(update.record()).or_default().apply(update);
             }
         }
         records

@@ -18,6 +18,7 @@ use floodline_disk::{Disk, Table};
 use floodline_record::{DeviceId, RecordId, Timestamp, Update, UpdateId};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::advice::needing_advice;
 pub(crate) use self::entry::{Chain, Entry, Handed, Proof, Tie, Write};
 pub(crate) use self::floor::Base;
 use self::since::Touched;

@@ -109,6 +109,7 @@ impl Replica {
             }
             self.subscription = fingerprint(&subscription);
             self.send(hub, ToHub::Subscribe(subscription));
+            self.ask_for_mended_copies();
         }
         self.subscribed = true;
         self.give_latest_receipts();

@@ -87,7 +87,7 @@ pub(crate) struct Pocket {
 
 /// About the most that an update adds to a pocket.
 pub(crate) fn pocket_bytes(update: &Update) -> u64 {
-    (encode(update).len() + 16 * update.changes.len() + 64) as u64
+    (encode(update).len() + 16 * (update.changes.len() + update.replaces.len()) + 64) as u64
 }
 
 fn body_key(record: RecordId, id: UpdateId) -> Vec<u8> {

@@ -10,6 +10,7 @@ use crate::client::NO_REQUEST;
 use crate::fault::Fault;
 use crate::link::LOCAL;
 use crate::link::message::{Part, Refresh, ToHub, ToMember};
+use crate::log::needing_advice;
 use crate::room::Use;
 use crate::rows::decode;
 use crate::timers::Timer;
@@ -41,10 +42,12 @@ impl Replica {
         }
         // A loan may have been edited since the hub was told that it could lapse.
         let is_complete = !refresh.lapsed.iter().any(|&id| self.pocket.owns(id)) && !self.is_overtaken(&refresh);
+        let is_complete = is_complete && self.can_apply_exactly(&refresh);
         // A pocket that cannot follow stays as it is, and the device shows nothing newer than it.
         if self.subscribed && is_complete {
             self.decline_own_records_without_room(&mut refresh);
         }
+        let copied: Vec<_> = refresh.copies.iter().map(|&(id, _)| id).collect();
         if self.subscribed {
             self.subscribed = is_complete
                 && (self.can_take(&mut refresh) || (self.return_all_loans() && self.can_take(&mut refresh)));
@@ -62,6 +65,7 @@ impl Replica {
             let created = refresh.updates.iter().filter(|it| it.origin().is_some()).map(|it| it.record());
             let begun: Vec<_> = created.chain(refresh.copies.iter().map(|&(id, _)| id)).collect();
             let touched = self.touching_own_bodies(&refresh);
+            self.note_mended_copies(&copied);
             self.pocket.refresh(&mut *self.disk, refresh);
             for (id, before) in touched {
                 if !self.own_bodies(id).is_superset(&before) {
@@ -85,6 +89,20 @@ impl Replica {
             self.timers.set(Timer::Resubscribe, self.now + LOOK_FOR_ROOM);
         }
         Ok(())
+    }
+
+    /// Whether the pocket can apply a refresh without guessing at a stand-in. If not, it asks for copies next time.
+    fn can_apply_exactly(&mut self, refresh: &Refresh) -> bool {
+        let followed = refresh.updates.iter().filter(|it| self.pocket.grip(it.record()).is_some_and(Grip::follows));
+        let guessed = needing_advice(followed.map(Arc::as_ref), |id| self.pocket.get(&*self.disk, id));
+        let (own, lent): (Vec<_>, Vec<_>) = guessed.into_iter().partition(|&id| self.pocket.owns(id));
+        if !lent.is_empty() {
+            self.return_loans(lent);
+        }
+        if !own.is_empty() {
+            self.refused_refresh = Some((self.now, 0));
+        }
+        own.is_empty()
     }
 
     /// Whether a write has reached the hub by way of a vehicle, ahead of the request to watch its record. The refresh

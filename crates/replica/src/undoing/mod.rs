@@ -116,8 +116,12 @@ impl Replica {
         true
     }
 
-    fn plan_undoing(&mut self, id: RecordId, history: &[Update], suspect: &BTreeSet<UpdateId>, undone: &mut Undone) {
-        let (record, lineages) = self.replay(history);
+    fn plan_undoing(&mut self, id: RecordId, arrived: &[Update], suspect: &BTreeSet<UpdateId>, undone: &mut Undone) {
+        let history = &after_what_they_replace(arrived)[..];
+        let (mut record, lineages) = self.replay(history);
+        // Edits that claim to replace each other leave no value. One of them is taken to stand until there is another.
+        let current = self.own_copy(id).filter(|_| history != arrived).unwrap_or_default();
+        record.fields.extend(current.fields.into_iter().filter(|(_, field)| !field.values.is_empty()));
         let mut suspect: BTreeSet<_> =
             history.iter().map(|update| update.id).filter(|id| suspect.contains(id)).collect();
         for (copy, is_checked) in self.true_copies(history, &suspect) {
@@ -307,15 +311,22 @@ impl Replica {
         let edited = history.iter().filter(|update| is_thiefs(update.id)).flat_map(|update| &update.changes);
         let guests = edited.map(|change| &change.field).filter(|field| field.starts_with(GUEST));
         let mut found: BTreeMap<_, BTreeMap<UpdateId, Details>> = guests.map(|name| (name, BTreeMap::new())).collect();
+        let positions: BTreeMap<_, _> = history.iter().enumerate().map(|(at, update)| (update.id, at)).collect();
         let mut record = Record::default();
         for update in history {
+            let writers = |name| record.fields.get(name).into_iter().flat_map(|it| &it.values).map(|it| it.by);
+            let before: Vec<_> =
+                update.changes.iter().map(|it| (&it.field, Vec::from_iter(writers(&it.field)))).collect();
             record.apply(update);
-            for name in update.changes.iter().map(|change| &change.field) {
+            for (name, stood) in before {
                 let (Some(details), Some(field)) = (found.get_mut(name), record.fields.get(name)) else { continue };
                 let Some(value) = field.values.iter().find(|value| value.by == update.id) else { continue };
                 let first = self.stamp_in(&record, update, name).map(|stamp| stamp.by);
                 let has_details = |by: &&UpdateId| details.contains_key(*by);
-                let earlier = update.replaces.iter().chain(&first).find(has_details).map(|by| &details[by]);
+                // An update may be named for another field's sake, long after its value in this one was replaced.
+                let named = || update.replaces.iter().filter(has_details);
+                let earlier = named().find(|by| stood.contains(by)).or_else(|| named().max_by_key(|by| positions[*by]));
+                let earlier = earlier.or(first.iter().find(has_details)).map(|by| &details[by]);
                 let new = if value.slot == Slot::Removed {
                     earlier.cloned().unwrap_or_default()
                 } else {
@@ -409,6 +420,29 @@ impl Replica {
     }
 }
 
+/// Moves each update ahead of any that arrived first and claim to replace it, since that is how the merge treats them.
+/// Where claims form a cycle, the one that closes it is left out.
+fn after_what_they_replace(history: &[Update]) -> Vec<Update> {
+    let mut left: BTreeMap<_, _> = history.iter().map(|update| (update.id, update)).collect();
+    let (mut ordered, mut path, mut on_path) = (Vec::new(), Vec::new(), BTreeSet::new());
+    for start in history {
+        path.extend(left.remove(&start.id).map(|update| (update, update.replaces.iter())));
+        while let Some((update, replaced)) = path.last_mut() {
+            on_path.insert(update.id);
+            if let Some(earlier) = replaced.find_map(|by| left.remove(by)) {
+                path.push((earlier, earlier.replaces.iter()));
+                continue;
+            }
+            let mut update = (*update).clone();
+            update.replaces.retain(|by| !on_path.contains(by));
+            on_path.remove(&update.id);
+            ordered.push(update);
+            path.pop();
+        }
+    }
+    ordered
+}
+
 /// An update's amounts, with any that it has written again.
 fn amounts_in(update: &Update) -> impl Iterator<Item = (String, i64)> {
     let own = Original::of(update).amounts.into_iter().map(|(field, amount)| (field.into(), amount));
@@ -445,9 +479,11 @@ fn overwritten_by(
 mod tests {
     use floodline_api::Request;
     use floodline_fleet::Role::{Handheld, Shelter};
+    use floodline_record::{Draft, Target};
     use serde_json::json;
 
     use super::*;
+    use crate::log::{Handed, Tie, Write};
     use crate::testbed::Testbed;
 
     const DESK: usize = 0;
@@ -498,6 +534,69 @@ mod tests {
         (bed, record)
     }
 
+    /// Has the phone sign an edit of `status` that replaces whichever updates it likes, as a modified program could.
+    fn forge(bed: &mut Testbed, record: RecordId, replaces: &[UpdateId]) -> UpdateId {
+        let set = [("status".into(), json!("dead"))].into();
+        let draft = Draft { set, seen: Some(Vec::new()), seen_elsewhere: replaces.into(), ..Draft::default() };
+        let phone = &mut bed.devices[PHONE];
+        let (id, chain) = match phone.outbox.pen.last {
+            Some(last) => (UpdateId { seq: last.seq + 1, ..last }, phone.outbox.chain),
+            None => (UpdateId { writer: phone.writer, seq: 1 }, Tie::default()),
+        };
+        let (update, body) = draft.into_update(id, phone.wall, Target::Edit(record), &Record::default()).unwrap();
+        let write = Write::sign(&phone.enrolment.secret, chain, update, body);
+        let (needs, witnesses, seen) = (phone.view_frontier().clone(), Vec::new(), Default::default());
+        let handed = Handed { write, needs, witnesses, seen, after: phone.outbox.pen.last };
+        phone.outbox.add(&mut *phone.disk, handed, phone.now);
+        phone.hand_in();
+        id
+    }
+
+    fn statuses(bed: &mut Testbed, device: usize, record: RecordId) -> JsonValue {
+        bed.read(device, record).unwrap().fields["status"].iter().map(|it| it.value.clone()).collect()
+    }
+
+    #[test]
+    fn a_value_that_was_falsely_replaced_before_it_arrived_is_put_back() {
+        const FAR: usize = 2;
+        let mut bed = Testbed::new(&[Shelter, Handheld, Shelter]);
+        let report = bed.create(DESK, json!({"status": "missing"}));
+        [PHONE, FAR].into_iter().for_each(|device| bed.meet(device, DESK));
+        let alive = bed.edit(FAR, report, json!({"set": {"status": "alive"}})).update;
+        forge(&mut bed, report, &[report, alive]);
+        [PHONE, FAR].into_iter().for_each(|device| bed.meet(device, DESK));
+        assert_eq!([DESK, FAR].map(|desk| statuses(&mut bed, desk, report)), [json!(["dead"]), json!(["dead"])]);
+        undo(&mut bed, PHONE);
+        assert_eq!(statuses(&mut bed, DESK, report), json!(["alive"]));
+    }
+
+    #[test]
+    fn an_edit_that_follows_a_false_claim_on_its_id_stands() {
+        let mut bed = Testbed::new(&[Shelter, Handheld]);
+        let report = bed.create(DESK, json!({"status": "missing"}));
+        bed.meet(PHONE, DESK);
+        forge(&mut bed, report, &Vec::from_iter((0..9).map(|n| UpdateId { seq: report.seq + n, ..report })));
+        bed.meet(PHONE, DESK);
+        for status in ["alive", "reunited"] {
+            bed.edit(DESK, report, json!({"set": {"status": status}}));
+            assert_eq!(statuses(&mut bed, DESK, report), json!([status]));
+        }
+    }
+
+    #[test]
+    fn what_two_edits_that_replace_each_other_overwrote_is_put_back_once() {
+        let mut bed = Testbed::new(&[Shelter, Handheld]);
+        let report = bed.create(DESK, json!({"status": "alive"}));
+        bed.meet(PHONE, DESK);
+        let second = UpdateId { writer: bed.devices[PHONE].writer, seq: 2 };
+        let first = forge(&mut bed, report, &[second]);
+        assert_eq!(forge(&mut bed, report, &[report, first]), second);
+        bed.meet(PHONE, DESK);
+        undo(&mut bed, PHONE);
+        assert_eq!(statuses(&mut bed, DESK, report), json!(["alive"]));
+        assert!(plan(&mut bed, PHONE).edits.is_empty());
+    }
+
     #[test]
     fn a_stamp_that_a_thief_wrote_is_not_believed() {
         let mut bed = Testbed::new(&[Shelter, Handheld]);
@@ -520,6 +619,30 @@ mod tests {
             let ([(_, edit)], [(_, field, sum)]) = (&edits[..], &sums[..]) else { panic!("{edits:?} {sums:?}") };
             bed.devices[DESK].put_back_count(rice, edit.clone(), field, *sum).unwrap();
             assert_eq!(bed.read(DESK, rice).unwrap().value("quantity"), Some(&json!(count)));
+        }
+    }
+
+    #[test]
+    fn details_are_traced_through_an_edit_of_two_guests() {
+        let lina = |age: u8, bed: u8| json!({"name": "Lina Haddad", "age": age, "bed": bed});
+        let guests = |lina, bed: u8| json!({"guest/1": lina, "guest/2": {"name": "Bo Chen", "bed": bed}});
+        let by_thief = [(DESK, json!({"guest/1": lina(7, 1)})), (PHONE, guests(lina(7, 9), 8))];
+        let by_staff = [(PHONE, json!({"guest/1": lina(30, 1)})), (DESK, guests(lina(30, 9), 8))];
+        for (edits, age, bed_number) in [(by_thief, 7, 1), (by_staff, 70, 9)] {
+            let mut bed = Testbed::new(&[Shelter, Handheld]);
+            let roster = bed.create(DESK, guests(lina(70, 1), 2));
+            for (device, set) in edits {
+                bed.meet(PHONE, DESK);
+                bed.edit(device, roster, json!({"set": set}));
+            }
+            bed.meet(PHONE, DESK);
+            let mut noted = bed.read(DESK, roster).unwrap().value("guest/1").unwrap().clone();
+            noted["needs"] = json!("Insulin");
+            bed.edit(DESK, roster, json!({"set": {"guest/1": noted}}));
+            undo(&mut bed, PHONE);
+            let mut expected = lina(age, bed_number);
+            expected["needs"] = json!("Insulin");
+            assert_eq!(bed.read(DESK, roster).unwrap().value("guest/1"), Some(&expected));
         }
     }
 

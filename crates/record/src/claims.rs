@@ -1,0 +1,83 @@
+//! Edits that arrive before a value which they claim to replace.
+//!
+//! An honest edit follows all that it replaces, but a modified program can name any update. A record that has that
+//! update first cannot tell the claim from a true one, and drops the value. So a record that gets the update second
+//! must drop it too, and keeps the claim in a note until then.
+
+use crate::merge::tag;
+use crate::{Record, Update, UpdateId};
+
+/// A claim's note is this, and then its parts, with a NUL between them: the edit, the awaited updates, and each field.
+const CLAIM: &str = "again\0!";
+const TAG_CHARS: usize = 16;
+
+struct Claim<'a> {
+    by: &'a str,
+    /// The tags of the updates that have yet to arrive, in hexadecimal and in order.
+    awaited: &'a str,
+    fields: &'a str,
+}
+
+fn hex_tag(id: UpdateId) -> String {
+    format!("{:0TAG_CHARS$x}", tag(id))
+}
+
+impl<'a> Claim<'a> {
+    fn parse(note: &'a str) -> Option<Self> {
+        let (by, rest) = note.strip_prefix(CLAIM)?.split_once('\0')?;
+        let (awaited, fields) = rest.split_once('\0')?;
+        awaited.is_ascii().then_some(Self { by, awaited, fields })
+    }
+
+    fn note(&self) -> Box<str> {
+        format!("{CLAIM}{}\0{}\0{}", self.by, self.awaited, self.fields).into()
+    }
+
+    /// Where that tag starts in `awaited`.
+    fn find(&self, tag: &str) -> Option<usize> {
+        let (tags, _) = self.awaited.as_bytes().as_chunks::<TAG_CHARS>();
+        Some(tags.binary_search_by(|it| it[..].cmp(tag.as_bytes())).ok()? * TAG_CHARS)
+    }
+}
+
+impl Record {
+    /// Notes the updates that `update` replaces and that the record certainly lacks.
+    pub(crate) fn note_claim(&mut self, update: &Update) {
+        let lacking = update.replaces.iter().filter(|&&id| self.includes(update.record(), id) == Some(false));
+        let mut tags: Vec<_> = lacking.map(|&id| hex_tag(id)).collect();
+        if tags.is_empty() || update.rewritten_fields().next().is_none() {
+            return;
+        }
+        tags.sort();
+        tags.dedup();
+        let fields = Vec::from_iter(update.rewritten_fields()).join("\0");
+        self.note(Claim { by: &update.id.to_string(), awaited: &tags.concat(), fields: &fields }.note());
+    }
+
+    fn notes_of_claims_on(&self, id: UpdateId) -> impl Iterator<Item = &str> {
+        let notes = self.fields_under(CLAIM).map(|(note, _)| note);
+        notes.filter(move |note| Claim::parse(note).is_some_and(|claim| claim.find(&hex_tag(id)).is_some()))
+    }
+
+    /// Whether an edit has claimed to replace an update that has yet to arrive, or to be written.
+    pub fn has_claim_on(&self, id: UpdateId) -> bool {
+        self.notes_of_claims_on(id).next().is_some()
+    }
+
+    /// Drops the values of an update that has just been merged, wherever an earlier edit claimed to replace them.
+    pub(crate) fn settle_claims_on(&mut self, id: UpdateId) {
+        for note in self.notes_of_claims_on(id).map(str::to_owned).collect::<Vec<_>>() {
+            let Some((claim, at)) = Claim::parse(&note).and_then(|it| it.find(&hex_tag(id)).map(|at| (it, at))) else {
+                continue;
+            };
+            if let Ok(by) = claim.by.parse() {
+                self.drop_replaced(claim.fields.split('\0'), &[id], self.twin_id(by));
+            }
+            self.fields.remove(&*note);
+            let awaited = [&claim.awaited[..at], &claim.awaited[at + TAG_CHARS..]].concat();
+            if !awaited.is_empty() {
+                self.note(Claim { awaited: &awaited, ..claim }.note());
+            }
+        }
+    }
+}
