@@ -77,7 +77,7 @@ pub use crate::link::WIRE_VERSION;
 use crate::link::message::Message;
 use crate::link::{LOCAL, Link, Tunnels};
 use crate::log::Log;
-use crate::member::{Outbox, Outdated, Pocket, Recovery, Rescue};
+use crate::member::{Outbox, Outdated, Pocket, Recovery, Rescue, Spares};
 use crate::pasts::Pasts;
 pub use crate::port::*;
 use crate::repeater::Repeating;
@@ -85,7 +85,7 @@ use crate::roll::Roll;
 use crate::room::Room;
 use crate::rows::Rows;
 pub use crate::rulings::{Annulment, Enrolled, Readers, Ruled};
-use crate::salvage::Strays;
+use crate::salvage::{Rollback, Strays};
 pub use crate::salvage::{is_another_devices, salvage, tables_to_salvage};
 use crate::score::Scores;
 use crate::timers::{Timer, Timers};
@@ -97,6 +97,8 @@ const SCORES: &[u8] = b"scores";
 const CLOCK: &[u8] = b"clock";
 /// A device that is awake anyway saves its running time this often. A restart forgets the rest.
 const SAVE_CLOCK_EVERY: Millis = Millis::minutes(15);
+/// The most running time that the last run can have forgotten. There is no row if that is `SAVE_CLOCK_EVERY`.
+const UNCOUNTED: &[u8] = b"uncounted";
 const TIDY_EVERY: Millis = Millis::minutes(30);
 /// The most timers in one poll. The rest stay due, so that no chain of them can keep the host waiting.
 const MAX_RINGS: usize = 4096;
@@ -136,6 +138,7 @@ pub struct Replica {
     /// Bytes, since the last commit.
     placed_from_waiting: u64,
     strays: Strays,
+    rollback: Option<Rollback>,
     pasts: Pasts,
     stand_ins: StandIns,
     forsaken: Forsaken,
@@ -248,6 +251,7 @@ impl Replica {
             hold: Hold::open(&*disk, &log),
             waiting: Waiting::open(&*disk),
             placed_from_waiting: 0,
+            rollback: Rollback::open(&*disk),
             pasts: Pasts::open(&*disk),
             stand_ins: StandIns::open(&*disk),
             forsaken: Forsaken::open(&*disk),
@@ -323,9 +327,12 @@ impl Replica {
             self.save_sights();
         }
         Pocket::save_first_cut(&mut *self.disk);
+        Spares::renew(&mut *self.disk);
         self.mend_after_upgrade();
-        self.shown.note_start(&mut *self.disk, self.now);
-        self.recovery.note_start(&mut *self.disk, self.now);
+        let uncounted = self.disk.load(Table::State, UNCOUNTED).unwrap_or(SAVE_CLOCK_EVERY);
+        self.shown.note_start(&mut *self.disk, self.now, uncounted);
+        self.recovery.note_start(&mut *self.disk, self.now, uncounted);
+        self.count_short_run();
         self.outbox.cover_unplaced(&mut *self.disk);
         self.trim_parity(0);
         self.clear_outbox_soon();
@@ -340,6 +347,23 @@ impl Replica {
         }
         self.reconsider();
         self.timers.set(Timer::MakeRoom, self.now + Millis::seconds(if self.has_room_to_spare() { 60 } else { 0 }));
+    }
+
+    /// A device that is catching up waits for a day of running, and each restart is charged for what it may have
+    /// forgotten. So that a short run costs little, the clock is saved each time that the run's length has doubled.
+    fn count_short_run(&mut self) {
+        let next = (self.now - self.started).max(Millis::seconds(1));
+        if next < SAVE_CLOCK_EVERY && (self.is_recovering() || self.shown.is_in_doubt(self.now)) {
+            self.disk.save(Table::State, UNCOUNTED, &next);
+            self.timers.set(Timer::CountRun, self.now + next);
+        } else if self.disk.get(Table::State, UNCOUNTED).is_some() {
+            self.disk.delete(Table::State, UNCOUNTED);
+        }
+    }
+
+    fn save_clock(&mut self) {
+        self.clock_saved = self.now;
+        self.disk.save(Table::State, CLOCK, &self.now);
     }
 
     /// Sets the clock. Call it before any other input, and at `next_wake`. Then `poll`.
@@ -433,8 +457,7 @@ impl Replica {
             }
         }
         if self.now - self.clock_saved >= SAVE_CLOCK_EVERY {
-            self.clock_saved = self.now;
-            self.disk.save(Table::State, CLOCK, &self.now);
+            self.save_clock();
         }
         self.save_long_past();
         self.disk.commit()?;
@@ -457,6 +480,11 @@ impl Replica {
         &mut *self.disk
     }
 
+    /// Whether this device has never heard of another in its fleet.
+    pub fn is_alone(&self) -> bool {
+        self.roll.certificates().all(|other| other.claims.device == self.enrolment.certificate.claims.device)
+    }
+
     fn ring(&mut self, timer: Timer) {
         match timer {
             Timer::Greeting(link) | Timer::Overflow(link) => self.drop_link(link, Fault::Overloaded),
@@ -474,6 +502,10 @@ impl Replica {
             Timer::Appoint => self.appoint(true),
             Timer::Requests => self.expire_requests(),
             Timer::Resubscribe => self.resubscribe(),
+            Timer::CountRun => {
+                self.save_clock();
+                self.count_short_run();
+            }
             Timer::Recover => self.recover(),
             Timer::RecoveryRound => self.start_recovery_round(),
             Timer::ClearOutbox => self.clear_outbox(),

@@ -4,15 +4,18 @@
 //! the log has all that it needs: at once up to the first gap, and the rest when others have refilled it.
 //! Nobody else may have the camp's latest writes, so those are handed in again if the gap stays.
 
+mod rollback;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::Doubt;
 use floodline_disk::{Damage, Disk, DiskError, KEYLESS, Table};
-use floodline_fleet::{Enrolment, Role};
+use floodline_fleet::{Claims, Enrolment, Role};
 use floodline_record::{DeviceId, Record, RecordId, UpdateId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub(crate) use self::rollback::Rollback;
 use crate::board::{Board, Notice};
 use crate::cargo::{Hold, Parcel, Provenance};
 use crate::client::{Shown, Sights, raise_doubt};
@@ -22,7 +25,7 @@ use crate::holdings::{Holdings, Lot};
 use crate::link::LOCAL;
 use crate::log::{Entry, Handed, Position, Sealed, Slice};
 use crate::lost_writes::LostWrites;
-use crate::member::{Grip, Outbox, Pocket, Recovery};
+use crate::member::{Grip, Outbox, Pocket, Recovery, Spares};
 use crate::pasts::Pasts;
 use crate::roll::Roll;
 use crate::room::Use;
@@ -73,8 +76,9 @@ pub fn tables_to_salvage(role: Role) -> Vec<Table> {
 
 /// Makes a disk that has only the intact rows of those tables into one that a replica can open.
 /// The caller commits.
-pub fn salvage(disk: &mut dyn Disk, role: Role, damage: &Damage) {
+pub fn salvage(disk: &mut dyn Disk, me: &Claims, damage: &Damage) {
     Outbox::rebuild_rows(disk);
+    Spares::restore(disk, damage);
     LostWrites::note(disk, damage);
     let damaged: BTreeSet<_> = Table::ALL.into_iter().filter(|&table| !damage.has_spared(disk, table)).collect();
     let has_lost = |tables: &[Table]| tables.iter().any(|table| damaged.contains(table));
@@ -88,8 +92,11 @@ pub fn salvage(disk: &mut dyn Disk, role: Role, damage: &Damage) {
             || (!has_lost(&LOG) && Pocket::has_cut(disk) && Outbox::last_written(disk).is_some()))
         && (!has_lost(&[Table::State, Table::Pocket]) || !damage.may_leave_old_rows)
         && (!has_lost(&[Table::Outbox]) || (!has_lost(&LOG) && Outbox::has_all_beyond(disk, &pocket.cut.heads)))
-        && (!has_lost_log || role == Role::Handheld);
+        && (!has_lost_log || me.role == Role::Handheld);
 
+    if !keeps_view {
+        Rollback::note(disk, me, damage, &damaged);
+    }
     if has_lost_log || !keeps_view {
         place_keyless(disk);
         let prefixes: &[&[u8]] = if keeps_view { &LOG_ROWS } else { &[&[]] };
@@ -124,6 +131,7 @@ fn empty_pocket(disk: &mut dyn Disk, mut own_records: BTreeSet<RecordId>) {
 
     // The next hub is asked for copies of these.
     own_records.extend(Outbox::salvage(disk));
+    Spares::renew(disk);
     let mut pocket = Pocket::open(disk, DeviceId::default());
     for record in own_records {
         pocket.keep(disk, record, Grip::Blind, &Record::default());
@@ -248,6 +256,19 @@ impl Strays {
         all
     }
 
+    /// How far a log gets from `vector` by taking back the slices that fit in.
+    fn reach_from(&self, vector: &Vector) -> Vector {
+        let (mut reach, mut before) = (vector.clone(), None);
+        while before.replace(reach.total()) != Some(reach.total()) {
+            for (span, needs) in self.slices.values() {
+                if reach.admits(*span, needs) {
+                    reach.raise(span.stream, span.last);
+                }
+            }
+        }
+        reach
+    }
+
     /// The parcels whose summaries are here too.
     pub fn whole(&self) -> impl Iterator<Item = Lot> + '_ {
         let summaries: Holdings = self.spans().flat_map(Lot::both).collect();
@@ -268,10 +289,11 @@ impl Replica {
         }
     }
 
-    /// Takes back at once all the strays that fit in. It is for a read-only replica, which runs no timers to do so.
-    pub fn reclaim_all(&mut self) -> Result<(), DiskError> {
+    /// Takes back at once the strays that fit in, for as long as the disk `has_memory`. It is for a read-only replica,
+    /// which runs no timers to do so.
+    pub fn reclaim_while(&mut self, has_memory: impl Fn() -> bool) -> Result<(), DiskError> {
         let mut before = None;
-        while before != Some(self.strays.count()) {
+        while before != Some(self.strays.count()) && has_memory() {
             before = Some(self.strays.count());
             self.reclaim_strays();
             self.index.fold_all(&mut *self.disk, &self.log, self.now);

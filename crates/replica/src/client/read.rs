@@ -13,7 +13,7 @@ use crate::Replica;
 use crate::index::{Match, headline, is_listed};
 use crate::link::LOCAL;
 use crate::link::message::Answer;
-use crate::member::{Grip, Pocket, list};
+use crate::member::{Grip, Outbox, Pocket, list};
 use crate::rows::fingerprint;
 
 pub(super) fn for_the_hub(search: &Search) -> Search {
@@ -34,8 +34,11 @@ impl Replica {
 
     /// The record to show, given the hub's copy, and whose it is.
     fn choose(&self, id: RecordId, theirs: Option<Record>) -> Option<(Record, Option<String>)> {
+        self.newest_copy(id, theirs).filter(|_| !self.lacks_salvaged_write(id) && !self.may_be_rolled_back(id))
+    }
+
+    fn newest_copy(&self, id: RecordId, theirs: Option<Record>) -> Option<(Record, Option<String>)> {
         match theirs {
-            _ if self.lacks_salvaged_write(id) => None,
             Some(theirs) if !self.keeps(id) => Some((self.with_own_writes(id, Some(theirs))?, self.source())),
             None if self.pocket.grip(id) == Some(Grip::Lent) => self
                 .own_copy(id)
@@ -79,8 +82,12 @@ impl Replica {
         };
 
         self.take_back_if_own(id);
-        let Some((record, copy_of)) = self.choose(id, theirs) else {
-            return match self.is_catching_up_on(id) || self.lacks_salvaged_write(id) {
+        let copy = self.newest_copy(id, theirs);
+        if self.lacks_salvaged_write(id) || (copy.is_some() && self.may_be_rolled_back(id)) {
+            return Err(Refusal::CatchingUp);
+        }
+        let Some((record, copy_of)) = copy else {
+            return match self.is_catching_up_on(id) {
                 true => Err(Refusal::CatchingUp),
                 false => {
                     Ok(Reading::UnavailableHere { own_edits: self.own_edits(id), own_writes: self.own_writes(id) })
@@ -110,18 +117,31 @@ impl Replica {
     /// What a blind copy has, for when it may not be shown as the record.
     fn own_edits(&mut self, id: RecordId) -> Option<Edit> {
         let is_blind = self.pocket.grip(id).is_some_and(|grip| !grip.follows()) || self.is_lone_edit_after_repair(id);
-        let mut record = self.own_copy(id).filter(|record| is_blind && record.version.updates > 0)?;
-        // A copy that has stopped following the log may have others' edits from before then.
+        let mut record = self.pocket.get(&*self.disk, id).filter(|_| is_blind)?;
+        // Salvaged writes are listed too, but later writes must not come to depend on them.
+        let salvaged = self.outbox.salvaged_to(id).filter(|&write| self.stand_in_for(write).is_none());
+        for number in salvaged.filter_map(|write| Some(self.outbox.get(write)?.number)).collect::<BTreeSet<_>>() {
+            Grip::Blind.apply(&mut record, &Outbox::row(&*self.disk, number)?.write.update);
+        }
+        let record = self.own_part(self.with_own_writes(id, Some(record)))?;
+        let bodies = record.bodies().into_iter().filter_map(|(by, digest)| Some((by, self.own_body(id, by, digest)?)));
+        let edits = self.as_edit(&record, &bodies.collect());
+        if let Some(shown) = self.own_part(self.own_copy(id)) {
+            self.note_record_seen(id, &shown);
+        }
+        Some(edits)
+    }
+
+    /// A copy that has stopped following the log may have others' edits from before then.
+    fn own_part(&self, copy: Option<Record>) -> Option<Record> {
+        let mut record = copy.filter(|copy| copy.version.updates > 0)?;
         let is_own = |update: &UpdateId| update.writer.device == self.me.device;
         let has_only_own_amounts = record.last_edits().is_some_and(|edits| edits.iter().all(is_own));
         record.fields.retain(|_, field| {
             field.values.retain(|value| is_own(&value.by));
             !field.values.is_empty() || (has_only_own_amounts && field.added != 0)
         });
-        let bodies = record.bodies().into_iter().filter_map(|(by, digest)| Some((by, self.own_body(id, by, digest)?)));
-        let edits = self.as_edit(&record, &bodies.collect());
-        self.note_record_seen(id, &record);
-        Some(edits)
+        Some(record)
     }
 
     /// The outbox has those that an earlier release made, and those that a repair has salvaged.
@@ -228,7 +248,13 @@ impl Replica {
         let page: BTreeMap<_, _> =
             own.map(|id| (id, None)).chain(theirs.into_iter().map(|(id, copy)| (id, Some(copy)))).collect();
         let is_of_another_kind = |id| self.own_copy(id).and_then(|it| it.origin).is_some_and(|it| it.kind != list.kind);
-        if page.keys().any(|&id| self.lacks_salvaged_write(id) && !is_of_another_kind(id)) {
+        let is_withheld = |id, theirs: &Option<Record>| {
+            self.lacks_salvaged_write(id)
+                || (self.may_be_rolled_back(id) && self.newest_copy(id, theirs.clone()).is_some())
+        };
+        if page.iter().any(|(&id, theirs)| is_withheld(id, theirs) && !is_of_another_kind(id))
+            || (scope == Scope::AllArrived && self.is_rolled_back())
+        {
             // A list has no way to say that it has left a record out.
             return Err(Refusal::CatchingUp);
         }

@@ -153,8 +153,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "an older version is shown")]
-    fn known_bug_a_keeper_shows_no_older_version_from_what_is_left_of_its_log() {
+    fn a_keeper_shows_no_older_version_from_what_is_left_of_its_log() {
         let mut bed = Testbed::new(&[Handheld, Shelter]);
         bed.gather();
         bed.wait(Millis::minutes(1));
@@ -166,7 +165,7 @@ mod tests {
         let edit = bed.devices[PHONE].disk.keys(Table::Loose, &[]).pop().unwrap();
         bed.repair(PHONE, |table, key| table == Table::State || (table == Table::Loose && key == edit));
         bed.wait(Millis::minutes(1));
-        assert!(bed.read(PHONE, ana).is_none_or(|view| view.version.updates == 2), "an older version is shown");
+        assert!(bed.shown(PHONE, ana).is_none_or(|view| view.version.updates == 2), "an older version is shown");
     }
 
     #[test]
@@ -182,9 +181,18 @@ mod tests {
 
     #[test]
     fn a_phone_does_without_any_rows_of_its_state_but_its_cut_and_its_pen() {
+        does_without(|table, key| table == Table::State && key != b"pocket" && key != b"pen");
+    }
+
+    #[test]
+    fn a_phone_does_without_its_cut_and_its_pen_too_if_it_has_their_copies() {
+        does_without(|table, _| table == Table::State);
+    }
+
+    fn does_without(lost: fn(Table, &[u8]) -> bool) {
         let (mut bed, [theirs, first, second]) = phone_that_has_left(false);
         let all = [first, second, bed.create(PHONE, json!({ "name": "Bo Chen" }))];
-        bed.repair(PHONE, |table, key| table == Table::State && key != b"pocket" && key != b"pen");
+        bed.repair(PHONE, lost);
         assert_eq!(shown(&mut bed, PHONE, &all), [true; 3]);
 
         // It no longer knows that it has shown this record, and must still not show its own edit as the whole of it.
