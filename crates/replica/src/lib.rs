@@ -45,6 +45,7 @@ pub mod staging;
 mod testbed;
 mod timers;
 mod undoing;
+mod upgrade;
 mod vector;
 mod volumes;
 
@@ -61,7 +62,7 @@ use crate::anchor::OnThreeDisks;
 use crate::board::Board;
 use crate::cargo::{Answers, Hold, Wishes};
 pub use crate::checks::Checks;
-use crate::client::{Clients, Horizon, Loss, Moment, Past, Shown, Sights, Tally};
+use crate::client::{Clients, Horizon, Loss, Moment, Past, SentFor, Shown, Sights, Tally};
 use crate::duty::Duty;
 use crate::exchange::{Backfill, Exchange, Partials};
 use crate::fault::Fault;
@@ -83,7 +84,7 @@ use crate::repeater::Repeating;
 use crate::roll::Roll;
 use crate::room::Room;
 use crate::rows::Rows;
-pub use crate::rulings::{Annulment, Enrolled, Readers, Ruled};
+pub use crate::rulings::{Annulment, Enrolled, Readers, Ruled, is_key_of_a_ruling};
 use crate::salvage::{Rollback, Strays};
 pub use crate::salvage::{is_another_devices, salvage, tables_to_salvage};
 use crate::score::Scores;
@@ -164,6 +165,7 @@ pub struct Replica {
     horizon: Horizon,
     sights: Sights,
     clients: Clients,
+    sent_for: SentFor,
     past: Past,
     /// The link to its hub.
     upstream: Option<LinkId>,
@@ -270,6 +272,7 @@ impl Replica {
             shown: Shown::open(&*disk),
             horizon: Horizon::default(),
             clients: Clients::default(),
+            sent_for: SentFor::open(&*disk),
             past: Past::default(),
             upstream: None,
             subscription: [0; 8],
@@ -327,6 +330,7 @@ impl Replica {
         }
         Pocket::save_first_cut(&mut *self.disk);
         Spares::renew(&mut *self.disk);
+        self.mend_after_upgrade();
         let uncounted = self.disk.load(Table::State, UNCOUNTED).unwrap_or(SAVE_CLOCK_EVERY);
         self.shown.note_start(&mut *self.disk, self.now, uncounted);
         self.recovery.note_start(&mut *self.disk, self.now, uncounted);
@@ -499,6 +503,7 @@ impl Replica {
             Timer::Shortfall => self.review_shortfall(),
             Timer::Appoint => self.appoint(true),
             Timer::Requests => self.expire_requests(),
+            Timer::SendOutAgain => self.send_out_again(),
             Timer::Resubscribe => self.resubscribe(),
             Timer::CountRun => {
                 self.save_clock();
