@@ -331,8 +331,15 @@ impl Replica {
 
     /// The peer has taken a parcel that was passing through, and may have had another refused for want of its place.
     pub(crate) fn invite_swap(&mut self, id: LinkId) {
-        if let Some(room) = self.exchanges.get_mut(&id).and_then(|exchange| exchange.loading.refused_with.as_mut()) {
-            *room = 0;
+        if let Some(Exchange { loading, .. }) =
+            self.exchanges.get_mut(&id).filter(|it| it.loading.refused_with.is_some())
+        {
+            // A peer that still has loads to send does not start its offers again, so the invitation waits for those.
+            if loading.expected.is_empty() {
+                loading.refused_with = Some(0);
+            } else {
+                loading.put_off();
+            }
         }
         self.timers.set(Timer::MakeRoom, self.now + OFFER_EVERY);
     }
