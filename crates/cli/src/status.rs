@@ -36,6 +36,9 @@ fn identity(status: &Status) -> String {
         _ => "It carries between camps.",
     };
     let behind = match (status.catching_up, status.has_shown_lost) {
+        _ if status.rolled_back && status.duty == "read_only" => {
+            " It is CATCHING UP after a repair, and cannot until it has room: or see `floodline carry-on --help`."
+        }
         _ if status.rolled_back => {
             " It is CATCHING UP after a repair: bring it to its camp or a vehicle, or see `floodline carry-on --help`."
         }

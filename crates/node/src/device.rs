@@ -249,7 +249,9 @@ impl Device {
         let refusal = self.unrepaired.as_ref().map_or(DiskError::Full, |store| store.refusal.clone());
         for _ in 0..self.carried_over.len() + self.errands.len() {
             match self.carried_over.pop().or_else(|| self.errands.try_recv().ok()) {
-                Some(Errand::Request(request, session, answer, call)) if only_reads(&request) => {
+                Some(Errand::Request(request, session, answer, call))
+                    if only_reads(&request) || (*request == Request::CarryOn && replica.waits_after_repair()) =>
+                {
                     clients.ask(replica, *request, session, Client { answer, call, read: None });
                 }
                 Some(Errand::Work(work)) => match unsaved.refuse_during(|| work(Ok(replica))) {

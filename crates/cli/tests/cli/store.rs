@@ -270,6 +270,29 @@ fn a_device_that_has_no_room_for_its_repair_serves_reads() {
     site.shows("phone", &format!("read {record}"), &["Ana Ruiz"]);
 }
 
+/// The damage takes a write, and strands the hand-out after it.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_device_that_has_no_room_for_its_repair_can_be_told_to_carry_on() {
+    let mut site = Site::with(&["it,shelter,North"]);
+    site.serve("it");
+    let rice = site.write("it", "supply create rice 100");
+    site.write("it", "sighting 'Lost Forever'");
+    site.write("it", &format!("supply hand-out {rice} 30"));
+    site.signal("it", "TERM");
+    let path = site.path("devices/it/store.db");
+    let mut bytes = fs::read(&path).unwrap();
+    while let Some(at) = bytes.windows(12).position(|window| window == b"Lost Forever") {
+        bytes[at..][..12].fill(b'#');
+    }
+    fs::write(path, bytes).unwrap();
+
+    serve_limited(&mut site, "it", "12");
+    site.refuses("it", &format!("read {rice} --new-session"), "catching up");
+    site.run("it", "carry-on --new-session");
+    site.shows("it", &format!("read {rice}"), &["rice", "100"]);
+}
+
 #[cfg(target_os = "linux")]
 #[test]
 fn a_device_that_has_no_room_for_its_repair_hands_its_writes_on_and_finishes_once_there_is_room() {

@@ -25,7 +25,7 @@ use crate::{LinkId, Millis, Replica};
 
 /// In `Table::Retries`, which outlives the next repair too.
 const KEY: &[u8] = b"view rolled back";
-/// A device that moves may have come to a camp that lacks what it showed. A vehicle passes each camp at least this often.
+/// The first shelter or vehicle that it meets may be behind. A vehicle passes each camp at least this often.
 const NEWS_DUE: Millis = Millis::hours(12);
 
 /// A device has one from such a repair until it has caught up with a neighbour, or a person tells it to carry on.
@@ -130,6 +130,11 @@ impl Replica {
         })
     }
 
+    /// Whether `Request::CarryOn` would end a wait that a repair began. Even a read-only replica can do that.
+    pub fn waits_after_repair(&self) -> bool {
+        self.rollback.is_some()
+    }
+
     /// A hub that is a handheld may never have all that the device had shown.
     pub(crate) fn awaits_a_vehicle_after_repair(&self) -> bool {
         self.has_pocket() && self.is_rolled_back() && self.rollback.as_ref().is_some_and(|it| it.deadline.is_none())
@@ -178,11 +183,10 @@ impl Replica {
         let Some(Rollback { mut past, mut deadline, .. }) = self.rollback.clone() else { return };
         if !self.is_handheld(neighbour) && deadline.is_none() {
             deadline = Some(self.now + NEWS_DUE);
-            // A shelter is in the camp where it showed its past, and what it lacks now was most likely on its disk alone.
-            // So, on any device, were its own places and its unsettled writes.
-            past = past.filter(|_| self.has_pocket()).map(|mut past| {
+            // Its unsettled writes were most likely on its disk alone, and so were its own places, unless it is a shelter.
+            past = past.map(|mut past| {
                 let (me, disk) = (self.me.device, &*self.disk);
-                past.base.retain(|stream, _| stream.0.device != me);
+                past.base.retain(|stream, _| stream.0.device != me || !self.has_pocket());
                 past.updates.retain(|writer, _| writer.device != me);
                 past.updates.merge(&Settled::lasts(disk));
                 past.merge(&within_reach);
@@ -365,6 +369,40 @@ mod tests {
         let seen = phone.outbox.handed(&*phone.disk, sighting).unwrap().seen;
         let edit = UpdateId { seq: ana.seq + 1, ..ana };
         assert!(seen.updates.has(edit), "it does not depend on what the phone had shown");
+    }
+
+    /// A shelter loses an edit that it has shown, and those rows too, and then meets a truck that has been nowhere.
+    fn versions_after_an_empty_truck(lost: &[Table]) -> BTreeSet<u32> {
+        let mut bed = Testbed::new(&[Shelter, Shelter, Truck]);
+        let ana = bed.create(DESK, json!({ "name": "Ana Ruiz", "status": "missing" }));
+        bed.meet(DAMAGED, DESK);
+        bed.edit(DESK, ana, json!({ "set": { "status": "alive" } }));
+        bed.meet(DAMAGED, DESK);
+        assert_eq!(bed.read(DAMAGED, ana).unwrap().version.updates, 2);
+        lose_last_slice_and(&mut bed, lost);
+        bed.wait(Millis::minutes(1));
+        bed.meet(STRANGER, DAMAGED);
+        versions(&mut bed, ana)
+    }
+
+    #[test]
+    fn a_truck_that_lacks_what_a_shelter_showed_does_not_end_the_wait() {
+        assert_eq!(versions_after_an_empty_truck(&[]), [].into());
+    }
+
+    #[test]
+    #[should_panic(expected = "an older version is shown")]
+    fn known_bug_a_shelter_that_cannot_tell_what_it_showed_shows_nothing_older_after_meeting_a_truck() {
+        assert!(!versions_after_an_empty_truck(&[Table::State]).contains(&1), "an older version is shown");
+    }
+
+    #[test]
+    fn a_search_gives_no_name_from_a_record_that_may_be_older() {
+        let (mut bed, _) = after_showing_an_edit(Shelter);
+        lose_last_slice_and(&mut bed, &[]);
+        bed.wait(Millis::minutes(1));
+        let search = Request::Search(serde_json::from_value(json!({ "name": "Ana Ruiz", "limit": 5 })).unwrap());
+        assert_eq!(bed.try_to_ask(DAMAGED, search), Err(Refusal::CatchingUp));
     }
 
     #[test]
