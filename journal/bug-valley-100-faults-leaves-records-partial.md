@@ -2,17 +2,25 @@
 
 Status: open, tried
 
-**How it showed.** `valley-100 --faults --seed 41` broke `WholeAtThree` at 0d8df1a, and 4 sightings were never opened. In the simulator, on a build from shortly before 83838f7, it did so again: for 115 of 12,584 records.
-Every other clause held, no write was lost, and every sighting was found.
+**How it showed.** `valley-100 --faults --seed 41` broke `WholeAtThree` at 0d8df1a, and 4 sightings were never opened. In the simulator it did so for 115 of 12,584 records shortly before 83838f7,
+and for 80 of 12,581 at 98ac347. Every other clause held, no write was lost, and every sighting was found.
 
-**Cause.** After one truck is lost, two camps reach the rest by one other truck. It passes the nearest shelter on the far side six times, and for the last time 72 hours before the run ends. Each of those passes was full,
-and the bodies of edits that are already lasting go last. So in the records that we looked at, the create was whole at shelters on one side, and an edit's text was still on the other.
-The same truck also passes a camp with no laptop, and its last four passes there were nearly empty. [No edit's text could cross such a camp](bug-edits-stop-at-a-camp-with-no-laptop.md), and other bodies stayed with the better score.
-The 4 sightings were written in that camp, and were asked for at a shelter behind the same truck.
+**Cause.** After one truck is lost, two camps reach the rest by one other truck. It passes the nearest shelter six times, and a camp with no laptop seven times. We traced every parcel across those passes.
 
-At least 7 of the 115 are the checker's mistake. It leaves some records out of its closing reads, and then judged those by one late read that the lab had made at a single shelter.
+- The two camps wrote 35 MB of creates and 2.5 MB of edits, and all six passes of the shelter were full. Edits took their turn behind creates, and those that were lasting came last.
+  In the last two passes, 14 MB of creates crossed one way while 357 KB of edits waited to go the other.
+- The camp with no laptop holds a twentieth of a phone's disk for other routes. That was taken by loads for a drone when the drone offered its own, and it was not asked again once it had taken them.
+- The 4 sightings were written in that camp. Its keepers had let go of their text, which was lasting days away from the asker. The writers still had it, but members do not hear asks.
+- A few records were the checker's mistake. It left them out of its closing reads, and then judged them by a single shelter that the lab was still polling.
 
-**Fix.** Edits' text now crosses a camp with no laptop. So does a parcel that a vehicle has carried for 36 hours without its becoming lasting, though that vehicle has the better score.
-That was not enough. At e034645 the valley still breaks `WholeAtThree`, for 80 of 12,581 records, and 4 sightings that could have been opened never were. We have not traced those, but a busy handheld hub passes on at most a twentieth of its disk at a time, and the run has few passes left by then.
+**Fix.** Edits' text [crosses a camp with no laptop](bug-edits-stop-at-a-camp-with-no-laptop.md), as does a parcel that a vehicle has carried for 36 hours. A light parcel of edits that is 36 hours old goes ahead of other parcels (`Offer::rank`).
+A hub asks a vehicle to offer again once it has taken a waiting load (`invite_swap`), and asks a writer for a body that has been sent for (`hub/asking_writers.rs`).
+The checker's closing reads include every record that was read in the last two hours, though in a run that is split over hosts only that host's shelters are asked.
 
-**Test.** `full-passes-beside-an-idle-route.story`, in `crates/lab/tests/stories/mended`, fails without the second change. No test plays the whole valley.
+All the sightings that could be opened now are, and 6 of 12,581 records are still partial. For those, the invitation comes while the drone has other loads queued, and a peer in that state does not start its offers again.
+
+**Cost.** In that valley, the 95th percentile of the time for a body to leave its camp rose from 53 to 61 hours, and 9,088 of 148,878 bodies had not reached three shelters by the end, where 6,239 had not.
+Fewer writes were never called lasting: 24,569, where there were 73,388. The times to find were the same. The wire version is 10.
+
+**Test.** In `crates/lab/tests/stories/mended`, `full-passes-beside-an-idle-route`, `edits-wait-behind-a-backlog-of-creates`, `full-hub-swaps-loads-with-a-truck` and `only-the-writer-has-the-text-nearby` each fail without their fix.
+`open/swap-is-invited-while-the-truck-is-sending.story` is expected to fail. No test plays the whole valley, or the checker's mistake.
