@@ -1,4 +1,3 @@
-# fails: "expect s0 whole west"
 # Two trucks share only the middle camp, whose hub has room for one truck's load at a time. The second truck comes just once,
 # and is still sending other loads when it has taken the one that was in the way.
 camp a0 s0 h0 h1
