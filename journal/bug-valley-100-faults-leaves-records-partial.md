@@ -1,6 +1,6 @@
 # In one valley with faults, some records never became whole at three shelters
 
-Status: open, tried
+Status: fixed
 
 **How it showed.** `valley-100 --faults --seed 41` broke `WholeAtThree` at 0d8df1a, and 4 sightings were never opened. In the simulator it did so for 115 of 12,584 records shortly before 83838f7,
 and for 80 of 12,581 at 98ac347. Every other clause held, no write was lost, and every sighting was found.
@@ -17,10 +17,10 @@ and for 80 of 12,581 at 98ac347. Every other clause held, no write was lost, and
 A hub asks a vehicle to offer again once it has taken a waiting load (`invite_swap`), and asks a writer for a body that has been sent for (`hub/asking_writers.rs`).
 The checker's closing reads include every record that was read in the last two hours, though in a run that is split over hosts only that host's shelters are asked.
 
-All the sightings that could be opened now are, and 6 of 12,581 records are still partial. For those, the invitation comes while the drone has other loads queued, and a peer in that state does not start its offers again.
+That invitation waits until the vehicle has sent its other loads, since a peer with loads queued does not start its offers again. In the simulator, the valley now keeps every clause, and every sighting that could be opened is.
 
-**Cost.** In that valley, the 95th percentile of the time for a body to leave its camp rose from 53 to 61 hours, and 9,088 of 148,878 bodies had not reached three shelters by the end, where 6,239 had not.
-Fewer writes were never called lasting: 24,569, where there were 73,388. The times to find were the same. The wire version is 10.
+**Cost.** In that valley, the 95th percentile of the time for a body to leave its camp rose from 53 to 61 hours, and 10,479 of 148,878 bodies had not reached three shelters by the end, where 6,239 had not.
+Fewer writes were never called lasting: 25,840, where there were 73,388. The times to find were the same. The wire version is 10.
 
-**Test.** In `crates/lab/tests/stories/mended`, `full-passes-beside-an-idle-route`, `edits-wait-behind-a-backlog-of-creates`, `full-hub-swaps-loads-with-a-truck` and `only-the-writer-has-the-text-nearby` each fail without their fix.
-`open/swap-is-invited-while-the-truck-is-sending.story` is expected to fail. No test plays the whole valley, or the checker's mistake.
+**Test.** In `crates/lab/tests/stories/mended`, `full-passes-beside-an-idle-route`, `edits-wait-behind-a-backlog-of-creates`, `full-hub-swaps-loads-with-a-truck`, `swap-is-invited-while-the-truck-is-sending` and `only-the-writer-has-the-text-nearby` each fail without their fix.
+No test plays the whole valley, or the checker's mistake.
