@@ -3,7 +3,7 @@
 Status: open, tried
 
 **How it showed.** An independent test destroyed a phone's cut or its write cursor, wherever its name appeared in the store, and went on in a new session. Another camp showed the phone's next sighting before an edit that the phone had shown.
-Its stocktake of 50, of a supply whose hand-outs it had forgotten, ended as a dispute between 74 and 24.
+Its stocktake of 50, of a supply whose hand-outs it had forgotten, ended as a dispute between 74 and 24. Such a stocktake [is now refused](bug-repaired-laptop-takes-a-hand-out-twice.md).
 
 **Cause.** A repair that empties the cache starts the device's past afresh, as a lost disk does. Only an earlier session's token carries it over.
 

@@ -144,6 +144,11 @@ impl Replica {
                 return Err(Refusal::Invalid(format!("{record} is the id of an edit: give the id of its record")));
             }
         }
+        if let Target::Edit(record) = target
+            && self.may_recount_wrongly(record, &draft)
+        {
+            return Err(Refusal::CatchingUp);
+        }
         let current = match target {
             Target::Edit(record) => {
                 let (mut copy, lacking) = self.copy_to_edit(record, draft.seen.as_deref().unwrap_or_default());

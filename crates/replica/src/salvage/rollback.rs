@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 
 use floodline_disk::{Damage, Disk, Table};
 use floodline_fleet::{Claims, Role};
-use floodline_record::{DeviceId, Record, RecordId, UpdateId};
+use floodline_record::{DeviceId, Draft, Record, RecordId, UpdateId, original_in};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -154,6 +154,16 @@ impl Replica {
         let lacks_own_write = |id| self.outbox.salvaged_to(id).any(|write| self.stand_in_for(write).is_none());
         let records = std::iter::successors(Some(id), |&id| self.own_copy(id)?.subject());
         self.is_rolled_back() || (rollback.deadline.is_none() && records.take(MAX_ABOUT_DEPTH + 1).any(lacks_own_write))
+    }
+
+    /// A stocktake takes the place of the amounts in the device's copy, so one that the copy has lost would be taken off
+    /// again. A write that is being written again says for itself which amounts it had.
+    pub(crate) fn may_recount_wrongly(&self, id: RecordId, draft: &Draft) -> bool {
+        self.is_rolled_back()
+            && !self.loss.is_accepted()
+            && !self.outbox.pen.written.has(id)
+            && draft.recounted().next().is_some()
+            && draft.set.keys().all(|field| original_in(field).is_none())
     }
 
     /// The pocket has taken a refresh from this link: its hub's, or a passing vehicle's.
@@ -403,6 +413,38 @@ mod tests {
         bed.wait(Millis::minutes(1));
         let search = Request::Search(serde_json::from_value(json!({ "name": "Ana Ruiz", "limit": 5 })).unwrap());
         assert_eq!(bed.try_to_ask(DAMAGED, search), Err(Refusal::CatchingUp));
+    }
+
+    #[test]
+    fn a_stocktake_waits_for_a_hand_out_that_damage_has_taken() {
+        let mut bed = Testbed::new(&[Shelter, Shelter]);
+        let rice = bed.create(DESK, json!({ "quantity": 100 }));
+        bed.meet(DAMAGED, DESK);
+        bed.edit(DESK, rice, json!({ "add": { "quantity": -20 } }));
+        bed.meet(DAMAGED, DESK);
+        bed.read(DAMAGED, rice).unwrap();
+        lose_last_slice_and(&mut bed, &[]);
+        let stocktake = || Request::Edit(rice, serde_json::from_value(json!({ "set": { "quantity": 75 } })).unwrap());
+        assert_eq!(bed.try_to_ask(DAMAGED, stocktake()), Err(Refusal::CatchingUp));
+        bed.meet(DAMAGED, DESK);
+        bed.ask(DAMAGED, stocktake());
+        assert_eq!(bed.read(DAMAGED, rice).unwrap().value("quantity"), Some(&json!(75)));
+    }
+
+    #[test]
+    #[should_panic(expected = "an older version is shown")]
+    fn known_bug_a_handheld_with_no_news_does_not_end_the_wait_for_a_stranded_hand_out() {
+        let mut bed = Testbed::new(&[Shelter, Handheld]);
+        let rice = bed.create(DAMAGED, json!({ "quantity": 100 }));
+        bed.create(DAMAGED, json!({ "name": "Ana Ruiz" }));
+        bed.edit(DAMAGED, rice, json!({ "add": { "quantity": -30 } }));
+        bed.wait(Millis::seconds(5));
+        let second_row = |table| (table, bed.devices[DAMAGED].disk.keys(table, &[]).swap_remove(1));
+        let lost = [Table::Outbox, Table::Loose].map(second_row);
+        bed.repair(DAMAGED, |table, key| lost.contains(&(table, key.to_vec())));
+        assert_eq!(versions(&mut bed, rice), [].into());
+        bed.meet(DAMAGED, 1);
+        assert!(!versions(&mut bed, rice).contains(&1), "an older version is shown");
     }
 
     #[test]
