@@ -481,18 +481,20 @@ impl Rosters<'_> {
         if history.is_after(&listed.row) {
             return Err(Problem::invalid(say!("exchange.older_export", name = guest.current("name"))));
         }
-        let (notes, is_older) = (listed.notes(Some(guest)), history.was_saved_after(self.import, &listed.row));
-        let replaces = |at: usize| if at == NOTED { notes.replaces } else { !guest.current(CELLS[at]).is_empty() };
-        let is_in_doubt = |&at: &usize| {
-            (is_older && replaces(at)) || (listed.goes_back(&history, at) && !self.ancestors.have_seen(&history))
+        let notes = listed.notes(Some(guest));
+        let is_older = |&at: &usize| match at {
+            NOTED => notes.replaces && history.was_saved_after(self.import, &listed.row, None),
+            _ => !guest.current(CELLS[at]).is_empty() && history.was_saved_after(self.import, &listed.row, Some(at)),
         };
+        let is_in_doubt =
+            |&at: &usize| is_older(&at) || (listed.goes_back(&history, at) && !self.ancestors.have_seen(&history));
         let in_doubt: Vec<_> = changes.iter().copied().filter(is_in_doubt).collect();
         // A row that is left out could leave a child listed as an adult, whose place the kiosk would give.
         let is_child = |age: &str| Age::of([&age.into()].into_iter()).suggests_a_child();
         let may_be_a_child =
             in_doubt.contains(&AGE) && is_child(listed.row.get("age")) && !is_child(&guest.current("age"));
         if !in_doubt.is_empty() && !may_be_a_child {
-            if is_older {
+            if in_doubt.iter().any(is_older) {
                 return Err(Problem::invalid(say!("exchange.older_file", name = guest.current("name"))));
             }
             let values: Vec<_> =

@@ -180,20 +180,24 @@ impl<const N: usize> History<N> {
         self.last.iter().any(|past| past.export.is_after(version(row).1))
     }
 
-    /// Whether some row was from a version of this sheet that was saved after this one. Copying can make a file look newer than it is,
-    /// so this is only ever a reason to change less. A time in the future holds up no file.
-    pub fn was_saved_after(&self, import: &Import, row: &Row) -> bool {
-        let is_of_this_sheet = |past: &&Past<N>| past.columns.as_ref().is_some_and(|it| row.has_had(it));
-        let mut times = self.last.iter().chain(&self.earlier).filter(is_of_this_sheet).filter_map(|past| past.saved_at);
-        let own = import.saved_at.filter(|_| !row.is_exported());
-        own.is_some_and(|own| times.any(|at| own + SAVED_SLACK_S <= at && at <= import.now))
+    /// Whether a file that was saved after this one is a version of this sheet, or was the first to give `cell` its value.
+    /// Copying can make a file look newer than it is, so this is only ever a reason to change less. A time in the future
+    /// holds up no file.
+    pub fn was_saved_after(&self, import: &Import, row: &Row, cell: Option<usize>) -> bool {
+        let Some(own) = import.saved_at.filter(|_| !row.is_exported()) else { return false };
+        let is_later = |past: &Past<N>| past.saved_at.is_some_and(|at| own + SAVED_SLACK_S <= at && at <= import.now);
+        let all = || self.last.iter().chain(&self.earlier);
+        let came_later =
+            |at: usize, last: &Past<N>| all().filter(|it| it.cells.0[at] == last.cells.0[at]).all(is_later);
+        all().any(|past| is_later(past) && past.columns.as_ref().is_some_and(|it| row.has_layout(it)))
+            || cell.is_some_and(|at| self.last.iter().any(|last| !last.cells.0[at].is_empty() && came_later(at, last)))
     }
 
     /// The earlier rows that the file of `row` could have had. Another fleet's export has new versions for new rows.
     /// Blank notes from other columns say something else than this row's would, so they are left out `for_notes`.
     pub fn earlier<'a>(&'a self, row: &'a Row, for_notes: bool) -> impl Iterator<Item = &'a Digests<N>> {
         let is_comparable = move |past: &&Past<N>| {
-            !for_notes || !row.get("notes").is_empty() || past.columns.as_ref().is_none_or(|it| row.has_had(it))
+            !for_notes || !row.get("notes").is_empty() || past.columns.as_ref().is_none_or(|it| row.has_layout(it))
         };
         self.earlier.iter().filter(|past| past.has_version_of(row)).filter(is_comparable).map(|past| &past.cells)
     }

@@ -86,9 +86,9 @@ pub fn merge(row: &Row, present: &str, said: Option<BTreeSet<String>>, was_in_fi
     }
 
     let (columns, stored): (BTreeSet<_>, _) = (row.note_headings().collect(), said.clone().unwrap_or_default());
-    let layouts = row.layouts().map(|layout| format!("{TYPED}{layout}"));
-    let was_typed =
-        |part: &&Part| columns.contains("") && layouts.iter().any(|it| stored.contains(&(part.key.clone() + it)));
+    let typed_in = |layout: String| format!("{TYPED}{layout}");
+    let (layout, former) = (typed_in(row.layout()), row.former_layouts().map(typed_in));
+    let was_typed = |part: &&Part| columns.contains("") && stored.contains(&format!("{}{layout}", part.key));
     let others = new.iter().chain(old.iter().filter(was_typed)).map(|part| part.heading);
     let headings: BTreeSet<_> = columns.iter().copied().chain(others).collect();
     let mut said = said.unwrap_or_else(|| guess(&old, &headings, was_in_file));
@@ -103,8 +103,13 @@ pub fn merge(row: &Row, present: &str, said: Option<BTreeSet<String>>, was_in_fi
             let keys = said.extract_if(.., |key| key.starts_with(&prefix) && wanted(key));
             keys.map(|key| key.chars().take(KEY_DIGITS).collect()).collect()
         };
-        let mut before = take(&|key| !is_guessed(key) && (!is_plain || layouts.iter().any(|it| key.ends_with(it))));
-        let guessed = take(&|key| is_guessed(key) && (is_cleared || !now.is_empty()));
+        let mut before = take(&|key| !is_guessed(key) && (!is_plain || key.ends_with(&layout)));
+        let mut guessed = take(&|key| is_guessed(key) && (is_cleared || !now.is_empty()));
+        // A sheet that has gained dates or ids may be the one that brought a note, or another.
+        let may_be_its_own = |key: &String| former.iter().any(|it| key.ends_with(it));
+        if is_plain && !now.is_empty() && before.is_empty() {
+            guessed.extend(take(&|key| may_be_its_own(key) && now.iter().all(|it| !key.starts_with(it))));
+        }
         before.extend(guessed.intersection(&now).cloned());
         if before != now || (is_cleared && !guessed.is_empty()) {
             for part in kept.extract_if(.., |part| part.heading == heading).collect::<Vec<_>>() {
@@ -127,7 +132,7 @@ pub fn merge(row: &Row, present: &str, said: Option<BTreeSet<String>>, was_in_fi
             merged.not_cleared = joined(old.iter().filter(is_a_sheets));
         }
         let is_typed = is_plain || !columns.contains(heading);
-        said.extend(now.into_iter().map(|key| if is_typed { key + &layouts[0] } else { key }));
+        said.extend(now.into_iter().map(|key| if is_typed { key + &layout } else { key }));
     }
     let all = kept.into_iter().chain(new.iter().filter(|part| added.contains(&part.heading)));
     let (first, rest): (Vec<_>, Vec<_>) = all.partition(|part| part.heading.is_empty());

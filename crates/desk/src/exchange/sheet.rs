@@ -103,20 +103,20 @@ impl Row {
         self.layout_without(&[])
     }
 
-    /// The layouts that this sheet has or may have had, since staff are advised to add dates and ids.
-    pub fn layouts(&self) -> [String; 4] {
-        [&[][..], &["updated"], &["id"], &["id", "updated"]].map(|added| self.layout_without(added))
+    /// The layouts that this sheet may have had, since staff are advised to add dates and ids.
+    pub fn former_layouts(&self) -> [String; 3] {
+        [&["updated"][..], &["id"], &["id", "updated"]].map(|added| self.layout_without(added))
     }
 
     fn layout_without(&self, added: &[&str]) -> String {
-        let known = self.cells.keys().copied().filter(|column| !added.contains(column));
-        crate::fingerprint(known.chain(self.note_labels.iter().map(String::as_str)))[..4].into()
+        let columns = self.cells.keys().copied().chain(self.note_labels.iter().map(String::as_str));
+        let was_there = |column: &&str| !added.contains(&&*column.trim_end_matches(": ").to_lowercase());
+        crate::fingerprint(columns.filter(was_there))[..4].into()
     }
 
     /// Whether a stored layout is this sheet's. An earlier release stored only the columns that notes are made from.
-    pub fn has_had(&self, layout: &str) -> bool {
-        self.layouts().iter().any(|own| own == layout)
-            || crate::fingerprint(self.note_labels.iter().map(String::as_str))[..4] == *layout
+    pub fn has_layout(&self, layout: &str) -> bool {
+        self.layout() == layout || crate::fingerprint(self.note_labels.iter().map(String::as_str))[..4] == *layout
     }
 
     pub fn bytes(&self) -> usize {

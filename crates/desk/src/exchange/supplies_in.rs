@@ -246,8 +246,9 @@ impl Supplies<'_> {
             }
         }
 
-        let replaces = edit.set.contains_key("quantity") || (changes_notes && merged.replaces);
-        if replaces && date(row).is_none() && history.was_saved_after(self.import, row) {
+        let recounted = edit.set.contains_key("quantity").then_some(QUANTITY);
+        let replaces = recounted.is_some() || (changes_notes && merged.replaces);
+        if replaces && date(row).is_none() && history.was_saved_after(self.import, row, recounted) {
             return Err(Problem::invalid(say!("exchange.older_file", name = field(supply, "item"))));
         }
         let goes_back = |&at: &usize| {

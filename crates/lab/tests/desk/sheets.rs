@@ -855,25 +855,51 @@ fn each_sheet_changes_its_own_plain_notes_and_no_others() {
     }
 }
 
-/// A supply's notes after its sheet has gained a column, and changed a plain note in the same step.
-fn notes_after_gaining(column: &str) -> Vec<String> {
-    let laptop = Laptop::start();
-    counts(&laptop, "supplies", "place,item,quantity,notes\nGym,Water,100,Safe to drink\n");
-    counts(&laptop, "supplies", &format!("place,item,quantity,notes,{column}\nGym,Water,90,Contaminated,\n"));
-    rows(&laptop, "supplies", &["notes"])
+#[test]
+fn a_sheet_that_gains_dates_or_ids_marks_the_old_note_as_earlier_and_never_erases_it() {
+    for (subject, heads, row) in
+        [("rosters", "place,name", "Gym,Ana Ruiz"), ("supplies", "place,item,quantity", "Gym,Oil,5")]
+    {
+        for column in ["updated", "id"] {
+            let laptop = Laptop::start();
+            counts(&laptop, subject, &format!("{heads},notes\n{row},Keep apart\n"));
+            for (cell, notes) in [("", "Keep apart"), ("May mix", "May mix; earlier: Keep apart")] {
+                counts(&laptop, subject, &format!("{heads},notes,{column}\n{row},{cell},\n"));
+                assert_eq!(rows(&laptop, subject, &["notes"]), [notes], "{subject}, {column}");
+            }
+        }
+    }
 }
 
 #[test]
-fn a_sheet_that_gains_dates_or_ids_is_the_same_sheet() {
-    for column in ["updated", "id"] {
-        assert_eq!(notes_after_gaining(column), ["Contaminated"]);
+fn an_older_file_leaves_a_value_that_a_later_one_with_other_columns_has_set() {
+    let laptop = Laptop::start();
+    for (subject, column, heads, row) in [
+        ("rosters", "bed", "place,name,age,bed", "Gym,Ana Ruiz,34"),
+        ("supplies", "quantity", "place,item,quantity", "Gym,Oil"),
+    ] {
+        let load = |more: &str, cells: &str, hours| {
+            left_out_of_an_old_file(&laptop, subject, &format!("{heads}{more}\n{row},{cells}\n"), hours)
+        };
+        // The second file only repeats the value, so it holds up nothing.
+        let bad = [
+            load("", "1", 20),
+            load(",zone", "1,east", 2),
+            load("", "2", 10),
+            load(",code", "4,A", 1),
+            load("", "3", 5),
+        ];
+        assert_eq!((bad, rows(&laptop, subject, &[column])), ([0, 0, 0, 0, 1], vec!["4".into()]), "{subject}");
     }
 }
 
 #[test]
 #[should_panic(expected = "the old note stands beside the new")]
 fn known_bug_a_sheet_that_gains_any_other_column_replaces_its_plain_note() {
-    assert_eq!(notes_after_gaining("aisle"), ["Contaminated"], "the old note stands beside the new");
+    let laptop = Laptop::start();
+    counts(&laptop, "supplies", "place,item,quantity,notes\nGym,Water,100,Safe to drink\n");
+    counts(&laptop, "supplies", "place,item,quantity,notes,aisle\nGym,Water,90,Contaminated,\n");
+    assert_eq!(rows(&laptop, "supplies", &["notes"]), ["Contaminated"], "the old note stands beside the new");
 }
 
 #[test]
