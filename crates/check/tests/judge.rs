@@ -301,6 +301,25 @@ fn leaving_at_once_does_not_excuse_a_blind_edit_to_a_newer_record() {
 }
 
 #[test]
+fn replacing_anothers_value_unseen_brings_its_past_and_so_the_exception() {
+    let verdict = |replaces: bool, is_shown: bool| {
+        let mut tale = Tale::new();
+        let (report, sighting) = (tale.write(SHELTER, None), tale.write(SHELTER, None));
+        _ = if replaces { tale.write(ANA, Some(sighting)) } else { tale.write_blind(ANA, sighting) };
+        let edit = tale.write_blind(ANA, report);
+        if is_shown {
+            tale.show(ANA, &[edit], &[edit]);
+            tale.alter_last_view(|view| (view.kind, view.extent) = (None, Extent::Partial));
+        } else {
+            tale.say_unavailable(ANA, report, true);
+        }
+        tale.broken()
+    };
+    assert_eq!((verdict(false, true), verdict(false, false)), (vec![], vec![Clause::OwnWrites]));
+    assert_eq!((verdict(true, true), verdict(true, false)), (vec![Clause::Dependencies], vec![]));
+}
+
+#[test]
 fn an_unavailable_record_must_list_every_edit_even_after_a_lost_disk() {
     for (loses_disk, listed) in [(false, 1), (false, 2), (true, 0), (true, 2)] {
         let mut tale = Tale::new();

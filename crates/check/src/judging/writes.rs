@@ -47,6 +47,11 @@ impl<'h> Judge<'h> {
         for earlier in write.replaced.iter().filter_map(|id| self.ledger.by_id.get(id)) {
             self.pasts.learn(self.ledger, device, *earlier, self.now);
         }
+        if write.replaced.iter().any(|id| id.writer.device != device) {
+            // It joins the device's past with all that it depends on, as if it had been shown.
+            let now = self.now;
+            self.standing_mut(device).uncopied.note_others_shown(now);
+        }
         self.pasts.wrote(self.ledger, number);
         if write.kind.is_some() {
             self.sights.created(device, write.record);
