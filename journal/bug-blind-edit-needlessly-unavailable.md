@@ -8,7 +8,7 @@ Status: fixed
 
 **Fix.** A hub, or a vehicle that rescues a pocket, sends that horizon ahead of anything that the phone could show of others' writes. The phone keeps the latest, and a copy from when it last showed something new.
 The checker's exception (`judging/exceptions.rs`) no longer allows for the gap. It now also applies after a lost disk, and to a record that was shown long ago, both of which it used to pass unjudged, and a fault on another device no longer starts its 2 minutes again.
-It is still wider than the promise in two ways: it covers vehicles as well as handhelds, and the 2 minutes bind only a device that is under half full. [One case](bug-blind-edit-to-a-wiped-devices-record.md) still breaks it.
+It is still [wider than the promise](bug-blind-edit-exception-is-wider.md), since it covers vehicles as well as handhelds. [One case](bug-blind-edit-to-a-wiped-devices-record.md) still breaks it.
 
 **Cost.** About 4 bytes for each device that has written since, with each such answer or refresh. Phones whose records others edit now pay that even when nobody is reading.
 

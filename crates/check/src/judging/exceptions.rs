@@ -78,7 +78,6 @@ impl Judge<'_> {
             let has_it = |number: WriteNo| self.holders.has_summary_since(number, shelter, self.now - COPY_DUE);
             is_beside
                 && self.now - edited.max(ours.steady_since).max(theirs.steady_since) >= COPY_DUE
-                && self.has_room(device)
                 && !self.is_ruled_out(device)
                 && !self.is_ruled_out(shelter)
                 && (0..self.ledger.entries.len()).filter(is_due).all(has_it)

@@ -62,7 +62,11 @@ impl Replica {
         let write = handed.write.update.id;
         if !self.waiting.has_unplaced(write) {
             self.take_waiting(from, handed)?;
-            self.waiting.note_carried(write);
+            // A write that a vehicle's own crew made has no copies in another camp.
+            let is_from_writer = self.peer(from).is_some_and(|peer| peer.device == write.writer.device);
+            if !is_from_writer || self.me.role.is_vehicle() {
+                self.waiting.note_carried(write);
+            }
         }
         Ok(())
     }
