@@ -315,7 +315,7 @@ impl Replica {
             let in_camp = self.hold.held().covers(lot)
                 || (self.log.vector().has(lot.span) && self.members_holding(lot).next().is_some());
             let mut will_do = self.is_full() && (self.log.vector().has(lot.span) || holders.has_firm());
-            if will_do && !in_camp && told == Standing::Saved && holders.sites().is_empty() {
+            if will_do && !in_camp && holders.sites().is_empty() {
                 will_do = still_trusts(place);
             }
             // So may all those whose receipts speak of a write whose summary never comes.
@@ -413,7 +413,10 @@ mod tests {
     use serde_json::json;
 
     use super::*;
-    use crate::testbed::Testbed;
+    use crate::board::Notice;
+    use crate::link::message::Message;
+    use crate::room::Room;
+    use crate::testbed::{Testbed, noise};
 
     #[test]
     fn writes_are_marked_in_a_camp_whose_two_laptops_hold_very_many_streams() {
@@ -432,5 +435,31 @@ mod tests {
         for (device, write) in [(2, new), (1, old[0])] {
             assert_eq!(bed.ask(device, Request::Stage(write)), Reply::Stage(Stage::Lasting));
         }
+    }
+
+    #[test]
+    fn a_full_hub_asks_again_for_a_lasting_write_that_no_shelter_has_any_more() {
+        let mut bed = Testbed::new(&[Handheld, Handheld]);
+        let write = bed.create(0, json!({"text": noise(0, 3000)}));
+        let [phone, lost] = &mut bed.devices[..] else { unreachable!() };
+        // It has the summary, and the body only in its outbox.
+        phone.seal_all();
+        let parcels: Vec<_> = phone.hold.parcels.keys().copied().collect();
+        phone.hold.evict(&mut *phone.disk, &phone.log, &parcels);
+        // The only pledge that is left is a phone's, which nobody knows to be lost.
+        let (pin, pledged) = ((Topic::Holdings(Default::default()), lost.me.device), Holdings::from_iter(parcels));
+        phone.take_notice(LOCAL, Notice::sign(&lost.enrolment.secret, pin, 1, &pledged).into()).unwrap();
+        phone.outbox.advance(&mut *phone.disk, write, Standing::Lasting, &Heads::default());
+        phone.await_writes(LOCAL, phone.outbox.awaited());
+        phone.room = Room::Full;
+
+        let asks_again = |phone: &mut Replica| {
+            phone.loopback.clear();
+            phone.round_up();
+            phone.loopback.iter().any(|it| matches!(it, Message::ToMember(ToMember::Resend(_))))
+        };
+        assert!(!asks_again(phone), "receipts may yet come");
+        phone.hub.last_news = phone.now + STUCK_AFTER;
+        assert!(asks_again(phone));
     }
 }
