@@ -111,6 +111,7 @@ impl Replica {
             }
             self.subscription = fingerprint(&subscription);
             self.send(hub, ToHub::Subscribe(subscription));
+            self.ask_for_mended_copies();
         }
         self.subscribed = true;
         self.give_latest_receipts();
@@ -252,8 +253,8 @@ impl Replica {
             ToMember::Refresh(refresh) => {
                 self.take_refresh(refresh)?;
                 self.note_served();
-                if self.subscribed {
-                    self.note_refreshed_after_repair();
+                if let Some(hub) = self.upstream.filter(|_| self.subscribed) {
+                    self.note_refreshed_after_repair(hub);
                 }
             }
             ToMember::Unserved(lack) => self.note_unserved(lack),
