@@ -317,6 +317,14 @@ fn replacing_anothers_value_unseen_brings_its_past_and_so_the_exception() {
     };
     assert_eq!((verdict(false, true), verdict(false, false)), (vec![], vec![Clause::OwnWrites]));
     assert_eq!((verdict(true, true), verdict(true, false)), (vec![Clause::Dependencies], vec![]));
+
+    // A record that was created after the replaced value cannot be in its past.
+    let mut tale = Tale::new();
+    let (sighting, report) = (tale.write(SHELTER, None), tale.write(SHELTER, None));
+    tale.write(ANA, Some(sighting));
+    tale.write_blind(ANA, report);
+    tale.say_unavailable(ANA, report, true);
+    assert_eq!(tale.broken(), [Clause::OwnWrites]);
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodline_api::{RecordId, RecordView, Scope};
+use floodline_api::{Reading, RecordId, RecordView, Scope};
 use floodline_node::Event;
 use serde::{Deserialize, Serialize};
 use tokio::sync::broadcast::error::RecvError;
@@ -54,6 +54,17 @@ pub struct Match {
     /// What the entry last said. If a confirmed one says something else, it calls for attention again.
     #[serde(default)]
     pub news: Option<String>,
+    #[serde(default)]
+    pub record: Sending,
+}
+
+/// How far a match's whole record has got.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub enum Sending {
+    #[default]
+    NotAsked,
+    Asked,
+    Whole,
 }
 
 impl Watch {
@@ -67,6 +78,12 @@ impl Watch {
             let contacts = values_here(view, "contact").iter().map(|contact| text(&contact.value));
             self.family = contacts.filter(|it| !it.is_empty()).collect::<Vec<_>>().join(" / ");
         }
+    }
+
+    /// The matches whose turn it is to be sent for.
+    fn awaited(&self) -> impl Iterator<Item = &Match> {
+        let is_wanted = |found: &&Match| found.record != Sending::Whole && found.verdict != Some(false);
+        self.matches.iter().filter(is_wanted).take(if self.is_reunited { 0 } else { FETCHES_A_ROUND })
     }
 
     pub fn undecided(&self) -> usize {
@@ -153,7 +170,8 @@ pub async fn stand(desk: Arc<Desk>) {
         let watches = all(&device).await;
         let idle = watches.as_ref().is_ok_and(Vec::is_empty);
         for (id, watch) in watches.unwrap_or_default() {
-            if let Err(problem) = run(&device, id, watch).await {
+            let ran = run(&device, id.clone(), watch).await;
+            if let Err(problem) = ran.and(send_for_matches(&device, id).await) {
                 tracing::debug!(status = %problem.status, "a standing search will be tried again");
             }
         }
@@ -189,6 +207,30 @@ async fn follow_verdicts(device: &Device, id: &str, watch: &Watch, report: &Entr
         decide(device, id.into(), found.entry.clone(), verdict, None).await?;
     }
     Ok(())
+}
+
+/// Sends for the records of a search's matches, the latest first. As each arrives or is rejected, another takes its turn.
+async fn send_for_matches(device: &Device, id: String) -> Outcome<()> {
+    let key = format!("{WATCH}{id}");
+    let watch: Option<Watch> = device.rows(move |rows| Ok(rows.get(&key))).await?;
+    let mut steps = BTreeMap::new();
+    for found in watch.iter().flat_map(Watch::awaited) {
+        let is_whole = match found.record {
+            Sending::NotAsked => matches!(device.fetch(found.entry.record).await?, Reading::Whole(_)),
+            _ => device.read(found.entry.record).await?.is_some_and(|it| it.kind.is_some() && it.pending.is_empty()),
+        };
+        let step = if is_whole { Sending::Whole } else { Sending::Asked };
+        steps.extend((step != found.record).then(|| (found.entry.clone(), step)));
+    }
+    if steps.is_empty() {
+        return Ok(());
+    }
+    let note = move |watch: &mut Option<Watch>| {
+        for found in watch.iter_mut().flat_map(|watch| &mut watch.matches) {
+            found.record = steps.get(&found.entry).copied().unwrap_or(found.record);
+        }
+    };
+    change(device, id, note).await
 }
 
 async fn run(device: &Device, id: String, mut watch: Watch) -> Outcome<()> {
@@ -269,12 +311,12 @@ async fn run(device: &Device, id: String, mut watch: Watch) -> Outcome<()> {
     if arrivals.is_empty() && !watch.matches.iter().any(has_changed) {
         return Ok(());
     }
-    for entry in arrivals.iter().take(FETCHES_A_ROUND) {
-        device.fetch(entry.record).await?;
-    }
     let add = move |watch: &mut Option<Watch>| {
         let Some(watch) = watch else { return };
-        watch.matches.splice(0..0, arrivals.into_iter().map(|entry| Match { entry, verdict: None, news: None }));
+        watch.matches.splice(
+            0..0,
+            arrivals.into_iter().map(|entry| Match { entry, verdict: None, news: None, record: Sending::NotAsked }),
+        );
         for found in &mut watch.matches {
             let Some(news) = news.get(&found.entry) else { continue };
             let earlier = found.news.replace(news.clone());
@@ -284,4 +326,24 @@ async fn run(device: &Device, id: String, mut watch: Watch) -> Outcome<()> {
         }
     };
     change(device, id, add).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_match_has_its_turn_to_be_sent_for() {
+        let found = |n: usize| {
+            let entry = format!("1-00000001-{}", n + 1).parse().unwrap();
+            Match { entry, verdict: (n == 3).then_some(false), news: None, record: Sending::NotAsked }
+        };
+        let mut watch = Watch { matches: (0..25).map(found).collect(), ..Watch::default() };
+        let turns = [(); 4].map(|()| {
+            let awaited: Vec<_> = watch.awaited().map(|found| found.entry.clone()).collect();
+            watch.matches.iter_mut().filter(|it| awaited.contains(&it.entry)).for_each(|it| it.record = Sending::Whole);
+            awaited.len()
+        });
+        assert_eq!(turns, [10, 10, 4, 0]);
+    }
 }

@@ -30,8 +30,8 @@ impl Uncopied {
         self.released.extend((record.writer.device == device).then_some(record));
     }
 
-    pub fn note_others_shown(&mut self, now: Duration) {
-        self.shown_others = Some(now);
+    pub fn note_others_shown(&mut self, at: Duration) {
+        self.shown_others = self.shown_others.max(Some(at));
     }
 }
 

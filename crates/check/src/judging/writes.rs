@@ -47,10 +47,11 @@ impl<'h> Judge<'h> {
         for earlier in write.replaced.iter().filter_map(|id| self.ledger.by_id.get(id)) {
             self.pasts.learn(self.ledger, device, *earlier, self.now);
         }
-        if write.replaced.iter().any(|id| id.writer.device != device) {
-            // It joins the device's past with all that it depends on, as if it had been shown.
-            let now = self.now;
-            self.standing_mut(device).uncopied.note_others_shown(now);
+        // Another's value joins the device's past with all that it depends on, as if it had been shown when it was written.
+        let others = write.replaced.iter().filter(|id| id.writer.device != device);
+        if let Some(at) = others.filter_map(|id| self.ledger.by_id.get(id)).map(|&it| self.ledger.entries[it].at).max()
+        {
+            self.standing_mut(device).uncopied.note_others_shown(at);
         }
         self.pasts.wrote(self.ledger, number);
         if write.kind.is_some() {

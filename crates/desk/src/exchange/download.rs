@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use axum::body::Body;
 use axum::http::StatusCode;
-use floodline_api::{Doubt, RecordId, Session};
+use floodline_api::{RecordId, Session};
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
@@ -78,8 +78,8 @@ impl Download {
         }
     }
 
-    pub fn may_lack_records(&mut self, why: Doubt) {
-        self.lacks.push(say!("exchange.lacks_records", why = crate::words::doubt(why)));
+    pub fn may_lack_records(&mut self, why: String) {
+        self.lacks.push(say!("exchange.lacks_records", why = why));
     }
 
     /// Ends the file with what it lacks, each as `notice` writes it, and then `foot`.

@@ -108,6 +108,7 @@ fn guest_row(roster: &RecordView, id: &EntryId, origin: &str, edition: &str) -> 
 
 pub async fn supplies(device: &Device, download: &mut Download) -> Outcome<()> {
     let (now, origin, mut supplies) = (device.now(), origin(device).await, device.every(Kind::Supply));
+    let was_catching_up = device.status().await?.catching_up;
     download.begin_with(headings(SUPPLIES));
     while let Some(page) = supplies.next_page(|_| true).await? {
         for supply in page.values() {
@@ -126,7 +127,9 @@ pub async fn supplies(device: &Device, download: &mut Download) -> Outcome<()> {
         }
     }
     if let Err(doubt @ (Doubt::Repaired | Doubt::Restoring | Doubt::PartOfADrive)) = device.marks().await? {
-        download.may_lack_records(doubt);
+        download.may_lack_records(crate::words::doubt(doubt));
+    } else if was_catching_up {
+        download.may_lack_records(say!("exchange.catching_up"));
     }
     download.end(&[supplies.gaps], |lack| line([lack.into()]), "").await
 }

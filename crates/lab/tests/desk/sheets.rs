@@ -1005,6 +1005,19 @@ fn a_stocktake_that_was_saved_before_a_hand_out_or_a_recount_keeps_it() {
 }
 
 #[test]
+#[should_panic(expected = "an earlier hand-out has made a dispute")]
+fn known_bug_a_stocktake_is_not_disputed_by_an_earlier_hand_out_when_another_field_has_changed_since() {
+    let mut laptop = Laptop::start();
+    laptop.set_clock_ahead(-7200);
+    let supply = laptop.create(Kind::Supply, json!({ "place": "Gym", "item": "Water", "quantity": 100 }));
+    laptop.edit(supply, json!({ "add": { "quantity": -30 } }));
+    laptop.set_clock_ahead(0);
+    laptop.edit(supply, json!({ "set": { "notes": "Top shelf" } }));
+    left_out_of_an_old_file(&laptop, "supplies", "place,item,quantity\nGym,Water,68\n", 1);
+    assert_eq!(laptop.values(supply, "quantity"), [68], "an earlier hand-out has made a dispute");
+}
+
+#[test]
 fn an_export_from_before_a_restore_leaves_a_later_one() {
     let (mut here, there) = (Laptop::start(), Laptop::start());
     let move_to = |here: &Laptop, bed: u32| {

@@ -204,7 +204,7 @@ mod tests {
         link.send(vec![0; 500]);
 
         let upload = async {
-            for _ in 0..150 {
+            for _ in 0..250 {
                 phone.writable().await.unwrap();
                 phone.try_write(&[0; 10]).expect("a working link is given up");
                 sleep(Duration::from_millis(100)).await;

@@ -1,0 +1,14 @@
+# A standing search never sent for its matches beyond the first ten
+
+Status: fixed
+
+**How it showed.** In a camp with no laptop, 25 matches arrived as names alone. After three round trips, 15 were still
+unavailable. It was found by an independent test of the fixes to the desk.
+
+**Cause.** It sent only for the first ten of those that had just arrived.
+
+**Fix.** Each match remembers how far its record has got. Ten are awaited at a time, and another takes its turn when one arrives
+or is rejected.
+
+**Test.** `every_match_has_its_turn_to_be_sent_for` in `crates/desk/src/watches.rs` checks the turns. No test in the repository
+plays it in a whole camp.
