@@ -97,7 +97,7 @@ impl Replica {
     }
 
     /// With room again, and few shelters to leave them to, it fills its holes, and fetches the summaries of bodies
-    /// that need another holder. A vehicle also fetches those that a shelter on its route lacks.
+    /// that need another holder. It also fetches those that a peer which has fallen behind lacks.
     pub(crate) fn wants_again(&self, span: Span) -> bool {
         let is_short =
             || self.room == Room::Ample && self.roll.has_few_shelters() && !self.is_safe_elsewhere(span, self.me.role);

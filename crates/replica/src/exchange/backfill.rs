@@ -1,67 +1,109 @@
-//! Fetching slices again for a shelter that has fallen behind what this vehicle still has.
+//! Fetching slices again for a peer that has fallen behind what this device still has.
 //!
-//! A vehicle that fills up lets go of the summaries that three shelters have. A shelter that lacks one of them can be
-//! given nothing that came after it, and this vehicle may be its only carrier. So the vehicle remembers how far that
-//! shelter had got, and fetches the rest from other shelters, as much at a time as it has room for.
+//! A small device that fills up lets go of the summaries that three shelters have. A peer that lacks one of them can be
+//! given nothing that came after it, and this device may be its only source: a shelter's one vehicle, or the hub of the
+//! one camp where two routes meet. So the device remembers how far that peer had got, and fetches the rest from others,
+//! as much at a time as it has room for. If they have let go of it too, they do the same for this device, and so the
+//! request travels until it reaches a shelter.
 
 use std::collections::BTreeMap;
 
 use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
 use floodline_record::DeviceId;
-use serde::{Deserialize, Serialize};
 
-use crate::link::message::Trade;
+use crate::link::message::{Bond, Trade};
 use crate::rows::Rows;
 use crate::vector::{Place, Span, Vector};
 use crate::{LinkId, Millis, Replica};
 
 const KEY: &[u8] = b"backfill";
-/// A shelter that has not been met for this long is taken to be off this vehicle's route.
+const WATCHED_KEY: &[u8] = b"behind";
+/// A peer that has not been met for this long is taken to be off the route.
 const REMEMBER_FOR: Millis = Millis::hours(7 * 24);
+/// A vehicle or a hub that is behind usually catches up elsewhere. It is helped once it has been stuck for this long.
+const PATIENCE: Millis = Millis::hours(12);
 /// The slices that are fetched again take at most one part in this many of the disk.
 const SHARE: u64 = 5;
 
-/// For each shelter that is behind the floor: when it was met, and how far it had got in the streams that it lacks.
-#[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Backfill(BTreeMap<DeviceId, (Millis, Vector)>);
+/// The peers that are behind the floor, and how far each had got in the streams that it lacks.
+pub(crate) struct Backfill {
+    /// Those for which slices are fetched, each with when it was last met.
+    helped: BTreeMap<DeviceId, (Millis, Vector)>,
+    /// Those that may yet catch up elsewhere, each with when it was first seen at those places.
+    watched: BTreeMap<DeviceId, (Millis, Vector)>,
+}
 
 impl Backfill {
     pub fn open(disk: &dyn Disk) -> Self {
-        disk.load(Table::State, KEY).unwrap_or_default()
+        let load = |key| disk.load(Table::State, key).unwrap_or_default();
+        Self { helped: load(KEY), watched: load(WATCHED_KEY) }
+    }
+
+    /// Returns whether the peer has long made no progress in some stream.
+    fn watch(&mut self, disk: &mut dyn Disk, peer: DeviceId, reached: &Vector, now: Millis) -> bool {
+        let (since, mut stuck) = self.watched.get(&peer).cloned().unwrap_or_default();
+        let lacked: BTreeMap<_, _> = reached.iter().collect();
+        stuck.retain(|stream, n| lacked.get(&stream) == Some(&n));
+        if stuck.is_empty() {
+            self.watched.insert(peer, (now, reached.clone()));
+            disk.save(Table::State, WATCHED_KEY, &self.watched);
+        }
+        !stuck.is_empty() && now - since >= PATIENCE
+    }
+
+    fn help(&mut self, disk: &mut dyn Disk, peer: DeviceId, reached: Vector, now: Millis) {
+        self.helped.insert(peer, (now, reached));
+        disk.save(Table::State, KEY, &self.helped);
+    }
+
+    fn forget(&mut self, disk: &mut dyn Disk, peer: DeviceId) {
+        for (key, peers) in [(KEY, &mut self.helped), (WATCHED_KEY, &mut self.watched)] {
+            if peers.remove(&peer).is_some() {
+                disk.save(Table::State, key, peers);
+            }
+        }
     }
 }
 
 impl Replica {
-    fn shelter_at(&self, id: LinkId) -> Option<DeviceId> {
-        self.peer(id).filter(|peer| peer.role == Role::Shelter && self.me.role.is_vehicle()).map(|peer| peer.device)
+    /// The peer and its role, if this is a link by which slices travel from one camp to another.
+    fn peer_on_route(&self, id: LinkId) -> Option<(DeviceId, Role)> {
+        let peer = self.peer(id)?;
+        let is_stop = self.me.role.is_vehicle() && peer.role == Role::Shelter;
+        (is_stop || (peer.bond == Bond::Far && !self.is_on_foot(id))).then_some((peer.device, peer.role))
     }
 
-    /// A peer has said how far its log has got.
-    pub(super) fn note_shelter_progress(&mut self, id: LinkId) {
-        let (Some(shelter), Some(exchange)) = (self.shelter_at(id), self.exchanges.get(&id)) else { return };
-        let lacked = self.log.floor().beyond(&exchange.confirmed);
-        if !lacked.is_empty() {
-            let reached = lacked.iter().map(|(stream, _)| (stream, exchange.confirmed.get(stream))).collect();
-            self.backfill.0.insert(shelter, (self.now, reached));
-        } else if self.backfill.0.remove(&shelter).is_none() {
-            return;
+    /// A peer has said how far its log has got, or which slices it wants again.
+    pub(super) fn note_progress(&mut self, id: LinkId) {
+        let (Some((peer, role)), Some(exchange)) = (self.peer_on_route(id), self.exchanges.get(&id)) else { return };
+        let mut has = exchange.confirmed.clone();
+        exchange.wanted_again.iter().for_each(|place| has.lower(place.stream, place.n.saturating_sub(1)));
+        let reached: Vector =
+            self.log.floor().beyond(&has).iter().map(|(stream, _)| (stream, has.get(stream))).collect();
+        let (backfill, disk) = (&mut self.backfill, &mut *self.disk);
+        if reached.is_empty() {
+            backfill.forget(disk, peer);
+        } else if role == Role::Shelter
+            || backfill.helped.contains_key(&peer)
+            || backfill.watch(disk, peer, &reached, self.now)
+        {
+            backfill.help(disk, peer, reached, self.now);
         }
-        self.disk.save(Table::State, KEY, &self.backfill);
     }
 
-    /// The places under the floor that some shelter lacks.
-    fn lacked_spans(&self) -> impl Iterator<Item = Span> {
-        let shelters = self.backfill.0.iter();
-        let current =
-            shelters.filter(|&(&shelter, &(met, _))| self.now - met < REMEMBER_FOR && !self.roll.is_lost(shelter));
-        let reached = current.flat_map(|(_, (_, reached))| reached.iter());
-        let spans = reached.map(|(stream, n)| Span { stream, first: n + 1, last: self.log.floor().get(stream) });
-        spans.filter(|span| span.first <= span.last)
+    /// The places under the floor that some peer lacks, each with that peer.
+    fn lacked_spans(&self) -> impl Iterator<Item = (DeviceId, Span)> {
+        let peers = self.backfill.helped.iter();
+        let current = peers.filter(|&(&peer, &(met, _))| self.now - met < REMEMBER_FOR && !self.roll.is_lost(peer));
+        let reached = current.flat_map(|(&peer, (_, reached))| reached.iter().map(move |end| (peer, end)));
+        reached
+            .map(|(peer, (stream, n))| (peer, Span { stream, first: n + 1, last: self.log.floor().get(stream) }))
+            .filter(|(_, span)| span.first <= span.last)
     }
 
     fn is_lacked(&self, span: Span) -> bool {
-        self.lacked_spans().any(|lacked| lacked.stream == span.stream && lacked.first <= span.last)
+        self.lacked_spans().any(|(_, lacked)| lacked.stream == span.stream && lacked.first <= span.last)
     }
 
     fn has_room_to_backfill(&self) -> bool {
@@ -73,11 +115,12 @@ impl Replica {
         self.is_lacked(span) && self.has_room_to_backfill()
     }
 
-    /// The places from which a peer should send its slices again. Only a shelter is sure to have kept them.
+    /// The places from which a peer should send its slices again. It is not asked for what it lacks itself.
     pub(super) fn backfill_from(&self, id: LinkId) -> Vec<Place> {
-        let missing: Vec<_> = self.lacked_spans().filter_map(|span| self.log.first_missing(span)).collect();
-        let is_able = !missing.is_empty() && self.shelter_at(id).is_some() && self.has_room_to_backfill();
-        if is_able { missing } else { Vec::new() }
+        let Some((source, _)) = self.peer_on_route(id) else { return Vec::new() };
+        let for_others = self.lacked_spans().filter(|&(peer, _)| peer != source);
+        let missing: Vec<_> = for_others.filter_map(|(_, span)| self.log.first_missing(span)).collect();
+        if !missing.is_empty() && self.has_room_to_backfill() { missing } else { Vec::new() }
     }
 
     /// Once there is no more to fetch, or no room for it, the rest of the contact is better spent on news.

@@ -93,8 +93,10 @@ pub(crate) struct Exchange {
     pub receipts_wanted: BTreeSet<Stream>,
     /// Something that the peer sent could not be used.
     has_skipped: bool,
-    /// The peer is sending slices again, for a shelter that lacks them.
+    /// The peer is sending slices again, for another that lacks them.
     is_backfilling: bool,
+    /// The places from which the peer has asked to be sent slices again.
+    wanted_again: Vec<Place>,
     /// Known once the summaries are through.
     stuck: Option<VecDeque<Stuck>>,
     unblocking: Unblocking,
@@ -195,6 +197,7 @@ impl Replica {
             receipts_wanted: BTreeSet::new(),
             has_skipped: false,
             is_backfilling: false,
+            wanted_again: Vec::new(),
             stuck: None,
             unblocking: Unblocking::default(),
             overtakers: VecDeque::new(),
@@ -288,7 +291,7 @@ impl Replica {
             Trade::Unfollow => exchange.feeding = None,
             Trade::Have(grown) => {
                 self.note_confirmed(id, &grown)?;
-                self.note_shelter_progress(id);
+                self.note_progress(id);
             }
             Trade::Drained => {
                 exchange.peer_drained = true;

@@ -26,6 +26,8 @@ const NEW_KEEPER_BYTES: u64 = 8 << 20;
 pub(super) struct Feeding {
     /// What the peer has, or has been sent.
     sent: Vector,
+    /// What `sent` was before it was wound back for slices that the peer wants again.
+    wound_back_from: Option<Vector>,
     /// The peer lacks nothing before this position.
     from: Position,
     /// The log's version when nothing was found to send.
@@ -37,6 +39,17 @@ pub(super) struct Feeding {
 impl Feeding {
     pub fn sent(&self) -> &Vector {
         &self.sent
+    }
+
+    /// A peer that has got further in a stream still wants the old slices of it that it asked for.
+    fn note_peer_has(&mut self, grown: &Vector) {
+        for (stream, n) in grown.iter() {
+            match &mut self.wound_back_from {
+                Some(had) if had.get(stream) > self.sent.get(stream) => had.raise(stream, n),
+                _ => self.sent.raise(stream, n),
+            }
+        }
+        self.idle_at = None;
     }
 }
 
@@ -129,12 +142,13 @@ impl Replica {
         let exchange = self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?;
         let mut sent = follow.vector.or_else(|| exchange.shared.vector.clone()).ok_or(Fault::OutOfTurn)?;
         exchange.is_hollow = follow.hollow;
+        exchange.wanted_again.clone_from(&follow.again);
         if exchange.bond == Bond::Camp && exchange.feeding.is_none() {
             // While it was not following, it declined bodies for want of their summaries.
             exchange.loading.start_afresh();
         }
         self.note_confirmed(id, &sent)?;
-        self.note_shelter_progress(id);
+        self.note_progress(id);
         self.suspect_past(id, &sent);
         if follow.lean && self.exchanges[&id].bond == Bond::Camp {
             self.timers.set(Timer::Seal, self.now + LEAN_SEAL);
@@ -171,13 +185,20 @@ impl Replica {
                 self.send(id, Trade::Base(base, holes));
             }
         }
+        let wound_back_from = (!follow.again.is_empty()).then(|| sent.clone());
         follow.again.iter().for_each(|place| sent.lower(place.stream, place.n.saturating_sub(1)));
         let is_first = self.exchanges[&id].feeding.is_none();
         let overtakers = if is_first { self.find_overtakers(id, &sent) } else { Default::default() };
         if let Some(exchange) = self.exchanges.get_mut(&id) {
             exchange.overtakers = overtakers;
-            exchange.feeding =
-                Some(Feeding { sent, from: 0, idle_at: None, lean: follow.lean, partial: follow.partial });
+            exchange.feeding = Some(Feeding {
+                sent,
+                wound_back_from,
+                from: 0,
+                idle_at: None,
+                lean: follow.lean,
+                partial: follow.partial,
+            });
         }
         Ok(())
     }
@@ -189,8 +210,7 @@ impl Replica {
             self.hub.exported.merge(grown);
         }
         if let Some(feeding) = exchange.feeding.as_mut().filter(|feeding| !feeding.sent.covers(grown)) {
-            feeding.sent.merge(grown);
-            feeding.idle_at = None;
+            feeding.note_peer_has(grown);
         }
         if exchange.confirmed.len() > MAX_STREAMS { Err(Fault::Overloaded) } else { Ok(()) }
     }
@@ -239,6 +259,11 @@ impl Replica {
                 }
                 passed_over = true;
             }
+        }
+        // This device may have let go of what the peer wants again, and that must not hold up the news.
+        if let Some(had) = feeding.wound_back_from.take() {
+            feeding.sent.merge(&had);
+            return self.next_item(id);
         }
         feeding.idle_at = Some(self.log.version());
         None

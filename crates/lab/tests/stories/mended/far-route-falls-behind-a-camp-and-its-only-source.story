@@ -1,12 +1,11 @@
-# fails: "expect s3 finds Ana Ruiz"
-# Two trucks share only the middle camp. While t1 is away, more summaries come from the west than its phones can keep.
+# As the far route falls behind the middle camp, the truck from the west lets go of the same summaries.
 camp a0 s0
 camp a1 s1
 camp a2 s2
 camp middle h2 h3 h4
 camp b0 s3
 alone t0 t1
-capacity 1MB h2 h3 h4
+capacity 1MB h2 h3 h4 t0
 wait 1m
 repeat 2
 pass t0 a0
@@ -25,7 +24,7 @@ pass t0 a2
 pass t0 middle
 end
 create s0 last sighting name=Ana_Ruiz
-repeat 20
+repeat 30
 pass t0 a0
 pass t0 middle
 pass t1 middle
