@@ -13,6 +13,7 @@ use floodline_fleet::Role;
 use floodline_record::DeviceId;
 
 use crate::link::message::{Bond, Trade};
+use crate::log::{Item, Position};
 use crate::rows::Rows;
 use crate::vector::{Place, Span, Vector};
 use crate::{LinkId, Millis, Replica};
@@ -92,11 +93,16 @@ impl Replica {
         }
     }
 
-    /// The places under the floor that some peer lacks, each with that peer.
-    fn lacked_spans(&self) -> impl Iterator<Item = (DeviceId, Span)> {
+    /// The peers that are being helped, and how far each had got in the streams that it lacks.
+    fn helped(&self) -> impl Iterator<Item = (DeviceId, &Vector)> {
         let peers = self.backfill.helped.iter();
         let current = peers.filter(|&(&peer, &(met, _))| self.now - met < REMEMBER_FOR && !self.roll.is_lost(peer));
-        let reached = current.flat_map(|(&peer, (_, reached))| reached.iter().map(move |end| (peer, end)));
+        current.map(|(&peer, (_, reached))| (peer, reached))
+    }
+
+    /// The places under the floor that some peer lacks, each with that peer.
+    fn lacked_spans(&self) -> impl Iterator<Item = (DeviceId, Span)> {
+        let reached = self.helped().flat_map(|(peer, reached)| reached.iter().map(move |end| (peer, end)));
         reached
             .map(|(peer, (stream, n))| (peer, Span { stream, first: n + 1, last: self.log.floor().get(stream) }))
             .filter(|(_, span)| span.first <= span.last)
@@ -106,9 +112,31 @@ impl Replica {
         self.lacked_spans().any(|(_, lacked)| lacked.stream == span.stream && lacked.first <= span.last)
     }
 
+    /// The slices under the floor that a peer which has `reached` those places could be given now.
+    fn deliverable(&self, reached: &Vector) -> Vec<(Position, &Item)> {
+        let mut has = self.log.vector().clone();
+        reached.iter().for_each(|(stream, n)| has.lower(stream, n));
+        let mut found = Vec::new();
+        // A slice that was put back comes after those that need it, so one walk may not find them all.
+        loop {
+            let before = found.len();
+            for (position, item) in self.log.items_from(0) {
+                if !has.has(item.span) && has.admits(item.span, &item.needs) {
+                    has.raise(item.span.stream, item.span.last);
+                    found.push((position, item));
+                }
+            }
+            if found.len() == before {
+                return found;
+            }
+        }
+    }
+
+    /// Slices that no peer can take yet do not count, or they would keep out the earlier ones that they wait for.
     fn has_room_to_backfill(&self) -> bool {
-        let fetched = self.log.items_from(0).filter(|(_, item)| item.is_put_back() && self.is_lacked(item.span));
-        !self.is_full() && fetched.map(|(_, item)| u64::from(item.bytes)).sum::<u64>() < self.disk.capacity() / SHARE
+        let ready: BTreeMap<_, _> = self.helped().flat_map(|(_, reached)| self.deliverable(reached)).collect();
+        let fetched = ready.into_values().filter(|item| item.is_put_back());
+        !self.is_full() && fetched.map(|item| u64::from(item.bytes)).sum::<u64>() < self.disk.capacity() / SHARE
     }
 
     pub(crate) fn would_backfill(&self, span: Span) -> bool {
