@@ -22,8 +22,6 @@ const KEY: &[u8] = b"backfill";
 const WATCHED_KEY: &[u8] = b"behind";
 /// A peer that has not been met for this long is taken to be off the route.
 const REMEMBER_FOR: Millis = Millis::hours(7 * 24);
-/// A vehicle or a hub that is behind usually catches up elsewhere. It is helped once it has been stuck for this long.
-const PATIENCE: Millis = Millis::hours(12);
 /// The slices that are fetched again take at most one part in this many of the disk.
 const SHARE: u64 = 5;
 
@@ -31,7 +29,7 @@ const SHARE: u64 = 5;
 pub(crate) struct Backfill {
     /// Those for which slices are fetched, each with when it was last met.
     helped: BTreeMap<DeviceId, (Millis, Vector)>,
-    /// Those that may yet catch up elsewhere, each with when it was first seen at those places.
+    /// Those that may yet catch up elsewhere, each with the start of the contact at which it had got so far.
     watched: BTreeMap<DeviceId, (Millis, Vector)>,
 }
 
@@ -41,16 +39,17 @@ impl Backfill {
         Self { helped: load(KEY), watched: load(WATCHED_KEY) }
     }
 
-    /// Returns whether the peer has long made no progress in some stream.
-    fn watch(&mut self, disk: &mut dyn Disk, peer: DeviceId, reached: &Vector, now: Millis) -> bool {
+    /// A vehicle or a hub that is behind usually catches up elsewhere, as a new one does at its first shelter.
+    /// Returns whether this one has made no progress in some stream since an earlier contact.
+    fn watch(&mut self, disk: &mut dyn Disk, peer: DeviceId, reached: &Vector, contact: Millis) -> bool {
         let (since, mut stuck) = self.watched.get(&peer).cloned().unwrap_or_default();
         let lacked: BTreeMap<_, _> = reached.iter().collect();
         stuck.retain(|stream, n| lacked.get(&stream) == Some(&n));
         if stuck.is_empty() {
-            self.watched.insert(peer, (now, reached.clone()));
+            self.watched.insert(peer, (contact, reached.clone()));
             disk.save(Table::State, WATCHED_KEY, &self.watched);
         }
-        !stuck.is_empty() && now - since >= PATIENCE
+        !stuck.is_empty() && since != contact
     }
 
     fn help(&mut self, disk: &mut dyn Disk, peer: DeviceId, reached: Vector, now: Millis) {
@@ -82,12 +81,13 @@ impl Replica {
         exchange.wanted_again.iter().for_each(|place| has.lower(place.stream, place.n.saturating_sub(1)));
         let reached: Vector =
             self.log.floor().beyond(&has).iter().map(|(stream, _)| (stream, has.get(stream))).collect();
+        let contact = self.links.get(&id).map_or(self.now, |link| link.opened);
         let (backfill, disk) = (&mut self.backfill, &mut *self.disk);
         if reached.is_empty() {
             backfill.forget(disk, peer);
         } else if role == Role::Shelter
             || backfill.helped.contains_key(&peer)
-            || backfill.watch(disk, peer, &reached, self.now)
+            || backfill.watch(disk, peer, &reached, contact)
         {
             backfill.help(disk, peer, reached, self.now);
         }
@@ -112,7 +112,7 @@ impl Replica {
         self.lacked_spans().any(|(_, lacked)| lacked.stream == span.stream && lacked.first <= span.last)
     }
 
-    /// The slices under the floor that a peer which has `reached` those places could be given now.
+    /// The slices that a peer which has `reached` those places could be given now.
     fn deliverable(&self, reached: &Vector) -> Vec<(Position, &Item)> {
         let mut has = self.log.vector().clone();
         reached.iter().for_each(|(stream, n)| has.lower(stream, n));
