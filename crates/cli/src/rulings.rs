@@ -145,7 +145,7 @@ impl Roll<'_> {
         if self.known(device).next().is_none() {
             notes += "\nNo device with that number has been heard of here yet, so check the number.";
         }
-        let volunteers = self.devices.iter().filter(|it| revoke && it.vouched_by == [device].into() && !it.revoked);
+        let volunteers = self.devices.iter().filter(|it| revoke && it.depends_on(device));
         let cut_off: Vec<_> = volunteers.map(|it| it.device).collect();
         if !cut_off.is_empty() {
             let names: Vec<_> = cut_off.iter().map(|&device| self.describe(device)).collect();

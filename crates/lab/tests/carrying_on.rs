@@ -466,6 +466,43 @@ fn a_count_whose_lost_amounts_are_unknown_is_left_in_dispute() {
     assert_eq!(counts, [570, 600]);
 }
 
+#[test]
+fn a_count_that_was_lowered_and_cleared_by_lost_edits_does_not_come_back_undisputed() {
+    let mut valley = Played::until(
+        72,
+        "camp north s0 h0 h1 h2 h3 h4
+         camp south s1
+         alone t0
+         wait 1m
+         create h4 hall roster place=Hall quantity=100
+         wait 1m
+         pass t0 north
+         pass t0 south
+         edit s0 hall quantity+=-10
+         wait 5s
+         edit s0 hall -quantity
+         wait 5s
+         read h4 hall
+         wait 5s
+         lose s0
+         lose h0
+         lose h1
+         declare-lost s1 s0
+         declare-lost s1 h0
+         declare-lost s1 h1
+         repeat 4
+         heal
+         end",
+    );
+    assert_eq!(valley.values("h4", "hall", "quantity"), json!([]));
+    assert_eq!(valley.ask("h4", Request::CarryOn), Ok(Reply::Done));
+    valley.wait(Time::minutes(60 * 60));
+    for device in ["s1", "h4"] {
+        let values = valley.read(device, "hall").fields.remove("quantity").unwrap_or_default();
+        assert!(values.is_empty() || values.iter().any(|it| it.removed), "{device} shows the first count undisputed");
+    }
+}
+
 /// `h2` has shown the edits of `s0` that no vehicle has carried, and has walked south. What it writes is held back there.
 const AHEAD_OF_THE_TRUCK: &str = "
     camp north s0 h0 h1 h2

@@ -74,9 +74,10 @@ impl NameIndex {
         self.superseded.add(record, EVERY_FIELD, None);
     }
 
-    /// For each mention, whether its field has since been given another name, or none.
-    pub fn are_superseded(&self, disk: &dyn Disk, mentions: &[&Mention]) -> Vec<bool> {
-        self.superseded.hides(disk, mentions)
+    /// For each mention, whether its field has since been given another name, or none. With `departed`, a guest who
+    /// has left keeps their last name.
+    pub fn are_superseded(&self, disk: &dyn Disk, mentions: &[&Mention], departed: bool) -> Vec<bool> {
+        self.superseded.hides(disk, mentions, departed)
     }
 
     fn post(&mut self, name: &str) {

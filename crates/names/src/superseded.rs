@@ -3,16 +3,19 @@
 //! A small device remembers names for longer than it keeps their records, so it has no record to check an old name
 //! against. A tombstone is newer than the mentions that it hides, and goes when they have.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_disk::{Disk, Table};
-use floodline_record::RecordId;
+use floodline_record::{GUEST, RecordId};
 
 use crate::spelling::hash;
 use crate::{Mention, Row};
 
 /// Fingerprints of a record and field, and of the name that the field now has.
 type Tombstone = [[u8; 6]; 2];
+
+/// In place of a name's fingerprint, if the field now has no name.
+const NO_NAME: [u8; 6] = [0; 6];
 
 /// No field has an empty name, so it stands for all of them.
 pub(crate) const EVERY_FIELD: &str = "";
@@ -33,7 +36,7 @@ fn slot(record: RecordId, field: &str) -> [u8; 6] {
 
 impl Superseded {
     pub fn add(&mut self, record: RecordId, field: &str, name: Option<&str>) {
-        self.unflushed.push([slot(record, field), name.map_or([0; 6], |name| fingerprint(name.bytes()))]);
+        self.unflushed.push([slot(record, field), name.map_or(NO_NAME, |name| fingerprint(name.bytes()))]);
     }
 
     /// `end` is the number that the next mention will have.
@@ -56,11 +59,17 @@ impl Superseded {
         keys.iter().for_each(|key| disk.delete(Table::Names, key));
     }
 
-    /// For each mention, whether the latest tombstone for its field hides it.
-    pub fn hides(&self, disk: &dyn Disk, mentions: &[&Mention]) -> Vec<bool> {
+    /// For each mention, whether the latest tombstone for its field hides it. With `departed`, a guest's removal does not.
+    pub fn hides(&self, disk: &dyn Disk, mentions: &[&Mention], departed: bool) -> Vec<bool> {
         let slots = |mention: &Mention| [slot(mention.record, &mention.field), slot(mention.record, EVERY_FIELD)];
         let mut latest: BTreeMap<_, _> = mentions.iter().flat_map(|it| slots(it)).map(|slot| (slot, None)).collect();
-        let mut visit = |&[slot, name]: &Tombstone| _ = latest.entry(slot).and_modify(|last| *last = Some(name));
+        let guests = mentions.iter().filter(|it| departed && it.field.starts_with(GUEST));
+        let guests: BTreeSet<_> = guests.map(|it| slot(it.record, &it.field)).collect();
+        let mut visit = |&[slot, name]: &Tombstone| {
+            if name != NO_NAME || !guests.contains(&slot) {
+                latest.entry(slot).and_modify(|last| *last = Some(name));
+            }
+        };
         if !mentions.is_empty() {
             Row::Superseded.each(disk, |_, row| row.as_chunks().0.as_chunks().0.iter().for_each(&mut visit));
         }

@@ -17,6 +17,8 @@ use crate::rows::{decode, encode, fingerprint};
 const ANNULMENT: &str = "annulment";
 /// How many rounds each ruling draws. An earlier ruling has drawn the same ones once in 32,640 times.
 const ROUNDS_DRAWN: usize = 2;
+/// Repeats of a ruling stop drawing once they hold one part in this many of the rounds that have not been annulled.
+const SHARE_OF_ROUNDS: usize = 4;
 
 /// Stores hold this encoding, so new kinds go at the end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -157,9 +159,18 @@ pub struct Enrolled {
     /// The shelter that enrolled it, if it is a volunteer's.
     pub sponsor: Option<DeviceId>,
     /// The shelters, other than revoked ones, that have enrolled or readmitted it. A volunteer needs one.
-    pub vouched_by: BTreeSet<DeviceId>,
+    /// A device that runs an older program does not say.
+    pub vouched_by: Option<BTreeSet<DeviceId>>,
     pub lost: bool,
     pub revoked: bool,
+}
+
+impl Enrolled {
+    /// Whether revoking that shelter would cut this volunteer off.
+    pub fn depends_on(&self, shelter: DeviceId) -> bool {
+        let is_only_voucher = |vouchers: &BTreeSet<_>| *vouchers == [shelter].into();
+        !self.revoked && self.vouched_by.as_ref().map_or(self.sponsor == Some(shelter), is_only_voucher)
+    }
 }
 
 /// Who may read what this device puts on a drive.
@@ -197,7 +208,7 @@ impl Replica {
         let Claims { device, role, .. } = certificate.claims;
         let (name, sponsor) = (certificate.claims.name.clone(), certificate.sponsor());
         let revoked = self.roll.verdicts.is_revoked(device) || self.roll.is_cut_off(certificate);
-        let vouched_by = self.roll.verdicts.vouchers(certificate).collect();
+        let vouched_by = Some(self.roll.verdicts.vouchers(certificate).collect());
         Enrolled { device, name, role, sponsor, vouched_by, lost: revoked || self.roll.is_lost(device), revoked }
     }
 
@@ -224,8 +235,13 @@ impl Replica {
         let first = if revoked { Ruling::Revoked(device) } else { Ruling::Lost(device) };
         let mut forms = Vec::from_iter(Some(first).filter(is_unused));
         let rounds = (0..=u8::MAX).map(|round| Ruling::Renewed { device, revoked, round });
+        let is_standing =
+            |&ruling: &Ruling| self.roll.verdicts.standing.contains(&Ruled { ruling, by: self.me.device });
+        let standing = rounds.clone().filter(is_standing).count();
         let mut unused: Vec<_> = rounds.filter(is_unused).collect();
-        for _ in 0..ROUNDS_DRAWN.min(unused.len()) {
+        // One annulment voids every round that stands, so repeats must leave rounds for the rulings after it.
+        let drawn = if standing * SHARE_OF_ROUNDS < standing + unused.len() { ROUNDS_DRAWN } else { 0 };
+        for _ in 0..drawn.min(unused.len()) {
             forms.push(unused.swap_remove(self.rng.next_u32() as usize % unused.len()));
         }
         let stands = if revoked { self.roll.verdicts.is_revoked(device) } else { self.roll.verdicts.is_lost(device) };
@@ -261,5 +277,34 @@ impl Replica {
         }
         self.publish(Topic::Ruling(Ruling::Annulled(fingerprint(annulment))), annulment);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_record::Timestamp;
+
+    use super::*;
+    use crate::testbed::Testbed;
+
+    #[test]
+    fn a_revocation_that_was_repeated_by_a_script_and_annulled_can_be_made_again() {
+        let mut bed = Testbed::new(&[Role::Shelter, Role::Handheld]);
+        let (phone, desk) = (bed.devices[1].me.device, &mut bed.devices[0]);
+        let authority = Authority::found("valley", Timestamp(0), [255; 32]);
+        for _ in 0..10 {
+            (0..200).for_each(|_| assert_eq!(desk.declare(phone, true), Ok(Reply::Done)));
+            assert!(desk.roll.is_revoked(phone));
+            desk.annul(&Annulment::sign(&authority, &desk.rulings())).unwrap();
+            assert!(!desk.roll.is_revoked(phone));
+        }
+    }
+
+    #[test]
+    fn an_older_programs_list_of_devices_is_understood() {
+        let older =
+            r#"{"device": 9, "name": "Ana", "role": "handheld", "sponsor": 1, "lost": false, "revoked": false}"#;
+        let volunteer: Enrolled = serde_json::from_str(older).unwrap();
+        assert!(volunteer.depends_on(DeviceId(1)) && !volunteer.depends_on(DeviceId(2)));
     }
 }

@@ -141,14 +141,16 @@ impl Replica {
         let edits = asked().filter(|&id| self.log.heads().has(id) && self.index.get(disk, id).is_none()).collect();
         let edited = self.log.records_of(disk, edits);
         let mut named = Vec::new();
-        for name in inquiry.names.iter().take(MAX_INQUIRY_NAMES) {
-            let search = Search { name: name.clone(), limit: MATCHES_PER_NAME.1 as u32, ..Search::default() };
+        // A family is told of guests who have left too. Those are searched for apart, so that they crowd out nobody.
+        for (name, departed) in inquiry.names.iter().take(MAX_INQUIRY_NAMES).flat_map(|it| [(it, false), (it, true)]) {
+            let search = Search { name: name.clone(), limit: MATCHES_PER_NAME.1 as u32, departed, ..Search::default() };
             let ranked = self.index.search(disk, &search).0.into_iter().enumerate();
             let kept = ranked.filter(|(rank, found)| *rank < MATCHES_PER_NAME.0 || found.score == 1.0);
             named.extend(kept.map(|(rank, found)| (rank > 0 && found.score < LIKELY, rank, found.record, Some(name))));
         }
         // If the report fills, it is the commonest names that are cut short.
         named.sort();
+        named.dedup();
         let (mut records, mut bytes, mut unlikely_bytes) = (BTreeMap::new(), 0, 0);
         let (mut too_large, mut unanswered) = (BTreeSet::new(), Vec::new());
         for (is_unlikely, rank, id, name) in

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::{Edit, Refusal, Reply, Request};
-use floodline_record::{About, Body, Field, Origin, Original, Record, RecordId, Slot, UpdateId, add_origin};
+use floodline_record::{About, Body, Field, Origin, Original, Record, RecordId, Slot, UpdateId, Value, add_origin};
 use rand_chacha::rand_core::RngCore;
 
 use super::Seen;
@@ -72,7 +72,7 @@ impl LastCopy {
     }
 
     /// If it cannot tell which amounts were lost, it sets each count that it last showed beside the one that survives.
-    /// A person then sees that they disagree.
+    /// A person then sees that they disagree. A count that it last showed as cleared is disputed by a removal.
     fn edit_disputing_counts(&self, theirs: &Record) -> Option<Edit> {
         let counts = |field: &Field| Vec::from_iter(field.values.iter().filter_map(|value| field.count(value)));
         let disputed = self.record.fields.iter().filter(|_| !self.lost.are_all).filter_map(|(name, ours)| {
@@ -82,7 +82,16 @@ impl LastCopy {
             differs.then(|| (name.to_string(), count.into()))
         });
         let set: BTreeMap<_, _> = disputed.collect();
-        (!set.is_empty()).then(|| Edit { set, seen: Some(Vec::new()), ..Edit::default() })
+        let cleared = self.record.fields.iter().filter(|(name, ours)| {
+            let is_lost = |removal: &Value| theirs.includes(self.id, removal.by) != Some(true);
+            let has_come_back = |surviving: &Field| {
+                ours.added != surviving.added && surviving.values.iter().all(|value| value.slot != Slot::Removed)
+            };
+            let was_cleared = ours.is_gone() && ours.values.iter().all(is_lost);
+            !self.lost.are_all && was_cleared && theirs.fields.get(*name).is_some_and(has_come_back)
+        });
+        let unset: Vec<_> = cleared.map(|(name, _)| name.to_string()).collect();
+        (!set.is_empty() || !unset.is_empty()).then(|| Edit { set, unset, seen: Some(Vec::new()), ..Edit::default() })
     }
 }
 

@@ -10,17 +10,17 @@ use floodline_record::{Body, Field, Record, RecordId, Slot, UpdateId, Value};
 use crate::Replica;
 
 impl Replica {
-    /// Whether a long value lacks its body, while a twin that is known to have the same text has one. Any device can write
+    /// For a long value that lacks its body, a twin that has one and is known to have the same text. Any device can write
     /// a marker, so only an original and a ruling on it are known to.
-    pub(super) fn is_shown_by_twin(
+    pub(super) fn twin_with_body<'a>(
         &self,
         record: &Record,
-        field: &Field,
+        field: &'a Field,
         value: &Value,
         bodies: &BTreeMap<UpdateId, Body>,
-    ) -> bool {
+    ) -> Option<&'a Value> {
         if !matches!(value.slot, Slot::Long { .. }) || bodies.contains_key(&value.by) {
-            return false;
+            return None;
         }
         let original = record.original(value.by);
         let is_true_copy = |it: &Value| {
@@ -29,7 +29,7 @@ impl Replica {
                 && record.original(it.by) == original
                 && (device == original.writer.device || self.is_trusted_shelter(device))
         };
-        is_true_copy(value) && field.values.iter().any(|twin| bodies.contains_key(&twin.by) && is_true_copy(twin))
+        field.values.iter().find(|twin| is_true_copy(value) && bodies.contains_key(&twin.by) && is_true_copy(twin))
     }
 
     /// The fields that lack a body. A field that is known to have changed in a later version shows only own values.
@@ -43,7 +43,7 @@ impl Replica {
         let mut pending = BTreeMap::new();
         for (name, field) in record.fields.iter().filter(|(_, field)| field.values.iter().any(is_missing)) {
             let (mut awaited, mut values): (Vec<_>, Vec<_>) = field.values.iter().cloned().partition(is_missing);
-            awaited.retain(|value| !self.is_shown_by_twin(record, field, value, bodies));
+            awaited.retain(|value| self.twin_with_body(record, field, value, bodies).is_none());
             if awaited.is_empty() {
                 continue;
             }
@@ -175,5 +175,27 @@ mod tests {
         };
         assert!(is_whole_with(PHONE, id) && is_whole_with(PHONE, ruling));
         assert!(!is_whole_with(2, forgery), "any device can write a marker");
+    }
+
+    #[test]
+    fn the_order_of_values_does_not_depend_on_which_twins_body_is_here() {
+        let (east, phone) = (1, 2);
+        let mut bed = Testbed::new(&[Shelter, Shelter, Handheld]);
+        let report = bed.create(DESK, json!({"name": "Ana Ruiz"}));
+        let set: std::collections::BTreeMap<_, _> = [("text".to_owned(), noise(0, 100))].into();
+        let id = bed.edit(phone, report, json!({"set": set})).update;
+        bed.edit(east, report, json!({"set": {"text": "East"}}));
+        let mut edit = floodline_api::Edit { set, ..Default::default() };
+        let original = floodline_record::Original { id, at: Timestamp(0), amounts: Vec::new(), absorbed: Vec::new() };
+        edit.set.extend(original.markers());
+        let ruling = bed.devices[DESK].edit(report, edit, &crate::link::message::Answer::Nothing).unwrap().update;
+        [east, phone].into_iter().for_each(|device| bed.meet(device, DESK));
+        let desk = &mut bed.devices[DESK];
+        let record = desk.own_copy(report).unwrap();
+        for here in [&[id, ruling][..], &[ruling], &[id]] {
+            let bodies = here.iter().map(|&id| (id, desk.body(id, record.bodies()[&id]).unwrap())).collect();
+            let view = desk.view(report, &record, &bodies, None);
+            assert_eq!(texts(&view.fields["text"]), [noise(0, 100), json!("East")], "with the bodies of {here:?}");
+        }
     }
 }

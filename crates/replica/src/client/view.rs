@@ -126,7 +126,7 @@ impl Replica {
         edit
     }
 
-    /// Nothing if one of the field's values is still on its way.
+    /// Nothing if one of the field's values is still on its way. Twins are listed once each, and may be identical.
     pub(super) fn values(
         &self,
         record: &Record,
@@ -181,7 +181,8 @@ impl Replica {
                 by_shelter: self.is_by_shelter(record, value.by),
             })
         };
-        let shown = field.values.iter().filter(|value| !self.is_shown_by_twin(record, field, value, bodies));
+        // A twin takes the position of the value that it is shown for, so the order does not depend on which bodies are here.
+        let shown = field.values.iter().map(|value| self.twin_with_body(record, field, value, bodies).unwrap_or(value));
         shown.map(view).chain(field.uncounted().into_iter().map(amounts).map(Some)).collect()
     }
 

@@ -96,11 +96,12 @@ impl Index {
     fn gather(&mut self, disk: &dyn Disk, log: &Log, update: &Arc<Update>) {
         let record = update.record();
         // A guest who moves bed is named again. A handheld has no room for that, and an old guest is not news.
+        // Without the roster it cannot tell that from a corrected name, which a family may be waiting for.
         let is_stale = |field: &str, name: &str| {
             self.role == Role::Handheld
                 && field != "name"
                 && !update.replaces.is_empty()
-                && self.records.get(disk, record).is_none_or(|roster| roster.names_in(field).any(|old| old == name))
+                && self.records.get(disk, record).is_some_and(|roster| roster.names_in(field).any(|old| old == name))
         };
         if !self.role.is_vehicle() {
             self.owed.1 += index_bytes(update, self.is_complete());
@@ -211,6 +212,12 @@ impl Index {
             for (field, name) in record.names().filter(|_| !self.role.is_vehicle()) {
                 self.names.add(Mention { record: id, field: field.into(), name });
             }
+            for field in record.fields.keys().filter(|field| !self.role.is_vehicle() && has_left(&record, field)) {
+                for name in names_at_check_out(&record, field) {
+                    self.names.add(Mention { record: id, field: (**field).into(), name });
+                    self.names.supersede(id, field, None);
+                }
+            }
             let mentions = Mentions::in_record(id, &record);
             self.records.adopt(disk, id, record, rank);
             self.links.add(disk, mentions, &|id| self.records.get(&*disk, id));
@@ -304,7 +311,8 @@ impl Index {
         let more = 'rounds: loop {
             let mentions = self.names.search(disk, query, asked);
             let is_exhausted = mentions.len() < asked;
-            let superseded = self.names.are_superseded(disk, &Vec::from_iter(mentions.iter().map(|(it, _)| it)));
+            let found = Vec::from_iter(mentions.iter().map(|(it, _)| it));
+            let superseded = self.names.are_superseded(disk, &found, search.departed);
             for ((Mention { record, field, name }, score), is_superseded) in mentions.into_iter().zip(superseded) {
                 if !judged.insert((record, field.clone(), name.clone())) {
                     continue;
@@ -348,19 +356,27 @@ impl Index {
 
 /// Whether a search lists this name, which the field has had at some time.
 pub(crate) fn is_listed(record: &Record, field: &str, name: &str, departed: bool) -> bool {
-    let has_left = || field.starts_with(GUEST) && record.fields.get(field).is_some_and(Field::is_gone);
     // A name that had been corrected was not the guest's. Without the mark, any name may have been their last.
     let left_under_it = || {
-        let mark = EntryId::of_field(RecordId::default(), field).mark(LEFT_AS);
-        let values = record.fields.get(&*mark).into_iter().flat_map(|field| &field.values);
-        let names = values.flat_map(|value| match &value.slot {
-            Slot::Short(json) => links::names_left_under(json),
-            _ => Vec::new(),
-        });
-        let names: Vec<_> = names.collect();
+        let names = names_at_check_out(record, field);
         names.is_empty() || names.iter().any(|it| it.trim() == name.trim())
     };
-    record.names_in(field).any(|held| held == name) || (departed && has_left() && left_under_it())
+    record.names_in(field).any(|held| held == name) || (departed && has_left(record, field) && left_under_it())
+}
+
+fn has_left(record: &Record, field: &str) -> bool {
+    field.starts_with(GUEST) && record.fields.get(field).is_some_and(Field::is_gone)
+}
+
+/// The names in that guest's `LEFT_AS` mark.
+fn names_at_check_out(record: &Record, field: &str) -> Vec<String> {
+    let mark = EntryId::of_field(RecordId::default(), field).mark(LEFT_AS);
+    let values = record.fields.get(&*mark).into_iter().flat_map(|field| &field.values);
+    let names = values.flat_map(|value| match &value.slot {
+        Slot::Short(json) => links::names_left_under(json),
+        _ => Vec::new(),
+    });
+    names.collect()
 }
 
 /// The record without the guests other than the one in `field`.
@@ -372,4 +388,77 @@ pub(crate) fn headline(mut record: Record, field: &str) -> Record {
         record.abridge(|name| name == field || HEADLINE_FIELDS.contains(&name) || name.contains(&of_guest));
     }
     record
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+    use crate::testbed::Testbed;
+
+    const DESK: usize = 0;
+    const HUB: usize = 1;
+
+    fn forget_everything(bed: &mut Testbed) {
+        let hub = &mut bed.devices[HUB];
+        while !hub.index.trim(&mut *hub.disk, &hub.log, 0, |_| false, hub.now) {}
+        hub.index.trim_names(&mut *hub.disk, 0);
+    }
+
+    /// A roster that the hub has had, and has forgotten since.
+    fn old_roster() -> (Testbed, RecordId) {
+        let mut bed = Testbed::new(&[Role::Shelter, Role::Handheld]);
+        let roster = bed.create(DESK, json!({"place": "Stadium", "guest/1": {"name": "Yusuf Demirci"}}));
+        bed.meet(HUB, DESK);
+        forget_everything(&mut bed);
+        assert!(bed.devices[HUB].index.get(&*bed.devices[HUB].disk, roster).is_none());
+        (bed, roster)
+    }
+
+    fn check_out(bed: &mut Testbed, roster: RecordId, field: &str, name: &str) {
+        let mark = EntryId::of_field(roster, field).mark(LEFT_AS).to_string();
+        bed.edit(DESK, roster, json!({"unset": [field], "set": {mark: {"names": [name]}}}));
+    }
+
+    /// For each of the hub's matches, whether it has its record.
+    fn matches(bed: &Testbed, name: &str, departed: bool) -> Vec<bool> {
+        let (hub, search) = (&bed.devices[HUB], Search { name: name.into(), limit: 9, departed, ..Search::default() });
+        hub.index.search(&*hub.disk, &search).0.iter().map(|found| found.copy.is_some()).collect()
+    }
+
+    #[test]
+    fn a_search_that_is_sent_out_finds_a_guest_who_has_left() {
+        let (mut bed, roster) = old_roster();
+        check_out(&mut bed, roster, "guest/1", "Yusuf Demirci");
+        bed.meet(HUB, DESK);
+        forget_everything(&mut bed);
+        assert!(bed.devices[HUB].inquire_after_name("Yusuf Demirci"));
+        (0..2).for_each(|_| bed.meet(HUB, DESK));
+        assert_eq!(matches(&bed, "Yusuf Demirci", true), [true]);
+        assert!(matches(&bed, "Yusuf Demirci", false).is_empty());
+
+        let hub = &mut bed.devices[HUB];
+        while !hub.index.trim(&mut *hub.disk, &hub.log, 0, |_| false, hub.now) {}
+        assert!(matches(&bed, "Yusuf Demirci", false).is_empty(), "a guest who has left is listed as present");
+    }
+
+    #[test]
+    fn a_name_that_is_corrected_on_a_forgotten_roster_is_a_lead() {
+        let (mut bed, roster) = old_roster();
+        bed.edit(DESK, roster, json!({"set": {"guest/1": {"name": "Helen Brandt"}}}));
+        bed.meet(HUB, DESK);
+        assert_eq!(matches(&bed, "Helen Brandt", false), [false]);
+    }
+
+    #[test]
+    fn a_guest_who_comes_and_goes_on_a_forgotten_roster_is_a_lead_only_among_the_departed() {
+        let (mut bed, roster) = old_roster();
+        bed.edit(DESK, roster, json!({"set": {"guest/2": {"name": "Xiu Zhou"}}}));
+        bed.edit(DESK, roster, json!({"set": {"guest/2": {"name": "Wanda Pilecki"}}}));
+        check_out(&mut bed, roster, "guest/2", "Wanda Pilecki");
+        bed.meet(HUB, DESK);
+        assert!(matches(&bed, "Wanda Pilecki", false).is_empty() && matches(&bed, "Xiu Zhou", true).is_empty());
+        assert_eq!(matches(&bed, "Wanda Pilecki", true), [false], "a guest who has left is not a lead");
+    }
 }
