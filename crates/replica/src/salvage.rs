@@ -15,7 +15,7 @@ use floodline_record::{DeviceId, Record, RecordId, UpdateId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub(crate) use self::rollback::Rollback;
+pub(crate) use self::rollback::{Rollback, Watermark};
 use crate::board::{Board, Notice};
 use crate::cargo::{Hold, Parcel, Provenance};
 use crate::client::{Shown, Sights, raise_doubt};
@@ -303,7 +303,9 @@ impl Replica {
     }
 
     pub(crate) fn review_strays(&mut self) {
-        if !self.strays.is_empty() {
+        if self.strays.is_empty() {
+            self.note_log_rebuilt();
+        } else {
             self.timers.set(Timer::Reclaim, self.now + Millis(1));
         }
     }
@@ -313,6 +315,9 @@ impl Replica {
         let mut bytes = 0;
         for position in self.strays.slices.keys().copied().collect::<Vec<_>>() {
             bytes += if bytes < BATCH_BYTES { self.reclaim_slice(position).unwrap_or(0) } else { 0 };
+        }
+        if bytes == 0 {
+            self.note_log_rebuilt();
         }
         let strays = self.strays.parcels.clone();
         for &lot in &strays {

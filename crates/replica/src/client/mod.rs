@@ -199,7 +199,7 @@ impl Replica {
         }
         if let Answer::Vouched = answer {
             if number == NO_REQUEST && self.subscribed {
-                self.end_rollback();
+                self.note_past_restored();
             }
             let token = self.clients.pending.get_mut(&number).and_then(|pending| pending.token.as_mut());
             return token.filter(|_| self.subscribed).into_iter().for_each(Token::vouch);

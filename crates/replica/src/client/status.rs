@@ -72,7 +72,7 @@ impl Replica {
             camp: self.me.camp.map(|camp| self.roll.camp_name(camp)),
             duty: duty.into(),
             catching_up: catching_up || self.is_rolled_back(),
-            rolled_back: self.is_rolled_back(),
+            rolled_back: self.withholds_after_repair(),
             shared_numbers: self.roll.shared_numbers().map(|it| (it.to_string(), self.roll.name(it))).collect(),
             has_shown_lost: !self.loss.places.is_empty() && !self.loss.is_accepted(),
             turned_away_by: self.turned_away_by().map(|peer| self.roll.name(peer)),
@@ -101,5 +101,33 @@ impl Replica {
                 .map(|(camp, score)| (self.roll.camp_name(camp), score))
                 .collect(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_api::{Reply, Request};
+    use floodline_fleet::Role::{Handheld, Shelter, Truck};
+    use serde_json::json;
+
+    use crate::Millis;
+    use crate::testbed::Testbed;
+
+    #[test]
+    #[should_panic(expected = "the driver is told to drive on")]
+    fn known_bug_a_truck_has_a_backlog_for_a_phone_that_has_yet_to_become_its_own_hub() {
+        const PHONE: usize = 0;
+        const TRUCK: usize = 1;
+        let mut bed = Testbed::new(&[Handheld, Truck, Shelter]);
+        let news = bed.create(2, json!({ "name": "Ana Ruiz" }));
+        bed.meet(TRUCK, 2);
+        bed.devices.pop();
+        bed.restart(PHONE, false);
+        bed.create(PHONE, json!({ "name": "Bo Chen" }));
+        bed.gather();
+        bed.wait(Millis::seconds(1));
+        let Reply::Status(status) = bed.ask(TRUCK, Request::Status) else { panic!("there is always a status") };
+        let is_done = status.neighbours.iter().any(|phone| phone.seconds_to_finish() == Some(0));
+        assert!(!is_done || bed.devices[PHONE].log.heads().has(news), "the driver is told to drive on");
     }
 }

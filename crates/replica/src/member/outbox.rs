@@ -300,10 +300,19 @@ impl Outbox {
         })
     }
 
-    /// The salvaged writes to this record that are not shown, but for those that a person has given up on.
+    /// The salvaged writes that are not shown, but for those that a person has given up on.
+    pub fn salvaged_unshown(&self) -> impl Iterator<Item = UpdateId> {
+        self.salvaged_where(|_| true)
+    }
+
+    /// Those of them that are to this record.
     pub fn salvaged_to(&self, record: RecordId) -> impl Iterator<Item = UpdateId> {
-        let is_to_it = move |own: &Own| own.record == record && own.number >= self.left.from;
-        self.salvaged.keys().copied().filter(move |&id| self.get(id).is_some_and(is_to_it) && !self.is_restored(id))
+        self.salvaged_where(move |own| own.record == record)
+    }
+
+    fn salvaged_where(&self, test: impl Fn(&Own) -> bool + Copy) -> impl Iterator<Item = UpdateId> {
+        let counts = move |own: &Own| test(own) && own.number >= self.left.from;
+        self.salvaged.keys().copied().filter(move |&id| self.get(id).is_some_and(counts) && !self.is_restored(id))
     }
 
     pub fn has_salvaged(&self) -> bool {

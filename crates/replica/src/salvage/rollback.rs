@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 
 use floodline_disk::{Damage, Disk, Table};
 use floodline_fleet::{Claims, Role};
-use floodline_record::{DeviceId, Draft, Record, RecordId, UpdateId, original_in};
+use floodline_record::{DeviceId, Draft, Record, RecordId, Timestamp, UpdateId, original_in};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -18,13 +18,16 @@ use crate::client::{NO_REQUEST, Seen, Shown, Sights};
 use crate::index::MAX_ABOUT_DEPTH;
 use crate::link::LOCAL;
 use crate::link::message::{Query, ToHub};
-use crate::log::{Entry, Handed, Sealed};
+use crate::log::{Entry, Handed, Sealed, is_in_the_future};
 use crate::member::{Outbox, Pocket, Settled};
 use crate::rows::{Rows, decode};
+use crate::vector::Heads;
 use crate::{LinkId, Millis, Replica};
 
 /// In `Table::Retries`, which outlives the next repair too.
 const KEY: &[u8] = b"view rolled back";
+/// Beside it, on a shelter.
+const WATERMARK: &[u8] = b"view rebuilt";
 /// The first shelter or vehicle that it meets may be behind. A vehicle passes each camp at least this often.
 const NEWS_DUE: Millis = Millis::hours(12);
 
@@ -36,6 +39,21 @@ pub(crate) struct Rollback {
     has_met_neighbour: bool,
     /// When it stops waiting, once a shelter or a vehicle has given it all that it has.
     deadline: Option<Millis>,
+}
+
+/// Tells the records that were made after a shelter's repair from those that it may have shown. Neither part is enough
+/// alone, since the damage may have taken the only note of what was shown, and a writer's clock may be fast.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Watermark {
+    /// The updates that were left in its log, and those that it is known to have shown.
+    known: Heads,
+    at: Timestamp,
+}
+
+impl Watermark {
+    pub fn open(disk: &dyn Disk) -> Option<Self> {
+        disk.load(Table::Retries, WATERMARK)
+    }
 }
 
 impl Rollback {
@@ -56,6 +74,7 @@ impl Rollback {
             past
         });
         disk.save(Table::Retries, KEY, &Self { past, has_met_neighbour: false, deadline: None });
+        disk.delete(Table::Retries, WATERMARK);
     }
 }
 
@@ -137,7 +156,44 @@ impl Replica {
 
     /// A hub that is a handheld may never have all that the device had shown.
     pub(crate) fn awaits_a_vehicle_after_repair(&self) -> bool {
-        self.has_pocket() && self.is_rolled_back() && self.rollback.as_ref().is_some_and(|it| it.deadline.is_none())
+        self.has_pocket()
+            && self.rollback.as_ref().is_some_and(|it| it.deadline.is_none())
+            && self.withholds_after_repair()
+    }
+
+    /// Whether some records are not shown because of a repair.
+    pub(crate) fn withholds_after_repair(&self) -> bool {
+        self.is_rolled_back() || self.awaits_own_write()
+    }
+
+    /// Whether the view lacks one of its own intact writes, and no shelter or vehicle has yet been asked for what that
+    /// depends on.
+    fn awaits_own_write(&self) -> bool {
+        self.rollback.as_ref().is_some_and(|it| it.deadline.is_none())
+            && self.outbox.salvaged_unshown().any(|write| self.stand_in_for(write).is_none())
+    }
+
+    /// The log has taken back all that it can without help.
+    pub(super) fn note_log_rebuilt(&mut self) {
+        let is_due = self.watermark.is_none() && !self.has_pocket();
+        let Some(rollback) = self.rollback.as_ref().filter(|_| is_due) else { return };
+        let mut known = self.log.heads().clone();
+        rollback.past.iter().for_each(|past| known.merge(&past.updates));
+        let watermark = Watermark { known, at: self.wall };
+        self.disk.save(Table::Retries, WATERMARK, &watermark);
+        self.watermark = Some(watermark);
+    }
+
+    /// Whether this record was made after the repair, and so cannot have been shown before it.
+    fn is_newer_than_repair(&self, id: RecordId) -> bool {
+        let is_beyond = |Watermark { known, at }: &Watermark| {
+            let is_later = |made: Timestamp| made > *at && !is_in_the_future(made, self.wall);
+            id.writer.device != self.me.device
+                && !known.has(id)
+                && self.own_copy(id).and_then(|copy| copy.origin).is_some_and(|origin| is_later(origin.at))
+        };
+        // A repair starts a new pen.
+        self.outbox.pen.written.has(id) || self.watermark.as_ref().is_some_and(is_beyond)
     }
 
     /// A pocket cannot name other devices' updates, but one that is as new as the log has all of the log's.
@@ -149,8 +205,7 @@ impl Replica {
 
     /// Whether a copy of this record, or of one that it is about, may be older than the device showed it before a repair.
     pub(crate) fn may_be_rolled_back(&self, id: RecordId) -> bool {
-        // A repair starts a new pen.
-        let Some(rollback) = self.rollback.as_ref().filter(|_| !self.outbox.pen.written.has(id)) else { return false };
+        let Some(rollback) = self.rollback.as_ref().filter(|_| !self.is_newer_than_repair(id)) else { return false };
         let lacks_own_write = |id| self.outbox.salvaged_to(id).any(|write| self.stand_in_for(write).is_none());
         let records = std::iter::successors(Some(id), |&id| self.own_copy(id)?.subject());
         self.is_rolled_back() || (rollback.deadline.is_none() && records.take(MAX_ABOUT_DEPTH + 1).any(lacks_own_write))
@@ -161,7 +216,7 @@ impl Replica {
     pub(crate) fn may_recount_wrongly(&self, id: RecordId, draft: &Draft) -> bool {
         self.is_rolled_back()
             && !self.loss.is_accepted()
-            && !self.outbox.pen.written.has(id)
+            && !self.is_newer_than_repair(id)
             && draft.recounted().next().is_some()
             && draft.set.keys().all(|field| original_in(field).is_none())
     }
@@ -215,11 +270,21 @@ impl Replica {
     pub(crate) fn review_rollback(&mut self) {
         match &self.rollback {
             Some(_) if self.is_rolled_back() => {}
-            Some(Rollback { has_met_neighbour: true, .. }) => self.end_rollback(),
+            Some(Rollback { has_met_neighbour: true, .. }) => self.note_past_restored(),
             Some(_) => {
                 self.set_rollback(Rollback { past: Some(Seen::default()), has_met_neighbour: false, deadline: None })
             }
             None => {}
+        }
+    }
+
+    /// A neighbour has been asked, and the view has all that was noted. Records with a stranded edit may still wait.
+    pub(crate) fn note_past_restored(&mut self) {
+        match self.awaits_own_write() {
+            true => {
+                self.set_rollback(Rollback { past: Some(Seen::default()), has_met_neighbour: true, deadline: None })
+            }
+            false => self.end_rollback(),
         }
     }
 
@@ -234,16 +299,21 @@ impl Replica {
         if self.rollback.take().is_some() {
             self.disk.delete(Table::Retries, KEY);
         }
+        if self.watermark.take().is_some() {
+            self.disk.delete(Table::Retries, WATERMARK);
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use floodline_api::{Kind, List, Refusal, Request};
+    use floodline_api::{Kind, List, Refusal, Reply, Request, Status};
     use floodline_fleet::Role::{Handheld, Shelter, Truck};
     use serde_json::json;
 
     use super::*;
+    use crate::Now;
+    use crate::link::message::Answer;
     use crate::testbed::Testbed;
 
     const DAMAGED: usize = 0;
@@ -431,20 +501,128 @@ mod tests {
         assert_eq!(bed.read(DAMAGED, rice).unwrap().value("quantity"), Some(&json!(75)));
     }
 
-    #[test]
-    #[should_panic(expected = "an older version is shown")]
-    fn known_bug_a_handheld_with_no_news_does_not_end_the_wait_for_a_stranded_hand_out() {
-        let mut bed = Testbed::new(&[Shelter, Handheld]);
-        let rice = bed.create(DAMAGED, json!({ "quantity": 100 }));
-        bed.create(DAMAGED, json!({ "name": "Ana Ruiz" }));
-        bed.edit(DAMAGED, rice, json!({ "add": { "quantity": -30 } }));
+    /// Damage takes a sighting that no other device has, and so strands the hand-out that follows it.
+    fn strand_a_hand_out(bed: &mut Testbed, device: usize, rice: RecordId) {
+        bed.create(device, json!({ "name": "Ana Ruiz" }));
+        bed.edit(device, rice, json!({ "add": { "quantity": -30 } }));
         bed.wait(Millis::seconds(5));
-        let second_row = |table| (table, bed.devices[DAMAGED].disk.keys(table, &[]).swap_remove(1));
-        let lost = [Table::Outbox, Table::Loose].map(second_row);
+        let last_but_one = |table| bed.devices[device].disk.keys(table, &[]).into_iter().nth_back(1);
+        let lost = [Table::Outbox, Table::Loose].map(|table| (table, last_but_one(table)));
+        bed.repair(device, |table, key| table == Table::Parity || lost.contains(&(table, Some(key.to_vec()))));
+    }
+
+    fn status(bed: &mut Testbed, device: usize) -> Status {
+        let Reply::Status(status) = bed.ask(device, Request::Status) else { panic!("there is always a status") };
+        *status
+    }
+
+    #[test]
+    fn a_handheld_with_no_news_does_not_end_the_wait_for_a_stranded_hand_out() {
+        for way_on in ["write again", "carry on", "truck"] {
+            let mut bed = Testbed::new(&[Shelter, Handheld, Truck]);
+            let rice = bed.create(DAMAGED, json!({ "quantity": 100 }));
+            strand_a_hand_out(&mut bed, DAMAGED, rice);
+            assert_eq!(versions(&mut bed, rice), [].into());
+            bed.meet(DAMAGED, 1);
+            assert!(!versions(&mut bed, rice).contains(&1), "an older version is shown");
+            bed.restart(DAMAGED, false);
+            assert_eq!(versions(&mut bed, rice), [].into());
+            assert!(status(&mut bed, DAMAGED).rolled_back);
+
+            match way_on {
+                "write again" => {
+                    let Reply::Stranded(mut list) = bed.ask(DAMAGED, Request::Stranded { from: 0 }) else { panic!() };
+                    bed.ask(DAMAGED, list.writes.remove(0).into_request(&Default::default()));
+                }
+                "carry on" => _ = bed.ask(DAMAGED, Request::CarryOn),
+                _ => bed.meet(STRANGER, DAMAGED),
+            }
+            let count = if way_on == "write again" { 70 } else { 100 };
+            assert_eq!(bed.read(DAMAGED, rice).unwrap().value("quantity"), Some(&json!(count)), "{way_on}");
+            assert!(!status(&mut bed, DAMAGED).rolled_back, "{way_on}");
+        }
+    }
+
+    #[test]
+    fn a_member_of_a_camp_with_no_laptop_waits_for_a_stranded_hand_out_until_a_vehicle_passes() {
+        let mut bed = Testbed::new(&[Handheld, Handheld, Truck]);
+        let truck = bed.devices.pop().unwrap();
+        let rice = bed.create(DAMAGED, json!({ "quantity": 100 }));
+        strand_a_hand_out(&mut bed, DAMAGED, rice);
+        // The other phone is a hub by the time that this one starts.
+        bed.gather();
+        for _ in 0..4 {
+            assert_eq!(versions(&mut bed, rice), [].into());
+        }
+        assert!(bed.devices[DAMAGED].upstream.is_some_and(|hub| hub != LOCAL));
+
+        bed.devices.push(truck);
+        bed.restart(2, false);
+        bed.wait(Millis::minutes(1));
+        assert_eq!(versions(&mut bed, rice), [1].into());
+    }
+
+    #[test]
+    fn a_shelter_that_has_lost_a_write_of_its_own_shows_the_reports_that_are_made_afterwards() {
+        let mut bed = Testbed::new(&[Shelter, Handheld]);
+        let rice = bed.create(1, json!({ "quantity": 100 }));
+        bed.meet(1, DAMAGED);
+        bed.read(DAMAGED, rice).unwrap();
+        strand_a_hand_out(&mut bed, DAMAGED, rice);
+        bed.gather();
+        bed.wait(Millis::minutes(1));
+        let report = bed.create(1, json!({ "name": "Li Wei", "people": 2 }));
+        bed.wait(Millis::seconds(5));
+        assert_eq!(versions(&mut bed, report), [1].into(), "a new report is withheld");
+        let search = Request::Search(serde_json::from_value(json!({ "name": "Li Wei", "limit": 5 })).unwrap());
+        assert!(matches!(bed.ask(DAMAGED, search), Reply::Found(found) if found.hits.len() == 1));
+        bed.edit(DAMAGED, report, json!({ "set": { "people": 3 } }));
+
+        bed.scatter();
+        bed.restart(DAMAGED, false);
+        assert_eq!([report, rice].map(|id| versions(&mut bed, id)), [[2].into(), [].into()]);
+
+        // To the next repair, it is an earlier record.
+        let lost = [Table::Outbox, Table::Loose].map(|table| (table, last_row(&bed, table)));
         bed.repair(DAMAGED, |table, key| lost.contains(&(table, key.to_vec())));
-        assert_eq!(versions(&mut bed, rice), [].into());
-        bed.meet(DAMAGED, 1);
-        assert!(!versions(&mut bed, rice).contains(&1), "an older version is shown");
+        assert!(!versions(&mut bed, report).contains(&1), "an older version is shown");
+    }
+
+    #[test]
+    fn an_earlier_record_does_not_pass_for_a_new_one_when_it_comes_back_or_its_writers_clock_is_fast() {
+        for (is_create_lost, ahead_s) in [(true, 0), (false, 20), (true, 20)] {
+            let mut bed = Testbed::new(&[Shelter, Shelter, Shelter]);
+            let now = Now { wall: Timestamp(bed.devices[DESK].wall.0 + ahead_s), steady: bed.devices[DESK].now };
+            bed.devices[DESK].tick(now);
+            let create = serde_json::from_value(json!({ "kind": "sighting", "fields": { "name": "Ana Ruiz" } }));
+            let ana = bed.devices[DESK].create(create.unwrap(), &Answer::Nothing).unwrap().record;
+            [DAMAGED, STRANGER].into_iter().for_each(|device| bed.meet(device, DESK));
+            bed.edit(DESK, ana, json!({ "set": { "status": "alive" } }));
+            bed.meet(DAMAGED, DESK);
+            assert_eq!(bed.read(DAMAGED, ana).unwrap().version.updates, 2);
+            lose_last_slice_and(&mut bed, if is_create_lost { &[Table::Slices] } else { &[] });
+            bed.wait(Millis::seconds(1));
+            bed.meet(DAMAGED, STRANGER);
+            assert!(bed.devices[DAMAGED].own_copy(ana).is_some());
+            assert_eq!(versions(&mut bed, ana), [].into(), "{is_create_lost}, {ahead_s}");
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "its intact records are withheld")]
+    fn known_bug_a_repaired_shelter_on_a_full_drive_catches_up_with_its_camp() {
+        let (mut bed, _) = after_showing_an_edit(Shelter);
+        let untouched = bed.create(DESK, json!({ "name": "Bo Chen" }));
+        bed.meet(DAMAGED, DESK);
+        let last = bed.create(DESK, json!({ "name": "Li Wei" }));
+        bed.meet(DAMAGED, DESK);
+        bed.read(DAMAGED, last).unwrap();
+        lose_last_slice_and(&mut bed, &[]);
+        bed.restart(DAMAGED, true);
+        bed.devices[DAMAGED].reclaim_while(|| true).unwrap();
+        bed.gather();
+        bed.wait(Millis::minutes(1));
+        assert_eq!(versions(&mut bed, untouched), [1].into(), "its intact records are withheld");
     }
 
     #[test]

@@ -311,6 +311,32 @@ fn a_lone_device_does_not_show_a_record_without_its_stranded_edit() {
 
 #[test]
 fn a_stranded_write_does_not_hide_its_record_on_a_full_drive() {
+    // The drive fills either before the repaired device has started, or when it has run for a while.
+    for seconds in [0, 30] {
+        let (mut device, _) = Device::new(Role::Shelter);
+        let [record, untouched] = ["Ana Ruiz", "Bo Chen"].map(|name| device.write(sighting(name)).record);
+        device.write(sighting("Lost Forever"));
+        let set = [("place".into(), "North school".into())].into();
+        device.write(Request::Edit(record, Edit { set, ..Edit::default() }));
+        let mut device = device.repaired(|table, row| table == Table::Parity || has(row, "Lost Forever"));
+        (0..seconds).for_each(|_| device.wait(1));
+
+        let mut full = device.read_only();
+        full.reclaim_while(|| true).unwrap();
+        let mut ask = |request| respond(&mut full, request, None).result;
+        assert!(matches!(ask(Request::Status), Ok(Reply::Status(status)) if status.stranded == 1));
+        let reply = ask(Request::Read(untouched));
+        assert!(matches!(reply, Ok(Reply::Reading(Reading::Whole(_)))), "{seconds}: {reply:?}");
+        // It has shown the edit, so only a person may settle for less. That takes no room.
+        assert_eq!(ask(Request::Read(record)), Err(Refusal::CatchingUp));
+        assert_eq!(ask(Request::CarryOn), Ok(Reply::Done));
+        let reply = ask(Request::Read(record));
+        assert!(matches!(reply, Ok(Reply::Reading(Reading::Whole(_)))), "{seconds}: {reply:?}");
+    }
+}
+
+#[test]
+fn a_stranded_write_that_was_dealt_with_before_the_drive_filled_does_not_hide_its_record() {
     for is_written_again in [true, false] {
         let (mut device, record) = with_a_stranded_edit(Role::Shelter);
         let Ok(Reply::Stranded(mut stranded)) = device.ask(Request::Stranded { from: 0 }) else { panic!("no list") };
