@@ -254,10 +254,8 @@ impl Replica {
             }
             Request::Read(record) | Request::Fetch(record) => self.read(record, answer, recovering).map(Reply::Reading),
             Request::Search(search) => {
-                // Even a name with no summary may be one that the device has shown corrected.
                 let found = self.search(&search, answer);
-                let may_be_older = found.hits.iter().any(|hit| self.may_be_rolled_back(hit.record));
-                if may_be_older { Err(Refusal::CatchingUp) } else { Ok(Reply::Found(found)) }
+                self.without_older_hits(found).map(Reply::Found)
             }
             Request::List(list) => self.list(&list, answer).map(Reply::Listing),
             Request::Links(entries) => Ok(Reply::Links(self.links(&entries, answer))),

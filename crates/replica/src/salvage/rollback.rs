@@ -7,6 +7,7 @@
 
 use std::collections::BTreeSet;
 
+use floodline_api::{Found, Refusal};
 use floodline_disk::{Damage, Disk, Table};
 use floodline_fleet::{Claims, Role};
 use floodline_record::{DeviceId, Draft, Record, RecordId, Timestamp, UpdateId, original_in};
@@ -209,6 +210,17 @@ impl Replica {
         let lacks_own_write = |id| self.outbox.salvaged_to(id).any(|write| self.stand_in_for(write).is_none());
         let records = std::iter::successors(Some(id), |&id| self.own_copy(id)?.subject());
         self.is_rolled_back() || (rollback.deadline.is_none() && records.take(MAX_ABOUT_DEPTH + 1).any(lacks_own_write))
+    }
+
+    /// Even a name with no summary may be one that the device has shown corrected. A shelter that has been rolled back
+    /// does not claim to cover every record, so it can leave such hits out, as long as the best one is not among them.
+    pub(crate) fn without_older_hits(&self, mut found: Found) -> Result<Found, Refusal> {
+        let older: Vec<_> = found.hits.extract_if(.., |hit| self.may_be_rolled_back(hit.record)).collect();
+        let Some(best_older) = older.iter().map(|hit| hit.score).max_by(|a, b| a.total_cmp(b)) else {
+            return Ok(found);
+        };
+        let has_better = found.hits.iter().any(|hit| hit.score > best_older);
+        if has_better && !self.has_pocket() && self.is_rolled_back() { Ok(found) } else { Err(Refusal::CatchingUp) }
     }
 
     /// A stocktake takes the place of the amounts in the device's copy, so one that the copy has lost would be taken off
@@ -483,6 +495,19 @@ mod tests {
         bed.wait(Millis::minutes(1));
         let search = Request::Search(serde_json::from_value(json!({ "name": "Ana Ruiz", "limit": 5 })).unwrap());
         assert_eq!(bed.try_to_ask(DAMAGED, search), Err(Refusal::CatchingUp));
+    }
+
+    #[test]
+    fn a_search_finds_a_new_record_beside_an_earlier_one_with_a_like_name() {
+        let (mut bed, _) = after_showing_an_edit(Shelter);
+        lose_last_slice_and(&mut bed, &[]);
+        bed.wait(Millis::minutes(1));
+        let new = bed.create(DAMAGED, json!({ "name": "Ana Ruis" }));
+        let search = |name| Request::Search(serde_json::from_value(json!({ "name": name, "limit": 5 })).unwrap());
+        let Reply::Found(found) = bed.ask(DAMAGED, search("Ana Ruis")) else { panic!("nothing was found") };
+        assert_eq!(Vec::from_iter(found.hits.iter().map(|hit| hit.record)), [new]);
+        assert_ne!(found.coverage.scope, floodline_api::Scope::AllArrived);
+        assert_eq!(bed.try_to_ask(DAMAGED, search("Ana Ruiz")), Err(Refusal::CatchingUp));
     }
 
     #[test]
