@@ -489,6 +489,21 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "an older version is shown")]
+    fn known_bug_an_empty_truck_does_not_end_a_shelters_wait_for_its_own_edit_that_a_handheld_has() {
+        let mut bed = Testbed::new(&[Shelter, Handheld, Truck]);
+        let ana = bed.create(1, json!({ "name": "Ana Ruiz", "status": "missing" }));
+        bed.meet(1, DAMAGED);
+        bed.edit(DAMAGED, ana, json!({ "set": { "status": "alive" } }));
+        bed.meet(1, DAMAGED);
+        assert_eq!([DAMAGED, 1].map(|device| bed.read(device, ana).unwrap().version.updates), [2; 2]);
+        lose_last_slice_and(&mut bed, &[Table::Outbox, Table::Parity]);
+        assert_eq!(versions(&mut bed, ana), [].into());
+        bed.meet(STRANGER, DAMAGED);
+        assert!(!versions(&mut bed, ana).contains(&1), "an older version is shown");
+    }
+
+    #[test]
     fn a_search_gives_no_name_from_a_record_that_may_be_older() {
         let (mut bed, _) = after_showing_an_edit(Shelter);
         lose_last_slice_and(&mut bed, &[]);
