@@ -32,6 +32,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 ## Open: not yet tried
 
 - [A device that finds damage just after it starts refuses requests for a second](bug-damaged-device-refuses-for-a-second.md)
+- [In a small fleet, an empty truck ends a repaired shelter's wait for its own edit](bug-empty-truck-ends-the-wait-for-an-own-edit.md)
 - [A route that falls far behind a camp of phones gets no more news through it](bug-far-route-falls-behind-a-camp-of-phones.md)
 - [A repaired device on a full drive cannot catch up with its camp](bug-full-repaired-device-cannot-catch-up.md)
 - [A stocktake can be disputed by a hand-out that came before it](bug-stocktake-is-disputed-by-an-earlier-hand-out.md)
@@ -309,6 +310,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A repaired phone showed an older count as whole, though it had the later write](bug-repaired-phone-shows-an-older-count.md)
 - [A repaired phone showed a new session an older version at another camp](bug-repaired-phone-shows-an-older-version-at-another-camp.md)
 - [A repaired shelter's search gave a name that it had shown corrected](bug-repaired-search-gives-old-names.md)
+- [One earlier record with a like name made a repaired shelter refuse a whole search](bug-repaired-shelter-cannot-find-its-new-records.md)
 - [A shelter that had lost one of its own writes hid the reports that its camp made afterwards](bug-repaired-shelter-hides-new-reports.md)
 - [A repaired vehicle never again showed its edit of a record that had yet to reach it](bug-repaired-vehicle-hides-its-edits-for-good.md)
 - [Repeating `revoke` used up a shelter's rulings on a device](bug-repeated-revoke-uses-up-its-rounds.md)
