@@ -35,6 +35,9 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [In a small fleet, an empty truck ends a repaired shelter's wait for its own edit](bug-empty-truck-ends-the-wait-for-an-own-edit.md)
 - [A route that falls far behind a camp of phones gets no more news through it](bug-far-route-falls-behind-a-camp-of-phones.md)
 - [A repaired device on a full drive cannot catch up with its camp](bug-full-repaired-device-cannot-catch-up.md)
+- [A repaired device refuses an edit that sets an age](bug-repaired-device-refuses-an-age.md)
+- [After 32 repeats, a revocation makes no new ruling](bug-revoke-after-many-repeats-does-nothing.md)
+- [A small drone's own write can stay on its one disk](bug-small-drones-write-stays-on-one-disk.md)
 - [A stocktake can be disputed by a hand-out that came before it](bug-stocktake-is-disputed-by-an-earlier-hand-out.md)
 - [A third copy can be late when it has to cross a repeater](bug-third-copy-is-late-through-a-repeater.md)
 - [A truck's driver is told to drive on before a phone that has just been switched on has its news](bug-truck-drives-on-before-a-lone-phone-is-a-hub.md)

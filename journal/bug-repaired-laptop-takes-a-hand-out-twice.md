@@ -6,8 +6,8 @@ Status: fixed
 
 **Cause.** A stocktake takes the place of the amounts in the device's copy, and that copy had [gone back](bug-repaired-keeper-shows-an-older-version.md).
 
-**Fix.** While the device waits for what it had shown, an edit that sets a number or clears a field in a record from before the repair answers "catching up".
+**Fix.** While the device waits for what it had shown, an edit that sets a number or clears a field in a record from before the repair answers "catching up". So it does while one of the record's own edits is stranded, which an independent test of the fix found to be missing.
 
 **Cost.** Such an edit waits for the device to catch up, or for `carry-on`. Hand-outs and other edits do not.
 
-**Test.** `a_stocktake_waits_for_a_hand_out_that_damage_has_taken` in `crates/replica/src/salvage/rollback.rs`.
+**Test.** `a_stocktake_waits_for_a_hand_out_that_damage_has_taken` and `a_stocktake_waits_for_a_stranded_hand_out` in `crates/replica/src/salvage/rollback.rs`.

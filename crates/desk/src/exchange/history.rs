@@ -187,8 +187,11 @@ impl<const N: usize> History<N> {
         let Some(own) = import.saved_at.filter(|_| !row.is_exported()) else { return false };
         let is_later = |past: &Past<N>| past.saved_at.is_some_and(|at| own + SAVED_SLACK_S <= at && at <= import.now);
         let all = || self.last.iter().chain(&self.earlier);
-        let came_later =
-            |at: usize, last: &Past<N>| all().filter(|it| it.cells.0[at] == last.cells.0[at]).all(is_later);
+        let came_later = |at: usize, last: &Past<N>| {
+            let (same, other): (Vec<_>, Vec<_>) = all().partition(|it| it.cells.0[at] == last.cells.0[at]);
+            let changed_at = other.iter().map(|it| it.saved_at).max().flatten();
+            is_later(last) && same.into_iter().filter(|it| it.saved_at >= changed_at).all(is_later)
+        };
         all().any(|past| is_later(past) && past.columns.as_ref().is_some_and(|it| row.has_layout(it)))
             || cell.is_some_and(|at| self.last.iter().any(|last| !last.cells.0[at].is_empty() && came_later(at, last)))
     }

@@ -1018,6 +1018,16 @@ fn known_bug_a_stocktake_is_not_disputed_by_an_earlier_hand_out_when_another_fie
 }
 
 #[test]
+fn an_older_file_leaves_a_count_that_a_later_one_has_brought_back() {
+    let laptop = Laptop::start();
+    for (more, oil, rice, hours) in [("", 10, 1, 20), ("", 4, 2, 10), (",aisle", 10, 9, 1), ("", 2, 3, 5)] {
+        let sheet = format!("place,item,quantity{more}\nGym,Oil,{oil}\nGym,Rice,{rice}\n");
+        left_out_of_an_old_file(&laptop, "supplies", &sheet, hours);
+    }
+    assert_eq!(rows(&laptop, "supplies", &["item", "quantity"]), ["Oil|10", "Rice|9"]);
+}
+
+#[test]
 fn an_export_from_before_a_restore_leaves_a_later_one() {
     let (mut here, there) = (Laptop::start(), Laptop::start());
     let move_to = |here: &Laptop, bed: u32| {

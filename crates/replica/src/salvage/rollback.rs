@@ -226,9 +226,8 @@ impl Replica {
     /// A stocktake takes the place of the amounts in the device's copy, so one that the copy has lost would be taken off
     /// again. A write that is being written again says for itself which amounts it had.
     pub(crate) fn may_recount_wrongly(&self, id: RecordId, draft: &Draft) -> bool {
-        self.is_rolled_back()
+        self.may_be_rolled_back(id)
             && !self.loss.is_accepted()
-            && !self.is_newer_than_repair(id)
             && draft.recounted().next().is_some()
             && draft.set.keys().all(|field| original_in(field).is_none())
     }
@@ -663,6 +662,38 @@ mod tests {
         bed.gather();
         bed.wait(Millis::minutes(1));
         assert_eq!(versions(&mut bed, untouched), [1].into(), "its intact records are withheld");
+    }
+
+    /// A lone shelter on which damage has stranded a hand-out of 30 from 100.
+    fn with_a_stranded_hand_out() -> (Testbed, RecordId) {
+        let mut bed = Testbed::new(&[Shelter, Handheld]);
+        let rice = bed.create(DAMAGED, json!({ "quantity": 100 }));
+        bed.create(DAMAGED, json!({ "name": "Ana Ruiz" }));
+        bed.edit(DAMAGED, rice, json!({ "add": { "quantity": -30 } }));
+        bed.wait(Millis::seconds(5));
+        let second_row = |table| (table, bed.devices[DAMAGED].disk.keys(table, &[]).swap_remove(1));
+        let lost = [Table::Outbox, Table::Loose].map(second_row);
+        bed.repair(DAMAGED, |table, key| lost.contains(&(table, key.to_vec())));
+        (bed, rice)
+    }
+
+    fn setting(record: RecordId, fields: serde_json::Value) -> Request {
+        Request::Edit(record, serde_json::from_value(json!({ "set": fields })).unwrap())
+    }
+
+    #[test]
+    fn a_stocktake_waits_for_a_stranded_hand_out() {
+        let (mut bed, rice) = with_a_stranded_hand_out();
+        assert_eq!(bed.try_to_ask(DAMAGED, setting(rice, json!({ "quantity": 65 }))), Err(Refusal::CatchingUp));
+    }
+
+    #[test]
+    #[should_panic(expected = "an age is refused")]
+    fn known_bug_a_repaired_device_takes_an_edit_that_sets_a_number_which_is_no_count() {
+        let (mut bed, ana) = after_showing_an_edit(Shelter);
+        lose_last_slice_and(&mut bed, &[]);
+        assert!(bed.try_to_ask(DAMAGED, setting(ana, json!({ "status": "alive" }))).is_ok());
+        assert!(bed.try_to_ask(DAMAGED, setting(ana, json!({ "age": 34 }))).is_ok(), "an age is refused");
     }
 
     #[test]
