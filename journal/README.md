@@ -4,42 +4,45 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 
 ## Open: tried, and not wholly fixed
 
+- [A sheet that gains a column while it changes a plain note leaves the old note](bug-added-column-strands-a-note.md)
+- [A vehicle, or a phone with no room, can be unable to read its own blind edit](bug-blind-edit-exception-is-wider.md)
 - [A blind edit to a wiped device's new record can read as unavailable when it could be partial](bug-blind-edit-to-a-wiped-devices-record.md)
 - [Beyond fixed bounds, a past or a record can no longer be named exactly](bug-bounds-on-exact-pasts.md)
 - [A burst on a crowded radio is late to its third disk when devices also fail](bug-burst-on-a-crowded-radio-is-late.md)
 - [A camp's first laptop, or a group of its phones, takes the camp's name with it](bug-camp-is-taken-to-be-with-its-first-laptop.md)
-- [A count that came to zero before the upgrade stays unset at that device](bug-count-of-zero-before-the-upgrade.md)
-- [Damage to its state makes a lone handheld hide its intact writes](bug-damaged-state-hides-own-writes.md)
+- [A modified carrier can have a write shown without its past](bug-carrier-strips-a-writes-past.md)
+- [Heavy damage can make a lone handheld hide its intact writes](bug-damaged-state-hides-own-writes.md)
 - [A drone in a small fleet fills for good](bug-drone-fills-for-good.md)
-- [A handheld that gets no advice on a stand-in still guesses](bug-handheld-guesses-without-advice.md)
+- [A modified program can make a write lasting with a false place](bug-false-place-makes-a-write-lasting.md)
 - [A handheld that has shown an update which no log has differs from the shelters](bug-handheld-keeps-what-no-log-has.md)
 - [A large camp that was cut off for four days left writes unmarked](bug-large-cut-off-camp-stays-unmarked.md)
 - [A retry counts again once its key has been forgotten](bug-old-retry-keys-are-forgotten.md)
+- [A restored shelter's own export doubles its records when another camp brings them back](bug-own-export-doubles-records-that-return.md)
 - [A lone phone shows its own sighting without the record that it is about](bug-own-sighting-without-its-subject.md)
+- [A repaired device can show a new session an older version once it has stopped waiting](bug-repaired-device-stops-waiting.md)
 - [A phone that is under half full takes no third copy](bug-room-set-aside-takes-no-third-copy.md)
 - [An undated stocktake from before the upgrade replaces later changes, once](bug-sheet-from-before-the-upgrade.md)
 - [A version of a sheet that was skipped undoes a later one](bug-skipped-version-undoes-a-later-one.md)
 - [A stale edit that names no version can fill in a field that was cleared since](bug-stale-edit-with-no-version.md)
 - [An undated stocktake that goes back to an earlier count is misjudged both ways](bug-undated-stocktakes-are-misjudged.md)
-- [In one valley with faults, some records never became whole at three shelters](bug-valley-100-faults-leaves-records-partial.md)
+- [After heavy damage, a new session's write does not depend on what the device had shown](bug-write-after-a-repair-forgets-what-was-shown.md)
 - [Writes behind an update that is gone everywhere stay on the vehicle that has them](bug-writes-behind-a-lost-update-stay-put.md)
 - [Writes that are whole on three disks stay saved](bug-writes-on-three-disks-stay-saved.md)
 
 ## Open: not yet tried
 
-- [The checker excuses an unreadable blind edit more widely than was promised](bug-blind-edit-exception-is-wider.md)
-- [A modified program can make replicas differ by replacing a value that it never saw](bug-false-replaces-makes-replicas-differ.md)
-- [A wiped phone that was full when it caught up never takes its old records back](bug-full-wiped-phone-never-takes-its-records-back.md)
-- [A large store serves no reads while its repair has no room](bug-large-store-waits-for-room-to-repair.md)
-- [Two copies of the fleet's key can give two later shelters the same range of volunteers' numbers](bug-later-shelters-share-a-range.md)
-- [An unfinished repair stops if both its lists of moves are destroyed](bug-repair-loses-both-lists-of-moves.md)
-- [A repaired keeper can show a new session an older version of another device's record](bug-repaired-keeper-shows-an-older-version.md)
-- [A repaired phone can show a new session an older count for a moment](bug-repaired-phone-beside-its-hub-shows-an-older-count.md)
-- [A stocktake on a roster that is written again can take amounts that cancelled for none](bug-ruled-stocktake-on-a-roster.md)
-- [A record that was written again stays partial at a device that took it before its upgrade](bug-ruling-before-the-upgrade-stays-partial.md)
-- [A very slow link can be reset while a phone's writes are still arriving](bug-slow-link-is-reset-while-it-works.md)
-- [In two stories a small device ended with an older copy of a record, and neither was traced](bug-two-untraced-older-copies.md)
-- [A wiped phone does not take back a record that it only edited, if its hub's log has skipped the edit](bug-wiped-phone-skips-a-record-that-it-edited.md)
+- [A device that finds damage just after it starts refuses requests for a second](bug-damaged-device-refuses-for-a-second.md)
+- [In a small fleet, an empty truck ends a repaired shelter's wait for its own edit](bug-empty-truck-ends-the-wait-for-an-own-edit.md)
+- [A route that falls far behind a camp of phones gets no more news through it](bug-far-route-falls-behind-a-camp-of-phones.md)
+- [A repaired device on a full drive cannot catch up with its camp](bug-full-repaired-device-cannot-catch-up.md)
+- [A repaired device refuses an edit that sets an age](bug-repaired-device-refuses-an-age.md)
+- [After 32 repeats, a revocation makes no new ruling](bug-revoke-after-many-repeats-does-nothing.md)
+- [A small drone's own write can stay on its one disk](bug-small-drones-write-stays-on-one-disk.md)
+- [A stocktake can be disputed by a hand-out that came before it](bug-stocktake-is-disputed-by-an-earlier-hand-out.md)
+- [A third copy can be late when it has to cross a repeater](bug-third-copy-is-late-through-a-repeater.md)
+- [A truck's driver is told to drive on before a phone that has just been switched on has its news](bug-truck-drives-on-before-a-lone-phone-is-a-hub.md)
+- [A modified device that signs two histories splits the shelters for good](bug-two-histories-split-the-shelters.md)
+- [Vectors grow with every restart of a hub](bug-vectors-grow-with-restarts.md)
 
 ## Shown not to be bugs
 
@@ -48,6 +51,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 ## Fixed
 
 - [A guest's stay was taken for one moment](bug-a-stay-is-taken-for-one-moment.md)
+- [A mark that read as an amount was not in force](bug-amount-on-a-lifted-mark.md)
 - [An amount that was added to an age exposed a protected person](bug-amount-on-an-age-exposes.md)
 - [A hand-out was shown nowhere once its count had become text](bug-amount-vanishes-under-a-text-count.md)
 - [A thief's annulled rulings made an honest backup refuse to restore](bug-annulled-rulings-block-a-drive.md)
@@ -55,6 +59,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A sighting did not answer a report whose status had been edited](bug-answer-misses-an-edited-report.md)
 - [A sighting about a report never reached it](bug-answer-to-a-report-is-never-shown.md)
 - [A handheld passed off the answer to an altered search as complete](bug-answer-to-another-search.md)
+- [A device that had had no news from others showed a count without its stranded hand-outs once any phone was in range](bug-any-phone-ends-the-wait-for-a-stranded-edit.md)
 - [Any handheld could bury a held-back write](bug-any-write-poses-as-a-ruling.md)
 - [After a repair, `fill` left out the writes behind the gap](bug-backup-after-repair-leaves-out-strays.md)
 - [After a restore, nobody watched for the waiting families](bug-backup-lacks-standing-searches.md)
@@ -64,6 +69,8 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A lone edit was shown as a version of its record](bug-blind-edit-shown-as-version.md)
 - [A cookie, the history or another site betrayed a name](bug-browser-betrays-a-name.md)
 - [After a flood, a count with many editors stayed stale on a phone](bug-busy-count-stays-stale.md)
+- [A family in a camp with no laptop was never told of a guest whose name was corrected](bug-camp-is-not-told-of-a-corrected-guest.md)
+- [A family in a camp with no laptop was never told of a guest who had left](bug-camp-is-not-told-of-a-departed-guest.md)
 - [A stolen device could not be revoked until it had been met](bug-cannot-revoke-unmet-device.md)
 - [A power cut after `enrol` lost the device's capacity](bug-capacity-lost-with-the-power.md)
 - [A device whose capacity was below what it held failed every request](bug-capacity-lowered.md)
@@ -71,11 +78,15 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [After carrying on, a roster whose place had been corrected stayed partial](bug-carry-on-leaves-a-renamed-roster-partial.md)
 - ["Catching up" never ended on a phone that was restarted every 15 minutes](bug-catching-up-through-short-runs.md)
 - [On a patchy radio with lost disks, devices lacked their own writes](bug-chaos-with-lost-disks.md)
+- [A check-out by the command line lost the time of the guest's check-in](bug-check-out-command-forgets-when.md)
 - [A check-out put a child's place on the kiosk, and brought back a corrected name](bug-check-out-forgets-a-child.md)
 - [A check-out at the command line, or one that was kept in a dispute, lost who the guest was](bug-check-out-keeps-too-little.md)
 - [A check-out left standing the value that it named as seen](bug-check-out-leaves-what-it-saw.md)
+- [A repeated check-out that got no answer said that there was no such guest](bug-check-out-retry-hides-a-lost-answer.md)
 - [A check-out by name failed when it was sent again with its key](bug-check-out-retry-is-refused.md)
+- [A check-out that was run again with the key from its error took a namesake](bug-check-out-retry-takes-a-namesake.md)
 - [A check-out by name took the wrong one of two namesakes](bug-check-out-takes-the-wrong-namesake.md)
+- [The checker allowed no answer for a blind edit that followed an unseen replacement](bug-checker-allows-no-answer-after-an-unseen-replacement.md)
 - [A wrong clock, or a correction, decided the latest news](bug-clocks-decide-the-latest-news.md)
 - [`edit` replaced news without a word](bug-command-overwrites-unseen-news.md)
 - [`release` and `check-out` of unknown ids exited 0, and a long item was listed as blank](bug-commands-accept-unknown-ids.md)
@@ -83,6 +94,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A lost copy was not made again for 8 hours, though empty trucks called](bug-copy-is-not-made-again-for-8-hours.md)
 - [The kiosk gave a corrected place of disappearance as where somebody was](bug-corrected-last-seen-goes-on-the-kiosk.md)
 - [Respelling a place made a found person missing again at the importer](bug-corrected-place-makes-the-found-missing.md)
+- [A count that came to zero before the upgrade stayed unset at that device](bug-count-of-zero-before-the-upgrade.md)
 - [A count vanished if amounts cancelled after it was unset](bug-count-vanishes-at-zero.md)
 - [Bursts on a crowded radio were late more often once members could stand in for their hub](bug-crowded-radio-is-worse-with-repeaters.md)
 - [Importing a sheet again undid the work of the desk](bug-csv-again-undoes-the-desks-work.md)
@@ -108,6 +120,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A phone trusted a dead link for five minutes](bug-dead-link-is-trusted.md)
 - [A silent name server held up the desk](bug-dead-name-server-stalls-the-desk.md)
 - [A death that was logged without knowing of a reunion was shown as a death](bug-death-beats-an-unseen-reunion.md)
+- [A desk on an old disk showed older news to a browser that had been closed, and to waiting families](bug-desk-on-an-old-disk-shows-older-news.md)
 - [A guest whose check-out was in dispute was exported as plainly there](bug-disputed-check-out-is-exported-as-a-stay.md)
 - [A dispute between dead and alive was shown and exported as dead](bug-disputed-death-is-shown-as-a-death.md)
 - [A link on a drive destroyed the laptop's store](bug-drive-link-overwrites-store.md)
@@ -117,6 +130,8 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [An edit to the id of an edit was acknowledged and shown nowhere](bug-edit-to-an-updates-id.md)
 - [Edits' text never crossed a camp with no laptop](bug-edits-stop-at-a-camp-with-no-laptop.md)
 - [Edits to records that do not exist filled other phones for good](bug-edits-to-nothing-fill-phones.md)
+- [Filling in an empty field made a dispute with "Left empty"](bug-empty-field-makes-a-false-dispute.md)
+- [A truck that had been nowhere ended a repaired shelter's wait](bug-empty-truck-ends-the-wait.md)
 - [A failed `enrol` used up names](bug-enrol-cannot-be-repeated.md)
 - [A newer PFIF export is left out after its shelter's fast clock is put right](bug-export-after-a-clock-is-put-right.md)
 - [After a shelter was put back from a backup, importers ignored its news](bug-export-after-a-restore-is-ignored.md)
@@ -125,15 +140,19 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [An export from an old disk gave somebody who had since been protected](bug-export-goes-back-on-an-old-disk.md)
 - [An export gave news of a protected person that came while it ran](bug-export-misses-news-of-the-withheld.md)
 - [A phone's export was empty, and exited with 0](bug-export-on-a-phone-is-silently-empty.md)
+- [An export with no token emptied the earlier file](bug-export-with-no-token-empties-the-file.md)
 - [A vehicle that heard a camp before it could reach it wasted the pass](bug-failed-dials-waste-the-pass.md)
 - [A power cut took the writes acknowledged after a failed sync](bug-failed-sync-then-power-cut.md)
 - [A false marker made replicas differ on one version of a record](bug-false-marker-makes-replicas-differ.md)
+- [A modified program could make replicas differ by replacing a value that it never saw](bug-false-replaces-makes-replicas-differ.md)
 - [A fast clock made a silent camp's news look fresh](bug-fast-clock-freshens-a-silent-camp.md)
+- [A fetch was lost if its phone restarted and had another hub](bug-fetch-is-lost-at-a-restart.md)
 - [A drive lacked acknowledged writes](bug-fill-leaves-out-writes.md)
 - [`fill` wrote over another shelter's backup](bug-fill-overwrites-backups.md)
 - [The first visitor to a desk with no account became staff](bug-first-at-the-keyboard.md)
 - [One flipped bit lost everything after the capacity had been raised](bug-flipped-bit-after-more-capacity.md)
 - [One phone's flood kept another's sighting off a pass](bug-flood-takes-the-pass.md)
+- [A live page moved the keyboard to another entry's button](bug-focus-jumps-to-another-button.md)
 - [A forged session token disabled the desk](bug-forged-session-cookie.md)
 - [A hub that was declared lost, and turned up, never had its fetches answered](bug-found-hub-is-never-answered.md)
 - [A waiting family was not told when its own report was set to alive](bug-found-on-her-report-alerts-nobody.md)
@@ -141,22 +160,28 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [An edit to a fresh export is ignored after the desk has undone the same edit](bug-fresh-export-is-taken-for-an-old-one.md)
 - [A phone that was read on a full drive and then restarted said "catching up"](bug-full-drive-and-restart-says-catching-up.md)
 - [A device on a full drive forgot a revocation when it was restarted](bug-full-drive-forgets-a-revocation.md)
+- [A device on a full drive kept a revocation and forgot its annulment](bug-full-drive-forgets-an-annulment.md)
 - [A device on a full drive hands no writes on](bug-full-drive-hands-no-writes-on.md)
 - [A full drive still failed the desk's pages and backups](bug-full-drive-still-fails-the-desk.md)
 - [A full drive stopped reads, searches and status](bug-full-drive-stops-reads.md)
 - [A token from a full drive hid a restore, and made a wiped phone catch up again](bug-full-drive-token-names-no-moment.md)
+- [A full phone kept the only copy of a lasting write, and never offered it again](bug-full-phone-never-offers-a-lasting-write-again.md)
 - [A full phone beside its laptop showed an old count as whole](bug-full-phone-stale-count.md)
+- [A damaged device on a full drive could not be told to carry on](bug-full-repaired-device-cannot-carry-on.md)
 - [After a repair, a full shelter could not read its own records](bug-full-shelter-hides-own-records.md)
 - [A full drone went on showing an old version of its crew's record](bug-full-vehicle-shows-a-stale-record.md)
+- [A wiped phone that was full when it caught up never took its old records back](bug-full-wiped-phone-never-takes-its-records-back.md)
 - [Two groups that touched only at two phones took hours to find each other](bug-groups-that-touch-at-two-phones-meet-late.md)
 - [A phone whose records had grown was dropped at every join](bug-grown-records-lock-a-phone-out.md)
 - [A guest who came and went between two passes left no news](bug-guest-between-two-passes-alerts-nobody.md)
 - [Saving a guest's form erased a bed that it showed](bug-guest-edit-drops-what-the-form-showed.md)
 - [A handheld took protection away by writing a date of birth](bug-handheld-birth-date-lifts-protection.md)
+- [A handheld that got no advice on a stand-in guessed](bug-handheld-guesses-without-advice.md)
 - [Any handheld could lift a mark or hide a report, and the kiosk believed a revoked one](bug-handheld-lifts-a-mark.md)
 - [A handheld uncovered a withheld person by editing her sighting](bug-handheld-uncovers-a-namesake.md)
 - [A mark that was held back protected nobody](bug-held-back-mark-protects-nobody.md)
 - [Phones stayed with a hub that had hung](bug-hub-hangs-with-its-beacon-on.md)
+- [A hub left a parcel to a member that never heard a vehicle](bug-hub-leaves-a-parcel-to-a-member-that-hears-no-vehicle.md)
 - [Idle connections to the desk kept phones from linking](bug-idle-browsers-stop-links.md)
 - [A rollback after an import went unnoticed](bug-import-leaves-no-session.md)
 - [One long row took all of a device's memory](bug-import-takes-all-memory.md)
@@ -171,11 +196,17 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [The kiosk showed a stranger in place of the person sought](bug-kiosk-hides-one-of-two-people.md)
 - [The kiosk left people out without saying so](bug-kiosk-stops-short-silently.md)
 - [A wiped laptop said "catching up" for good](bug-laptop-catching-up-for-good.md)
+- [A large store served no reads while its repair had no room](bug-large-store-waits-for-room-to-repair.md)
 - [A small store's last block was not mended if it was cut off](bug-last-block-cut-off.md)
 - [A write was called lasting at one shelter of three](bug-lasting-at-one-of-three-shelters.md)
+- [Taking a later backup removed the alert for an undecided match](bug-later-backup-takes-the-alert.md)
 - [A camp that was added later was missing from status and from searches](bug-later-camp-never-listed.md)
+- [Two copies of the fleet's key gave two later shelters the same range of volunteers' numbers](bug-later-shelters-share-a-range.md)
+- [After a take that left out a stolen laptop's writes, the kiosk gave a protected person's place](bug-left-out-mark-opens-the-kiosk.md)
 - [Lifting a namesake's mark lifted the protected person's](bug-lifting-one-mark-frees-another-person.md)
+- [A linked sighting that was not on the device was passed over in silence](bug-linked-news-that-is-not-here.md)
 - [The staff's lists did not say that news was held back, or that links were lacking](bug-lists-do-not-say-what-they-lack.md)
+- [Locking the desk left another tab's roster on the screen](bug-lock-leaves-a-roster-on-screen.md)
 - [A block of the log that was lost while the device ran was folded into the database](bug-log-damaged-while-running.md)
 - [A log that could not be written stopped the device](bug-log-stops-the-device.md)
 - [A very long name broke its page](bug-long-name-breaks-its-page.md)
@@ -186,11 +217,14 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [`lost+found` in the data folder stopped a device](bug-lost-and-found.md)
 - [A hand-out whose answer was lost counted twice](bug-lost-answer-counts-twice.md)
 - [One lost body hid every other value of its field](bug-lost-body-hides-a-lasting-value.md)
+- [A lost device still counted towards the disks that a write's past is on](bug-lost-devices-anchor-still-counts.md)
 - [After a lost disk, a device caught up without its own records](bug-lost-disk-forgets-own-records.md)
 - [`lost --restore` removed news that had arrived](bug-lost-restore-removes-what-had-arrived.md)
+- [Carrying on brought back a count that had been lowered and then cleared](bug-lost-unset-brings-back-the-first-count.md)
 - [Somebody with over 50 linked notes stayed on the list of the missing](bug-many-notes-keep-the-found-missing.md)
 - [A valley that had had many runs of hubs stopped marking writes](bug-many-streams-stop-the-marks.md)
 - [A mark on a guest who had left protected nobody, and invented a sighting](bug-mark-on-a-departed-guest-covers-nobody.md)
+- [A standing search never sent for its matches beyond the first ten](bug-matches-beyond-ten-are-never-fetched.md)
 - [Mending the log corrupted a sound database](bug-mending-the-log-spoils-the-database.md)
 - [The list of the missing was wrong in both directions](bug-missing-list-is-wrong.md)
 - [Namesakes exposed a protected person](bug-namesakes-expose-the-withheld.md)
@@ -204,24 +238,28 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [After the upgrade, a sheet's old note can stand beside its new one](bug-old-note-stands-beside-the-new.md)
 - [A token from nine restarts ago made a sound phone say "catching up"](bug-old-token-makes-a-phone-catch-up.md)
 - [An older copy of a file undid a later one](bug-older-copy-undoes-a-later-one.md)
+- [Taking two backups, older first, left an old password and a removed account in force](bug-older-drive-first-keeps-old-staff.md)
 - [An older copy of a store did not get its standing searches back](bug-older-store-skips-the-desk.md)
 - [The loss of a root page emptied a shelter](bug-one-block-empties-a-shelter.md)
 - [One failed read of the log lost every write in it](bug-one-failed-read-of-the-log.md)
 - [One failed read made a handheld rebuild a sound store](bug-one-failed-read-rebuilds-the-store.md)
 - [One failed `stat` deleted a sound store](bug-one-failed-stat.md)
 - [One roster made a shelter run out of memory](bug-one-roster-exhausts-shelter.md)
+- [A standing search for one word never alerted](bug-one-word-search-never-alerts.md)
 - [One long value stopped `revoke --undo-since` for good](bug-one-write-blocks-the-undo.md)
 - [Only JSON true counted as "do not disclose"](bug-only-json-true-is-a-mark.md)
 - [The OpenAPI description was inexact](bug-openapi-is-inexact.md)
 - [Ordinary stocktakes were refused, or made a dispute](bug-ordinary-stocktakes-are-refused.md)
+- [The desk's overlap of pages could skip all of a hub's hits](bug-overlap-of-pages-skips-the-hubs-hits.md)
 - [A busy camp ended a returning phone's cached copies](bug-own-edit-unavailable.md)
 - ["Unavailable here" did not give the id and age of each own edit](bug-own-edits-have-no-ids-or-ages.md)
 - [An export that came ahead of its records left a twin who was missing for good](bug-own-export-ahead-of-the-truck.md)
 - [A restored shelter's own export doubled other camps' stock and guests](bug-own-export-doubles-other-camps.md)
-- [A restored shelter's own export doubles its records when another camp brings them back](bug-own-export-doubles-records-that-return.md)
 - [An export that came ahead of its records doubled the guests and the stock](bug-own-sheet-ahead-of-the-truck.md)
 - [A shelter that had lost its disk could not load its own export](bug-own-sheet-cannot-restore-a-lost-shelter.md)
+- [A full phone stopped again and again after a repair](bug-own-text-takes-the-room-of-parity.md)
 - [After a lost disk, a phone's own text can stay pending though its hub has it](bug-own-text-waits-half-an-hour.md)
+- [A vehicle that stayed beside a shelter could not read a record that it had edited](bug-parked-vehicle-never-gets-a-copy.md)
 - [A parked vehicle's write stayed on too few disks while the camp's hub hung](bug-parked-vehicle-writes-beside-a-hung-hub.md)
 - [A desk that was left signed in gave away its account](bug-password-changed-without-old.md)
 - [Corrections and verdicts never reached an importer](bug-pfif-corrections-never-cross.md)
@@ -249,6 +287,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A phone that could not hear the hub gave its writes to nobody](bug-phone-out-of-the-hubs-range.md)
 - [The only phone with room stayed behind a repeater that had hung](bug-phone-with-room-is-behind-a-hung-repeater.md)
 - ["Do not disclose" lapsed with no attacker](bug-protection-is-narrower-than-matching.md)
+- [About a hundred quick restarts ended a wiped phone's day of "catching up" in seconds](bug-quick-restarts-end-the-wait-for-own-text.md)
 - [A repair took read errors for damage](bug-reads-fail-during-a-repair.md)
 - [Reading a record with over 8 MB of bodies dropped a phone's link](bug-record-with-many-bodies-drops-the-link.md)
 - [A report form that failed after its write was written again](bug-refused-report-is-written-twice.md)
@@ -260,15 +299,28 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A repair forgot certificates and revocations](bug-repair-forgets-the-roll.md)
 - [After a repair, a lone handheld showed none of its intact writes](bug-repair-hides-own-records.md)
 - [A repair or a restore showed somebody whose mark it lacked](bug-repair-lifts-a-mark.md)
+- [An unfinished repair stopped if both its lists of moves were destroyed](bug-repair-loses-both-lists-of-moves.md)
 - [Repairing a large store that was over half full threw most of it away](bug-repair-of-a-large-store.md)
 - [One lost block stopped a shelter whose drive was over half full](bug-repair-on-a-tight-drive.md)
 - [After a repair, any visitor could become staff](bug-repair-opens-the-desk.md)
 - [A device with no room for its repair serves no reads](bug-repair-without-room-serves-no-reads.md)
 - [After a repair that had waited for room, a phone's new writes were held back](bug-repair-without-room-strands-new-writes.md)
+- [A repaired drone dropped a copy that phones had counted on](bug-repaired-drone-drops-what-it-pledged.md)
+- [A repaired keeper showed a new session an older version of another device's record](bug-repaired-keeper-shows-an-older-version.md)
+- [A stocktake at a repaired laptop had an earlier hand-out taken off again](bug-repaired-laptop-takes-a-hand-out-twice.md)
+- [A repaired phone showed a new session an older count for a moment](bug-repaired-phone-beside-its-hub-shows-an-older-count.md)
 - [A nearly full phone said "catching up" for ever after a repair](bug-repaired-phone-has-no-room-to-catch-up.md)
 - [A repaired phone showed an older count as whole, though it had the later write](bug-repaired-phone-shows-an-older-count.md)
+- [A repaired phone showed a new session an older version at another camp](bug-repaired-phone-shows-an-older-version-at-another-camp.md)
+- [A repaired shelter's search gave a name that it had shown corrected](bug-repaired-search-gives-old-names.md)
+- [One earlier record with a like name made a repaired shelter refuse a whole search](bug-repaired-shelter-cannot-find-its-new-records.md)
+- [A shelter that had lost one of its own writes hid the reports that its camp made afterwards](bug-repaired-shelter-hides-new-reports.md)
+- [A repaired vehicle never again showed its edit of a record that had yet to reach it](bug-repaired-vehicle-hides-its-edits-for-good.md)
+- [Repeating `revoke` used up a shelter's rulings on a device](bug-repeated-revoke-uses-up-its-rounds.md)
 - [A value that was written again and then replaced came back with its original](bug-replaced-stand-in-comes-back.md)
 - [A device that had shown nothing called its own lone edit unavailable](bug-replaced-text-counts-as-shown.md)
+- [A restart silently ended an open search](bug-restart-empties-an-open-search.md)
+- [An amount on an age that had been unset passed for the unsetting device's word](bug-restarted-count-hides-its-amounts.md)
 - [What came from a drive was not copied on](bug-restore-makes-no-copies.md)
 - [A restore left out texts that had fitted before](bug-restore-refuses-what-fitted.md)
 - [A handheld's expiry that had been put back could pass for a shelter's](bug-restored-expiry-passes-for-a-shelters.md)
@@ -277,6 +329,9 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A retry was told that a lost write existed](bug-retry-of-a-lost-write.md)
 - [A different write with a used key was answered as a success](bug-reused-key-drops-a-write.md)
 - [A stolen shelter could end the fleet for good](bug-revocation-cannot-be-undone.md)
+- [A revocation at a restored laptop was voided by an old annulment](bug-revoke-after-a-restore-is-void.md)
+- [Revoking a shelter did not name the volunteers that it had readmitted](bug-revoke-cuts-off-unnamed.md)
+- [The new command line could not revoke at a device that had not been restarted](bug-revoke-fails-at-an-older-device.md)
 - [`revoke 003` revoked the phone called 002](bug-revoke-hits-another-device.md)
 - [A revoked device's amounts were not flagged on a record with over 1,024 editors](bug-revoked-amounts-among-many-editors.md)
 - [A revoked phone's hand-outs and removals were not flagged](bug-revoked-amounts-not-flagged.md)
@@ -287,13 +342,18 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [Revoking a laptop silenced phones that were never revoked](bug-revoking-a-laptop-silences-other-phones.md)
 - [Another fleet's newest roster export was refused after a restore](bug-roster-export-after-a-restore-is-refused.md)
 - [An earlier roster export can undo a later one after a restore or a fast clock](bug-roster-exports-in-the-wrong-order.md)
+- [A count of zero vanished when its amounts were written again](bug-ruled-amounts-after-an-unset-vanish.md)
 - [After a ruling, two shelters showed different counts for one version](bug-ruled-amounts-diverge.md)
 - [A stocktake that was written again gave a count that nobody had made](bug-ruled-stocktake-is-wrong.md)
+- [A stocktake on a roster that was written again took amounts that cancelled for none](bug-ruled-stocktake-on-a-roster.md)
 - [A stocktake whose earlier amounts came to zero was written again with a wrong count](bug-ruled-stocktake-with-amounts-that-cancel.md)
+- [An unset that was written again swallowed an amount that its writer had not seen](bug-ruled-unset-swallows-an-amount.md)
+- [A record that was written again stayed partial at a device that took it before its upgrade](bug-ruling-before-the-upgrade-stays-partial.md)
 - [A ruling broke "same person" links](bug-ruling-breaks-links.md)
 - [An expiry that was written again no longer hid its record](bug-ruling-drops-an-expiry.md)
 - [A ruling gave a revoked phone's writes a shelter's authority](bug-ruling-launders-a-revoked-phone.md)
 - [After a ruling, the desk could not tell which news was the latest](bug-ruling-loses-the-order-of-news.md)
+- [After a shelter's ruling, a phone's own sighting turned partial on that phone](bug-ruling-makes-own-text-pending.md)
 - [A ruling wrote a correction before what it corrected](bug-ruling-writes-two-phones-in-the-wrong-order.md)
 - [In rare cases a record could not tell what a stand-in rests on](bug-rulings-rest-on-sums-and-latest-runs.md)
 - [An old copy of the fleet's key gave two phones one number](bug-safe-copy-of-key-splits-valley.md)
@@ -305,13 +365,16 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A search missed a person behind namesakes who had checked out](bug-search-misses-behind-old-namesakes.md)
 - [Out of range, a search missed a person whom the phone could still read](bug-search-misses-what-it-showed.md)
 - [With no laptop, a search's pages never got past the first](bug-search-pages-never-advance.md)
+- [The pages of a search gave each match twice in a camp with no laptop](bug-search-pages-repeat.md)
 - [A field given twice lost one of its values](bug-second-add-drops-the-first.md)
 - [A second damage during an unfinished repair stops it](bug-second-damage-stops-a-repair.md)
+- [With laptops in only one or two camps, a record ended whole at fewer than three of them](bug-second-laptops-never-get-the-text.md)
 - [A fixed link was not used if its laptop was not the hub](bug-second-laptops-peer-is-unused.md)
 - [A second sheet's blank column of notes erased a note with a heading](bug-second-sheet-erases-a-headed-note.md)
 - [A second sheet's blank column of notes erases a note with no heading](bug-second-sheet-erases-a-plain-note.md)
 - [A phone that lost its disk twice showed its own text as pending](bug-second-wipe-forgets-the-session-wrote.md)
 - [An edit replaced a value that its writer had never seen](bug-seen-overwrites-an-unseen-value.md)
+- [A search that was said to be sent out was lost when the hub changed](bug-sent-out-search-goes-with-its-hub.md)
 - [A search that was sent out never came back](bug-sent-out-search-is-crowded-out.md)
 - [The service user's session was not kept](bug-service-user-has-no-session.md)
 - [A place that was kept in a dispute was told as where she was last seen](bug-settled-place-is-not-where-she-is.md)
@@ -330,9 +393,11 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A sighting waited for a lost update if its phone had shown over 256 writers](bug-sighting-waits-after-reading-many-writers.md)
 - [A sighting waited for a lost update that its phone never showed](bug-sighting-waits-for-unrelated-loss.md)
 - [Sightings did not get through, though radio links could carry them](bug-sightings-stop-at-the-edge-of-a-camp.md)
+- [A very slow link was reset while a phone's writes were still arriving](bug-slow-link-is-reset-while-it-works.md)
 - [A slow link to a fixed peer was dropped again and again](bug-slow-link-stalls-a-phone.md)
 - [A small device took in more than it could index, and then failed every request](bug-small-device-overfills.md)
 - [A truck that had been full brought a fourth shelter nothing](bug-small-truck-starves-a-shelter.md)
+- [A device whose key was gone or unreadable did not start, though its spare was sound](bug-spare-key-is-not-used.md)
 - [A cookie copied from the camp's Wi-Fi gave staff rights](bug-staff-cookie-copied.md)
 - [A stale edit through the API can undo a check-out](bug-stale-edit-undoes-a-check-out.md)
 - [A verdict from an older page erased a colleague's](bug-stale-verdict-replaces-a-colleagues.md)
@@ -341,14 +406,17 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [An amount that was written again could count twice](bug-stand-in-counts-beside-its-original.md)
 - [A full name did not match a sighting under a short one](bug-standing-search-misses-a-shorter-name.md)
 - [A waiting family was never alerted](bug-standing-search-misses.md)
+- [A verdict on a search with no report could not be undone](bug-standing-search-verdict-is-final.md)
 - [A stocktake on a phone with no copy takes old hand-outs off again](bug-stocktake-with-no-copy.md)
 - [Revoking one laptop lost its volunteers' custodied writes](bug-stolen-laptop-loses-custodied.md)
 - [A new enrolment ran on another fleet's store](bug-store-of-another-fleet.md)
+- [A lone device showed a count without its stranded hand-out](bug-stranded-hand-out-gives-an-older-count.md)
 - [A stranded write hid its record whenever the drive was full or the hub was lost](bug-stranded-write-hides-its-record.md)
 - [A shelter held stranded writes, and its searches said nothing of them](bug-stranded-writes-go-unseen.md)
 - [Three small holes were open to strangers](bug-strangers-small-holes.md)
 - [A stray phone made a silent camp's news look fresh](bug-stray-phone-freshens-a-silent-camp.md)
 - [One stuck interface stopped the beacons on all of them](bug-stuck-interface-silences-the-laptop.md)
+- [After an interrupted restore, an export of supplies passed for whole](bug-supplies-export-after-half-a-restore.md)
 - [Suspended phones stalled a camp](bug-suspended-phones-stall-the-camp.md)
 - [A thief's box was trusted if it came before the revocation](bug-thiefs-box-before-the-revocation.md)
 - [A thief's box was still trusted on a drive that had the thief's revocation](bug-thiefs-box-is-still-trusted.md)
@@ -356,15 +424,18 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A lost block was not mended after a kill tore the parity](bug-torn-parity.md)
 - [A truck claimed to search the records that it carried](bug-truck-overstates-its-search.md)
 - [A parked truck's own write stayed on two disks](bug-truck-write-on-two-disks.md)
+- [After a ruling, a phone and the shelters put different values first](bug-twin-changes-the-first-value.md)
 - [A second shelter's import brought back a rejected death](bug-twins-bring-back-a-rejected-death.md)
 - [Two drills that started together wrote to each other's devices](bug-two-drills-share-their-ports.md)
 - [Two lost blocks of the log cost every later commit](bug-two-lost-blocks-of-the-log.md)
 - [Two shelters that ruled on one new record made two records](bug-two-rulings-double-a-record.md)
+- [In two stories a small device ended with an older copy of a record](bug-two-untraced-older-copies.md)
 - [Undoing a thief's edits gave the thief's own values a shelter's authority](bug-undo-copies-a-forged-stamp.md)
 - [`revoke --undo-since` removed a count of zero that followed an unset](bug-undo-erases-a-count-of-zero.md)
 - [`revoke --undo-since` removed a supply's count altogether](bug-undo-erases-a-count.md)
 - [Undoing a stolen shelter's edits erased an honest report that it had written again](bug-undo-erases-a-record-that-was-written-again.md)
 - [Undoing a shelter's edits erased its volunteers' too](bug-undo-erases-honest-volunteers.md)
+- [An undo erased staff's details of a guest, or kept a thief's, if one edit touched two guests](bug-undo-follows-the-wrong-earlier-guest.md)
 - [Undoing put a thief's earlier age of a child back on the shelter's word](bug-undo-launders-a-thiefs-age-for-a-guest.md)
 - [Undoing a thief's edits lifted "do not disclose"](bug-undo-lifts-a-mark.md)
 - [Undoing could lose an honest value, or bring it back twice](bug-undo-loses-an-honest-value.md)
@@ -380,18 +451,24 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [An edit that unset `again/ID` buried a held-back report](bug-unset-marker-buries-a-held-back-report.md)
 - [The upgrade put a found person back on the missing list, or hid her place](bug-upgrade-changes-a-persons-news.md)
 - [After an upgrade, two shelters differed on a record that had been ruled on](bug-upgraded-shelters-differ-on-an-unsure-stand-in.md)
+- [In one valley with faults, some records never became whole at three shelters](bug-valley-100-faults-leaves-records-partial.md)
 - [Revoking a device repaired nothing that it had overwritten](bug-vandalism-outlives-revocation.md)
 - [A vehicle could not read a record that its crew had edited, though its log had it](bug-vehicle-cannot-read-what-it-edited.md)
+- [A vehicle's own held-back write stayed on two disks](bug-vehicles-held-back-write-stays-on-two-disks.md)
 - [What a vehicle's crew wrote stayed on one or two disks in most company](bug-vehicles-writes-miss-three-disks.md)
 - ["Not them" could not be undone, and "reunited" did not always end a search](bug-verdicts-and-reunions-stick.md)
 - [`verify` deleted the log of a folder that lacked `store.db`](bug-verify-erases-the-log.md)
 - [`verify` passed a folder that could not be served](bug-verify-passes-a-broken-folder.md)
+- [A stocktake with `seen` and `version` swallowed a later hand-out](bug-versioned-stocktake-swallows-a-hand-out.md)
 - [A second laptop that is away from its camp made that camp's news look fresh](bug-visiting-laptop-freshens-its-camp.md)
 - [A laptop in another camp was never told of custody](bug-visiting-laptop-is-never-custodied.md)
 - [A visiting laptop kept trucks from being given a camp's writes](bug-visiting-laptop-keeps-writes-from-trucks.md)
 - [A volunteer could write under a shelter's name](bug-volunteer-takes-shelter-name.md)
 - [A wiped phone that was restarted daily never stopped waiting for lost text](bug-wait-for-own-text-starts-again.md)
+- [The waiting card gave a family's contact from before their report was corrected](bug-waiting-card-keeps-the-old-contact.md)
+- [The waiting card gave a protected person's place with no warning](bug-waiting-card-lacks-the-mark.md)
 - [A write that waits for its dependencies stayed in its camp](bug-waiting-write-is-not-carried.md)
+- [A wiped phone did not take back a record that it only edited, if its hub's log had skipped the edit](bug-wiped-phone-skips-a-record-that-it-edited.md)
 - [A wiped phone on its own did not take back a record that its new log had skipped](bug-wiped-phone-skips-its-own-record.md)
 - [A wiped phone's receipt counted for 30 minutes after it had rejoined](bug-wiped-phones-receipt-counts-for-30-minutes.md)
 - [A very small phone that is wiped, and leaves its camp at once, goes on catching up](bug-wiped-small-phone-walks-off.md)

@@ -199,7 +199,7 @@ impl Replica {
         }
         if let Answer::Vouched = answer {
             if number == NO_REQUEST && self.subscribed {
-                self.end_rollback();
+                self.note_past_restored();
             }
             let token = self.clients.pending.get_mut(&number).and_then(|pending| pending.token.as_mut());
             return token.filter(|_| self.subscribed).into_iter().for_each(Token::vouch);
@@ -254,10 +254,8 @@ impl Replica {
             }
             Request::Read(record) | Request::Fetch(record) => self.read(record, answer, recovering).map(Reply::Reading),
             Request::Search(search) => {
-                // Even a name with no summary may be one that the device has shown corrected.
                 let found = self.search(&search, answer);
-                let may_be_older = found.hits.iter().any(|hit| self.may_be_rolled_back(hit.record));
-                if may_be_older { Err(Refusal::CatchingUp) } else { Ok(Reply::Found(found)) }
+                self.without_older_hits(found).map(Reply::Found)
             }
             Request::List(list) => self.list(&list, answer).map(Reply::Listing),
             Request::Links(entries) => Ok(Reply::Links(self.links(&entries, answer))),
