@@ -11,7 +11,7 @@ its log's entry for that edit. A new session read the person as missing, as a wh
 **Fix.** The repair notes what the device may have shown, from whichever of its state, its cache's journal and its log are intact (`crates/replica/src/salvage/rollback.rs`). Until the view has all that, records from before the repair
 read as "catching up", and so do the lists and searches that would have them. A device that has never had news of another, or whose log has all that it showed, waits for nobody.
 
-The wait must end even if the update is gone for good. It ends on `floodline carry-on`, or once a shelter or a vehicle has given the device all that it has. If that lacks what it showed, it [waits up to 12 hours more](bug-repaired-phone-shows-an-older-version-at-another-camp.md). If the damage took the rows that say what was shown, any neighbour ends it.
+The wait must end even if the update is gone for good. It ends on `floodline carry-on`, or once a shelter or a vehicle has given the device all that it has. If that lacks what it showed, it [waits up to 12 hours more](bug-repaired-phone-shows-an-older-version-at-another-camp.md). If the damage took all the rows that say what was shown, any neighbour ends it.
 A new session [can then be shown less than before](bug-repaired-device-stops-waiting.md), as on a wiped device. An earlier session never is.
 
 **Cost.** Such a device, while it is alone, withholds intact records too, since it cannot tell which ones the lost updates were to. There is one new row, and `status` has `rolled_back`.

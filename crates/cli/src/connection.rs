@@ -63,6 +63,16 @@ impl Connection {
         Ok(response.result?)
     }
 
+    /// The session may remember just what is being given up, so a new one takes its place if the device carries on.
+    pub fn carry_on(&mut self) -> Result<()> {
+        let before = self.client.session.take();
+        let response = self.client.ask(&Request::CarryOn)?;
+        self.client.session = before;
+        response.result?;
+        self.adopt(Some(response.session));
+        Ok(())
+    }
+
     /// Goes on from the session that an import or an export ended with.
     pub fn adopt(&mut self, session: Option<Session>) {
         if let Some(session) = session.filter(|session| self.client.session.as_ref() != Some(session)) {

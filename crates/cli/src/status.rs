@@ -40,7 +40,7 @@ fn identity(status: &Status) -> String {
             " It is CATCHING UP after a repair, and cannot until it has room: or see `floodline carry-on --help`."
         }
         _ if status.rolled_back => {
-            " It is CATCHING UP after a repair: bring it to its camp or a vehicle, or see `floodline carry-on --help`."
+            " It is CATCHING UP after a repair or a restore: bring it to its camp or a vehicle, or see `floodline carry-on --help`."
         }
         (true, _) => " It is CATCHING UP with what it knew before.",
         (_, true) => {

@@ -218,25 +218,31 @@ impl Command {
         // As a person would, look before writing, so that the write comes after what this camp already knows.
         let looked = match request {
             Request::Edit(record, _) | Request::Create(Create { about: Some(record), .. }) => {
-                Some((record, device.ask(Request::Read(record))?))
+                match device.ask(Request::Read(record)) {
+                    // A repaired device takes most writes to a record that it does not show yet.
+                    Err(error) if error.downcast_ref() == Some(&Refusal::CatchingUp) => Some((record, None)),
+                    reply => Some((record, Some(reply?))),
+                }
             }
             _ => None,
         };
-        if let Some((record, Reply::Reading(reading))) = &looked
+        if let Some((record, Some(Reply::Reading(reading)))) = &looked
             && let Some((found, wanted)) = reading.view().and_then(|view| view.kind).zip(wanted)
             && found != wanted
         {
             let [found, wanted] = [found, wanted].map(|kind| showing::kind(Some(kind)));
             bail!("{record} is a {found}, not a {wanted}, and nothing was written: check the id");
         }
-        let done =
-            if request == Request::CarryOn { "It will carry on, once its hub has answered." } else { "Released." };
+        if request == Request::CarryOn {
+            device.carry_on()?;
+            return output.show(&json!({}), || "It will carry on, once its hub has answered.".into());
+        }
         let written = match device.ask(request.clone())? {
             Reply::Written(written) => written,
-            Reply::Done => return output.show(&json!({}), || done.into()),
+            Reply::Done => return output.show(&json!({}), || "Released.".into()),
             _ => return unexpected(),
         };
-        if let Some((record, Reply::Reading(Reading::UnavailableHere { .. }))) = &looked {
+        if let Some((record, None | Some(Reply::Reading(Reading::UnavailableHere { .. })))) = &looked {
             eprintln!(
                 "warning: {record} is unavailable here, so check that the id is right; the write was made anyway"
             );
@@ -249,7 +255,7 @@ impl Command {
                 return format!("Already saved with that key, as {what}. Nothing new was written.");
             }
             let replaced = match (&request, &looked) {
-                (Request::Edit(_, edit), Some((_, Reply::Reading(before)))) => {
+                (Request::Edit(_, edit), Some((_, Some(Reply::Reading(before))))) => {
                     showing::replaced(edit, &written.replaced, before.view())
                 }
                 _ => String::new(),

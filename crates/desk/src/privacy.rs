@@ -8,6 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::{Coverage, Scope};
+use floodline_fleet::Role;
 use floodline_names::{Lookalikes, is_short_form};
 
 use crate::device::{Device, MarkLists};
@@ -231,9 +232,13 @@ impl Namesakes {
     async fn find(device: &Device, name: &str, now: i64) -> Outcome<Self> {
         let found = device.matches(name).await?;
         let has_leads = found.hits.iter().any(|hit| hit.summary.is_none());
+        // A shelter covers less than all only after a repair, when it leaves earlier records out.
+        let is_shelter = device.handle.claims().role == Role::Shelter;
+        let is_covered =
+            found.coverage.scope == Scope::AllArrived || (found.coverage.scope == Scope::Recent && !is_shelter);
         Ok(Self {
             entries: found.hits.iter().filter_map(|hit| Some((Entry::of_hit(hit, now)?, hit.score))).collect(),
-            is_complete: !found.more && !has_leads && found.coverage.scope != Scope::OwnRecords,
+            is_complete: !found.more && !has_leads && is_covered,
             coverage: found.coverage,
         })
     }

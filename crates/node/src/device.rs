@@ -95,10 +95,14 @@ struct Streak {
 }
 
 impl Streak {
+    fn goes_on_with(&self, failure: &DiskError, now: Instant) -> bool {
+        self.kind == std::mem::discriminant(failure) && now - self.last <= PERSISTENT.2
+    }
+
     /// Returns whether the failure is persistent. If so, the count starts again.
     fn note(streak: &mut Option<Self>, failure: &DiskError, now: Instant) -> bool {
         let kind = std::mem::discriminant(failure);
-        let earlier = streak.take().filter(|it| it.kind == kind && now - it.last <= PERSISTENT.2);
+        let earlier = streak.take().filter(|it| it.goes_on_with(failure, now));
         let (count, first) = earlier.map_or((1, now), |it| (it.count + 1, it.first));
         *streak =
             (count < PERSISTENT.0 || now - first < PERSISTENT.1).then_some(Self { kind, count, first, last: now });
@@ -140,7 +144,11 @@ impl Device {
                 // A repair may change the rows that these were made from.
                 unsaved = Unsaved::default();
             }
-            if !has_served_reads || self.is_stopping {
+            // Requests wait for the repair of new damage, but not for ever if the same damage keeps coming back.
+            let is_new_damage = matches!(failure, DiskError::Damaged(_))
+                && self.surroundings.has_own_clock()
+                && !streak.as_ref().is_some_and(|it: &Streak| it.goes_on_with(&failure, Instant::now()));
+            if !(has_served_reads || is_new_damage) || self.is_stopping {
                 self.refuse_until(since + REOPEN_EVERY, &failure);
             }
             if self.is_stopping {
@@ -272,10 +280,10 @@ impl Device {
         self.surroundings.transmit(replica).map(|()| true)
     }
 
-    /// A full disk fails only writes, so reads wait for the next replica.
+    /// A full disk fails only writes, and damage is repaired, so reads wait for the next replica.
     fn dismiss(&mut self, clients: Clients, failure: &DiskError) {
         for Client { answer, call, read } in clients.requests.into_values() {
-            match read.filter(|_| *failure == DiskError::Full) {
+            match read.filter(|_| matches!(failure, DiskError::Full | DiskError::Damaged(_))) {
                 Some((request, session)) => {
                     self.carried_over.push(Errand::Request(Box::new(request), session, answer, call))
                 }
@@ -362,7 +370,71 @@ impl Device {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::mpsc::{Receiver, channel};
+
+    use floodline_fleet::{Applicant, Authority, Role};
+    use floodline_replica::{Millis, Now};
+
     use super::*;
+    use crate::{Folder, Setup};
+
+    /// Reports damage at the end of each replica's first turn, so many times. The first turn waits for `go`.
+    struct Damaging {
+        go: Receiver<()>,
+        failures_left: u32,
+        now: Now,
+    }
+
+    impl Surroundings for Damaging {
+        fn now(&mut self) -> Now {
+            self.now
+        }
+
+        fn deliver(&mut self, replica: &mut Replica) {
+            let _ = self.go.recv();
+            if self.failures_left == 0 {
+                self.now.steady = self.now.steady + Millis::seconds(1);
+            }
+            replica.tick(self.now);
+        }
+
+        fn act(&mut self, _: Action) {}
+
+        fn transmit(&mut self, _: &mut Replica) -> Result<(), DiskError> {
+            let Some(left) = self.failures_left.checked_sub(1) else { return Ok(()) };
+            self.failures_left = left;
+            Err(DiskError::Damaged("a row fails its checksum".into()))
+        }
+
+        fn patience(&mut self, _: Option<Millis>) -> Option<Duration> {
+            Some(Duration::from_millis(1))
+        }
+
+        fn reset(&mut self, _: &DiskError) {}
+    }
+
+    /// A shelter that has just started waits for news of its camp, so its search is still unanswered when the damage is found.
+    fn is_search_answered_despite(failures: u32) -> bool {
+        let applicant = Applicant { name: "it".into(), role: Role::Shelter, camp: Some("north".into()), seed: [1; 32] };
+        let enrolment = Authority::found("valley", Default::default(), [2; 32]).enrol([applicant]).remove(0);
+        let (home, (gate, go)) = (tempfile::tempdir().unwrap(), channel());
+        let mut setup = Setup::new(Folder::create(home.path().join("it"), &enrolment, 1 << 26).unwrap()).unwrap();
+        setup.serves_http = false;
+        let surroundings = Damaging { go, failures_left: failures, now: Now::default() };
+        let node = setup.with_surroundings(|_| Box::new(surroundings)).start().unwrap();
+
+        let search = serde_json::from_value(serde_json::json!({ "name": "Ana Ruiz", "limit": 5 })).unwrap();
+        let (answer, answered) = tokio::sync::oneshot::channel();
+        let errand = Errand::Request(Box::new(Request::Search(search)), None, answer, None);
+        node.block_on(node.handle().send(errand)).unwrap();
+        drop(gate);
+        answered.blocking_recv().unwrap().is_ok()
+    }
+
+    #[test]
+    fn a_read_waits_for_the_repair_of_new_damage_but_not_of_damage_that_keeps_coming_back() {
+        assert_eq!([1, u32::MAX].map(is_search_answered_despite), [true, false]);
+    }
 
     #[test]
     fn a_failure_is_persistent_only_once_it_has_kept_coming_for_ten_minutes() {

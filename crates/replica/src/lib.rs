@@ -322,6 +322,7 @@ impl Replica {
     fn start(&mut self) {
         self.review_damaged_pocket();
         self.restore_own_writes();
+        self.recall_past();
         if self.is_read_only {
             // No hub will answer, so requests do not wait for one.
             self.subscribed = false;

@@ -293,6 +293,41 @@ fn a_device_that_has_no_room_for_its_repair_can_be_told_to_carry_on() {
     site.shows("it", &format!("read {rice}"), &["rice", "100"]);
 }
 
+/// Damage has taken a write, and stranded a hand-out of 30 from the 100 of the supply that is returned.
+fn after_a_lost_write() -> (Site, String) {
+    let mut site = Site::with(&["it,shelter,North"]);
+    site.serve("it");
+    let rice = site.write("it", "supply create rice 100");
+    site.write("it", "sighting 'Lost Forever'");
+    site.write("it", &format!("supply hand-out {rice} 30"));
+    site.signal("it", "TERM");
+    let path = site.path("devices/it/store.db");
+    let mut bytes = fs::read(&path).unwrap();
+    while let Some(at) = bytes.windows(12).position(|window| window == b"Lost Forever") {
+        bytes[at..][..12].fill(b'#');
+    }
+    fs::write(path, bytes).unwrap();
+
+    site.serve("it");
+    site.refuses("it", &format!("read {rice}"), "catching up");
+    (site, rice)
+}
+
+#[test]
+fn a_session_that_made_a_lost_write_can_carry_on() {
+    let (site, rice) = after_a_lost_write();
+    site.run("it", "carry-on");
+    site.shows("it", &format!("read {rice}"), &["rice", "100"]);
+}
+
+#[test]
+fn a_command_writes_to_a_record_that_a_repaired_device_does_not_show_yet() {
+    let (site, rice) = after_a_lost_write();
+    site.run("it", &format!("supply hand-out {rice} 5 --new-session"));
+    site.run("it", "stranded --write-again");
+    site.shows("it", &format!("read {rice}"), &["rice", "65"]);
+}
+
 #[cfg(target_os = "linux")]
 #[test]
 fn a_device_that_has_no_room_for_its_repair_hands_its_writes_on_and_finishes_once_there_is_room() {

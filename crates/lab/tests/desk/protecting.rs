@@ -4,6 +4,7 @@ use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use floodline_api::{Kind, RecordId};
+use floodline_disk::{Disk, Table};
 use serde_json::{Value, json};
 
 use crate::browser::Browser;
@@ -189,6 +190,35 @@ fn a_laptop_that_has_been_repaired_shows_nobody_until_its_staff_accept_that() {
     assert!(!laptop.run(&["export", "people"]).status.success());
     laptop.page("/status").send("/accept-marks", &[]);
     assert!(laptop.kiosk("Mariam Haddad").contains(REFUGE));
+}
+
+#[test]
+fn a_laptop_that_withholds_earlier_records_after_a_repair_does_not_rule_out_a_child_among_them() {
+    let (mut laptop, mut phone) = Laptop::with_phone();
+    sighted(&laptop, "Lina Hadad", 12, "River");
+    sighted(&phone, "Lost Forever", 50, "Mill");
+    until("the laptop has shown it", || laptop.hits("Lost Forever") > 0);
+    phone.kill();
+    laptop.kill();
+    let settings = floodline_store::Settings { cap: 1 << 30, syncing: floodline_store::Syncing::Simulated };
+    let mut store = floodline_store::Store::open(&laptop.folder(), settings).unwrap();
+    let mut newest = Vec::new();
+    store.scan(Table::Loose, &[], &mut |key, _| {
+        newest = key.to_vec();
+        true
+    });
+    store.delete(Table::Loose, &newest);
+    store.commit().unwrap();
+    drop(store);
+    laptop.salvage();
+    laptop.start_again();
+    laptop.page("/status").send("/accept-marks", &[]);
+    sighted(&laptop, "Lina Haddad", 19, REFUGE);
+    laptop.says(&["search", "Lina Haddad", "--new-session"]);
+    let status = laptop.says(&["status"]);
+    assert!(status.contains("CATCHING UP after a repair"), "{status}");
+    let told = laptop.kiosk("Lina Haddad");
+    assert!(!told.contains(REFUGE), "{told}");
 }
 
 #[test]

@@ -102,8 +102,11 @@ fn add_lost_origin(set: &mut BTreeMap<String, serde_json::Value>, id: RecordId, 
 
 impl Replica {
     pub(super) fn carry_on(&mut self) -> Result<Reply, Refusal> {
-        if self.rollback.is_some() && self.loss.places.is_empty() {
+        if self.waits_after_repair() && self.loss.places.is_empty() {
             self.end_rollback();
+            if self.is_catching_up() {
+                self.give_up_past();
+            }
             return Ok(Reply::Done);
         }
         if self.loss.places.is_empty() {

@@ -245,6 +245,7 @@ impl Replica {
             // A ruling shows nothing and depends on nothing, and it is after a flood that one is needed.
             Request::DeclareLost(device) => self.declare(device, false),
             Request::Revoke(device) => self.declare(device, true),
+            Request::CarryOn if self.is_catching_up() => self.carry_on(),
             _ if behind => Err(Refusal::CatchingUp),
             Request::Create(create) => {
                 self.check_markers_of_create(&create).and_then(|()| self.create(create, &answer)).map(Reply::Written)

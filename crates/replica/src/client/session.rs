@@ -3,6 +3,7 @@
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use floodline_api::{Doubt, Refusal, Session};
+use floodline_disk::Table;
 use floodline_fleet::{Role, SecretKey};
 use floodline_record::{DeviceId, UpdateId};
 use serde::{Deserialize, Serialize};
@@ -12,12 +13,14 @@ use super::seen::AND_MORE;
 use super::{Moment, Seen};
 use crate::holdings::Holdings;
 use crate::link::message::Bond;
-use crate::rows::{decode, encode};
+use crate::rows::{Rows, decode, encode};
 use crate::timers::Timer;
 use crate::vector::{Heads, Vector};
 use crate::{LinkId, Millis, Replica};
 
 const TOKEN: &str = "session token";
+/// `Past::vector`, in `Table::Retries`, which outlives a repair. The notice that it came from is replaced at once.
+const PLEDGED: &[u8] = b"once pledged";
 /// Room for thousands of streams, where a token usually names a few. It still fits in a request's headers.
 const MAX_TOKEN_BYTES: usize = 40 << 10;
 /// For this long after a start, whatever a shelter's camp has may be what the shelter had.
@@ -218,6 +221,30 @@ impl Replica {
         if self.me.role == Role::Shelter {
             self.fall_behind();
             self.past.vector.merge(&pledged.ends());
+            if self.is_catching_up() {
+                self.disk.save(Table::Retries, PLEDGED, &self.past.vector);
+            }
+        }
+    }
+
+    /// Goes on waiting for what it had learnt of before a restart.
+    pub(crate) fn recall_past(&mut self) {
+        if let Some(vector) = self.disk.load(Table::Retries, PLEDGED) {
+            self.fall_behind();
+            self.past.vector = vector;
+        }
+    }
+
+    /// Makes do with what the log has.
+    pub(super) fn give_up_past(&mut self) {
+        self.forget_pledged();
+        self.reconsider();
+        self.timers.set(Timer::Requests, self.now);
+    }
+
+    fn forget_pledged(&mut self) {
+        if !std::mem::take(&mut self.past.vector).is_empty() {
+            self.disk.delete(Table::Retries, PLEDGED);
         }
     }
 
@@ -228,8 +255,9 @@ impl Replica {
         }
         if self.strays.spans().next().is_none() && self.has_caught_up_with(id) {
             // The peer has made good what it could of any marks of "do not disclose" that were lost.
-            for doubt in [Doubt::Repaired, Doubt::PartOfADrive] {
-                super::settle_doubt(&mut *self.disk, doubt);
+            super::settle_doubt(&mut *self.disk, Doubt::PartOfADrive);
+            if !self.is_rolled_back() {
+                super::settle_doubt(&mut *self.disk, Doubt::Repaired);
             }
         }
         let is_far = self.peer(id).is_some_and(|peer| peer.bond != Bond::Camp);
@@ -245,7 +273,7 @@ impl Replica {
             return;
         }
         if !self.is_catching_up() {
-            self.past.vector = Vector::default();
+            self.forget_pledged();
         }
         if self.is_suspect() {
             self.timers.set(Timer::Lag, self.started + SUSPECT_AFTER_START);

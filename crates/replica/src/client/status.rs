@@ -72,7 +72,7 @@ impl Replica {
             camp: self.me.camp.map(|camp| self.roll.camp_name(camp)),
             duty: duty.into(),
             catching_up: catching_up || self.is_rolled_back(),
-            rolled_back: self.withholds_after_repair(),
+            rolled_back: self.withholds_after_repair() || self.is_catching_up(),
             shared_numbers: self.roll.shared_numbers().map(|it| (it.to_string(), self.roll.name(it))).collect(),
             has_shown_lost: !self.loss.places.is_empty() && !self.loss.is_accepted(),
             turned_away_by: self.turned_away_by().map(|peer| self.roll.name(peer)),

@@ -5,7 +5,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::{Create, Edit, Refusal, Stranded, StrandedWrite};
-use floodline_record::{BadWrite, Body, Draft, Record, RecordId, Target, Update, UpdateId, add_origin, original_in};
+use floodline_record::{
+    BadWrite, Body, Draft, Original, Record, RecordId, Target, Update, UpdateId, add_origin, original_in,
+};
 
 use super::retries::Retries;
 use crate::Replica;
@@ -108,6 +110,32 @@ impl Replica {
         let (mut update, body) = draft.into_update(id, self.wall, target, current)?;
         originals.iter().for_each(|original| update.absorb_as(&original.write.update));
         Ok((update, body))
+    }
+
+    /// Refuses a stocktake while an earlier amount of this device's is stranded, since that would be added to the new
+    /// count when it is written again or its past turns up. A write that cannot be written again must not block counts.
+    pub(super) fn check_no_stranded_amounts(&self, record: RecordId, draft: &Draft) -> Result<(), Refusal> {
+        if draft.recounted().next().is_none() || draft.set.keys().any(|field| original_in(field).is_some()) {
+            return Ok(());
+        }
+        let stranded = self.stranded_numbers();
+        let is_stranded = |id| self.outbox.get(id).is_some_and(|own| stranded.contains(&own.number));
+        for id in self.outbox.salvaged_to(record).filter(|&id| is_stranded(id) && self.stand_in_for(id).is_none()) {
+            let Some(original) = self.outbox.handed(&*self.disk, id) else { continue };
+            let (update, current) = (&original.write.update, self.own_copy(record).unwrap_or_default());
+            let amounts = Original::of(update).amounts.into_iter().map(|(field, _)| field.into_string());
+            let mut fields = amounts.chain(update.amounts_written_again().map(|(field, _)| field));
+            if let Some(field) = fields.find(|field| draft.recounted().any(|recounted| recounted == field))
+                && current.last_edits().is_some()
+                && self.check_stocktake(&original, &current).is_ok()
+            {
+                return Err(Refusal::Invalid(format!(
+                    "an earlier amount for field {field:?} is stranded on this device, and would be added to the new \
+                     count: run `floodline stranded --write-again` first"
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// Refuses a stocktake that would give a wrong count if it were written again in `current`.

@@ -144,10 +144,11 @@ impl Replica {
                 return Err(Refusal::Invalid(format!("{record} is the id of an edit: give the id of its record")));
             }
         }
-        if let Target::Edit(record) = target
-            && self.may_recount_wrongly(record, &draft)
-        {
-            return Err(Refusal::CatchingUp);
+        if let Target::Edit(record) = target {
+            if self.may_recount_wrongly(record, &draft) {
+                return Err(Refusal::CatchingUp);
+            }
+            self.check_no_stranded_amounts(record, &draft)?;
         }
         let current = match target {
             Target::Edit(record) => {
@@ -214,6 +215,7 @@ impl Replica {
         let (needs, seen) = (self.view_frontier().clone(), self.replace_seen(Seen::default()));
         let handed = Handed { write, needs, witnesses, seen, after: self.outbox.pen.last };
         self.start_waiting();
+        self.note_if_alone();
         self.outbox.add(&mut *self.disk, handed, self.now);
         self.trim_parity(0);
         self.hand_in();

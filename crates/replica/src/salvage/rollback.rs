@@ -2,8 +2,9 @@
 //!
 //! The new view has only what the damage spared, so any record in it may be older than the device has shown it. A
 //! client's token says so too, but a new session has none. The repair therefore notes what the device may have shown,
-//! and records read as "catching up" until the view has that again. If the damage took the rows that would tell, any
-//! neighbour's log has to do. What a shelter or a vehicle lacks may be gone for good, so the wait for that is bounded.
+//! and records read as "catching up" until the view has that again. If the damage took some of the rows that would tell,
+//! the device waits for what the others name, and for any neighbour's log besides.
+//! What a shelter or a vehicle lacks may be gone for good, so the wait for that is bounded.
 
 use std::collections::BTreeSet;
 
@@ -14,7 +15,7 @@ use floodline_record::{DeviceId, Draft, Record, RecordId, Timestamp, UpdateId, o
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::board::Notice;
+use crate::board::{Content, Notice};
 use crate::client::{NO_REQUEST, Seen, Shown, Sights};
 use crate::index::MAX_ABOUT_DEPTH;
 use crate::link::LOCAL;
@@ -22,13 +23,17 @@ use crate::link::message::{Query, ToHub};
 use crate::log::{Entry, Handed, Sealed, is_in_the_future};
 use crate::member::{Outbox, Pocket, Settled};
 use crate::rows::{Rows, decode};
-use crate::vector::Heads;
+use crate::vector::{Heads, Vector};
 use crate::{LinkId, Millis, Replica};
 
 /// In `Table::Retries`, which outlives the next repair too.
 const KEY: &[u8] = b"view rolled back";
 /// Beside it, on a shelter.
 const WATERMARK: &[u8] = b"view rebuilt";
+/// Beside it too.
+const EVIDENCE: &[u8] = b"view evidence";
+/// In `Table::Retries`, from a write that the device makes with no neighbour until it has one or fills a drive.
+const ALONE: &[u8] = b"alone since";
 /// The first shelter or vehicle that it meets may be behind. A vehicle passes each camp at least this often.
 const NEWS_DUE: Millis = Millis::hours(12);
 
@@ -40,6 +45,34 @@ pub(crate) struct Rollback {
     has_met_neighbour: bool,
     /// When it stops waiting, once a shelter or a vehicle has given it all that it has.
     deadline: Option<Millis>,
+}
+
+/// The writes after this one, or all of them, have never left the device.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct AloneSince(Option<UpdateId>);
+
+/// What else the repair found out. It is apart from `Rollback`, whose row an earlier release may have written.
+#[derive(Default, Serialize, Deserialize)]
+struct Evidence {
+    /// If `Rollback::past` is not known, the part of it that intact rows name.
+    at_least: Seen,
+    alone_since: Option<AloneSince>,
+}
+
+impl Evidence {
+    fn open(disk: &dyn Disk) -> Self {
+        disk.load(Table::Retries, EVIDENCE).unwrap_or_default()
+    }
+
+    /// Takes out of `past` the device's writes that were on its disk alone, since nobody can bring those back.
+    fn leave_out_unshared(&self, past: &mut Heads, me: DeviceId) {
+        let Some(AloneSince(last_shared)) = self.alone_since else { return };
+        let before = past.len();
+        past.retain(|writer, seq| writer.device != me || last_shared.is_some_and(|last| seq <= last.seq));
+        if let Some(last) = last_shared.filter(|_| past.len() < before) {
+            past.add(last);
+        }
+    }
 }
 
 /// Tells the records that were made after a shelter's repair from those that it may have shown. Neither part is enough
@@ -64,16 +97,21 @@ impl Rollback {
 
     /// The disk must still have all its intact rows.
     pub(super) fn note(disk: &mut dyn Disk, me: &Claims, damage: &Damage, damaged: &BTreeSet<Table>) {
-        let past = match has_trace_of_others(disk, me.device) {
-            true => past_shown(disk, me, damage, damaged),
+        let alone_since = disk.load(Table::Retries, ALONE);
+        let (mut shown, mut is_all) = match has_trace_of_others(disk, me.device) {
+            true => match past_shown(disk, me, damage, damaged) {
+                Some(past) => (past, true),
+                None => (part_of_past_shown(disk, me, alone_since), false),
+            },
             // It has shown only its own writes, and its outbox has all of those that are left.
-            false => Some(Seen::default()),
+            false => (Seen::default(), true),
         };
-        let earlier = Self::open(disk).map_or(Some(Seen::default()), |earlier| earlier.past);
-        let past = past.zip(earlier).map(|(mut past, earlier)| {
-            past.merge(&earlier);
-            past
-        });
+        if let Some(earlier) = Self::open(disk) {
+            is_all &= earlier.past.is_some();
+            shown.merge(&earlier.past.unwrap_or_else(|| Evidence::open(disk).at_least));
+        }
+        let (past, at_least) = if is_all { (Some(shown), Seen::default()) } else { (None, shown) };
+        disk.save(Table::Retries, EVIDENCE, &Evidence { at_least, alone_since });
         disk.save(Table::Retries, KEY, &Self { past, has_met_neighbour: false, deadline: None });
         disk.delete(Table::Retries, WATERMARK);
     }
@@ -114,16 +152,12 @@ fn has_trace_of_others(disk: &dyn Disk, me: DeviceId) -> bool {
 /// At least all that the device has shown, if the intact rows can tell.
 fn past_shown(disk: &dyn Disk, me: &Claims, damage: &Damage, damaged: &BTreeSet<Table>) -> Option<Seen> {
     let (cut, is_spared) = (Pocket::open(disk, me.device).cut, |table| !damaged.contains(&table));
-    let outbox = Outbox::open(disk, &cut.heads);
     let mut past = Seen::default();
     if is_spared(Table::State) {
-        past = Sights::open(disk, None).seen;
-        outbox.pasts().for_each(|more| past.merge(more));
-        past.updates.merge(&cut.heads.beyond(&outbox.pen.written));
+        past = noted_as_shown(disk, &cut.heads);
     } else if me.role == Role::Shelter {
         (is_spared(Table::Slices) && is_spared(Table::Loose)).then_some(())?;
-        disk.each(Table::Slices, &[], |_, Sealed { span, .. }| past.base.raise(span.stream, span.last));
-        disk.each(Table::Loose, &[], |_, Entry { place, .. }| past.base.raise(place.stream, place.n));
+        past.base = ends_of_log(disk);
     } else {
         // Each page of the journal has the whole frontier.
         let has_frontier =
@@ -135,13 +169,68 @@ fn past_shown(disk: &dyn Disk, me: &Claims, damage: &Damage, damaged: &BTreeSet<
         // Nothing may name its last writes.
         return None;
     }
-    // Its own writes that have left the outbox, or have been lost from it.
-    past.updates.merge(&Settled::lasts(disk));
-    Outbox::named_and_absent(disk).into_iter().for_each(|id| past.updates.add(id));
+    past.updates.merge(&absent_own_writes(disk));
     Some(past)
 }
 
+/// What the intact rows name, if they cannot tell all that the device has shown.
+fn part_of_past_shown(disk: &dyn Disk, me: &Claims, alone_since: Option<AloneSince>) -> Seen {
+    let mut past = noted_as_shown(disk, &Pocket::open(disk, me.device).cut.heads);
+    past.updates.merge(&absent_own_writes(disk));
+    if me.role == Role::Shelter {
+        // It may have shown all that is left of its log, and all that it had given receipts for.
+        let mut logged = ends_of_log(disk);
+        disk.each(Table::Notices, &[], |_, notice: Notice| {
+            if notice.pin.1 == me.device
+                && let Some(Content::Holdings(holdings)) = notice.read()
+            {
+                logged.merge(&holdings.ends());
+            }
+        });
+        // No other device has the places that it gave while it was alone.
+        logged.retain(|stream, _| stream.0.device != me.device || alone_since.is_none());
+        past.base.merge(&logged);
+    }
+    past
+}
+
+/// `included` has the device's own writes that its pocket includes.
+fn noted_as_shown(disk: &dyn Disk, included: &Heads) -> Seen {
+    let (mut past, outbox) = (Sights::open(disk, None).seen, Outbox::open(disk, included));
+    outbox.pasts().for_each(|more| past.merge(more));
+    past.updates.merge(&included.beyond(&outbox.pen.written));
+    past
+}
+
+fn ends_of_log(disk: &dyn Disk) -> Vector {
+    let mut ends = Vector::default();
+    disk.each(Table::Slices, &[], |_, Sealed { span, .. }| ends.raise(span.stream, span.last));
+    disk.each(Table::Loose, &[], |_, Entry { place, .. }| ends.raise(place.stream, place.n));
+    ends
+}
+
+/// The device's writes that have left the outbox, or have been lost from it.
+fn absent_own_writes(disk: &dyn Disk) -> Heads {
+    let mut writes = Settled::lasts(disk);
+    Outbox::named_and_absent(disk).into_iter().for_each(|id| writes.add(id));
+    writes
+}
+
 impl Replica {
+    /// Call it before each write. A repair must be able to tell which lost writes another device may have.
+    pub(crate) fn note_if_alone(&mut self) {
+        if self.links.values().all(|link| link.peer.is_none()) && self.disk.get(Table::Retries, ALONE).is_none() {
+            self.disk.save(Table::Retries, ALONE, &AloneSince(self.outbox.pen.last));
+        }
+    }
+
+    /// From now on, any of the device's writes may be on another disk.
+    pub(crate) fn note_not_alone(&mut self) {
+        if self.disk.get(Table::Retries, ALONE).is_some() {
+            self.disk.delete(Table::Retries, ALONE);
+        }
+    }
+
     /// Whether the view may lack an update that the device showed before a repair.
     pub(crate) fn is_rolled_back(&self) -> bool {
         self.rollback.as_ref().is_some_and(|Rollback { past, deadline, .. }| {
@@ -150,9 +239,9 @@ impl Replica {
         })
     }
 
-    /// Whether `Request::CarryOn` would end a wait that a repair began. Even a read-only replica can do that.
+    /// Whether `Request::CarryOn` would end a wait that a repair or a restore began. Even a read-only replica can do that.
     pub fn waits_after_repair(&self) -> bool {
-        self.rollback.is_some()
+        self.rollback.is_some() || self.is_catching_up()
     }
 
     /// A hub that is a handheld may never have all that the device had shown.
@@ -228,7 +317,7 @@ impl Replica {
     pub(crate) fn may_recount_wrongly(&self, id: RecordId, draft: &Draft) -> bool {
         self.may_be_rolled_back(id)
             && !self.loss.is_accepted()
-            && draft.recounted().next().is_some()
+            && draft.may_recount(&self.own_copy(id).unwrap_or_default())
             && draft.set.keys().all(|field| original_in(field).is_none())
     }
 
@@ -256,20 +345,22 @@ impl Replica {
 
     /// A neighbour has given all that it has. With that, the view will soon have all that is `within_reach`.
     fn note_neighbour_after_repair(&mut self, neighbour: LinkId, within_reach: Seen) {
-        let Some(Rollback { mut past, mut deadline, .. }) = self.rollback.clone() else { return };
+        let Some(Rollback { past, mut deadline, .. }) = self.rollback.clone() else { return };
+        let mut past = past.unwrap_or_else(|| {
+            let mut past = Evidence::open(&*self.disk).at_least;
+            past.merge(&within_reach);
+            past
+        });
         if !self.is_handheld(neighbour) && deadline.is_none() {
             deadline = Some(self.now + NEWS_DUE);
-            // Its unsettled writes were most likely on its disk alone, and so were its own places, unless it is a shelter.
-            past = past.map(|mut past| {
-                let (me, disk) = (self.me.device, &*self.disk);
-                past.base.retain(|stream, _| stream.0.device != me || !self.has_pocket());
-                past.updates.retain(|writer, _| writer.device != me);
-                past.updates.merge(&Settled::lasts(disk));
-                past.merge(&within_reach);
-                past
-            });
+            let (me, disk) = (self.me.device, &*self.disk);
+            // Its own places were most likely on its disk alone, unless it is a shelter.
+            past.base.retain(|stream, _| stream.0.device != me || !self.has_pocket());
+            Evidence::open(disk).leave_out_unshared(&mut past.updates, me);
+            past.updates.merge(&Settled::lasts(disk));
+            past.merge(&within_reach);
         }
-        self.set_rollback(Rollback { past: past.or(Some(within_reach)), has_met_neighbour: true, deadline });
+        self.set_rollback(Rollback { past: Some(past), has_met_neighbour: true, deadline });
         self.review_rollback();
     }
 
@@ -281,8 +372,10 @@ impl Replica {
     pub(crate) fn review_rollback(&mut self) {
         match &self.rollback {
             Some(_) if self.is_rolled_back() => {}
+            Some(Rollback { deadline: Some(deadline), .. }) if self.now >= *deadline => self.end_rollback(),
             Some(Rollback { has_met_neighbour: true, .. }) => self.note_past_restored(),
             Some(_) => {
+                self.resume_past();
                 self.set_rollback(Rollback { past: Some(Seen::default()), has_met_neighbour: false, deadline: None })
             }
             None => {}
@@ -291,11 +384,21 @@ impl Replica {
 
     /// A neighbour has been asked, and the view has all that was noted. Records with a stranded edit may still wait.
     pub(crate) fn note_past_restored(&mut self) {
+        self.resume_past();
         match self.awaits_own_write() {
             true => {
                 self.set_rollback(Rollback { past: Some(Seen::default()), has_met_neighbour: true, deadline: None })
             }
             false => self.end_rollback(),
+        }
+    }
+
+    /// The view has again what was shown before the repair, so later writes can depend on that without being held back
+    /// for good. A shelter's writes follow its whole log anyway. Places are left out, since they are lost more easily.
+    fn resume_past(&mut self) {
+        let past = self.rollback.as_ref().and_then(|it| it.past.as_ref()).filter(|_| self.has_pocket());
+        if let Some(updates) = past.map(|past| past.updates.clone()).filter(|updates| !updates.is_empty()) {
+            self.note_seen(&Vector::default(), Some(updates.lasts()));
         }
     }
 
@@ -309,6 +412,7 @@ impl Replica {
     pub(crate) fn end_rollback(&mut self) {
         if self.rollback.take().is_some() {
             self.disk.delete(Table::Retries, KEY);
+            self.disk.delete(Table::Retries, EVIDENCE);
         }
         if self.watermark.take().is_some() {
             self.disk.delete(Table::Retries, WATERMARK);
@@ -462,6 +566,18 @@ mod tests {
         assert!(seen.updates.has(edit), "it does not depend on what the phone had shown");
     }
 
+    #[test]
+    fn once_a_repaired_phone_has_caught_up_its_writes_depend_on_what_it_showed_before() {
+        let (mut bed, ana) = after_showing_an_edit(Handheld);
+        lose_last_slice_and(&mut bed, &[Table::PocketJournal]);
+        bed.wait(Millis::minutes(1));
+        bed.meet(DAMAGED, DESK);
+        let sighting = bed.create(DAMAGED, json!({ "name": "Bo Chen" }));
+        let phone = &bed.devices[DAMAGED];
+        let seen = phone.outbox.handed(&*phone.disk, sighting).unwrap().seen;
+        assert!(seen.updates.has(UpdateId { seq: ana.seq + 1, ..ana }));
+    }
+
     /// A shelter loses an edit that it has shown, and those rows too, and then meets a truck that has been nowhere.
     fn versions_after_an_empty_truck(lost: &[Table]) -> BTreeSet<u32> {
         let mut bed = Testbed::new(&[Shelter, Shelter, Truck]);
@@ -482,14 +598,39 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "an older version is shown")]
-    fn known_bug_a_shelter_that_cannot_tell_what_it_showed_shows_nothing_older_after_meeting_a_truck() {
+    fn a_shelter_that_has_lost_its_state_waits_for_what_its_receipts_name() {
         assert!(!versions_after_an_empty_truck(&[Table::State]).contains(&1), "an older version is shown");
     }
 
     #[test]
+    fn a_device_that_has_lost_part_of_its_state_waits_for_what_the_rest_says_was_shown() {
+        for role in [Handheld, Shelter] {
+            let mut bed = Testbed::new(&[role, Shelter, Shelter]);
+            let ana = bed.create(DESK, json!({ "name": "Ana Ruiz", "status": "missing" }));
+            [DAMAGED, STRANGER].into_iter().for_each(|device| bed.meet(device, DESK));
+            bed.edit(DESK, ana, json!({ "set": { "status": "alive" } }));
+            bed.meet(DAMAGED, DESK);
+            assert_eq!(bed.read(DAMAGED, ana).unwrap().version.updates, 2);
+            let lost = [Table::Slices, Table::PocketJournal, Table::Notices];
+            bed.repair(DAMAGED, |table, key| lost.contains(&table) || (table == Table::State && key != b"seen"));
+            bed.repair(DAMAGED, |table, _| table == Table::State);
+            bed.wait(Millis::minutes(1));
+            bed.meet(DAMAGED, STRANGER);
+            assert_eq!(versions(&mut bed, ana), [].into(), "{role:?}");
+            bed.meet(DAMAGED, DESK);
+            assert_eq!(versions(&mut bed, ana), [2].into(), "{role:?}");
+        }
+    }
+
+    #[test]
     #[should_panic(expected = "an older version is shown")]
-    fn known_bug_an_empty_truck_does_not_end_a_shelters_wait_for_its_own_edit_that_a_handheld_has() {
+    fn known_bug_a_shelter_that_cannot_tell_what_it_showed_shows_nothing_older_after_meeting_a_truck() {
+        let versions = versions_after_an_empty_truck(&[Table::State, Table::Notices]);
+        assert!(!versions.contains(&1), "an older version is shown");
+    }
+
+    #[test]
+    fn an_empty_truck_does_not_end_a_shelters_wait_for_its_own_edit_that_a_handheld_has() {
         let mut bed = Testbed::new(&[Shelter, Handheld, Truck]);
         let ana = bed.create(1, json!({ "name": "Ana Ruiz", "status": "missing" }));
         bed.meet(1, DAMAGED);
@@ -500,6 +641,35 @@ mod tests {
         assert_eq!(versions(&mut bed, ana), [].into());
         bed.meet(STRANGER, DAMAGED);
         assert!(!versions(&mut bed, ana).contains(&1), "an older version is shown");
+        bed.meet(1, DAMAGED);
+        assert_eq!(versions(&mut bed, ana), [2].into());
+    }
+
+    /// The phone loses an edit that its camp has, and perhaps a later write, which it made alone after a restart.
+    #[test]
+    fn a_phone_at_another_camp_waits_for_its_own_edit_that_has_left_it_but_not_for_a_write_that_never_did() {
+        const FAR_DESK: usize = 2;
+        for writes_alone in [false, true] {
+            let mut bed = Testbed::new(&[Handheld, Shelter, Shelter]);
+            let ana = bed.create(DESK, json!({ "name": "Ana Ruiz", "status": "missing" }));
+            bed.meet(FAR_DESK, DESK);
+            bed.meet(DAMAGED, DESK);
+            bed.edit(DAMAGED, ana, json!({ "set": { "status": "alive" } }));
+            bed.meet(DAMAGED, DESK);
+            assert_eq!(bed.read(DAMAGED, ana).unwrap().version.updates, 2);
+            if writes_alone {
+                bed.restart(DAMAGED, false);
+                bed.create(DAMAGED, json!({ "name": "Bo Chen" }));
+            }
+            let lost = [Table::Outbox, Table::Parity, Table::Slices, Table::Loose, Table::PocketJournal];
+            bed.repair(DAMAGED, |table, _| lost.contains(&table));
+            bed.wait(Millis::minutes(1));
+            bed.meet(DAMAGED, FAR_DESK);
+            assert_eq!(versions(&mut bed, ana), [].into(), "{writes_alone}");
+            bed.meet(FAR_DESK, DESK);
+            bed.meet(DAMAGED, FAR_DESK);
+            assert_eq!(versions(&mut bed, ana), [2].into(), "{writes_alone}");
+        }
     }
 
     #[test]
@@ -681,6 +851,92 @@ mod tests {
         Request::Edit(record, serde_json::from_value(json!({ "set": fields })).unwrap())
     }
 
+    fn write_again(bed: &mut Testbed) -> Result<Reply, Refusal> {
+        let Reply::Stranded(mut list) = bed.ask(DAMAGED, Request::Stranded { from: 0 }) else { panic!("no list") };
+        bed.try_to_ask(DAMAGED, list.writes.remove(0).into_request(&Default::default()))
+    }
+
+    #[test]
+    fn a_stranded_hand_out_is_not_taken_off_a_later_stocktake() {
+        for (role, repairs_again) in [(Shelter, false), (Shelter, true), (Handheld, false), (Handheld, true)] {
+            let mut bed = Testbed::new(&[role]);
+            let rice = bed.create(DAMAGED, json!({ "quantity": 100 }));
+            strand_a_hand_out(&mut bed, DAMAGED, rice);
+            bed.wait(Millis::minutes(1));
+            bed.ask(DAMAGED, Request::CarryOn);
+            if repairs_again {
+                bed.repair(DAMAGED, |table, _| matches!(table, Table::State | Table::PocketJournal));
+                bed.wait(Millis::minutes(1));
+                bed.ask(DAMAGED, Request::CarryOn);
+            }
+            let stocktake = || setting(rice, json!({ "quantity": 65 }));
+            let outcome = bed.try_to_ask(DAMAGED, stocktake());
+            bed.ask(DAMAGED, setting(rice, json!({ "shelves": 2 })));
+            write_again(&mut bed).unwrap();
+            if let Err(refusal) = outcome {
+                assert!(refusal.to_string().contains("stranded --write-again"), "{refusal}");
+                bed.ask(DAMAGED, stocktake());
+            }
+            assert_eq!(bed.read(DAMAGED, rice).unwrap().value("quantity"), Some(&json!(65)), "{role:?}");
+        }
+    }
+
+    #[test]
+    fn a_stranded_amount_that_cannot_be_written_again_does_not_block_stocktakes() {
+        let mut bed = Testbed::new(&[Shelter]);
+        let rice = bed.create(DAMAGED, json!({ "quantity": 100, "sacks": 10 }));
+        bed.edit(DAMAGED, rice, json!({ "add": { "sacks": -1 } }));
+        bed.edit(DAMAGED, rice, json!({ "set": { "sacks": 8 }, "add": { "quantity": -30 } }));
+        bed.wait(Millis::seconds(5));
+        let second_row = |table| (table, bed.devices[DAMAGED].disk.keys(table, &[]).swap_remove(1));
+        let lost = [Table::Outbox, Table::Loose].map(second_row);
+        bed.repair(DAMAGED, |table, key| table == Table::Parity || lost.contains(&(table, key.to_vec())));
+        bed.wait(Millis::minutes(1));
+        bed.ask(DAMAGED, Request::CarryOn);
+        assert!(write_again(&mut bed).is_err());
+        bed.ask(DAMAGED, setting(rice, json!({ "quantity": 65 })));
+    }
+
+    #[test]
+    fn a_shelter_doubts_its_marks_for_as_long_as_it_waits() {
+        let mut bed = Testbed::new(&[Shelter, Shelter, Truck]);
+        let ana = bed.create(DESK, json!({ "name": "Ana Ruiz" }));
+        bed.meet(DAMAGED, DESK);
+        bed.edit(DESK, ana, json!({ "set": { "withheld": true } }));
+        bed.meet(DAMAGED, DESK);
+        bed.read(DAMAGED, ana).unwrap();
+        lose_last_slice_and(&mut bed, &[]);
+        bed.wait(Millis::minutes(1));
+        bed.meet(STRANGER, DAMAGED);
+        assert_eq!(bed.devices[DAMAGED].marks_in_index(None).doubt, Some(floodline_api::Doubt::Repaired));
+        bed.meet(DAMAGED, DESK);
+        assert_eq!(bed.devices[DAMAGED].marks_in_index(None).doubt, None);
+    }
+
+    /// A shelter on an empty disk hears from a phone of its receipt for an entry, which the phone does not have.
+    #[test]
+    fn a_restart_does_not_end_a_restored_shelters_wait_and_a_person_can() {
+        for carries_on in [true, false] {
+            let (mut bed, ana) = after_showing_an_edit(Shelter);
+            let pledged = bed.devices[DAMAGED].hold.held().clone();
+            bed.devices[DAMAGED].disk = Box::new(floodline_disk::MemoryDisk::new(1 << 30));
+            bed.restart(DAMAGED, false);
+            bed.devices[DAMAGED].learn_of_past(&pledged);
+            for _ in 0..2 {
+                assert_eq!(bed.try_to_ask(DAMAGED, Request::Read(ana)), Err(Refusal::CatchingUp));
+                bed.restart(DAMAGED, false);
+            }
+            match carries_on {
+                true => _ = bed.ask(DAMAGED, Request::CarryOn),
+                false => bed.meet(DAMAGED, DESK),
+            }
+            for _ in 0..2 {
+                assert_eq!(bed.read(DAMAGED, ana).map(|view| view.version.updates), (!carries_on).then_some(2));
+                bed.restart(DAMAGED, false);
+            }
+        }
+    }
+
     #[test]
     fn a_stocktake_waits_for_a_stranded_hand_out() {
         let (mut bed, rice) = with_a_stranded_hand_out();
@@ -688,12 +944,29 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "an age is refused")]
-    fn known_bug_a_repaired_device_takes_an_edit_that_sets_a_number_which_is_no_count() {
+    fn a_repaired_device_takes_an_edit_that_sets_a_number_which_is_no_count() {
         let (mut bed, ana) = after_showing_an_edit(Shelter);
         lose_last_slice_and(&mut bed, &[]);
         assert!(bed.try_to_ask(DAMAGED, setting(ana, json!({ "status": "alive" }))).is_ok());
         assert!(bed.try_to_ask(DAMAGED, setting(ana, json!({ "age": 34 }))).is_ok(), "an age is refused");
+    }
+
+    #[test]
+    fn a_repaired_device_clears_text_but_no_field_that_may_be_a_count() {
+        let mut bed = Testbed::new(&[Shelter, Shelter]);
+        let ana = bed.create(DESK, json!({ "place": "Mill", "blankets": 2, "age": 30 }));
+        bed.edit(DESK, ana, json!({ "add": { "age": 1 } }));
+        bed.meet(DAMAGED, DESK);
+        bed.edit(DESK, ana, json!({ "add": { "blankets": 1, "meals": 1, "age": 1 } }));
+        bed.meet(DAMAGED, DESK);
+        bed.read(DAMAGED, ana).unwrap();
+        lose_last_slice_and(&mut bed, &[]);
+        let clearing = |field| Request::Edit(ana, serde_json::from_value(json!({ "unset": [field] })).unwrap());
+        for field in ["blankets", "meals", "age"] {
+            assert_eq!(bed.try_to_ask(DAMAGED, clearing(field)), Err(Refusal::CatchingUp), "{field}");
+            assert_eq!(bed.try_to_ask(DAMAGED, setting(ana, json!({ field: 5 }))), Err(Refusal::CatchingUp), "{field}");
+        }
+        bed.ask(DAMAGED, clearing("place"));
     }
 
     #[test]
