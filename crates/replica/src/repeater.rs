@@ -31,6 +31,9 @@ const FIRST_CALL: (Millis, Millis) = (Millis(500), Millis(1000));
 /// A call lasts this long. If the neighbour is still not served, the next comes after a pause that doubles.
 const CALL_FOR: Millis = Millis::seconds(8);
 const CALL_AGAIN: (Millis, Millis) = (Millis::seconds(5), Millis::minutes(10));
+/// The longest pause for a neighbour that cannot put a write on three disks without this camp. It may have been hung
+/// during the earlier calls, and may write as soon as it wakes.
+const CALL_NEEDY_AGAIN: Millis = Millis::minutes(1);
 /// With more repeaters than this in earshot, a member is ever less likely to add to them.
 const ENOUGH_REPEATERS: u64 = 3;
 /// An announcement lasts this long.
@@ -188,7 +191,10 @@ impl Replica {
         if count > 0 && self.hearing.neighbours.get(&address).is_some_and(is_ours_to_dial) {
             self.dial_for_hub(address);
         }
-        let pause = Millis(CALL_AGAIN.0.0 << count.min(16)).min(CALL_AGAIN.1);
+        let is_needy = |heard: &Neighbour| heard.beacon.short_handed || heard.beacon.role.is_vehicle();
+        let longest =
+            if self.hearing.neighbours.get(&address).is_some_and(is_needy) { CALL_NEEDY_AGAIN } else { CALL_AGAIN.1 };
+        let pause = Millis(CALL_AGAIN.0.0 << count.min(16)).min(longest);
         Call { at: self.now + pause + self.random_part_of(FIRST_CALL.1), count: count + 1 }
     }
 

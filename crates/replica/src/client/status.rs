@@ -114,8 +114,7 @@ mod tests {
     use crate::testbed::Testbed;
 
     #[test]
-    #[should_panic(expected = "the driver is told to drive on")]
-    fn known_bug_a_truck_has_a_backlog_for_a_phone_that_has_yet_to_become_its_own_hub() {
+    fn a_truck_has_a_backlog_for_a_phone_that_has_yet_to_become_its_own_hub() {
         const PHONE: usize = 0;
         const TRUCK: usize = 1;
         let mut bed = Testbed::new(&[Handheld, Truck, Shelter]);
@@ -125,9 +124,13 @@ mod tests {
         bed.restart(PHONE, false);
         bed.create(PHONE, json!({ "name": "Bo Chen" }));
         bed.gather();
-        bed.wait(Millis::seconds(1));
-        let Reply::Status(status) = bed.ask(TRUCK, Request::Status) else { panic!("there is always a status") };
-        let is_done = status.neighbours.iter().any(|phone| phone.seconds_to_finish() == Some(0));
-        assert!(!is_done || bed.devices[PHONE].log.heads().has(news), "the driver is told to drive on");
+        let mut is_done = false;
+        for _ in 0..20 {
+            bed.wait(Millis::seconds(1));
+            let Reply::Status(status) = bed.ask(TRUCK, Request::Status) else { panic!("there is always a status") };
+            is_done = status.neighbours.iter().any(|phone| phone.seconds_to_finish() == Some(0));
+            assert!(!is_done || bed.devices[PHONE].log.heads().has(news), "the driver is told to drive on");
+        }
+        assert!(is_done, "the driver is kept waiting");
     }
 }

@@ -48,6 +48,12 @@ const MAX_EARLY_NOTICE_BYTES: usize = 2 << 20;
 /// A vehicle gives the hub this long before it takes summaries from a member, which has mostly the same ones.
 const HUB_FIRST: Millis = Millis::seconds(10);
 
+/// A shelter that is taking a vehicle's writes is heard from this often, even on a crowded radio.
+const SHELTER_HEARD_WITHIN: Millis = Millis::seconds(20);
+
+/// The longest that a device listens for a hub before it becomes one (`search_for_hub`), and time to link to it.
+const HUB_FOUND_WITHIN: Millis = Millis::seconds(30);
+
 /// A write that must be handed over whole.
 enum Stuck {
     /// By its number in the outbox.
@@ -430,6 +436,10 @@ impl Replica {
         if exchange.stuck.is_some() || exchange.bond == Bond::Camp || !exchange.is_drained() {
             return;
         }
+        // A member would only pass a vehicle's writes on to its laptop, which is being given them too.
+        if exchange.bond == Bond::Aside && self.me.role.is_vehicle() && self.is_linked_to_a_shelter() {
+            return;
+        }
         let sent = exchange.feeding.as_ref().filter(|_| self.is_sequencing()).map(Feeding::sent);
         let is_stuck = |placed: Option<(Place, Millis)>| match placed {
             // One that another carrier has only just placed will come round.
@@ -446,6 +456,11 @@ impl Replica {
             self.pass_waiting_ahead(id);
         }
         self.exchanges.entry(id).and_modify(|exchange| exchange.stuck = Some(stuck));
+    }
+
+    fn is_linked_to_a_shelter(&self) -> bool {
+        let mut answering = self.links.values().filter(|link| self.now - link.last_heard < SHELTER_HEARD_WITHIN);
+        answering.any(|link| link.peer.as_ref().is_some_and(|it| it.bond == Bond::Far && it.role == Role::Shelter))
     }
 
     /// Stuck and blocked writes go to whoever passes, to be placed there. They are uncompressed, and
@@ -498,6 +513,17 @@ impl Replica {
         let lead = |a: &Vector, b: &Vector| a.iter().map(|(s, n)| u64::from(n.saturating_sub(b.get(s)))).sum::<u64>();
         let outbound = exchange.feeding.as_ref().map_or(0, |_| lead(self.log.vector(), &exchange.confirmed));
         let inbound = exchange.following.as_ref().map_or(0, |_| lead(&exchange.confirmed, self.log.vector()));
-        (outbound + inbound) * ENTRY_BYTES + exchange.loading.backlog_bytes()
+        let entries = (outbound + inbound).max(self.has_yet_to_compare_logs(id).into());
+        entries * ENTRY_BYTES + exchange.loading.backlog_bytes()
+    }
+
+    /// Whether this vehicle cannot yet tell what a new peer lacks. A phone with no hub takes news only once it has found
+    /// one or become one, which it does within `HUB_FOUND_WITHIN`, or not at all.
+    fn has_yet_to_compare_logs(&self, id: LinkId) -> bool {
+        let is_new = self.links.get(&id).is_some_and(|link| self.now - link.opened < HUB_FOUND_WITHIN);
+        let is_in_a_camp = |id| self.peer(id).is_some_and(|peer| !peer.role.is_vehicle());
+        let has_compared = |it: &Exchange| it.bond == Bond::Far && it.their_notices.is_some();
+        let has_met_a_hub = self.exchanges.iter().any(|(&other, it)| is_in_a_camp(other) && has_compared(it));
+        self.me.role.is_vehicle() && is_new && is_in_a_camp(id) && !has_met_a_hub
     }
 }

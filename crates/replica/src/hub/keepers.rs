@@ -106,6 +106,14 @@ impl Replica {
         self.timers.set(Timer::RollCall, self.now + PONG_WITHIN);
     }
 
+    /// Adds one peer to the roll call, unless it has already failed to answer.
+    pub(super) fn call_on(&mut self, id: LinkId) {
+        if !self.is_silent(id, PONG_WITHIN) {
+            self.ping(id);
+            self.timers.set(Timer::RollCall, self.now + PONG_WITHIN);
+        }
+    }
+
     /// A vehicle has no members, so its own fresh writes rest on the hubs that it is linked to.
     fn check_on_camps(&mut self) {
         let hubs = self.exchanges.iter().filter(|(_, exchange)| exchange.bond == Bond::Far).map(|(&id, _)| id);

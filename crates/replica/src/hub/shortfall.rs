@@ -13,7 +13,7 @@ use crate::custody::{COPIES, Standing};
 use crate::fault::Fault;
 use crate::holdings::Lot;
 use crate::link::message::{Age, Awaited, Bond, Fresh, ToMember, Trade};
-use crate::link::{LOCAL, PONG_WITHIN, Shared};
+use crate::link::{LOCAL, Link, PONG_WITHIN, Shared};
 use crate::log::Handed;
 use crate::member::FRESH_FOR;
 use crate::timers::Timer;
@@ -158,6 +158,9 @@ impl Replica {
         let (behind, silent) = (self.fallen_behind(), self.hub.shortfall.silent(self.now));
         if !behind.is_empty() && !silent.is_empty() {
             self.call_the_roll();
+            // The roll call leaves out a keeper that has the whole log, but its repeater may have hung since.
+            let relayed = silent.iter().copied().filter(|id| self.links.get(id).is_some_and(Link::is_relayed));
+            relayed.collect::<Vec<_>>().into_iter().for_each(|id| self.call_on(id));
         }
         let defaulters = self.hub.debts.defaulters(ANSWER_WITHIN, self.now);
         let is_doubted = |short: &Short| short.kept.is_none() && defaulters.contains(&short.write.id.writer.device);
@@ -207,7 +210,7 @@ impl Replica {
     /// Stops watching the writes that are on three disks, and says which of the rest cannot be left to the log.
     fn fallen_behind(&mut self) -> Vec<UpdateId> {
         self.hub.shortfall.forget_oldest(self.now);
-        let done = self.hub.shortfall.writes.iter().filter(|(_, short)| self.known_holders(short).len() >= COPIES);
+        let done = self.hub.shortfall.writes.iter().filter(|(_, short)| self.has_its_copies(short));
         let done = done.map(|(&id, short)| (id, short.writer, short.answers.values().any(|&took| took)));
         for (id, writer, has_stand_ins) in done.collect::<Vec<_>>() {
             self.hub.shortfall.remove(id);
@@ -314,6 +317,12 @@ impl Replica {
             able.partition(|&id| hub.shortfall.unanswered.contains_key(&(id, short.write.id)));
         rest.truncate(COPIES.saturating_sub(holders.len() + coming.len()));
         rest
+    }
+
+    /// A peer may have placed one of this hub's own writes and found holders for it, of which only the outbox knows.
+    fn has_its_copies(&self, short: &Short) -> bool {
+        let is_custodied = || self.outbox.get(short.write.id).is_none_or(|own| own.standing() > Standing::Saved);
+        (short.writer == LOCAL && is_custodied()) || self.known_holders(short).len() >= COPIES
     }
 
     fn known_holders(&self, short: &Short) -> BTreeSet<DeviceId> {

@@ -1,4 +1,3 @@
-# fails: Broken (ThreeDisks)
 # From hostile world 120035128. A drone that cannot hear the laptop makes a burst of long writes on a slow radio.
 radio 30KB
 camp c0 s0

@@ -1,4 +1,3 @@
-# fails: Broken (ThreeDisks)
 # From hostile world 120061152. A new keeper's repeater hangs while a parcel is crossing it.
 camp c0 s0
 camp c0 h0

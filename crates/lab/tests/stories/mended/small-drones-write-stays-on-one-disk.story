@@ -1,4 +1,3 @@
-# fails: Broken (ThreeDisks)
 # From hostile world 130004103. A drone with a small disk writes a long sighting in a camp, after nine wide records.
 seed 130004103  # TwoLosses
 careful

@@ -1,4 +1,3 @@
-# fails: Broken (ThreeDisks)
 # From hostile world 120071018. A drone that cannot hear the camp's hub writes just after a hang.
 camp c3 h10
 camp c3 h11
