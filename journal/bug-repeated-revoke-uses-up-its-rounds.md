@@ -8,6 +8,6 @@ Status: fixed
 
 **Fix.** Repeats stop drawing once a quarter of the rounds that have not been annulled stand.
 
-**Cost.** Later repeats add nothing (at first, those after the 32nd), so an annulment of the earlier ones that the shelter has not heard of covers them too. The rounds are still finite, and another shelter has its own.
+**Cost.** Later repeats (at first, those after the 32nd) added nothing, until they were [given a form of their own](bug-revoke-after-many-repeats-does-nothing.md).
 
 **Test.** `a_revocation_that_was_repeated_by_a_script_and_annulled_can_be_made_again` in `crates/replica/src/rulings.rs`.

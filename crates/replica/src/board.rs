@@ -13,7 +13,7 @@ use crate::fault::Fault;
 use crate::holdings::{Holdings, Lot};
 use crate::roll::Roll;
 use crate::rows::{Rows, decode, encode};
-use crate::rulings::{Annulment, Ruling};
+use crate::rulings::{Annulment, Ruled, Ruling, Stamp};
 use crate::vector::Place;
 use crate::volumes::Volume;
 
@@ -71,7 +71,7 @@ pub(crate) struct Notice {
 
 pub(crate) enum Content {
     Enrolled(Vec<Certificate>),
-    Ruling(Ruling),
+    Ruling(Ruling, Option<Stamp>),
     Annulment(Annulment),
     Asks(Asks),
     Holdings(Holdings),
@@ -97,12 +97,17 @@ impl Notice {
         Some(match self.pin.0 {
             Topic::Enrolled => Content::Enrolled(decode(&self.content)?),
             Topic::Ruling(Ruling::Annulled(_)) => Content::Annulment(decode(&self.content)?),
-            Topic::Ruling(ruling) => Content::Ruling(ruling),
+            Topic::Ruling(ruling) => Content::Ruling(ruling, self.stamp()),
             Topic::Asks => Content::Asks(decode(&self.content)?),
             Topic::Holdings(_) => Content::Holdings(decode(&self.content)?),
             Topic::Anchor => Content::Anchor(decode(&self.content)?),
             Topic::Found => Content::Found,
         })
+    }
+
+    /// The stamp of a ruling's latest repeat. Most notices of rulings hold nothing.
+    pub fn stamp(&self) -> Option<Stamp> {
+        decode(&self.content).filter(|_| matches!(self.pin.0, Topic::Ruling(Ruling::Lost(_) | Ruling::Revoked(_))))
     }
 
     pub fn is_signed_with(&self, key: &PublicKey) -> bool {
@@ -173,14 +178,20 @@ impl Board {
     pub fn pin(&mut self, roll: &mut Roll, notice: Arc<Notice>, content: Content) -> bool {
         let (topic, author) = notice.pin;
         self.forgotten.remove(&notice.pin);
-        self.notices.insert(notice.pin, notice);
+        let replaced = self.notices.insert(notice.pin, notice);
         match (content, topic) {
             (Content::Enrolled(certificates), _) => {
                 certificates.iter().for_each(|certificate| _ = roll.admit(certificate));
                 roll.counts_towards_lasting(author)
             }
-            (Content::Ruling(ruling), _) => {
+            (Content::Ruling(ruling, stamp), _) => {
+                if let Some(earlier) = replaced.and_then(|notice| notice.stamp()) {
+                    roll.verdicts.withdraw(Ruled { ruling: ruling.with(Some(earlier)), by: author });
+                }
                 roll.apply(ruling, author);
+                if stamp.is_some() {
+                    roll.apply(ruling.with(stamp), author);
+                }
                 ruling.against().is_some_and(|(device, _)| roll.counts_towards_lasting(device))
             }
             (Content::Annulment(annulment), _) => {

@@ -52,6 +52,7 @@ impl Freight {
     pub fn revocation(&self) -> Option<Ruled> {
         let Piece::Notice(notice) = decode(&self.0)? else { return None };
         let Topic::Ruling(ruling) = notice.pin.0 else { return None };
+        let ruling = ruling.with(notice.stamp());
         ruling.against().filter(|&(_, revoked)| revoked).map(|_| Ruled { ruling, by: notice.pin.1 })
     }
 

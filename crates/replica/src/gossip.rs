@@ -145,7 +145,13 @@ impl Replica {
     fn outbid(&mut self, topic: Topic, version: u64, remembered: Content) {
         match remembered {
             Content::Enrolled(old) => self.publish_above(version, topic, &self.certificates_with(old)),
-            Content::Ruling(_) | Content::Found => self.publish_above(version, topic, &()),
+            Content::Ruling(_, stamp) => {
+                match stamp.max(self.board.get((topic, self.me.device)).and_then(|own| own.stamp())) {
+                    Some(later) => self.publish_above(version, topic, &later),
+                    None => self.publish_above(version, topic, &()),
+                }
+            }
+            Content::Found => self.publish_above(version, topic, &()),
             Content::Annulment(annulment) => self.publish_above(version, topic, &annulment),
             Content::Asks(_) => self.publish_above(version, topic, &self.wishes.asks()),
             Content::Anchor(_) => self.publish_above(version, topic, &self.anchor()),

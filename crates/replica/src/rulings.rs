@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use floodline_api::{Refusal, Reply};
 use floodline_fleet::{Authority, Certificate, Claims, PublicKey, Role, Signature};
-use floodline_record::DeviceId;
+use floodline_record::{DeviceId, Timestamp};
 use rand_chacha::rand_core::RngCore;
 use serde::{Deserialize, Serialize};
 
@@ -35,7 +35,17 @@ pub(crate) enum Ruling {
     Readmitted(DeviceId, KeyPrint),
     /// The notice holds an [`Annulment`] with this fingerprint. Any device may post it.
     Annulled([u8; 8]),
+    /// A repeat that could draw no round. It has no notice of its own: the notice of the first form holds the stamp.
+    Repeated {
+        device: DeviceId,
+        revoked: bool,
+        stamp: Stamp,
+    },
 }
+
+/// Tells one repeat of a ruling from every other. The time only chooses between two when a restored shelter has both.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Stamp(Timestamp, u32);
 
 /// Whether a row of `Table::Notices` is a ruling or an annulment.
 pub fn is_key_of_a_ruling(key: &[u8]) -> bool {
@@ -54,8 +64,17 @@ impl Ruling {
         match self {
             Self::Lost(device) => Some((device, false)),
             Self::Revoked(device) => Some((device, true)),
-            Self::Renewed { device, revoked, .. } => Some((device, revoked)),
+            Self::Renewed { device, revoked, .. } | Self::Repeated { device, revoked, .. } => Some((device, revoked)),
             Self::Readmitted(..) | Self::Annulled(_) => None,
+        }
+    }
+
+    /// The form that this ruling's notice gives it, if that holds a stamp.
+    pub fn with(self, stamp: Option<Stamp>) -> Self {
+        match (self, stamp) {
+            (Self::Lost(device), Some(stamp)) => Self::Repeated { device, revoked: false, stamp },
+            (Self::Revoked(device), Some(stamp)) => Self::Repeated { device, revoked: true, stamp },
+            _ => self,
         }
     }
 }
@@ -72,6 +91,14 @@ impl Ruled {
     pub fn against(&self) -> Option<DeviceId> {
         self.ruling.against().map(|(device, _)| device)
     }
+
+    /// How an annulment names it. A repeat is named by its fingerprint, in a form that older programs can read.
+    pub fn name(self) -> Self {
+        match self.ruling {
+            Ruling::Repeated { .. } => Self { ruling: Ruling::Annulled(fingerprint(&self.ruling)), ..self },
+            _ => self,
+        }
+    }
 }
 
 /// The coordinator's word that some rulings are void.
@@ -86,7 +113,8 @@ impl Annulment {
     pub const MAX_RULINGS: usize = 1024;
 
     pub fn sign(authority: &Authority, rulings: &[Ruled]) -> Self {
-        Self { signature: authority.sign(ANNULMENT, &encode(rulings)), rulings: rulings.into() }
+        let rulings: Vec<_> = rulings.iter().copied().map(Ruled::name).collect();
+        Self { signature: authority.sign(ANNULMENT, &encode(&rulings)), rulings }
     }
 
     pub(crate) fn is_genuine(&self, root: &PublicKey) -> bool {
@@ -105,7 +133,7 @@ pub(crate) struct Verdicts {
 
 impl Verdicts {
     pub fn add(&mut self, ruled: Ruled) {
-        if self.annulled.contains(&ruled) {
+        if self.annulled.contains(&ruled.name()) {
             return;
         }
         self.standing.insert(ruled);
@@ -116,10 +144,19 @@ impl Verdicts {
     }
 
     pub fn annul(&mut self, annulment: Annulment) {
-        let Self { standing, mut annulled, .. } = std::mem::take(self);
-        annulled.extend(annulment.rulings);
-        self.annulled = annulled;
-        standing.into_iter().for_each(|ruled| self.add(ruled));
+        self.annulled.extend(annulment.rulings);
+        self.recount();
+    }
+
+    /// Forgets a repeat whose notice has been replaced, since a device that hears only the later one cannot annul it.
+    pub fn withdraw(&mut self, repeat: Ruled) {
+        self.standing.remove(&repeat);
+        self.recount();
+    }
+
+    fn recount(&mut self) {
+        (self.lost, self.revoked) = Default::default();
+        std::mem::take(&mut self.standing).into_iter().for_each(|ruled| self.add(ruled));
     }
 
     fn knows(&self, ruled: Ruled) -> bool {
@@ -244,9 +281,9 @@ impl Replica {
         for _ in 0..drawn.min(unused.len()) {
             forms.push(unused.swap_remove(self.rng.next_u32() as usize % unused.len()));
         }
-        let stands = if revoked { self.roll.verdicts.is_revoked(device) } else { self.roll.verdicts.is_lost(device) };
-        if forms.is_empty() && !stands {
-            return Err(Refusal::Invalid("this ruling has been annulled too often to be made here".into()));
+        if forms.is_empty() {
+            let stamp = Stamp(self.wall, self.rng.next_u32());
+            self.publish(Topic::Ruling(first), &stamp);
         }
         forms.into_iter().for_each(|ruling| self.publish(Topic::Ruling(ruling), &()));
         Ok(Reply::Done)
@@ -282,9 +319,10 @@ impl Replica {
 
 #[cfg(test)]
 mod tests {
-    use floodline_record::Timestamp;
+    use floodline_disk::{Disk, MemoryDisk, Table};
 
     use super::*;
+    use crate::Millis;
     use crate::testbed::Testbed;
 
     #[test]
@@ -297,6 +335,74 @@ mod tests {
             assert!(desk.roll.is_revoked(phone));
             desk.annul(&Annulment::sign(&authority, &desk.rulings())).unwrap();
             assert!(!desk.roll.is_revoked(phone));
+        }
+    }
+
+    const NORTH: usize = 0;
+    const SOUTH: usize = 1;
+    const PHONE: usize = 2;
+
+    fn revoke(bed: &mut Testbed, times: usize) {
+        let phone = bed.devices[PHONE].me.device;
+        (0..times).for_each(|_| assert_eq!(bed.devices[NORTH].declare(phone, true), Ok(Reply::Done)));
+    }
+
+    fn reinstate(bed: &mut Testbed) {
+        let (authority, south) = (Authority::found("valley", Timestamp(0), [255; 32]), &mut bed.devices[SOUTH]);
+        south.annul(&Annulment::sign(&authority, &south.rulings())).unwrap();
+    }
+
+    /// Whether the phone is revoked once the shelters have met. They must agree, also after a restart.
+    fn is_revoked_after_meeting(bed: &mut Testbed) -> bool {
+        // A device that has just started is not yet a hub.
+        bed.wait(Millis::seconds(30));
+        bed.meet(NORTH, SOUTH);
+        let phone = bed.devices[PHONE].me.device;
+        let is_revoked = bed.devices[NORTH].roll.is_revoked(phone);
+        assert_eq!(bed.devices[SOUTH].roll.is_revoked(phone), is_revoked);
+        for shelter in [NORTH, SOUTH] {
+            bed.restart(shelter, false);
+            assert_eq!(bed.devices[shelter].roll.is_revoked(phone), is_revoked);
+        }
+        is_revoked
+    }
+
+    #[test]
+    fn a_revocation_outlasts_an_annulment_that_had_not_heard_of_it_however_often_it_was_made_before() {
+        let mut bed = Testbed::new(&[Role::Shelter, Role::Shelter, Role::Handheld]);
+        // That is enough to use up every round.
+        for _ in 0..25 {
+            revoke(&mut bed, 40);
+            assert!(is_revoked_after_meeting(&mut bed));
+            reinstate(&mut bed);
+            revoke(&mut bed, 1);
+            assert!(is_revoked_after_meeting(&mut bed), "the last revocation did nothing");
+            reinstate(&mut bed);
+            assert!(!is_revoked_after_meeting(&mut bed));
+        }
+    }
+
+    #[test]
+    fn a_restored_shelter_keeps_the_later_of_its_own_repeat_and_a_forgotten_one() {
+        for revokes_again in [false, true] {
+            let mut bed = Testbed::new(&[Role::Shelter, Role::Shelter, Role::Handheld]);
+            revoke(&mut bed, 40);
+            let mut backup = MemoryDisk::new(1 << 30);
+            for table in Table::ALL {
+                bed.devices[NORTH].disk.scan(table, &[], &mut |key, value| {
+                    backup.put(table, key, value);
+                    true
+                });
+            }
+            bed.wait(Millis::seconds(5));
+            revoke(&mut bed, 5);
+            assert!(is_revoked_after_meeting(&mut bed));
+            reinstate(&mut bed);
+
+            bed.devices[NORTH].disk = Box::new(backup);
+            bed.restart(NORTH, false);
+            revoke(&mut bed, revokes_again.into());
+            assert_eq!(is_revoked_after_meeting(&mut bed), revokes_again);
         }
     }
 

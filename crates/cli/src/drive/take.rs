@@ -143,7 +143,7 @@ impl Taking<'_> {
         let mut annulled: BTreeSet<Ruled> = self.device.post_packed("/v1/freight/annulled", &())?;
         annulled.extend(fillings.iter().flat_map(|it| &it.freight).flat_map(|piece| piece.annuls(self.boxes.root())));
         for Filling { freight, revocations, .. } in &mut fillings {
-            freight.retain(|piece| piece.revocation().is_none_or(|ruled| !annulled.contains(&ruled)));
+            freight.retain(|piece| piece.revocation().is_none_or(|ruled| !annulled.contains(&ruled.name())));
             revocations.extend(freight.iter().filter_map(Freight::revocation));
         }
         let may_be_revoked = |it: &mut Filling| match &it.filler {
