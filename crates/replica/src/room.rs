@@ -261,6 +261,7 @@ impl Replica {
             return;
         }
         self.evict_parcels(low);
+        self.drop_backfilled();
         for (table, most, least) in SHARES {
             let (used, wanted) = (self.disk.bytes(table), wanted.saturating_add(self.promised()));
             let squeezed = self.disk.room() < wanted;

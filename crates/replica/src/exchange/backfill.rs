@@ -4,16 +4,16 @@
 //! given nothing that came after it, and this device may be its only source: a shelter's one vehicle, or the hub of the
 //! one camp where two routes meet. So the device remembers how far that peer had got, and fetches the rest from others,
 //! as much at a time as it has room for. If they have let go of it too, they do the same for this device, and so the
-//! request travels until it reaches a shelter.
+//! request travels until it reaches a shelter. The device's own news comes first, in each contact and on its disk.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
 use floodline_record::DeviceId;
 
 use crate::link::message::{Bond, Trade};
-use crate::log::{Item, Position};
+use crate::log::Item;
 use crate::rows::Rows;
 use crate::vector::{Place, Span, Vector};
 use crate::{LinkId, Millis, Replica};
@@ -77,7 +77,8 @@ impl Replica {
     /// A peer has said how far its log has got, or which slices it wants again.
     pub(super) fn note_progress(&mut self, id: LinkId) {
         let (Some((peer, role)), Some(exchange)) = (self.peer_on_route(id), self.exchanges.get(&id)) else { return };
-        let mut has = exchange.confirmed.clone();
+        // A handheld or a drone skips what its carriers have let go of, which is far quicker than having it fetched.
+        let mut has = if role >= Role::Truck { &exchange.confirmed } else { self.log.floor() }.clone();
         exchange.wanted_again.iter().for_each(|place| has.lower(place.stream, place.n.saturating_sub(1)));
         let reached: Vector =
             self.log.floor().beyond(&has).iter().map(|(stream, _)| (stream, has.get(stream))).collect();
@@ -108,22 +109,18 @@ impl Replica {
             .filter(|(_, span)| span.first <= span.last)
     }
 
-    fn is_lacked(&self, span: Span) -> bool {
-        self.lacked_spans().any(|(_, lacked)| lacked.stream == span.stream && lacked.first <= span.last)
-    }
-
     /// The slices that a peer which has `reached` those places could be given now.
-    fn deliverable(&self, reached: &Vector) -> Vec<(Position, &Item)> {
+    fn deliverable(&self, reached: &Vector) -> Vec<&Item> {
         let mut has = self.log.vector().clone();
         reached.iter().for_each(|(stream, n)| has.lower(stream, n));
         let mut found = Vec::new();
         // A slice that was put back comes after those that need it, so one walk may not find them all.
         loop {
             let before = found.len();
-            for (position, item) in self.log.items_from(0) {
+            for (_, item) in self.log.items_from(0) {
                 if !has.has(item.span) && has.admits(item.span, &item.needs) {
                     has.raise(item.span.stream, item.span.last);
-                    found.push((position, item));
+                    found.push(item);
                 }
             }
             if found.len() == before {
@@ -132,31 +129,107 @@ impl Replica {
         }
     }
 
-    /// Slices that no peer can take yet do not count, or they would keep out the earlier ones that they wait for.
-    fn has_room_to_backfill(&self) -> bool {
-        let ready: BTreeMap<_, _> = self.helped().flat_map(|(_, reached)| self.deliverable(reached)).collect();
-        let fetched = ready.into_values().filter(|item| item.is_put_back());
-        !self.is_full() && fetched.map(|item| u64::from(item.bytes)).sum::<u64>() < self.disk.capacity() / SHARE
+    /// Each peer has an equal part of the share, so that one which stays away does not starve the others. Slices that
+    /// it cannot take yet do not count, or they would keep out the earlier ones that they wait for.
+    fn peers_with_room(&self) -> BTreeSet<DeviceId> {
+        let part = self.disk.capacity() / SHARE / self.helped().count().max(1) as u64;
+        let fetched = |reached| {
+            let put_back = self.deliverable(reached).into_iter().filter(|item| item.is_put_back());
+            put_back.map(|item| u64::from(item.bytes)).sum::<u64>()
+        };
+        self.helped().filter(|&(_, reached)| !self.is_full() && fetched(reached) < part).map(|(peer, _)| peer).collect()
+    }
+
+    /// The peers that lack some of this slice, or of what comes before it in its stream.
+    fn peers_lacking(&self, span: Span) -> impl Iterator<Item = DeviceId> {
+        let lacks = move |lacked: &Span| lacked.stream == span.stream && lacked.first <= span.last;
+        self.lacked_spans().filter(move |(_, lacked)| lacks(lacked)).map(|(peer, _)| peer)
     }
 
     pub(crate) fn would_backfill(&self, span: Span) -> bool {
-        self.is_lacked(span) && self.has_room_to_backfill()
+        let lacking: BTreeSet<_> = self.peers_lacking(span).collect();
+        !lacking.is_empty() && !lacking.is_disjoint(&self.peers_with_room())
     }
 
-    /// The places from which a peer should send its slices again. It is not asked for what it lacks itself.
-    pub(super) fn backfill_from(&self, id: LinkId) -> Vec<Place> {
-        let Some((source, _)) = self.peer_on_route(id) else { return Vec::new() };
-        let for_others = self.lacked_spans().filter(|&(peer, _)| peer != source);
-        let missing: Vec<_> = for_others.filter_map(|(_, span)| self.log.first_missing(span)).collect();
-        if !missing.is_empty() && self.has_room_to_backfill() { missing } else { Vec::new() }
+    /// The places from which a peer should send its slices again, each with the device that lacks it. The peer is not
+    /// asked for what it lacks itself.
+    pub(super) fn backfill_from(&self, id: LinkId) -> Vec<(DeviceId, Place)> {
+        let is_able = self.exchanges.get(&id).is_some_and(|exchange| !exchange.cannot_backfill);
+        let Some((source, _)) = self.peer_on_route(id).filter(|_| is_able) else { return Vec::new() };
+        let with_room = self.peers_with_room();
+        let for_others = self.lacked_spans().filter(|(peer, _)| *peer != source && with_room.contains(peer));
+        for_others.filter_map(|(peer, span)| Some((peer, self.log.first_missing(span)?))).collect()
     }
 
-    /// Once there is no more to fetch, or no room for it, the rest of the contact is better spent on news.
+    /// Once there is no more to fetch for some device, or no room for it, the rest of the contact goes to the others,
+    /// and to news.
     pub(super) fn review_backfill(&mut self, id: LinkId) {
-        let is_following = |exchange: &super::Exchange| exchange.is_backfilling && exchange.following.is_some();
-        if self.exchanges.get(&id).is_some_and(is_following) && self.backfill_from(id).is_empty() {
-            let follow = self.follow(id);
-            self.send(id, Trade::Follow(follow));
+        let Some(asked_for) = self.backfilling_for(id) else { return };
+        if !asked_for.is_subset(&self.backfill_from(id).into_iter().map(|(peer, _)| peer).collect()) {
+            self.follow_again(id);
         }
+    }
+
+    /// An earlier release sends nothing that comes after a slice which it is asked for again, and no longer has.
+    pub(super) fn ask_for_withheld_news(&mut self, id: LinkId) {
+        if self.backfilling_for(id).is_some() && !self.log.vector().covers(&self.exchanges[&id].confirmed) {
+            self.exchanges.entry(id).and_modify(|exchange| exchange.cannot_backfill = true);
+            self.follow_again(id);
+        }
+    }
+
+    fn backfilling_for(&self, id: LinkId) -> Option<&BTreeSet<DeviceId>> {
+        let exchange = self.exchanges.get(&id).filter(|exchange| exchange.following.is_some())?;
+        Some(&exchange.backfilling_for).filter(|peers| !peers.is_empty())
+    }
+
+    fn follow_again(&mut self, id: LinkId) {
+        let follow = self.follow(id);
+        self.send(id, Trade::Follow(follow));
+    }
+
+    /// Slices that were fetched again stand at the end of the log, where they could not be let go before all the news.
+    /// So they go as soon as no peer is waiting for them.
+    pub(crate) fn drop_backfilled(&mut self) {
+        let is_done = |item: &Item| {
+            item.is_put_back() && self.log.floor().has(item.span) && self.peers_lacking(item.span).next().is_none()
+        };
+        let done = self.log.items_from(0).filter(|(_, item)| is_done(item));
+        let mut done: Vec<_> = done.map(|(position, item)| (position, item.span)).collect();
+        if !done.is_empty() {
+            self.find_sheltered();
+            done.retain(|&(_, span)| self.is_sheltered(span) && !self.hold.has_any_of(span));
+            self.log.remove_slices(&mut *self.disk, done.into_iter().map(|(position, _)| position));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_fleet::Role::{Shelter, Truck};
+    use serde_json::json;
+
+    use super::*;
+    use crate::testbed::Testbed;
+
+    #[test]
+    fn a_peer_that_sends_no_news_while_it_is_asked_for_old_slices_is_asked_for_the_news_alone() {
+        let (laptop, truck) = (0, 1);
+        let mut bed = Testbed::new(&[Shelter, Truck]);
+        let contact = bed.connect(truck, laptop);
+        bed.run(contact, Millis::seconds(2), |_| false);
+        let (at_truck, at_laptop) = (contact.0[0].1, contact.0[1].1);
+
+        // The laptop plays an earlier release, whose feed has stopped at a slice that it no longer has.
+        bed.devices[laptop].exchanges.get_mut(&at_laptop).unwrap().feeding = None;
+        bed.devices[truck].exchanges.get_mut(&at_truck).unwrap().backfilling_for.insert(DeviceId(9));
+        let news = bed.create(laptop, json!({ "name": "Ana Ruiz" }));
+        bed.devices[laptop].seal_all();
+        bed.run(contact, Millis::seconds(2), |_| false);
+        assert!(!bed.devices[truck].log.heads().has(news));
+
+        bed.devices[laptop].send(at_laptop, Trade::Drained);
+        bed.run(contact, Millis::seconds(2), |_| false);
+        assert!(bed.devices[truck].log.heads().has(news));
     }
 }

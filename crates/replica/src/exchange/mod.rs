@@ -16,7 +16,7 @@ mod turns;
 use std::collections::{BTreeSet, VecDeque};
 
 use floodline_fleet::Role;
-use floodline_record::UpdateId;
+use floodline_record::{DeviceId, UpdateId};
 
 pub(crate) use self::backfill::Backfill;
 use self::blocked::Unblocking;
@@ -99,8 +99,10 @@ pub(crate) struct Exchange {
     pub receipts_wanted: BTreeSet<Stream>,
     /// Something that the peer sent could not be used.
     has_skipped: bool,
-    /// The peer is sending slices again, for another that lacks them.
-    is_backfilling: bool,
+    /// The devices for whose sake the peer has been asked to send slices again.
+    backfilling_for: BTreeSet<DeviceId>,
+    /// The peer sent no news while it was being asked that, so it is not asked again on this link.
+    cannot_backfill: bool,
     /// The places from which the peer has asked to be sent slices again.
     wanted_again: Vec<Place>,
     /// Known once the summaries are through.
@@ -202,7 +204,8 @@ impl Replica {
             receipts_asked: BTreeSet::new(),
             receipts_wanted: BTreeSet::new(),
             has_skipped: false,
-            is_backfilling: false,
+            backfilling_for: BTreeSet::new(),
+            cannot_backfill: false,
             wanted_again: Vec::new(),
             stuck: None,
             unblocking: Unblocking::default(),
@@ -302,6 +305,7 @@ impl Replica {
             Trade::Drained => {
                 exchange.peer_drained = true;
                 exchange.loading.look_again();
+                self.ask_for_withheld_news(id);
                 self.settle_past(id);
                 self.ask_for_receipts_soon(id);
                 self.reconsider();

@@ -106,7 +106,7 @@ impl Replica {
             return Ok(());
         }
         let useful = match incoming.load {
-            Load::Slice(span) if self.log.vector().has(span) && !self.wants_again(span) => false,
+            Load::Slice(span) if self.has_no_use_for(span) => false,
             Load::Slice(_) => {
                 let verification = Verifying::begin(&incoming.bytes, &self.roll);
                 return self.take_if_verified(id, incoming, verification);
@@ -179,10 +179,11 @@ impl Replica {
     /// Keeps what had come of a load when its link was cut, and forgets older ones that are no longer needed.
     pub(super) fn keep_partial(&mut self, id: LinkId) {
         let Some(incoming) = self.exchanges.get_mut(&id).and_then(|exchange| exchange.incoming.take()) else { return };
-        self.partials.0.push_front(incoming);
+        let mut partials = std::mem::take(&mut self.partials);
+        partials.0.push_front(incoming);
         let (mut count, mut bytes, mut wasted) = (0, 0, 0);
-        self.partials.0.retain(|partial| {
-            let done = matches!(partial.load, Load::Slice(span) if self.log.vector().has(span));
+        partials.0.retain(|partial| {
+            let done = matches!(partial.load, Load::Slice(span) if self.has_no_use_for(span));
             let keep = !done && count < MAX_PARTIALS && bytes + partial.bytes.len() <= MAX_PARTIAL_BYTES;
             if keep {
                 (count, bytes) = (count + 1, bytes + partial.bytes.len());
@@ -191,7 +192,12 @@ impl Replica {
             }
             keep
         });
+        self.partials = partials;
         self.traffic(id).cut += wasted;
+    }
+
+    fn has_no_use_for(&self, slice: Span) -> bool {
+        self.log.vector().has(slice) && !self.wants_again(slice)
     }
 }
 

@@ -13,7 +13,7 @@ use crate::log::{Base, Entry, Position, Slice};
 use crate::pasts::Need;
 use crate::room::Use;
 use crate::timers::Timer;
-use crate::vector::{Span, Vector};
+use crate::vector::{Place, Span, Vector};
 use crate::{LinkId, Millis, Replica};
 
 /// The most streams that a peer may claim to have. A vector of so many is about all that one pass can carry.
@@ -22,10 +22,16 @@ const MAX_STREAMS: usize = 1 << 19;
 const SKIP_AFTER: Millis = Millis::hours(48);
 /// A new keeper is sent about this much, which takes half a minute of the camp's radio.
 const NEW_KEEPER_BYTES: u64 = 8 << 20;
+/// In a contact, this much news goes ahead of the slices that the peer wants again, which may only be for another.
+const NEWS_FIRST_BYTES: u64 = 96 << 10;
 
 pub(super) struct Feeding {
     /// What the peer has, or has been sent.
     sent: Vector,
+    /// The places from which the peer wants slices again, until `sent` is wound back to them.
+    again: Vec<Place>,
+    /// How much more news may go before those.
+    head_start: u64,
     /// What `sent` was before it was wound back for slices that the peer wants again.
     wound_back_from: Option<Vector>,
     /// The peer lacks nothing before this position.
@@ -39,6 +45,16 @@ pub(super) struct Feeding {
 impl Feeding {
     pub fn sent(&self) -> &Vector {
         &self.sent
+    }
+
+    /// Turns to the slices that the peer wants again. Returns whether there are any.
+    fn wind_back(&mut self) -> bool {
+        if self.again.is_empty() {
+            return false;
+        }
+        (self.wound_back_from, self.from, self.idle_at) = (Some(self.sent.clone()), 0, None);
+        self.again.drain(..).for_each(|place| self.sent.lower(place.stream, place.n.saturating_sub(1)));
+        true
     }
 
     /// A peer that has got further in a stream still wants the old slices of it that it asked for.
@@ -64,9 +80,9 @@ pub(super) struct Following {
 impl Replica {
     pub(super) fn follow(&mut self, id: LinkId) -> Follow {
         let (full, mut again, vector) = (self.is_full(), self.wanted_again(), self.log.vector().clone());
-        let backfill = self.backfill_from(id);
+        let (helped, backfill): (_, Vec<_>) = self.backfill_from(id).into_iter().unzip();
         let exchange = self.exchanges.get_mut(&id).expect("only an exchange is followed");
-        exchange.is_backfilling = !backfill.is_empty();
+        exchange.backfilling_for = helped;
         again.extend(backfill);
         let at_most = match self.me.role {
             Role::Shelter | Role::Truck => None,
@@ -185,15 +201,15 @@ impl Replica {
                 self.send(id, Trade::Base(base, holes));
             }
         }
-        let wound_back_from = (!follow.again.is_empty()).then(|| sent.clone());
-        follow.again.iter().for_each(|place| sent.lower(place.stream, place.n.saturating_sub(1)));
         let is_first = self.exchanges[&id].feeding.is_none();
         let overtakers = if is_first { self.find_overtakers(id, &sent) } else { Default::default() };
         if let Some(exchange) = self.exchanges.get_mut(&id) {
             exchange.overtakers = overtakers;
             exchange.feeding = Some(Feeding {
                 sent,
-                wound_back_from,
+                again: follow.again,
+                head_start: if is_first && exchange.bond != Bond::Camp { NEWS_FIRST_BYTES } else { 0 },
+                wound_back_from: None,
                 from: 0,
                 idle_at: None,
                 lean: follow.lean,
@@ -245,6 +261,9 @@ impl Replica {
     pub(super) fn next_item(&mut self, id: LinkId) -> Option<Position> {
         let exchange = self.exchanges.get_mut(&id)?;
         let feeding = exchange.feeding.as_mut().filter(|feeding| feeding.idle_at != Some(self.log.version()))?;
+        if feeding.head_start == 0 {
+            feeding.wind_back();
+        }
         let mut passed_over = false;
         for (position, item) in self.log.items_from(feeding.from) {
             if !passed_over {
@@ -259,6 +278,9 @@ impl Replica {
                 }
                 passed_over = true;
             }
+        }
+        if feeding.wind_back() {
+            return self.next_item(id);
         }
         // This device may have let go of what the peer wants again, and that must not hold up the news.
         if let Some(had) = feeding.wound_back_from.take() {
@@ -290,6 +312,7 @@ impl Replica {
         let (span, key) = (item.span, position.to_be_bytes());
         let feeding = self.exchanges.get_mut(&id)?.feeding.as_mut()?;
         feeding.sent.raise(span.stream, span.last);
+        feeding.head_start = feeding.head_start.saturating_sub(item.bytes.into());
         if !item.sealed {
             let mut entry: Box<Entry> = crate::rows::Rows::load(&*self.disk, Table::Loose, &key)?;
             if self.hub.take_stood_in(id, entry.write.update.id) || self.is_in_outbox_of(id, &entry) {
@@ -356,7 +379,7 @@ impl Replica {
         if self.log.vector().has(slice.span) {
             let is_wanted = self.wants_again(slice.span);
             let is_kept = is_wanted && self.keep_again(slice, bytes);
-            if is_wanted && !is_kept && self.exchanges[&id].is_backfilling {
+            if is_wanted && !is_kept && !self.exchanges[&id].backfilling_for.is_empty() {
                 self.refuse_carry();
             }
             self.review_backfill(id);
