@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** A shelter answered a search that was sent out with present guests only, and a hub indexed only those in an answer. A hub with no copy of a roster also hid a name as soon as its guest left.
 
-**Fix.** The shelter searches for departed guests too, and the hub indexes the names in their `left-as` marks. A search for departed guests lists such a name as a lead if the roster is not there. A client that unsets a guest through the API must write that mark, as the desk and the command line do, for an answer to name the guest.
+**Fix.** The shelter searches for departed guests too, and the hub indexes the names in their `left-as` marks. A search for departed guests lists such a name as a lead if the roster is not there. A client that unsets a guest through the API must write that mark, as the desk and the command line do, [for an answer to name the guest](bug-guest-who-left-with-no-note.md).
 
 **Cost.** A shelter searches twice for each name that is sent out, and its answer can have more rosters, within the same limit. The messages are as before.
 

@@ -8,6 +8,6 @@ Status: fixed
 
 **Fix.** A count that amounts have changed is as late as its record's latest update. A row that is dated before that stands beside it as a dispute.
 
-**Cost.** A record does not say when each amount was added, so a later edit to a supply's other fields can make a needless dispute.
+**Cost.** A record does not say when each amount was added, so a later edit to a supply's other fields can make a needless dispute [on a phone](bug-stocktake-on-a-phone-is-needlessly-disputed.md).
 
 **Test.** `a_sheet_that_is_dated_before_a_hand_out_keeps_it` in `crates/lab/tests/desk/sheets.rs`.

@@ -7,7 +7,7 @@ The importing fleet named the next export's entry as older and left it out, so i
 
 **Cause.** Two exports whose times and counts of updates disagree look just like two from before and after a restore. The import then goes by the writers' clocks.
 
-**Fix.** A shelter stores the time of its last export, and dates no later one before that. Times and counts can then disagree only after a restore, or if the first export was made before the upgrade.
+**Fix.** A shelter stores the time of its last export, and dates no later one before that. Times and counts can then disagree only after a restore, or if the first export was [made before the upgrade](bug-fast-export-from-before-the-upgrade.md).
 
 **Cost.** An export writes one small row to the shelter's own disk.
 

@@ -8,7 +8,7 @@ It was found by an independent test of the clients.
 **Cause.** A check-out unsets the guest, and a search listed only current names.
 
 **Fix.** A search can ask for `departed` guests too. Standing searches, a person's page and the staff's search do, and
-the kiosk does not.
+so [now does the kiosk](bug-check-out-uncovers-a-namesake.md).
 
 **Cost.** A roster keeps no age for a guest who has left, so they are offered to every family that waits for that name.
 

@@ -16,7 +16,7 @@ What remains is an old stocktake whose file has been given a new time. A row was
 [refused an ordinary first sheet](bug-ordinary-stocktakes-are-refused.md) after a refill, so it was undone. The record and the row are the same in both cases,
 since a record does not say which release or command set its count. The row is applied, with a remark that gives the count which it replaced.
 
-**Cost.** A bed that has really changed in a roster sheet from before the upgrade makes a dispute, once. So does any undated stocktake that was saved a minute or more before the count here last changed, or before any change to a supply that has had hand-outs, since a record does not date its amounts.
+**Cost.** A bed that has really changed in a roster sheet from before the upgrade makes a dispute, once. So does any undated stocktake that was saved a minute or more before the count here last changed.
 
 **Test.** `a_roster_sheet_from_before_the_upgrade_undoes_no_move_and_no_check_out` and `a_stocktake_that_was_saved_before_a_hand_out_or_a_recount_keeps_it` show the fixes. `known_bug_a_fresh_copy_of_a_sheet_from_before_the_upgrade_replaces_later_changes_once` and
 `known_bug_a_fresh_copy_of_a_stocktake_from_before_the_upgrade_replaces_a_recount_once` are expected to fail. All are in `crates/lab/tests/desk/sheets.rs`.

@@ -10,6 +10,6 @@ Status: open, tried
 
 What remains is an old version that has since been saved, downloaded or copied so as to get a new time, or whose later version left that row as the first had it, which stores nothing. In the first case nothing that reaches the desk differs from a version 4, so no rule can be right for both. Refusing both would refuse each ordinary list in which a guest changes beds. The row is applied, and the remark gives the value that it replaced.
 
-**Cost.** A row is left out whole, by name, so another sheet's older row does not bring its new notes either, until its older cell is corrected. A later sheet whose file has an earlier time must be saved again before it loads.
+**Cost.** A row is left out by name, but for [the notes that another sheet adds](bug-older-row-loses-its-notes.md). A later sheet whose file has an earlier time must be saved again before it loads.
 
 **Test.** `a_sheet_that_was_saved_before_the_last_one_does_not_undo_it` and `an_older_file_leaves_a_count_that_a_later_one_has_brought_back` and `an_older_file_leaves_a_value_that_a_later_one_with_other_columns_has_set` show the fix, and `known_bug_a_fresh_copy_of_a_version_that_was_skipped_undoes_a_later_one` is expected to fail. Both are in `crates/lab/tests/desk/sheets.rs`.

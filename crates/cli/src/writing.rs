@@ -9,7 +9,7 @@ use floodline_api::{
     Scope, Search, UpdateId, ValueView, check_exact,
 };
 use floodline_client::fresh_key;
-use floodline_desk::check_in_note;
+use floodline_desk::{check_in_note, settlement_notes};
 use serde_json::{Value, json};
 
 use crate::connection::{Connection, unexpected};
@@ -214,7 +214,7 @@ impl Movement {
 
 impl Command {
     pub fn run(self, device: &mut Connection, output: Output) -> Result<()> {
-        let (wanted, request) = (self.kind_edited(), self.request(device)?);
+        let (wanted, mut request) = (self.kind_edited(), self.request(device)?);
         // As a person would, look before writing, so that the write comes after what this camp already knows.
         let looked = match request {
             Request::Edit(record, _) | Request::Create(Create { about: Some(record), .. }) => {
@@ -228,6 +228,11 @@ impl Command {
         {
             let [found, wanted] = [found, wanted].map(|kind| showing::kind(Some(kind)));
             bail!("{record} is a {found}, not a {wanted}, and nothing was written: check the id");
+        }
+        if let (Request::Edit(_, edit), Some((_, Reply::Reading(reading)))) = (&mut request, &looked)
+            && let Some(view) = reading.view()
+        {
+            edit.set.extend(settlement_notes(view, &edit.set, edit.key.is_some()));
         }
         let done =
             if request == Request::CarryOn { "It will carry on, once its hub has answered." } else { "Released." };

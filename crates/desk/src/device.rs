@@ -124,14 +124,14 @@ impl Device {
         ask!(self, Request::Search(Search { name, ..search }), Found)
     }
 
-    /// Every hit that could be of the person with this name.
+    /// Every hit that could be of the person with this name, even if they have checked out.
     pub async fn matches(&self, name: &str) -> Outcome<Found> {
-        let mut found = self.search_pages(name, SHORT_FORM_SCORES, false).await?;
+        let mut found = self.search_pages(name, SHORT_FORM_SCORES, true).await?;
         found.hits.retain(|hit| is_alike(hit, name));
         Ok(found)
     }
 
-    /// What staff are offered for a name: also guests who have left, and for a single word, every name that has it.
+    /// What staff are offered for a name: its matches, and for a single word, every name that has it.
     pub async fn candidates(&self, name: &str) -> Outcome<Vec<Hit>> {
         let is_one_word = name.split_whitespace().count() == 1;
         let has_the_word = |hit: &Hit| hit.name.split([' ', '-']).any(|word| similarity(name, word) >= LIKELY);

@@ -10,6 +10,7 @@ use floodline_api::{
 };
 pub use floodline_api::{EntryId, SAME, WITHHELD};
 use serde::Deserialize;
+use serde_json::Value;
 
 use crate::age::Age;
 use crate::device::Device;
@@ -106,6 +107,8 @@ pub struct Entry {
     pub clock: Clock,
     /// When a guest was checked out. `at` stays the time of the check-in, since a roster is often tidied long after.
     pub left: Option<Stamp>,
+    /// A guest was checked out with no `LEFT_AS`, so whatever age the roster had for them is gone.
+    pub has_lost_age: bool,
     /// How other entries refer to this one's present status, in what they `follow`.
     pub label: String,
     /// The labels of any concurrent statuses. Only an entry that follows them all is known to be later than this one.
@@ -248,6 +251,7 @@ impl Entry {
             at: now.saturating_sub_unsigned(view.age.seconds),
             clock: Clock::Unknown,
             left: guest.as_ref().and_then(|guest| view.departed.get(guest).copied()),
+            has_lost_age: false,
             label: id.to_string(),
             other_labels: Vec::new(),
             is_as_filed: false,
@@ -301,6 +305,7 @@ impl Entry {
         self.names = distinct(left_as.iter().flat_map(|it| it.names.clone()).chain(marked_as));
         let ages: Vec<_> = left_as.iter().map(|it| it.age.clone().into()).collect();
         self.ages = if view.pending.contains(&mark) { Age::Unclear } else { Age::of(ages.iter()) };
+        self.has_lost_age = left_as.is_empty();
         self.sex = undisputed(left_as.into_iter().map(|it| sex(it.sex)));
         // Whoever checked them out only copied what the roster said, which anybody may have written.
         self.has_trusted_traits = false;
@@ -310,7 +315,8 @@ impl Entry {
         let texts = |field| values(view, field).map(|value| text(&value.value));
         let aliases = view.fields.keys().filter(|field| field.starts_with(ALIAS));
         self.names = distinct(texts("name").chain(aliases.flat_map(|field| texts(field))));
-        self.statuses = distinct(texts("status").flat_map(|it| it.split(OR).map(String::from).collect::<Vec<_>>()));
+        let accounts = |status: String| status.split(OR).map(|it| it.trim().to_lowercase()).collect::<Vec<_>>();
+        self.statuses = distinct(texts("status").flat_map(accounts));
         self.disputed |= self.statuses.len() > 1;
         // Any device can add an amount to an age, and the sum does not say which did.
         let has_amounts = values(view, "age").any(|age| age.counted.is_some() || age.by.is_none());
@@ -476,6 +482,24 @@ pub fn check_in(view: &RecordView, guest: &EntryId) -> Option<Stamp> {
 pub fn check_in_note(view: &RecordView, guest: &EntryId) -> Option<(String, Stamp)> {
     let field = guest.mark(SINCE);
     check_in(view, guest).filter(|_| !view.fields.contains_key(&field)).map(|check_in| (field, check_in))
+}
+
+/// The notes to write with some new values, if they only settle disputes, so that the entry does not become news.
+/// An edit that `may_be_a_retry` must be made again just as it was, though its dispute has been settled by now.
+pub fn settlement_notes(
+    view: &RecordView,
+    set: &BTreeMap<String, Value>,
+    may_be_a_retry: bool,
+) -> BTreeMap<String, Value> {
+    let mut notes = BTreeMap::new();
+    for (field, new) in DATED.into_iter().filter_map(|field| Some((field, set.get(field)?))) {
+        let Some(kept) = values(view, field).find(|it| it.value == *new) else { return BTreeMap::new() };
+        let note = format!("{KEPT}{field}");
+        if is_disputed(view, field) || (may_be_a_retry && values(view, &note).any(|it| it.by == kept.by)) {
+            notes.extend(stamp(view, field, kept).map(|first| (note, serde_json::json!(first))));
+        }
+    }
+    notes
 }
 
 pub fn instant(rfc_3339: &str) -> Option<i64> {

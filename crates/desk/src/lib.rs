@@ -31,7 +31,7 @@ use axum::Router;
 use axum::middleware::from_fn_with_state;
 use floodline_node::Handle;
 
-pub use entry::check_in_note;
+pub use entry::{check_in_note, settlement_notes};
 pub use exchange::{BadRow, Exported, Progress};
 pub use words::{BadWording, ENGLISH, translate};
 

@@ -178,10 +178,14 @@ pub async fn kiosk_search(device: &Device, name: &str, now: i64) -> Outcome<Publ
     let is_sought =
         |(entry, score): &&(Entry, f32)| *score >= floor || (!has_initials && is_short_form(&entry.name, name));
     let sought = namesakes[name].entries.iter().filter(is_sought);
-    let sought: Vec<_> = sought.map(|(entry, _)| entry.clone()).collect();
+    let (departed, sought): (Vec<_>, Vec<_>) = sought.map(|(entry, _)| entry.clone()).partition(|it| it.left.is_some());
 
     let (mut graph, mut public, mut people) = (Graph::new(now), Vec::new(), Vec::new());
-    for batch in sought.chunks(KIOSK_BATCH) {
+    for batch in sought.chunks(KIOSK_BATCH).chain(departed.chunks(KIOSK_BATCH)) {
+        // Somebody who has moved on is not listed again for each roster that they have left.
+        if batch[0].left.is_some() && !people.is_empty() {
+            break;
+        }
         let ids: Vec<_> = batch.iter().map(|entry| entry.id.clone()).collect();
         graph.add(device, batch.to_vec()).await?;
         let withheld = screen.withheld(device, &mut graph, ids.clone()).await?;
@@ -274,10 +278,11 @@ impl Around {
         let linked = graph.possibly(own);
         is_complete &= !graph.cut_short && linked.iter().all(|id| graph.get(id).is_some());
         let others = ids.iter().filter(|id| !is_ruled_out(graph, own, id)).flat_map(|id| graph.possibly(id));
+        let has_lost_age = linked.iter().filter_map(|id| graph.get(id)).any(|entry| entry.has_lost_age);
         let all: Vec<_> = others.chain(linked).filter_map(|id| graph.get(id)).collect();
         Ok(Self {
             has_a_death: all.iter().any(|entry| entry.says("dead")),
-            has_a_child: all.iter().any(|entry| entry.ages.suggests_a_child()),
+            has_a_child: has_lost_age || all.iter().any(|entry| entry.ages.suggests_a_child()),
             is_complete,
             lacks_their_news: !graph.absent(person).is_empty(),
         })

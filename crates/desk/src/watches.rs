@@ -287,24 +287,30 @@ async fn run(device: &Device, id: String, mut watch: Watch) -> Outcome<()> {
     let mut fitting: Vec<_> =
         linked.iter().filter(|it| is_news(it) && !is_rejected(it)).map(|it| it.id.clone()).collect();
     fitting.extend(people.iter().flat_map(|person| graph.absent(person)).cloned());
+    let could_be = |entry: &Entry| match report.as_ref().and_then(|report| report.verdict_on(entry)) {
+        Some(verdict) => verdict != Verdict::Different,
+        None => entry.could_be(ages, sex, YEARS_OUT_FOR_A_STRANGER),
+    };
+    let mut offer = |entry: &Entry| {
+        news.entry(entry.id.clone()).or_insert_with(|| entry.news());
+        entry.id.clone()
+    };
+    let mut other_reports = Vec::new();
     for name in &names {
         for hit in device.candidates(name).await? {
-            let entry =
-                Entry::of_hit(&hit, now).filter(|entry| !entry.expired && is_news(entry)).filter(|entry| match report
-                    .as_ref()
-                    .and_then(|report| report.verdict_on(entry))
-                {
-                    Some(verdict) => verdict != Verdict::Different,
-                    None => entry.could_be(ages, sex, YEARS_OUT_FOR_A_STRANGER),
-                });
-            let fits = entry.is_some();
-            if let Some(entry) = entry {
-                news.entry(entry.id.clone()).or_insert_with(|| entry.news());
+            match Entry::of_hit(&hit, now).filter(|entry| !entry.expired && could_be(entry)) {
+                Some(entry) if is_news(&entry) => fitting.push(offer(&entry)),
+                Some(entry) => other_reports.extend((Some(entry.id.record) != watch.report).then_some(entry)),
+                // Of a lead only the name is known, and the name fits.
+                None => fitting.extend(hit.summary.is_none().then(|| EntryId::of_field(hit.record, &hit.field))),
             }
-            // Of a lead only the name is known, and the name fits.
-            fitting.extend((fits || hit.summary.is_none()).then(|| EntryId::of_field(hit.record, &hit.field)));
         }
     }
+    // Somebody else's report of the person may have been answered under another of their names.
+    let ids: Vec<_> = other_reports.iter().map(|entry| entry.id.clone()).collect();
+    let graph = Graph::around(device, other_reports, now).await?;
+    let answers = graph.people(&ids).into_iter().flat_map(|person| person.entries);
+    fitting.extend(answers.filter(|entry| is_news(entry) && could_be(entry)).map(|entry| offer(&entry)));
     let mut known: BTreeSet<_> = watch.matches.iter().map(|found| found.entry.clone()).collect();
     let arrivals: Vec<_> = fitting.into_iter().filter(|entry| known.insert(entry.clone())).collect();
     let has_changed = |found: &Match| news.get(&found.entry).is_some_and(|news| found.news.as_ref() != Some(news));

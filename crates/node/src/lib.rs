@@ -25,7 +25,8 @@ pub use config::Config;
 pub use desk_backup::DeskBackup;
 pub use desk_rows::DeskRows;
 pub use floodline_replica::{
-    Annulment, Bookmark, BoxId, Consignment, Enrolled, Freight, Loaded, Readers, Ruled, Source, Undone, Unloaded,
+    AmountSearch, Annulment, Bookmark, BoxId, Consignment, Enrolled, Freight, Loaded, Readers, Ruled, Source, Undone,
+    Unloaded,
 };
 pub use floodline_store::Syncing;
 pub use folder::{Addresses, Folder, FolderError};

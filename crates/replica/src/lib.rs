@@ -4,6 +4,7 @@
 //! it returns what to do. Only then may it call [`Replica::transmit`] for the links' bytes. So no acknowledgement,
 //! receipt or answer can rest on bytes that a power cut could still take back.
 
+mod amounts;
 mod anchor;
 pub mod audit;
 mod beacon;
@@ -58,6 +59,7 @@ use floodline_record::{Timestamp, Writer};
 use rand_chacha::ChaCha20Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
 
+pub use crate::amounts::{AmountSearch, LastAmount};
 use crate::anchor::OnThreeDisks;
 use crate::board::Board;
 use crate::cargo::{Answers, Hold, Wishes};

@@ -5,20 +5,21 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{Edit, GUEST, Kind, RecordId, RecordView};
+use floodline_api::{Edit, GUEST, Kind, LEFT_AS, LeftAs, RecordId, RecordView, Stamp};
 use floodline_names::{LIKELY, similarity};
+use serde::Deserialize;
 use serde_json::{Map, Value};
 use tokio::sync::mpsc::Receiver;
 
 use super::digests::{Digests, digest};
-use super::history::{Ancestors, EDITED, History, IMPORTED, remember, stored};
+use super::history::{Ancestors, EDITED, History, IMPORTED, SAVED_SLACK_S, remember, stored};
 use super::notes::{self, Merged, SAID};
 use super::sheet::Row;
 use super::sheet_out::guest_notes;
 use super::{Fate, Import, label};
 use crate::age::Age;
 use crate::entry::{EntryId, NOTES, SINCE};
-use crate::fields::{field, seen, text, values_here};
+use crate::fields::{field, seen, setting, text, values_here};
 use crate::people::keep_check_in;
 use crate::problem::{Outcome, Problem};
 use crate::{fingerprint, random_text};
@@ -75,6 +76,20 @@ impl<'a> Guest<'a> {
 
     fn lacks_notes(&self) -> bool {
         self.roster.pending.contains(&self.id.mark(NOTES))
+    }
+
+    /// The guest's name or age, even if they have checked out. Nothing if the roster does not say.
+    fn last_known(&self, at: usize) -> Option<String> {
+        if self.details.is_some() {
+            return Some(self.current(CELLS[at]));
+        }
+        let left_as = values_here(self.roster, &self.id.mark(LEFT_AS)).first()?;
+        let LeftAs { names, age, .. } = LeftAs::deserialize(&left_as.value).ok()?;
+        match at {
+            NAME => names.into_iter().next(),
+            AGE => Some(age),
+            _ => None,
+        }
     }
 
     /// What the roster now has for one of a row's cells.
@@ -228,15 +243,16 @@ impl Listed {
         let (row, base) = (&self.row, self.base(guest));
         let is_as_before = |at: usize| base.as_ref().is_some_and(|base| base.0[at] == self.cells.0[at]);
         let is_same = |at: usize| {
-            let is_current = || guest.current(CELLS[at]).to_lowercase() == row.get(CELLS[at]).to_lowercase();
-            is_as_before(at) || (guest.details.is_some() && is_current())
+            is_as_before(at)
+                || guest.last_known(at).is_some_and(|it| it.to_lowercase() == row.get(CELLS[at]).to_lowercase())
         };
         let has_id = !row.get("id").is_empty();
         if self.was_imported_as(guest) || self.was_listed_as(guest) {
             return true;
         }
         if self.exported_from.as_ref() == Some(&guest.id) || (has_id && is_as_before(ID)) {
-            let is_respelt = || is_same(AGE) && similarity(row.get("name"), &guest.current("name")) >= LIKELY;
+            let is_alike = |name: String| similarity(row.get("name"), &name) >= LIKELY;
+            let is_respelt = || is_same(AGE) && guest.last_known(NAME).is_some_and(is_alike);
             let is_named_as_exported = self.export_of(&guest.id).is_some_and(|it| it.0[NAME] == self.cells.0[NAME]);
             return is_same(NAME) || is_named_as_exported || is_respelt();
         }
@@ -245,6 +261,13 @@ impl Listed {
         }
         let agrees = |at: usize| is_same(at) || row.get(CELLS[at]).is_empty() || guest.current(CELLS[at]).is_empty();
         is_same(NAME) && is_same(AGE) && agrees(SEX) && (!has_id || agrees(BED))
+    }
+
+    /// Whether this may be news that a guest is back: no sheet has listed them, and this one is not from before they left.
+    fn may_bring_back(&self, import: &Import, guest: &Guest) -> bool {
+        let is_later = |left: &Stamp| import.saved_at.is_none_or(|saved| saved + SAVED_SLACK_S > left.at);
+        let had_left = guest.roster.departed.get(&guest.field()).is_some_and(is_later);
+        had_left && self.base(guest).is_none() && !self.was_imported_as(guest)
     }
 
     /// Whether the name is all that this row has in common with a guest who has another bed.
@@ -338,7 +361,7 @@ pub async fn import(import: &Import, mut rows: Receiver<Outcome<Row>>) -> Outcom
                 return Err(problem);
             }
         };
-        let listed = Listed::new(row);
+        let listed = Listed::new(import.with_other_accounts(row));
         match rosters.take_first(&listed).await.transpose() {
             Some(outcome) => import.tally(listed.row.line, outcome)?,
             None => {
@@ -413,7 +436,9 @@ impl Rosters<'_> {
         let was_listed_there = |guest: &Guest| guest.imported.all().any(|cells| cells.0[PLACE] == *place);
         let guests = named.into_iter().chain(ours.iter().flat_map(Guest::all_on));
         let guests = guests.chain(renamed.iter().flat_map(Guest::all_on).filter(was_listed_there)).filter(is_unclaimed);
-        let candidates = guests.filter(|guest| listed.could_be(guest)).map(|guest| (listed.changes(&guest), guest));
+        let (returning, candidates): (Vec<_>, Vec<_>) =
+            guests.filter(|guest| listed.could_be(guest)).partition(|guest| listed.may_bring_back(self.import, guest));
+        let candidates = candidates.into_iter().map(|guest| (listed.changes(&guest), guest));
         let closest = candidates.min_by_key(|(changes, guest)| (changes.len(), guest.details.is_none()));
         let is_imported = |guest: &Guest| is_unclaimed(guest) && listed.was_listed_as(guest);
         let elsewhere = others.iter().flat_map(Guest::all_on).find(is_imported);
@@ -441,7 +466,12 @@ impl Rosters<'_> {
                 self.claimed.insert(guest.id.clone());
                 self.change(listed, &guest, &changes).await.map(Some)
             }
-            (None, None) => self.add(listed, ours.first(), others.first()).await.map(Some),
+            (None, None) => {
+                if !returning.is_empty() {
+                    self.import.remark(line, say!("exchange.checked_in_again"));
+                }
+                self.add(listed, ours.first(), others.first()).await.map(Some)
+            }
         }
     }
 
@@ -494,12 +524,19 @@ impl Rosters<'_> {
         let may_be_a_child =
             in_doubt.contains(&AGE) && is_child(listed.row.get("age")) && !is_child(&guest.current("age"));
         if !in_doubt.is_empty() && !may_be_a_child {
-            if in_doubt.iter().any(is_older) {
-                return Err(Problem::invalid(say!("exchange.older_file", name = guest.current("name"))));
-            }
             let values: Vec<_> =
                 in_doubt.iter().map(|&at| format!("{}: {}", CELLS[at], guest.current(CELLS[at]))).collect();
-            let advice = say!("exchange.guest_goes_back", name = guest.current("name"), values = values.join(", "));
+            let mut advice = match in_doubt.iter().any(is_older) {
+                true => say!("exchange.older_file", name = guest.current("name")),
+                false => say!("exchange.guest_goes_back", name = guest.current("name"), values = values.join(", ")),
+            };
+            // Another sheet's stale bed must not cost the guest a note of an allergy. The row itself is not remembered.
+            let is_another_sheet =
+                history.has_other_columns_than(&listed.row) && !history.was_saved_after(self.import, &listed.row, None);
+            if is_another_sheet && changes.contains(&NOTED) && !in_doubt.contains(&NOTED) && !notes.replaces {
+                self.add_notes(guest, notes).await?;
+                advice = format!("{advice} {}", say!("exchange.notes_are_added"));
+            }
             return Err(Problem::invalid(advice));
         }
         // An earlier release did not store its row, so either the file or the desk may have changed since.
@@ -540,6 +577,16 @@ impl Rosters<'_> {
             return Err(Problem::invalid(say!("exchange.age_goes_back", name = guest.current("name"))));
         }
         Ok(Fate::Changed)
+    }
+
+    async fn add_notes(&self, guest: &Guest<'_>, notes: Merged) -> Outcome<()> {
+        let mut edit = setting(guest.id.mark(NOTES), notes.notes);
+        edit.set.extend(notes.said.map(|said| (guest.id.mark(SAID), said)));
+        if !self.import.dry_run {
+            let seen = seen(guest.roster, |field| edit.set.contains_key(field));
+            self.import.device.edit(guest.id.record, edit, seen, random_text()).await?;
+        }
+        Ok(())
     }
 
     async fn add(&mut self, listed: &Listed, ours: Option<&RecordView>, other: Option<&RecordView>) -> Outcome<Fate> {

@@ -3,6 +3,7 @@
 //! Both directions stream, so a file of any size fits in a handheld's memory.
 
 mod csv;
+mod dates;
 mod digests;
 mod download;
 mod guests_in;
@@ -24,6 +25,7 @@ use axum::http::StatusCode;
 use floodline_api::{Kind, RecordId, RecordView, Session};
 use futures_util::TryStreamExt;
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use tokio::sync::mpsc;
 use tokio_util::io::{StreamReader, SyncIoBridge};
 
@@ -31,6 +33,7 @@ pub use self::download::Exported;
 pub(crate) use self::download::{Exports, export};
 pub(crate) use self::history::is_history;
 use crate::Desk;
+use crate::age::Age;
 use crate::device::Device;
 use crate::problem::{Outcome, Problem};
 
@@ -139,6 +142,22 @@ impl Import {
             return Err(Problem::invalid(say!("exchange.ahead_of_its_record")));
         }
         Ok(view)
+    }
+
+    /// Keeps what another fleet's export has under `disputed`. A guest who may be a child gets an age that says so.
+    fn with_other_accounts(&self, mut row: sheet::Row) -> sheet::Row {
+        let (origin, accounts) = (digests::origin(row.get("version")), row.get("disputed").to_owned());
+        if accounts.is_empty() || origin.is_empty() || origin.starts_with(&pfif::fleet_mark(&self.device)) {
+            return row;
+        }
+        let others = accounts.split("; ").filter_map(|it| serde_json::from_str::<Value>(it).ok()?.get("age").cloned());
+        let ages: Vec<_> = [row.get("age").into()].into_iter().chain(others).collect();
+        if row.has("age") && Age::of(ages.iter()).suggests_a_child() && !Age::of(ages[..1].iter()).suggests_a_child() {
+            row.set("age", Age::of(ages.iter()).to_text());
+        }
+        row.add_note("disputed", &accounts);
+        self.remark(row.line, say!("exchange.other_accounts"));
+        row
     }
 
     fn is_of_this_camp(&self, record: &RecordView) -> bool {

@@ -111,10 +111,13 @@ pub fn merge(row: &Row, present: &str, said: Option<BTreeSet<String>>, was_in_fi
             guessed.extend(take(&|key| may_be_its_own(key) && now.iter().all(|it| !key.starts_with(it))));
         }
         before.extend(guessed.intersection(&now).cloned());
-        if before != now || (is_cleared && !guessed.is_empty()) {
+        // Keys are short, so a changed cell can have the key that it had before.
+        let is_repeated = |part: &Part| new.iter().any(|it| it.key == part.key && it.text == part.text);
+        let has_lookalike = old.iter().any(|part| now.contains(&part.key) && !is_repeated(part));
+        if before != now || has_lookalike || (is_cleared && !guessed.is_empty()) {
             for part in kept.extract_if(.., |part| part.heading == heading).collect::<Vec<_>>() {
                 match () {
-                    _ if now.contains(&part.key) => continue,
+                    _ if is_repeated(part) => continue,
                     _ if before.contains(&part.key) => {
                         merged.replaces = true;
                         continue;

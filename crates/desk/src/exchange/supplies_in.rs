@@ -3,15 +3,17 @@
 use std::collections::BTreeMap;
 
 use floodline_api::{Edit, Kind, RecordId, RecordView, ValueView};
+use floodline_node::AmountSearch;
 use tokio::sync::mpsc::Receiver;
 
+use super::dates::{self, DAY_S};
 use super::digests::{Digests, digest};
 use super::history::{Ancestors, EDITED, History, IMPORTED, SAVED_SLACK_S, remember, stored};
 use super::notes::{self, Merged, SAID};
 use super::sheet::Row;
 use super::sheet_out::on_one_line;
 use super::{Fate, Import, label};
-use crate::entry::{NOTES, instant};
+use crate::entry::NOTES;
 use crate::fields::{field, is_disputed, seen, text, values_here};
 use crate::problem::{Outcome, Problem};
 use crate::random_text;
@@ -28,7 +30,6 @@ type Cells = Digests<{ CELLS.len() }>;
 
 /// With more than this waiting for the end of the file, the rows are decided at once.
 const MAX_WAITING_BYTES: usize = 16 << 20;
-const DAY_S: i64 = 24 * 60 * 60;
 /// Two exports can date one count a little differently.
 const DATE_SLACK_S: i64 = 60;
 
@@ -51,16 +52,30 @@ struct Supplies<'a> {
     /// The line that has counted each supply: by its id, or in a dry run by its label.
     counted: BTreeMap<String, u64>,
     ancestors: Ancestors,
+    /// For the times of the amounts that have been added to the supplies' counts.
+    amounts: AmountSearch,
     /// Some row has a count that no sheet has had, so this is a new stocktake. Its other counts may equal earlier ones.
     has_new_count: bool,
+    /// Some row's `updated` could not be read, which is said only once.
+    has_unread_date: bool,
     /// A row that goes back can still wait, in case a later one shows which files this one was made from.
     may_wait: bool,
 }
 
 pub async fn import(import: &Import, mut rows: Receiver<Outcome<Row>>) -> Outcome<()> {
-    let (by_place, renamed, counted, ancestors) = Default::default();
-    let mut supplies = Supplies { import, by_place, renamed, counted, ancestors, has_new_count: false, may_wait: true };
-    let mut all = import.device.every(Kind::Supply);
+    let (by_place, renamed, counted, ancestors, amounts) = Default::default();
+    let mut supplies = Supplies {
+        import,
+        by_place,
+        renamed,
+        counted,
+        ancestors,
+        amounts,
+        has_new_count: false,
+        has_unread_date: false,
+        may_wait: true,
+    };
+    let (mut all, mut with_amounts) = (import.device.every(Kind::Supply), Vec::new());
     while let Some(view) = all.next().await? {
         let view = import.device.filled_in(view, |field| CELLS[..QUANTITY].contains(&field)).await?;
         let imported: Vec<Cells> = History::of_sheets(&view, &view.id.into()).all().cloned().collect();
@@ -69,6 +84,7 @@ pub async fn import(import: &Import, mut rows: Receiver<Outcome<Row>>) -> Outcom
                 supplies.renamed.insert(cells.to_text(), view.id);
             }
         }
+        with_amounts.extend(has_amounts(&view).then_some(view.id));
         let lower = |name| field(&view, name).trim().to_lowercase();
         let is_whole = !view.pending.iter().any(|field| field == "item" || field == "unit");
         supplies.by_place.entry(label([&*field(&view, "place")])).or_default().push(Stock {
@@ -79,10 +95,11 @@ pub async fn import(import: &Import, mut rows: Receiver<Outcome<Row>>) -> Outcom
             imported,
         });
     }
+    supplies.amounts = AmountSearch::new("quantity", with_amounts);
     let (mut waiting, mut bytes) = (Vec::new(), 0);
     let ending = loop {
         let row = match rows.recv().await.transpose() {
-            Ok(Some(row)) => row,
+            Ok(Some(row)) => import.with_other_accounts(row),
             ending => break ending,
         };
         match supplies.take(&row).await.transpose() {
@@ -101,16 +118,19 @@ pub async fn import(import: &Import, mut rows: Receiver<Outcome<Row>>) -> Outcom
     ending.map(drop)
 }
 
-/// A row's `updated` in seconds since 1970, if it is an ISO 8601 date or time.
-fn date(row: &Row) -> Option<i64> {
-    let as_utc = |time: jiff::civil::DateTime| jiff::tz::Offset::UTC.to_timestamp(time).ok();
-    instant(row.get("updated")).or_else(|| Some(as_utc(row.get("updated").parse().ok()?)?.as_second()))
+fn has_amounts(supply: &RecordView) -> bool {
+    values_here(supply, "quantity").iter().any(|count| count.counted.is_some())
+}
+
+/// A row's `updated` in seconds since 1970, if it can be read.
+fn date(row: &Row, now: i64) -> Option<i64> {
+    dates::parse(row.get("updated"), now)
 }
 
 /// A date with no time could be any time in that day.
-fn is_dated_before(row: &Row, other: Option<i64>) -> bool {
+fn is_dated_before(row: &Row, other: Option<i64>, now: i64) -> bool {
     let span = if row.get("updated").contains(':') { DATE_SLACK_S } else { DAY_S };
-    date(row).zip(other).is_some_and(|(date, other)| date + span <= other)
+    date(row, now).zip(other).is_some_and(|(date, other)| date + span <= other)
 }
 
 /// What a row makes of a supply's notes. Of several values, it settles only those that its export showed.
@@ -132,6 +152,10 @@ impl Supplies<'_> {
         let quantity = row.get("quantity").strip_suffix(".0").unwrap_or(row.get("quantity")).parse::<i64>();
         let quantity = quantity.map_err(|_| Problem::invalid(say!("exchange.not_a_number", field = "quantity")))?;
         let cells = Cells::of(CELLS.map(|cell| row.get(cell)));
+        if !self.has_unread_date && !row.get("updated").is_empty() && date(row, self.import.now).is_none() {
+            self.has_unread_date = true;
+            self.import.remark(row.line, say!("exchange.unread_date", date = row.get("updated")));
+        }
         if let Some(supply) = self.named_by_id(row, &cells).await? {
             self.claim(supply.id.to_string(), row)?;
             return self.count(row, quantity, &cells, &supply, Cells::parse(row.get("version"))).await;
@@ -163,6 +187,10 @@ impl Supplies<'_> {
                 if stocks.iter().any(|stock| stock.is_ours && stock.item_and_unit.is_none()) {
                     return Err(Problem::invalid(say!("exchange.stock_on_its_way")));
                 }
+                if let Some(id) = self.may_rename(row, &cells) {
+                    let advice = say!("exchange.renames_a_supply", id = id);
+                    return if self.may_wait { Ok(None) } else { Err(Problem::invalid(advice)) };
+                }
                 if let Some(other) = others.first() {
                     self.import.remark(row.line, say!("exchange.kept_apart", camp = other.camp));
                 }
@@ -191,6 +219,16 @@ impl Supplies<'_> {
         }))
     }
 
+    /// The supply whose item or unit a row of an export may mean to correct, so that adding it would double the stock.
+    /// If another row of the file is for that supply, this one is a copy that was filled in for something else.
+    fn may_rename(&self, row: &Row, cells: &Cells) -> Option<RecordId> {
+        let (id, exported): (RecordId, _) = (row.get("id").parse().ok()?, Cells::parse(row.get("version"))?);
+        let is_as_exported = |at: usize| exported.0[at] == cells.0[at];
+        let is_here = self.by_place.get(&label([row.get("place")]))?.iter().any(|stock| stock.id == Some(id));
+        let is_corrected = is_as_exported(ITEM) || is_as_exported(QUANTITY);
+        (is_here && is_corrected && !self.counted.contains_key(&id.to_string())).then_some(id)
+    }
+
     /// A second row for one supply could be a recount or a second pile, so it is not guessed at.
     fn claim(&mut self, supply: String, row: &Row) -> Outcome<()> {
         match *self.counted.entry(supply).or_insert(row.line) {
@@ -213,7 +251,8 @@ impl Supplies<'_> {
             None => (IMPORTED, History::of_sheets(supply, &supply.id.into())),
         };
         let (count, latest) = (field(supply, "quantity"), self.latest_date(supply));
-        if !is_export && is_dated_before(row, latest) {
+        let date = date(row, self.import.now);
+        if !is_export && is_dated_before(row, latest, self.import.now) {
             self.import.remark(row.line, say!("exchange.older_count", count = count));
             return Ok(Some(Fate::AlreadyHere));
         }
@@ -224,7 +263,11 @@ impl Supplies<'_> {
 
         // The row before it was changed in the file: as last imported, or else as exported.
         let bases: Vec<_> = history.last().cloned().collect();
-        let is_old = bases.iter().any(|base| has_same(base, QUANTITY));
+        // A spreadsheet may have written the last row's date back in another form.
+        let has_latest_date = date.zip(latest).is_some_and(|(date, latest)| (date - latest).abs() < DATE_SLACK_S);
+        let is_rewritten =
+            |base: &Cells| has_latest_date && !base.0[UPDATED].is_empty() && base.0[QUANTITY] == cells.0[QUANTITY];
+        let is_old = bases.iter().any(|base| has_same(base, QUANTITY) || is_rewritten(base));
         let is_disputed = is_disputed(supply, "quantity");
         let is_current = supply.value("quantity").is_some_and(|count| *count == quantity) && !is_disputed;
         let mut edit = Edit::default();
@@ -248,7 +291,8 @@ impl Supplies<'_> {
 
         let recounted = edit.set.contains_key("quantity").then_some(QUANTITY);
         let replaces = recounted.is_some() || (changes_notes && merged.replaces);
-        if replaces && date(row).is_none() && history.was_saved_after(self.import, row, recounted) {
+        let is_dated_later = date.zip(latest).is_some_and(|(date, latest)| date > latest);
+        if replaces && !is_dated_later && history.was_saved_after(self.import, row, recounted) {
             return Err(Problem::invalid(say!("exchange.older_file", name = field(supply, "item"))));
         }
         let goes_back = |&at: &usize| {
@@ -262,7 +306,7 @@ impl Supplies<'_> {
             return if self.may_wait { Ok(None) } else { Err(Problem::invalid(advice)) };
         }
         let counts = values_here(supply, "quantity");
-        let later = if is_export { Vec::new() } else { self.counts_after(row, supply, &bases) };
+        let later = if is_export { Vec::new() } else { self.counts_after(row, supply, &bases).await };
         // It may be the same file again, whose author has not seen the other count, or a recount that agrees with it.
         if is_old && is_disputed && !is_export && later.is_empty() {
             return Err(Problem::invalid(say!("exchange.cannot_settle")));
@@ -301,7 +345,7 @@ impl Supplies<'_> {
         let fate = if edit.set.is_empty() { Fate::AlreadyHere } else { Fate::Changed };
         edit.set.extend(merged.said.map(|said| (SAID.into(), said)));
         if !self.import.dry_run && (!is_old || !edit.set.is_empty()) {
-            remember(&mut edit, Some(supply), mark, stored(row, cells, self.import, mark, date(row).or(latest)));
+            remember(&mut edit, Some(supply), mark, stored(row, cells, self.import, mark, date.or(latest)));
             let mut seen = seen(supply, |name| edit.set.contains_key(name));
             seen.retain(|by| !kept.contains(by));
             edit.unset.extend(edit.set.extract_if(.., |_, value| value == "").map(|(name, _)| name));
@@ -310,21 +354,29 @@ impl Supplies<'_> {
         Ok(Some(fate))
     }
 
-    /// The counts that the desk has made, or changed by amounts, after a row's date, or with none after its file was
-    /// saved. A time in the future holds up no row.
-    fn counts_after<'a>(&self, row: &Row, supply: &'a RecordView, bases: &[Cells]) -> Vec<&'a ValueView> {
+    /// The counts that the desk has made, or changed by amounts, after a row's date or after its file was saved.
+    /// A time in the future holds up no row.
+    async fn counts_after<'a>(&mut self, row: &Row, supply: &'a RecordView, bases: &[Cells]) -> Vec<&'a ValueView> {
         let imports = seen(supply, |name| name == IMPORTED);
-        // A record does not say when each amount was added, so the last may be its latest update.
-        let changed_at = self.import.device.now().saturating_sub_unsigned(supply.age.seconds);
-        let saved_at = self.import.saved_at.filter(|_| date(row).is_none() && !row.is_exported());
+        let saved_at = self.import.saved_at.filter(|_| !row.is_exported());
+        let is_after_row = |at| {
+            is_dated_before(row, Some(at), self.import.now) || saved_at.is_some_and(|saved| saved + SAVED_SLACK_S <= at)
+        };
+        // The last amount may be as late as the record's latest update. Only the log can say, and that takes long to read.
+        let device = &self.import.device;
+        let changed_at = device.now().saturating_sub_unsigned(supply.age.seconds);
+        let mut added_at = None;
+        if has_amounts(supply) && is_after_row(changed_at) {
+            added_at = device.handle.last_amount(&mut self.amounts, supply.id).await;
+        }
         let is_later = |count: &&ValueView| {
             let is_as_imported = (count.counted.is_none() && count.by.is_none_or(|by| imports.contains(&by)))
                 || bases.iter().any(|it| it.0[QUANTITY] == digest(&text(&count.value)));
-            let at = if count.counted.is_some() { changed_at } else { count.at };
-            !is_as_imported
-                && !count.removed
-                && at <= self.import.now.saturating_add(DAY_S)
-                && (is_dated_before(row, Some(at)) || saved_at.is_some_and(|saved| saved + SAVED_SLACK_S <= at))
+            let at = match count.counted {
+                Some(_) => added_at.map_or(changed_at, |added_at| added_at.0.max(count.at).min(changed_at)),
+                None => count.at,
+            };
+            !is_as_imported && !count.removed && at <= self.import.now.saturating_add(DAY_S) && is_after_row(at)
         };
         values_here(supply, "quantity").iter().filter(is_later).collect()
     }
@@ -338,7 +390,7 @@ impl Supplies<'_> {
     async fn add(&mut self, row: &Row, quantity: i64, cells: &Cells) -> Outcome<Fate> {
         let named = ["place", "item", "unit", NOTES].into_iter().filter(|column| !row.get(column).is_empty());
         let fields = named.map(|column| (column.into(), row.get(column).into()));
-        let stored = stored(row, cells, self.import, IMPORTED, date(row));
+        let stored = stored(row, cells, self.import, IMPORTED, date(row, self.import.now));
         let said = notes::merge(row, "", Some(Default::default()), |_| false).said.map(|said| (SAID.into(), said));
         let fields = fields.chain([("quantity".into(), quantity.into()), (IMPORTED.into(), stored)]).chain(said);
         let id = match self.import.dry_run {

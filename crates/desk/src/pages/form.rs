@@ -100,7 +100,9 @@ impl Input {
             _ if text.is_empty() => return Ok(None),
             Shape::Prose if length <= MAX_PROSE => text.replace("\r\n", "\n").into(),
             Shape::Line if length <= MAX_LINE => text.into(),
-            Shape::Code if length <= MAX_LINE => text.parse::<u32>().map_or(text.into(), Value::from),
+            Shape::Code if length <= MAX_LINE => {
+                text.parse::<u32>().ok().filter(|number| number.to_string() == text).map_or(text.into(), Value::from)
+            }
             Shape::Prose | Shape::Line | Shape::Code => {
                 return Err(Problem::invalid(say!("problem.too_long", field = field)));
             }

@@ -338,6 +338,49 @@ fn a_guest_who_has_left_is_still_a_child() {
 }
 
 #[test]
+fn a_guest_who_left_with_no_note_of_their_age_may_be_a_child() {
+    let laptop = Laptop::start();
+    let guest = stayed(&laptop, "Bo Chen", 15);
+    // As an earlier release left a guest at a check-out.
+    laptop.edit(guest.split('.').next().unwrap().parse().unwrap(), json!({ "unset": ["of/1/left-as"] }));
+    let guessed = sighted(&laptop, "Bo Chen", 19, REFUGE);
+    laptop.edit(guessed, json!({ "set": { format!("same/{guest}"): true } }));
+    let told = laptop.kiosk("Bo Chen");
+    assert!(told.contains("Bo Chen Ask at the desk") && !told.contains(REFUGE), "{told}");
+}
+
+#[test]
+#[should_panic(expected = "the kiosk gives a child's place")]
+fn known_bug_a_child_who_left_with_no_note_of_their_age_protects_a_namesake() {
+    let laptop = Laptop::start();
+    let roster = laptop.create(Kind::Roster, json!({ "place": "Gym", "guest/1": { "name": "Bo Chen", "age": 15 } }));
+    sighted(&laptop, "Bo Chen", 19, REFUGE);
+    assert!(!laptop.kiosk("Bo Chen").contains(REFUGE));
+    laptop.edit(roster, json!({ "unset": ["guest/1"] }));
+    assert!(!laptop.kiosk("Bo Chen").contains(REFUGE), "the kiosk gives a child's place");
+}
+
+#[test]
+fn a_child_who_has_left_still_protects_a_namesake_whom_nobody_has_linked() {
+    let laptop = Laptop::start();
+    stayed(&laptop, "Lina Haddad", 15);
+    sighted(&laptop, "Lina Haddad", 19, REFUGE);
+    let told = laptop.kiosk("Lina Haddad");
+    assert!(told.contains("Lina Haddad Ask at the desk") && !told.contains(REFUGE), "{told}");
+}
+
+#[test]
+fn the_kiosk_knows_of_an_adult_who_has_left_and_lists_them_once_when_they_turn_up() {
+    let laptop = Laptop::start();
+    stayed(&laptop, "Omar Haddad", 45);
+    let told = laptop.kiosk("Omar Haddad");
+    assert!(told.contains("Omar Haddad Ask at the desk") && !told.contains("Old mill"), "{told}");
+    sighted(&laptop, "Omar Haddad", 45, REFUGE);
+    let told = laptop.kiosk("Omar Haddad");
+    assert!(told.contains(REFUGE) && !told.contains("Omar Haddad Ask at the desk"), "{told}");
+}
+
+#[test]
 fn lifting_a_mark_on_one_persons_page_leaves_that_of_somebody_else() {
     let laptop = Laptop::start();
     let hidden = marked(&laptop, "Ana Ruiz", 34);

@@ -1005,8 +1005,7 @@ fn a_stocktake_that_was_saved_before_a_hand_out_or_a_recount_keeps_it() {
 }
 
 #[test]
-#[should_panic(expected = "an earlier hand-out has made a dispute")]
-fn known_bug_a_stocktake_is_not_disputed_by_an_earlier_hand_out_when_another_field_has_changed_since() {
+fn a_stocktake_is_not_disputed_by_an_earlier_hand_out_when_another_field_has_changed_since() {
     let mut laptop = Laptop::start();
     laptop.set_clock_ahead(-7200);
     let supply = laptop.create(Kind::Supply, json!({ "place": "Gym", "item": "Water", "quantity": 100 }));
@@ -1015,6 +1014,86 @@ fn known_bug_a_stocktake_is_not_disputed_by_an_earlier_hand_out_when_another_fie
     laptop.edit(supply, json!({ "set": { "notes": "Top shelf" } }));
     left_out_of_an_old_file(&laptop, "supplies", "place,item,quantity\nGym,Water,68\n", 1);
     assert_eq!(laptop.values(supply, "quantity"), [68], "an earlier hand-out has made a dispute");
+}
+
+#[test]
+fn a_hand_out_between_two_stocktakes_disputes_only_the_first_though_both_are_imported_later() {
+    let mut laptop = Laptop::start();
+    laptop.set_clock_ahead(-9 * 3600);
+    let supply = laptop.create(Kind::Supply, json!({ "place": "Gym", "item": "Water", "quantity": 100 }));
+    laptop.set_clock_ahead(-4 * 3600);
+    laptop.edit(supply, json!({ "add": { "quantity": -30 }, "set": { "unit": "litres" } }));
+    laptop.set_clock_ahead(0);
+    for (count, hours, shown) in [(98, 6, vec![70, 98]), (68, 2, vec![68])] {
+        left_out_of_an_old_file(&laptop, "supplies", &format!("place,item,quantity\nGym,Water,{count}\n"), hours);
+        let mut counts = laptop.values(supply, "quantity");
+        counts.sort_by_key(Value::as_i64);
+        assert_eq!(counts, shown);
+    }
+}
+
+#[test]
+#[should_panic(expected = "an earlier hand-out has made a dispute")]
+fn known_bug_a_stocktake_that_is_imported_on_a_phone_is_not_disputed_by_an_earlier_hand_out() {
+    let (mut laptop, mut phone) = Laptop::with_a_phone_that_it_has_not_met();
+    laptop.set_clock_ahead(-7200);
+    let supply = laptop.create(Kind::Supply, json!({ "place": "Gym", "item": "Water", "quantity": 100 }));
+    laptop.edit(supply, json!({ "add": { "quantity": -30 } }));
+    laptop.set_clock_ahead(0);
+    laptop.edit(supply, json!({ "set": { "notes": "Top shelf" } }));
+    phone.start_again_near(&laptop);
+    until("the phone lists the supply", || {
+        String::from_utf8_lossy(&phone.run(&["export", "supplies"]).stdout).contains("Top shelf")
+    });
+    left_out_of_an_old_file(&phone, "supplies", "place,item,quantity\nGym,Water,68\n", 1);
+    assert_eq!(phone.values(supply, "quantity"), [68], "an earlier hand-out has made a dispute");
+}
+
+#[test]
+fn an_older_row_of_another_sheet_adds_its_notes_though_its_bed_is_left_out() {
+    // The list of allergies was saved before the move, or since then with the bed that the guest has left.
+    for hours in [5, 0] {
+        let laptop = Laptop::start();
+        let load = |sheet: &str, hours| left_out_of_an_old_file(&laptop, "rosters", sheet, hours);
+        let beds = |bed: u32| format!("place,name,age,bed\nGym,Ana Ruiz,34,{bed}\n");
+        let allergies = |bed: u32, to: &str| format!("place,name,age,bed,allergy\nGym,Ana Ruiz,34,{bed},{to}\n");
+        let shown = || rows(&laptop, "rosters", &["bed", "notes", "disputed"]);
+        assert_eq!([load(&beds(1), 9), load(&beds(2), 2)], [0, 0]);
+        laptop.run(&["import", "rosters", &laptop.file("dry", &allergies(1, "nuts")), "--dry-run"]);
+        assert_eq!(shown(), ["2||"]);
+        for _ in 0..2 {
+            assert_eq!(load(&allergies(1, "penicillin"), hours), 1);
+            assert_eq!(shown(), ["2|allergy: penicillin|"]);
+        }
+        // A row that is left out replaces no note, and does not come between two versions of the list of beds.
+        assert_eq!([load(&allergies(1, "none"), 7), load(&beds(3), 1)], [1, 0]);
+        assert_eq!(shown(), ["3|allergy: penicillin|"]);
+        assert_eq!(load(&allergies(3, "latex"), 0), 0);
+        assert_eq!(shown(), ["3|allergy: latex|"]);
+        // Nor does an earlier version bring back a note that its own sheet has cleared.
+        assert_eq!([load(&allergies(3, ""), 0), load(&beds(4), 0), load(&allergies(1, "penicillin"), 5)], [0, 0, 1]);
+        assert_eq!(shown(), ["4||"]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the later export has been left out")]
+fn known_bug_an_export_after_the_upgrade_follows_one_that_a_fast_clock_dated_before_it() {
+    let (mut here, there) = (Laptop::start(), Laptop::start());
+    here.set_clock_ahead(7200);
+    let person = here.create(Kind::Sighting, json!({ "name": "Li Na", "age": 50, "status": "alive", "place": "Mill" }));
+    // An earlier release did not note the time of an export, so the store goes back to what it was before this one.
+    here.copy_store(false);
+    here.start_again();
+    counts(&there, "people", &here.says(&["export", "people"]));
+    go_back_to_the_copy(&mut here);
+
+    here.set_clock_ahead(0);
+    here.edit(person, json!({ "set": { "place": "Bakery" } }));
+    let left_out = left_out(&there, "people", &here.says(&["export", "people"]));
+    let has_moved = there.kiosk("Li Na").contains("Bakery");
+    assert!(has_moved || !left_out.is_empty(), "nothing says that the move is missing");
+    assert!(has_moved, "the later export has been left out");
 }
 
 #[test]
@@ -1165,4 +1244,110 @@ fn known_bug_an_undated_stocktake_with_no_new_count_is_left_out() {
 fn known_bug_one_new_count_in_an_old_stocktake_brings_back_its_other_counts() {
     let count = insulin_after([(500, 900), (20, 900), (500, 901)]);
     assert_eq!(count, "Insulin|20", "the corrected copy has undone a later count");
+}
+
+/// The time some seconds ago, in this format.
+fn ago(seconds: i64, format: &str) -> String {
+    (jiff::Timestamp::now() - jiff::SignedDuration::from_secs(seconds)).strftime(format).to_string()
+}
+
+#[test]
+fn a_stocktake_from_before_a_hand_out_keeps_it_however_its_date_is_written() {
+    let (laptop, days) = (Laptop::start(), 20 * 24 * 3600);
+    // In the first three, only the file's time shows that the hand-out came later.
+    let saved_earlier = [ago(0, "%Y-%m-%d"), ago(-2 * 3600, "%Y-%m-%d %H:%M"), "Friday".into()].map(|it| (it, 1));
+    let saved_now = ["%Y/%m/%d", "%d %b %Y", "%b %d %Y %I:%M %p"].map(|format| (ago(days, format), 0));
+    for (item, (date, hours)) in saved_earlier.into_iter().chain(saved_now).enumerate() {
+        let supply =
+            laptop.create(Kind::Supply, json!({ "place": "Gym", "item": format!("Oil {item}"), "quantity": 90 }));
+        laptop.edit(supply, json!({ "add": { "quantity": -60 } }));
+        let sheet = format!("place,item,quantity,updated\nGym,Oil {item},100,{date}\n");
+        left_out_of_an_old_file(&laptop, "supplies", &sheet, hours);
+        assert_eq!(laptop.values(supply, "quantity"), [30, 100], "{date}");
+    }
+    assert!(remarks(&laptop, "supplies", "place,item,quantity,updated\nGym,Tea,1,Friday\n").contains("YYYY-MM-DD"));
+}
+
+#[test]
+fn a_date_that_a_spreadsheet_has_written_back_in_another_form_is_no_new_stocktake() {
+    let laptop = Laptop::start();
+    let sheet = |date: &str| format!("place,item,quantity,updated\nGym,Rice,100,{date}\n");
+    counts(&laptop, "supplies", &sheet("2024-03-25"));
+    let supply = rows(&laptop, "supplies", &["id"])[0].parse().unwrap();
+    laptop.edit(supply, json!({ "add": { "quantity": -60 } }));
+    for date in ["3/25/2024", "25.03.2024"] {
+        assert_eq!(counts(&laptop, "supplies", &sheet(date)), json!([0, 0, 1]));
+        assert_eq!(laptop.values(supply, "quantity"), [40]);
+    }
+    counts(&laptop, "supplies", &sheet(&ago(-3600, "%d %b %Y")));
+    assert_eq!(laptop.values(supply, "quantity"), [100]);
+}
+
+#[test]
+fn a_guest_who_has_left_is_not_checked_in_again_by_a_respelt_row_or_a_list_from_before() {
+    let laptop = Laptop::start();
+    let sheet = "place,id,name,age,bed\nGym,17,Mariam Hadad,34,4\n";
+    counts(&laptop, "rosters", sheet);
+    let exported = laptop.says(&["export", "rosters"]);
+    check_out(&laptop, "Mariam Hadad");
+    for file in [sheet, &exported] {
+        assert_eq!(left_out(&laptop, "rosters", &file.replace("Hadad", "Haddad")).len(), 1);
+    }
+
+    laptop.create(Kind::Roster, json!({ "place": "Mill", "guest/1": { "name": "Ana Ruiz", "age": 34 } }));
+    check_out(&laptop, "Ana Ruiz");
+    let list = "place,name,age\nMill,Ana Ruiz,34\n";
+    assert_eq!(left_out_of_an_old_file(&laptop, "rosters", list, 1), 1);
+    assert!(rows(&laptop, "rosters", &["name"]).is_empty());
+    // A list that has been made since may be right that she is back.
+    assert!(remarks(&laptop, "rosters", list).contains("had checked out"));
+    assert_eq!(counts(&laptop, "rosters", list), json!([0, 0, 1]));
+    assert_eq!(rows(&laptop, "rosters", &["name"]), ["Ana Ruiz"]);
+}
+
+#[test]
+fn another_fleet_keeps_the_other_account_of_a_dispute_and_gives_no_place_for_a_child() {
+    let (here, there) = (Laptop::start(), Laptop::start());
+    let roster = here.create(Kind::Roster, json!({ "place": "Gym", "guest/1": { "name": "Lina Haddad", "age": 41 } }));
+    here.edit(roster, json!({ "set": { "guest/1": { "name": "Lina Haddad", "age": 14 } }, "seen": [] }));
+    let supply = here.create(Kind::Supply, json!({ "place": "Gym", "item": "Oil", "quantity": 5 }));
+    here.edit(supply, json!({ "set": { "quantity": 9 }, "seen": [] }));
+    for subject in ["rosters", "supplies"] {
+        let file = here.says(&["export", subject]);
+        assert_eq!(counts(&here, subject, &file), json!([0, 0, 1]));
+        assert!(remarks(&there, subject, &file).contains("was in dispute"));
+        assert_eq!(counts(&there, subject, &file), json!([0, 0, 1]));
+        assert!(there.says(&["export", subject]).contains("disputed: "));
+    }
+    assert!(there.kiosk("Lina Haddad").contains("Lina Haddad Ask at the desk"));
+
+    here.edit(roster, json!({ "set": { "guest/1": { "name": "Lina Haddad", "age": 41 } } }));
+    here.edit(supply, json!({ "set": { "quantity": 5 } }));
+    for (subject, column, settled) in [("rosters", "age", "41|"), ("supplies", "quantity", "5|")] {
+        assert_eq!(counts(&there, subject, &here.says(&["export", subject])), json!([0, 1, 0]));
+        assert_eq!(rows(&there, subject, &[column, "notes"]), [settled]);
+    }
+}
+
+#[test]
+fn a_note_changes_though_its_short_key_stays_the_same() {
+    let laptop = Laptop::start();
+    for dose in [167, 246] {
+        counts(&laptop, "rosters", &format!("place,id,name,medicine\nGym,1,Ana Ruiz,insulin {dose} units\n"));
+        assert_eq!(rows(&laptop, "rosters", &["notes"]), [format!("medicine: insulin {dose} units")]);
+    }
+}
+
+#[test]
+fn a_name_or_a_unit_that_is_corrected_in_an_export_does_not_double_the_stock() {
+    let laptop = Laptop::start();
+    laptop.create(Kind::Supply, json!({ "place": "Gym", "item": "Rcie", "quantity": 100, "unit": "kg" }));
+    let exported = laptop.says(&["export", "supplies"]);
+    for (was, now) in [("\"Rcie\"", "Rice"), ("100,\"kg\"", "4,bags")] {
+        assert_eq!(import(&laptop, "supplies", &exported.replace(was, now)), (json!([0, 0, 0]), vec![3.into()]));
+    }
+    // Beside the row that it was copied from, it is another supply.
+    let row = exported.lines().last().unwrap();
+    let copied = exported.replace(row, &format!("{}\n{row}", row.replace("\"Rcie\"", "Beans")));
+    assert_eq!(counts(&laptop, "supplies", &copied), json!([1, 0, 1]));
 }

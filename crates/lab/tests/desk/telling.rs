@@ -439,6 +439,53 @@ fn settling_an_old_dispute_does_not_make_it_news() {
 }
 
 #[test]
+fn settling_an_old_dispute_by_command_does_not_make_it_news_unless_it_gives_a_new_place() {
+    let laptop = Laptop::start();
+    for (name, more, shown) in [("Ana Ruiz", "age:=35", "Stadium"), ("Bo Chen", "place=Clinic", "Clinic")] {
+        let report = laptop.report(&[("name", name), ("age", "34")]);
+        let first = laptop.sighting_of(report, &[("name", name), ("status", "alive"), ("place", "The bridge")]);
+        laptop.edit(first, json!({ "set": { "status": "injured" }, "seen": [] }));
+        laptop.sighting_of(report, &[("name", name), ("status", "alive"), ("place", "Stadium")]);
+        let settle = ["edit", &first.to_string(), "--set", "status=alive", "--set", more, "--key", name];
+        laptop.says(&settle);
+        assert!(laptop.says(&settle).contains("Already saved"));
+        let told = laptop.kiosk(name);
+        assert!(told.contains(shown) && !told.contains("The bridge"), "{told}");
+    }
+}
+
+#[test]
+fn a_status_means_the_same_with_a_capital() {
+    let laptop = Laptop::start();
+    let report = laptop.report(&[("name", "Ana Ruiz"), ("age", "34")]).to_string();
+    laptop.says(&["sighting", "Ana Ruiz", "--about", &report, "--status", "Missing"]);
+    assert!(laptop.page("/missing").text().contains("Ana Ruiz"));
+    laptop.create(Kind::Sighting, seen("Omar Said", 50, "alive", "Gym"));
+    laptop.create(Kind::Sighting, seen("Omar Said", 50, "Dead ", "River"));
+    assert!(!laptop.kiosk("Omar Said").contains("Gym"));
+}
+
+#[test]
+fn a_bed_keeps_its_leading_zero() {
+    let laptop = Laptop::start();
+    let (roster, guest) = check_in(&laptop, "Gym", json!({ "name": "Ana Ruiz", "bed": 4 }));
+    laptop.page(&format!("/records/{guest}/edit")).send("/edit", &[("bed", "012")]);
+    assert_eq!(laptop.values(roster, "guest/1")[0]["bed"], "012");
+}
+
+#[test]
+fn a_family_is_told_of_news_that_answers_another_report_under_another_name() {
+    let laptop = Laptop::start();
+    laptop.report(&[("name", "Mariam Haddad"), ("age", "34")]);
+    for (age, place) in [(80, "Old mill"), (34, "Hill school")] {
+        let other = json!({ "name": "Mimi Stone", "name/1": "Mariam Haddad", "age": age, "status": "missing" });
+        laptop.create_about(laptop.create(Kind::Person, other), seen("Mimi Stone", age, "alive", place));
+    }
+    is_offered(&laptop, "Hill school");
+    assert!(!laptop.page("/waiting").text().contains("Old mill"));
+}
+
+#[test]
 fn a_sighting_whose_writer_saw_a_check_out_is_later_than_it() {
     let (laptop, phone) = Laptop::with_phone();
     let (roster, guest) = check_in(&laptop, "Gym", json!({ "name": "Ana Ruiz", "age": 34 }));

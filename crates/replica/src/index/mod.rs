@@ -444,6 +444,18 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the answer does not name the guest")]
+    fn known_bug_a_search_that_is_sent_out_finds_a_guest_who_left_with_no_note_of_their_name() {
+        let (mut bed, roster) = old_roster();
+        bed.edit(DESK, roster, json!({"unset": ["guest/1"]}));
+        bed.meet(HUB, DESK);
+        forget_everything(&mut bed);
+        assert!(bed.devices[HUB].inquire_after_name("Yusuf Demirci"));
+        (0..2).for_each(|_| bed.meet(HUB, DESK));
+        assert_eq!(matches(&bed, "Yusuf Demirci", true), [true], "the answer does not name the guest");
+    }
+
+    #[test]
     fn a_name_that_is_corrected_on_a_forgotten_roster_is_a_lead() {
         let (mut bed, roster) = old_roster();
         bed.edit(DESK, roster, json!({"set": {"guest/1": {"name": "Helen Brandt"}}}));
