@@ -14,6 +14,9 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [Heavy damage can make a lone handheld hide its intact writes](bug-damaged-state-hides-own-writes.md)
 - [A drone in a small fleet fills for good](bug-drone-fills-for-good.md)
 - [A modified program can make a write lasting with a false place](bug-false-place-makes-a-write-lasting.md)
+- [A route that falls behind a camp of full phones gets no more news through it](bug-far-route-falls-behind-full-phones.md)
+- [An export that a fast clock dated before the upgrade holds up later ones](bug-fast-export-from-before-the-upgrade.md)
+- [A guest who left with no `left-as` is not known as a child, or found from another camp](bug-guest-who-left-with-no-note.md)
 - [A handheld that has shown an update which no log has differs from the shelters](bug-handheld-keeps-what-no-log-has.md)
 - [A large camp that was cut off for four days left writes unmarked](bug-large-cut-off-camp-stays-unmarked.md)
 - [A retry counts again once its key has been forgotten](bug-old-retry-keys-are-forgotten.md)
@@ -24,6 +27,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [An undated stocktake from before the upgrade replaces later changes, once](bug-sheet-from-before-the-upgrade.md)
 - [A version of a sheet that was skipped undoes a later one](bug-skipped-version-undoes-a-later-one.md)
 - [A stale edit that names no version can fill in a field that was cleared since](bug-stale-edit-with-no-version.md)
+- [A stocktake that is imported on a phone can be disputed by an earlier hand-out](bug-stocktake-on-a-phone-is-needlessly-disputed.md)
 - [An undated stocktake that goes back to an earlier count is misjudged both ways](bug-undated-stocktakes-are-misjudged.md)
 - [After heavy damage, a new session's write does not depend on what the device had shown](bug-write-after-a-repair-forgets-what-was-shown.md)
 - [Writes behind an update that is gone everywhere stay on the vehicle that has them](bug-writes-behind-a-lost-update-stay-put.md)
@@ -31,16 +35,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 
 ## Open: not yet tried
 
-- [A device that finds damage just after it starts refuses requests for a second](bug-damaged-device-refuses-for-a-second.md)
-- [In a small fleet, an empty truck ends a repaired shelter's wait for its own edit](bug-empty-truck-ends-the-wait-for-an-own-edit.md)
-- [A route that falls far behind a camp of phones gets no more news through it](bug-far-route-falls-behind-a-camp-of-phones.md)
 - [A repaired device on a full drive cannot catch up with its camp](bug-full-repaired-device-cannot-catch-up.md)
-- [A repaired device refuses an edit that sets an age](bug-repaired-device-refuses-an-age.md)
-- [After 32 repeats, a revocation makes no new ruling](bug-revoke-after-many-repeats-does-nothing.md)
-- [A small drone's own write can stay on its one disk](bug-small-drones-write-stays-on-one-disk.md)
-- [A stocktake can be disputed by a hand-out that came before it](bug-stocktake-is-disputed-by-an-earlier-hand-out.md)
-- [A third copy can be late when it has to cross a repeater](bug-third-copy-is-late-through-a-repeater.md)
-- [A truck's driver is told to drive on before a phone that has just been switched on has its news](bug-truck-drives-on-before-a-lone-phone-is-a-hub.md)
 - [A modified device that signs two histories splits the shelters for good](bug-two-histories-split-the-shelters.md)
 - [Vectors grow with every restart of a hub](bug-vectors-grow-with-restarts.md)
 
@@ -65,6 +60,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [After a restore, nobody watched for the waiting families](bug-backup-lacks-standing-searches.md)
 - [A backup under a leftover log showed a mixture of two states](bug-backup-over-a-leftover-log.md)
 - [Cut or misaligned files imported with no complaint](bug-bad-files-import-clean.md)
+- [Bed 012 was stored as 12](bug-bed-loses-its-zero.md)
 - [A blind edit to a new record can read as unavailable when it could be partial](bug-blind-edit-needlessly-unavailable.md)
 - [A lone edit was shown as a version of its record](bug-blind-edit-shown-as-version.md)
 - [A cookie, the history or another site betrayed a name](bug-browser-betrays-a-name.md)
@@ -77,6 +73,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [Carrying on dropped the last copy of an amount](bug-carry-on-drops-amounts.md)
 - [After carrying on, a roster whose place had been corrected stayed partial](bug-carry-on-leaves-a-renamed-roster-partial.md)
 - ["Catching up" never ended on a phone that was restarted every 15 minutes](bug-catching-up-through-short-runs.md)
+- [One changed note in 65,536 was ignored](bug-changed-note-has-the-same-key.md)
 - [On a patchy radio with lost disks, devices lacked their own writes](bug-chaos-with-lost-disks.md)
 - [A check-out by the command line lost the time of the guest's check-in](bug-check-out-command-forgets-when.md)
 - [A check-out put a child's place on the kiosk, and brought back a corrected name](bug-check-out-forgets-a-child.md)
@@ -86,14 +83,17 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A check-out by name failed when it was sent again with its key](bug-check-out-retry-is-refused.md)
 - [A check-out that was run again with the key from its error took a namesake](bug-check-out-retry-takes-a-namesake.md)
 - [A check-out by name took the wrong one of two namesakes](bug-check-out-takes-the-wrong-namesake.md)
+- [Checking a child out put her place on the kiosk](bug-check-out-uncovers-a-namesake.md)
 - [The checker allowed no answer for a blind edit that followed an unseen replacement](bug-checker-allows-no-answer-after-an-unseen-replacement.md)
 - [A wrong clock, or a correction, decided the latest news](bug-clocks-decide-the-latest-news.md)
 - [`edit` replaced news without a word](bug-command-overwrites-unseen-news.md)
 - [`release` and `check-out` of unknown ids exited 0, and a long item was listed as blank](bug-commands-accept-unknown-ids.md)
+- [At a repaired device, the command line could neither carry on nor edit](bug-commands-refused-at-a-repaired-device.md)
 - [A wrong clock at `fleet create` made right clocks suspect](bug-coordinators-time-zone.md)
 - [A lost copy was not made again for 8 hours, though empty trucks called](bug-copy-is-not-made-again-for-8-hours.md)
 - [The kiosk gave a corrected place of disappearance as where somebody was](bug-corrected-last-seen-goes-on-the-kiosk.md)
 - [Respelling a place made a found person missing again at the importer](bug-corrected-place-makes-the-found-missing.md)
+- [Correcting a unit or an item in an export doubled the stock](bug-corrected-unit-doubles-stock.md)
 - [A count that came to zero before the upgrade stayed unset at that device](bug-count-of-zero-before-the-upgrade.md)
 - [A count vanished if amounts cancelled after it was unset](bug-count-vanishes-at-zero.md)
 - [Bursts on a crowded radio were late more often once members could stand in for their hub](bug-crowded-radio-is-worse-with-repeaters.md)
@@ -111,6 +111,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [Damage to its cache makes a lone handheld hide its intact writes](bug-damaged-cache-hides-own-writes.md)
 - [An older backup of the desk passed for a damaged later one](bug-damaged-desk-backup-called-whole.md)
 - [One flipped bit in `device.key` locked away unsent writes](bug-damaged-device-key.md)
+- [A device that found damage just after it started refused requests for a second](bug-damaged-device-refuses-for-a-second.md)
 - [After losing its state, a phone showed its own edit as the version of a record](bug-damaged-state-shows-a-lone-edit.md)
 - [A device made a new store beneath an unmounted drive](bug-data-drive-drops-out.md)
 - [The kiosk gave the place of a child whose file had only a date of birth](bug-date-of-birth-is-not-an-age.md)
@@ -131,6 +132,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [Edits' text never crossed a camp with no laptop](bug-edits-stop-at-a-camp-with-no-laptop.md)
 - [Edits to records that do not exist filled other phones for good](bug-edits-to-nothing-fill-phones.md)
 - [Filling in an empty field made a dispute with "Left empty"](bug-empty-field-makes-a-false-dispute.md)
+- [In a small fleet, an empty truck ended a repaired shelter's wait for its own edit](bug-empty-truck-ends-the-wait-for-an-own-edit.md)
 - [A truck that had been nowhere ended a repaired shelter's wait](bug-empty-truck-ends-the-wait.md)
 - [A failed `enrol` used up names](bug-enrol-cannot-be-repeated.md)
 - [A newer PFIF export is left out after its shelter's fast clock is put right](bug-export-after-a-clock-is-put-right.md)
@@ -145,6 +147,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A power cut took the writes acknowledged after a failed sync](bug-failed-sync-then-power-cut.md)
 - [A false marker made replicas differ on one version of a record](bug-false-marker-makes-replicas-differ.md)
 - [A modified program could make replicas differ by replacing a value that it never saw](bug-false-replaces-makes-replicas-differ.md)
+- [A route that falls far behind a camp of phones gets no more news through it](bug-far-route-falls-behind-a-camp-of-phones.md)
 - [A fast clock made a silent camp's news look fresh](bug-fast-clock-freshens-a-silent-camp.md)
 - [A fetch was lost if its phone restarted and had another hub](bug-fetch-is-lost-at-a-restart.md)
 - [A drive lacked acknowledged writes](bug-fill-leaves-out-writes.md)
@@ -180,9 +183,12 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [Any handheld could lift a mark or hide a report, and the kiosk believed a revoked one](bug-handheld-lifts-a-mark.md)
 - [A handheld uncovered a withheld person by editing her sighting](bug-handheld-uncovers-a-namesake.md)
 - [A mark that was held back protected nobody](bug-held-back-mark-protects-nobody.md)
+- [Fetching old slices for a far route held up the devices that did it](bug-helping-a-far-route-holds-up-the-helper.md)
 - [Phones stayed with a hub that had hung](bug-hub-hangs-with-its-beacon-on.md)
 - [A hub left a parcel to a member that never heard a vehicle](bug-hub-leaves-a-parcel-to-a-member-that-hears-no-vehicle.md)
 - [Idle connections to the desk kept phones from linking](bug-idle-browsers-stop-links.md)
+- [An import checked in again a guest who had left](bug-import-checks-a-departed-guest-in-again.md)
+- [Another fleet took one account of a dispute for the truth](bug-import-drops-a-dispute.md)
 - [A rollback after an import went unnoticed](bug-import-leaves-no-session.md)
 - [One long row took all of a device's memory](bug-import-takes-all-memory.md)
 - [An imported report stayed missing although she was on a roster](bug-imported-report-is-not-answered-by-a-stay.md)
@@ -239,6 +245,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A token from nine restarts ago made a sound phone say "catching up"](bug-old-token-makes-a-phone-catch-up.md)
 - [An older copy of a file undid a later one](bug-older-copy-undoes-a-later-one.md)
 - [Taking two backups, older first, left an old password and a removed account in force](bug-older-drive-first-keeps-old-staff.md)
+- [A row that was left out for its old bed lost its note of an allergy](bug-older-row-loses-its-notes.md)
 - [An older copy of a store did not get its standing searches back](bug-older-store-skips-the-desk.md)
 - [The loss of a root page emptied a shelter](bug-one-block-empties-a-shelter.md)
 - [One failed read of the log lost every write in it](bug-one-failed-read-of-the-log.md)
@@ -305,8 +312,10 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [After a repair, any visitor could become staff](bug-repair-opens-the-desk.md)
 - [A device with no room for its repair serves no reads](bug-repair-without-room-serves-no-reads.md)
 - [After a repair that had waited for room, a phone's new writes were held back](bug-repair-without-room-strands-new-writes.md)
+- [A repaired device refused an edit that set an age](bug-repaired-device-refuses-an-age.md)
 - [A repaired drone dropped a copy that phones had counted on](bug-repaired-drone-drops-what-it-pledged.md)
 - [A repaired keeper showed a new session an older version of another device's record](bug-repaired-keeper-shows-an-older-version.md)
+- [A repaired shelter's kiosk showed people whom it had been hiding](bug-repaired-kiosk-tells-too-much.md)
 - [A stocktake at a repaired laptop had an earlier hand-out taken off again](bug-repaired-laptop-takes-a-hand-out-twice.md)
 - [A repaired phone showed a new session an older count for a moment](bug-repaired-phone-beside-its-hub-shows-an-older-count.md)
 - [A nearly full phone said "catching up" for ever after a repair](bug-repaired-phone-has-no-room-to-catch-up.md)
@@ -324,12 +333,14 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [What came from a drive was not copied on](bug-restore-makes-no-copies.md)
 - [A restore left out texts that had fitted before](bug-restore-refuses-what-fitted.md)
 - [A handheld's expiry that had been put back could pass for a shelter's](bug-restored-expiry-passes-for-a-shelters.md)
+- [A restart made a restored shelter forget that it was behind, and nothing else could](bug-restored-shelter-forgets-that-it-is-behind.md)
 - [A restored shelter refused every request](bug-restored-shelter-is-mute.md)
 - [A cut transfer could be finished only from identical compressed bytes](bug-resumed-load-assumes-identical-bytes.md)
 - [A retry was told that a lost write existed](bug-retry-of-a-lost-write.md)
 - [A different write with a used key was answered as a success](bug-reused-key-drops-a-write.md)
 - [A stolen shelter could end the fleet for good](bug-revocation-cannot-be-undone.md)
 - [A revocation at a restored laptop was voided by an old annulment](bug-revoke-after-a-restore-is-void.md)
+- [After 32 repeats, a revocation made no new ruling](bug-revoke-after-many-repeats-does-nothing.md)
 - [Revoking a shelter did not name the volunteers that it had readmitted](bug-revoke-cuts-off-unnamed.md)
 - [The new command line could not revoke at a device that had not been restarted](bug-revoke-fails-at-an-older-device.md)
 - [`revoke 003` revoked the phone called 002](bug-revoke-hits-another-device.md)
@@ -378,6 +389,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A search that was sent out never came back](bug-sent-out-search-is-crowded-out.md)
 - [The service user's session was not kept](bug-service-user-has-no-session.md)
 - [A place that was kept in a dispute was told as where she was last seen](bug-settled-place-is-not-where-she-is.md)
+- [Settling a dispute at the command line made old news the latest](bug-settling-by-command-makes-news.md)
 - [Settling an old dispute made it the latest news](bug-settling-makes-old-news-the-latest.md)
 - [A row was called already here although its guest had not arrived](bug-sheet-at-a-shelter-that-lacks-its-guest.md)
 - [A sheet cannot clear its own note after another sheet's blank column](bug-sheet-cannot-clear-its-note.md)
@@ -396,6 +408,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A very slow link was reset while a phone's writes were still arriving](bug-slow-link-is-reset-while-it-works.md)
 - [A slow link to a fixed peer was dropped again and again](bug-slow-link-stalls-a-phone.md)
 - [A small device took in more than it could index, and then failed every request](bug-small-device-overfills.md)
+- [A small drone's own write can stay on its one disk](bug-small-drones-write-stays-on-one-disk.md)
 - [A truck that had been full brought a fourth shelter nothing](bug-small-truck-starves-a-shelter.md)
 - [A device whose key was gone or unreadable did not start, though its spare was sound](bug-spare-key-is-not-used.md)
 - [A cookie copied from the camp's Wi-Fi gave staff rights](bug-staff-cookie-copied.md)
@@ -405,11 +418,16 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [One vanished browser blocked every import](bug-stalled-upload-blocks-all-imports.md)
 - [An amount that was written again could count twice](bug-stand-in-counts-beside-its-original.md)
 - [A full name did not match a sighting under a short one](bug-standing-search-misses-a-shorter-name.md)
+- [A family was not told of news under another of their relative's names](bug-standing-search-misses-another-name.md)
 - [A waiting family was never alerted](bug-standing-search-misses.md)
 - [A verdict on a search with no report could not be undone](bug-standing-search-verdict-is-final.md)
+- [A status with a capital letter meant nothing to the desk](bug-status-with-a-capital.md)
+- [A stocktake with an ordinary date erased later hand-outs](bug-stocktake-dates-erase-hand-outs.md)
+- [A stocktake was disputed by a hand-out that came before it](bug-stocktake-is-disputed-by-an-earlier-hand-out.md)
 - [A stocktake on a phone with no copy takes old hand-outs off again](bug-stocktake-with-no-copy.md)
 - [Revoking one laptop lost its volunteers' custodied writes](bug-stolen-laptop-loses-custodied.md)
 - [A new enrolment ran on another fleet's store](bug-store-of-another-fleet.md)
+- [A stranded hand-out was taken off the same device's later stocktake](bug-stranded-hand-out-comes-off-a-later-stocktake.md)
 - [A lone device showed a count without its stranded hand-out](bug-stranded-hand-out-gives-an-older-count.md)
 - [A stranded write hid its record whenever the drive was full or the hub was lost](bug-stranded-write-hides-its-record.md)
 - [A shelter held stranded writes, and its searches said nothing of them](bug-stranded-writes-go-unseen.md)
@@ -420,8 +438,10 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [Suspended phones stalled a camp](bug-suspended-phones-stall-the-camp.md)
 - [A thief's box was trusted if it came before the revocation](bug-thiefs-box-before-the-revocation.md)
 - [A thief's box was still trusted on a drive that had the thief's revocation](bug-thiefs-box-is-still-trusted.md)
+- [A third copy can be late when it has to cross a repeater](bug-third-copy-is-late-through-a-repeater.md)
 - [A timer showed a write without what it depended on](bug-timer-shows-write-without-its-past.md)
 - [A lost block was not mended after a kill tore the parity](bug-torn-parity.md)
+- [A truck's driver is told to drive on before a phone that has just been switched on has its news](bug-truck-drives-on-before-a-lone-phone-is-a-hub.md)
 - [A truck claimed to search the records that it carried](bug-truck-overstates-its-search.md)
 - [A parked truck's own write stayed on two disks](bug-truck-write-on-two-disks.md)
 - [After a ruling, a phone and the shelters put different values first](bug-twin-changes-the-first-value.md)
