@@ -26,6 +26,9 @@ const DOUBTFUL: &str = "doubtful";
 /// original's, and its stored records lack the notes for that, so every replica must go on as it did.
 const UNSURE: &str = "unsure";
 
+/// Ends the name of a *late marker*, which says that an earlier update is the stand-in. The first release set no markers.
+const LATE: &str = "/as";
+
 /// What the marker of a stand-in for a create says besides.
 #[derive(Serialize, Deserialize)]
 struct Founding {
@@ -118,6 +121,16 @@ pub fn add_origin(fields: &mut BTreeMap<String, JsonValue>, original: RecordId, 
     }
 }
 
+/// The only field of an edit that says that `stand_in`, which has no markers, was written in place of `original`.
+/// It changes nothing else in its record.
+pub fn late_marker(original: &Update, stand_in: UpdateId) -> (String, JsonValue) {
+    (format!("{AGAIN}{}{LATE}", original.id), json!({"at": original.at.0, "as": stand_in.to_string()}))
+}
+
+pub fn is_late_marker(field: &str) -> bool {
+    is_marker(field) && field.ends_with(LATE)
+}
+
 pub(crate) fn origin_in(marker: &Json, at: Timestamp) -> Option<Origin> {
     let Founding { kind, about } = Founding::deserialize(marker.parse()).ok()?;
     Some(Origin { kind, about, at })
@@ -158,6 +171,16 @@ impl Update {
     /// The updates that this one is a stand-in for. One may be named several times.
     pub fn stands_for(&self) -> impl Iterator<Item = UpdateId> + '_ {
         self.changes.iter().filter_map(|change| original_in(&change.field))
+    }
+
+    /// The stand-in for one of those: this update, unless it has a late marker that names one by the original's device.
+    pub fn stand_in_for(&self, original: UpdateId) -> UpdateId {
+        let late = self.changes.iter().find(|it| is_late_marker(&it.field) && original_in(&it.field) == Some(original));
+        let named = late.and_then(|marker| match &marker.action {
+            Action::Set(json) => json.parse()["as"].as_str()?.parse::<UpdateId>().ok(),
+            _ => None,
+        });
+        named.filter(|named| named.writer.device == original.writer.device).unwrap_or(self.id)
     }
 
     /// The amounts in its markers, each with its field.

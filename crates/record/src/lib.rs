@@ -16,7 +16,7 @@ mod template;
 mod twins;
 mod update;
 
-pub use again::{AGAIN, Original, add_origin, original_in};
+pub use again::{AGAIN, Original, add_origin, is_late_marker, late_marker, original_in};
 pub use compression::{deflate, inflate};
 pub use draft::{BadWrite, Draft, HEADLINE_FIELDS};
 pub use id::{BadId, DeviceId, RecordId, Timestamp, UpdateId, Writer};

@@ -340,6 +340,7 @@ impl Replica {
         self.recovery.note_start(&mut *self.disk, self.now, uncounted);
         self.count_short_run();
         self.outbox.cover_unplaced(&mut *self.disk);
+        self.mark_old_stand_ins();
         self.trim_parity(0);
         self.clear_outbox_soon();
         self.review_strays();

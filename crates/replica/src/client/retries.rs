@@ -30,7 +30,7 @@ const RETIRED_KEY: &str = "that key was used long ago, and its write was made th
 pub(super) struct Retries;
 
 impl Retries {
-    fn row(key: &str) -> Vec<u8> {
+    pub fn row(key: &str) -> Vec<u8> {
         [b"k", &blake3::hash(key.as_bytes()).as_bytes()[..12]].concat()
     }
 
@@ -55,6 +55,12 @@ impl Retries {
     pub fn earlier(disk: &dyn Disk, key: &str) -> Option<Written> {
         let (record, update, replaced) = disk.load(Table::Retries, &Self::row(key))?;
         Some(Written { record, update, replaced, retried: true })
+    }
+
+    /// As `earlier`, if the key was used under the first release, which kept no digests.
+    pub fn under_first_release(disk: &dyn Disk, key: &str) -> Option<Written> {
+        let with_digest = disk.load::<(RecordId, UpdateId, Vec<UpdateId>, WriteDigest)>(Table::Retries, &Self::row(key));
+        Self::earlier(disk, key).filter(|_| with_digest.is_none())
     }
 
     /// The first answer to this write, if the key has been used. A row from before digests were kept matches any write.

@@ -5,10 +5,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::{Create, Edit, Refusal, Stranded, StrandedWrite};
-use floodline_record::{BadWrite, Body, Draft, Record, RecordId, Target, Update, UpdateId, add_origin, original_in};
+use floodline_record::{BadWrite, Body, Draft, Record, RecordId, Target, Update, UpdateId, add_origin, is_late_marker, late_marker, original_in};
 
 use super::retries::Retries;
 use crate::Replica;
+use crate::link::message::Answer;
 use crate::log::{Handed, Write};
 use crate::member::Outbox;
 
@@ -45,6 +46,25 @@ impl Replica {
     pub(crate) fn stand_in_for(&self, original: UpdateId) -> Option<UpdateId> {
         let own = Retries::earlier(&*self.disk, &retry_key(original)).map(|written| written.update);
         own.or_else(|| self.stand_ins.get(original))
+    }
+
+    /// The first release wrote stranded writes again with no markers, so only this device knows of those stand-ins. It
+    /// tells the shelters, which hold the originals back and would have them written a third time.
+    pub(crate) fn mark_old_stand_ins(&mut self) {
+        for number in self.stranded_numbers() {
+            let Some(Write { update, .. }) = Outbox::row(&*self.disk, number).map(|row| row.write) else { continue };
+            let Some(old) = Retries::under_first_release(&*self.disk, &retry_key(update.id)) else { continue };
+            // If later damage has taken the stand-in, a shelter's ruling is needed after all.
+            let has_survived = self.view_heads().has(old.update) || self.outbox.get(old.update).is_some();
+            if has_survived && self.stand_ins.get(update.id).is_none() {
+                let edit = Edit { set: [late_marker(&update, old.update)].into(), ..Edit::default() };
+                match self.edit(old.record, edit, &Answer::Nothing) {
+                    Ok(_) => self.stand_ins.note(&mut *self.disk, update.id, old.update),
+                    // The next start tries again.
+                    Err(refusal) => tracing::warn!(write = %update.id, %refusal, "could not mark it as written again"),
+                }
+            }
+        }
     }
 
     /// A marker lets a write fall with another, so a client may set one only by sending the `again` of a write that is
@@ -99,7 +119,8 @@ impl Replica {
         target: Target,
         current: &Record,
     ) -> Result<(Update, Option<Body>), BadWrite> {
-        let named: BTreeSet<_> = draft.set.keys().filter_map(|name| original_in(name)).collect();
+        let markers = draft.set.keys().filter(|name| !is_late_marker(name));
+        let named: BTreeSet<_> = markers.filter_map(|name| original_in(name)).collect();
         let originals: Vec<_> = named.into_iter().filter_map(|id| self.load_stranded_or_held_back(id)).collect();
         for original in &originals {
             self.check_stocktake(original, current)?;
@@ -181,5 +202,95 @@ impl Replica {
             changes,
             again,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_api::{Reply, Request};
+    use floodline_disk::Table;
+    use floodline_fleet::Role::{Handheld, Shelter};
+    use serde_json::json;
+
+    use super::*;
+    use crate::Millis;
+    use crate::rows::Rows;
+    use crate::testbed::Testbed;
+
+    const DESK: usize = 0;
+    const PHONE: usize = 1;
+
+    fn settle(bed: &mut Testbed) {
+        bed.gather();
+        bed.wait(Millis::minutes(2));
+        bed.scatter();
+        bed.wait(Millis::minutes(1));
+    }
+
+    /// The phone's stocktake, hand-out and sighting follow a lost write, and it writes them again as the first release
+    /// did. Returns the supply, and the sighting's first id.
+    fn written_again_with_no_markers() -> (Testbed, RecordId, RecordId) {
+        let mut bed = Testbed::new(&[Shelter, Handheld]);
+        let rice = bed.create(PHONE, json!({"quantity": 120}));
+        settle(&mut bed);
+        let lost = bed.create(PHONE, json!({"name": "Lost One"}));
+        bed.edit(PHONE, rice, json!({"set": {"quantity": 100}}));
+        bed.edit(PHONE, rice, json!({"add": {"quantity": -30}}));
+        let ana = bed.create(PHONE, json!({"name": "Ana Ruiz"}));
+        let row = bed.devices[PHONE].outbox.get(lost).unwrap().number.to_be_bytes();
+        bed.repair(PHONE, |table, key| table == Table::Parity || (table == Table::Outbox && key == row));
+        settle(&mut bed);
+
+        let phone = &mut bed.devices[PHONE];
+        let stranded = phone.stranded(0).writes;
+        assert_eq!(stranded.len(), 3);
+        for StrandedWrite { record, kind, about, changes, .. } in stranded {
+            let key = changes.key.clone();
+            let written = match kind {
+                Some(kind) => phone.create(Create { kind, about, fields: changes.set, key: None }, &Answer::Nothing),
+                None => phone.edit(record, Edit { key: None, ..changes }, &Answer::Nothing),
+            };
+            let (written, row) = (written.unwrap(), Retries::row(&key.unwrap()));
+            phone.disk.save(Table::Retries, &row, &(written.record, written.update, written.replaced));
+        }
+        settle(&mut bed);
+        assert_eq!(quantity(&mut bed, rice), json!(70));
+        (bed, rice, ana)
+    }
+
+    fn quantity(bed: &mut Testbed, rice: RecordId) -> serde_json::Value {
+        bed.read(DESK, rice).unwrap().value("quantity").unwrap().clone()
+    }
+
+    /// As `floodline held-back --write-again`.
+    fn rule_on_held_back(bed: &mut Testbed) {
+        let Reply::Stranded(held_back) = bed.ask(DESK, Request::HeldBack { from: 0 }) else { panic!("no list") };
+        assert_eq!(held_back.writes.len(), 3);
+        for write in held_back.writes.into_iter().filter(|write| write.written_again.is_none()) {
+            let _ = bed.try_to_ask(DESK, write.into_request(&BTreeMap::new()));
+        }
+    }
+
+    #[test]
+    fn a_shelter_learns_what_the_first_release_has_written_again() {
+        let (mut bed, rice, ana) = written_again_with_no_markers();
+        bed.restart(PHONE, false);
+        settle(&mut bed);
+        let held_back = bed.devices[DESK].held_back();
+        rule_on_held_back(&mut bed);
+        assert_eq!((quantity(&mut bed, rice), bed.read(DESK, ana), held_back), (json!(70), None, None));
+        assert_eq!(bed.devices[DESK].stand_in_for(ana), bed.devices[PHONE].stand_in_for(ana));
+
+        let last = bed.devices[PHONE].outbox.pen.last;
+        bed.restart(PHONE, false);
+        assert_eq!(bed.devices[PHONE].outbox.pen.last, last, "it says so only once");
+    }
+
+    #[test]
+    #[should_panic(expected = "it was written a third time")]
+    fn known_bug_a_ruling_before_the_writer_is_upgraded_counts_once() {
+        let (mut bed, rice, _) = written_again_with_no_markers();
+        rule_on_held_back(&mut bed);
+        assert_eq!(quantity(&mut bed, rice), json!(70), "it was written a third time");
     }
 }

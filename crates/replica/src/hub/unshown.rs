@@ -34,7 +34,7 @@ impl StandIns {
         self.0.get(&original).copied()
     }
 
-    fn note(&mut self, disk: &mut dyn Disk, original: UpdateId, stand_in: UpdateId) {
+    pub fn note(&mut self, disk: &mut dyn Disk, original: UpdateId, stand_in: UpdateId) {
         if let Entry::Vacant(entry) = self.0.entry(original) {
             entry.insert(stand_in);
             disk.save(Table::State, &[KEY, &original.to_key()].concat(), &stand_in);
@@ -49,7 +49,7 @@ impl Replica {
             let device = update.id.writer.device;
             for original in update.stands_for() {
                 if device == original.writer.device || self.is_trusted_shelter(device) {
-                    self.stand_ins.note(&mut *self.disk, original, update.id);
+                    self.stand_ins.note(&mut *self.disk, original, update.stand_in_for(original));
                 }
             }
         }
