@@ -8,7 +8,7 @@ use anyhow::{Result, anyhow, bail, ensure};
 use bytesize::ByteSize;
 use clap::Args;
 use floodline_api::DeviceId;
-use floodline_fleet::{Applicant, Enrolment, Fleet, Role, is_good_name};
+use floodline_fleet::{Applicant, Enrolment, Fleet, Role, is_good_name, later_camp_number};
 use floodline_node::stamped::FileError;
 use floodline_node::{Config, Folder, random};
 use indicatif::ProgressIterator;
@@ -79,6 +79,7 @@ struct Vetting<'a> {
     /// In lower case, because some file systems do not tell cases apart.
     names: BTreeSet<String>,
     camps: Vec<String>,
+    has_founders: bool,
     /// The devices that an interrupted run has enrolled, and whose folders are now in place.
     done: BTreeMap<String, DeviceId>,
 }
@@ -106,7 +107,13 @@ impl Vetting<'_> {
                 Some(known) => {
                     ensure!(known == camp, "the camp {camp:?} is spelt {known:?} elsewhere: use one spelling")
                 }
-                None => self.camps.push(camp.clone()),
+                None => {
+                    let is_clash = |known: &&String| later_camp_number(known) == later_camp_number(camp);
+                    if let Some(known) = self.camps.iter().find(is_clash).filter(|_| self.has_founders) {
+                        bail!("the camp {camp:?} would get the same number as {known:?}: change its name a little");
+                    }
+                    self.camps.push(camp.clone());
+                }
             }
         }
         Ok(newcomer)
@@ -208,7 +215,8 @@ impl Enrol {
         let staging = Staging::new(&out, &authority.fleet);
         let done = staging.resume(&authority.fleet)?;
         let names = authority.fleet.members.values().map(|member| member.claims.name.to_lowercase()).collect();
-        let mut vetting = Vetting { out: &out, names, camps: authority.fleet.camps.clone(), done };
+        let (camps, has_founders) = (authority.fleet.camps.clone(), authority.fleet.founders > 0);
+        let mut vetting = Vetting { out: &out, names, camps, has_founders, done };
         let listed = match csv {
             Some(path) => vetting.pass_file(&path)?,
             None => vec![vetting.pass(Newcomer { name: name.unwrap_or_default(), role, camp, capacity })?],

@@ -154,7 +154,7 @@ fn catch_up(from: PathBuf, key: &KeyFile, output: Output) -> Result<()> {
 fn list(fleet: &Fleet, output: Output) -> Result<()> {
     let rows = fleet.members.values().map(|certificate| {
         let claims = &certificate.claims;
-        (claims.device, &claims.name, claims.role, claims.camp.map(|camp| &fleet.camps[usize::from(camp.0)]))
+        (claims.device, &claims.name, claims.role, claims.camp.and_then(|camp| fleet.camp_name(camp)))
     });
     let objects = rows
         .clone()

@@ -169,7 +169,14 @@ impl Roll<'_> {
         subject.confirm(&format!("Only the fleet's key can undo this.{notes}\nReally {verb} {name}?"))?;
         self.connection.ask(request)?;
 
-        let undone = undo_since.map(|since| self.undo(device, since)).transpose()?;
+        let undone = undo_since.map(|since| self.undo(device, since)).transpose().map_err(|error| {
+            let ruled = if revoke { "revoked" } else { "declared lost" };
+            let text = format!(
+                "{name} has been {ruled}, but not all that it overwrote has been put back, so repeat the command \
+                 later: {error}{notes}"
+            );
+            error.context(text)
+        })?;
         let Undone { edits, elsewhere, by_hand, counts, .. } = undone.unwrap_or_default();
         let report =
             json!({"device": device, "cut_off": cut_off, "undone": edits.len(), "recount": counts, "by_hand": by_hand});

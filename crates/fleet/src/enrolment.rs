@@ -1,6 +1,6 @@
 //! Founding a fleet, and what each device is given when it joins.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use floodline_record::{DeviceId, Timestamp};
@@ -11,6 +11,8 @@ use crate::{CampId, Certificate, Claims, Delegation, DelegationError, PublicKey,
 
 /// The numbers of devices that are enrolled after the founders. Volunteers have the numbers above these.
 const LATER_NUMBERS: std::ops::Range<u32> = 1 << 20..1 << 31;
+/// The least number of a camp that is added after the founders' camps.
+const FIRST_LATER_CAMP: u16 = 1 << 12;
 /// Marks a share that is free. No device has this number.
 const NOBODY: DeviceId = DeviceId(0);
 
@@ -23,6 +25,7 @@ pub struct Fleet {
     pub root: PublicKey,
     /// Keeps strangers from even starting a handshake. Nothing else rests on it.
     pub password: [u8; 32],
+    /// A founding camp's number is its position here. The rest come after those, with their [`later_camp_number`]s.
     pub camps: Vec<String>,
     /// The devices enrolled so far. Later ones are announced by notice.
     pub members: BTreeMap<DeviceId, Certificate>,
@@ -34,6 +37,21 @@ impl Fleet {
     pub fn member_named(&self, name: &str) -> Option<&Claims> {
         self.members.values().map(|certificate| &certificate.claims).find(|claims| claims.name == name)
     }
+
+    pub fn camp_numbers(&self) -> BTreeSet<CampId> {
+        self.members.values().filter_map(|certificate| certificate.claims.camp).collect()
+    }
+
+    pub fn camp_name(&self, camp: CampId) -> Option<&String> {
+        self.camps.get(usize::from(camp.0)).or_else(|| self.camps.iter().rfind(|name| later_camp_number(name) == camp))
+    }
+}
+
+/// The number of a camp that is added after the first enrolment. It is drawn from the name, so that every copy of the
+/// fleet's key gives the same one, whichever other camps it knows of.
+pub fn later_camp_number(name: &str) -> CampId {
+    let [a, b, c, d, ..] = blake3::derive_key("floodline 1 camp number", name.to_lowercase().as_bytes());
+    CampId(FIRST_LATER_CAMP + (u32::from_le_bytes([a, b, c, d]) % u32::from(u16::MAX - FIRST_LATER_CAMP)) as u16)
 }
 
 /// All that a device needs to take part.
@@ -114,10 +132,16 @@ impl Authority {
     /// Learns of the devices and camps that a later copy of this key has enrolled. Returns how many devices were new.
     pub fn catch_up(&mut self, later: &Fleet) -> usize {
         let before = self.fleet.members.len();
+        let mut camps = BTreeMap::new();
+        for fleet in [later, &self.fleet] {
+            let named =
+                fleet.camp_numbers().into_iter().filter_map(|camp| Some((camp, fleet.camp_name(camp)?.clone())));
+            camps.extend(named);
+        }
+        self.fleet.camps = camps.into_values().collect();
         for (&device, certificate) in later.members.iter().filter(|(_, it)| it.is_issued_by(&self.fleet.root)) {
             self.fleet.members.entry(device).or_insert_with(|| certificate.clone());
         }
-        self.fleet.camps.extend(later.camps.iter().skip(self.fleet.camps.len()).cloned());
         if self.fleet.founders == 0 {
             self.fleet.founders = later.founders;
         }
@@ -165,11 +189,14 @@ impl Authority {
     }
 
     fn camp(&mut self, name: String) -> CampId {
-        let camps = &mut self.fleet.camps;
+        let (camps, later_number) = (&mut self.fleet.camps, later_camp_number(&name));
         let index = camps.iter().position(|camp| *camp == name).unwrap_or_else(|| {
             camps.push(name);
             camps.len() - 1
         });
-        CampId(index as u16)
+        // Earlier releases numbered later camps by their positions too.
+        let position = CampId(index as u16);
+        let is_in_use = || self.fleet.members.values().any(|member| member.claims.camp == Some(position));
+        if self.fleet.founders == 0 || is_in_use() { position } else { later_number }
     }
 }

@@ -7,5 +7,5 @@ mod keys;
 
 pub use certificate::{CampId, Certificate, Claims, Role, UnknownRole, are_alike, is_good_name};
 pub use delegation::{Delegation, DelegationError, Volunteer};
-pub use enrolment::{Applicant, Authority, Enrolment, Fleet};
+pub use enrolment::{Applicant, Authority, Enrolment, Fleet, later_camp_number};
 pub use keys::{PublicKey, SecretKey, Signature};

@@ -27,6 +27,8 @@ impl Site {
 pub(crate) struct Roll {
     pub fleet: Arc<Fleet>,
     pub checks: Checks,
+    /// The camps of the devices in `fleet`.
+    camps: BTreeSet<CampId>,
     /// Devices enrolled after this one.
     later: BTreeMap<DeviceId, Certificate>,
     /// Devices that were given a number that another has, by an old copy of the fleet's key.
@@ -45,6 +47,7 @@ impl Roll {
         let mut roll = Self {
             fleet: enrolment.fleet.clone(),
             checks,
+            camps: enrolment.fleet.camp_numbers(),
             later: BTreeMap::new(),
             twins: BTreeMap::new(),
             namesakes: BTreeSet::new(),
@@ -204,11 +207,11 @@ impl Roll {
     /// Every camp that this device knows of, including those that were added after it was enrolled.
     pub fn camps(&self) -> BTreeSet<CampId> {
         let later = self.later.values().filter_map(|certificate| certificate.claims.camp);
-        self.fleet.camps.iter().zip(0..).map(|(_, camp)| CampId(camp)).chain(later).collect()
+        self.camps.iter().copied().chain(later).collect()
     }
 
     pub fn camp_name(&self, camp: CampId) -> String {
-        self.fleet.camps.get(camp.0 as usize).cloned().unwrap_or_else(|| format!("camp {}", camp.0))
+        self.fleet.camp_name(camp).cloned().unwrap_or_else(|| format!("camp {}", camp.0))
     }
 
     pub fn verify(&self, signer: DeviceId, purpose: &str, message: &[u8], signature: &Signature) -> Result<(), Fault> {

@@ -1,9 +1,10 @@
 //! Old copies of the fleet's key, enrolments that fail half way, and the small files that a device cannot do without.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::sync::Arc;
 
-use floodline_fleet::{Applicant, Authority, Fleet, Role};
+use floodline_fleet::{Applicant, Authority, Fleet, Role, later_camp_number};
 use floodline_node::{Folder, random, stamped};
 
 use crate::site::{Site, radio, until};
@@ -14,6 +15,57 @@ fn an_old_copy_of_the_key_gives_no_number_twice() {
     fs::copy(site.path("fleet.key"), site.path("safe.key")).unwrap();
     let [one, other] = ["one", "other --fleet safe.key"].map(|line| site.json("", &format!("enrol {line}")));
     assert_ne!(one[0]["device"], other[0]["device"]);
+}
+
+#[test]
+fn copies_of_the_key_agree_on_the_numbers_of_the_camps_that_they_add() {
+    let mut site = Site::with(&["north,shelter,North"]);
+    fs::copy(site.path("fleet.key"), site.path("safe.key")).unwrap();
+    site.run("", "enrol west --role shelter --camp West");
+    site.run("", "enrol east --role shelter --camp East --fleet safe.key");
+    site.run("", "enrol west-1 --camp West --fleet safe.key");
+    site.run("", "fleet catch-up devices/west-1");
+    site.run("", "enrol east-1 --camp East");
+
+    let fleet = stamped::read::<Authority>(&site.path("fleet.key"), "fleet key").unwrap().fleet;
+    let number = |name| fleet.member_named(name).unwrap().camp;
+    assert_ne!(number("west"), number("east"));
+    assert_eq!([number("west"), number("east")], [number("west-1"), number("east-1")]);
+    site.serve("east-1");
+    let status = site.json("east-1", "status");
+    let mut camps: Vec<_> = status["news"].as_array().unwrap().iter().map(|it| it["camp"].as_str().unwrap()).collect();
+    camps.sort();
+    assert_eq!((status["camp"].as_str(), camps), (Some("East"), vec!["East", "North", "West"]));
+}
+
+#[test]
+fn a_camp_that_an_earlier_release_added_keeps_its_number() {
+    let site = Site::with(&["north,shelter,North"]);
+    let mut earlier: Authority = stamped::read(&site.path("fleet.key"), "fleet key").unwrap();
+    // Earlier releases counted up, as is still done for the founders.
+    earlier.fleet.founders = 0;
+    let applicant = Applicant { name: "east".into(), role: Role::Shelter, camp: Some("East".into()), seed: random() };
+    Folder::create(site.path("devices/east"), &earlier.enrol([applicant]).remove(0), 64_000_000).unwrap();
+    site.run("", "enrol west --role shelter --camp West");
+    site.run("", "fleet catch-up devices/east");
+    site.run("", "enrol east-1 --camp East");
+    site.run("", "enrol west-1 --camp West");
+
+    let fleet = stamped::read::<Authority>(&site.path("fleet.key"), "fleet key").unwrap().fleet;
+    for (camp, devices) in [("East", ["east", "east-1"]), ("West", ["west", "west-1"])] {
+        let [first, second] = devices.map(|name| fleet.member_named(name).unwrap().camp.unwrap());
+        assert_eq!((first, fleet.camp_name(first).unwrap().as_str()), (second, camp));
+    }
+}
+
+#[test]
+fn a_camp_whose_name_draws_anothers_number_is_refused() {
+    let (site, mut drawn) = (Site::with(&["north,shelter,North"]), BTreeMap::new());
+    let mut names = (0..).map(|n| format!("camp-{n}"));
+    let clash = names.find_map(|name| drawn.insert(later_camp_number(&name), name.clone()).zip(Some(name)));
+    let (first, second) = clash.unwrap();
+    site.run("", &format!("enrol one --camp {first}"));
+    site.refuses("", &format!("enrol other --camp {second}"), "change its name");
 }
 
 #[test]

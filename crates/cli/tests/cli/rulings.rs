@@ -181,6 +181,31 @@ fn what_a_stolen_handheld_overwrote_is_written_again() {
 }
 
 #[test]
+fn a_shelter_that_cannot_undo_yet_says_that_the_revocation_was_made() {
+    let mut site = Site::with(&["north,shelter,North", "phone,handheld,North"]);
+    site.tune(&["north", "phone"], radio());
+    ["north", "phone"].into_iter().for_each(|device| site.serve(device));
+    let report = site.write("north", "report 'Ana Ruiz' --place Mill");
+    until("the phone has it", || site.has_whole("phone", &report));
+    site.run("phone", &format!("edit {report} --set place=Quarry"));
+    let place = || site.json("north", &format!("read {report}"))["fields"]["place"][0]["value"].clone();
+    until("the harm has arrived", || place() == "Quarry");
+    ["phone", "north"].into_iter().for_each(|device| _ = site.signal(device, "TERM"));
+
+    // The shelter goes back to a backup that lacks a write of this session's.
+    let [store, backup] = ["devices/north/store.db", "backup.db"].map(|file| site.path(file));
+    std::fs::copy(&store, &backup).unwrap();
+    site.serve("north");
+    site.sighting("north", "Bo Chen");
+    site.signal("north", "TERM");
+    std::fs::copy(&backup, &store).unwrap();
+    site.serve("north");
+    let said = site.attempt("north", "revoke phone --yes --undo-since always --json").unwrap_err();
+    assert!(said.contains("has been revoked") && said.contains("catching_up"), "{said}");
+    assert_eq!(site.revoked("north"), ["phone"]);
+}
+
+#[test]
 fn a_revoked_devices_amounts_and_removals_are_flagged() {
     let mut site = Site::with(&["north,shelter,North", "phone,handheld,North"]);
     site.tune(&["north", "phone"], radio());

@@ -33,7 +33,7 @@ pub async fn origin(device: &Device) -> String {
 /// Whether a record was made in this device's camp. Two camps may each have a "School".
 pub fn is_of_this_camp(device: &Device, record: &RecordView) -> bool {
     let handle = &device.handle;
-    record.camp.as_ref() == handle.claims().camp.and_then(|camp| handle.fleet().camps.get(usize::from(camp.0)))
+    record.camp.as_ref() == handle.claims().camp.and_then(|camp| handle.fleet().camp_name(camp))
 }
 
 pub async fn rosters(device: &Device, download: &mut Download) -> Outcome<()> {

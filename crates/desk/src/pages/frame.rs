@@ -127,7 +127,7 @@ impl Visit {
 
     fn whereabouts(&self) -> Markup {
         let (claims, fleet) = (self.desk.handle.claims(), self.desk.handle.fleet());
-        let camp = claims.camp.and_then(|camp| fleet.camps.get(camp.0 as usize));
+        let camp = claims.camp.and_then(|camp| fleet.camp_name(camp));
         html! { @if let Some(camp) = camp { bdi { (camp) } " · " } bdi { (claims.name) } }
     }
 

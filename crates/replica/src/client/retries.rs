@@ -59,7 +59,8 @@ impl Retries {
 
     /// As `earlier`, if the key was used under the first release, which kept no digests.
     pub fn under_first_release(disk: &dyn Disk, key: &str) -> Option<Written> {
-        let with_digest = disk.load::<(RecordId, UpdateId, Vec<UpdateId>, WriteDigest)>(Table::Retries, &Self::row(key));
+        let with_digest =
+            disk.load::<(RecordId, UpdateId, Vec<UpdateId>, WriteDigest)>(Table::Retries, &Self::row(key));
         Self::earlier(disk, key).filter(|_| with_digest.is_none())
     }
 

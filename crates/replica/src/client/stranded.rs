@@ -5,7 +5,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::{Create, Edit, Refusal, Stranded, StrandedWrite};
-use floodline_record::{BadWrite, Body, Draft, Record, RecordId, Target, Update, UpdateId, add_origin, is_late_marker, late_marker, original_in};
+use floodline_record::{
+    BadWrite, Body, Draft, Record, RecordId, Target, Update, UpdateId, add_origin, is_late_marker, late_marker,
+    original_in,
+};
 
 use super::retries::Retries;
 use crate::Replica;
