@@ -233,7 +233,7 @@ mod tests {
     /// The phone's stocktake, hand-out and sighting follow a lost write, and it writes them again as the first release
     /// did. Returns the supply, and the sighting's first id.
     fn written_again_with_no_markers() -> (Testbed, RecordId, RecordId) {
-        let mut bed = Testbed::new(&[Shelter, Handheld]);
+        let mut bed = Testbed::new(&[Shelter, Handheld, Handheld]);
         let rice = bed.create(PHONE, json!({"quantity": 120}));
         settle(&mut bed);
         let lost = bed.create(PHONE, json!({"name": "Lost One"}));
@@ -241,7 +241,8 @@ mod tests {
         bed.edit(PHONE, rice, json!({"add": {"quantity": -30}}));
         let ana = bed.create(PHONE, json!({"name": "Ana Ruiz"}));
         let row = bed.devices[PHONE].outbox.get(lost).unwrap().number.to_be_bytes();
-        bed.repair(PHONE, |table, key| table == Table::Parity || (table == Table::Outbox && key == row));
+        let other_copies = [Table::Parity, Table::Loose, Table::Slices, Table::Pasts];
+        bed.repair(PHONE, |table, key| other_copies.contains(&table) || (table == Table::Outbox && key == row));
         settle(&mut bed);
 
         let phone = &mut bed.devices[PHONE];
@@ -287,6 +288,17 @@ mod tests {
         let last = bed.devices[PHONE].outbox.pen.last;
         bed.restart(PHONE, false);
         assert_eq!(bed.devices[PHONE].outbox.pen.last, last, "it says so only once");
+    }
+
+    #[test]
+    #[should_panic(expected = "the originals stay saved")]
+    fn known_bug_a_writer_stops_waiting_for_what_has_been_written_again() {
+        let (mut bed, ..) = written_again_with_no_markers();
+        bed.restart(PHONE, false);
+        settle(&mut bed);
+        let Reply::Status(status) = bed.ask(PHONE, Request::Status) else { panic!("no status") };
+        assert!(status.uncustodied <= status.stranded, "the stand-ins are not custodied");
+        assert_eq!(status.uncustodied, 0, "the originals stay saved");
     }
 
     #[test]
