@@ -10,4 +10,4 @@ Status: fixed
 
 **Cost.** A shelter searches twice for each name that is sent out, and its answer can have more rosters, within the same limit. The messages are as before.
 
-**Test.** `a_search_that_is_sent_out_finds_a_guest_who_has_left` and `a_guest_who_comes_and_goes_on_a_forgotten_roster_is_a_lead_only_among_the_departed` in `crates/replica/src/index/mod.rs`.
+**Test.** `a_search_that_is_sent_out_finds_a_guest_who_has_left` and `a_guest_who_comes_and_goes_on_a_forgotten_roster_is_a_lead_only_among_the_departed` in `crates/replica/src/index/mod.rs`. `a_guest_who_has_left_is_still_found_whenever_the_hub_restarts`, beside them, checks that a restart loses neither.

@@ -163,6 +163,9 @@ fn save(body: impl io::Read, path: &Path) -> Result<()> {
     bar.enable_steady_tick(Duration::from_millis(200));
     io::copy(&mut bar.wrap_read(body), &mut draft).map_err(broken)?;
     bar.finish_and_clear();
+    draft.as_file().sync_all().map_err(|error| anyhow!("cannot write {} ({error})", path.display()))?;
     draft.persist(path)?;
+    // Some file systems cannot sync a folder, and by now the file is whole under either name.
+    let _ = std::fs::File::open(folder).and_then(|folder| folder.sync_all());
     Ok(())
 }

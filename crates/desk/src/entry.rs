@@ -14,8 +14,11 @@ use serde_json::Value;
 
 use crate::age::Age;
 use crate::device::Device;
-use crate::fields::{field, is_disputed, text};
-use crate::imported::{AS_FILED, BORN, FOREIGN_REST, Imported, NEWS, imports_of};
+use crate::fields::{field, is_disputed, text, values_here};
+use crate::imported::{
+    AS_FILED, BORN, FOREIGN_REST, Imported, NEWS, as_last_imported, has_inherited_expiry, imports_of,
+    is_from_a_superseded_import,
+};
 use crate::news::CLOCKS_AGREE_WITHIN_S;
 use crate::problem::{Outcome, Problem};
 
@@ -105,8 +108,12 @@ pub struct Entry {
     /// When the status was written. Correcting anything else does not change it.
     pub at: i64,
     pub clock: Clock,
+    /// The `at` and the `clock` of each concurrent status. Only an entry that is later than them all is later than this one.
+    pub other_times: Vec<(i64, Clock)>,
     /// When a guest was checked out. `at` stays the time of the check-in, since a roster is often tidied long after.
     pub left: Option<Stamp>,
+    /// A guest was checked out while somebody else changed their details, and nobody has said which is right.
+    pub may_have_left: Option<Stamp>,
     /// A guest was checked out with no `LEFT_AS`, so whatever age the roster had for them is gone.
     pub has_lost_age: bool,
     /// How other entries refer to this one's present status, in what they `follow`.
@@ -227,6 +234,7 @@ impl Entry {
 
     /// An expired entry is never shown, but its mark of "do not disclose" still protects its person.
     pub fn even_if_expired(id: EntryId, view: &RecordView, now: i64) -> Option<Self> {
+        let (expired, view) = (has_expired(view, now), &*as_last_imported(view));
         let source = match view.kind {
             _ if id.guest.is_some() => Source::Guest,
             Some(Kind::Sighting) => Source::Sighting,
@@ -250,7 +258,9 @@ impl Entry {
             sex: String::new(),
             at: now.saturating_sub_unsigned(view.age.seconds),
             clock: Clock::Unknown,
+            other_times: Vec::new(),
             left: guest.as_ref().and_then(|guest| view.departed.get(guest).copied()),
+            may_have_left: None,
             has_lost_age: false,
             label: id.to_string(),
             other_labels: Vec::new(),
@@ -259,7 +269,7 @@ impl Entry {
             follows: Vec::new(),
             about: view.about.filter(|_| guest.is_none()),
             disputed: is_disputed(view, "place"),
-            expired: has_expired(view, now),
+            expired,
             revoked: own_values.into_iter().any(|value| value.revoked),
             mark: view.withheld.get(&mark).cloned().or_else(|| view.pending.contains(&mark).then(Vec::new)),
             has_trusted_traits: false,
@@ -292,6 +302,8 @@ impl Entry {
         if !is_here {
             self.fill_in_departed(view);
         }
+        let removals = view.fields.get(guest).into_iter().flatten().filter(|value| value.removed);
+        self.may_have_left = removals.filter_map(|it| Some(Stamp { at: it.at, by: it.by? })).min_by_key(|it| it.at);
         if let Some(Stamp { at, by }) = check_in(view, &self.id) {
             (self.at, self.clock) = (at, Clock::Writer(by));
         }
@@ -342,11 +354,14 @@ impl Entry {
         let original = original.map(|value| Stamp { at: value.at, by: view.id });
         let Some(Stamp { at, by }) = stamps("status").max_by_key(|stamp| stamp.at).or(original) else { return };
         let written_with_it = |field| written_by(view, field, by);
-        let date = written_with_it(SOURCE_DATE).find_map(|date| instant(&text(&date.value)));
-        (self.at, self.clock) = date.map_or((at, Clock::Writer(by)), |date| (date, Clock::Foreign));
+        let time = |Stamp { at, by }| {
+            let date = written_by(view, SOURCE_DATE, by).find_map(|date| instant(&text(&date.value)));
+            date.map_or((at, Clock::Writer(by)), |date| (date, Clock::Foreign))
+        };
+        (self.at, self.clock) = time(Stamp { at, by });
         self.label = label(view, by);
         let others = stamps("status").filter(|other| other.by != by);
-        self.other_labels = others.map(|other| label(view, other.by)).collect();
+        (self.other_labels, self.other_times) = others.map(|other| (label(view, other.by), time(other))).unzip();
         self.follows =
             written_with_it(FOLLOWS).filter_map(|value| value.value.as_array()).flatten().map(text).collect();
         self.lists_what_it_follows = !self.follows.is_empty();
@@ -516,7 +531,13 @@ pub fn has_expired(view: &RecordView, now: i64) -> bool {
         let is_creators = |by: UpdateId| by == view.id || (by.writer.device == view.id.writer.device && !date.revoked);
         date.by_shelter || date.stands_for.or(first_writer(view, EXPIRES, date)).is_some_and(is_creators)
     };
-    values(view, EXPIRES).filter(counts).filter_map(|date| instant(&text(&date.value))).any(|at| at <= now)
+    let has_passed = |date: &ValueView| instant(&text(&date.value)).is_some_and(|at| at <= now);
+    // An imported note has a copy of its person's expiry. If the copies differ, that of the person decides.
+    let is_put_off = |other: &ValueView| other.by_shelter && !has_passed(other);
+    if has_inherited_expiry(view) && values_here(view, EXPIRES).iter().any(is_put_off) {
+        return false;
+    }
+    values(view, EXPIRES).filter(counts).any(|date| has_passed(date) && !is_from_a_superseded_import(view, date))
 }
 
 #[cfg(test)]

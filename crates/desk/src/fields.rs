@@ -12,6 +12,11 @@ pub fn seen(view: &RecordView, wanted: impl Fn(&str) -> bool) -> Vec<UpdateId> {
     seen
 }
 
+/// The updates that gave a field this very value. Several may have, if their writers agreed without knowing it.
+pub fn writers_of(view: &RecordView, field: &str, value: &Value) -> Vec<UpdateId> {
+    view.fields.get(field).into_iter().flatten().filter(|it| it.value == *value).filter_map(|it| it.by).collect()
+}
+
 /// A field's values, or those that have arrived if it is pending.
 pub fn values_here<'a>(view: &'a RecordView, field: &str) -> &'a [ValueView] {
     let arrived = || view.pending_values.get(field).map(|values| &values.here);

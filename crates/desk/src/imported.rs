@@ -4,9 +4,10 @@
 //! of one of this fleet's own records, made from an export that came ahead of it. They are one person, and only one of
 //! them counts as news.
 
+use std::borrow::Cow;
 use std::cmp::{Ordering, Reverse};
 
-use floodline_api::{DeviceId, EntryId, IMPORT_KEY, Kind, RESTORED, RecordView, UpdateId, VersionView};
+use floodline_api::{DeviceId, EntryId, IMPORT_KEY, Kind, RESTORED, RecordView, UpdateId, ValueView, VersionView};
 use serde::{Deserialize, Serialize};
 
 use crate::device::Device;
@@ -74,7 +75,11 @@ pub struct Version {
 
 impl Version {
     pub fn of(view: &RecordView) -> Self {
-        let values = |name| view.fields.get(name).into_iter().flatten().map(|value| &value.value);
+        Self::of_values(view, |_| true)
+    }
+
+    fn of_values(view: &RecordView, is_wanted: impl Fn(&&ValueView) -> bool) -> Self {
+        let values = |name| view.fields.get(name).into_iter().flatten().filter(&is_wanted).map(|value| &value.value);
         let date = |name| values(name).filter_map(|date| instant(date.as_str()?)).max();
         Self {
             date: date(LATEST_DATE).or(date(SOURCE_DATE)),
@@ -128,8 +133,7 @@ impl Imported {
     pub fn of(view: &RecordView) -> Option<Self> {
         // An export dates what it withdraws at the start of 1970. A note may only have inherited that from its person.
         let is_withdrawn = view.fields.contains_key(REVISED) && instant(&field(view, EXPIRES)) == Some(0);
-        let digests = view.value(DIGESTS).and_then(|digests| digests[0].as_str()).unwrap_or_default();
-        let has_own_expiry = digests.split('.').nth(EXPIRY_DIGEST).is_some_and(|digest| !digest.is_empty());
+        let has_own_expiry = view.value(DIGESTS).is_some_and(names_an_expiry);
         let is_retracted = is_withdrawn && view.kind == Some(Kind::Sighting) && has_own_expiry;
         Some(Self {
             is_merged: is_withdrawn && !is_retracted,
@@ -142,6 +146,39 @@ impl Imported {
             copy_of: view.value(COPY_OF).and_then(|copy_of| copy_of[0].as_str()?.parse().ok()),
         })
     }
+}
+
+fn names_an_expiry(digests: &serde_json::Value) -> bool {
+    let digests = digests[0].as_str().unwrap_or_default();
+    digests.split('.').nth(EXPIRY_DIGEST).is_some_and(|digest| !digest.is_empty())
+}
+
+/// Whether this is an imported note that had no expiry of its own in its file.
+pub fn has_inherited_expiry(view: &RecordView) -> bool {
+    let is_inherited = |all: &Vec<ValueView>| !all.iter().any(|digests| names_an_expiry(&digests.value));
+    view.kind == Some(Kind::Sighting) && view.about.is_some() && view.fields.get(DIGESTS).is_some_and(is_inherited)
+}
+
+/// Whether an import wrote this value while a shelter that had not heard of it imported a later version.
+pub fn is_from_a_superseded_import(view: &RecordView, value: &ValueView) -> bool {
+    let version = |by| Version::of_values(view, |it| it.by == by);
+    let imports = || view.fields.get(IMPORT_KEY).into_iter().flatten();
+    imports().any(|import| import.by == value.by)
+        && imports().any(|other| other.by_shelter && version(other.by).compare(version(value.by)).is_gt())
+}
+
+/// The record without the values that a later version has replaced, if two shelters imported two before they met.
+pub fn as_last_imported(view: &RecordView) -> Cow<'_, RecordView> {
+    if view.fields.get(IMPORT_KEY).is_none_or(|imports| imports.len() < 2) {
+        return Cow::Borrowed(view);
+    }
+    let mut latest = view.clone();
+    for values in latest.fields.values_mut() {
+        if values.iter().any(|value| !value.removed && !is_from_a_superseded_import(view, value)) {
+            values.retain(|value| !is_from_a_superseded_import(view, value));
+        }
+    }
+    Cow::Owned(latest)
 }
 
 /// The updates of an imported record that are imports: the first and the latest. Each writes its key.

@@ -25,35 +25,44 @@ fn is_dated_later(one: &Entry, other: &Entry, now: i64) -> bool {
     if ends(one, other) || ends(other, one) {
         return ends(one, other);
     }
+    let mut times = [(other.at, other.clock)].into_iter().chain(other.other_times.iter().copied());
+    times.all(|time| is_later_than_status(one, other, time, now))
+}
+
+/// The same for one of the other entry's statuses, which was written `at` some time by some `clock`.
+fn is_later_than_status(one: &Entry, other: &Entry, (at, clock): (i64, Clock), now: i64) -> bool {
     let is_about_it = one.about.is_some_and(|about| other.id == about.into());
-    match (one.clock, other.clock) {
+    match (one.clock, clock) {
         (Clock::Unknown, _) | (_, Clock::Unknown) => false,
         (Clock::Writer(a), Clock::Writer(b)) if a.writer.device == b.writer.device && a.seq != b.seq => {
             // A device numbers its writes in order, unless it has lost its disk. Then its clock must agree.
-            a.seq > b.seq && (a.writer == b.writer || one.at >= other.at)
+            a.seq > b.seq && (a.writer == b.writer || one.at >= at)
         }
         _ if one.at > now.saturating_add(FUTURE_S) => false,
         // An export gives one date to notes whose order is not known.
-        (Clock::Foreign, Clock::Foreign) if other.source == Source::Sighting => one.at > other.at,
+        (Clock::Foreign, Clock::Foreign) if other.source == Source::Sighting => one.at > at,
         // A report as it was filed says only that the family had no news yet.
-        _ if other.is_as_filed && !one.says("missing") => one.at >= other.at,
+        _ if other.is_as_filed && !one.says("missing") => one.at >= at,
         // The answer does not say which of the entry's statuses its writer had seen.
-        _ if is_about_it && !one.lists_what_it_follows && one.at > other.at => true,
-        (Clock::Foreign, Clock::Foreign) => one.at > other.at,
-        _ => one.at > other.at.saturating_add(CLOCKS_AGREE_WITHIN_S),
+        _ if is_about_it && !one.lists_what_it_follows && one.at > at => true,
+        (Clock::Foreign, Clock::Foreign) => one.at > at,
+        _ => one.at > at.saturating_add(CLOCKS_AGREE_WITHIN_S),
     }
 }
 
 /// A stay is not one moment. It answers a report that was filed during it, and its end is the end of any sighting
 /// that was logged at the same place meanwhile. It says nothing of other news from that time.
 fn ends(guest: &Entry, other: &Entry) -> bool {
-    let Some(left) = guest.left else { return guest.status() == "sheltered" && other.is_as_filed };
+    let Some(left) = guest.left.or(guest.may_have_left) else {
+        return guest.status() == "sheltered" && other.is_as_filed;
+    };
     let is_before_it = match other.clock {
         _ if other.follows.contains(&left.by.to_string()) => false,
         Clock::Writer(by) if by.writer == left.by.writer => by.seq < left.by.seq,
         _ => other.at <= left.at || other.follows.contains(&guest.label),
     };
-    let is_there = other.source == Source::Sighting
+    let is_there = guest.left.is_some()
+        && other.source == Source::Sighting
         && other.status() == "alive"
         && other.place.to_lowercase() == guest.place.to_lowercase();
     is_before_it && (other.is_as_filed || is_there)

@@ -511,6 +511,24 @@ fn the_pages_of_a_search_give_each_match_once_in_a_camp_with_no_laptop() {
     }
 }
 
+/// A page may repeat the hits of earlier ones, and after a restart it does.
+#[test]
+fn a_restart_between_two_pages_of_a_search_loses_no_match() {
+    let story = "camp north h0 h1 h2 h3\nwait 1m\nrepeat 30\ncreate h1 r$ sighting name=Ana_Ruiz\nend\nwait 5m";
+    for phone in ["h0", "h1", "h2", "h3"] {
+        let mut valley = Played::until(5, &format!("{story}\ncrash {phone} 5s\nwait 1h"));
+        let (mut hits, mut skip, mut more) = (BTreeSet::new(), 0, true);
+        while more {
+            let search = Request::Search(Search { name: "Ana Ruiz".into(), limit: 7, skip, ..Search::default() });
+            let Ok(Reply::Found(found)) = valley.ask(phone, search) else { panic!("no page") };
+            hits.extend(found.hits.iter().map(|hit| hit.record));
+            valley.wait(if skip == 0 { 5 } else { 0 });
+            (skip, more) = (found.next, found.more);
+        }
+        assert_eq!(hits.len(), 30, "{phone}");
+    }
+}
+
 #[test]
 fn a_phone_lists_hundreds_of_rosters_in_pages_that_its_radio_carries_in_time() {
     let mut valley = Played::until(5, &format!("{CAMP}\nwait 1h"));

@@ -3,6 +3,7 @@
 use floodline_api::{RecordView, UpdateId};
 use serde_json::Value;
 
+use super::{guests_in, supplies_in};
 use crate::fields::text;
 use crate::fingerprint;
 
@@ -27,6 +28,24 @@ pub fn origin(version: &str) -> &str {
     version.split('-').nth(2).unwrap_or_default()
 }
 
+fn checksum(digests: &str) -> String {
+    fingerprint([digests])[..4].into()
+}
+
+/// Whether the digests in a `version` have been edited. A short cell stands for itself there, so replacing a word all
+/// through a file would otherwise hide the change from an import. An earlier release wrote no checksum.
+pub fn is_altered(version: &str) -> bool {
+    let mut parts = version.split('-');
+    let (digests, stated) = (parts.next().unwrap_or_default(), parts.next().and_then(|part| part.split_once('.')));
+    stated.is_some_and(|(_, stated)| stated != checksum(digests))
+}
+
+/// Whether a cell is the `version` of a supply or a guest in some fleet's export.
+pub fn is_a_version(cell: &str) -> bool {
+    Digests::<{ supplies_in::CELLS.len() }>::parse(cell).is_some()
+        || Digests::<{ guests_in::CELLS.len() }>::parse(cell).is_some()
+}
+
 impl<const N: usize> Digests<N> {
     pub fn of(cells: [impl AsRef<str>; N]) -> Self {
         Self(cells.map(|cell| digest(cell.as_ref())))
@@ -43,10 +62,10 @@ impl<const N: usize> Digests<N> {
     }
 
     /// An exported row's `version`. It also names the updates behind the row, so that a later export is not taken for
-    /// a copy of an earlier one when their cells happen to be the same, and ends with its `origin`.
+    /// a copy of an earlier one when their cells happen to be the same. It ends with a checksum and its `origin`.
     pub fn to_version(&self, updates: &[UpdateId], origin: &str) -> String {
         let updates: Vec<_> = updates.iter().map(ToString::to_string).collect();
-        format!("{}-{}-{origin}", self.to_text(), digest(&updates.join(" ")))
+        format!("{}-{}.{}-{origin}", self.to_text(), digest(&updates.join(" ")), checksum(&self.to_text()))
     }
 
     /// The letter keeps a spreadsheet from taking it for a number.

@@ -19,7 +19,7 @@ use super::sheet_out::guest_notes;
 use super::{Fate, Import, label};
 use crate::age::Age;
 use crate::entry::{EntryId, NOTES, SINCE};
-use crate::fields::{field, seen, setting, text, values_here};
+use crate::fields::{field, seen, setting, text, values_here, writers_of};
 use crate::people::keep_check_in;
 use crate::problem::{Outcome, Problem};
 use crate::{fingerprint, random_text};
@@ -263,6 +263,19 @@ impl Listed {
         is_same(NAME) && is_same(AGE) && agrees(SEX) && (!has_id || agrees(BED))
     }
 
+    /// Whether a bed is all that this row has to tell it from a namesake of the same age.
+    fn has_only_a_bed(&self) -> bool {
+        self.row.get("id").is_empty() && !self.row.get("bed").is_empty()
+    }
+
+    /// Whether a guest who is present has this row's name and bed, and not another sex.
+    fn has_name_and_bed_of(&self, guest: &Guest) -> bool {
+        let is_same = |cell| guest.current(cell).to_lowercase() == self.row.get(cell).to_lowercase();
+        is_same("name")
+            && is_same("bed")
+            && (is_same("sex") || guest.current("sex").is_empty() || self.row.get("sex").is_empty())
+    }
+
     /// Whether this may be news that a guest is back: no sheet has listed them, and this one is not from before they left.
     fn may_bring_back(&self, import: &Import, guest: &Guest) -> bool {
         let is_later = |left: &Stamp| import.saved_at.is_none_or(|saved| saved + SAVED_SLACK_S > left.at);
@@ -308,6 +321,17 @@ impl Listed {
         remember(&mut edit, guest.map(|guest| guest.roster), &mark, stored);
         edit
     }
+}
+
+/// When a row is considered. Each pass leaves a guest to any row that is more surely theirs.
+#[derive(Clone, Copy, PartialEq)]
+enum Pass {
+    /// As it is read: it may be a guest who is unchanged, or a new one.
+    Reading,
+    /// At the end of the file: it may change a guest.
+    Changing,
+    /// After that: it may be a guest with another age.
+    Last,
 }
 
 struct Rosters<'a> {
@@ -383,13 +407,20 @@ impl Rosters<'_> {
         if !row.get("id").is_empty() && !self.ids_met.insert(label(["place", "name", "id"].map(|cell| row.get(cell)))) {
             return Err(Problem::invalid(say!("exchange.repeated_id")));
         }
-        self.take(listed, false).await
+        self.take(listed, Pass::Reading).await
     }
 
     async fn finish(&mut self, waiting: Vec<Listed>) -> Outcome<()> {
+        let mut last = Vec::new();
         for listed in waiting {
-            let fate = self.take(&listed, true).await;
-            self.import.tally(listed.row.line, fate.map(|fate| fate.expect("no row waits twice")))?;
+            match self.take(&listed, Pass::Changing).await.transpose() {
+                Some(outcome) => self.import.tally(listed.row.line, outcome)?,
+                None => last.push(listed),
+            }
+        }
+        for listed in last {
+            let fate = self.take(&listed, Pass::Last).await;
+            self.import.tally(listed.row.line, fate.map(|fate| fate.expect("no row waits after the last pass")))?;
         }
         Ok(())
     }
@@ -413,8 +444,8 @@ impl Rosters<'_> {
         Ok(rosters.into_iter().partition(|roster| self.import.is_of_this_camp(roster)))
     }
 
-    /// Nothing if the row must wait for the end of the file.
-    async fn take(&mut self, listed: &Listed, file_has_ended: bool) -> Outcome<Option<Fate>> {
+    /// Nothing if the row must wait for a later pass.
+    async fn take(&mut self, listed: &Listed, pass: Pass) -> Outcome<Option<Fate>> {
         let (line, (ours, others)) = (listed.row.line, self.rosters_of(listed).await?);
         let named = listed.exported_from.as_ref().and_then(|id| {
             ours.iter().find(|roster| roster.id == id.record).map(|roster| Guest::new(roster, id.clone()))
@@ -457,7 +488,7 @@ impl Rosters<'_> {
                 self.claimed.insert(guest.id);
                 Ok(Some(Fate::AlreadyHere))
             }
-            (Some(_), None) if !file_has_ended => Ok(None),
+            (Some(_), None) if pass == Pass::Reading => Ok(None),
             (Some((changes, guest)), None) if !self.is_a_known_list && listed.shares_only_a_name(&guest, &changes) => {
                 self.import.remark(line, say!("exchange.namesake", bed = guest.current("bed")));
                 self.add(listed, ours.first(), None).await.map(Some)
@@ -467,11 +498,34 @@ impl Rosters<'_> {
                 self.change(listed, &guest, &changes).await.map(Some)
             }
             (None, None) => {
+                let mut guests = ours.iter().flat_map(Guest::all_on);
+                if listed.has_only_a_bed()
+                    && let Some(guest) = guests.find(|guest| is_unclaimed(guest) && listed.has_name_and_bed_of(guest))
+                {
+                    return match pass {
+                        Pass::Last => self.take_with_another_age(listed, &guest).await.map(Some),
+                        _ => Ok(None),
+                    };
+                }
                 if !returning.is_empty() {
                     self.import.remark(line, say!("exchange.checked_in_again"));
                 }
                 self.add(listed, ours.first(), others.first()).await.map(Some)
             }
+        }
+    }
+
+    /// A parent and a child can share a name and a bed, so only a new version of a list replaces an age.
+    async fn take_with_another_age(&mut self, listed: &Listed, guest: &Guest<'_>) -> Outcome<Fate> {
+        let changes = listed.changes(guest);
+        if changes.contains(&AGE) && !guest.current("age").is_empty() && !self.is_a_known_list {
+            self.import.remark(listed.row.line, say!("exchange.another_age", age = guest.current("age")));
+            return self.add(listed, Some(guest.roster), None).await;
+        }
+        self.claimed.insert(guest.id.clone());
+        match changes.is_empty() {
+            true => self.confirm(listed, guest).await.map(|()| Fate::AlreadyHere),
+            false => self.change(listed, guest, &changes).await,
         }
     }
 
@@ -567,9 +621,9 @@ impl Rosters<'_> {
             let mut seen = seen(guest.roster, |field| is_rewritten(field) || field == guest.id.mark(NOTES));
             // Only the value that this one was built on is replaced. Another may have other details.
             let built_on = guest.roster.fields[&guest.field()].iter().find(|value| !value.removed);
-            let built_on = built_on.and_then(|value| value.by);
-            seen.retain(|by| Some(*by) != built_on);
-            seen.extend(built_on.filter(|_| !is_contested));
+            let built_on = built_on.map(|it| writers_of(guest.roster, &guest.field(), &it.value)).unwrap_or_default();
+            seen.retain(|by| !built_on.contains(by));
+            seen.extend(built_on.into_iter().filter(|_| !is_contested));
             keep_check_in(device, &guest.id).await?;
             device.edit(guest.id.record, edit, seen, random_text()).await?;
         }

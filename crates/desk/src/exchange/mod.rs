@@ -141,6 +141,9 @@ impl Import {
         {
             return Err(Problem::invalid(say!("exchange.ahead_of_its_record")));
         }
+        if view.is_some() && digests::is_altered(row.get("version")) {
+            return Err(Problem::invalid(say!("exchange.altered_version")));
+        }
         Ok(view)
     }
 

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{ALIAS, Edit, EntryId, IMPORT_KEY, Kind, RecordId, RecordView};
+use floodline_api::{ALIAS, Edit, EntryId, IMPORT_KEY, Kind, RecordId, RecordView, ValueView};
 use serde_json::Value;
 use tokio::sync::mpsc::Receiver;
 
@@ -14,7 +14,7 @@ use super::digests::{Digests, digest};
 use super::pfif::{Element, FOREIGN_ID, FOREIGN_PERSON, SEXES, fleet_mark, our_status, source_of, their_status};
 use super::{Fate, Import};
 use crate::entry::{EXPIRES, SAME, SOURCE_DATE, has_expired, instant, rfc_3339};
-use crate::fields::{field, is_disputed, seen, text};
+use crate::fields::{field, is_disputed, seen, text, values_here};
 use crate::imported::{
     AS_FILED, BORN, COPY_OF, CORRECTABLE, DIGESTS, EDITION, EXPIRY_DIGEST, FOREIGN_REST, LATEST_DATE, NEWS, REVISED,
     Version, imports_of, is_as_imported,
@@ -164,8 +164,10 @@ impl<'a> Incoming<'a> {
         let digests = self.digests_over(base.as_ref());
         // An expired person is stored without a name, and a device with a fast clock can be wrong about that.
         let is_filled_in = !self.has_expired && self.fields.contains_key("name") && !has(view, "name");
-        let differs =
-            base.as_ref().is_some_and(|base| *base != digests) || self.version.date != stored.date || is_filled_in;
+        // Two shelters may have imported two versions before they met.
+        let differs = Cells::all_in(view, DIGESTS).any(|it| it != self.digests_over(Some(&it)))
+            || self.version.date != stored.date
+            || is_filled_in;
         match self.version.compare(stored) {
             std::cmp::Ordering::Less => return None,
             std::cmp::Ordering::Equal if !differs => return None,
@@ -457,7 +459,7 @@ impl People<'_> {
     async fn pass_to_notes(&self, person: &RecordView, edit: &Edit, incoming: &Incoming<'_>) -> Outcome<()> {
         let is_changed = |&name: &&str| {
             let is_written = name == EXPIRES || edit.set.contains_key(name) || edit.unset.iter().any(|it| it == name);
-            is_written && person.value(name) != edit.set.get(name)
+            is_written && (person.value(name) != edit.set.get(name) || is_disputed(person, name))
         };
         let changed: Vec<_> = INHERITED.into_iter().filter(is_changed).collect();
         if changed.is_empty() {
@@ -476,11 +478,18 @@ impl People<'_> {
             let is_as_in_the_file = in_the_file.is_some_and(|(base, at)| base.0[at] == digest(&field(note, name)));
             // A desk's export issues each note again, and says whether it has a name of its own.
             let is_to_come = incoming.version.revised.is_some() && is_as_imported(note, name);
-            (is_the_same || is_as_in_the_file) && !is_to_come && !is_disputed(note, name)
+            if is_disputed(note, name) {
+                // Two imports may have passed on two versions, and the person then has both as well.
+                let is_the_persons = |it: &ValueView| values_here(person, name).iter().any(|own| own.value == it.value);
+                return is_as_imported(person, name) && values_here(note, name).iter().all(is_the_persons);
+            }
+            (is_the_same || is_as_in_the_file) && !is_to_come
         };
         for (_, linked) in device.links(vec![person.id.into()]).await?.pairs {
             let Some(note) = device.read(linked.record).await? else { continue };
-            let is_passed = |name: &&str| is_inherited(&note, name) && note.value(name) != edit.set.get(*name);
+            let is_passed = |name: &&str| {
+                is_inherited(&note, name) && (note.value(name) != edit.set.get(*name) || is_disputed(&note, name))
+            };
             let names: Vec<_> = changed.iter().copied().filter(is_passed).collect();
             if note.about != Some(person.id) || !note.fields.contains_key(IMPORT_KEY) || names.is_empty() {
                 continue;

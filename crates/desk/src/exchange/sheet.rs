@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io::BufRead;
 
 use super::csv::{Flaw, RawRow, Reader};
+use super::digests::is_a_version;
 use super::{Parsed, stopped_at};
 use crate::problem::{Outcome, Problem};
 
@@ -180,6 +181,11 @@ impl Layout {
         let mut row = Row { line: raw.first_line, cells, note_labels, flaw: None };
         for (at, heading) in others {
             row.add_note(heading, cell(*at));
+        }
+        // Another system's sheet may have a column of its own with this heading.
+        if row.is_exported() && !is_a_version(row.get("version")) {
+            let version = row.cells.insert("version", String::new()).unwrap_or_default();
+            row.add_note("version", &version);
         }
         row.flaw = self.flaw(raw, &row);
         row

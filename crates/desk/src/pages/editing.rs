@@ -13,7 +13,7 @@ use super::frame::Page;
 use super::icons::icon;
 use super::{Path, address, dispute, rosters};
 use crate::entry::{CHECKED_OUT, Entry, EntryId, FOLLOWS, PLACE_FOLLOWS, Source};
-use crate::fields::{is_disputed, seen, setting, text, values_here};
+use crate::fields::{is_disputed, seen, setting, text, values_here, writers_of};
 use crate::guard::Visitor;
 use crate::people::{Graph, keep_check_in};
 use crate::problem::{Outcome, Problem};
@@ -96,7 +96,7 @@ pub async fn form(Extension(visit): Visitor, Path(id): Path<EntryId>) -> Outcome
         // A guest is one value. Saving replaces only the one that fills the form, since another may have other details.
         let guest = view.fields.get(&field).and_then(|values| values.first());
         typed.0.insert(GUEST_SHOWN.into(), guest.map(|guest| guest.value.to_string()).unwrap_or_default());
-        seen = guest.and_then(|guest| guest.by).into_iter().collect();
+        seen = guest.map(|guest| writers_of(&view, &field, &guest.value)).unwrap_or_default();
     } else {
         let graph = Graph::around(&visit.device, vec![entry.clone()], visit.device.now()).await?;
         typed.0.insert(PLACE_FOLLOWS.into(), entry.label.clone());

@@ -76,6 +76,30 @@ impl Laptop {
         self.start_again();
     }
 
+    /// Each of two laptops that have met does something while the other is switched off. Then they meet again.
+    pub fn apart([north, south]: [&mut Self; 2], first: impl FnOnce(&Self), second: impl FnOnce(&Self)) {
+        south.kill();
+        first(north);
+        north.kill();
+        south.peers.clear();
+        south.start_again();
+        second(south);
+        north.start_again();
+        south.exchange_with(north);
+    }
+
+    /// Meets the other laptop, and waits until each has all that the other has written.
+    pub fn exchange_with(&mut self, other: &Self) {
+        let lasts = [other, &*self].map(|from| from.create(Kind::Sighting, json!({ "place": "Nowhere" })));
+        self.meet(other);
+        for (last, to) in lasts.into_iter().zip([&*self, other]) {
+            until("the laptops have met", || {
+                let read = to.client().ask(&Request::Read(last)).unwrap().result;
+                matches!(read, Ok(Reply::Reading(reading)) if reading.view().is_some())
+            });
+        }
+    }
+
     fn enrol() -> Self {
         let scratch = Arc::new(TempDir::new().unwrap());
         let laptop =
@@ -94,7 +118,7 @@ impl Laptop {
         std::fs::write(self.folder().join("floodline.toml"), config).unwrap();
         let mut command = self.command(&["serve", "--log", "error"]);
         if self.clock_ahead != 0 {
-            command.env("LD_PRELOAD", self.wrong_clock());
+            command.env("LD_PRELOAD", self.library("wrong_clock"));
         }
         self.process = Some(command.spawn().unwrap());
         until("the laptop serves", || {
@@ -110,10 +134,14 @@ impl Laptop {
         self.start_again();
     }
 
-    /// Builds a library that moves the time of day for a program which loads it.
-    fn wrong_clock(&self) -> PathBuf {
-        let library = self.scratch.path().join("wrong-clock.so");
-        let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/desk/wrong_clock.rs");
+    pub fn run_with_failing_syncs(&self, arguments: &[&str]) -> Output {
+        self.command(arguments).env("LD_PRELOAD", self.library("failing_sync")).output().unwrap()
+    }
+
+    /// Builds one of the libraries beside this file, for a program to preload.
+    fn library(&self, name: &str) -> PathBuf {
+        let library = self.scratch.path().join(format!("{name}.so"));
+        let source = &format!("{}/tests/desk/{name}.rs", env!("CARGO_MANIFEST_DIR"));
         let mut rustc = Command::new("rustc");
         rustc.args(["--edition=2024", "--crate-type=cdylib", source, "-o"]).arg(&library);
         assert!(rustc.env("CLOCK_AHEAD", self.clock_ahead.to_string()).status().unwrap().success());

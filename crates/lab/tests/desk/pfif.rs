@@ -518,3 +518,43 @@ fn news_that_is_written_on_an_older_disk_reaches_an_importer() {
     load_file(&there, &export(&here));
     assert!(there.kiosk("Ana Ruiz").contains("Hospital"));
 }
+
+#[test]
+fn the_later_of_two_versions_of_a_note_is_the_news_though_two_shelters_imported_them_apart() {
+    let (mut north, mut south) = Laptop::two_camps();
+    let version = |laptop: &Laptop, day, status, place| {
+        load(laptop, &[adult("a", 1, "Ana Ruiz"), note("n", "a", day, status, place)]);
+    };
+    version(&north, 2, "believed_missing", "Gym");
+    south.exchange_with(&north);
+    let (first, second) = (
+        |it: &Laptop| version(it, 3, "believed_missing", "Mill"),
+        |it: &Laptop| version(it, 4, "believed_alive", "Harbour"),
+    );
+    Laptop::apart([&mut north, &mut south], first, second);
+    let told = north.kiosk("Ana Ruiz");
+    assert!(told.contains("Harbour") && !told.contains("Mill"), "{told}");
+}
+
+#[test]
+fn the_later_of_two_versions_that_two_shelters_imported_apart_decides_the_expiry_and_settles_the_rest() {
+    let version = |day: u32, expiry: &str, place: &str| {
+        let age = (30 + day).to_string();
+        let mut fields = vec![("full_name", "Ana Ruiz"), ("age", &age)];
+        fields.extend((!expiry.is_empty()).then_some(("expiry_date", expiry)));
+        [person("a", day, &fields), note("n", "a", day.min(3), "believed_alive", place)]
+    };
+    let (past, future) = ("2020-01-01T00:00:00Z", "2999-01-01T00:00:00Z");
+    for (second, third, north_has_the_third) in [(past, future, true), (past, "", false), (future, past, true)] {
+        let (mut north, mut south) = Laptop::two_camps();
+        load(&north, &version(2, future, "Gym"));
+        south.exchange_with(&north);
+        let mut files = [version(3, second, "Harbour"), version(4, third, "Harbour")];
+        files.rotate_left(north_has_the_third.into());
+        Laptop::apart([&mut north, &mut south], |it| _ = load(it, &files[0]), |it| _ = load(it, &files[1]));
+        let is_shown = third != past;
+        assert_eq!(north.page("/?q=Ana Ruiz").text().contains("Harbour"), is_shown, "{second}, then {third}");
+        load(&north, &version(4, third, "Harbour"));
+        assert_eq!(north.kiosk("Ana Ruiz").contains("Harbour"), is_shown, "{second}, then {third}");
+    }
+}

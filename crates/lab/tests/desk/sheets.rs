@@ -1351,3 +1351,72 @@ fn a_name_or_a_unit_that_is_corrected_in_an_export_does_not_double_the_stock() {
     let copied = exported.replace(row, &format!("{}\n{row}", row.replace("\"Rcie\"", "Beans")));
     assert_eq!(counts(&laptop, "supplies", &copied), json!([1, 0, 1]));
 }
+
+#[test]
+fn another_systems_column_of_versions_does_not_make_its_sheet_an_export() {
+    let laptop = Laptop::start();
+    let supply = laptop.create(Kind::Supply, json!({ "place": "Gym", "item": "Oil", "quantity": 90 }));
+    laptop.edit(supply, json!({ "add": { "quantity": -60 } }));
+    left_out_of_an_old_file(&laptop, "supplies", "place,item,quantity,version\nGym,Oil,100,v2.1\n", 1);
+    assert_eq!(laptop.values(supply, "quantity"), [30, 100]);
+    assert_eq!(rows(&laptop, "supplies", &["notes"]), ["version: v2.1"]);
+}
+
+#[test]
+fn a_correction_that_two_desks_have_both_made_is_replaced_by_the_next() {
+    let laptop = Laptop::start();
+    let sheet = |bed: u32| format!("place,name,age,bed\nGym,Ana Ruiz,34,{bed}\n");
+    counts(&laptop, "rosters", &sheet(1));
+    let guest: EntryId = id_of(&laptop, "Ana Ruiz").parse().unwrap();
+    let field = guest.guest_field().unwrap();
+    let agree =
+        || laptop.edit(guest.record, json!({ "set": { &field: laptop.values(guest.record, &field)[0] }, "seen": [] }));
+    agree();
+    counts(&laptop, "rosters", &sheet(2));
+    assert_eq!(rows(&laptop, "rosters", &["bed", "disputed"]), ["2|"]);
+    agree();
+    correct(&laptop, "Ana Ruiz", &[("bed", "3")]);
+    assert_eq!(rows(&laptop, "rosters", &["bed", "disputed"]), ["3|"]);
+}
+
+#[test]
+fn an_age_that_is_filled_in_or_corrected_does_not_double_a_guest_who_has_a_bed() {
+    let laptop = Laptop::start();
+    let load = |rows: &str| counts(&laptop, "rosters", &format!("place,name,age,bed\n{rows}Gym,Helen Brandt,71,9\n"));
+    let shown = || rows(&laptop, "rosters", &["name", "age", "bed"]).join(", ");
+    load("Gym,Ana Ruiz,,1\nGym,Li Na,41,2\n");
+    assert_eq!(load("Gym,Ana Ruiz,34,1\nGym,Li Na,14,2\n"), json!([0, 2, 1]));
+    assert_eq!(shown(), "Ana Ruiz|34|1, Helen Brandt|71|9, Li Na|14|2");
+    // A list with no ages is of the same guests.
+    assert_eq!(counts(&laptop, "rosters", "place,name,bed\nGym,Ana Ruiz,1\n"), json!([0, 0, 1]));
+
+    // A namesake who takes over a guest's bed does not take over the guest, wherever their row is.
+    let first = id_of(&laptop, "Li Na");
+    assert_eq!(load("Gym,Li Na,60,2\nGym,Li Na,14,3\n"), json!([1, 1, 1]));
+    assert!(rows(&laptop, "rosters", &["id", "age", "bed"]).contains(&format!("{first}|14|3")));
+    // Nor does a child in a list of their own.
+    assert!(remarks(&laptop, "rosters", "place,name,age,bed\nGym,Ana Ruiz,2,1\n").contains("aged 34"));
+    assert_eq!(shown(), "Ana Ruiz|2|1, Ana Ruiz|34|1, Helen Brandt|71|9, Li Na|14|3, Li Na|60|2");
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn an_export_that_cannot_be_synced_leaves_the_last_one() {
+    let laptop = Laptop::start();
+    let path = laptop.file("rosters.csv", "the last export");
+    let output = laptop.run_with_failing_syncs(&["export", "rosters", &path]);
+    assert!(!output.status.success(), "{output:?}");
+    assert_eq!(std::fs::read_to_string(path).unwrap(), "the last export");
+}
+
+#[test]
+fn a_word_that_is_replaced_all_through_an_export_is_never_ignored() {
+    let laptop = Laptop::start();
+    counts(&laptop, "rosters", "place,name,notes\nGym,Ana Ruiz,insulin\n");
+    counts(&laptop, "supplies", "place,item,quantity,notes\nGym,Oil,5,insulin\n");
+    for subject in ["rosters", "supplies"] {
+        let exported = laptop.says(&["export", subject]);
+        assert_eq!(left_out(&laptop, subject, &exported.replace("insulin", "aspirin")), [3]);
+        assert_eq!(counts(&laptop, subject, &exported.replace("\"insulin\"", "aspirin")), json!([0, 1, 0]));
+    }
+}

@@ -455,6 +455,40 @@ fn settling_an_old_dispute_by_command_does_not_make_it_news_unless_it_gives_a_ne
 }
 
 #[test]
+fn a_sighting_does_not_bury_another_shelters_status_that_its_writer_never_saw() {
+    let (mut north, mut south) = Laptop::two_camps();
+    let report = north.report(&[("name", "Ana Ruiz"), ("age", "40")]);
+    south.exchange_with(&north);
+    let first = |north: &Laptop| {
+        north.edit(report, json!({ "set": { "status": "missing" } }));
+        next_second();
+    };
+    let second = |south: &Laptop| {
+        south.edit(report, json!({ "set": { "status": "injured" } }));
+        south.sighting_of(report, &[("name", "Ana Ruiz"), ("status", "alive"), ("place", "Mill")]);
+    };
+    Laptop::apart([&mut north, &mut south], first, second);
+    assert!(north.page("/missing").text().contains("Ana Ruiz") && !north.kiosk("Ana Ruiz").contains("Mill"));
+
+    north.sighting_of(report, &[("name", "Ana Ruiz"), ("status", "alive"), ("place", "Stadium")]);
+    assert!(north.kiosk("Ana Ruiz").contains("Stadium"));
+}
+
+#[test]
+fn a_stay_whose_check_out_is_in_dispute_answers_only_the_reports_from_before_that() {
+    let laptop = Laptop::start();
+    for (name, is_filed_later) in [("Ana Ruiz", false), ("Bo Chen", true)] {
+        let (roster, guest) = check_in(&laptop, "Gym", json!({ "name": name, "age": 50 }));
+        let file = || laptop.report(&[("name", name), ("age", "50")]);
+        let earlier = (!is_filed_later).then(file);
+        laptop.edit(roster, json!({ "unset": ["guest/1"], "seen": [] }));
+        next_second();
+        laptop.record(earlier.unwrap_or_else(file)).judge(guest, true);
+        assert_eq!(laptop.page("/missing").text().contains(name), is_filed_later);
+    }
+}
+
+#[test]
 fn a_status_means_the_same_with_a_capital() {
     let laptop = Laptop::start();
     let report = laptop.report(&[("name", "Ana Ruiz"), ("age", "34")]).to_string();

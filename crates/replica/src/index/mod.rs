@@ -456,6 +456,29 @@ mod tests {
     }
 
     #[test]
+    fn a_guest_who_has_left_is_still_found_whenever_the_hub_restarts() {
+        for restarts in 0..16 {
+            let (mut bed, roster) = old_roster();
+            let step = |bed: &mut Testbed, nth: u32| {
+                bed.meet(HUB, DESK);
+                if restarts >> nth & 1 == 1 {
+                    bed.restart(HUB, false);
+                    bed.wait(Millis::minutes(1));
+                }
+            };
+            bed.edit(DESK, roster, json!({"set": {"guest/2": {"name": "Wanda Pilecki"}}}));
+            step(&mut bed, 0);
+            check_out(&mut bed, roster, "guest/2", "Wanda Pilecki");
+            step(&mut bed, 1);
+            assert_eq!(matches(&bed, "Wanda Pilecki", true), [false], "{restarts:04b}");
+            assert!(bed.devices[HUB].inquire_after_name("Wanda Pilecki"));
+            bed.meet(HUB, DESK);
+            (2..4).for_each(|nth| step(&mut bed, nth));
+            assert_eq!(matches(&bed, "Wanda Pilecki", true), [true], "{restarts:04b}");
+        }
+    }
+
+    #[test]
     fn a_name_that_is_corrected_on_a_forgotten_roster_is_a_lead() {
         let (mut bed, roster) = old_roster();
         bed.edit(DESK, roster, json!({"set": {"guest/1": {"name": "Helen Brandt"}}}));
