@@ -94,11 +94,14 @@ impl Replica {
         }
     }
 
-    /// The peers that are being helped, and how far each had got in the streams that it lacks.
+    /// The peers that are being helped, and how far each had got in the streams that it lacks. People are waiting at a
+    /// shelter, so carriers have their turn only while no shelter is behind.
     fn helped(&self) -> impl Iterator<Item = (DeviceId, &Vector)> {
         let peers = self.backfill.helped.iter();
         let current = peers.filter(|&(&peer, &(met, _))| self.now - met < REMEMBER_FOR && !self.roll.is_lost(peer));
-        current.map(|(&peer, (_, reached))| (peer, reached))
+        let is_shelter = |peer| self.roll.get(peer).is_some_and(|it| it.role == Role::Shelter);
+        let only_shelters = current.clone().any(|(&peer, _)| is_shelter(peer));
+        current.map(|(&peer, (_, reached))| (peer, reached)).filter(move |&(peer, _)| is_shelter(peer) == only_shelters)
     }
 
     /// The places under the floor that some peer lacks, each with that peer.
