@@ -106,7 +106,8 @@ impl Replica {
 
     /// Returns whether there was room.
     pub(crate) fn keep_again(&mut self, slice: &Slice, bytes: &[u8]) -> bool {
-        let fits = self.has_room(Use::Summaries, bytes.len() as u64);
+        let length = bytes.len() as u64;
+        let fits = self.has_room(Use::Summaries, length) || self.can_backfill_from_reserve(length);
         if fits {
             self.log.put_back(&mut *self.disk, slice, bytes);
             self.review_holes();

@@ -14,6 +14,7 @@ use floodline_record::DeviceId;
 
 use crate::link::message::{Bond, Trade};
 use crate::log::Item;
+use crate::room::Use;
 use crate::rows::Rows;
 use crate::vector::{Place, Span, Vector};
 use crate::{LinkId, Millis, Replica};
@@ -99,7 +100,7 @@ impl Replica {
     fn helped(&self) -> impl Iterator<Item = (DeviceId, &Vector)> {
         let peers = self.backfill.helped.iter();
         let current = peers.filter(|&(&peer, &(met, _))| self.now - met < REMEMBER_FOR && !self.roll.is_lost(peer));
-        let is_shelter = |peer| self.roll.get(peer).is_some_and(|it| it.role == Role::Shelter);
+        let is_shelter = |peer| self.is_a_shelter(peer);
         let only_shelters = current.clone().any(|(&peer, _)| is_shelter(peer));
         current.map(|(&peer, (_, reached))| (peer, reached)).filter(move |&(peer, _)| is_shelter(peer) == only_shelters)
     }
@@ -140,7 +141,19 @@ impl Replica {
             let put_back = self.deliverable(reached).into_iter().filter(|item| item.is_put_back());
             put_back.map(|item| u64::from(item.bytes)).sum::<u64>()
         };
-        self.helped().filter(|&(_, reached)| !self.is_full() && fetched(reached) < part).map(|(peer, _)| peer).collect()
+        let has_room = !self.is_full() || self.can_backfill_from_reserve(0);
+        self.helped().filter(|&(_, reached)| has_room && fetched(reached) < part).map(|(peer, _)| peer).collect()
+    }
+
+    /// A vehicle can be full of slices that it may not let go until a shelter has them, which first needs older ones.
+    /// So it lends those some of the room that it keeps for its crew's writes.
+    pub(crate) fn can_backfill_from_reserve(&self, bytes: u64) -> bool {
+        let helps_a_shelter = self.helped().any(|(peer, _)| self.is_a_shelter(peer));
+        self.me.role.is_vehicle() && helps_a_shelter && self.fits(Use::Notice, bytes)
+    }
+
+    fn is_a_shelter(&self, device: DeviceId) -> bool {
+        self.roll.get(device).is_some_and(|claims| claims.role == Role::Shelter)
     }
 
     /// The peers that lack some of this slice, or of what comes before it in its stream.
@@ -201,7 +214,8 @@ impl Replica {
         let mut done: Vec<_> = done.map(|(position, item)| (position, item.span)).collect();
         if !done.is_empty() {
             self.find_sheltered();
-            done.retain(|&(_, span)| self.is_sheltered(span) && !self.hold.has_any_of(span));
+            let is_safe = |span| self.is_sheltered(span) || self.is_safe_elsewhere(span, self.me.role);
+            done.retain(|&(_, span)| is_safe(span) && !self.hold.has_any_of(span));
             self.log.remove_slices(&mut *self.disk, done.into_iter().map(|(position, _)| position));
         }
     }

@@ -57,6 +57,8 @@ pub(super) struct Loading {
     refused_with: Option<u64>,
     /// A load was declined only because of those that were still to come.
     has_put_off: bool,
+    /// The loads that were declined only because another peer was sending them.
+    left_to_others: BTreeSet<Load>,
     /// When those that were put off were last invited again.
     invited: Option<Millis>,
     expected: BTreeMap<Load, Offer>,
@@ -262,7 +264,11 @@ impl Replica {
         let (mut wanted, mut expected) = (Vec::new(), Vec::new());
         for (index, offer) in offers.into_iter().enumerate() {
             let is_spread = in_camp && matches!(offer.load, Load::Parcel(lot) if self.leaves_to_members(lot, offer));
-            if is_spread || coming.contains(&offer.load) || !self.lacks(offer.load) {
+            if is_spread || !self.lacks(offer.load) {
+                continue;
+            }
+            if coming.contains(&offer.load) {
+                self.exchanges.entry(id).and_modify(|it| _ = it.loading.left_to_others.insert(offer.load));
                 continue;
             }
             if self.has_room_for(offer, promised) || (promised == 0 && self.would_keep_part(offer.load)) {
@@ -294,7 +300,27 @@ impl Replica {
         live.flat_map(|(_, exchange)| exchange.loading.expected.keys().copied())
     }
 
+    /// The peer that was sending a load may have left, stalled or withdrawn it, and this one offers nothing twice.
+    fn review_left_to_others(&mut self, id: LinkId) {
+        let loading = &self.exchanges[&id].loading;
+        if loading.left_to_others.is_empty() {
+            return;
+        }
+        if self.coming().next().is_some() {
+            // Nothing else happens when a peer stalls.
+            return self.timers.set(Timer::Offer, self.now + OFFER_EVERY);
+        } else if !loading.expected.is_empty() {
+            return;
+        }
+        let lacks_some = loading.left_to_others.iter().any(|&load| self.lacks(load));
+        self.exchanges.entry(id).and_modify(|Exchange { loading, .. }| {
+            loading.left_to_others.clear();
+            loading.has_put_off |= lacks_some;
+        });
+    }
+
     pub(super) fn invite_put_off(&mut self, id: LinkId) {
+        self.review_left_to_others(id);
         if self.exchanges[&id].loading.has_put_off && self.coming().next().is_none() {
             self.exchanges.entry(id).and_modify(|Exchange { loading, .. }| {
                 (loading.has_put_off, loading.invited) = (false, Some(self.now));

@@ -205,10 +205,12 @@ impl Replica {
         let overtakers = if is_first { self.find_overtakers(id, &sent) } else { Default::default() };
         if let Some(exchange) = self.exchanges.get_mut(&id) {
             exchange.overtakers = overtakers;
+            // A full peer may refuse the news, and with it all that follows.
+            let takes_news_first = is_first && exchange.bond != Bond::Camp && !follow.lean;
             exchange.feeding = Some(Feeding {
                 sent,
                 again: follow.again,
-                head_start: if is_first && exchange.bond != Bond::Camp { NEWS_FIRST_BYTES } else { 0 },
+                head_start: if takes_news_first { NEWS_FIRST_BYTES } else { 0 },
                 wound_back_from: None,
                 from: 0,
                 idle_at: None,
