@@ -13,7 +13,8 @@ Status: fixed
 **Fix.**
 
 1. A hub pings a member behind a repeater that has not answered for a write which it was passed (`review_shortfall`).
-2. A vehicle that is hearing from a laptop leaves its unplaced writes to that link, and does not give them to members too (`find_stuck`).
+2. A vehicle that is hearing from a laptop leaves its unplaced writes to that link, and does not give them to members too (`find_stuck`). It does not send a write again that a peer has placed meanwhile (`note_placed_by`, `next_leftover`).
+   With 40 other seeds, that story failed 11 times before and now never. [A larger burst is still late](bug-megabyte-through-a-repeater-on-a-slow-radio.md).
 3. The pause is at most a minute if the device is a vehicle, or a hub that is short-handed (`repeater.rs`).
 
 **Cost.** While such a device hangs in range, or cannot hear them, members send beacons for 8 seconds in each minute, where it was in each 10 minutes.

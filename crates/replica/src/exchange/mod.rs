@@ -58,6 +58,8 @@ const HUB_FOUND_WITHIN: Millis = Millis::seconds(30);
 enum Stuck {
     /// By its number in the outbox.
     Own(u64),
+    /// The same, for one that had no place. It may be given one before its turn comes.
+    Unplaced(u64),
     Waiting(UpdateId),
 }
 
@@ -454,8 +456,10 @@ impl Replica {
             None => self.has_stuck_writes(),
         };
         let stuck = self.outbox.unsettled().into_iter().filter(|&(_, place)| is_stuck(place));
-        let stuck =
-            stuck.map(|(number, _)| Stuck::Own(number)).chain(self.stuck_waiting().map(Stuck::Waiting)).collect();
+        let stuck = stuck
+            .map(|(number, place)| if place.is_some() { Stuck::Own(number) } else { Stuck::Unplaced(number) })
+            .chain(self.stuck_waiting().map(Stuck::Waiting))
+            .collect();
         if self.me.role.is_vehicle() && exchange.paused.is_some() {
             self.pass_waiting_ahead(id);
         }
@@ -471,8 +475,9 @@ impl Replica {
     /// parcels that leave make room for them at home, so they go last.
     fn next_leftover(&mut self, id: LinkId) -> Option<Message> {
         let exchange = self.exchanges.get_mut(&id).filter(|exchange| exchange.has_leftovers_due())?;
-        let handed = match exchange.stuck.as_mut().and_then(VecDeque::pop_front) {
-            Some(Stuck::Own(number)) => Outbox::row(&*self.disk, number),
+        let is_due = |stuck: &Stuck| !matches!(*stuck, Stuck::Unplaced(number) if !self.outbox.is_unplaced(number));
+        let handed = match std::iter::from_fn(|| exchange.stuck.as_mut()?.pop_front()).find(is_due) {
+            Some(Stuck::Own(number) | Stuck::Unplaced(number)) => Outbox::row(&*self.disk, number),
             Some(Stuck::Waiting(write)) => self.waiting.load(&*self.disk, write),
             None => self.next_blocked(id),
         };

@@ -20,6 +20,7 @@ impl Replica {
             return Err(Fault::Forged);
         }
         self.note_placed_afar(write, place);
+        self.note_placed_by(link, write);
         self.ask_for_receipts_soon(link);
         Ok(())
     }

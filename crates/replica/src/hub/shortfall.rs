@@ -288,6 +288,13 @@ impl Replica {
         }
     }
 
+    /// A peer that has placed a write has a copy, and need not be passed another.
+    pub(crate) fn note_placed_by(&mut self, from: LinkId, id: UpdateId) {
+        if let Some(device) = self.peer(from).map(|peer| peer.device) {
+            self.hub.shortfall.writes.entry(id).and_modify(|short| _ = short.answers.insert(device, true));
+        }
+    }
+
     /// A vehicle that has stayed does not say how full it is, but asks for offers afresh when it has made room.
     pub(crate) fn note_room_at(&mut self, from: LinkId) {
         let vehicle = self.peer(from).filter(|peer| peer.role.is_vehicle() && !self.hub.shortfall.is_empty());

@@ -251,6 +251,10 @@ impl Outbox {
         self.unplaced.iter().copied()
     }
 
+    pub fn is_unplaced(&self, number: u64) -> bool {
+        self.unplaced.contains(&number)
+    }
+
     /// A repair may have left writes with no parity, and no place that the device knows of.
     pub fn cover_unplaced(&mut self, disk: &mut dyn Disk) {
         self.unplaced.iter().for_each(|&number| self.parity.cover(disk, number));
