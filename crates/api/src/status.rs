@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{CampNews, HeldBack};
+use crate::schema::Id;
+use crate::{CampNews, HeldBack, RecordId};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
@@ -30,6 +31,9 @@ pub struct Status {
     /// Device numbers that an old copy of the fleet's key has given to two devices, each with their names.
     #[serde(default)]
     pub shared_numbers: BTreeMap<String, String>,
+    /// At a shelter: the devices that it has found to have signed two histories. Shelters may differ on what they wrote.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub forks: Vec<Fork>,
     /// How many entries of the valley's log this device has been through. It grows whenever news arrives.
     pub entries: u64,
     /// Devices with an open link to this one.
@@ -65,6 +69,17 @@ pub struct Status {
     pub news: Vec<CampNews>,
     /// The delivery score for each camp, from 0 to 1.
     pub scores: BTreeMap<String, f32>,
+}
+
+/// A device that has signed two different writes under one id, or as a hub for one place. Only a modified program does.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Fork {
+    #[schema(format = Int64, maximum = 4_294_967_295_u32)]
+    pub device: u32,
+    pub name: String,
+    /// Up to 64 records that are known to be affected. Any that it wrote or passed on as a hub may be.
+    #[schema(value_type = Vec<Id>)]
+    pub records: Vec<RecordId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

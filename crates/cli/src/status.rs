@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use anyhow::Result;
-use floodline_api::{Contact, Neighbour, Reply, Request, Status};
+use floodline_api::{Contact, Fork, Neighbour, Reply, Request, Status};
 
 use crate::connection::{Connection, unexpected};
 use crate::output::{Output, count, size, span, table};
@@ -13,7 +13,7 @@ const MAX_NEIGHBOURS_SHOWN: usize = 12;
 
 pub fn run(device: &mut Connection, output: Output) -> Result<()> {
     let Reply::Status(status) = device.ask(Request::Status)? else { return unexpected() };
-    let sections = [identity, shared_numbers, writes, neighbours, contacts, news, disk];
+    let sections = [identity, shared_numbers, forks, writes, neighbours, contacts, news, disk];
     output.show(&status, || {
         sections
             .map(|section| section(&status))
@@ -62,6 +62,17 @@ fn shared_numbers(status: &Status) -> String {
         format!("TWO DEVICES HAVE NUMBER {number}: {names}. Once their writes are custodied, enrol both afresh.\n")
     };
     status.shared_numbers.iter().map(line).collect()
+}
+
+fn forks(status: &Status) -> String {
+    let lines = |Fork { device, name, records }: &Fork| {
+        let records: String = records.iter().map(|record| format!("  {record}\n")).collect();
+        format!(
+            "{name} (device {device}) HAS SIGNED TWO HISTORIES, so shelters may differ on what it wrote or passed on. \
+             Revoke it, compare those records at each shelter, and set their fields again.\n{records}"
+        )
+    };
+    status.forks.iter().map(lines).collect()
 }
 
 fn writes(status: &Status) -> String {

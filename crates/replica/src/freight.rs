@@ -434,6 +434,7 @@ impl Replica {
         if !self.has_room(source.allows(Use::Summaries), slice.bytes_on_disk(bytes, self.index.is_complete())) {
             return Ok(Outcome::NoRoom);
         }
+        self.check_continuity(bytes);
         let new = self.log.add_slice(&mut *self.disk, &slice, bytes, Some(&self.roll))?;
         self.last_slice = self.now;
         self.log_grew(&new);

@@ -15,6 +15,7 @@ mod custody;
 mod duty;
 mod exchange;
 mod fault;
+mod forks;
 mod foundering;
 mod freight;
 mod gossip;
@@ -540,6 +541,7 @@ impl Replica {
             // Exchanges are looked at in every poll.
             Timer::Offer => {}
             Timer::MakeRoom => self.make_room(),
+            Timer::CompareRepeats => self.compare_repeats(),
             Timer::Tidy => self.tidy(),
         }
     }
@@ -569,6 +571,7 @@ impl Replica {
         self.list_unplaced_afresh();
         self.await_the_rest();
         self.review_pasts();
+        self.compare_repeats();
         self.waiting.note_time(self.now);
         self.offer_afresh();
         self.make_room();

@@ -56,9 +56,10 @@ const LOG: [Table; 10] = [
 ];
 /// How the keys start of the rows of `Table::State` that must agree with the log too. The others say what the device
 /// has written, shown and cached, which on a handheld does not depend on its log: most have none.
-const LOG_ROWS: [&[u8]; 11] = [
+const LOG_ROWS: [&[u8]; 12] = [
     b"backfill",
     b"behind",
+    crate::forks::COMPARED,
     b"floor",
     b"folded",
     b"forsaken",

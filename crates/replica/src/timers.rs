@@ -67,6 +67,8 @@ pub(crate) enum Timer {
     AskWriters,
     /// Save the running time, early in a run.
     CountRun,
+    /// Compare more of the repeats in the log with their originals.
+    CompareRepeats,
     /// The occasional chores of a device that keeps a log.
     Tidy,
 }

@@ -74,6 +74,7 @@ impl Replica {
             catching_up: catching_up || self.is_rolled_back(),
             rolled_back: self.withholds_after_repair(),
             shared_numbers: self.roll.shared_numbers().map(|it| (it.to_string(), self.roll.name(it))).collect(),
+            forks: self.forks(),
             has_shown_lost: !self.loss.places.is_empty() && !self.loss.is_accepted(),
             turned_away_by: self.turned_away_by().map(|peer| self.roll.name(peer)),
             entries: self.log.vector().total(),

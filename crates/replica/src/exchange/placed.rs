@@ -1,7 +1,8 @@
 //! A passing device's word that it has given a write a place.
 //!
 //! Receipts speak of places, and nothing in them names the write. A writer that believed a false place would take the
-//! receipts for another write as its own, so the word is refused wherever this device can tell that it is false.
+//! receipts for another write as its own, so the word is refused wherever this device can tell that it is false: when it
+//! comes, and again before each mark, since the log may have gained the place meanwhile.
 
 use floodline_record::UpdateId;
 
@@ -16,7 +17,7 @@ impl Replica {
         if self.exchanges[&link].bond == Bond::Camp {
             return Err(Fault::OutOfTurn);
         }
-        if self.update_at(place).is_some_and(|found| found != write) {
+        if self.has_another_write_at(place, write) {
             return Err(Fault::Forged);
         }
         self.note_placed_afar(write, place);
@@ -24,12 +25,12 @@ impl Replica {
         Ok(())
     }
 
-    fn update_at(&mut self, place: Place) -> Option<UpdateId> {
+    pub(crate) fn has_another_write_at(&mut self, place: Place, write: UpdateId) -> bool {
         let mut found = self.log.entry(&*self.disk, place).map(|entry| entry.write.update.id);
         if found.is_none() {
             self.log.visit(&*self.disk, place.into(), |_, update| found = Some(update.id));
         }
-        found
+        found.is_some_and(|found| found != write)
     }
 }
 
@@ -41,7 +42,14 @@ mod tests {
 
     use super::*;
     use crate::Millis;
+    use crate::custody::Receipt;
+    use crate::link::message::{Evidence, ToMember};
     use crate::testbed::Testbed;
+
+    fn stage(bed: &mut Testbed, device: usize, write: UpdateId) -> Stage {
+        let Reply::Stage(stage) = bed.ask(device, Request::Stage(write)) else { panic!("not a stage") };
+        stage
+    }
 
     /// A truck tells a lone phone that its report has the place of another write, which then gets its three copies.
     fn stage_after_a_lie(has_the_place_come: bool) -> Stage {
@@ -61,8 +69,15 @@ mod tests {
 
         bed.meet(honest, laptop);
         bed.meet(honest, phone);
-        let Reply::Stage(stage) = bed.ask(phone, Request::Stage(report)) else { panic!("not a stage") };
-        stage
+        let after_the_lie = stage(&mut bed, phone, report);
+
+        for _ in 0..2 {
+            bed.meet(honest, laptop);
+            bed.meet(honest, phone);
+        }
+        assert!(bed.read(laptop, report).is_some());
+        assert_eq!(stage(&mut bed, phone, report), Stage::Lasting, "it is never marked at its true place");
+        after_the_lie
     }
 
     #[test]
@@ -71,8 +86,24 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the lie was believed")]
-    fn known_bug_a_false_place_that_the_log_lacks_marks_nothing() {
+    fn a_false_place_that_the_log_gains_later_marks_nothing() {
         assert_eq!(stage_after_a_lie(false), Stage::Saved, "the lie was believed");
+    }
+
+    /// A hub sends a member that keeps no log the true receipts for another write's place.
+    #[test]
+    #[should_panic(expected = "the lie was believed")]
+    fn known_bug_a_false_place_that_the_log_never_has_marks_nothing() {
+        let (laptop, phone) = (0, 3);
+        let mut bed = Testbed::new(&[Shelter, Truck, Truck, Handheld]);
+        bed.create(laptop, json!({"status": "seen"}));
+        [1, 2].into_iter().for_each(|truck| bed.meet(truck, laptop));
+        let place = Place { stream: bed.devices[laptop].stream, n: 1 };
+        let report = bed.create(phone, json!({"status": "missing"}));
+        let receipt = |it: &Replica| Receipt::sign(&it.enrolment.secret, it.me.device, it.hold.held().clone());
+        let receipts = bed.devices[..phone].iter().map(receipt).collect();
+        let evidence = Evidence { writes: vec![(report, place)], receipts, ..Evidence::default() };
+        bed.devices[phone].heed(ToMember::Evidence(evidence)).unwrap();
+        assert_eq!(stage(&mut bed, phone, report), Stage::Saved, "the lie was believed");
     }
 }

@@ -377,6 +377,7 @@ impl Replica {
         if passing {
             self.note_hole(slice.span);
         }
+        self.check_continuity(bytes);
         let new = self.log.add_slice(&mut *self.disk, slice, bytes, Some(&self.roll))?;
         self.traffic(id).updates += new.len() as u64;
         self.last_slice = self.now;

@@ -51,7 +51,14 @@ impl Log {
     }
 
     /// The records that these updates are to, for those whose summaries are still on the disk.
-    pub fn records_of(&mut self, disk: &dyn Disk, mut ids: BTreeSet<UpdateId>) -> BTreeMap<UpdateId, RecordId> {
+    pub fn records_of(&mut self, disk: &dyn Disk, ids: BTreeSet<UpdateId>) -> BTreeMap<UpdateId, RecordId> {
+        let mut records = BTreeMap::new();
+        self.visit_originals(disk, ids, |update| _ = records.insert(update.id, update.record()));
+        records
+    }
+
+    /// Visits each of these updates where the log first had it, if that summary is still on the disk.
+    pub fn visit_originals(&mut self, disk: &dyn Disk, mut ids: BTreeSet<UpdateId>, mut visit: impl FnMut(&Update)) {
         let mut found: BTreeMap<Position, BTreeSet<UpdateId>> = BTreeMap::new();
         if !ids.is_empty() {
             // A writer's updates enter a log in order, so the first item that reaches one has it.
@@ -64,13 +71,11 @@ impl Log {
                 !ids.is_empty()
             });
         }
-        let mut records = BTreeMap::new();
         for (position, ids) in found {
             let Some(slice) = self.contents(disk, position) else { continue };
-            records.extend(slice.updates.iter().filter(|it| ids.contains(&it.id)).map(|it| (it.id, it.record())));
+            slice.updates.iter().filter(|it| ids.contains(&it.id)).for_each(|it| visit(it));
         }
         self.close_slice();
-        records
     }
 }
 

@@ -356,6 +356,15 @@ impl Log {
         disk.load(Table::Loose, &self.by_end.get(&place)?.to_be_bytes())
     }
 
+    /// The hub's signature on its stream up to that place, if an item ends there.
+    pub fn proof_at(&self, disk: &dyn Disk, place: Place) -> Option<Proof<Chain>> {
+        let position = self.by_end.get(&place)?;
+        match self.items[position].sealed {
+            true => disk.load::<Sealed>(Table::Slices, &position.to_be_bytes()).map(|slice| slice.proof),
+            false => self.entry(disk, place).map(|entry| entry.proof),
+        }
+    }
+
     fn contents(&mut self, disk: &dyn Disk, position: Position) -> Option<Arc<Slice>> {
         let key = position.to_be_bytes();
         if !self.items.get(&position)?.sealed {

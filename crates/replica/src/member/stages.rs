@@ -11,7 +11,7 @@ use crate::board::Content;
 use crate::custody::{COPIES, Holders, Standing};
 use crate::fault::Fault;
 use crate::holdings::Lot;
-use crate::link::message::Evidence;
+use crate::link::message::{Evidence, ToMember};
 use crate::log::Write;
 use crate::timers::Timer;
 use crate::{Action, Millis, Replica};
@@ -35,6 +35,11 @@ impl Replica {
         evidence.writes.sort_by_key(|&(id, _)| self.outbox.get(id).map(|own| own.number));
         for (id, place) in evidence.writes {
             let Some(lot) = self.outbox.get(id).map(|own| Lot { lane: own.lane, span: place.into() }) else { continue };
+            if place.stream != self.stream && self.has_another_write_at(place, id) {
+                // Whoever named that place lied, so the write may have none.
+                self.heed(ToMember::Resend(vec![id]))?;
+                continue;
+            }
             // A pledge of its own may be from before it lost its disk.
             let stands = |holder: &DeviceId| *holder != self.me.device || self.hold.held().covers(lot);
             let holders = pledges.iter().filter(|(_, holdings)| holdings.covers(lot)).map(|&(holder, _)| holder);
@@ -49,6 +54,7 @@ impl Replica {
                 self.actions.push(Action::Staged { update: id, stage: standing.stage() });
             }
         }
+        self.log.close_slice();
         self.publish_anchor();
         self.clear_outbox_soon();
         Ok(())
