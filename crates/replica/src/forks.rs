@@ -11,7 +11,7 @@ use floodline_fleet::Role;
 use floodline_record::{DeviceId, RecordId, Update};
 
 use crate::fault::Fault;
-use crate::log::Sealed;
+use crate::log::{Chain, Sealed};
 use crate::rows::{Rows, decode, encode};
 use crate::timers::Timer;
 use crate::vector::{Place, Vector};
@@ -33,6 +33,10 @@ impl Replica {
             return;
         }
         let Some(Sealed { span, proof, .. }) = decode(slice) else { return };
+        if proof.before == Chain::default() {
+            // It claims to follow nothing. Each slice of a starting state that the lab makes is like that.
+            return;
+        }
         let previous = Place { stream: span.stream, n: span.first - 1 };
         // The hub's signature on that entry is over the hash that this slice must start from.
         if let Some(earlier) = self.log.proof_at(&*self.disk, previous)
