@@ -434,6 +434,25 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the stocktake would absorb none of them")]
+    fn known_bug_a_stocktake_on_a_roster_is_not_written_again_without_amounts_that_cancelled_before_the_upgrade() {
+        let count = |n| Draft { set: [("quantity".into(), json!(n))].into(), ..Draft::default() };
+        let create = update(1, Target::Create { kind: Kind::Roster, about: None }, count(100));
+        let [here, missing, concurrent] = [(2, 10), (3, -10), (4, -10)].map(|(device, amount)| {
+            let noted = Draft { set: [("text".into(), json!("from the depot"))].into(), ..hand_out(amount) };
+            update(device, Target::Edit(create.id), noted)
+        });
+        // Its writer had `here` and `missing`, so it absorbed a sum of zero.
+        let stocktake = update(5, Target::Edit(create.id), count(80));
+        let had = |id| id == here.id || id == missing.id;
+        let mut stored = merged([&create, &here, &concurrent]);
+        assert_eq!(stored.check_amounts_absorbed_by(&stocktake, had, had).ok(), None);
+        stored.fields.retain(|name, _| !crate::is_note(name));
+        let may_write = stored.check_amounts_absorbed_by(&stocktake, had, had).is_ok();
+        assert!(!may_write, "the stocktake would absorb none of them");
+    }
+
+    #[test]
     fn a_stand_in_for_a_create_that_an_earlier_release_merged_gives_its_record_a_kind() {
         let name = |text| Draft { set: [("name".into(), json!(text))].into(), ..Draft::default() };
         let create = update(1, Target::Create { kind: Kind::Person, about: None }, name("Ana"));
