@@ -4,12 +4,17 @@
 //! receipts for another write as its own, so the word is refused wherever this device can tell that it is false: when it
 //! comes, and again before each mark, since the log may have gained the place meanwhile.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use floodline_record::UpdateId;
 
 use crate::fault::Fault;
 use crate::link::message::Bond;
-use crate::vector::Place;
+use crate::vector::{Place, Span};
 use crate::{LinkId, Replica};
+
+/// Somebody's word that this write has this place.
+type Claim = (UpdateId, Place);
 
 impl Replica {
     pub(super) fn take_placed(&mut self, link: LinkId, write: UpdateId, place: Place) -> Result<(), Fault> {
@@ -17,7 +22,8 @@ impl Replica {
         if self.exchanges[&link].bond == Bond::Camp {
             return Err(Fault::OutOfTurn);
         }
-        if self.has_another_write_at(place, write) {
+        let is_unmade = place.stream == self.stream && !self.log.vector().has(place.into());
+        if is_unmade || !self.false_places([(write, place)].into_iter()).is_empty() {
             return Err(Fault::Forged);
         }
         self.note_placed_afar(write, place);
@@ -25,12 +31,20 @@ impl Replica {
         Ok(())
     }
 
-    pub(crate) fn has_another_write_at(&mut self, place: Place, write: UpdateId) -> bool {
-        let mut found = self.log.entry(&*self.disk, place).map(|entry| entry.write.update.id);
-        if found.is_none() {
-            self.log.visit(&*self.disk, place.into(), |_, update| found = Some(update.id));
+    /// Those of the claims at whose places the log has another write. It opens a slice once for each run of places.
+    pub(crate) fn false_places(&mut self, claims: impl Iterator<Item = Claim>) -> BTreeSet<Claim> {
+        let mut claims: Vec<_> = claims.filter(|&(write, place)| self.log.loose_place(write) != Some(place)).collect();
+        claims.sort_by_key(|&(_, place)| place);
+        let mut false_places = BTreeSet::new();
+        for run in claims.chunk_by(|(_, a), (_, b)| a.stream == b.stream && b.n - a.n <= 1) {
+            let span = Span { last: run[run.len() - 1].1.n, ..run[0].1.into() };
+            let mut found = BTreeMap::new();
+            for part in self.log.retained(span).collect::<Vec<_>>() {
+                self.log.visit(&*self.disk, part, |n, update| _ = found.insert(n, update.id));
+            }
+            false_places.extend(run.iter().filter(|(write, place)| found.get(&place.n).is_some_and(|it| it != write)));
         }
-        found.is_some_and(|found| found != write)
+        false_places
     }
 }
 
@@ -88,6 +102,16 @@ mod tests {
     #[test]
     fn a_false_place_that_the_log_gains_later_marks_nothing() {
         assert_eq!(stage_after_a_lie(false), Stage::Saved, "the lie was believed");
+    }
+
+    #[test]
+    fn a_place_that_the_writer_has_yet_to_give_out_itself_is_refused() {
+        let mut bed = Testbed::new(&[Handheld, Truck]);
+        let report = bed.create(0, json!({"status": "missing"}));
+        let contact = bed.connect(0, 1);
+        bed.run(contact, Millis::seconds(5), |_| false);
+        let place = Place { stream: bed.devices[0].stream, n: 2 };
+        assert_eq!(bed.devices[0].take_placed(contact.0[0].1, report, place), Err(Fault::Forged));
     }
 
     /// A hub sends a member that keeps no log the true receipts for another write's place.

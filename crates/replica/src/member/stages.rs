@@ -31,11 +31,13 @@ impl Replica {
                 _ => {}
             }
         }
+        let own = self.stream;
+        let false_places = self.false_places(evidence.writes.iter().copied().filter(|(_, place)| place.stream != own));
         // One write's mark may rest on the one before.
         evidence.writes.sort_by_key(|&(id, _)| self.outbox.get(id).map(|own| own.number));
         for (id, place) in evidence.writes {
             let Some(lot) = self.outbox.get(id).map(|own| Lot { lane: own.lane, span: place.into() }) else { continue };
-            if place.stream != self.stream && self.has_another_write_at(place, id) {
+            if false_places.contains(&(id, place)) {
                 // Whoever named that place lied, so the write may have none.
                 self.heed(ToMember::Resend(vec![id]))?;
                 continue;
@@ -54,7 +56,6 @@ impl Replica {
                 self.actions.push(Action::Staged { update: id, stage: standing.stage() });
             }
         }
-        self.log.close_slice();
         self.publish_anchor();
         self.clear_outbox_soon();
         Ok(())
