@@ -16,6 +16,7 @@ mod custody;
 mod duty;
 mod exchange;
 mod fault;
+mod forks;
 mod foundering;
 mod freight;
 mod gossip;
@@ -324,6 +325,7 @@ impl Replica {
     fn start(&mut self) {
         self.review_damaged_pocket();
         self.restore_own_writes();
+        self.recall_past();
         if self.is_read_only {
             // No hub will answer, so requests do not wait for one.
             self.subscribed = false;
@@ -542,6 +544,7 @@ impl Replica {
             // Exchanges are looked at in every poll.
             Timer::Offer => {}
             Timer::MakeRoom => self.make_room(),
+            Timer::CompareRepeats => self.compare_repeats(),
             Timer::Tidy => self.tidy(),
         }
     }
@@ -571,6 +574,7 @@ impl Replica {
         self.list_unplaced_afresh();
         self.await_the_rest();
         self.review_pasts();
+        self.compare_repeats();
         self.waiting.note_time(self.now);
         self.offer_afresh();
         self.make_room();
