@@ -375,6 +375,12 @@ impl Replica {
         }
     }
 
+    /// Nothing if the piece is no slice, or cannot be verified.
+    pub(crate) fn slice_in(&self, piece: &Freight) -> Option<Arc<Slice>> {
+        let Piece::Slice(_, bytes) = decode(&piece.0)? else { return None };
+        Slice::verify(&bytes, &self.roll).ok()
+    }
+
     fn note_unloaded(&mut self) {
         self.cargo_changed();
         self.review_wishes();

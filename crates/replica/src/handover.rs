@@ -11,6 +11,9 @@
 //! | the giver | An offer of some items |
 //! | the receiver | Which of them it lacks |
 //! | the giver | The first of those, and the next offer. It hangs up when there is nothing left |
+//!
+//! A shelter that a repair has set back sends its own vector before it hangs up. The receiver answers with some of the
+//! slices beyond that and an empty offer, so that the shelter can tell which of its records it may show.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::discriminant;
@@ -114,6 +117,11 @@ impl Replica {
                 self.send(id, Message::Handover(Handover::Want(wanted)));
             }
             (Handover::Piece(piece), false) => self.unload_handed_over(&piece),
+            (Handover::Vector(theirs), false) => self.give_preview(id, theirs),
+            (Handover::Piece(piece), true) if self.preview.is_some() => {
+                self.slice_in(&piece).iter().for_each(|slice| self.look_at(slice));
+            }
+            (Handover::Offer(items), true) if items.is_empty() => self.hang_up(id),
             _ => return Err(Fault::OutOfTurn),
         }
         Ok(())
@@ -166,7 +174,10 @@ impl Replica {
         if queue.is_empty() {
             // The answer to an empty offer shows that all the pieces before it have arrived.
             self.handovers.finished.extend(self.peer(id).map(|peer| (peer.device, self.now)));
-            self.hang_up(id);
+            match self.preview_from() {
+                Some(vector) => self.send(id, Message::Handover(Handover::Vector(vector))),
+                None => self.hang_up(id),
+            }
             return Ok(());
         }
         let mut bytes = 0;
@@ -179,6 +190,21 @@ impl Replica {
         }
         self.offer_next(id, queue);
         Ok(())
+    }
+
+    fn give_preview(&mut self, id: LinkId, mut theirs: Vector) {
+        let (mut pieces, mut bytes) = (Vec::new(), 0);
+        for (position, item) in self.log.items_from(0) {
+            if bytes < ROUND_BYTES && !theirs.has(item.span) && theirs.admits(item.span, &item.needs) {
+                theirs.raise(item.span.stream, item.span.last);
+                // A loose entry's slice comes ahead of its parcel, which is not needed.
+                let slice = self.pieces_of(Item::Summaries(item.span, position)).into_iter().next();
+                bytes += slice.as_ref().map_or(0, |slice| slice.bytes().len());
+                pieces.extend(slice);
+            }
+        }
+        pieces.into_iter().for_each(|piece| self.send_packed(id, Message::Handover(Handover::Piece(piece))));
+        self.send(id, Message::Handover(Handover::Offer(Vec::new())));
     }
 
     fn pieces_of(&self, item: Item) -> Vec<Freight> {

@@ -87,7 +87,7 @@ use crate::roll::Roll;
 use crate::room::Room;
 use crate::rows::Rows;
 pub use crate::rulings::{Annulment, Enrolled, Readers, Ruled, is_key_of_a_ruling};
-use crate::salvage::{Rollback, Strays, Watermark};
+use crate::salvage::{Preview, Rollback, Strays, Watermark};
 pub use crate::salvage::{is_another_devices, salvage, tables_to_salvage};
 use crate::score::Scores;
 use crate::timers::{Timer, Timers};
@@ -141,6 +141,7 @@ pub struct Replica {
     placed_from_waiting: u64,
     strays: Strays,
     rollback: Option<Rollback>,
+    preview: Option<Preview>,
     watermark: Option<Watermark>,
     pasts: Pasts,
     stand_ins: StandIns,
@@ -256,6 +257,7 @@ impl Replica {
             waiting: Waiting::open(&*disk),
             placed_from_waiting: 0,
             rollback: Rollback::open(&*disk),
+            preview: None,
             watermark: Watermark::open(&*disk),
             pasts: Pasts::open(&*disk),
             stand_ins: StandIns::open(&*disk),

@@ -4,6 +4,7 @@
 //! the log has all that it needs: at once up to the first gap, and the rest when others have refilled it.
 //! Nobody else may have the camp's latest writes, so those are handed in again if the gap stays.
 
+mod preview;
 mod rollback;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,6 +16,7 @@ use floodline_record::{DeviceId, Record, RecordId, UpdateId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub(crate) use self::preview::Preview;
 pub(crate) use self::rollback::{Rollback, Watermark};
 use crate::board::{Board, Notice};
 use crate::cargo::{Hold, Parcel, Provenance};

@@ -293,6 +293,31 @@ fn a_device_that_has_no_room_for_its_repair_can_be_told_to_carry_on() {
     site.shows("it", &format!("read {rice}"), &["rice", "100"]);
 }
 
+#[cfg(target_os = "linux")]
+#[test]
+fn a_shelter_that_has_no_room_for_its_repair_shows_the_records_that_its_camp_says_were_spared() {
+    let mut site = Site::with(&["desk,shelter,North", "phone,handheld,North"]);
+    site.tune(&["desk", "phone"], radio());
+    site.serve("desk");
+    site.serve("phone");
+    let [spared, edited] = ["Bo Chen", "Ana Ruiz"].map(|name| site.write("phone", &format!("sighting '{name}'")));
+    site.run("phone", &format!("edit {edited} --set place=LostForever"));
+    let read = |site: &Site, record: &str| site.attempt("desk", &format!("read {record} --new-session"));
+    until("the desk shows the edit", || read(&site, &edited).is_ok_and(|shown| shown.contains("LostForever")));
+    until("the phone keeps it", || site.json("phone", "status")["entries"] == 3);
+    site.signal("desk", "TERM");
+    let path = site.path("devices/desk/store.db");
+    let mut bytes = fs::read(&path).unwrap();
+    while let Some(at) = bytes.windows(11).position(|window| window == b"LostForever") {
+        bytes[at..][..11].fill(b'#');
+    }
+    fs::write(path, bytes).unwrap();
+
+    serve_limited(&mut site, "desk", "12");
+    until("the spared record is shown", || read(&site, &spared).is_ok_and(|shown| shown.contains("Bo Chen")));
+    assert!(read(&site, &edited).is_err_and(|said| said.contains("catching up")));
+}
+
 /// Damage has taken a write, and stranded a hand-out of 30 from the 100 of the supply that is returned.
 fn after_a_lost_write() -> (Site, String) {
     let mut site = Site::with(&["it,shelter,North"]);

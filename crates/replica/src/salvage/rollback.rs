@@ -15,6 +15,7 @@ use floodline_record::{DeviceId, Draft, Record, RecordId, Timestamp, UpdateId, o
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::Preview;
 use crate::board::{Content, Notice};
 use crate::client::{NO_REQUEST, Seen, Shown, Sights};
 use crate::index::MAX_ABOUT_DEPTH;
@@ -239,6 +240,11 @@ impl Replica {
         })
     }
 
+    /// What the view must have again, if it lacks some of that and the repair could tell what it is.
+    pub(super) fn past_to_restore(&self) -> Option<&Seen> {
+        self.rollback.as_ref()?.past.as_ref().filter(|_| self.is_rolled_back())
+    }
+
     /// Whether `Request::CarryOn` would end a wait that a repair or a restore began. Even a read-only replica can do that.
     pub fn waits_after_repair(&self) -> bool {
         self.rollback.is_some() || self.is_catching_up()
@@ -297,8 +303,10 @@ impl Replica {
     pub(crate) fn may_be_rolled_back(&self, id: RecordId) -> bool {
         let Some(rollback) = self.rollback.as_ref().filter(|_| !self.is_newer_than_repair(id)) else { return false };
         let lacks_own_write = |id| self.outbox.salvaged_to(id).any(|write| self.stand_in_for(write).is_none());
-        let records = std::iter::successors(Some(id), |&id| self.own_copy(id)?.subject());
-        self.is_rolled_back() || (rollback.deadline.is_none() && records.take(MAX_ABOUT_DEPTH + 1).any(lacks_own_write))
+        let records = || std::iter::successors(Some(id), |&id| self.own_copy(id)?.subject()).take(MAX_ABOUT_DEPTH + 1);
+        let is_spared = |(preview, past): (&Preview, _)| records().all(|id| preview.spares(id, past));
+        (self.is_rolled_back() && !self.preview.as_ref().zip(rollback.past.as_ref()).is_some_and(is_spared))
+            || (rollback.deadline.is_none() && records().any(lacks_own_write))
     }
 
     /// Even a name with no summary may be one that the device has shown corrected. A shelter that has been rolled back
@@ -818,20 +826,61 @@ mod tests {
     }
 
     #[test]
+    fn a_repaired_shelter_on_a_full_drive_catches_up_with_its_camp() {
+        shows_an_untouched_record_on_a_full_drive(&[]);
+    }
+
+    #[test]
     #[should_panic(expected = "its intact records are withheld")]
-    fn known_bug_a_repaired_shelter_on_a_full_drive_catches_up_with_its_camp() {
+    fn known_bug_a_shelter_on_a_full_drive_that_has_lost_its_state_too_catches_up_with_its_camp() {
+        shows_an_untouched_record_on_a_full_drive(&[Table::State]);
+    }
+
+    fn shows_an_untouched_record_on_a_full_drive(lost: &[Table]) {
         let (mut bed, _) = after_showing_an_edit(Shelter);
         let untouched = bed.create(DESK, json!({ "name": "Bo Chen" }));
         bed.meet(DAMAGED, DESK);
         let last = bed.create(DESK, json!({ "name": "Li Wei" }));
         bed.meet(DAMAGED, DESK);
         bed.read(DAMAGED, last).unwrap();
-        lose_last_slice_and(&mut bed, &[]);
+        lose_last_slice_and(&mut bed, lost);
         bed.restart(DAMAGED, true);
         bed.devices[DAMAGED].reclaim_while(|| true).unwrap();
         bed.gather();
         bed.wait(Millis::minutes(1));
         assert_eq!(versions(&mut bed, untouched), [1].into(), "its intact records are withheld");
+    }
+
+    /// The lost slice is in the middle of the log. An intact one behind it has an edit that was shown too.
+    #[test]
+    fn a_repaired_shelter_on_a_full_drive_shows_no_record_that_may_be_older() {
+        for has_the_lost_slice in [true, false] {
+            let mut bed = Testbed::new(&[Shelter, Shelter, Shelter]);
+            let [ana, bo, li] = ["Ana Ruiz", "Bo Chen", "Li Wei"].map(|name| bed.create(DESK, json!({ "name": name })));
+            let about_ana = json!({ "kind": "sighting", "about": ana, "fields": { "place": "Mill" } });
+            let Reply::Written(sighting) = bed.ask(DESK, Request::Create(serde_json::from_value(about_ana).unwrap()))
+            else {
+                panic!("not a write")
+            };
+            [DAMAGED, STRANGER].into_iter().for_each(|device| bed.meet(device, DESK));
+            for record in [ana, bo] {
+                bed.edit(DESK, record, json!({ "set": { "status": "alive" } }));
+                bed.meet(DAMAGED, DESK);
+                assert_eq!(bed.read(DAMAGED, record).unwrap().version.updates, 2);
+            }
+            let lost = bed.devices[DAMAGED].disk.keys(Table::Slices, &[]).into_iter().nth_back(1).unwrap();
+            bed.repair(DAMAGED, |table, key| table == Table::Slices && key == lost);
+            bed.restart(DAMAGED, true);
+            bed.devices[DAMAGED].reclaim_while(|| true).unwrap();
+            let entries = bed.devices[DAMAGED].log.vector().total();
+            bed.devices.remove(if has_the_lost_slice { STRANGER } else { DESK });
+            bed.restart(1, false);
+            bed.gather();
+            bed.wait(Millis::minutes(1));
+            let shown = [ana, sighting.record, bo, li].map(|id| bed.shown(DAMAGED, id).is_some());
+            assert_eq!(shown, [false, false, false, has_the_lost_slice]);
+            assert_eq!(bed.devices[DAMAGED].log.vector().total(), entries);
+        }
     }
 
     /// A lone shelter on which damage has stranded a hand-out of 30 from 100.
