@@ -16,6 +16,7 @@ mod custody;
 mod duty;
 mod exchange;
 mod fault;
+mod forks;
 mod foundering;
 mod freight;
 mod gossip;
@@ -545,6 +546,7 @@ impl Replica {
             // Exchanges are looked at in every poll.
             Timer::Offer => {}
             Timer::MakeRoom => self.make_room(),
+            Timer::CompareRepeats => self.compare_repeats(),
             Timer::Tidy => self.tidy(),
         }
     }
@@ -574,6 +576,7 @@ impl Replica {
         self.list_unplaced_afresh();
         self.await_the_rest();
         self.review_pasts();
+        self.compare_repeats();
         self.waiting.note_time(self.now);
         self.offer_afresh();
         self.make_room();
