@@ -15,7 +15,7 @@ Three things had to change with that. A sender that has let go of what is asked 
 Only slices that a peer could take now count against the fifth of the disk, since later ones would otherwise keep out the earlier ones that they wait for.
 
 **Cost.** Those slices cross each pass again. A hub may let go of newer slices that three shelters have, to make room for them. Catching up takes a tour for each fifth of the smallest disk on the way, and a few more for the request to travel.
-A device that is full [fetches nothing until it has room](bug-far-route-falls-behind-full-phones.md), and all the peers that it helps share that fifth. This fix brought [five delays of its own](bug-helping-a-far-route-holds-up-the-helper.md), which are mended. We have not measured the cost in the large valleys.
+A device that is full [fetches nothing until it has room](bug-far-route-falls-behind-full-phones.md), and all the peers that it helps share that fifth. This fix brought [six delays of its own](bug-helping-a-far-route-holds-up-the-helper.md), which are mended. We have not measured the cost in the large valleys.
 
 **Test.** In `crates/lab/tests/stories/mended`: `far-route-falls-behind-a-camp-of-phones.story`, `far-route-falls-behind-two-camps-of-phones.story`, `far-route-falls-behind-a-camp-and-its-only-source.story`,
 `far-route-catches-up-while-every-camp-writes.story` and `far-drone-falls-behind-a-camp-of-phones.story`. Each fails without the fix.

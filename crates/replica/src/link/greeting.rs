@@ -83,6 +83,9 @@ impl Replica {
                 self.say_hello(id, bond);
                 let shared = self.bond_with(id, bond)?;
                 self.open_exchange(id, shared);
+                // The peer's hello may then share a frame with bulk, and cannot be read until all of that has come.
+                self.timers.cancel(Timer::Greeting(id));
+                self.timers.set(Timer::Greeting(id), self.now + super::HELLO_WITH_BULK_TIME);
             }
             None => {}
         }

@@ -37,6 +37,8 @@ const MAX_LINKS: usize = 1024;
 /// Links that have not yet proved who they are. The oldest makes way for a newer one.
 const MAX_UNPROVEN: usize = 300;
 const GREETING_TIME: Millis = Millis::seconds(20);
+/// A peer that has proved who it is, and been asked for its log, has longer: a whole pass, however slow the link.
+const HELLO_WITH_BULK_TIME: Millis = Millis::seconds(40);
 /// The most that may be queued for a peer that is not reading.
 const MAX_QUEUED_BYTES: usize = 8 << 20;
 const MAX_RECENT_CONTACTS: usize = 16;
