@@ -133,23 +133,33 @@ impl Replica {
         }
     }
 
-    /// Each peer has an equal part of the share, so that one which stays away does not starve the others. Slices that
-    /// it cannot take yet do not count, or they would keep out the earlier ones that they wait for.
+    /// The peers draw on one share, and often lack the same slices. Each is sure of an equal part of it, so that one
+    /// which stays away does not starve the others. Slices that no peer can take yet do not count, or they would keep
+    /// out the earlier ones that they wait for.
     fn peers_with_room(&self) -> BTreeSet<DeviceId> {
-        let part = self.disk.capacity() / SHARE / self.helped().count().max(1) as u64;
-        let fetched = |reached| {
+        if self.is_full() && !self.can_backfill_from_reserve(0) {
+            return BTreeSet::new();
+        }
+        let fetched = |reached| -> BTreeMap<_, _> {
             let put_back = self.deliverable(reached).into_iter().filter(|item| item.is_put_back());
-            put_back.map(|item| u64::from(item.bytes)).sum::<u64>()
+            put_back.map(|item| (item.span, u64::from(item.bytes))).collect()
         };
-        let has_room = !self.is_full() || self.can_backfill_from_reserve(0);
-        self.helped().filter(|&(_, reached)| has_room && fetched(reached) < part).map(|(peer, _)| peer).collect()
+        let by_peer: Vec<_> = self.helped().map(|(peer, reached)| (peer, fetched(reached))).collect();
+        let for_any: BTreeMap<_, _> = by_peer.iter().flat_map(|(_, slices)| slices).collect();
+        let share = self.disk.capacity() / SHARE;
+        let (is_spent, part) = (for_any.into_values().sum::<u64>() >= share, share / by_peer.len().max(1) as u64);
+        let with_room = by_peer.iter().filter(|(_, slices)| !is_spent || slices.values().sum::<u64>() < part);
+        with_room.map(|&(peer, _)| peer).collect()
     }
 
     /// A vehicle can be full of slices that it may not let go until a shelter has them, which first needs older ones.
     /// So it lends those some of the room that it keeps for its crew's writes.
     pub(crate) fn can_backfill_from_reserve(&self, bytes: u64) -> bool {
-        let helps_a_shelter = self.helped().any(|(peer, _)| self.is_a_shelter(peer));
-        self.me.role.is_vehicle() && helps_a_shelter && self.fits(Use::Notice, bytes)
+        self.is_catching_up_a_shelter() && self.fits(Use::Notice, bytes)
+    }
+
+    pub(super) fn is_catching_up_a_shelter(&self) -> bool {
+        self.me.role.is_vehicle() && self.helped().any(|(peer, _)| self.is_a_shelter(peer))
     }
 
     fn is_a_shelter(&self, device: DeviceId) -> bool {

@@ -99,7 +99,9 @@ impl Replica {
         });
         exchange.paused = None;
         let vector = (exchange.shared.vector.as_ref() != Some(&vector)).then_some(vector);
-        Follow { vector, partial: self.partials.slices(), at_most, lean: full, again, hollow: self.hollow.is_some() }
+        // Outside a camp, `lean` only puts the slices that are wanted again first. The shelter can use no news without them.
+        let lean = full || self.is_catching_up_a_shelter();
+        Follow { vector, partial: self.partials.slices(), at_most, lean, again, hollow: self.hollow.is_some() }
     }
 
     /// Starts or stops following, as this device's duty and room now call for.
@@ -205,7 +207,7 @@ impl Replica {
         let overtakers = if is_first { self.find_overtakers(id, &sent) } else { Default::default() };
         if let Some(exchange) = self.exchanges.get_mut(&id) {
             exchange.overtakers = overtakers;
-            // A full peer may refuse the news, and with it all that follows.
+            // A lean peer is catching up a shelter, or is full and may refuse the news, and with it all that follows.
             let takes_news_first = is_first && exchange.bond != Bond::Camp && !follow.lean;
             exchange.feeding = Some(Feeding {
                 sent,
