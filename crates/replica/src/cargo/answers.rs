@@ -259,10 +259,15 @@ impl Replica {
                 continue;
             }
             let unanswered = report.as_ref().map(|report| report.unanswered.clone()).unwrap_or_default();
+            let as_of = report.as_ref().map(|report| report.vector.clone());
             let adopted = report.is_some_and(|report| self.adopt_report(report));
+            let is_out_of_date = as_of.is_none_or(|as_of| !as_of.covers(self.log.floor()));
             self.answers.remove(&mut *self.disk, load);
-            // Whatever record is still lacking is asked for again in any case.
+            // Whatever record is still lacking is asked for again in any case, but a write in a gap names none yet.
             if let Some((inquiry, _)) = self.wishes.inquiries.remove(&number) {
+                if !adopted {
+                    self.requeue_gaps(&inquiry.records, is_out_of_date);
+                }
                 for name in &inquiry.names {
                     if adopted && !unanswered.contains(name) {
                         self.wishes.note_answered(name, self.now);

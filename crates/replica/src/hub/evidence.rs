@@ -250,7 +250,7 @@ impl Replica {
     /// below the log's floor has gone to the shelters.
     pub(super) fn are_custodied(&mut self, record: RecordId, writer: DeviceId, known: &Heads) -> bool {
         let mut writes = BTreeMap::<UpdateId, bool>::new();
-        for (id, lane, place) in self.log.places_of_writes(&*self.disk, record, writer, known) {
+        for (id, lane, place) in self.log.places_of_writes(&*self.disk, writer, known, |it| it.record() == record) {
             *writes.entry(id).or_default() |= self.holders_at(lane, place).0.is_custodied();
         }
         writes.into_values().all(|is_custodied| is_custodied)
@@ -258,16 +258,38 @@ impl Replica {
 
     /// A writer remembers one place for a write, and its third holder may have it only at another.
     fn await_other_places(&mut self) {
-        let ledger = &mut self.hub.ledger;
-        let unmarked = ledger.awaited.iter().filter(|(_, (_, told))| *told == Standing::Saved);
+        let unmarked = self.hub.ledger.awaited.iter().filter(|(_, (_, told))| *told == Standing::Saved);
         let unmarked: BTreeMap<_, _> = unmarked.map(|(&(lane, _, writer), &(id, _))| (id, (lane, writer))).collect();
-        for (place, id) in self.log.repeats() {
-            if let Some(&(lane, writer)) = unmarked.get(&id)
-                && !ledger.awaited.contains_key(&(lane, place, writer))
-            {
+        let mut places: Vec<_> = self.log.repeats().filter(|(_, id)| unmarked.contains_key(id)).collect();
+        // First places are slow to find. With enough shelters, every place of a write gets its three holders in the end.
+        if self.roll.has_few_shelters() {
+            places.extend(self.unawaited_first_places(&places));
+        }
+        let ledger = &mut self.hub.ledger;
+        for (place, id) in places {
+            let (lane, writer) = unmarked[&id];
+            if !ledger.awaited.contains_key(&(lane, place, writer)) {
                 ledger.expect(writer, Awaited { id, place, lane, standing: Standing::Saved });
             }
         }
+    }
+
+    /// The log's first places for those of these writes that are awaited only at `repeats`.
+    fn unawaited_first_places(&mut self, repeats: &[(Place, UpdateId)]) -> Vec<(Place, UpdateId)> {
+        let (later, mut writes): (BTreeSet<_>, BTreeSet<_>) = repeats.iter().copied().unzip();
+        for (&(_, place, _), (id, _)) in &self.hub.ledger.awaited {
+            if !later.contains(&place) || self.log.heads_below_floor().has(*id) {
+                writes.remove(id);
+            }
+        }
+        let mut places = Vec::new();
+        for device in writes.iter().map(|id| id.writer.device).collect::<BTreeSet<_>>() {
+            let mut known = self.log.heads().of(device);
+            writes.iter().for_each(|id| known.lower(id.writer, id.seq.saturating_sub(1)));
+            let found = self.log.places_of_writes(&*self.disk, device, &known, |it| writes.contains(&it.id));
+            places.extend(found.into_iter().map(|(id, _, place)| (place, id)));
+        }
+        places
     }
 
     /// Whether a handheld hub, which may have been full earlier, has left some write to holders that will not take it on.

@@ -2,6 +2,7 @@
 //!
 //! The log says that of the writes above its floor. Those below are a gap, which the hub asks the shelters about.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use floodline_record::{DeviceId, Record, RecordId, UpdateId, Writer};
@@ -35,10 +36,17 @@ impl Gap {
 pub(super) struct GapQueue {
     queued: Heads,
     unasked: Vec<(Writer, RangeInclusive<u32>)>,
+    /// Those that were asked about in vain.
+    retries: BTreeSet<UpdateId>,
+    /// How many to ask about at a time, if a report on more was too large.
+    batch: Option<usize>,
 }
 
 impl GapQueue {
     fn add(&mut self, gap: &Gap) {
+        if !self.queued.covers(&gap.below_floor) {
+            self.batch = None;
+        }
         let mut lasts: Vec<_> = gap.below_floor.lasts().collect();
         lasts.sort_by_key(|last| last.seq);
         let (mut likely, mut previous) = (Vec::new(), 0);
@@ -54,9 +62,9 @@ impl GapQueue {
         self.queued.merge(&gap.below_floor);
     }
 
-    /// The latest go first.
+    /// The latest go first, and retries last.
     fn pop(&mut self) -> Option<UpdateId> {
-        let (writer, numbers) = self.unasked.last_mut()?;
+        let Some((writer, numbers)) = self.unasked.last_mut() else { return self.retries.pop_last() };
         let write = numbers.next_back().map(|seq| UpdateId { writer: *writer, seq });
         self.unasked.pop_if(|(_, numbers)| numbers.is_empty());
         write
@@ -97,10 +105,22 @@ impl Replica {
 
     /// A shelter that is asked for a write's id answers with the record that the write made or edited.
     pub(super) fn inquire_after_gaps(&mut self) {
-        while self.wishes.has_room_to_spare()
-            && let Some(write) = self.hub.gaps.pop()
-        {
+        for _ in 0..self.hub.gaps.batch.unwrap_or(usize::MAX) {
+            let Some(write) = self.wishes.has_room_to_spare().then(|| self.hub.gaps.pop()).flatten() else { break };
             self.wishes.inquire_after_record(write);
+        }
+    }
+
+    /// The report on these ids could not be used. One that was out of date is asked for again as it was. Any other is
+    /// taken to be too large, and is asked for in halves, until a single record does not fit.
+    pub(crate) fn requeue_gaps(&mut self, asked: &BTreeSet<UpdateId>, is_out_of_date: bool) {
+        let gaps = &mut self.hub.gaps;
+        let writes: Vec<_> = asked.iter().copied().filter(|&write| gaps.queued.has(write)).collect();
+        if is_out_of_date {
+            gaps.retries.extend(writes);
+        } else if writes.len() > 1 {
+            gaps.batch = Some(writes.len() / 2);
+            gaps.retries.extend(writes);
         }
     }
 

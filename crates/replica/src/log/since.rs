@@ -81,18 +81,18 @@ impl Log {
         (records, through)
     }
 
-    /// Every place of a device's writes to a record, beyond `known`.
+    /// Every place of a device's `wanted` writes beyond `known`.
     pub fn places_of_writes(
         &mut self,
         disk: &dyn Disk,
-        record: RecordId,
         device: DeviceId,
         known: &Heads,
+        wanted: impl Fn(&Update) -> bool,
     ) -> Vec<(UpdateId, Lane, Place)> {
         let mut places = Vec::new();
         for position in items_with_writes(disk, device, known, usize::MAX) {
             let Some(slice) = self.contents(disk, position) else { continue };
-            let is_wanted = |it: &Update| it.record() == record && it.id.writer.device == device && !known.has(it.id);
+            let is_wanted = |it: &Update| wanted(it) && it.id.writer.device == device && !known.has(it.id);
             let (stream, writes) = (slice.span.stream, slice.entries().filter(|(_, update)| is_wanted(update)));
             places.extend(writes.map(|(n, update)| (update.id, Lane::of(update), Place { stream, n })));
         }
