@@ -375,6 +375,12 @@ impl Replica {
         }
     }
 
+    /// Nothing if the piece is no slice, or cannot be verified.
+    pub(crate) fn slice_in(&self, piece: &Freight) -> Option<Arc<Slice>> {
+        let Piece::Slice(_, bytes) = decode(&piece.0)? else { return None };
+        Slice::verify(&bytes, &self.roll).ok()
+    }
+
     fn note_unloaded(&mut self) {
         self.cargo_changed();
         self.review_wishes();
@@ -437,6 +443,7 @@ impl Replica {
         if !self.has_room(source.allows(Use::Summaries), slice.bytes_on_disk(bytes, self.index.is_complete())) {
             return Ok(Outcome::NoRoom);
         }
+        self.check_continuity(bytes);
         let new = self.log.add_slice(&mut *self.disk, &slice, bytes, Some(&self.roll))?;
         self.last_slice = self.now;
         self.log_grew(&new);

@@ -1,14 +1,20 @@
 //! A passing device's word that it has given a write a place.
 //!
 //! Receipts speak of places, and nothing in them names the write. A writer that believed a false place would take the
-//! receipts for another write as its own, so the word is refused wherever this device can tell that it is false.
+//! receipts for another write as its own, so the word is refused wherever this device can tell that it is false: when it
+//! comes, and again before each mark, since the log may have gained the place meanwhile.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_record::UpdateId;
 
 use crate::fault::Fault;
 use crate::link::message::Bond;
-use crate::vector::Place;
+use crate::vector::{Place, Span};
 use crate::{LinkId, Replica};
+
+/// Somebody's word that this write has this place.
+type Claim = (UpdateId, Place);
 
 impl Replica {
     pub(super) fn take_placed(&mut self, link: LinkId, write: UpdateId, place: Place) -> Result<(), Fault> {
@@ -16,20 +22,30 @@ impl Replica {
         if self.exchanges[&link].bond == Bond::Camp {
             return Err(Fault::OutOfTurn);
         }
-        if self.update_at(place).is_some_and(|found| found != write) {
+        let is_unmade = place.stream == self.stream && !self.log.vector().has(place.into());
+        if is_unmade || !self.false_places([(write, place)].into_iter()).is_empty() {
             return Err(Fault::Forged);
         }
         self.note_placed_afar(write, place);
+        self.note_placed_by(link, write);
         self.ask_for_receipts_soon(link);
         Ok(())
     }
 
-    fn update_at(&mut self, place: Place) -> Option<UpdateId> {
-        let mut found = self.log.entry(&*self.disk, place).map(|entry| entry.write.update.id);
-        if found.is_none() {
-            self.log.visit(&*self.disk, place.into(), |_, update| found = Some(update.id));
+    /// Those of the claims at whose places the log has another write. It opens a slice once for each run of places.
+    pub(crate) fn false_places(&mut self, claims: impl Iterator<Item = Claim>) -> BTreeSet<Claim> {
+        let mut claims: Vec<_> = claims.filter(|&(write, place)| self.log.loose_place(write) != Some(place)).collect();
+        claims.sort_by_key(|&(_, place)| place);
+        let mut false_places = BTreeSet::new();
+        for run in claims.chunk_by(|(_, a), (_, b)| a.stream == b.stream && b.n - a.n <= 1) {
+            let span = Span { last: run[run.len() - 1].1.n, ..run[0].1.into() };
+            let mut found = BTreeMap::new();
+            for part in self.log.retained(span).collect::<Vec<_>>() {
+                self.log.visit(&*self.disk, part, |n, update| _ = found.insert(n, update.id));
+            }
+            false_places.extend(run.iter().filter(|(write, place)| found.get(&place.n).is_some_and(|it| it != write)));
         }
-        found
+        false_places
     }
 }
 
@@ -41,7 +57,14 @@ mod tests {
 
     use super::*;
     use crate::Millis;
+    use crate::custody::Receipt;
+    use crate::link::message::{Evidence, ToMember};
     use crate::testbed::Testbed;
+
+    fn stage(bed: &mut Testbed, device: usize, write: UpdateId) -> Stage {
+        let Reply::Stage(stage) = bed.ask(device, Request::Stage(write)) else { panic!("not a stage") };
+        stage
+    }
 
     /// A truck tells a lone phone that its report has the place of another write, which then gets its three copies.
     fn stage_after_a_lie(has_the_place_come: bool) -> Stage {
@@ -61,8 +84,15 @@ mod tests {
 
         bed.meet(honest, laptop);
         bed.meet(honest, phone);
-        let Reply::Stage(stage) = bed.ask(phone, Request::Stage(report)) else { panic!("not a stage") };
-        stage
+        let after_the_lie = stage(&mut bed, phone, report);
+
+        for _ in 0..2 {
+            bed.meet(honest, laptop);
+            bed.meet(honest, phone);
+        }
+        assert!(bed.read(laptop, report).is_some());
+        assert_eq!(stage(&mut bed, phone, report), Stage::Lasting, "it is never marked at its true place");
+        after_the_lie
     }
 
     #[test]
@@ -71,8 +101,34 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the lie was believed")]
-    fn known_bug_a_false_place_that_the_log_lacks_marks_nothing() {
+    fn a_false_place_that_the_log_gains_later_marks_nothing() {
         assert_eq!(stage_after_a_lie(false), Stage::Saved, "the lie was believed");
+    }
+
+    #[test]
+    fn a_place_that_the_writer_has_yet_to_give_out_itself_is_refused() {
+        let mut bed = Testbed::new(&[Handheld, Truck]);
+        let report = bed.create(0, json!({"status": "missing"}));
+        let contact = bed.connect(0, 1);
+        bed.run(contact, Millis::seconds(5), |_| false);
+        let place = Place { stream: bed.devices[0].stream, n: 2 };
+        assert_eq!(bed.devices[0].take_placed(contact.0[0].1, report, place), Err(Fault::Forged));
+    }
+
+    /// A hub sends a member that keeps no log the true receipts for another write's place.
+    #[test]
+    #[should_panic(expected = "the lie was believed")]
+    fn known_bug_a_false_place_that_the_log_never_has_marks_nothing() {
+        let (laptop, phone) = (0, 3);
+        let mut bed = Testbed::new(&[Shelter, Truck, Truck, Handheld]);
+        bed.create(laptop, json!({"status": "seen"}));
+        [1, 2].into_iter().for_each(|truck| bed.meet(truck, laptop));
+        let place = Place { stream: bed.devices[laptop].stream, n: 1 };
+        let report = bed.create(phone, json!({"status": "missing"}));
+        let receipt = |it: &Replica| Receipt::sign(&it.enrolment.secret, it.me.device, it.hold.held().clone());
+        let receipts = bed.devices[..phone].iter().map(receipt).collect();
+        let evidence = Evidence { writes: vec![(report, place)], receipts, ..Evidence::default() };
+        bed.devices[phone].heed(ToMember::Evidence(evidence)).unwrap();
+        assert_eq!(stage(&mut bed, phone, report), Stage::Saved, "the lie was believed");
     }
 }

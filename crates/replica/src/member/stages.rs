@@ -11,7 +11,7 @@ use crate::board::Content;
 use crate::custody::{COPIES, Holders, Standing};
 use crate::fault::Fault;
 use crate::holdings::Lot;
-use crate::link::message::Evidence;
+use crate::link::message::{Evidence, ToMember};
 use crate::log::Write;
 use crate::timers::Timer;
 use crate::{Action, Millis, Replica};
@@ -31,10 +31,17 @@ impl Replica {
                 _ => {}
             }
         }
+        let own = self.stream;
+        let false_places = self.false_places(evidence.writes.iter().copied().filter(|(_, place)| place.stream != own));
         // One write's mark may rest on the one before.
         evidence.writes.sort_by_key(|&(id, _)| self.outbox.get(id).map(|own| own.number));
         for (id, place) in evidence.writes {
             let Some(lot) = self.outbox.get(id).map(|own| Lot { lane: own.lane, span: place.into() }) else { continue };
+            if false_places.contains(&(id, place)) {
+                // Whoever named that place lied, so the write may have none.
+                self.heed(ToMember::Resend(vec![id]))?;
+                continue;
+            }
             // A pledge of its own may be from before it lost its disk.
             let stands = |holder: &DeviceId| *holder != self.me.device || self.hold.held().covers(lot);
             let holders = pledges.iter().filter(|(_, holdings)| holdings.covers(lot)).map(|&(holder, _)| holder);
