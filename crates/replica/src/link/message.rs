@@ -195,6 +195,7 @@ pub(crate) struct Follow {
     /// Let me skip what is safe elsewhere, so as to be sent about this many bytes at most.
     pub at_most: Option<u64>,
     /// I have no room for bodies, so send slices only.
+    /// Outside a camp only slices cross anyway, and it means that those in `again` should go ahead of any news.
     pub lean: bool,
     /// I have had these places, and want the slices from each of them on again.
     pub again: Vec<Place>,
