@@ -16,7 +16,7 @@ mod turns;
 use std::collections::{BTreeSet, VecDeque};
 
 use floodline_fleet::Role;
-use floodline_record::UpdateId;
+use floodline_record::{DeviceId, UpdateId};
 
 pub(crate) use self::backfill::Backfill;
 use self::blocked::Unblocking;
@@ -58,6 +58,8 @@ const HUB_FOUND_WITHIN: Millis = Millis::seconds(30);
 enum Stuck {
     /// By its number in the outbox.
     Own(u64),
+    /// The same, for one that had no place. It may be given one before its turn comes.
+    Unplaced(u64),
     Waiting(UpdateId),
 }
 
@@ -99,8 +101,10 @@ pub(crate) struct Exchange {
     pub receipts_wanted: BTreeSet<Stream>,
     /// Something that the peer sent could not be used.
     has_skipped: bool,
-    /// The peer is sending slices again, for another that lacks them.
-    is_backfilling: bool,
+    /// The devices for whose sake the peer has been asked to send slices again.
+    backfilling_for: BTreeSet<DeviceId>,
+    /// The peer sent no news while it was being asked that, so it is not asked again on this link.
+    cannot_backfill: bool,
     /// The places from which the peer has asked to be sent slices again.
     wanted_again: Vec<Place>,
     /// Known once the summaries are through.
@@ -202,7 +206,8 @@ impl Replica {
             receipts_asked: BTreeSet::new(),
             receipts_wanted: BTreeSet::new(),
             has_skipped: false,
-            is_backfilling: false,
+            backfilling_for: BTreeSet::new(),
+            cannot_backfill: false,
             wanted_again: Vec::new(),
             stuck: None,
             unblocking: Unblocking::default(),
@@ -302,6 +307,7 @@ impl Replica {
             Trade::Drained => {
                 exchange.peer_drained = true;
                 exchange.loading.look_again();
+                self.ask_for_withheld_news(id);
                 self.settle_past(id);
                 self.ask_for_receipts_soon(id);
                 self.reconsider();
@@ -450,8 +456,10 @@ impl Replica {
             None => self.has_stuck_writes(),
         };
         let stuck = self.outbox.unsettled().into_iter().filter(|&(_, place)| is_stuck(place));
-        let stuck =
-            stuck.map(|(number, _)| Stuck::Own(number)).chain(self.stuck_waiting().map(Stuck::Waiting)).collect();
+        let stuck = stuck
+            .map(|(number, place)| if place.is_some() { Stuck::Own(number) } else { Stuck::Unplaced(number) })
+            .chain(self.stuck_waiting().map(Stuck::Waiting))
+            .collect();
         if self.me.role.is_vehicle() && exchange.paused.is_some() {
             self.pass_waiting_ahead(id);
         }
@@ -467,8 +475,9 @@ impl Replica {
     /// parcels that leave make room for them at home, so they go last.
     fn next_leftover(&mut self, id: LinkId) -> Option<Message> {
         let exchange = self.exchanges.get_mut(&id).filter(|exchange| exchange.has_leftovers_due())?;
-        let handed = match exchange.stuck.as_mut().and_then(VecDeque::pop_front) {
-            Some(Stuck::Own(number)) => Outbox::row(&*self.disk, number),
+        let is_due = |stuck: &Stuck| !matches!(*stuck, Stuck::Unplaced(number) if !self.outbox.is_unplaced(number));
+        let handed = match std::iter::from_fn(|| exchange.stuck.as_mut()?.pop_front()).find(is_due) {
+            Some(Stuck::Own(number) | Stuck::Unplaced(number)) => Outbox::row(&*self.disk, number),
             Some(Stuck::Waiting(write)) => self.waiting.load(&*self.disk, write),
             None => self.next_blocked(id),
         };
