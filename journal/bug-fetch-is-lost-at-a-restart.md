@@ -11,4 +11,4 @@ fault of [the search that went with its hub](bug-sent-out-search-goes-with-its-h
 
 **Cost.** A disk write when a record is first sent for, and one when it is read whole.
 
-**Test.** The story `sent-for-and-restarted` in `crates/lab/tests/stories/mended`.
+**Test.** The story `sent-for-and-restarted` in `crates/lab/tests/stories/mended`. `sent-for-again` shows that a fetch which is made again gets a new term.

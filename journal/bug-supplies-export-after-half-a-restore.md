@@ -10,4 +10,4 @@ of 0. It was found by an independent test of the clients.
 **Fix.** It asks, and after a repair or an unfinished restore it says that it may be incomplete, and exits with 1. So it does while the device is catching up, which an independent test of the fix
 found to be missing.
 
-**Test.** `an_export_of_supplies_says_when_its_device_may_lack_records` in `crates/lab/tests/desk/sheets.rs`.
+**Test.** `an_export_of_supplies_says_when_its_device_may_lack_records` in `crates/lab/tests/desk/sheets.rs`. No test pauses a refill from a phone part way.
