@@ -18,7 +18,7 @@ pub struct Status {
     /// `hub`, `keeper`, `member`, `carrier`, `searching` for a hub, or `read_only` while its disk is full.
     pub duty: String,
     pub catching_up: bool,
-    /// It is catching up because a repair has left it with less than it may have shown. It does not show those records
+    /// It is catching up because a repair or a restore has left it with less than it may have shown. It does not show those records
     /// to any session until it has met its camp or a vehicle, or is told to carry on.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub rolled_back: bool,
