@@ -16,6 +16,7 @@ mod custody;
 mod duty;
 mod exchange;
 mod fault;
+mod forks;
 mod foundering;
 mod freight;
 mod gossip;
@@ -87,7 +88,7 @@ use crate::roll::Roll;
 use crate::room::Room;
 use crate::rows::Rows;
 pub use crate::rulings::{Annulment, Enrolled, Readers, Ruled, is_key_of_a_ruling};
-use crate::salvage::{Rollback, Strays, Watermark};
+use crate::salvage::{Preview, Rollback, Strays, Watermark};
 pub use crate::salvage::{is_another_devices, salvage, tables_to_salvage};
 use crate::score::Scores;
 use crate::timers::{Timer, Timers};
@@ -141,6 +142,7 @@ pub struct Replica {
     placed_from_waiting: u64,
     strays: Strays,
     rollback: Option<Rollback>,
+    preview: Option<Preview>,
     watermark: Option<Watermark>,
     pasts: Pasts,
     stand_ins: StandIns,
@@ -256,6 +258,7 @@ impl Replica {
             waiting: Waiting::open(&*disk),
             placed_from_waiting: 0,
             rollback: Rollback::open(&*disk),
+            preview: None,
             watermark: Watermark::open(&*disk),
             pasts: Pasts::open(&*disk),
             stand_ins: StandIns::open(&*disk),
@@ -324,6 +327,7 @@ impl Replica {
     fn start(&mut self) {
         self.review_damaged_pocket();
         self.restore_own_writes();
+        self.recall_past();
         if self.is_read_only {
             // No hub will answer, so requests do not wait for one.
             self.subscribed = false;
@@ -543,6 +547,7 @@ impl Replica {
             // Exchanges are looked at in every poll.
             Timer::Offer => {}
             Timer::MakeRoom => self.make_room(),
+            Timer::CompareRepeats => self.compare_repeats(),
             Timer::Tidy => self.tidy(),
         }
     }
@@ -572,6 +577,7 @@ impl Replica {
         self.list_unplaced_afresh();
         self.await_the_rest();
         self.review_pasts();
+        self.compare_repeats();
         self.waiting.note_time(self.now);
         self.offer_afresh();
         self.make_room();

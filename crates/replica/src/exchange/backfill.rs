@@ -14,6 +14,7 @@ use floodline_record::DeviceId;
 
 use crate::link::message::{Bond, Trade};
 use crate::log::Item;
+use crate::room::Use;
 use crate::rows::Rows;
 use crate::vector::{Place, Span, Vector};
 use crate::{LinkId, Millis, Replica};
@@ -94,11 +95,14 @@ impl Replica {
         }
     }
 
-    /// The peers that are being helped, and how far each had got in the streams that it lacks.
+    /// The peers that are being helped, and how far each had got in the streams that it lacks. People are waiting at a
+    /// shelter, so carriers have their turn only while no shelter is behind.
     fn helped(&self) -> impl Iterator<Item = (DeviceId, &Vector)> {
         let peers = self.backfill.helped.iter();
         let current = peers.filter(|&(&peer, &(met, _))| self.now - met < REMEMBER_FOR && !self.roll.is_lost(peer));
-        current.map(|(&peer, (_, reached))| (peer, reached))
+        let is_shelter = |peer| self.is_a_shelter(peer);
+        let only_shelters = current.clone().any(|(&peer, _)| is_shelter(peer));
+        current.map(|(&peer, (_, reached))| (peer, reached)).filter(move |&(peer, _)| is_shelter(peer) == only_shelters)
     }
 
     /// The places under the floor that some peer lacks, each with that peer.
@@ -129,15 +133,37 @@ impl Replica {
         }
     }
 
-    /// Each peer has an equal part of the share, so that one which stays away does not starve the others. Slices that
-    /// it cannot take yet do not count, or they would keep out the earlier ones that they wait for.
+    /// The peers draw on one share, and often lack the same slices. Each is sure of an equal part of it, so that one
+    /// which stays away does not starve the others. Slices that no peer can take yet do not count, or they would keep
+    /// out the earlier ones that they wait for.
     fn peers_with_room(&self) -> BTreeSet<DeviceId> {
-        let part = self.disk.capacity() / SHARE / self.helped().count().max(1) as u64;
-        let fetched = |reached| {
+        if self.is_full() && !self.can_backfill_from_reserve(0) {
+            return BTreeSet::new();
+        }
+        let fetched = |reached| -> BTreeMap<_, _> {
             let put_back = self.deliverable(reached).into_iter().filter(|item| item.is_put_back());
-            put_back.map(|item| u64::from(item.bytes)).sum::<u64>()
+            put_back.map(|item| (item.span, u64::from(item.bytes))).collect()
         };
-        self.helped().filter(|&(_, reached)| !self.is_full() && fetched(reached) < part).map(|(peer, _)| peer).collect()
+        let by_peer: Vec<_> = self.helped().map(|(peer, reached)| (peer, fetched(reached))).collect();
+        let for_any: BTreeMap<_, _> = by_peer.iter().flat_map(|(_, slices)| slices).collect();
+        let share = self.disk.capacity() / SHARE;
+        let (is_spent, part) = (for_any.into_values().sum::<u64>() >= share, share / by_peer.len().max(1) as u64);
+        let with_room = by_peer.iter().filter(|(_, slices)| !is_spent || slices.values().sum::<u64>() < part);
+        with_room.map(|&(peer, _)| peer).collect()
+    }
+
+    /// A vehicle can be full of slices that it may not let go until a shelter has them, which first needs older ones.
+    /// So it lends those some of the room that it keeps for its crew's writes.
+    pub(crate) fn can_backfill_from_reserve(&self, bytes: u64) -> bool {
+        self.is_catching_up_a_shelter() && self.fits(Use::Notice, bytes)
+    }
+
+    pub(super) fn is_catching_up_a_shelter(&self) -> bool {
+        self.me.role.is_vehicle() && self.helped().any(|(peer, _)| self.is_a_shelter(peer))
+    }
+
+    fn is_a_shelter(&self, device: DeviceId) -> bool {
+        self.roll.get(device).is_some_and(|claims| claims.role == Role::Shelter)
     }
 
     /// The peers that lack some of this slice, or of what comes before it in its stream.
@@ -198,7 +224,8 @@ impl Replica {
         let mut done: Vec<_> = done.map(|(position, item)| (position, item.span)).collect();
         if !done.is_empty() {
             self.find_sheltered();
-            done.retain(|&(_, span)| self.is_sheltered(span) && !self.hold.has_any_of(span));
+            let is_safe = |span| self.is_sheltered(span) || self.is_safe_elsewhere(span, self.me.role);
+            done.retain(|&(_, span)| is_safe(span) && !self.hold.has_any_of(span));
             self.log.remove_slices(&mut *self.disk, done.into_iter().map(|(position, _)| position));
         }
     }

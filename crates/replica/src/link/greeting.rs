@@ -83,6 +83,9 @@ impl Replica {
                 self.say_hello(id, bond);
                 let shared = self.bond_with(id, bond)?;
                 self.open_exchange(id, shared);
+                // The peer's hello may then share a frame with bulk, and cannot be read until all of that has come.
+                self.timers.cancel(Timer::Greeting(id));
+                self.timers.set(Timer::Greeting(id), self.now + super::HELLO_WITH_BULK_TIME);
             }
             None => {}
         }
@@ -109,6 +112,7 @@ impl Replica {
         let ((device, role), mut shared) = (link.certified.ok_or(Fault::OutOfTurn)?, std::mem::take(&mut link.shared));
         link.peer = Some(Peer { device, role, bond, reach: Reach::default(), roll_versions: None });
         let is_joining = link.is_joining();
+        self.note_not_alone();
         match shared.roll.take() {
             Some(roll) => self.compare_rolls(id, roll),
             None => {
