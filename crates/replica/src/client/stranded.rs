@@ -274,6 +274,8 @@ mod tests {
         let phone = &mut bed.devices[PHONE];
         let stranded = phone.stranded(0).writes;
         assert_eq!(stranded.len(), 3);
+        // That release allowed a stocktake beside a stranded amount. This row gets past today's refusal, and is replaced below.
+        phone.disk.save(Table::Retries, &Retries::row(&retry_key(stranded[1].update)), &(rice, rice, vec![rice]));
         for StrandedWrite { record, kind, about, changes, .. } in stranded {
             let key = changes.key.clone();
             let written = match kind {
