@@ -26,6 +26,9 @@ const DOUBTFUL: &str = "doubtful";
 /// original's, and its stored records lack the notes for that, so every replica must go on as it did.
 const UNSURE: &str = "unsure";
 
+/// Ends the name of a *late marker*, which says that an earlier update is the stand-in. The first release set no markers.
+const LATE: &str = "/as";
+
 /// What the marker of a stand-in for a create says besides.
 #[derive(Serialize, Deserialize)]
 struct Founding {
@@ -118,6 +121,16 @@ pub fn add_origin(fields: &mut BTreeMap<String, JsonValue>, original: RecordId, 
     }
 }
 
+/// The only field of an edit that says that `stand_in`, which has no markers, was written in place of `original`.
+/// It changes nothing else in its record.
+pub fn late_marker(original: &Update, stand_in: UpdateId) -> (String, JsonValue) {
+    (format!("{AGAIN}{}{LATE}", original.id), json!({"at": original.at.0, "as": stand_in.to_string()}))
+}
+
+pub fn is_late_marker(field: &str) -> bool {
+    is_marker(field) && field.ends_with(LATE)
+}
+
 pub(crate) fn origin_in(marker: &Json, at: Timestamp) -> Option<Origin> {
     let Founding { kind, about } = Founding::deserialize(marker.parse()).ok()?;
     Some(Origin { kind, about, at })
@@ -158,6 +171,16 @@ impl Update {
     /// The updates that this one is a stand-in for. One may be named several times.
     pub fn stands_for(&self) -> impl Iterator<Item = UpdateId> + '_ {
         self.changes.iter().filter_map(|change| original_in(&change.field))
+    }
+
+    /// The stand-in for one of those: this update, unless it has a late marker that names one by the original's device.
+    pub fn stand_in_for(&self, original: UpdateId) -> UpdateId {
+        let late = self.changes.iter().find(|it| is_late_marker(&it.field) && original_in(&it.field) == Some(original));
+        let named = late.and_then(|marker| match &marker.action {
+            Action::Set(json) => json.parse()["as"].as_str()?.parse::<UpdateId>().ok(),
+            _ => None,
+        });
+        named.filter(|named| named.writer.device == original.writer.device).unwrap_or(self.id)
     }
 
     /// The amounts in its markers, each with its field.
@@ -430,6 +453,25 @@ mod tests {
         let [here, missing, later] = [(2, 10), (3, -10), (4, -10)]
             .map(|(device, amount)| update(device, Target::Edit(create.id), hand_out(amount)));
         let may_write = may_write_stocktake_again(&[&here, &missing], &[&here, &create, &later]);
+        assert!(!may_write, "the stocktake would absorb none of them");
+    }
+
+    #[test]
+    #[should_panic(expected = "the stocktake would absorb none of them")]
+    fn known_bug_a_stocktake_on_a_roster_is_not_written_again_without_amounts_that_cancelled_before_the_upgrade() {
+        let count = |n| Draft { set: [("quantity".into(), json!(n))].into(), ..Draft::default() };
+        let create = update(1, Target::Create { kind: Kind::Roster, about: None }, count(100));
+        let [here, missing, concurrent] = [(2, 10), (3, -10), (4, -10)].map(|(device, amount)| {
+            let noted = Draft { set: [("text".into(), json!("from the depot"))].into(), ..hand_out(amount) };
+            update(device, Target::Edit(create.id), noted)
+        });
+        // Its writer had `here` and `missing`, so it absorbed a sum of zero.
+        let stocktake = update(5, Target::Edit(create.id), count(80));
+        let had = |id| id == here.id || id == missing.id;
+        let mut stored = merged([&create, &here, &concurrent]);
+        assert_eq!(stored.check_amounts_absorbed_by(&stocktake, had, had).ok(), None);
+        stored.fields.retain(|name, _| !crate::is_note(name));
+        let may_write = stored.check_amounts_absorbed_by(&stocktake, had, had).is_ok();
         assert!(!may_write, "the stocktake would absorb none of them");
     }
 
