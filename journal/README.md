@@ -5,6 +5,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 ## Open: tried, and not wholly fixed
 
 - [A sheet that gains a column while it changes a plain note leaves the old note](bug-added-column-strands-a-note.md)
+- [A stocktake that is written again can miss amounts that cancelled before the upgrade](bug-amounts-that-cancelled-before-the-upgrade.md)
 - [A vehicle, or a phone with no room, can be unable to read its own blind edit](bug-blind-edit-exception-is-wider.md)
 - [A blind edit to a wiped device's new record can read as unavailable when it could be partial](bug-blind-edit-to-a-wiped-devices-record.md)
 - [Beyond fixed bounds, a past or a record can no longer be named exactly](bug-bounds-on-exact-pasts.md)
@@ -16,9 +17,11 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A modified program can make a write lasting with a false place](bug-false-place-makes-a-write-lasting.md)
 - [A route that falls behind a camp of full phones gets no more news through it](bug-far-route-falls-behind-full-phones.md)
 - [An export that a fast clock dated before the upgrade holds up later ones](bug-fast-export-from-before-the-upgrade.md)
+- [A repaired device on a full drive cannot catch up with its camp](bug-full-repaired-device-cannot-catch-up.md)
 - [A guest who left with no `left-as` is not known as a child, or found from another camp](bug-guest-who-left-with-no-note.md)
 - [A handheld that has shown an update which no log has differs from the shelters](bug-handheld-keeps-what-no-log-has.md)
 - [A large camp that was cut off for four days left writes unmarked](bug-large-cut-off-camp-stays-unmarked.md)
+- [A vehicle's large burst is late to its third disk through a repeater on a slow radio](bug-megabyte-through-a-repeater-on-a-slow-radio.md)
 - [A retry counts again once its key has been forgotten](bug-old-retry-keys-are-forgotten.md)
 - [A restored shelter's own export doubles its records when another camp brings them back](bug-own-export-doubles-records-that-return.md)
 - [A lone phone shows its own sighting without the record that it is about](bug-own-sighting-without-its-subject.md)
@@ -26,18 +29,22 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A phone that is under half full takes no third copy](bug-room-set-aside-takes-no-third-copy.md)
 - [An undated stocktake from before the upgrade replaces later changes, once](bug-sheet-from-before-the-upgrade.md)
 - [A version of a sheet that was skipped undoes a later one](bug-skipped-version-undoes-a-later-one.md)
+- [A small truck brings a wiped shelter its old summaries, but not all of their text](bug-small-truck-brings-a-wiped-shelter-no-old-text.md)
 - [A stale edit that names no version can fill in a field that was cleared since](bug-stale-edit-with-no-version.md)
 - [A stocktake that is imported on a phone can be disputed by an earlier hand-out](bug-stocktake-on-a-phone-is-needlessly-disputed.md)
+- [A modified device that signs two histories splits the shelters for good](bug-two-histories-split-the-shelters.md)
 - [An undated stocktake that goes back to an earlier count is misjudged both ways](bug-undated-stocktakes-are-misjudged.md)
+- [Vectors grow with every restart of a hub](bug-vectors-grow-with-restarts.md)
 - [After heavy damage, a new session's write does not depend on what the device had shown](bug-write-after-a-repair-forgets-what-was-shown.md)
 - [Writes behind an update that is gone everywhere stay on the vehicle that has them](bug-writes-behind-a-lost-update-stay-put.md)
 - [Writes that are whole on three disks stay saved](bug-writes-on-three-disks-stay-saved.md)
 
 ## Open: not yet tried
 
-- [A repaired device on a full drive cannot catch up with its camp](bug-full-repaired-device-cannot-catch-up.md)
-- [A modified device that signs two histories splits the shelters for good](bug-two-histories-split-the-shelters.md)
-- [Vectors grow with every restart of a hub](bug-vectors-grow-with-restarts.md)
+- [A phone cannot read its edit of a record that is held back](bug-blind-edit-to-a-held-back-record.md)
+- [A write that has been written again stays saved on its writer](bug-originals-stay-saved.md)
+- [A ruling doubles an unmarked stand-in whose writer has not been upgraded](bug-ruling-before-the-writer-is-upgraded.md)
+- [With fewer than three shelters, a vehicle that is full of summaries carries no more news](bug-vehicle-fills-with-summaries-among-two-shelters.md)
 
 ## Shown not to be bugs
 
@@ -46,6 +53,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 ## Fixed
 
 - [A guest's stay was taken for one moment](bug-a-stay-is-taken-for-one-moment.md)
+- [A correction that two desks had both made turned the next into a dispute](bug-agreeing-desks-make-a-dispute.md)
 - [A mark that read as an amount was not in force](bug-amount-on-a-lifted-mark.md)
 - [An amount that was added to an age exposed a protected person](bug-amount-on-an-age-exposes.md)
 - [A hand-out was shown nowhere once its count had become text](bug-amount-vanishes-under-a-text-count.md)
@@ -90,7 +98,9 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [`release` and `check-out` of unknown ids exited 0, and a long item was listed as blank](bug-commands-accept-unknown-ids.md)
 - [At a repaired device, the command line could neither carry on nor edit](bug-commands-refused-at-a-repaired-device.md)
 - [A wrong clock at `fleet create` made right clocks suspect](bug-coordinators-time-zone.md)
+- [Two copies of the fleet's key gave two camps one number](bug-copies-of-the-key-give-two-camps-one-number.md)
 - [A lost copy was not made again for 8 hours, though empty trucks called](bug-copy-is-not-made-again-for-8-hours.md)
+- [An age that was filled in or corrected in a sheet doubled its guest](bug-corrected-age-doubles-a-guest.md)
 - [The kiosk gave a corrected place of disappearance as where somebody was](bug-corrected-last-seen-goes-on-the-kiosk.md)
 - [Respelling a place made a found person missing again at the importer](bug-corrected-place-makes-the-found-missing.md)
 - [Correcting a unit or an item in an export doubled the stock](bug-corrected-unit-doubles-stock.md)
@@ -122,6 +132,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A silent name server held up the desk](bug-dead-name-server-stalls-the-desk.md)
 - [A death that was logged without knowing of a reunion was shown as a death](bug-death-beats-an-unseen-reunion.md)
 - [A desk on an old disk showed older news to a browser that had been closed, and to waiting families](bug-desk-on-an-old-disk-shows-older-news.md)
+- [A stay whose check-out was in dispute answered a later report](bug-disputed-check-out-answers-a-later-report.md)
 - [A guest whose check-out was in dispute was exported as plainly there](bug-disputed-check-out-is-exported-as-a-stay.md)
 - [A dispute between dead and alive was shown and exported as dead](bug-disputed-death-is-shown-as-a-death.md)
 - [A link on a drive destroyed the laptop's store](bug-drive-link-overwrites-store.md)
@@ -140,6 +151,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A cell that was corrected back in an export was ignored](bug-export-corrected-back-is-ignored.md)
 - [An export dropped a sex that was spelt out](bug-export-drops-a-sex.md)
 - [An export from an old disk gave somebody who had since been protected](bug-export-goes-back-on-an-old-disk.md)
+- [An export replaced the last one before it was on the disk](bug-export-is-not-synced.md)
 - [An export gave news of a protected person that came while it ran](bug-export-misses-news-of-the-withheld.md)
 - [A phone's export was empty, and exited with 0](bug-export-on-a-phone-is-silently-empty.md)
 - [An export with no token emptied the earlier file](bug-export-with-no-token-empties-the-file.md)
@@ -172,6 +184,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A full phone beside its laptop showed an old count as whole](bug-full-phone-stale-count.md)
 - [A damaged device on a full drive could not be told to carry on](bug-full-repaired-device-cannot-carry-on.md)
 - [After a repair, a full shelter could not read its own records](bug-full-shelter-hides-own-records.md)
+- [A small truck that was full never caught up a wiped shelter](bug-full-truck-never-catches-up-a-wiped-shelter.md)
 - [A full drone went on showing an old version of its crew's record](bug-full-vehicle-shows-a-stale-record.md)
 - [A wiped phone that was full when it caught up never took its old records back](bug-full-wiped-phone-never-takes-its-records-back.md)
 - [Two groups that touched only at two phones took hours to find each other](bug-groups-that-touch-at-two-phones-meet-late.md)
@@ -242,6 +255,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A fill relied on unsigned boxes, which a take refuses after a revocation](bug-old-drive-is-not-made-whole.md)
 - [An old copy of the fleet's key gave two shelters the same range of volunteers' numbers](bug-old-key-gives-two-shelters-one-range.md)
 - [After the upgrade, a sheet's old note can stand beside its new one](bug-old-note-stands-beside-the-new.md)
+- [A ruling doubled the writes that the first release had already written again](bug-old-stand-ins-are-written-a-third-time.md)
 - [A token from nine restarts ago made a sound phone say "catching up"](bug-old-token-makes-a-phone-catch-up.md)
 - [An older copy of a file undid a later one](bug-older-copy-undoes-a-later-one.md)
 - [Taking two backups, older first, left an old password and a removed account in force](bug-older-drive-first-keeps-old-staff.md)
@@ -298,6 +312,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A repair took read errors for damage](bug-reads-fail-during-a-repair.md)
 - [Reading a record with over 8 MB of bodies dropped a phone's link](bug-record-with-many-bodies-drops-the-link.md)
 - [A report form that failed after its write was written again](bug-refused-report-is-written-twice.md)
+- [A refused `--undo-since` did not say that the device had been revoked](bug-refused-undoing-hides-the-revocation.md)
 - [A body that the family had rejected stayed her headline](bug-rejected-death-stays-the-headline.md)
 - [After a wipe, a phone released a report that was never custodied](bug-release-after-a-wipe.md)
 - [A full handheld hub could make a copy that lacked an edit](bug-remade-copy-lacks-a-passed-over-edit.md)
@@ -326,6 +341,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A shelter that had lost one of its own writes hid the reports that its camp made afterwards](bug-repaired-shelter-hides-new-reports.md)
 - [A repaired vehicle never again showed its edit of a record that had yet to reach it](bug-repaired-vehicle-hides-its-edits-for-good.md)
 - [Repeating `revoke` used up a shelter's rulings on a device](bug-repeated-revoke-uses-up-its-rounds.md)
+- [A word that was replaced all through an export was ignored](bug-replace-all-hides-an-edit.md)
 - [A value that was written again and then replaced came back with its original](bug-replaced-stand-in-comes-back.md)
 - [A device that had shown nothing called its own lone edit unavailable](bug-replaced-text-counts-as-shown.md)
 - [A restart silently ended an open search](bug-restart-empties-an-open-search.md)
@@ -383,6 +399,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A fixed link was not used if its laptop was not the hub](bug-second-laptops-peer-is-unused.md)
 - [A second sheet's blank column of notes erased a note with a heading](bug-second-sheet-erases-a-headed-note.md)
 - [A second sheet's blank column of notes erases a note with no heading](bug-second-sheet-erases-a-plain-note.md)
+- [When one truck left in the middle of a transfer, a second with the same text did not finish it](bug-second-truck-does-not-finish-a-transfer.md)
 - [A phone that lost its disk twice showed its own text as pending](bug-second-wipe-forgets-the-session-wrote.md)
 - [An edit replaced a value that its writer had never seen](bug-seen-overwrites-an-unseen-value.md)
 - [A search that was said to be sent out was lost when the hub changed](bug-sent-out-search-goes-with-its-hub.md)
@@ -400,6 +417,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [Sheets still undid the desk's work in five ways](bug-sheets-still-undo-the-desk.md)
 - [What a phone showed while its drive was full dropped out of its past](bug-shown-on-a-full-drive-is-forgotten.md)
 - [A sighting after a check-out was taken to be before it](bug-sighting-after-a-check-out-is-ranked-before-it.md)
+- [A sighting buried another shelter's status, which its writer had never seen](bug-sighting-buries-an-unseen-status.md)
 - [After a restart, an open page logged a sighting of nobody](bug-sighting-loses-its-person-in-a-restart.md)
 - [A sighting about an expired person stayed on the kiosk](bug-sighting-outlives-its-expired-person.md)
 - [A sighting waited for a lost update if its phone had shown over 256 writers](bug-sighting-waits-after-reading-many-writers.md)
@@ -434,11 +452,13 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [Three small holes were open to strangers](bug-strangers-small-holes.md)
 - [A stray phone made a silent camp's news look fresh](bug-stray-phone-freshens-a-silent-camp.md)
 - [One stuck interface stopped the beacons on all of them](bug-stuck-interface-silences-the-laptop.md)
+- [An older version's expiry hid a missing person](bug-superseded-version-hides-the-missing.md)
 - [After an interrupted restore, an export of supplies passed for whole](bug-supplies-export-after-half-a-restore.md)
 - [Suspended phones stalled a camp](bug-suspended-phones-stall-the-camp.md)
 - [A thief's box was trusted if it came before the revocation](bug-thiefs-box-before-the-revocation.md)
 - [A thief's box was still trusted on a drive that had the thief's revocation](bug-thiefs-box-is-still-trusted.md)
 - [A third copy can be late when it has to cross a repeater](bug-third-copy-is-late-through-a-repeater.md)
+- [A write stays saved when its third holder has only its first place](bug-third-holder-has-only-the-first-place.md)
 - [A timer showed a write without what it depended on](bug-timer-shows-write-without-its-past.md)
 - [A lost block was not mended after a kill tore the parity](bug-torn-parity.md)
 - [A truck's driver is told to drive on before a phone that has just been switched on has its news](bug-truck-drives-on-before-a-lone-phone-is-a-hub.md)
@@ -479,6 +499,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - ["Not them" could not be undone, and "reunited" did not always end a search](bug-verdicts-and-reunions-stick.md)
 - [`verify` deleted the log of a folder that lacked `store.db`](bug-verify-erases-the-log.md)
 - [`verify` passed a folder that could not be served](bug-verify-passes-a-broken-folder.md)
+- [Another system's column of versions made a stocktake erase a hand-out](bug-version-column-erases-hand-outs.md)
 - [A stocktake with `seen` and `version` swallowed a later hand-out](bug-versioned-stocktake-swallows-a-hand-out.md)
 - [A second laptop that is away from its camp made that camp's news look fresh](bug-visiting-laptop-freshens-its-camp.md)
 - [A laptop in another camp was never told of custody](bug-visiting-laptop-is-never-custodied.md)
@@ -488,6 +509,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [The waiting card gave a family's contact from before their report was corrected](bug-waiting-card-keeps-the-old-contact.md)
 - [The waiting card gave a protected person's place with no warning](bug-waiting-card-lacks-the-mark.md)
 - [A write that waits for its dependencies stayed in its camp](bug-waiting-write-is-not-carried.md)
+- [A wiped phone never learns which records it wrote](bug-wiped-phone-never-learns-its-records.md)
 - [A wiped phone did not take back a record that it only edited, if its hub's log had skipped the edit](bug-wiped-phone-skips-a-record-that-it-edited.md)
 - [A wiped phone on its own did not take back a record that its new log had skipped](bug-wiped-phone-skips-its-own-record.md)
 - [A wiped phone's receipt counted for 30 minutes after it had rejoined](bug-wiped-phones-receipt-counts-for-30-minutes.md)
