@@ -17,8 +17,6 @@ const SHORT_OBJECT_CHARS: usize = 160;
 /// What a search result shows must be in the summary, so these fields may be longer.
 pub const HEADLINE_FIELDS: [&str; 3] = ["name", "status", "place"];
 const HEADLINE_CHARS: usize = 256;
-/// The one number in a person's record that Floodline's own commands, pages and imports set and never add to.
-const AGE: &str = "age";
 /// The largest amount. Nine million of these would have to be added together to overflow a count.
 const MAX_AMOUNT: i64 = 1_000_000_000_000;
 
@@ -75,12 +73,11 @@ impl Draft {
         set.chain(self.unset.iter().filter(|field| !field.starts_with(GUEST))).map(String::as_str)
     }
 
-    /// Whether it sets or unsets a field that may have had amounts which `copy` lacks. Nothing can be added to text, and
-    /// an age is taken to be no count unless the copy has amounts for it.
+    /// Whether it sets or unsets a field that may have had amounts which `copy` lacks. Nothing can be added to text.
     pub fn may_recount(&self, copy: &Record) -> bool {
         let holds_no_number = |name| copy.fields.get(name).is_some_and(|it| !it.is_gone() && it.total().is_none());
         self.recounted().any(|name| {
-            let is_no_count = name == AGE || (!self.set.contains_key(name) && holds_no_number(name));
+            let is_no_count = !self.set.contains_key(name) && holds_no_number(name);
             !is_no_count || copy.has_amounts_in(name)
         })
     }
