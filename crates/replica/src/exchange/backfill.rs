@@ -153,9 +153,10 @@ impl Replica {
     }
 
     /// A vehicle can be full of slices that it may not let go until a shelter has them, which first needs older ones.
-    /// So it lends those some of the room that it keeps for its crew's writes.
+    /// So it lends those some of the room that it keeps for its crew's writes. It holds a twelfth of the disk back,
+    /// since the crew is promised a sixteenth, and writes take more room than their bytes.
     pub(crate) fn can_backfill_from_reserve(&self, bytes: u64) -> bool {
-        self.is_catching_up_a_shelter() && self.fits(Use::Notice, bytes)
+        self.is_catching_up_a_shelter() && self.fits(Use::Notice, bytes + self.disk.capacity() / 12)
     }
 
     pub(super) fn is_catching_up_a_shelter(&self) -> bool {
