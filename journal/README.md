@@ -25,6 +25,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A retry counts again once its key has been forgotten](bug-old-retry-keys-are-forgotten.md)
 - [A restored shelter's own export doubles its records when another camp brings them back](bug-own-export-doubles-records-that-return.md)
 - [A lone phone shows its own sighting without the record that it is about](bug-own-sighting-without-its-subject.md)
+- [A repaired device refuses an edit that sets an age](bug-repaired-device-refuses-an-age.md)
 - [A repaired device can show a new session an older version once it has stopped waiting](bug-repaired-device-stops-waiting.md)
 - [A phone that is under half full takes no third copy](bug-room-set-aside-takes-no-third-copy.md)
 - [An undated stocktake from before the upgrade replaces later changes, once](bug-sheet-from-before-the-upgrade.md)
@@ -43,7 +44,9 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 
 - [A phone cannot read its edit of a record that is held back](bug-blind-edit-to-a-held-back-record.md)
 - [A write that has been written again stays saved on its writer](bug-originals-stay-saved.md)
+- [A lone phone's partial record can become unavailable](bug-partial-blind-edit-becomes-unavailable.md)
 - [A ruling doubles an unmarked stand-in whose writer has not been upgraded](bug-ruling-before-the-writer-is-upgraded.md)
+- [An old copy of the fleet's key can give one camp a second number](bug-stale-key-gives-one-camp-two-numbers.md)
 - [With fewer than three shelters, a vehicle that is full of summaries carries no more news](bug-vehicle-fills-with-summaries-among-two-shelters.md)
 
 ## Shown not to be bugs
@@ -255,6 +258,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A fill relied on unsigned boxes, which a take refuses after a revocation](bug-old-drive-is-not-made-whole.md)
 - [An old copy of the fleet's key gave two shelters the same range of volunteers' numbers](bug-old-key-gives-two-shelters-one-range.md)
 - [After the upgrade, a sheet's old note can stand beside its new one](bug-old-note-stands-beside-the-new.md)
+- [Old slices for a wiped shelter took the room of a truck's crew](bug-old-slices-take-the-crews-room.md)
 - [A ruling doubled the writes that the first release had already written again](bug-old-stand-ins-are-written-a-third-time.md)
 - [A token from nine restarts ago made a sound phone say "catching up"](bug-old-token-makes-a-phone-catch-up.md)
 - [An older copy of a file undid a later one](bug-older-copy-undoes-a-later-one.md)
@@ -327,7 +331,6 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [After a repair, any visitor could become staff](bug-repair-opens-the-desk.md)
 - [A device with no room for its repair serves no reads](bug-repair-without-room-serves-no-reads.md)
 - [After a repair that had waited for room, a phone's new writes were held back](bug-repair-without-room-strands-new-writes.md)
-- [A repaired device refused an edit that set an age](bug-repaired-device-refuses-an-age.md)
 - [A repaired drone dropped a copy that phones had counted on](bug-repaired-drone-drops-what-it-pledged.md)
 - [A repaired keeper showed a new session an older version of another device's record](bug-repaired-keeper-shows-an-older-version.md)
 - [A repaired shelter's kiosk showed people whom it had been hiding](bug-repaired-kiosk-tells-too-much.md)

@@ -59,6 +59,21 @@ fn a_camp_that_an_earlier_release_added_keeps_its_number() {
 }
 
 #[test]
+#[should_panic(expected = "one camp has two numbers")]
+fn known_bug_a_stale_key_gives_an_earlier_releases_camp_its_number() {
+    let site = Site::with(&["north,shelter,North"]);
+    let mut earlier: Authority = stamped::read(&site.path("fleet.key"), "fleet key").unwrap();
+    earlier.fleet.founders = 0;
+    let applicant = Applicant { name: "east".into(), role: Role::Shelter, camp: Some("East".into()), seed: random() };
+    Folder::create(site.path("devices/east"), &earlier.enrol([applicant]).remove(0), 64_000_000).unwrap();
+    site.run("", "enrol east-1 --camp East");
+
+    let fleet = stamped::read::<Authority>(&site.path("fleet.key"), "fleet key").unwrap().fleet;
+    let [first, second] = [earlier.fleet.member_named("east"), fleet.member_named("east-1")].map(|it| it.unwrap().camp);
+    assert_eq!(first, second, "one camp has two numbers");
+}
+
+#[test]
 fn a_camp_whose_name_draws_anothers_number_is_refused() {
     let (site, mut drawn) = (Site::with(&["north,shelter,North"]), BTreeMap::new());
     let mut names = (0..).map(|n| format!("camp-{n}"));
