@@ -46,6 +46,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A write that has been written again stays saved on its writer](bug-originals-stay-saved.md)
 - [A lone phone's partial record can become unavailable](bug-partial-blind-edit-becomes-unavailable.md)
 - [A ruling doubles an unmarked stand-in whose writer has not been upgraded](bug-ruling-before-the-writer-is-upgraded.md)
+- [A second repair waits for a write that the first knew to be gone](bug-second-repair-waits-for-a-write-that-is-gone.md)
 - [An old copy of the fleet's key can give one camp a second number](bug-stale-key-gives-one-camp-two-numbers.md)
 - [With fewer than three shelters, a vehicle that is full of summaries carries no more news](bug-vehicle-fills-with-summaries-among-two-shelters.md)
 

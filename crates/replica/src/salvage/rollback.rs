@@ -734,6 +734,22 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "it still waits after repair 2")]
+    fn known_bug_a_second_repair_does_not_wait_for_a_write_that_the_first_knew_to_be_gone() {
+        let mut bed = Testbed::new(&[Handheld, Shelter]);
+        let rice = bed.create(DAMAGED, json!({ "quantity": 100 }));
+        bed.meet(DAMAGED, DESK);
+        for repair in 1..=2 {
+            bed.wait(Millis::seconds(120));
+            strand_a_hand_out(&mut bed, DAMAGED, rice);
+            let Reply::Stranded(mut list) = bed.ask(DAMAGED, Request::Stranded { from: 0 }) else { panic!() };
+            bed.ask(DAMAGED, list.writes.pop().unwrap().into_request(&Default::default()));
+            bed.meet(DAMAGED, DESK);
+            assert!(!status(&mut bed, DAMAGED).rolled_back, "it still waits after repair {repair}");
+        }
+    }
+
+    #[test]
     fn a_handheld_with_no_news_does_not_end_the_wait_for_a_stranded_hand_out() {
         for way_on in ["write again", "carry on", "truck"] {
             let mut bed = Testbed::new(&[Shelter, Handheld, Truck]);
