@@ -1,10 +1,11 @@
 //! One shelter's laptop on its own, set up with the commands that a coordinator would use.
 
 use std::io::Write;
-use std::net::TcpListener;
+use std::net::TcpStream;
 use std::path::PathBuf;
 use std::process::{Child, Command, Output, Stdio};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use floodline_api::{Create, Kind, RecordId, Reply, Request};
 use floodline_client::Client;
@@ -29,10 +30,23 @@ pub struct Laptop {
     process: Option<Child>,
 }
 
+/// An address that stays free while its laptop is stopped. The port is below the range that the system hands out to
+/// other sockets, and no two laptops of one run are given the same.
+fn unused_address() -> String {
+    static GIVEN: AtomicU32 = AtomicU32::new(0);
+    loop {
+        let offset = std::process::id() % 12 * 1_000 + GIVEN.fetch_add(1, Ordering::Relaxed);
+        let address = format!("127.0.0.1:{}", 20_000 + offset % 12_000);
+        if TcpStream::connect(&address).is_err() {
+            return address;
+        }
+    }
+}
+
 impl Laptop {
     pub fn start() -> Self {
         let mut laptop = Self::enrol();
-        laptop.serve("127.0.0.1:0");
+        laptop.serve(&unused_address());
         laptop
     }
 
@@ -40,11 +54,11 @@ impl Laptop {
     pub fn with_phone() -> (Self, Self) {
         let mut laptop = Self::enrol();
         laptop.says(&["enrol", "phone", "--role", "handheld", "--camp", "North"]);
-        laptop.serve("127.0.0.1:0");
+        laptop.serve(&unused_address());
         let links = Folder::open(laptop.folder()).unwrap().addresses().unwrap().links.unwrap();
         let (scratch, peers) = (laptop.scratch.clone(), format!("peers = ['{links}']"));
         let mut phone = Self { url: String::new(), scratch, name: "phone", peers, clock_ahead: 0, process: None };
-        phone.serve("127.0.0.1:0");
+        phone.serve(&unused_address());
         (laptop, phone)
     }
 
@@ -53,8 +67,8 @@ impl Laptop {
         laptop.says(&["enrol", "phone", "--role", "handheld", "--camp", "North"]);
         let (scratch, peers) = (laptop.scratch.clone(), String::new());
         let mut phone = Self { url: String::new(), scratch, name: "phone", peers, clock_ahead: 0, process: None };
-        laptop.serve("127.0.0.1:0");
-        phone.serve("127.0.0.1:0");
+        laptop.serve(&unused_address());
+        phone.serve(&unused_address());
         (laptop, phone)
     }
 
@@ -65,8 +79,8 @@ impl Laptop {
         let scratch = north.scratch.clone();
         let mut south =
             Self { url: String::new(), scratch, name: "south", peers: String::new(), clock_ahead: 0, process: None };
-        north.serve("127.0.0.1:0");
-        south.serve("127.0.0.1:0");
+        north.serve(&unused_address());
+        south.serve(&unused_address());
         (north, south)
     }
 
@@ -190,7 +204,7 @@ impl Laptop {
     pub fn start_again(&mut self) {
         self.kill();
         let api = self.url.trim_start_matches("http://").to_owned();
-        until("the port is free", || TcpListener::bind(&api).is_ok());
+        until("the port is free", || TcpStream::connect(&api).is_err());
         self.serve(&api);
     }
 
