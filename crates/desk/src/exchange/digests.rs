@@ -37,13 +37,18 @@ fn checksum(digests: &str) -> String {
 pub fn is_altered(version: &str) -> bool {
     let mut parts = version.split('-');
     let (digests, stated) = (parts.next().unwrap_or_default(), parts.next().and_then(|part| part.split_once('.')));
-    stated.is_some_and(|(_, stated)| stated != checksum(digests))
+    (!version.is_empty() && !is_a_version(version)) || stated.is_some_and(|(_, stated)| stated != checksum(digests))
 }
 
 /// Whether a cell is the `version` of a supply or a guest in some fleet's export.
 pub fn is_a_version(cell: &str) -> bool {
     Digests::<{ supplies_in::CELLS.len() }>::parse(cell).is_some()
         || Digests::<{ guests_in::CELLS.len() }>::parse(cell).is_some()
+}
+
+/// Whether a cell has the separators of a `version`, whatever has been replaced between them.
+pub fn resembles_a_version(cell: &str) -> bool {
+    cell.contains('-') && cell.split('.').count() >= supplies_in::CELLS.len()
 }
 
 impl<const N: usize> Digests<N> {

@@ -45,6 +45,10 @@ pub fn details(value: &Value) -> Map<String, Value> {
     value.as_object().cloned().unwrap_or_else(|| Map::from_iter([("name".into(), value.clone())]))
 }
 
+fn is_child(age: &str) -> bool {
+    Age::of([&age.into()].into_iter()).suggests_a_child()
+}
+
 /// Somebody who is, or was, on a roster.
 struct Guest<'a> {
     id: EntryId,
@@ -498,9 +502,10 @@ impl Rosters<'_> {
                 self.change(listed, &guest, &changes).await.map(Some)
             }
             (None, None) => {
-                let mut guests = ours.iter().flat_map(Guest::all_on);
+                let guests = ours.iter().flat_map(Guest::all_on);
+                let mut guests = guests.filter(|guest| is_unclaimed(guest) && listed.has_name_and_bed_of(guest));
                 if listed.has_only_a_bed()
-                    && let Some(guest) = guests.find(|guest| is_unclaimed(guest) && listed.has_name_and_bed_of(guest))
+                    && let (Some(guest), None) = (guests.next(), guests.next())
                 {
                     return match pass {
                         Pass::Last => self.take_with_another_age(listed, &guest).await.map(Some),
@@ -515,10 +520,14 @@ impl Rosters<'_> {
         }
     }
 
-    /// A parent and a child can share a name and a bed, so only a new version of a list replaces an age.
+    /// A parent and a child can share a name and a bed, so only a new version of a list that had this guest replaces an
+    /// age, and never a child's with an adult's.
     async fn take_with_another_age(&mut self, listed: &Listed, guest: &Guest<'_>) -> Outcome<Fate> {
         let changes = listed.changes(guest);
-        if changes.contains(&AGE) && !guest.current("age").is_empty() && !self.is_a_known_list {
+        let was_on_this_list =
+            self.is_a_known_list && listed.base(guest).is_some() && !guest.imported.has_other_columns_than(&listed.row);
+        let hides_a_child = is_child(&guest.current("age")) && !is_child(listed.row.get("age"));
+        if changes.contains(&AGE) && !guest.current("age").is_empty() && (!was_on_this_list || hides_a_child) {
             self.import.remark(listed.row.line, say!("exchange.another_age", age = guest.current("age")));
             return self.add(listed, Some(guest.roster), None).await;
         }
@@ -574,7 +583,6 @@ impl Rosters<'_> {
             |&at: &usize| is_older(&at) || (listed.goes_back(&history, at) && !self.ancestors.have_seen(&history));
         let in_doubt: Vec<_> = changes.iter().copied().filter(is_in_doubt).collect();
         // A row that is left out could leave a child listed as an adult, whose place the kiosk would give.
-        let is_child = |age: &str| Age::of([&age.into()].into_iter()).suggests_a_child();
         let may_be_a_child =
             in_doubt.contains(&AGE) && is_child(listed.row.get("age")) && !is_child(&guest.current("age"));
         if !in_doubt.is_empty() && !may_be_a_child {

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::io::BufRead;
 
 use super::csv::{Flaw, RawRow, Reader};
-use super::digests::is_a_version;
+use super::digests::{is_a_version, resembles_a_version};
 use super::{Parsed, stopped_at};
+use crate::entry::EntryId;
 use crate::problem::{Outcome, Problem};
 
 pub struct Column {
@@ -183,7 +184,8 @@ impl Layout {
             row.add_note(heading, cell(*at));
         }
         // Another system's sheet may have a column of its own with this heading.
-        if row.is_exported() && !is_a_version(row.get("version")) {
+        let was_edited = row.get("id").parse::<EntryId>().is_ok() && resembles_a_version(row.get("version"));
+        if row.is_exported() && !is_a_version(row.get("version")) && !was_edited {
             let version = row.cells.insert("version", String::new()).unwrap_or_default();
             row.add_note("version", &version);
         }

@@ -252,7 +252,9 @@ impl Supplies<'_> {
         };
         let (count, latest) = (field(supply, "quantity"), self.latest_date(supply));
         let date = date(row, self.import.now);
-        if !is_export && is_dated_before(row, latest, self.import.now) {
+        // In any other form, the day and the month or the half of the day may have been misread.
+        let is_iso = row.get("updated").get(..10).is_some_and(|day| day.parse::<jiff::civil::Date>().is_ok());
+        if !is_export && is_iso && is_dated_before(row, latest, self.import.now) {
             self.import.remark(row.line, say!("exchange.older_count", count = count));
             return Ok(Some(Fate::AlreadyHere));
         }

@@ -558,3 +558,19 @@ fn the_later_of_two_versions_that_two_shelters_imported_apart_decides_the_expiry
         assert_eq!(north.kiosk("Ana Ruiz").contains("Harbour"), is_shown, "{second}, then {third}");
     }
 }
+
+#[test]
+#[should_panic(expected = "her note is still hidden")]
+fn known_bug_a_person_whose_expiry_another_shelter_has_lifted_keeps_her_notes() {
+    let version = |day: u32, more: &[(&str, &str)]| {
+        let fields = [&[("full_name", "Ana Ruiz"), ("age", "34")], more].concat();
+        [person("a", day, &fields), note("n", "a", 2, "believed_alive", "Mill")]
+    };
+    let (mut north, mut south) = Laptop::two_camps();
+    load(&north, &version(2, &[]));
+    south.exchange_with(&north);
+    assert!(south.kiosk("Ana Ruiz").contains("Mill"));
+    let files = [version(3, &[("expiry_date", "2020-01-01T00:00:00Z")]), version(4, &[("sex", "female")])];
+    Laptop::apart([&mut north, &mut south], |it| _ = load(it, &files[0]), |it| _ = load(it, &files[1]));
+    assert!(north.kiosk("Ana Ruiz").contains("Mill"), "her note is still hidden");
+}

@@ -1420,3 +1420,62 @@ fn a_word_that_is_replaced_all_through_an_export_is_never_ignored() {
         assert_eq!(counts(&laptop, subject, &exported.replace("\"insulin\"", "aspirin")), json!([0, 1, 0]));
     }
 }
+
+#[test]
+fn a_row_does_not_replace_a_child_or_a_guest_of_the_desk_who_has_its_name_and_bed() {
+    for (age, is_on_the_list) in [(9, false), (9, true), (70, false)] {
+        let laptop = Laptop::start();
+        let load = |row: &str| counts(&laptop, "rosters", &format!("place,name,age,bed\nGym,Helen Brandt,71,9\n{row}"));
+        if is_on_the_list {
+            load(&format!("Gym,Omar Haddad,{age},4\n"));
+        } else {
+            let guest = json!({ "name": "Omar Haddad", "age": age, "bed": 4 });
+            laptop.create(Kind::Roster, json!({ "place": "Gym", "guest/1": guest }));
+            load("");
+        }
+        assert_eq!(load("Gym,Omar Haddad,40,4\n"), json!([1, 0, 1]));
+        let shown = rows(&laptop, "rosters", &["name", "age"]);
+        assert!([age, 40].iter().all(|age| shown.contains(&format!("Omar Haddad|{age}"))), "{shown:?}");
+    }
+}
+
+#[test]
+fn a_row_with_no_age_gives_its_note_to_neither_of_two_guests_who_have_its_name_and_bed() {
+    let laptop = Laptop::start();
+    counts(&laptop, "rosters", "place,name,age,bed\nGym,Omar Haddad,40,4\nGym,Omar Haddad,9,4\n");
+    counts(&laptop, "rosters", "place,name,bed,notes\nGym,Omar Haddad,4,insulin\n");
+    assert_eq!(rows(&laptop, "rosters", &["age", "notes"]), ["40|", "9|", "|insulin"]);
+}
+
+#[test]
+fn a_word_that_is_replaced_by_a_longer_text_all_through_an_export_erases_no_hand_out() {
+    let laptop = Laptop::start();
+    let fields = json!({ "place": "Gym", "item": "Rice", "quantity": 100, "notes": "shelf" });
+    let supply = laptop.create(Kind::Supply, fields);
+    let exported = laptop.says(&["export", "supplies"]);
+    laptop.edit(supply, json!({ "add": { "quantity": -60 } }));
+    for text in ["back store room", "top-shelf", "no. 2"] {
+        assert_eq!(left_out(&laptop, "supplies", &exported.replace("shelf", text)), [3], "{text}");
+        assert_eq!(laptop.values(supply, "quantity"), [40]);
+    }
+}
+
+#[test]
+fn a_date_that_may_have_been_misread_does_not_drop_a_newer_stocktake() {
+    for (first, second) in [("11/12/2024", "11/20/2024"), ("1/6/2024 9:00", "1/6/2024 2:00")] {
+        let laptop = Laptop::start();
+        for (count, date) in [(100, first), (80, second)] {
+            counts(&laptop, "supplies", &format!("place,item,quantity,updated\nGym,Rice,{count},{date}\n"));
+        }
+        assert_eq!(rows(&laptop, "supplies", &["quantity"]), ["80"], "{second}");
+    }
+}
+
+#[test]
+fn another_systems_id_that_looks_like_a_records_does_not_make_its_sheet_an_export() {
+    let laptop = Laptop::start();
+    let supply = laptop.create(Kind::Supply, json!({ "place": "Gym", "item": "Oil", "quantity": 90 }));
+    laptop.edit(supply, json!({ "add": { "quantity": -60 } }));
+    left_out_of_an_old_file(&laptop, "supplies", "place,item,quantity,id,version\nGym,Oil,100,2024-01-17,v2.1\n", 1);
+    assert_eq!(laptop.values(supply, "quantity"), [30, 100]);
+}
