@@ -43,8 +43,13 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 ## Open: not yet tried
 
 - [A phone cannot read its edit of a record that is held back](bug-blind-edit-to-a-held-back-record.md)
+- [A small drone that keeps meeting a lagging truck brings its camp no news](bug-drone-that-helps-a-truck-starves-its-camp.md)
+- [A full truck refuses very small writes before they come to a sixteenth of its disk](bug-full-truck-refuses-small-writes-early.md)
+- [An import leaves out the namesake of a guest who has left](bug-namesake-of-a-departed-guest-is-left-out.md)
 - [A write that has been written again stays saved on its writer](bug-originals-stay-saved.md)
 - [A lone phone's partial record can become unavailable](bug-partial-blind-edit-becomes-unavailable.md)
+- [A repaired phone marks its old stand-ins a second time](bug-repair-repeats-a-late-marker.md)
+- [A person whose expiry another shelter has lifted loses her notes](bug-revived-person-loses-her-notes.md)
 - [A ruling doubles an unmarked stand-in whose writer has not been upgraded](bug-ruling-before-the-writer-is-upgraded.md)
 - [A second repair waits for a write that the first knew to be gone](bug-second-repair-waits-for-a-write-that-is-gone.md)
 - [An old copy of the fleet's key can give one camp a second number](bug-stale-key-gives-one-camp-two-numbers.md)
@@ -165,6 +170,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A modified program could make replicas differ by replacing a value that it never saw](bug-false-replaces-makes-replicas-differ.md)
 - [A route that falls far behind a camp of phones gets no more news through it](bug-far-route-falls-behind-a-camp-of-phones.md)
 - [A fast clock made a silent camp's news look fresh](bug-fast-clock-freshens-a-silent-camp.md)
+- [A sheet's row for a father replaced his child of the same name and bed](bug-father-replaces-his-child.md)
 - [A fetch was lost if its phone restarted and had another hub](bug-fetch-is-lost-at-a-restart.md)
 - [A drive lacked acknowledged writes](bug-fill-leaves-out-writes.md)
 - [`fill` wrote over another shelter's backup](bug-fill-overwrites-backups.md)
@@ -193,6 +199,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A wiped phone that was full when it caught up never took its old records back](bug-full-wiped-phone-never-takes-its-records-back.md)
 - [Two groups that touched only at two phones took hours to find each other](bug-groups-that-touch-at-two-phones-meet-late.md)
 - [A phone whose records had grown was dropped at every join](bug-grown-records-lock-a-phone-out.md)
+- [A guessed date made a newer stocktake count as older](bug-guessed-date-drops-a-stocktake.md)
 - [A guest who came and went between two passes left no news](bug-guest-between-two-passes-alerts-nobody.md)
 - [Saving a guest's form erased a bed that it showed](bug-guest-edit-drops-what-the-form-showed.md)
 - [A handheld took protection away by writing a date of birth](bug-handheld-birth-date-lifts-protection.md)
@@ -236,6 +243,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A long outbox locked a second laptop out of its camp](bug-long-outbox-locks-laptop-out.md)
 - [A phone could never fetch a long record, and one try spoilt shorter ones](bug-long-record-is-never-whole-on-a-phone.md)
 - [A phone showed a sighting and not the one that it was about](bug-long-trail-hides-the-subject.md)
+- [Replace All with a longer text erased hand-outs](bug-longer-replacement-erases-hand-outs.md)
 - [Damage took a write, and nothing said so](bug-loss-goes-unsaid.md)
 - [`lost+found` in the data folder stopped a device](bug-lost-and-found.md)
 - [A hand-out whose answer was lost counted twice](bug-lost-answer-counts-twice.md)
@@ -459,6 +467,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [An older version's expiry hid a missing person](bug-superseded-version-hides-the-missing.md)
 - [After an interrupted restore, an export of supplies passed for whole](bug-supplies-export-after-half-a-restore.md)
 - [Suspended phones stalled a camp](bug-suspended-phones-stall-the-camp.md)
+- [A desk test's laptop could lose its port while it was stopped](bug-test-laptop-loses-its-port.md)
 - [A thief's box was trusted if it came before the revocation](bug-thiefs-box-before-the-revocation.md)
 - [A thief's box was still trusted on a drive that had the thief's revocation](bug-thiefs-box-is-still-trusted.md)
 - [A third copy can be late when it has to cross a repeater](bug-third-copy-is-late-through-a-repeater.md)

@@ -1306,6 +1306,16 @@ fn a_guest_who_has_left_is_not_checked_in_again_by_a_respelt_row_or_a_list_from_
 }
 
 #[test]
+#[should_panic(expected = "she is left out")]
+fn known_bug_a_namesake_of_another_sex_is_not_taken_for_a_guest_who_has_left() {
+    let laptop = Laptop::start();
+    laptop.create(Kind::Roster, json!({ "place": "Gym", "guest/1": { "name": "Sam Lee", "sex": "m", "bed": 1 } }));
+    check_out(&laptop, "Sam Lee");
+    let list = "place,name,sex,bed\nGym,Sam Lee,f,7\n";
+    assert_eq!(left_out_of_an_old_file(&laptop, "rosters", list, 1), 0, "she is left out");
+}
+
+#[test]
 fn another_fleet_keeps_the_other_account_of_a_dispute_and_gives_no_place_for_a_child() {
     let (here, there) = (Laptop::start(), Laptop::start());
     let roster = here.create(Kind::Roster, json!({ "place": "Gym", "guest/1": { "name": "Lina Haddad", "age": 41 } }));

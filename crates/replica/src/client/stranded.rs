@@ -319,6 +319,16 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "it says so again")]
+    fn known_bug_a_repair_does_not_repeat_a_late_marker() {
+        let (mut bed, ..) = written_again_with_no_markers();
+        bed.restart(PHONE, false);
+        let last = bed.devices[PHONE].outbox.pen.last;
+        bed.repair(PHONE, |_, _| false);
+        assert_eq!(bed.devices[PHONE].outbox.pen.last, last, "it says so again");
+    }
+
+    #[test]
     #[should_panic(expected = "the originals stay saved")]
     fn known_bug_a_writer_stops_waiting_for_what_has_been_written_again() {
         let (mut bed, ..) = written_again_with_no_markers();

@@ -1,0 +1,13 @@
+# A repaired phone marks its old stand-ins a second time
+
+Status: open, not tried
+
+**How it showed.** In an independent test of the upgrade, a phone marked what `0d8df1a` had written again, and was repaired before it met a hub. It marked the same writes again, and the record then said "Writers disagreed" over two equal markers. Counts and sightings stayed right.
+
+**Cause.** By reading, `mark_old_stand_ins` relies on a note that a repair does not keep.
+
+**Fix.** None yet.
+
+**Cost.** None.
+
+**Test.** `known_bug_a_repair_does_not_repeat_a_late_marker` in `crates/replica/src/client/stranded.rs` is expected to fail.
