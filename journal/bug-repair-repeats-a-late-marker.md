@@ -4,7 +4,7 @@ Status: open, not tried
 
 **How it showed.** In an independent test of the upgrade, a phone marked what `0d8df1a` had written again, and was repaired before it met a hub. It marked the same writes again, and the record then said "Writers disagreed" over two equal markers. Counts and sightings stayed right.
 
-**Cause.** By reading, `mark_old_stand_ins` relies on a note that a repair does not keep.
+**Cause.** `mark_old_stand_ins` relies on a note in the table of state, which damage can take.
 
 **Fix.** None yet.
 

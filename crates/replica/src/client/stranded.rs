@@ -324,7 +324,7 @@ mod tests {
         let (mut bed, ..) = written_again_with_no_markers();
         bed.restart(PHONE, false);
         let last = bed.devices[PHONE].outbox.pen.last;
-        bed.repair(PHONE, |_, _| false);
+        bed.repair(PHONE, |table, _| table == floodline_disk::Table::State);
         assert_eq!(bed.devices[PHONE].outbox.pen.last, last, "it says so again");
     }
 
