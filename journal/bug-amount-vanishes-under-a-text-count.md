@@ -11,4 +11,4 @@ trace of the 37. It was found by an independent test of the API and the command 
 edit settles it.
 
 **Test.** `amounts_show_even_where_the_field_is_no_longer_a_count` in `crates/record/tests/records.rs`.
-`a_hand_out_shows_beside_a_count_that_has_become_text` in `crates/lab/tests/requests.rs`.
+`a_hand_out_shows_beside_a_count_that_has_become_text` in `crates/lab/tests/lab/requests.rs`.

@@ -13,4 +13,4 @@ and says so.
 **Cost.** Eight bytes in each answer to a search.
 
 **Test.** `a_member_that_alters_what_it_passes_on` and `a_member_that_claims_to_have_what_its_peer_has` in
-`crates/lab/tests/hostile_peers/main.rs`, which both failed without it.
+`crates/lab/tests/lab/hostile_peers/mod.rs`, which both failed without it.

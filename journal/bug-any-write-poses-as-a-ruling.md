@@ -8,4 +8,4 @@ Status: fixed
 
 **Fix.** Only a marker from a shelter that is not revoked, or from the original's own device, ends the notice.
 
-**Test.** `another_handhelds_marker_is_no_ruling` in `crates/lab/tests/carrying_on.rs`.
+**Test.** `another_handhelds_marker_is_no_ruling` in `crates/lab/tests/lab/carrying_on.rs`.

@@ -15,4 +15,4 @@ That leaves 1 of the 400 late. There the hub changes twice, and each change cost
 
 **Cost.** One short message for each write that is passed round. A member that sends 16 KB every 20 seconds can keep its camp hushed, which heavy writes could do before.
 
-**Test.** `a_burst_on_a_slow_radio_is_in_time_when_devices_also_fail` fails without the fix. `known_bug_a_burst_on_a_slow_radio_is_late_when_the_hub_changes_twice` is expected to fail. Both are in `crates/lab/tests/promises.rs`.
+**Test.** `a_burst_on_a_slow_radio_is_in_time_when_devices_also_fail` fails without the fix. `known_bug_a_burst_on_a_slow_radio_is_late_when_the_hub_changes_twice` is expected to fail. Both are in `crates/lab/tests/lab/promises.rs`.

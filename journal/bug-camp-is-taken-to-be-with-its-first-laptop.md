@@ -14,4 +14,4 @@ asleep.
 **Fix.** Those two fixes cover every case that the roll can tell apart. Believing no device alone would leave a shelter whose desk
 does all the writing silent for ever.
 
-**Test.** `known_bug_a_first_laptop_that_has_left_its_camp_brings_no_news_from_it` in `crates/lab/tests/requests.rs`.
+**Test.** `known_bug_a_first_laptop_that_has_left_its_camp_brings_no_news_from_it` in `crates/lab/tests/lab/requests.rs`.

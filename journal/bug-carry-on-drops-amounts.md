@@ -10,4 +10,4 @@ Status: fixed
 
 **Cost.** Up to about 4 KB on a handheld for each count that it has edited.
 
-**Test.** `lost_amounts_are_written_again_and_count_once_whoever_carries_on_first` and `two_survivors_that_carry_on_at_once_show_a_value_once` in `crates/lab/tests/carrying_on.rs`.
+**Test.** `lost_amounts_are_written_again_and_count_once_whoever_carries_on_first` and `two_survivors_that_carry_on_at_once_show_a_value_once` in `crates/lab/tests/lab/carrying_on.rs`.

@@ -8,4 +8,4 @@ Status: fixed
 
 **Fix.** If the record still has no kind once its values are restored, the phone writes a stand-in for the create that has only the marker.
 
-**Test.** `a_lost_create_is_written_again_though_all_its_values_had_been_replaced` in `crates/lab/tests/carrying_on.rs`.
+**Test.** `a_lost_create_is_written_again_though_all_its_values_had_been_replaced` in `crates/lab/tests/lab/carrying_on.rs`.

@@ -11,4 +11,4 @@ was found by an independent test of the API and the command line.
 leaves it out of `replaced`: an edit must be applied after all that it replaces, and waiting for a mistyped id would hold back all
 the device's later writes.
 
-**Test.** `an_edit_replaces_a_value_that_was_shown_though_the_device_has_no_copy_of_it` in `crates/lab/tests/requests.rs`.
+**Test.** `an_edit_replaces_a_value_that_was_shown_though_the_device_has_no_copy_of_it` in `crates/lab/tests/lab/requests.rs`.

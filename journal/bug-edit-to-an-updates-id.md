@@ -11,4 +11,4 @@ changed no record. It was found by an independent test of the API and the comman
 shelter tells the handhelds in its range. A device that has never heard of an id still accepts it, since it may be a record that
 has yet to arrive, and the command line warns of that.
 
-**Test.** `the_id_of_an_edit_is_refused_where_a_records_is_wanted` in `crates/lab/tests/requests.rs`.
+**Test.** `the_id_of_an_edit_is_refused_where_a_records_is_wanted` in `crates/lab/tests/lab/requests.rs`.

@@ -10,4 +10,4 @@ Status: fixed
 
 **Cost.** A write can be written again only at a device that lists it, and only unchanged.
 
-**Test.** `whatever_markers_say_the_same_writes_give_the_same_record` in `crates/record/tests/model.rs` holds every causal order of writes with arbitrary markers against a plain model. See also `a_false_marker_has_the_same_effect_in_either_order` in `crates/record/src/again.rs`, and `an_edit_with_a_marker_is_refused_unless_it_is_a_true_copy_of_a_held_back_edit` in `crates/lab/tests/carrying_on.rs`.
+**Test.** `whatever_markers_say_the_same_writes_give_the_same_record` in `crates/record/tests/model.rs` holds every causal order of writes with arbitrary markers against a plain model. See also `a_false_marker_has_the_same_effect_in_either_order` in `crates/record/src/again.rs`, and `an_edit_with_a_marker_is_refused_unless_it_is_a_true_copy_of_a_held_back_edit` in `crates/lab/tests/lab/carrying_on.rs`.

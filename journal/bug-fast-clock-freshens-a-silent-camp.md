@@ -10,4 +10,4 @@ was found by an independent check of the documents' claims.
 **Fix.** Entries that arrive with a date in the future are stored as undated, so that they are not believed once that date has
 passed. A camp's news has `clock_suspect`. A clock that is fast by less than the journey took cannot be noticed.
 
-**Test.** `a_fast_clock_does_not_freshen_a_silent_camp` in `crates/lab/tests/requests.rs`.
+**Test.** `a_fast_clock_does_not_freshen_a_silent_camp` in `crates/lab/tests/lab/requests.rs`.

@@ -10,4 +10,4 @@ Status: fixed
 
 **Cost.** A reply of marks has one more list, on links and in the API, where staff can read the names in it. Such a mark cannot be lifted until its write is shown or written again. With over 256 KB of them, the kiosk shuts.
 
-**Test.** `a_mark_is_listed_while_its_write_is_held_back_and_its_stand_in_names_the_original` in `crates/lab/tests/carrying_on.rs`, and `a_mark_that_is_held_back_counts_though_its_record_shows_none` in `crates/desk/src/privacy.rs`.
+**Test.** `a_mark_is_listed_while_its_write_is_held_back_and_its_stand_in_names_the_original` in `crates/lab/tests/lab/carrying_on.rs`, and `a_mark_that_is_held_back_counts_though_its_record_shows_none` in `crates/desk/src/privacy.rs`.

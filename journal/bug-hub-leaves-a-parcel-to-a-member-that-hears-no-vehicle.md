@@ -8,4 +8,4 @@ Status: fixed
 
 **Fix.** A hub with room to spare takes such a parcel once it is 12 hours old, if no shelter or vehicle has it.
 
-**Test.** `a_hub_takes_a_parcel_from_members_that_never_hear_a_vehicle` in `crates/lab/tests/promises.rs` plays that world, which fails at `98ac347`.
+**Test.** `a_hub_takes_a_parcel_from_members_that_never_hear_a_vehicle` in `crates/lab/tests/lab/promises.rs` plays that world, which fails at `98ac347`.

@@ -10,4 +10,4 @@ lasting, the laptop was dropped at every join.
 **Fix.** It names at most 65,536 at a time, in messages of 8,192, those that have got least far first. It names the rest
 at later tidyings. A hub that has no memory for more puts them off and keeps the link.
 
-**Test.** `a_second_laptop_rejoins_with_a_very_long_outbox`, in `crates/lab/tests/promises.rs`.
+**Test.** `a_second_laptop_rejoins_with_a_very_long_outbox`, in `crates/lab/tests/lab/promises.rs`.

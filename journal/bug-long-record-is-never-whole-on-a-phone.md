@@ -14,4 +14,4 @@ a declined answer, the hub sends a third of what had crossed by then.
 
 **Cost.** Up to 16 MB of memory, for records that long. A longer one is whole only at a laptop.
 
-**Test.** `a_few_reads_bring_a_phone_all_of_a_very_long_record` in `crates/lab/tests/requests.rs`.
+**Test.** `a_few_reads_bring_a_phone_all_of_a_very_long_record` in `crates/lab/tests/lab/requests.rs`.

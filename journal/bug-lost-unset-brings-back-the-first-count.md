@@ -8,4 +8,4 @@ Status: fixed
 
 **Fix.** It disputes the surviving count with a removal.
 
-**Test.** `a_count_that_was_lowered_and_cleared_by_lost_edits_does_not_come_back_undisputed` in `crates/lab/tests/carrying_on.rs`.
+**Test.** `a_count_that_was_lowered_and_cleared_by_lost_edits_does_not_come_back_undisputed` in `crates/lab/tests/lab/carrying_on.rs`.

@@ -13,6 +13,6 @@ be any text: a finite disk must either forget some keys or refuse new ones.
 
 **Cost.** Up to 1.2% of a handheld's capacity.
 
-**Test.** `a_retry_counts_once_after_its_key_has_left_the_ring` in `crates/lab/tests/requests.rs`. What remains is shown by
+**Test.** `a_retry_counts_once_after_its_key_has_left_the_ring` in `crates/lab/tests/lab/requests.rs`. What remains is shown by
 `known_bug_a_key_is_known_however_many_came_after_it` in `crates/replica/src/client/retries.rs`, and by
 `known_bug_a_retry_gets_the_first_answer_however_many_writes_came_between` beside the first.

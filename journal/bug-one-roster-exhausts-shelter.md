@@ -10,4 +10,4 @@ independent test of security.
 **Fix.** A hit on a roster with over 256 such fields has only the headline fields and those that name its guest. Results stop at 4
 MB, and say so.
 
-**Test.** `a_swollen_roster_is_not_copied_into_every_hit` in `crates/lab/tests/requests.rs`.
+**Test.** `a_swollen_roster_is_not_copied_into_every_hit` in `crates/lab/tests/lab/requests.rs`.

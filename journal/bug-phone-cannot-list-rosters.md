@@ -12,4 +12,4 @@ phone's own records for all that there were.
 
 **Cost.** A long list takes a phone more requests.
 
-**Test.** `a_phone_lists_hundreds_of_rosters_in_pages_that_its_radio_carries_in_time` in `crates/lab/tests/requests.rs`.
+**Test.** `a_phone_lists_hundreds_of_rosters_in_pages_that_its_radio_carries_in_time` in `crates/lab/tests/lab/requests.rs`.

@@ -13,7 +13,7 @@ from its hub, a phone shows nobody.
 **Cost.** Up to 1 MB of a phone's disk and memory. A phone that had to skip old news shows nobody unless staff overrule
 it.
 
-**Test.** `a_member_whose_hub_does_not_answer_says_that_it_may_lack_marks` in `crates/lab/tests/requests.rs`;
+**Test.** `a_member_whose_hub_does_not_answer_says_that_it_may_lack_marks` in `crates/lab/tests/lab/requests.rs`;
 `a_mark_outlasts_its_record_and_a_restart` in `crates/replica/src/index/links.rs`;
 `a_phone_whose_laptop_does_not_answer_gives_no_places` in `crates/lab/tests/desk/protecting.rs`.
 The last of these guards against a regression only: it passed before the fix too.

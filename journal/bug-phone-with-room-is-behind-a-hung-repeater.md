@@ -8,4 +8,4 @@ Status: fixed
 
 **Fix.** Full members do not count while a member with room is silent behind a repeater.
 
-**Test.** `devices_behind_a_hung_or_revoked_neighbour_are_reached`, in `crates/lab/tests/promises.rs`, plays that world, which fails without the fix.
+**Test.** `devices_behind_a_hung_or_revoked_neighbour_are_reached`, in `crates/lab/tests/lab/promises.rs`, plays that world, which fails without the fix.

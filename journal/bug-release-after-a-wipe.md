@@ -12,4 +12,4 @@ hub says so.
 
 **Cost.** Such a phone can release a record only in range of a hub.
 
-**Test.** `a_wiped_phone_releases_a_report_only_once_it_is_custodied` in `crates/lab/tests/requests.rs`.
+**Test.** `a_wiped_phone_releases_a_report_only_once_it_is_custodied` in `crates/lab/tests/lab/requests.rs`.

@@ -13,4 +13,4 @@ own stocktake had absorbed.
 the amounts (`Grip::apply`).
 
 **Test.** `a_count_that_a_backup_remembers_is_not_believed` and `a_full_phone_with_no_copy_builds_on_its_own_stocktake` in
-`crates/lab/tests/requests.rs`.
+`crates/lab/tests/lab/requests.rs`.

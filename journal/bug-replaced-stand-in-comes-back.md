@@ -10,4 +10,4 @@ Status: fixed
 
 **Cost.** A note of about 30 bytes in the record for each field that is written again.
 
-**Test.** `a_value_that_was_written_again_and_replaced_does_not_come_back_with_its_original` in `crates/lab/tests/carrying_on.rs`, and `stand_ins_and_originals_act_as_one_write_in_every_causal_order` in `crates/record/tests/model.rs`.
+**Test.** `a_value_that_was_written_again_and_replaced_does_not_come_back_with_its_original` in `crates/lab/tests/lab/carrying_on.rs`, and `stand_ins_and_originals_act_as_one_write_in_every_causal_order` in `crates/record/tests/model.rs`.

@@ -10,4 +10,4 @@ Status: fixed
 
 **Cost.** One more beacon from each such member, for as long as it hears that hub.
 
-**Test.** `devices_behind_a_hung_or_revoked_neighbour_are_reached`, in `crates/lab/tests/promises.rs`, plays that world, which fails without the fix.
+**Test.** `devices_behind_a_hung_or_revoked_neighbour_are_reached`, in `crates/lab/tests/lab/promises.rs`, plays that world, which fails without the fix.

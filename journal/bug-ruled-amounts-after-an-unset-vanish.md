@@ -8,4 +8,4 @@ Status: fixed
 
 **Fix.** Such a stand-in also adds zero, which names the removal, or the stand-in for it, as any amount does. That goes for a ruling and for carrying on. The merge is unchanged.
 
-**Test.** `amounts_that_follow_an_unset_and_cancel_show_as_zero_once_they_are_written_again` and `lost_amounts_that_followed_an_unset_and_cancel_show_as_zero_after_carrying_on` in `crates/lab/tests/carrying_on.rs`.
+**Test.** `amounts_that_follow_an_unset_and_cancel_show_as_zero_once_they_are_written_again` and `lost_amounts_that_followed_an_unset_and_cancel_show_as_zero_after_carrying_on` in `crates/lab/tests/lab/carrying_on.rs`.

@@ -10,4 +10,4 @@ Status: fixed
 
 **Cost.** The refusal also covers a stocktake that lacks nothing, if the count had amounts both before and after it.
 
-**Test.** `a_ruling_refuses_a_stocktake_that_absorbed_a_missing_amount` in `crates/lab/tests/carrying_on.rs`, and `stand_ins_and_originals_act_as_one_write_in_every_causal_order` in `crates/record/tests/model.rs`.
+**Test.** `a_ruling_refuses_a_stocktake_that_absorbed_a_missing_amount` in `crates/lab/tests/lab/carrying_on.rs`, and `stand_ins_and_originals_act_as_one_write_in_every_causal_order` in `crates/record/tests/model.rs`.

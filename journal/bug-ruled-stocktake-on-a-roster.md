@@ -10,4 +10,4 @@ Status: fixed
 
 **Cost.** A note takes the field's name and 10 bytes. Amounts that had cancelled before the upgrade [have no note](bug-amounts-that-cancelled-before-the-upgrade.md).
 
-**Test.** `a_ruling_refuses_a_count_in_any_record_if_it_absorbed_amounts_that_cancel_and_one_is_missing` in `crates/lab/tests/carrying_on.rs`, and `a_stocktake_on_a_roster_is_not_written_again_without_amounts_that_cancelled` in `crates/record/src/again.rs`.
+**Test.** `a_ruling_refuses_a_count_in_any_record_if_it_absorbed_amounts_that_cancel_and_one_is_missing` in `crates/lab/tests/lab/carrying_on.rs`, and `a_stocktake_on_a_roster_is_not_written_again_without_amounts_that_cancelled` in `crates/record/src/again.rs`.

@@ -10,4 +10,4 @@ Status: fixed
 
 **Cost.** Such a write is refused, with the advice to count again, if the device cannot tell whether its writer had seen those amounts.
 
-**Test.** `an_unset_that_is_written_again_absorbs_no_amount_that_its_writer_had_not_seen` in `crates/lab/tests/carrying_on.rs`.
+**Test.** `an_unset_that_is_written_again_absorbs_no_amount_that_its_writer_had_not_seen` in `crates/lab/tests/lab/carrying_on.rs`.

@@ -8,4 +8,4 @@ Status: fixed
 
 **Fix.** [A record that is written again keeps its id](bug-two-rulings-double-a-record.md), so everything that names it stays true.
 
-**Test.** `a_link_between_records_that_are_written_again_still_holds` in `crates/lab/tests/carrying_on.rs`.
+**Test.** `a_link_between_records_that_are_written_again_still_holds` in `crates/lab/tests/lab/carrying_on.rs`.

@@ -8,4 +8,4 @@ Status: fixed
 
 **Fix.** Each is listed after the held-back writes that it depends on.
 
-**Test.** `a_ruling_writes_a_correction_after_what_it_corrects` in `crates/lab/tests/carrying_on.rs`.
+**Test.** `a_ruling_writes_a_correction_after_what_it_corrects` in `crates/lab/tests/lab/carrying_on.rs`.

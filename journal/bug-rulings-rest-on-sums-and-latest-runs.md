@@ -10,4 +10,4 @@ Status: fixed
 
 **Cost.** A stocktake that absorbed amounts is also refused, with the advice to count again, if the record has had some other edit that its writer had not seen.
 
-**Test.** `a_stand_in_is_counted_after_four_runs_that_do_not_follow_its_original` and `a_later_amount_that_equals_a_missing_one_does_not_pass_for_it` in `crates/record/src/again.rs`, and `a_ruling_refuses_a_stocktake_that_would_absorb_a_later_amount_in_place_of_a_missing_one` in `crates/lab/tests/carrying_on.rs`.
+**Test.** `a_stand_in_is_counted_after_four_runs_that_do_not_follow_its_original` and `a_later_amount_that_equals_a_missing_one_does_not_pass_for_it` in `crates/record/src/again.rs`, and `a_ruling_refuses_a_stocktake_that_would_absorb_a_later_amount_in_place_of_a_missing_one` in `crates/lab/tests/lab/carrying_on.rs`.

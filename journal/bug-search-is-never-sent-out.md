@@ -11,4 +11,4 @@ silence.
 **Fix.** A phone that is its own hub sends the search out in any case. The reply has `sent_out`, and the command fails if the
 search could not go.
 
-**Test.** `a_phone_that_has_just_left_its_laptop_sends_a_search_out` in `crates/lab/tests/requests.rs`.
+**Test.** `a_phone_that_has_just_left_its_laptop_sends_a_search_out` in `crates/lab/tests/lab/requests.rs`.

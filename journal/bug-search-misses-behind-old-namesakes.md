@@ -11,4 +11,4 @@ found by an independent test of the API and the command line.
 
 **Cost.** A search for a name with many stale entries reads all of them. The time was not measured.
 
-**Test.** `a_search_gets_past_namesakes_who_have_left_and_says_when_it_stops_short` in `crates/lab/tests/requests.rs`.
+**Test.** `a_search_gets_past_namesakes_who_have_left_and_says_when_it_stops_short` in `crates/lab/tests/lab/requests.rs`.

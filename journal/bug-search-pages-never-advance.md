@@ -12,4 +12,4 @@ first page's hits became loans, and so filled every later page.
 
 **Cost.** `next` is no longer a count of hits, and the last pages may repeat earlier hits.
 
-**Test.** `the_pages_of_a_search_reach_every_namesake_with_no_laptop_and_with_no_hub` in `crates/lab/tests/requests.rs`.
+**Test.** `the_pages_of_a_search_reach_every_namesake_with_no_laptop_and_with_no_hub` in `crates/lab/tests/lab/requests.rs`.

@@ -11,4 +11,4 @@ different hits, it leaves out only those that both have had, so no match is miss
 
 **Cost.** Up to 65,536 fingerprints in memory, for the last 256 pages. If the phone restarts between two pages, the later ones can still repeat hits. The API has always allowed that, and the desk lists each once. `a_restart_between_two_pages_of_a_search_loses_no_match` shows that none is lost.
 
-**Test.** `the_pages_of_a_search_give_each_match_once_in_a_camp_with_no_laptop` in `crates/lab/tests/requests.rs`.
+**Test.** `the_pages_of_a_search_give_each_match_once_in_a_camp_with_no_laptop` in `crates/lab/tests/lab/requests.rs`.

@@ -13,4 +13,4 @@ written anything.
 still took its place, so the later of the two is kept.
 
 **Test.** `a_phone_that_is_wiped_twice_does_not_show_its_own_text_as_pending` and
-`a_phone_that_is_restored_twice_does_not_show_its_own_text_as_pending` in `crates/lab/tests/requests.rs`.
+`a_phone_that_is_restored_twice_does_not_show_its_own_text_as_pending` in `crates/lab/tests/lab/requests.rs`.

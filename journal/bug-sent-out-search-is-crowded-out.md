@@ -11,4 +11,4 @@ independent test of the API and the command line.
 was left out, which go out again.
 The new test also showed rosters of unlike names pushing the exact match off a small phone, so those now fill only 128 KB of a report.
 
-**Test.** `a_search_that_is_sent_out_is_not_crowded_out_by_one_roster` in `crates/lab/tests/requests.rs`.
+**Test.** `a_search_that_is_sent_out_is_not_crowded_out_by_one_roster` in `crates/lab/tests/lab/requests.rs`.

@@ -18,4 +18,4 @@ empty. [Other fields](bug-stale-edit-with-no-version.md) need the version.
 guest in again under the same field, with `seen` but neither the version nor the check-out.
 
 **Test.** `a_stale_edit_disagrees_with_the_removal_of_one_of_several_values` in `crates/record/tests/records.rs`, and
-`an_edit_that_names_its_version_does_not_undo_a_later_removal` in `crates/lab/tests/requests.rs`.
+`an_edit_that_names_its_version_does_not_undo_a_later_removal` in `crates/lab/tests/lab/requests.rs`.

@@ -14,4 +14,4 @@ is asked to settle the two.
 **Cost.** A row of up to 512 bytes for each 32 KB of capacity, and a write when a count that is shown has changed.
 
 **Test.** `a_stocktake_with_no_copy_replaces_the_count_that_was_shown` and
-`stocktakes_and_hand_outs_with_no_copy_build_on_each_other` in `crates/lab/tests/requests.rs`.
+`stocktakes_and_hand_outs_with_no_copy_build_on_each_other` in `crates/lab/tests/lab/requests.rs`.

@@ -14,4 +14,4 @@ that its hub took from other devices of that camp (`Roll::dates_news`).
 only the hub writes.
 
 **Test.** `a_stray_phone_brings_no_news_from_a_camp_with_a_shelter`, `a_stray_phone_brings_no_news_from_a_camp_with_no_shelter`
-and `a_camp_with_no_shelter_has_news` in `crates/lab/tests/requests.rs`.
+and `a_camp_with_no_shelter_has_news` in `crates/lab/tests/lab/requests.rs`.

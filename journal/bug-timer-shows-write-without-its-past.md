@@ -10,4 +10,4 @@ Status: fixed
 
 **Cost.** A write whose past is gone stays unshown until a person rules.
 
-**Test.** The story `no-timer-shows-a-write-without-its-past` in `crates/lab/tests/stories/mended`, and `a_shelters_ruling_shows_a_held_back_amount_and_it_counts_once_when_its_past_turns_up` in `crates/lab/tests/carrying_on.rs`. The story `lasting-write-outlives-its-past` had expected the timer, and now expects the write to be held back.
+**Test.** The story `no-timer-shows-a-write-without-its-past` in `crates/lab/tests/stories/mended`, and `a_shelters_ruling_shows_a_held_back_amount_and_it_counts_once_when_its_past_turns_up` in `crates/lab/tests/lab/carrying_on.rs`. The story `lasting-write-outlives-its-past` had expected the timer, and now expects the write to be held back.

@@ -9,4 +9,4 @@ independent test of the API and the command line.
 
 **Fix.** The index states its own scope, and a vehicle's is `own_records`.
 
-**Test.** `a_truck_does_not_claim_to_search_what_it_carries` in `crates/lab/tests/requests.rs`.
+**Test.** `a_truck_does_not_claim_to_search_what_it_carries` in `crates/lab/tests/lab/requests.rs`.

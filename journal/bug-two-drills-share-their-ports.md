@@ -10,5 +10,5 @@ clients of both runs used whichever had the ports.
 
 **Fix.** The test holds one port of its range from the moment that it chooses it. Its load, faults and checks are unchanged.
 
-**Test.** `the_promises_hold_for_real_clients_while_devices_are_killed_and_wiped` in `crates/lab/tests/drill.rs`, run twice at
+**Test.** `the_promises_hold_for_real_clients_while_devices_are_killed_and_wiped` in `crates/lab/tests/lab/drill.rs`, run twice at
 once.

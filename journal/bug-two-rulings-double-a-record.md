@@ -10,4 +10,4 @@ Status: fixed
 
 **Cost.** A record's view has `created_again`. Records that earlier releases doubled stay doubled. An older program reads such a record as partial.
 
-**Test.** `two_shelters_that_rule_on_one_create_make_one_record` and the two tests after it in `crates/lab/tests/carrying_on.rs`.
+**Test.** `two_shelters_that_rule_on_one_create_make_one_record` and the two tests after it in `crates/lab/tests/lab/carrying_on.rs`.

@@ -10,4 +10,4 @@ searches.
 
 **Fix.** That share is counted apart, and a name's best match always counts as a likely one.
 
-**Test.** `a_search_for_a_name_that_is_less_alike_comes_back_beside_a_long_roster` in `crates/lab/tests/requests.rs`.
+**Test.** `a_search_for_a_name_that_is_less_alike_comes_back_beside_a_long_roster` in `crates/lab/tests/lab/requests.rs`.

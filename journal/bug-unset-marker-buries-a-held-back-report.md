@@ -8,4 +8,4 @@ Status: fixed
 
 **Fix.** The check covers the fields that an edit unsets or adds to, and those of a new record.
 
-**Test.** `an_edit_with_a_marker_is_refused_unless_it_is_a_true_copy_of_a_held_back_edit` and the test after it in `crates/lab/tests/carrying_on.rs`.
+**Test.** `an_edit_with_a_marker_is_refused_unless_it_is_a_true_copy_of_a_held_back_edit` and the test after it in `crates/lab/tests/lab/carrying_on.rs`.

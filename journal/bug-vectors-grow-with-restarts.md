@@ -16,4 +16,4 @@ retired.
 
 Retiring a stream or a writer safely needs every device to agree that it has ended, and [changes every comparison of vectors](forgetting.md#what-still-grows). No data or answer is at risk at this rate.
 
-**Test.** `known_bug_a_shelters_bookkeeping_does_not_grow_with_its_restarts` in `crates/lab/tests/requests.rs`.
+**Test.** `known_bug_a_shelters_bookkeeping_does_not_grow_with_its_restarts` in `crates/lab/tests/lab/requests.rs`.

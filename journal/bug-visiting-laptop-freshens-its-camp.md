@@ -12,4 +12,4 @@ from other devices of its camp. [That laptop itself can still mislead](bug-camp-
 
 **Cost.** While the second laptop is the hub and nobody else writes, its camp's news looks older than it is.
 
-**Test.** `a_second_laptop_that_has_left_its_camp_brings_no_news_from_it` in `crates/lab/tests/requests.rs`.
+**Test.** `a_second_laptop_that_has_left_its_camp_brings_no_news_from_it` in `crates/lab/tests/lab/requests.rs`.

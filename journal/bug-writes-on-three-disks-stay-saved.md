@@ -15,4 +15,4 @@ and nothing that depended on it was marked. A write that is kept whole names its
 One case remains. A wiped laptop's write depends on all its earlier writes that it has taken back, even if its client has started a new session. If one of those is on two disks, with no room for a third,
 the mark is withheld. That is safe, since two losses would leave the write held back, but a new session need not have depended on them.
 
-**Test.** `writes_are_marked_among_few_shelters_and_full_phones`, in `crates/lab/tests/promises.rs`, fails without either fix. `stories/open/new-session-rests-on-old-writes.story` is expected to fail.
+**Test.** `writes_are_marked_among_few_shelters_and_full_phones`, in `crates/lab/tests/lab/promises.rs`, fails without either fix. `stories/open/new-session-rests-on-old-writes.story` is expected to fail.

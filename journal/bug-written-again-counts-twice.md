@@ -10,4 +10,4 @@ Status: fixed
 
 **Cost.** A field or two in the record for each write that is written again. No stored format changes.
 
-**Test.** `an_amount_and_its_stand_ins_count_once_in_any_order` in `crates/record/src/again.rs`, and `a_shelters_ruling_shows_a_held_back_amount_and_it_counts_once_when_its_past_turns_up` in `crates/lab/tests/carrying_on.rs`.
+**Test.** `an_amount_and_its_stand_ins_count_once_in_any_order` in `crates/record/src/again.rs`, and `a_shelters_ruling_shows_a_held_back_amount_and_it_counts_once_when_its_past_turns_up` in `crates/lab/tests/lab/carrying_on.rs`.

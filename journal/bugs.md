@@ -275,7 +275,7 @@ And passing light writes round sooner did not mend the burst on a slow radio, wh
 | **A device whose store had been cut short never started again** (the audit's `wreckage`, seed 6773) | The repair looks for a way back into a broken tree. It took one that led only to rows whose values were gone, made no progress, and looked again from there | `the_repair_of_a_store_that_was_cut_short_under_its_log_comes_to_an_end` |
 | After two losses, a writer had the last copy of custodied writes, and kept it | It counted on a drowned laptop and a damaged truck. Only a full hub looked again at each tidying, and it was no longer full | `no-longer-full-and-the-carrier-damaged` |
 | A lasting write was called custodied for good | Its writer's new hub proved it with a shelter's receipt, a moment before the writer told it that this shelter was lost. The hub thought its work done | `hub-hears-of-a-loss-from-the-writer` |
-| A shelter that was catching up refused `lost` and `revoke` | They were held back with reads and writes, though a ruling shows nothing and depends on nothing | `crates/lab/tests/rulings.rs` |
+| A shelter that was catching up refused `lost` and `revoke` | They were held back with reads and writes, though a ruling shows nothing and depends on nothing | `crates/lab/tests/lab/rulings.rs` |
 | With one shelter, a write stayed on two disks after one loss | A handheld had pledged the third copy, and was wiped. It came back with no log to a camp with keepers enough, so it had no exchange, and nobody reminded it of its receipt. Now its hub opens one at the next tidying | `wiped-third-holder-is-no-keeper` |
 | A writer had the last copy of a custodied write, and kept it for good. Its later writes waited behind it | Its three holders were lost, two with nobody knowing, and it had walked to another camp. The hub there counted their receipts. Now it asks for the write once vehicles have brought all their news for 12 hours, and not its summary | `custodied-by-three-that-are-gone` |
 | A lone laptop's writes were left on the handhelds of another camp, behind a lost place (seed 90082943) | Their pasts had gone only as far as the first truck, which was damaged. Now it [hands them on to the camps that it reaches](blocked-slices.md#which-losses-can-block-a-slice) | `blocked-in-the-next-camp` |

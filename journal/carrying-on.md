@@ -24,7 +24,7 @@ The hub tells the member which of its places it has given up on. The member keep
 A handheld that had shown nothing lost is started afresh as before, and nobody is asked.
 
 `floodline carry-on`, or a button on the desk, lets it go back, over those places only. In the same commit, each lost value in a record that it keeps is written again as its own edit.
-That edit replaces only what the lost one had, so a value written meanwhile stays beside it. `crates/lab/tests/carrying_on.rs` plays this for a drowned laptop's edit, and for a lasting report that lost all three holders.
+That edit replaces only what the lost one had, so a value written meanwhile stays beside it. `crates/lab/tests/lab/carrying_on.rs` plays this for a drowned laptop's edit, and for a lasting report that lost all three holders.
 
 ## Wrong guesses
 

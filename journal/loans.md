@@ -51,7 +51,7 @@ and what is fed has a bound. The only question is where.
 still not shown by itself, since a pocket that is stuck would then go on showing others' stale records. A write brings it back. Every record of a long page is lent, where it was the first 128.
 
 The cost falls on the hub, which has each loan in memory, and on the radio when the hub changes and they are all named again. So beyond 131,072 loans in a camp, or 32,768 under a handheld, the hub tells whoever adds more
-to keep an even share. Only the latest 256 are sent as copies when updates will not do, or go with a plea to a vehicle, and a full device keeps no more. `crates/lab/tests/loans.rs` reaches both bounds.
+to keep an even share. Only the latest 256 are sent as copies when updates will not do, or go with a plea to a vehicle, and a full device keeps no more. `crates/lab/tests/lab/loans.rs` reaches both bounds.
 
 `wanderer` 6414 and `hasty` 9861, which had failed, now hold. On `creek --faults` the camps' radios move 44.2 MB where they moved 43.9, and contacts the same as before. Its people read little, so that says nothing of a camp of heavy readers.
 

@@ -13,7 +13,7 @@ use floodline_replica::{Heard, LinkId, Millis, Now, WIRE_VERSION};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::noise::End;
+use super::noise::End;
 
 /// The links that a trick dials itself are numbered from here.
 const FIRST_OWN_LINK: u64 = 1 << 40;

@@ -1,0 +1,17 @@
+//! The lab's tests of the store. They are one program, so that they link once and share the cores.
+
+mod ageing;
+mod carrying_on;
+mod demo;
+mod drill;
+mod field;
+mod hostile_peers;
+mod hosts;
+mod loans;
+mod pass;
+mod promises;
+mod radio;
+mod requests;
+mod rulings;
+mod scenarios;
+mod valleys;
