@@ -68,7 +68,7 @@ impl Replica {
                 continue;
             }
             let span = Span { stream, first: read + 1, last: read + count };
-            self.log.visit(&*self.disk, span, |_, update| search.note(update));
+            self.log.visit(&*self.cx.disk, span, |_, update| search.note(update));
             search.read.raise(stream, span.last);
             left -= count;
         }
@@ -125,7 +125,7 @@ mod tests {
         let supply = bed.create(0, json!({"quantity": 100}));
         bed.edit(0, supply, json!({"add": {"quantity": -30}}));
         bed.edit(0, supply, json!({"add": {"quantity": -5}}));
-        let (disk, mut search) = (&mut bed.devices[0].disk, AmountSearch::new("quantity", [supply]));
+        let (disk, mut search) = (&mut bed.devices[0].cx.disk, AmountSearch::new("quantity", [supply]));
         let last = disk.keys(floodline_disk::Table::Loose, &[]).pop().unwrap();
         disk.delete(floodline_disk::Table::Loose, &last);
         assert_eq!(last_amount(&mut bed, 0, &mut search, supply), LastAmount::Unknown);

@@ -119,7 +119,7 @@ impl Replica {
         let safe = self.log.without(self.log.items_from(0).map(|(_, item)| item.span).filter(is_scarce));
         let OnThreeDisks { places, heads } = &mut self.on_three_disks;
         if !places.covers(&safe) {
-            heads.merge(&self.log.heads_within(&*self.disk, &safe, places));
+            heads.merge(&self.log.heads_within(&*self.cx.disk, &safe, places));
             places.merge(&safe);
             self.publish_anchor();
             self.review_all_awaited();
@@ -144,7 +144,7 @@ impl Replica {
         anchors: &mut Anchors,
     ) -> Standing {
         anchors.entry(self.me.device).or_insert_with(|| self.anchor());
-        let Some(handed) = self.outbox.handed(&*self.disk, id).filter(|it| self.past_outlives(it, holders, anchors))
+        let Some(handed) = self.outbox.handed(&*self.cx.disk, id).filter(|it| self.past_outlives(it, holders, anchors))
         else {
             return Standing::Saved;
         };
@@ -189,7 +189,7 @@ impl Replica {
         let mut outlives = follow(write, &mut unproved);
         while outlives && let Some(id) = unproved.pop() {
             outlives = kept.contains(&id)
-                && self.waiting.load(&*self.disk, id).is_some_and(|earlier| follow(&earlier, &mut unproved));
+                && self.waiting.load(&*self.cx.disk, id).is_some_and(|earlier| follow(&earlier, &mut unproved));
         }
         outlives
     }
@@ -233,7 +233,7 @@ mod tests {
         let mut bed = Testbed::new(&[Handheld, Shelter, Handheld, Handheld]);
         let [first, second] = [(); 2].map(|()| bed.create(0, json!({"status": "seen"})));
         let phone = &bed.devices[0];
-        let handed = phone.outbox.handed(&*phone.disk, second).unwrap();
+        let handed = phone.outbox.handed(&*phone.cx.disk, second).unwrap();
         let holders = [1, 2].map(|holder| bed.devices[holder].me.device);
         (bed, first, handed, holders)
     }

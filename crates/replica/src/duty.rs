@@ -55,7 +55,7 @@ struct Dial {
 
 impl Replica {
     pub(crate) fn reconsider(&mut self) {
-        self.timers.set(Timer::Duty, self.now);
+        self.cx.timers.set(Timer::Duty, self.cx.now);
     }
 
     /// Whether this device gives writes their places.
@@ -128,8 +128,8 @@ impl Replica {
             _ => (7000, 6000),
         };
         let unfit = if self.beacon().fit { 0 } else { 13_000 };
-        let wait = Millis(unfit + least + self.rng.next_u64() % spread);
-        self.duty = Duty::Searching { until: self.now + wait };
+        let wait = Millis(unfit + least + self.cx.rng.next_u64() % spread);
+        self.duty = Duty::Searching { until: self.cx.now + wait };
         self.attach(Some(LOCAL));
         self.reconsider();
     }
@@ -147,7 +147,7 @@ impl Replica {
         self.aside_dials().into_iter().for_each(|dial| self.dial(dial));
         let beacon = if self.is_sequencing() { Some(self.beacon()) } else { self.repeated_beacon() };
         if self.hearing.announced != beacon {
-            self.actions.push(Action::Beacon(beacon.as_ref().map(|beacon| beacon.seal(&self.roll.fleet))));
+            self.cx.actions.push(Action::Beacon(beacon.as_ref().map(|beacon| beacon.seal(&self.roll.fleet))));
             self.hearing.announced = beacon;
         }
     }
@@ -155,15 +155,15 @@ impl Replica {
     fn join_or_claim(&mut self, until: Millis) {
         let best = self.hubs().filter(|(_, hub)| !hub.is_doubted()).max_by_key(|(_, hub)| self.preference(hub));
         match best.map(|(address, hub)| (address, hub.next_try)) {
-            Some((address, next_try)) if next_try <= self.now => {
+            Some((address, next_try)) if next_try <= self.cx.now => {
                 self.attach(None);
                 let link = self.open_link(Some((address, Bond::Camp)));
                 self.duty = Duty::Member { link, address };
-                self.timers.set(Timer::Unanswered(link), self.now + HUB_ANSWERS_WITHIN);
+                self.cx.timers.set(Timer::Unanswered(link), self.cx.now + HUB_ANSWERS_WITHIN);
             }
-            Some((_, next_try)) => self.timers.set(Timer::Duty, next_try),
-            None if self.now >= until => self.claim(),
-            None => self.timers.set(Timer::Duty, until),
+            Some((_, next_try)) => self.cx.timers.set(Timer::Duty, next_try),
+            None if self.cx.now >= until => self.claim(),
+            None => self.cx.timers.set(Timer::Duty, until),
         }
     }
 
@@ -179,8 +179,8 @@ impl Replica {
         let Some(hub) = self.hub_beacon().filter(is_its) else { return self.hang_up(link) };
         let (device, merit) = (hub.device, hub.merit());
         if let Some(dialled) = self.links.get(&link).filter(|link| link.received == 0).map(|link| link.opened) {
-            if self.now - dialled < FIRST_WORD_WITHIN {
-                return self.timers.set(Timer::Duty, dialled + FIRST_WORD_WITHIN);
+            if self.cx.now - dialled < FIRST_WORD_WITHIN {
+                return self.cx.timers.set(Timer::Duty, dialled + FIRST_WORD_WITHIN);
             }
             // The dial goes on, and the device still joins that hub if it answers after all.
             self.doubt(device);
@@ -221,13 +221,13 @@ impl Replica {
         better.retain(|&(address, ..)| !self.links.values().any(|it| it.is_joining() && it.address == Some(address)));
         let next = better
             .into_iter()
-            .min_by_key(|&(_, hub, when)| (when.max(hub.next_try).max(self.now), Reverse(self.preference(hub))));
+            .min_by_key(|&(_, hub, when)| (when.max(hub.next_try).max(self.cx.now), Reverse(self.preference(hub))));
         match next.map(|(address, hub, when)| (address, when.max(hub.next_try))) {
-            Some((address, at)) if at <= self.now => {
+            Some((address, at)) if at <= self.cx.now => {
                 self.open_link(Some((address, Bond::Camp)));
                 self.reconsider();
             }
-            Some((_, at)) => self.timers.set(Timer::Duty, at),
+            Some((_, at)) => self.cx.timers.set(Timer::Duty, at),
             None => {}
         }
     }
@@ -288,7 +288,7 @@ impl Replica {
                 0 => Millis(0),
                 _ => DIRECT_FIRST,
             };
-            heard.next_try.max(heard.since + wait).max(self.now)
+            heard.next_try.max(heard.since + wait).max(self.cx.now)
         };
         let mut ways: Vec<_> = self.audible().collect();
         ways.retain(|&(address, heard)| is_wanted(heard) && !self.is_dialling(address) && !is_served(heard));
@@ -318,10 +318,10 @@ impl Replica {
     }
 
     fn dial(&mut self, Dial { address, bond, at }: Dial) {
-        if at <= self.now {
+        if at <= self.cx.now {
             self.open_link(Some((address, bond)));
         } else {
-            self.timers.set(Timer::Duty, at);
+            self.cx.timers.set(Timer::Duty, at);
         }
     }
 

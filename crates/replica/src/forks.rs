@@ -39,7 +39,7 @@ impl Replica {
         }
         let previous = Place { stream: span.stream, n: span.first - 1 };
         // The hub's signature on that entry is over the hash that this slice must start from.
-        if let Some(earlier) = self.log.proof_at(&*self.disk, previous)
+        if let Some(earlier) = self.log.proof_at(&*self.cx.disk, previous)
             && earlier.verify_places(&self.roll, previous, proof.before) == Err(Fault::Forged)
         {
             self.note_fork(span.stream.0.device, &[]);
@@ -51,7 +51,7 @@ impl Replica {
         if self.me.role != Role::Shelter {
             return;
         }
-        let mut compared: Vector = self.disk.load(Table::State, COMPARED).unwrap_or_default();
+        let mut compared: Vector = self.cx.disk.load(Table::State, COMPARED).unwrap_or_default();
         let due = self.log.repeats().map(|(place, _)| place).filter(|place| place.n > compared.get(place.stream));
         let due: Vec<_> = due.take(REPEATS_A_STEP).collect();
         if due.is_empty() {
@@ -59,36 +59,36 @@ impl Replica {
         }
         let mut repeats: BTreeMap<_, Vec<Update>> = BTreeMap::new();
         for &place in &due {
-            self.log.visit(&*self.disk, place.into(), |_, it| repeats.entry(it.id).or_default().push(it.clone()));
+            self.log.visit(&*self.cx.disk, place.into(), |_, it| repeats.entry(it.id).or_default().push(it.clone()));
             compared.raise(place.stream, place.n);
         }
         let mut forks = Vec::new();
-        self.log.visit_originals(&*self.disk, repeats.keys().copied().collect(), |original| {
+        self.log.visit_originals(&*self.cx.disk, repeats.keys().copied().collect(), |original| {
             let others = repeats[&original.id].iter().filter(|&repeat| repeat != original);
             forks.extend(others.map(|other| (original.id.writer.device, [original.record(), other.record()])));
         });
         for (device, records) in forks {
             self.note_fork(device, &records);
         }
-        self.disk.save(Table::State, COMPARED, &compared);
+        self.cx.disk.save(Table::State, COMPARED, &compared);
         if due.len() == REPEATS_A_STEP {
-            self.timers.set(Timer::CompareRepeats, self.now + BETWEEN_STEPS);
+            self.cx.timers.set(Timer::CompareRepeats, self.cx.now + BETWEEN_STEPS);
         }
     }
 
     fn note_fork(&mut self, device: DeviceId, records: &[RecordId]) {
         let key = [FORKED, &encode(&device)].concat();
-        let mut known: BTreeSet<RecordId> = self.disk.load(Table::State, &key).unwrap_or_else(|| {
+        let mut known: BTreeSet<RecordId> = self.cx.disk.load(Table::State, &key).unwrap_or_else(|| {
             tracing::warn!(device = device.0, "a device has signed two histories: see `floodline status`");
             BTreeSet::new()
         });
         known.extend(records.iter().take(MAX_RECORDS.saturating_sub(known.len())));
-        self.disk.save(Table::State, &key, &known);
+        self.cx.disk.save(Table::State, &key, &known);
     }
 
     pub(crate) fn forks(&self) -> Vec<Fork> {
         let mut forks = Vec::new();
-        self.disk.each(Table::State, FORKED, |key, records| {
+        self.cx.disk.each(Table::State, FORKED, |key, records| {
             forks.extend(decode(key).map(|it: DeviceId| Fork { device: it.0, name: self.roll.name(it), records }));
         });
         forks
@@ -130,7 +130,7 @@ mod tests {
             ids.push(fleet.create(PHONE, last));
         }
         for &id in &ids {
-            let handed = |phone: &Replica| phone.outbox.handed(&*phone.disk, id).unwrap();
+            let handed = |phone: &Replica| phone.outbox.handed(&*phone.cx.disk, id).unwrap();
             let (mut first, mut second) = (handed(&bed.devices[PHONE]), handed(&copy.devices[PHONE]));
             (first.needs, second.needs) = Default::default();
             bed.devices[NORTH].take_waiting(LOCAL, first).unwrap();

@@ -78,7 +78,7 @@ impl Replica {
 
     /// A carrier has given all that it had, and has `theirs`.
     pub(crate) fn sound_floor(&mut self, theirs: &Vector) {
-        self.foundering.floor = self.foundering.floor.sounded(self.now, self.log.floor(), |floor| {
+        self.foundering.floor = self.foundering.floor.sounded(self.cx.now, self.log.floor(), |floor| {
             let lacked = self.out_of_reach(floor, theirs);
             if lacked.is_empty() { lacked } else { self.unsupported(&lacked) }
         });
@@ -90,31 +90,31 @@ impl Replica {
             let mut needed = self.strays.needs();
             needed.merge(self.log.floor());
             let lacks = |places: &Vector| self.out_of_reach(places, &exchange.confirmed);
-            self.foundering.blockage = self.foundering.blockage.sounded(self.now, &needed, lacks);
+            self.foundering.blockage = self.foundering.blockage.sounded(self.cx.now, &needed, lacks);
         }
     }
 
     /// Whether some of its slices come after a place that no shelter or truck seems to have.
     pub(crate) fn is_blocked(&self) -> bool {
-        self.foundering.blockage.is_settled(self.now)
+        self.foundering.blockage.is_settled(self.cx.now)
     }
 
     /// Whether any other device that has those slices' writes whole has had time to hand them over.
     pub(crate) fn is_long_blocked(&self) -> bool {
-        self.foundering.blockage.is_settled(self.now - PATIENCE)
+        self.foundering.blockage.is_settled(self.cx.now - PATIENCE)
     }
 
     pub(crate) fn review_floor(&mut self) {
         self.upstream.into_iter().for_each(|hub| self.sound_blockage(hub));
-        if !self.is_sequencing() || !self.foundering.floor.is_settled(self.now) {
+        if !self.is_sequencing() || !self.foundering.floor.is_settled(self.cx.now) {
             return;
         }
         tracing::warn!("started the log again, since what it had let go of is no longer safe elsewhere");
         (self.foundering.floor, self.foundering.has_foundered) = (Doubt::default(), true);
         self.seal_all();
         self.hang_up_all();
-        self.index.fold_all(&mut *self.disk, &self.log, self.now);
-        let disk = &mut *self.disk;
+        self.index.fold_all(&mut *self.cx.disk, &self.log, self.cx.now);
+        let disk = &mut *self.cx.disk;
         Strays::set_aside(disk);
         [Table::Manifest, Table::BodyIndex].into_iter().for_each(|table| disk.clear(table, &[]));
         disk.delete(Table::State, crate::hollow::KEY);
@@ -122,7 +122,7 @@ impl Replica {
         self.log = Log::cleared(disk, &self.log);
         self.hold = Hold::open(disk, &self.log);
         self.index.start_over(disk, &self.log);
-        self.stream = Stream(Writer { incarnation: self.rng.next_u32(), ..self.writer });
+        self.stream = Stream(Writer { incarnation: self.cx.rng.next_u32(), ..self.writer });
         self.hub = Default::default();
         self.attach(Some(LOCAL));
         self.took_office();

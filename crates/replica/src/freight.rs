@@ -280,7 +280,7 @@ impl Replica {
     /// The first row whose key is not less than `from`.
     fn row_from(&self, table: Table, from: &[u8]) -> Option<(Vec<u8>, Vec<u8>)> {
         let mut row = None;
-        self.disk.scan(table, from, &mut |key, value| {
+        self.cx.disk.scan(table, from, &mut |key, value| {
             row = Some((key.to_vec(), value.to_vec()));
             false
         });
@@ -296,12 +296,12 @@ impl Replica {
 
     fn has_logged(&self, handed: &Handed) -> bool {
         let update = &handed.write.update;
-        self.log.heads().has(update.id) && (update.body.is_none() || self.hold.has_body(&*self.disk, update.id))
+        self.log.heads().has(update.id) && (update.body.is_none() || self.hold.has_body(&*self.cx.disk, update.id))
     }
 
     /// A device whose disk is full cannot seal its log, so each loose entry goes as a slice of its own.
     pub(crate) fn load_loose(&self, position: Position) -> Vec<Freight> {
-        let Some(entry) = self.disk.load::<Entry>(Table::Loose, &position.to_be_bytes()) else { return Vec::new() };
+        let Some(entry) = self.cx.disk.load::<Entry>(Table::Loose, &position.to_be_bytes()) else { return Vec::new() };
         let (span, entries) = (entry.place.into(), [entry]);
         let parcels =
             Parcel::wrap_entries(&entries).into_iter().map(|parcel| Piece::Parcel(parcel.lot, encode(&parcel)));
@@ -309,11 +309,11 @@ impl Replica {
     }
 
     pub(crate) fn load_slice(&self, position: Position, span: Span) -> Option<Freight> {
-        self.disk.get(Table::Slices, &position.to_be_bytes()).map(|bytes| Piece::Slice(span, bytes).into())
+        self.cx.disk.get(Table::Slices, &position.to_be_bytes()).map(|bytes| Piece::Slice(span, bytes).into())
     }
 
     pub(crate) fn load_parcel(&self, lot: Lot) -> Option<Freight> {
-        self.disk.get(Table::Parcels, &encode(&lot)).map(|bytes| Piece::Parcel(lot, bytes).into())
+        self.cx.disk.get(Table::Parcels, &encode(&lot)).map(|bytes| Piece::Parcel(lot, bytes).into())
     }
 
     fn notices(&self, about_the_roll: bool) -> impl Iterator<Item = Freight> {
@@ -353,7 +353,7 @@ impl Replica {
             }
         }
         if unloaded.new > 0 {
-            doubt_drive(&mut *self.disk, &consignment.last_box);
+            doubt_drive(&mut *self.cx.disk, &consignment.last_box);
             self.note_unloaded();
         }
         Some(unloaded)
@@ -384,12 +384,12 @@ impl Replica {
     fn note_unloaded(&mut self) {
         self.cargo_changed();
         self.review_wishes();
-        self.timers.set(Timer::PublishHoldings, self.now + Millis::seconds(1));
+        self.cx.timers.set(Timer::PublishHoldings, self.cx.now + Millis::seconds(1));
     }
 
     /// All of a drive has been tried. `whole` has its boxes, unless some of it was left out for any reason.
     pub fn finish_unloading(&mut self, whole: Option<&[BoxId]>) {
-        review_drive_doubts(&mut *self.disk, whole);
+        review_drive_doubts(&mut *self.cx.disk, whole);
     }
 
     /// Whether the piece would add nothing.
@@ -407,7 +407,8 @@ impl Replica {
             }
             Piece::Write(handed) => self.has_logged(handed) || self.waiting.has_unplaced(handed.write.update.id),
             &Piece::Body(id, _) => {
-                self.hold.has_body(&*self.disk, id) || self.disk.get(Table::Answers, &encode(&Load::Body(id))).is_some()
+                self.hold.has_body(&*self.cx.disk, id)
+                    || self.cx.disk.get(Table::Answers, &encode(&Load::Body(id))).is_some()
             }
         }
     }
@@ -444,8 +445,8 @@ impl Replica {
             return Ok(Outcome::NoRoom);
         }
         self.check_continuity(bytes);
-        let new = self.log.add_slice(&mut *self.disk, &slice, bytes, Some(&self.roll))?;
-        self.last_slice = self.now;
+        let new = self.log.add_slice(&mut *self.cx.disk, &slice, bytes, Some(&self.roll))?;
+        self.last_slice = self.cx.now;
         self.log_grew(&new);
         Ok(Outcome::New)
     }
@@ -462,9 +463,9 @@ impl Replica {
         if !has_room || !self.log.retains(lot.span) {
             return Ok(Outcome::NoRoom);
         }
-        let bodies = Hold::verify(&*self.disk, &mut self.log, &self.roll, lot, bytes)?;
+        let bodies = Hold::verify(&*self.cx.disk, &mut self.log, &self.roll, lot, bytes)?;
         // Every other holder may be gone, so this device sees to its copies as if it had been written here.
-        self.hold.stow(&mut *self.disk, lot, bytes, &bodies, Provenance::Native, self.now);
+        self.hold.stow(&mut *self.cx.disk, lot, bytes, &bodies, Provenance::Native, self.cx.now);
         Ok(Outcome::New)
     }
 

@@ -34,7 +34,7 @@ impl Replica {
 
     fn publish_above(&mut self, version: u64, topic: Topic, content: &impl Serialize) {
         // The random low bits keep a device with an old disk from giving one version to two notices.
-        let version = (version | 0xffff).saturating_add(1 + u64::from(self.rng.next_u32() as u16));
+        let version = (version | 0xffff).saturating_add(1 + u64::from(self.cx.rng.next_u32() as u16));
         let notice = Notice::sign(&self.enrolment.secret, (topic, self.me.device), version, content);
         if let Some(content) = notice.read() {
             self.pin(Arc::new(notice), content);
@@ -42,9 +42,9 @@ impl Replica {
     }
 
     pub(crate) fn publish_holdings(&mut self) {
-        self.timers.cancel(Timer::PublishHoldings);
+        self.cx.timers.cancel(Timer::PublishHoldings);
         if self.awaits_pledges() {
-            self.timers.set(Timer::PublishHoldings, self.now + PLEDGES_COME_WITHIN);
+            self.cx.timers.set(Timer::PublishHoldings, self.cx.now + PLEDGES_COME_WITHIN);
         }
         self.publish_anchor();
         let published = self.board.volumes_of(self.me.device).map(|((topic, _), _)| (topic, Holdings::default()));
@@ -169,20 +169,20 @@ impl Replica {
         self.sheltered.take_if(|_| pin.0 != Topic::Asks);
         let is_own = pin.1 == self.me.device && pin.0 != Topic::Anchor;
         if is_own || pin.0.is_about_the_roll() || self.fits(Use::Notice, notice.bytes() as u64) {
-            Board::save(&mut *self.disk, &notice);
+            Board::save(&mut *self.cx.disk, &notice);
         }
         let is_first_anchor = pin.0 == Topic::Anchor && self.board.get(pin).is_none();
         let is_setback = self.board.pin(&mut self.roll, notice, content);
         if is_first_anchor && self.pledges_for_transit() {
             // Its vehicle may be loading now, and waits only seconds for pledges.
-            self.timers.set(Timer::PublishHoldings, self.now);
+            self.cx.timers.set(Timer::PublishHoldings, self.cx.now);
         }
         if is_setback {
-            self.hold.note_setback(&mut *self.disk);
+            self.hold.note_setback(&mut *self.cx.disk);
         }
         if is_setback || pin.0.is_about_the_roll() {
             // Some writer may now have the only copy.
-            self.timers.set(Timer::Roundup, self.now + Millis::minutes(1));
+            self.cx.timers.set(Timer::Roundup, self.cx.now + Millis::minutes(1));
         }
         if pin.0.is_about_the_roll() {
             for link in self.links.keys().copied().collect::<Vec<_>>() {
@@ -212,9 +212,10 @@ impl Replica {
         if pin.0 == Topic::Asks {
             self.ask_writers_soon();
         } else {
-            self.timers.set(Timer::Evidence, self.now + EVIDENCE_DELAY);
-            self.timers
-                .set(Timer::MakeRoom, self.now + if self.is_full() { EVIDENCE_DELAY } else { Millis::minutes(1) });
+            self.cx.timers.set(Timer::Evidence, self.cx.now + EVIDENCE_DELAY);
+            self.cx
+                .timers
+                .set(Timer::MakeRoom, self.cx.now + if self.is_full() { EVIDENCE_DELAY } else { Millis::minutes(1) });
         }
     }
 

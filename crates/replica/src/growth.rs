@@ -25,61 +25,62 @@ impl Replica {
     /// Adds a whole entry to the log.
     pub(crate) fn append(&mut self, entry: &Entry) -> Result<(), Fault> {
         let own = entry.place.stream == self.stream && self.outbox.pen.written.has(entry.write.update.id);
-        let new = self.log.add_entry(&mut *self.disk, entry, own, Some(&self.roll))?;
-        self.hold.note_loose(&mut *self.disk, entry);
+        let new = self.log.add_entry(&mut *self.cx.disk, entry, own, Some(&self.roll))?;
+        self.hold.note_loose(&mut *self.cx.disk, entry);
         let (id, lane) = (entry.write.update.id, Lane::of(&entry.write.update));
-        if self.waiting.remove(&mut *self.disk, id) && entry.place.stream != self.stream {
+        if self.waiting.remove(&mut *self.cx.disk, id) && entry.place.stream != self.stream {
             // Another hub had placed it after all, and its writer may not know.
             self.report_placed(None, id, lane, entry.place);
         }
         self.log_grew(new.as_ref().as_slice());
 
-        let limit = MAX_LOOSE_BYTES.min(self.disk.capacity() / 16);
+        let limit = MAX_LOOSE_BYTES.min(self.cx.disk.capacity() / 16);
         // A keeper seals when its hub does, unless the hub has far more room than it.
-        if self.disk.bytes(Table::Loose) > if self.is_sequencing() { limit } else { limit + limit / 2 } {
-            self.timers.set(Timer::Seal, self.now);
+        if self.cx.disk.bytes(Table::Loose) > if self.is_sequencing() { limit } else { limit + limit / 2 } {
+            self.cx.timers.set(Timer::Seal, self.cx.now);
         }
         if self.hub.keepers.iter().any(|&keeper| self.follows_lean(keeper) == Some(true)) {
-            self.timers.set(Timer::Seal, self.now + LEAN_SEAL);
+            self.cx.timers.set(Timer::Seal, self.cx.now + LEAN_SEAL);
         }
         let far = self.exchanges.iter().filter(|(_, exchange)| exchange.bond == Bond::Far);
         if let Some(opened) = far.filter_map(|(id, _)| self.links.get(id)).map(|link| link.opened).max() {
-            self.timers
-                .set(Timer::Seal, self.last_seal + if self.now - opened < RESEAL.1 { RESEAL.0 } else { RESEAL.1 });
+            self.cx
+                .timers
+                .set(Timer::Seal, self.last_seal + if self.cx.now - opened < RESEAL.1 { RESEAL.0 } else { RESEAL.1 });
         }
         Ok(())
     }
 
     /// Everything that follows from the log having gained these updates.
     pub(crate) fn log_grew(&mut self, new: &[&Arc<Update>]) {
-        let advised = self.log.advise(&*self.disk, &Vec::from_iter(new.iter().map(|update| update.as_ref())));
+        let advised = self.log.advise(&*self.cx.disk, &Vec::from_iter(new.iter().map(|update| update.as_ref())));
         let advised: BTreeMap<_, _> = advised.into_iter().map(|(index, update)| (index, Arc::new(update))).collect();
         let new = &Vec::from_iter(new.iter().enumerate().map(|(index, &update)| advised.get(&index).unwrap_or(update)));
         let mut doubted =
-            needing_advice(new.iter().map(|update| update.as_ref()), |id| self.index.get(&*self.disk, id));
+            needing_advice(new.iter().map(|update| update.as_ref()), |id| self.index.get(&*self.cx.disk, id));
         doubted.retain(|_| !self.index.is_complete());
         doubted.append(&mut self.log.take_doubted());
-        self.index.merge(&mut *self.disk, &self.log, new, self.now);
+        self.index.merge(&mut *self.cx.disk, &self.log, new, self.cx.now);
         self.note_stand_ins(new);
         if !doubted.is_empty() {
-            self.index.forget(&mut *self.disk, &self.log, &doubted, self.now);
+            self.index.forget(&mut *self.cx.disk, &self.log, &doubted, self.cx.now);
             self.restart_subscriptions();
         }
         self.fold_soon();
         self.feed_watchers(new);
         self.muster_soon();
-        self.timers.set(Timer::Review, self.now);
+        self.cx.timers.set(Timer::Review, self.cx.now);
         if !self.has_room_to_spare() || new.len() > 1 {
-            self.timers.set(Timer::MakeRoom, self.now + Millis::seconds(10));
+            self.cx.timers.set(Timer::MakeRoom, self.cx.now + Millis::seconds(10));
         }
-        if self.actions.last() != Some(&Action::News) {
-            self.actions.push(Action::News);
+        if self.cx.actions.last() != Some(&Action::News) {
+            self.cx.actions.push(Action::News);
         }
     }
 
     pub(crate) fn seal_all(&mut self) {
-        self.timers.cancel(Timer::Seal);
-        self.last_seal = self.now;
+        self.cx.timers.cancel(Timer::Seal);
+        self.last_seal = self.cx.now;
         let through = self.log.vector().clone();
         self.seal(&through);
         // A keeper may have loose entries that reached this hub only as a slice, with no bodies.
@@ -102,17 +103,17 @@ impl Replica {
 
     pub(crate) fn seal(&mut self, through: &Vector) {
         let streams = self.log.loose_streams().into_iter().map(|stream| Place { stream, n: through.get(stream) });
-        let slices: Vec<_> = streams.flat_map(|through| self.log.seal(&mut *self.disk, through)).collect();
+        let slices: Vec<_> = streams.flat_map(|through| self.log.seal(&mut *self.cx.disk, through)).collect();
         if slices.is_empty() {
             return;
         }
-        slices.iter().for_each(|entries| self.hold.wrap(&mut *self.disk, entries, self.now));
+        slices.iter().for_each(|entries| self.hold.wrap(&mut *self.cx.disk, entries, self.cx.now));
         slices.iter().for_each(|entries| self.keep_pasts(entries));
         self.rewind_feeds();
         self.review_remains_soon();
         self.cargo_changed();
         if self.has_contact() || self.pledges_for_transit() {
-            self.timers.set(Timer::PublishHoldings, self.now);
+            self.cx.timers.set(Timer::PublishHoldings, self.cx.now);
         }
     }
 }

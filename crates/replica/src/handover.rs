@@ -79,26 +79,26 @@ fn first_offer(queue: &VecDeque<Item>) -> Vec<Item> {
 impl Replica {
     /// Keeps one link open to each hub and vehicle in range that is due a handover.
     pub(crate) fn review_handovers(&mut self) {
-        let silent = self.links.iter().filter(|(_, link)| self.now - link.last_heard >= GIVE_UP_AFTER);
+        let silent = self.links.iter().filter(|(_, link)| self.cx.now - link.last_heard >= GIVE_UP_AFTER);
         silent.map(|(&id, _)| id).collect::<Vec<_>>().into_iter().for_each(|id| self.hang_up(id));
         self.handovers.queues.retain(|id, _| self.links.contains_key(id));
-        self.handovers.finished.retain(|_, when| self.now - *when < AGAIN_AFTER);
+        self.handovers.finished.retain(|_, when| self.cx.now - *when < AGAIN_AFTER);
 
         let mut served: BTreeSet<_> = self.links.values().filter_map(|link| self.expected_peer(link)).collect();
         let ways = self.audible().filter(|&(address, _)| !self.is_dialling(address)).map(|(address, heard)| {
             let again = self.handovers.finished.get(&heard.beacon.device).map(|&when| when + AGAIN_AFTER);
-            let due = heard.next_try.max(again.unwrap_or_default()).max(self.now);
+            let due = heard.next_try.max(again.unwrap_or_default()).max(self.cx.now);
             (due, heard.has_failed(), heard.beacon.hops, heard.beacon.device, address)
         });
         for (due, _, _, device, address) in ways.collect::<BTreeSet<_>>() {
-            if due > self.now {
-                self.timers.set(Timer::Duty, due);
+            if due > self.cx.now {
+                self.cx.timers.set(Timer::Duty, due);
             } else if served.insert(device) {
                 self.open_link(Some((address, Bond::Handover)));
             }
         }
         if let Some(heard) = self.links.values().map(|link| link.last_heard).min() {
-            self.timers.set(Timer::Duty, heard + GIVE_UP_AFTER);
+            self.cx.timers.set(Timer::Duty, heard + GIVE_UP_AFTER);
         }
     }
 
@@ -147,9 +147,9 @@ impl Replica {
         let placed: BTreeSet<_> = own.map(|own| own.number).filter(|number| !unplaced.contains(number)).collect();
         let item = |Handed { write, .. }| Item::Write { id: write.update.id, has_body: write.body.is_some() };
         let own_items = |numbers: BTreeSet<u64>| {
-            numbers.into_iter().filter_map(|number| Outbox::row(&*self.disk, number)).map(item)
+            numbers.into_iter().filter_map(|number| Outbox::row(&*self.cx.disk, number)).map(item)
         };
-        let waiting = self.waiting.to_be_carried(0, false, self.now).chain(self.waiting.placed().map(|(id, _)| id));
+        let waiting = self.waiting.to_be_carried(0, false, self.cx.now).chain(self.waiting.placed().map(|(id, _)| id));
 
         items.extend(own_items(unplaced));
         let parcels = self.hold.parcels.keys().filter(|lot| theirs.has(lot.span));
@@ -157,7 +157,7 @@ impl Replica {
             parcels.filter(|&&lot| self.holders_of(lot).standing() < Standing::Lasting).map(|&lot| Item::Parcel(lot)),
         );
         items.extend(own_items(placed));
-        items.extend(waiting.filter_map(|id| self.waiting.load(&*self.disk, id)).map(item));
+        items.extend(waiting.filter_map(|id| self.waiting.load(&*self.cx.disk, id)).map(item));
         items
     }
 
@@ -173,7 +173,7 @@ impl Replica {
         }
         if queue.is_empty() {
             // The answer to an empty offer shows that all the pieces before it have arrived.
-            self.handovers.finished.extend(self.peer(id).map(|peer| (peer.device, self.now)));
+            self.handovers.finished.extend(self.peer(id).map(|peer| (peer.device, self.cx.now)));
             match self.preview_from() {
                 Some(vector) => self.send(id, Message::Handover(Handover::Vector(vector))),
                 None => self.hang_up(id),
@@ -214,7 +214,7 @@ impl Replica {
             }
             Item::Parcel(lot) => self.load_parcel(lot).into_iter().collect(),
             Item::Write { id, .. } => {
-                let handed = self.outbox.handed(&*self.disk, id).or_else(|| self.waiting.load(&*self.disk, id));
+                let handed = self.outbox.handed(&*self.cx.disk, id).or_else(|| self.waiting.load(&*self.cx.disk, id));
                 handed.map(Freight::of_write).into_iter().collect()
             }
         }
@@ -228,7 +228,7 @@ impl Replica {
                 !self.is_full() && self.log.retains(lot.span) && is_needed
             }
             Item::Write { id, has_body } => {
-                let is_logged = self.log.heads().has(id) && (!has_body || self.hold.has_body(&*self.disk, id));
+                let is_logged = self.log.heads().has(id) && (!has_body || self.hold.has_body(&*self.cx.disk, id));
                 !is_logged && !self.waiting.has_unplaced(id)
             }
         }
@@ -251,7 +251,7 @@ mod tests {
     }
 
     fn holds(device: &Replica, records: &[RecordId]) -> bool {
-        records.iter().all(|&id| device.log.heads().has(id) && device.hold.has_body(&*device.disk, id))
+        records.iter().all(|&id| device.log.heads().has(id) && device.hold.has_body(&*device.cx.disk, id))
     }
 
     /// The writes are sealed, loose and unplaced, and take several rounds.
@@ -282,7 +282,7 @@ mod tests {
             let mut bed = Testbed::new(&roles);
             let records = sightings(&mut bed, 0, 5);
             bed.meet(0, 1);
-            bed.devices[0].disk = Box::new(floodline_disk::MemoryDisk::new(1 << 30));
+            bed.devices[0].cx.disk = Box::new(floodline_disk::MemoryDisk::new(1 << 30));
             bed.restart(0, true);
             let news = sightings(&mut bed, 2, 1);
             bed.restart(1, true);

@@ -68,14 +68,14 @@ impl Replica {
             let known = before.remove(&address).filter(|known| known.beacon.device == beacon.device);
             if known.is_none() && beacon.role.is_vehicle() && self.duty == Duty::Hub {
                 // It is about to dial, and sealing can be done while it does.
-                self.timers.set(Timer::Seal, self.now);
+                self.cx.timers.set(Timer::Seal, self.cx.now);
             }
             if known.as_ref().is_none_or(|known| known.beacon.short_handed != beacon.short_handed) {
                 self.note_other_way_to(beacon.device);
             }
             let neighbour = match known {
                 Some(known) => Neighbour { beacon, ..known },
-                None => Neighbour { beacon, since: self.now, failures: 0, next_try: self.now, call: None },
+                None => Neighbour { beacon, since: self.cx.now, failures: 0, next_try: self.cx.now, call: None },
             };
             self.hearing.neighbours.insert(address, neighbour);
         }
@@ -100,7 +100,7 @@ impl Replica {
 
     /// The device at the other end of a link: the one that has proved itself, or the one that is about to.
     pub(crate) fn expected_peer(&self, link: &Link) -> Option<DeviceId> {
-        let is_hopeful = |heard: &&Neighbour| !heard.has_failed() && self.now - link.opened < ANSWER_WITHIN;
+        let is_hopeful = |heard: &&Neighbour| !heard.has_failed() && self.cx.now - link.opened < ANSWER_WITHIN;
         let dialled = || self.dialled_neighbour(link).filter(is_hopeful).map(|heard| heard.beacon.device);
         link.certified.map(|(device, _)| device).or_else(dialled)
     }
@@ -109,7 +109,7 @@ impl Replica {
     pub(crate) fn stay(&self, id: LinkId) -> Millis {
         let Some(link) = self.links.get(&id) else { return Millis(0) };
         let is_its = |heard: &&Neighbour| link.peer.as_ref().is_some_and(|peer| peer.device == heard.beacon.device);
-        self.now
+        self.cx.now
             - self.hearing.neighbours.values().filter(is_its).map(|heard| heard.since).fold(link.opened, Millis::min)
     }
 
@@ -123,7 +123,7 @@ impl Replica {
     /// A link has ended. If this device dialled it, it decides when to dial there again.
     pub(crate) fn note_outcome(&mut self, link: &Link) {
         let Some(heard) = link.address.and_then(|address| self.hearing.neighbours.get_mut(&address)) else { return };
-        let (lasted, was_answered) = (self.now - link.opened, link.certified.is_some());
+        let (lasted, was_answered) = (self.cx.now - link.opened, link.certified.is_some());
         heard.failures = match heard.failures {
             _ if link.peer.is_some() && lasted >= SOUND_AFTER => 0,
             failures if !was_answered && lasted >= ANSWER_WITHIN => MAX_FAILURES.max(failures + 1),
@@ -137,6 +137,6 @@ impl Replica {
             Some(_) if is_passing => Millis::seconds(1),
             Some(more) => Millis::seconds(1 << more.min(8)).min(AFTER_SILENCE),
         };
-        heard.next_try = self.now + wait;
+        heard.next_try = self.cx.now + wait;
     }
 }

@@ -38,7 +38,7 @@ impl Replica {
                 holes: BTreeSet::new(),
             });
             hollow.holes.insert(span);
-            self.disk.save(Table::State, KEY, hollow);
+            self.cx.disk.save(Table::State, KEY, hollow);
         }
     }
 
@@ -58,16 +58,16 @@ impl Replica {
         hollow.holes.retain(|&span| !self.log.retains(span) && !elsewhere.has(span) && !self.may_forget(span));
         let now_sound = self.log.without(hollow.holes.iter().copied());
         if hollow.holes.is_empty() {
-            self.disk.delete(Table::State, KEY);
+            self.cx.disk.delete(Table::State, KEY);
         } else {
-            hollow.heads.merge(&self.log.heads_within(&*self.disk, &now_sound, &hollow.sound));
+            hollow.heads.merge(&self.log.heads_within(&*self.cx.disk, &now_sound, &hollow.sound));
             hollow.sound.merge(&now_sound.beyond(&hollow.sound));
             let is_same = hollow.holes.len() == holes && hollow.sound.total() == sound;
             let hollow = self.hollow.insert(hollow);
             if is_same {
                 return;
             }
-            self.disk.save(Table::State, KEY, hollow);
+            self.cx.disk.save(Table::State, KEY, hollow);
         }
         self.give_latest_receipts();
         self.review_all_awaited();
@@ -109,7 +109,7 @@ impl Replica {
         let length = bytes.len() as u64;
         let fits = self.has_room(Use::Summaries, length) || self.can_backfill_from_reserve(length);
         if fits {
-            self.log.put_back(&mut *self.disk, slice, bytes);
+            self.log.put_back(&mut *self.cx.disk, slice, bytes);
             self.review_holes();
         }
         fits

@@ -12,6 +12,7 @@ mod board;
 mod cargo;
 mod checks;
 mod client;
+mod context;
 mod custody;
 mod duty;
 mod exchange;
@@ -56,7 +57,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use floodline_api::{Request, Session};
 use floodline_disk::{Disk, DiskError, Table};
 use floodline_fleet::{Claims, Enrolment};
-use floodline_record::{Timestamp, Writer};
+use floodline_record::Writer;
 use rand_chacha::ChaCha20Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
 
@@ -66,6 +67,7 @@ use crate::board::Board;
 use crate::cargo::{Answers, Hold, Wishes};
 pub use crate::checks::Checks;
 use crate::client::{Clients, Horizon, Loss, Moment, Past, SentFor, Shown, Sights, Tally};
+use crate::context::Context;
 use crate::duty::Duty;
 use crate::exchange::{Backfill, Exchange, Partials};
 use crate::fault::Fault;
@@ -115,17 +117,12 @@ pub struct Replica {
     stream: Stream,
     policy: Policy,
     is_read_only: bool,
-    rng: ChaCha20Rng,
-    disk: Box<dyn Disk>,
 
-    wall: Timestamp,
-    /// Time that this device has been running, over all its starts.
-    now: Millis,
-    /// `now`, and the host's steady clock, at this start.
+    cx: Context,
+    /// The running time, and the host's steady clock, at this start.
     started: Millis,
     host_started: Millis,
     clock_saved: Millis,
-    timers: Timers,
 
     // What it knows and holds.
     roll: Roll,
@@ -213,7 +210,6 @@ pub struct Replica {
     // What the next poll will return, or deal with first.
     loopback: VecDeque<Message>,
     sendable: BTreeSet<LinkId>,
-    actions: Vec<Action>,
 }
 
 impl Replica {
@@ -244,12 +240,9 @@ impl Replica {
             foundering: Foundering::default(),
             policy: options.policy,
             is_read_only: options.is_read_only,
-            wall: now.wall,
-            now: started,
             started,
             host_started: now.steady,
             clock_saved: started,
-            timers: Timers::default(),
             outbox: Outbox::open(&*disk, included),
             board: Board::open(&*disk, &mut roll),
             sights: Sights::open(&*disk, (me.role == floodline_fleet::Role::Shelter).then_some(&log)),
@@ -309,11 +302,9 @@ impl Replica {
             tally: Tally::default(),
             loopback: VecDeque::new(),
             sendable: BTreeSet::new(),
-            actions: Vec::new(),
             enrolment,
             me,
-            rng,
-            disk,
+            cx: Context { disk, wall: now.wall, now: started, rng, timers: Timers::default(), actions: Vec::new() },
             roll,
             scores,
             log,
@@ -321,7 +312,7 @@ impl Replica {
             pocket,
         };
         replica.start();
-        replica.disk.commit().map(|()| replica)
+        replica.cx.disk.commit().map(|()| replica)
     }
 
     fn start(&mut self) {
@@ -336,14 +327,14 @@ impl Replica {
         if !self.has_pocket() {
             self.save_sights();
         }
-        Pocket::save_first_cut(&mut *self.disk);
-        Spares::renew(&mut *self.disk);
+        Pocket::save_first_cut(&mut *self.cx.disk);
+        Spares::renew(&mut *self.cx.disk);
         self.mend_after_upgrade();
-        let uncounted = self.disk.load(Table::State, UNCOUNTED).unwrap_or(SAVE_CLOCK_EVERY);
-        self.shown.note_start(&mut *self.disk, self.now, uncounted);
-        self.recovery.note_start(&mut *self.disk, self.now, uncounted);
+        let uncounted = self.cx.disk.load(Table::State, UNCOUNTED).unwrap_or(SAVE_CLOCK_EVERY);
+        self.shown.note_start(&mut *self.cx.disk, self.cx.now, uncounted);
+        self.recovery.note_start(&mut *self.cx.disk, self.cx.now, uncounted);
         self.count_short_run();
-        self.outbox.cover_unplaced(&mut *self.disk);
+        self.outbox.cover_unplaced(&mut *self.cx.disk);
         self.mark_old_stand_ins();
         self.trim_parity(0);
         self.clear_outbox_soon();
@@ -357,35 +348,37 @@ impl Replica {
             self.search_for_hub();
         }
         self.reconsider();
-        self.timers.set(Timer::MakeRoom, self.now + Millis::seconds(if self.has_room_to_spare() { 60 } else { 0 }));
+        self.cx
+            .timers
+            .set(Timer::MakeRoom, self.cx.now + Millis::seconds(if self.has_room_to_spare() { 60 } else { 0 }));
     }
 
     /// A device that is catching up waits for a day of running, and each restart is charged for what it may have
     /// forgotten. So that a short run costs little, the clock is saved each time that the run's length has doubled.
     fn count_short_run(&mut self) {
-        let next = (self.now - self.started).max(Millis::seconds(1));
-        if next < SAVE_CLOCK_EVERY && (self.is_recovering() || self.shown.is_in_doubt(self.now)) {
-            self.disk.save(Table::State, UNCOUNTED, &next);
-            self.timers.set(Timer::CountRun, self.now + next);
-        } else if self.disk.get(Table::State, UNCOUNTED).is_some() {
-            self.disk.delete(Table::State, UNCOUNTED);
+        let next = (self.cx.now - self.started).max(Millis::seconds(1));
+        if next < SAVE_CLOCK_EVERY && (self.is_recovering() || self.shown.is_in_doubt(self.cx.now)) {
+            self.cx.disk.save(Table::State, UNCOUNTED, &next);
+            self.cx.timers.set(Timer::CountRun, self.cx.now + next);
+        } else if self.cx.disk.get(Table::State, UNCOUNTED).is_some() {
+            self.cx.disk.delete(Table::State, UNCOUNTED);
         }
     }
 
     fn save_clock(&mut self) {
-        self.clock_saved = self.now;
-        self.disk.save(Table::State, CLOCK, &self.now);
+        self.clock_saved = self.cx.now;
+        self.cx.disk.save(Table::State, CLOCK, &self.cx.now);
     }
 
     /// Sets the clock. Call it before any other input, and at `next_wake`. Then `poll`.
     pub fn tick(&mut self, now: Now) {
-        (self.wall, self.log.wall) = (now.wall, Some(now.wall));
-        self.now = self.now.max(self.started + (now.steady - self.host_started));
+        (self.cx.wall, self.log.wall) = (now.wall, Some(now.wall));
+        self.cx.now = self.cx.now.max(self.started + (now.steady - self.host_started));
     }
 
     /// When a timer is next due, on the steady clock. Valid after `poll`.
     pub fn next_wake(&self) -> Option<Millis> {
-        self.timers.next().map(|due| self.host_started + (due - self.started))
+        self.cx.timers.next().map(|due| self.host_started + (due - self.started))
     }
 
     /// Every beacon that can be heard now, whenever that changes.
@@ -452,7 +445,7 @@ impl Replica {
                 }
             }
             if rung < MAX_RINGS
-                && let Some(timer) = self.timers.take_due(self.now)
+                && let Some(timer) = self.cx.timers.take_due(self.cx.now)
             {
                 rung += 1;
                 self.ring(timer);
@@ -463,19 +456,21 @@ impl Replica {
             self.send_evidence();
             self.release_held_back();
             self.advance_exchanges();
-            if self.loopback.is_empty() && (rung == MAX_RINGS || self.timers.next().is_none_or(|due| due > self.now)) {
+            if self.loopback.is_empty()
+                && (rung == MAX_RINGS || self.cx.timers.next().is_none_or(|due| due > self.cx.now))
+            {
                 break;
             }
         }
-        if self.now - self.clock_saved >= SAVE_CLOCK_EVERY {
+        if self.cx.now - self.clock_saved >= SAVE_CLOCK_EVERY {
             self.save_clock();
         }
         self.save_long_past();
-        self.disk.commit()?;
+        self.cx.disk.commit()?;
         self.placed_from_waiting = 0;
         let sendable = self.take_sendable();
-        self.actions.extend(sendable.into_iter().map(Action::Sendable));
-        Ok(std::mem::take(&mut self.actions))
+        self.cx.actions.extend(sendable.into_iter().map(Action::Sendable));
+        Ok(std::mem::take(&mut self.cx.actions))
     }
 
     /// Up to `room` bytes for the link, most urgent first. Empty when there is nothing to send.
@@ -483,12 +478,12 @@ impl Replica {
     pub fn transmit(&mut self, link: LinkId, room: usize) -> Result<Vec<u8>, DiskError> {
         let bytes = self.fill(link, room);
         // There is nothing to sync, but this is how a damaged row is reported.
-        self.disk.commit().map(|()| bytes)
+        self.cx.disk.commit().map(|()| bytes)
     }
 
     /// For rows of `Table::Desk`. The next `poll` syncs them.
     pub fn disk(&mut self) -> &mut dyn Disk {
-        &mut *self.disk
+        &mut *self.cx.disk
     }
 
     /// Whether this device has never heard of another in its fleet.
@@ -532,7 +527,7 @@ impl Replica {
                 self.review_past();
             }
             Timer::Fold => {
-                self.index.fold_some(&mut *self.disk, &self.log, self.now);
+                self.index.fold_some(&mut *self.cx.disk, &self.log, self.cx.now);
                 self.fold_soon();
             }
             Timer::Remains => self.review_remains(),
@@ -555,7 +550,7 @@ impl Replica {
     /// The pause between steps is when the host serves its clients.
     fn fold_soon(&mut self) {
         if self.index.has_work() {
-            self.timers.set(Timer::Fold, self.now + Millis(1));
+            self.cx.timers.set(Timer::Fold, self.cx.now + Millis(1));
         }
     }
 
@@ -578,7 +573,7 @@ impl Replica {
         self.await_the_rest();
         self.review_pasts();
         self.compare_repeats();
-        self.waiting.note_time(self.now);
+        self.waiting.note_time(self.cx.now);
         self.offer_afresh();
         self.make_room();
         if self.is_full() || self.awaits_the_becalmed() || self.has_trusted_too_long() {
@@ -586,13 +581,13 @@ impl Replica {
             self.round_up();
         }
         self.log.close_slice();
-        scrub::scrub(&mut *self.disk);
+        scrub::scrub(&mut *self.cx.disk);
         if self.is_sequencing() || !self.exchanges.is_empty() {
-            self.timers.set(Timer::Tidy, self.now + TIDY_EVERY);
+            self.cx.timers.set(Timer::Tidy, self.cx.now + TIDY_EVERY);
         }
     }
 
     fn save_scores(&mut self) {
-        self.disk.save(Table::State, SCORES, &(self.now, &self.scores));
+        self.cx.disk.save(Table::State, SCORES, &(self.cx.now, &self.scores));
     }
 }

@@ -44,12 +44,12 @@ impl Replica {
     /// Whether a write of this device's is neither on its disk nor known to be on another.
     fn has_lost(&self, id: UpdateId) -> bool {
         let is_logged = self.view_heads().has(id) || self.log.heads().has(id);
-        self.outbox.get(id).is_none() && !is_logged && !Settled::has(&*self.disk, id)
+        self.outbox.get(id).is_none() && !is_logged && !Settled::has(&*self.cx.disk, id)
     }
 
     /// Whether a retry may be answered with the write that first had its key. If that is lost, the retry is a new write.
     pub(crate) fn still_stands(&self, first: UpdateId, retry: &Draft) -> Result<bool, Refusal> {
-        let is_lost = self.has_lost(first) && self.disk.get(Table::Retries, KEY).is_some();
+        let is_lost = self.has_lost(first) && self.cx.disk.get(Table::Retries, KEY).is_some();
         if is_lost && !retry.add.is_empty() {
             return Err(Refusal::Invalid(format!(
                 "damage to this device's disk took the write {first}, which had this key. Another device may yet bring \

@@ -91,14 +91,14 @@ impl Pasts {
 
 impl Replica {
     fn room_for_pasts(&self) -> u64 {
-        (self.disk.capacity() / 50).min(MAX_BYTES)
+        (self.cx.disk.capacity() / 50).min(MAX_BYTES)
     }
 
     /// Even a full disk can, since the loose entries that had them took more. But the oldest stay when their own room
     /// is used up: a writer's later writes cannot be placed without them.
     pub(crate) fn keep_pasts(&mut self, sealed: &[Entry]) {
         let limit = self.room_for_pasts();
-        Pasts::of(sealed).for_each(|(span, row)| self.pasts.put(&mut *self.disk, span, &row, limit));
+        Pasts::of(sealed).for_each(|(span, row)| self.pasts.put(&mut *self.cx.disk, span, &row, limit));
     }
 
     /// Whether a peer that is sent these places should have their pasts too, and how soon. The first to take a slice out
@@ -127,7 +127,7 @@ impl Replica {
         }
         if self.log.retains(span) && self.fits(Use::Pasts, encode(row).len() as u64) {
             let limit = self.room_for_pasts();
-            self.pasts.put(&mut *self.disk, span, row, limit);
+            self.pasts.put(&mut *self.cx.disk, span, row, limit);
             let is_from_its_camp = self.peer(from).is_some_and(|peer| !peer.role.is_vehicle());
             if need == Need::AfterBodies && is_from_its_camp && self.pasts.spans.contains(&span) {
                 self.pasts.spare.insert(span);
@@ -143,17 +143,17 @@ impl Replica {
 
     /// Once half their room is taken, lets go of those whose slices have got out, or are no longer here.
     pub(crate) fn review_pasts(&mut self) {
-        if self.disk.bytes(Table::Pasts) > self.room_for_pasts() / 2 {
+        if self.cx.disk.bytes(Table::Pasts) > self.room_for_pasts() / 2 {
             self.find_sheltered();
             let is_here = |span| self.log.retains(span) || !self.strays.is_empty();
             let spare = self.pasts.spans.iter().copied().filter(|&span| !is_here(span) || self.has_got_out(span));
-            spare.collect::<Vec<_>>().into_iter().for_each(|span| self.pasts.remove(&mut *self.disk, span));
+            spare.collect::<Vec<_>>().into_iter().for_each(|span| self.pasts.remove(&mut *self.cx.disk, span));
         }
     }
 
     /// The slice at that position, in the log or astray.
     pub(crate) fn slice_at(&self, position: Position) -> Option<Slice> {
-        Slice::reopen(&self.disk.get(Table::Slices, &position.to_be_bytes())?)
+        Slice::reopen(&self.cx.disk.get(Table::Slices, &position.to_be_bytes())?)
     }
 
     /// The writes of a slice, as if their writers had just handed them in. Some may lack their bodies.
@@ -167,12 +167,12 @@ impl Replica {
         Slice { span, mut needs, updates, .. }: Slice,
         is_wanted: impl Fn(&Update) -> bool,
     ) -> impl Iterator<Item = Handed> {
-        let rows = self.pasts.within(span).filter_map(|row| Some((row.first..).zip(Pasts::load(&*self.disk, row)?)));
+        let rows = self.pasts.within(span).filter_map(|row| Some((row.first..).zip(Pasts::load(&*self.cx.disk, row)?)));
         let mut pasts: BTreeMap<_, _> = rows.flatten().collect();
         let overlaps =
             |lot: &&Lot| lot.span.stream == span.stream && lot.span.first <= span.last && lot.span.last >= span.first;
         let lots = self.hold.parcels.keys().chain(self.strays.parcels()).filter(overlaps);
-        let parcels = lots.filter_map(|lot| self.disk.load::<Parcel>(Table::Parcels, &encode(lot))?.open());
+        let parcels = lots.filter_map(|lot| self.cx.disk.load::<Parcel>(Table::Parcels, &encode(lot))?.open());
         let mut bodies: BTreeMap<_, _> = parcels.flatten().collect();
         let wanted = (span.first..=span.last).zip(updates).filter(move |(_, update)| is_wanted(update));
         wanted.filter_map(move |(n, update)| {

@@ -79,7 +79,8 @@ impl Replica {
     pub(crate) fn repeated_beacon(&self) -> Option<Beacon> {
         let hub = self.repeatable()?;
         let shuns = self.revoked_in_range().filter(|it| it.attended).map(|it| it.device).or(hub.shuns);
-        let is_needed = hub.short_handed || shuns != hub.shuns || self.now < self.repeating.until || self.has_pipes();
+        let is_needed =
+            hub.short_handed || shuns != hub.shuns || self.cx.now < self.repeating.until || self.has_pipes();
         is_needed.then(|| Beacon { hops: hub.hops + 1, shuns, ..hub.clone() })
     }
 
@@ -94,11 +95,11 @@ impl Replica {
     }
 
     fn random_part_of(&mut self, span: Millis) -> Millis {
-        Millis(self.rng.next_u64() % span.0.max(1))
+        Millis(self.cx.rng.next_u64() % span.0.max(1))
     }
 
     fn repeat_for(&mut self, span: Millis) {
-        self.repeating.until = self.repeating.until.max(self.now + span);
+        self.repeating.until = self.repeating.until.max(self.cx.now + span);
     }
 
     pub(crate) fn review_repeating(&mut self) {
@@ -110,27 +111,27 @@ impl Replica {
         self.hearing.neighbours.values_mut().for_each(|heard| heard.call = None);
         for (address, call) in unserved {
             let call = match call {
-                None => Call { at: self.now + FIRST_CALL.0 + self.random_part_of(FIRST_CALL.1), count: 0 },
-                Some(call) if call.at <= self.now => self.call(address, call.count, &hub),
+                None => Call { at: self.cx.now + FIRST_CALL.0 + self.random_part_of(FIRST_CALL.1), count: 0 },
+                Some(call) if call.at <= self.cx.now => self.call(address, call.count, &hub),
                 Some(call) => call,
             };
-            self.timers.set(Timer::Duty, call.at);
+            self.cx.timers.set(Timer::Duty, call.at);
             self.hearing.neighbours.entry(address).and_modify(|heard| heard.call = Some(call));
         }
-        if self.now < self.repeating.until {
-            self.timers.set(Timer::Duty, self.repeating.until);
+        if self.cx.now < self.repeating.until {
+            self.cx.timers.set(Timer::Duty, self.repeating.until);
         }
         if let Some(late) = self.upstream.and_then(|link| self.silent_from(link, HUB_ANSWERS_WITHIN))
-            && self.now < late
+            && self.cx.now < late
         {
-            self.timers.set(Timer::Duty, late);
+            self.cx.timers.set(Timer::Duty, late);
         }
     }
 
     fn announce_if_due(&mut self, hub: &Beacon) {
         let pause = match self.repeating.announcement {
             None => FIRST_ANNOUNCEMENT,
-            Some((due, _)) if self.now < due => return self.timers.set(Timer::Duty, due),
+            Some((due, _)) if self.cx.now < due => return self.cx.timers.set(Timer::Duty, due),
             Some((_, pause)) => {
                 self.repeat_for(ANNOUNCE_FOR);
                 match hub.role {
@@ -139,15 +140,15 @@ impl Replica {
                 }
             }
         };
-        let due = self.now + Millis(pause.0 / 2) + self.random_part_of(pause);
+        let due = self.cx.now + Millis(pause.0 / 2) + self.random_part_of(pause);
         self.repeating.announcement = Some((due, pause));
-        self.timers.set(Timer::Duty, due);
+        self.cx.timers.set(Timer::Duty, due);
     }
 
     pub(crate) fn announce_membership(&mut self) {
         let hub = self.repeatable().map(|hub| hub.device);
         if std::mem::replace(&mut self.hearing.announced_hub, hub) != hub {
-            self.actions.push(Action::Membership(hub.map(|hub| Membership::of(&self.roll.fleet, hub))));
+            self.cx.actions.push(Action::Membership(hub.map(|hub| Membership::of(&self.roll.fleet, hub))));
         }
     }
 
@@ -166,15 +167,15 @@ impl Replica {
             return;
         }
         let due = match self.repeating.for_stranger {
-            None => self.now + STRANGER_WAIT + self.random_part_of(STRANGER_WAIT),
-            Some(due) if self.now < due => due,
+            None => self.cx.now + STRANGER_WAIT + self.random_part_of(STRANGER_WAIT),
+            Some(due) if self.cx.now < due => due,
             Some(_) => {
                 self.repeat_for(ANNOUNCE_FOR);
-                self.now + STRANGER_AGAIN
+                self.cx.now + STRANGER_AGAIN
             }
         };
         self.repeating.for_stranger = Some(due);
-        self.timers.set(Timer::Duty, due);
+        self.cx.timers.set(Timer::Duty, due);
     }
 
     /// Offers a neighbour the way to the hub. Returns when to do so again.
@@ -182,8 +183,8 @@ impl Replica {
         // The neighbour may have no link to the hub because the hub has hung.
         self.check_on_hub();
         let repeaters = self.audible().filter(|(_, it)| it.beacon.device == hub.device && it.beacon.hops > 0).count();
-        if self.rng.next_u64() % (repeaters as u64 + 1) > ENOUGH_REPEATERS {
-            return Call { at: self.now + FIRST_CALL.1 + self.random_part_of(CALL_AGAIN.0), count };
+        if self.cx.rng.next_u64() % (repeaters as u64 + 1) > ENOUGH_REPEATERS {
+            return Call { at: self.cx.now + FIRST_CALL.1 + self.random_part_of(CALL_AGAIN.0), count };
         }
         self.repeat_for(CALL_FOR);
         // If the neighbour is a repeater too, neither hub can hear the other's beacon, so one of the two must dial.
@@ -195,7 +196,7 @@ impl Replica {
         let longest =
             if self.hearing.neighbours.get(&address).is_some_and(is_needy) { CALL_NEEDY_AGAIN } else { CALL_AGAIN.1 };
         let pause = Millis(CALL_AGAIN.0.0 << count.min(16)).min(longest);
-        Call { at: self.now + pause + self.random_part_of(FIRST_CALL.1), count: count + 1 }
+        Call { at: self.cx.now + pause + self.random_part_of(FIRST_CALL.1), count: count + 1 }
     }
 
     /// Whether this device has no hub, or one that is not answering, and so should give a vehicle what it has itself.
@@ -203,8 +204,10 @@ impl Replica {
         let is_absent = match self.duty {
             Duty::Searching { .. } => true,
             Duty::Member { link, .. } => {
-                let is_late =
-                    self.links.get(&link).is_some_and(|it| !it.greeted && self.now - it.opened >= HUB_ANSWERS_WITHIN);
+                let is_late = self
+                    .links
+                    .get(&link)
+                    .is_some_and(|it| !it.greeted && self.cx.now - it.opened >= HUB_ANSWERS_WITHIN);
                 is_late || self.is_silent(link, HUB_ANSWERS_WITHIN)
             }
             Duty::Hub | Duty::Carrier => false,
@@ -216,8 +219,8 @@ impl Replica {
     /// vehicle that is parked will still be here afterwards.
     fn can_wait_for_hub(&self) -> bool {
         let mut vehicles = self.audible().filter(|(_, heard)| heard.beacon.role.is_vehicle());
-        vehicles.all(|(_, heard)| self.now - heard.since >= PARKED_AFTER)
-            && self.outbox.writes().any(|own| own.made.is_some_and(|made| self.now - made < FRESH_FOR))
+        vehicles.all(|(_, heard)| self.cx.now - heard.since >= PARKED_AFTER)
+            && self.outbox.writes().any(|own| own.made.is_some_and(|made| self.cx.now - made < FRESH_FOR))
     }
 
     pub(crate) fn must_stand_in_for_hub(&self) -> bool {

@@ -93,7 +93,7 @@ pub(crate) fn has_room_for_names(disk: &dyn Disk) -> bool {
 
 impl Replica {
     fn share(&self, percent: u64) -> u64 {
-        share(&*self.disk, percent)
+        share(&*self.cx.disk, percent)
     }
 
     /// The room that own writes will take in the pocket.
@@ -121,12 +121,12 @@ impl Replica {
     }
 
     fn is_free(&self, percent: u64) -> bool {
-        self.disk.room() >= self.share(percent) + self.promised()
+        self.cx.disk.room() >= self.share(percent) + self.promised()
     }
 
     /// Whether there is room as things are.
     pub(crate) fn fits(&self, what: Use, bytes: u64) -> bool {
-        let is_least = what.least().is_some_and(|(table, least)| self.disk.bytes(table) + bytes < self.share(least));
+        let is_least = what.least().is_some_and(|(table, least)| self.cx.disk.bytes(table) + bytes < self.share(least));
         let bytes = bytes.saturating_add(self.index.owed_bytes());
         let may_borrow = !matches!(what, Use::OwnWrite | Use::Spare);
         let leaving = |what: Use| {
@@ -136,16 +136,16 @@ impl Replica {
         let kept = match what {
             Use::Refresh => self.share(what.leaves()),
             // Parity costs them nothing. It lives in what they leave, and is trimmed to that.
-            Use::OwnWrite => return self.disk.room() + self.disk.bytes(Table::Parity) >= leaving(what) + bytes,
+            Use::OwnWrite => return self.cx.disk.room() + self.cx.disk.bytes(Table::Parity) >= leaving(what) + bytes,
             // Most of what summaries leave is for own writes, and some of those may be here already.
             Use::Summaries => {
-                let settled = if is_least { self.disk.bytes(Table::Pocket) } else { 0 };
-                let own = self.disk.bytes(Table::Outbox) + settled;
+                let settled = if is_least { self.cx.disk.bytes(Table::Pocket) } else { 0 };
+                let own = self.cx.disk.bytes(Table::Outbox) + settled;
                 leaving(Use::Notice).max(self.share(what.leaves()).saturating_sub(own))
             }
             _ => leaving(what),
         };
-        self.disk.room() >= kept.saturating_add(bytes)
+        self.cx.disk.room() >= kept.saturating_add(bytes)
     }
 
     /// The room that it tries to have, so as not to be full and to take a load.
@@ -156,18 +156,18 @@ impl Replica {
     /// Gives up parity until `bytes` more would leave the pocket its room.
     pub(crate) fn trim_parity(&mut self, bytes: u64) {
         let needed = bytes.saturating_add(self.share(Use::Refresh.leaves()) + self.promised());
-        while self.disk.room() < needed && self.outbox.parity.give_up_a_stripe(&mut *self.disk) {}
+        while self.cx.disk.room() < needed && self.outbox.parity.give_up_a_stripe(&mut *self.cx.disk) {}
     }
 
     /// As `fits`, but lets go of what it may before saying no.
     pub(crate) fn has_room(&mut self, what: Use, bytes: u64) -> bool {
         if what != Use::Spare && !self.fits(what, bytes) && self.index.owed_bytes() > 0 {
             // What the index owes is only an estimate, and a generous one.
-            self.index.fold_all(&mut *self.disk, &self.log, self.now);
+            self.index.fold_all(&mut *self.cx.disk, &self.log, self.cx.now);
         }
         // Looking for something to let go is slow, and finds nothing new until receipts have come.
         let has_looked =
-            self.room_made.is_some_and(|(when, wanted)| when == self.now && wanted >= self.wanted_for(bytes));
+            self.room_made.is_some_and(|(when, wanted)| when == self.cx.now && wanted >= self.wanted_for(bytes));
         if what != Use::Spare && !self.fits(what, bytes) && !has_looked {
             self.evict(true, self.wanted_for(bytes));
         }
@@ -196,9 +196,9 @@ impl Replica {
 
     /// A busy handheld hub never has room for spare copies, and may be the only way from one route to another.
     fn can_pass_through(&self, bytes: u64) -> bool {
-        let passing = self.hold.parcels.values().filter(|manifest| manifest.is_passing_through(self.now));
+        let passing = self.hold.parcels.values().filter(|manifest| manifest.is_passing_through(self.cx.now));
         self.me.role == Role::Handheld
-            && self.disk.room() >= self.share(FULL.0) + self.promised() + self.index.owed_bytes() + bytes
+            && self.cx.disk.room() >= self.share(FULL.0) + self.promised() + self.index.owed_bytes() + bytes
             && passing.map(|manifest| u64::from(manifest.bytes)).sum::<u64>() + bytes <= self.share(PASSING_THROUGH)
     }
 
@@ -213,13 +213,13 @@ impl Replica {
 
     /// How much may move from one table to another in one commit, which needs room for both copies.
     pub(crate) fn movable_bytes(&self) -> u64 {
-        (self.disk.capacity() / 32).min(256 << 10)
+        (self.cx.disk.capacity() / 32).min(256 << 10)
     }
 
     pub(crate) fn refuse_carry(&mut self) {
         self.tally.refused_carries += 1;
         self.set_room(Room::Full);
-        self.timers.set(Timer::MakeRoom, self.now + Millis::minutes(1));
+        self.cx.timers.set(Timer::MakeRoom, self.cx.now + Millis::minutes(1));
     }
 
     fn set_room(&mut self, room: Room) {
@@ -237,7 +237,7 @@ impl Replica {
     pub(crate) fn make_room(&mut self) {
         self.evict(!self.is_free(LOW), self.wanted_for(0));
         let needed = self.leaving_for_others(if self.is_full() { FULL.1 } else { FULL.0 });
-        self.set_room(match self.disk.room() >= needed {
+        self.set_room(match self.cx.disk.room() >= needed {
             true if self.fits(Use::Spare, 0) => Room::Ample,
             true => Room::Tight,
             false => Room::Full,
@@ -255,7 +255,7 @@ impl Replica {
     }
 
     fn evict(&mut self, low: bool, wanted: u64) {
-        self.room_made = low.then_some((self.now, wanted));
+        self.room_made = low.then_some((self.cx.now, wanted));
         self.drop_answers(low || self.me.role.is_vehicle());
         if self.me.role == Role::Shelter {
             return;
@@ -263,14 +263,14 @@ impl Replica {
         self.evict_parcels(low);
         self.drop_backfilled();
         for (table, most, least) in SHARES {
-            let (used, wanted) = (self.disk.bytes(table), wanted.saturating_add(self.promised()));
-            let squeezed = self.disk.room() < wanted;
-            let short = wanted.saturating_add(self.share(1)).saturating_sub(self.disk.room());
+            let (used, wanted) = (self.cx.disk.bytes(table), wanted.saturating_add(self.promised()));
+            let squeezed = self.cx.disk.room() < wanted;
+            let short = wanted.saturating_add(self.share(1)).saturating_sub(self.cx.disk.room());
             let limit = if squeezed { self.share(least).max(used.saturating_sub(short)) } else { u64::MAX }
                 .min(self.share(most));
             if used > limit && !self.shrink(table, limit / 10 * 9, low) {
                 // What comes later in the list is worth more than what is left of this.
-                self.timers.set(Timer::MakeRoom, self.now + Millis(1));
+                self.cx.timers.set(Timer::MakeRoom, self.cx.now + Millis(1));
                 break;
             }
         }
@@ -284,16 +284,16 @@ impl Replica {
         match table {
             Table::Records => {
                 let local = |id: floodline_record::RecordId| self.roll.camp_of(id.writer.device) == self.me.camp;
-                return self.index.trim(&mut *self.disk, &self.log, bytes, local, self.now);
+                return self.index.trim(&mut *self.cx.disk, &self.log, bytes, local, self.cx.now);
             }
-            Table::Names => self.index.trim_names(&mut *self.disk, bytes),
+            Table::Names => self.index.trim_names(&mut *self.cx.disk, bytes),
             _ if role == Role::Truck && !low => {}
             _ => {
                 // Members whose pockets are behind would have to be sent copies of everything once the floor passed them.
                 self.refresh_members(true);
                 let spare = self.spare_slices(bytes);
-                self.index.fold_all(&mut *self.disk, &self.log, self.now);
-                self.log.drop_slices(&mut *self.disk, &spare);
+                self.index.fold_all(&mut *self.cx.disk, &self.log, self.cx.now);
+                self.log.drop_slices(&mut *self.cx.disk, &spare);
             }
         }
         true
@@ -306,13 +306,13 @@ impl Replica {
         let unneeded = |lot: &Lot| {
             let is_read = self.keeper && !self.log.floor().has(lot.span);
             let useful = if role.is_vehicle() { self.hold.parcels[lot].spreads(*lot) } else { is_read };
-            let must_stay = self.hold.parcels[lot].is_passing_through(self.now) && !self.is_full();
+            let must_stay = self.hold.parcels[lot].is_passing_through(self.cx.now) && !self.is_full();
             !must_stay && (low || !useful) && {
                 let holders = self.holders_of(*lot);
                 holders.relieve(role) && (holders.is_spread() || (low && !role.is_vehicle()))
             }
         };
         let lots: Vec<_> = self.hold.parcels.keys().copied().filter(unneeded).chain(self.delivered()).collect();
-        self.hold.evict(&mut *self.disk, &self.log, &lots);
+        self.hold.evict(&mut *self.cx.disk, &self.log, &lots);
     }
 }

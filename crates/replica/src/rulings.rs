@@ -279,10 +279,10 @@ impl Replica {
         // One annulment voids every round that stands, so repeats must leave rounds for the rulings after it.
         let drawn = if standing * SHARE_OF_ROUNDS < standing + unused.len() { ROUNDS_DRAWN } else { 0 };
         for _ in 0..drawn.min(unused.len()) {
-            forms.push(unused.swap_remove(self.rng.next_u32() as usize % unused.len()));
+            forms.push(unused.swap_remove(self.cx.rng.next_u32() as usize % unused.len()));
         }
         if forms.is_empty() {
-            let stamp = Stamp(self.wall, self.rng.next_u32());
+            let stamp = Stamp(self.cx.wall, self.cx.rng.next_u32());
             self.publish(Topic::Ruling(first), &stamp);
         }
         forms.into_iter().for_each(|ruling| self.publish(Topic::Ruling(ruling), &()));
@@ -389,7 +389,7 @@ mod tests {
             revoke(&mut bed, 40);
             let mut backup = MemoryDisk::new(1 << 30);
             for table in Table::ALL {
-                bed.devices[NORTH].disk.scan(table, &[], &mut |key, value| {
+                bed.devices[NORTH].cx.disk.scan(table, &[], &mut |key, value| {
                     backup.put(table, key, value);
                     true
                 });
@@ -399,7 +399,7 @@ mod tests {
             assert!(is_revoked_after_meeting(&mut bed));
             reinstate(&mut bed);
 
-            bed.devices[NORTH].disk = Box::new(backup);
+            bed.devices[NORTH].cx.disk = Box::new(backup);
             bed.restart(NORTH, false);
             revoke(&mut bed, revokes_again.into());
             assert_eq!(is_revoked_after_meeting(&mut bed), revokes_again);

@@ -289,7 +289,7 @@ impl Replica {
     /// A full shelter has no room to place its salvaged writes. It showed them before the damage, and does so again.
     pub(crate) fn restore_own_writes(&mut self) {
         if !self.has_pocket() {
-            self.outbox.restore(&*self.disk, self.log.vector(), self.log.heads());
+            self.outbox.restore(&*self.cx.disk, self.log.vector(), self.log.heads());
         }
     }
 
@@ -300,8 +300,8 @@ impl Replica {
         while before != Some(self.strays.count()) && has_memory() {
             before = Some(self.strays.count());
             self.reclaim_strays();
-            self.index.fold_all(&mut *self.disk, &self.log, self.now);
-            self.disk.commit()?;
+            self.index.fold_all(&mut *self.cx.disk, &self.log, self.cx.now);
+            self.cx.disk.commit()?;
         }
         Ok(())
     }
@@ -310,7 +310,7 @@ impl Replica {
         if self.strays.is_empty() {
             self.note_log_rebuilt();
         } else {
-            self.timers.set(Timer::Reclaim, self.now + Millis(1));
+            self.cx.timers.set(Timer::Reclaim, self.cx.now + Millis(1));
         }
     }
 
@@ -335,7 +335,7 @@ impl Replica {
             if self.strays.is_empty() {
                 self.review_keeping();
             }
-            self.timers.set(Timer::PublishHoldings, self.now + Millis::seconds(1));
+            self.cx.timers.set(Timer::PublishHoldings, self.cx.now + Millis::seconds(1));
         }
     }
 
@@ -344,7 +344,8 @@ impl Replica {
     pub(crate) fn hand_in_strays(&mut self) {
         for (position, span) in self.strays.slices().collect::<Vec<_>>() {
             let rows: Vec<_> = self.pasts.within(span).collect();
-            let is_fresh = || self.disk.get(Table::State, &[STRAY_FRESH, &position.to_be_bytes()].concat()).is_some();
+            let is_fresh =
+                || self.cx.disk.get(Table::State, &[STRAY_FRESH, &position.to_be_bytes()].concat()).is_some();
             if rows.is_empty() || !(self.is_blocked() || is_fresh()) {
                 continue;
             }
@@ -360,7 +361,7 @@ impl Replica {
                     return;
                 }
             }
-            rows.into_iter().filter(|_| is_done).for_each(|row| self.pasts.remove(&mut *self.disk, row));
+            rows.into_iter().filter(|_| is_done).for_each(|row| self.pasts.remove(&mut *self.cx.disk, row));
         }
     }
 
@@ -372,7 +373,8 @@ impl Replica {
         }
         for (position, _) in self.strays.slices().collect::<Vec<_>>() {
             let is_lasting = |id| self.outbox.get(id).is_some_and(|own| own.standing() == Standing::Lasting);
-            let slice = self.disk.get(Table::Slices, &position.to_be_bytes()).and_then(|bytes| Slice::reopen(&bytes));
+            let slice =
+                self.cx.disk.get(Table::Slices, &position.to_be_bytes()).and_then(|bytes| Slice::reopen(&bytes));
             if slice.is_some_and(|slice| slice.updates.iter().all(|update| is_lasting(update.id))) {
                 self.forget_stray_slice(position);
             }
@@ -381,9 +383,9 @@ impl Replica {
 
     fn forget_stray_slice(&mut self, position: Position) {
         let key = position.to_be_bytes();
-        self.disk.delete(Table::Slices, &key);
-        self.disk.delete(Table::State, &[STRAY_SLICE, &key].concat());
-        self.disk.delete(Table::State, &[STRAY_FRESH, &key].concat());
+        self.cx.disk.delete(Table::Slices, &key);
+        self.cx.disk.delete(Table::State, &[STRAY_SLICE, &key].concat());
+        self.cx.disk.delete(Table::State, &[STRAY_FRESH, &key].concat());
         self.strays.slices.remove(&position);
     }
 
@@ -402,14 +404,14 @@ impl Replica {
         if is_needed && !is_skipped && !self.log.vector().admits(span, needs) {
             return None;
         }
-        let bytes = self.disk.get(Table::Slices, &key)?;
+        let bytes = self.cx.disk.get(Table::Slices, &key)?;
         if is_needed {
             // It is on the disk already, and takes more room only while it moves.
             let slice = Slice::reopen(&bytes).filter(|_| self.has_room(Use::Refresh, bytes.len() as u64))?;
             if is_skipped {
-                self.log.put_back(&mut *self.disk, &slice, &bytes);
+                self.log.put_back(&mut *self.cx.disk, &slice, &bytes);
             } else {
-                let new = self.log.add_slice(&mut *self.disk, &slice, &bytes, Some(&self.roll)).ok()?;
+                let new = self.log.add_slice(&mut *self.cx.disk, &slice, &bytes, Some(&self.roll)).ok()?;
                 self.log_grew(&new);
             }
         }
@@ -423,16 +425,16 @@ impl Replica {
         }
         // If the same parcel has come again, its row is the hold's.
         let key = encode(&lot);
-        let bytes = self.disk.get(Table::Parcels, &key).filter(|_| !self.hold.parcels.contains_key(&lot));
+        let bytes = self.cx.disk.get(Table::Parcels, &key).filter(|_| !self.hold.parcels.contains_key(&lot));
         match &bytes {
             Some(bytes) if self.log.retains(lot.span) => {
-                let bodies = Hold::verify(&*self.disk, &mut self.log, &self.roll, lot, bytes).ok()?;
-                self.hold.stow(&mut *self.disk, lot, bytes, &bodies, Provenance::Native, self.now);
+                let bodies = Hold::verify(&*self.cx.disk, &mut self.log, &self.roll, lot, bytes).ok()?;
+                self.hold.stow(&mut *self.cx.disk, lot, bytes, &bodies, Provenance::Native, self.cx.now);
             }
-            Some(_) => self.disk.delete(Table::Parcels, &key),
+            Some(_) => self.cx.disk.delete(Table::Parcels, &key),
             None => {}
         }
-        self.disk.delete(Table::State, &[STRAY_PARCEL, &key].concat());
+        self.cx.disk.delete(Table::State, &[STRAY_PARCEL, &key].concat());
         self.strays.parcels.remove(&lot);
         Some(bytes.map_or(0, |bytes| bytes.len()))
     }

@@ -19,7 +19,7 @@ impl Replica {
     /// The oldest slices that may go, so as to leave about `keep` bytes of them.
     pub(crate) fn spare_slices(&mut self, keep: u64) -> Vec<Position> {
         self.find_sheltered();
-        let (mut spare, mut left) = (Vec::new(), self.disk.bytes(Table::Slices));
+        let (mut spare, mut left) = (Vec::new(), self.cx.disk.bytes(Table::Slices));
         for (position, &Item { span, sealed, bytes, .. }) in self.log.items_from(0) {
             if left <= keep || !sealed {
                 break;

@@ -114,27 +114,27 @@ impl Testbed {
     pub fn restart(&mut self, device: usize, is_read_only: bool) {
         let mut old = self.devices.remove(device);
         let (options, mut seed) = (Options { is_read_only, ..Options::default() }, [0; 32]);
-        old.rng.fill_bytes(&mut seed);
-        let now = Now { wall: old.wall, steady: self.now };
-        self.devices.insert(device, Replica::open(old.enrolment, old.disk, options, seed, now).unwrap());
+        old.cx.rng.fill_bytes(&mut seed);
+        let now = Now { wall: old.cx.wall, steady: self.now };
+        self.devices.insert(device, Replica::open(old.enrolment, old.cx.disk, options, seed, now).unwrap());
         self.beacons.remove(&Address(device as u64));
     }
 
     /// Restarts it after a repair that could not copy the rows that are `lost`.
     pub fn repair(&mut self, device: usize, lost: impl Fn(Table, &[u8]) -> bool) {
         let old = &mut self.devices[device];
-        let mut fresh = MemoryDisk::new(old.disk.capacity());
+        let mut fresh = MemoryDisk::new(old.cx.disk.capacity());
         for table in crate::tables_to_salvage(old.me.role) {
-            old.disk.scan(table, &[], &mut |key, value| {
+            old.cx.disk.scan(table, &[], &mut |key, value| {
                 if !lost(table, key) {
                     fresh.put(table, key, value);
                 }
                 true
             });
         }
-        let bytes_before = Table::ALL.map(|table| old.disk.bytes(table)).to_vec();
+        let bytes_before = Table::ALL.map(|table| old.cx.disk.bytes(table)).to_vec();
         crate::salvage(&mut fresh, &old.me, &Damage { bytes_before, ..Damage::default() });
-        old.disk = Box::new(fresh);
+        old.cx.disk = Box::new(fresh);
         self.restart(device, false);
     }
 

@@ -43,20 +43,20 @@ fn may_need_mending(id: RecordId, record: &Record) -> bool {
 impl Replica {
     /// It is all in the commit that ends the start, so a power cut costs only doing it again.
     pub(crate) fn mend_after_upgrade(&mut self) {
-        if self.disk.get(Table::State, KEY).is_some() {
+        if self.cx.disk.get(Table::State, KEY).is_some() {
             return;
         }
         self.mend_index();
-        let is_doubtful = |&id: &_| self.pocket.get(&*self.disk, id).is_some_and(|it| may_need_mending(id, &it));
+        let is_doubtful = |&id: &_| self.pocket.get(&*self.cx.disk, id).is_some_and(|it| may_need_mending(id, &it));
         let doubtful: BTreeSet<_> = self.pocket.with_loans().filter(is_doubtful).collect();
-        self.disk.save(Table::State, KEY, &doubtful);
+        self.cx.disk.save(Table::State, KEY, &doubtful);
     }
 
     /// Updates that are not folded yet are merged by this release, so only the rows matter.
     fn mend_index(&mut self) {
         let (mut ids, mut stale, mut unknowable) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
-        let (floor, skipped) = (self.log.floor().clone(), self.log.base_before(&*self.disk, 0));
-        self.disk.each(Table::Records, &[], |key, (_, record): (u32, Record)| {
+        let (floor, skipped) = (self.log.floor().clone(), self.log.base_before(&*self.cx.disk, 0));
+        self.cx.disk.each(Table::Records, &[], |key, (_, record): (u32, Record)| {
             let Some(id) = RecordId::from_key(key) else { return };
             stale.extend(has_missed_its_origin(id, &record).then_some(id));
             if has_removal(&record) {
@@ -65,12 +65,12 @@ impl Replica {
             }
         });
         let names_a_removal = |update: &Update| update.changes.iter().any(|it| it.is_amount() && it.absorbed != 0);
-        let found = (!ids.is_empty()).then(|| self.log.since_to(&*self.disk, &floor, &ids, names_a_removal));
+        let found = (!ids.is_empty()).then(|| self.log.since_to(&*self.cx.disk, &floor, &ids, names_a_removal));
         let mut amounts: BTreeMap<_, _> = stale.into_iter().map(|id| (id, Vec::new())).collect();
         found.into_iter().flatten().flatten().for_each(|it| amounts.entry(it.record()).or_default().push(it));
 
         let mend = |(id, amounts): (RecordId, Vec<Update>)| {
-            let before = self.index.get(&*self.disk, id)?;
+            let before = self.index.get(&*self.cx.disk, id)?;
             let mut record = before.clone();
             amounts.iter().for_each(|update| record.restart_counts(update));
             record.take_origin_from_stand_ins(id);
@@ -79,17 +79,17 @@ impl Replica {
         };
         let mended: Vec<_> = amounts.into_iter().filter_map(mend).collect();
         if !mended.is_empty() {
-            self.index.fold_all(&mut *self.disk, &self.log, self.now);
-            self.index.adopt(&mut *self.disk, mended, self.now);
+            self.index.fold_all(&mut *self.cx.disk, &self.log, self.cx.now);
+            self.index.adopt(&mut *self.cx.disk, mended, self.cx.now);
         }
         // A small device has let some of their amounts go. A shelter sends another copy when one is wanted.
         if !unknowable.is_empty() && !self.index.is_complete() {
-            self.index.forget(&mut *self.disk, &self.log, &unknowable, self.now);
+            self.index.forget(&mut *self.cx.disk, &self.log, &unknowable, self.cx.now);
         }
     }
 
     fn awaiting_mended_copies(&self) -> BTreeSet<RecordId> {
-        self.disk.load(Table::State, KEY).unwrap_or_default()
+        self.cx.disk.load(Table::State, KEY).unwrap_or_default()
     }
 
     /// Call it after subscribing. The pocket goes on showing its own copies meanwhile.
@@ -109,7 +109,7 @@ impl Replica {
         let before = awaited.len();
         awaited.retain(|&id| self.pocket.grip(id).is_some() && !copied.contains(&id));
         if awaited.len() < before {
-            self.disk.save(Table::State, KEY, &awaited);
+            self.cx.disk.save(Table::State, KEY, &awaited);
         }
     }
 }
@@ -138,7 +138,7 @@ mod tests {
             values.filter(|value| value.slot == Slot::Restarted).for_each(|value| value.slot = Slot::Removed);
             record
         };
-        let Replica { index, pocket, disk, log, now, .. } = &mut bed.devices[device];
+        let Replica { index, pocket, log, cx: crate::Context { disk, now, .. }, .. } = &mut bed.devices[device];
         index.fold_all(&mut **disk, log, *now);
         if let Some(record) = index.get(&**disk, id) {
             disk.save(Table::Records, &id.to_key(), &(0_u32, as_before(record)));
@@ -176,7 +176,7 @@ mod tests {
     #[test]
     fn a_phone_that_has_let_the_amounts_go_keeps_its_copy_until_a_shelter_sends_another() {
         let (mut bed, rice) = count_of_zero();
-        let Replica { index, disk, log, now, .. } = &mut bed.devices[PHONE];
+        let Replica { index, log, cx: crate::Context { disk, now, .. }, .. } = &mut bed.devices[PHONE];
         index.fold_all(&mut **disk, log, *now);
         let positions: Vec<_> = log.items_from(0).map(|(position, _)| position).collect();
         log.drop_slices(&mut **disk, &positions);

@@ -51,7 +51,7 @@ impl Replica {
         let in_transit: BTreeSet<_> = self.in_transit().collect();
         let parcels = self.hold.parcels.iter().filter(|(lot, _)| !in_transit.contains(lot));
         let parcels = parcels.map(|(&lot, manifest)| (manifest.arrived, lot));
-        let loose = self.log.loose_spans().flat_map(Lot::both).map(|lot| (self.now, lot));
+        let loose = self.log.loose_spans().flat_map(Lot::both).map(|lot| (self.cx.now, lot));
         let mut volumes = BTreeMap::<_, Holdings>::new();
         parcels.chain(loose).for_each(|(arrived, lot)| volumes.entry(Volume::at(arrived)).or_default().insert(lot));
         bounded(volumes.into_iter().map(|(volume, held)| (volume, self.whole(&held))).collect())
@@ -70,7 +70,7 @@ impl Replica {
             here.filter(|lot| lot.lane != Lane::Remains && floor.get(lot.span.stream) >= lot.span.first).collect();
         let is_settled = |&lot: &Lot| self.holders_of(lot).standing() == Standing::Settled;
         if self.hollow.is_some() || self.roll.has_few_shelters() || !here.iter().all(is_settled) {
-            if self.board.recall_volumes(&mut *self.disk) {
+            if self.board.recall_volumes(&mut *self.cx.disk) {
                 self.ask_for_volumes();
             }
             return;
@@ -85,7 +85,7 @@ impl Replica {
             is_behind || (is_vehicle(author) && later > 1 && is_superseded())
         });
         for (author, volume) in useless.map(|(author, volume, ..)| (author, volume)).collect::<Vec<_>>() {
-            self.board.forget_volume(&mut *self.disk, author, volume);
+            self.board.forget_volume(&mut *self.cx.disk, author, volume);
         }
     }
 

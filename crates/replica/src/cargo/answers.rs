@@ -104,7 +104,7 @@ impl Replica {
         let (mut sizes, mut unreported) = (BTreeMap::new(), Vec::new());
         for (&asker, asks) in askers.filter(|&(&asker, _)| self.is_worth_answering(asker)) {
             for &id in &asks.bodies {
-                let held = || self.hold.has_body(&*self.disk, id).then_some(TYPICAL_BODY_BYTES);
+                let held = || self.hold.has_body(&*self.cx.disk, id).then_some(TYPICAL_BODY_BYTES);
                 sizes.extend(
                     self.answers.0.get(&Load::Body(id)).copied().or_else(held).map(|size| (Load::Body(id), size)),
                 );
@@ -130,7 +130,7 @@ impl Replica {
     }
 
     fn report(&mut self, load: Load, inquiry: &Inquiry) -> Option<u32> {
-        let disk = &*self.disk;
+        let disk = &*self.cx.disk;
         let asked = || inquiry.records.iter().take(MAX_INQUIRY_RECORDS).copied();
         // The asker has had as much of those records' writers, so a shelter that has not is in no position to answer.
         let is_reached = |id: RecordId| self.log.heads().highest(id.writer.device) >= id.seq || self.log.is_early(id);
@@ -182,7 +182,7 @@ impl Replica {
         let signature = self.enrolment.secret.sign(REPORT, &encode(&(load, &packed)));
         let signed = encode(&SignedReport { shelter: self.me.device, packed, signature });
         self.has_room(Use::Carry, signed.len() as u64).then(|| {
-            self.answers.put(&mut *self.disk, load, &signed);
+            self.answers.put(&mut *self.cx.disk, load, &signed);
             signed.len() as u32
         })
     }
@@ -201,7 +201,7 @@ impl Replica {
         match load {
             // Only the asker can tell a false body from a true one, so it does not trust what it has relayed.
             Load::Body(id) if self.wishes.bodies.contains_key(&id) => self.body(id, self.wishes.bodies[&id]).is_none(),
-            Load::Body(id) if self.hold.has_body(&*self.disk, id) => false,
+            Load::Body(id) if self.hold.has_body(&*self.cx.disk, id) => false,
             _ => self.is_asked_for(load) && !self.answers.0.contains_key(&load),
         }
     }
@@ -210,7 +210,7 @@ impl Replica {
     pub(crate) fn unanswered_bodies(&self) -> impl Iterator<Item = UpdateId> {
         let asks = self.board.asks().iter().filter(|&(&asker, _)| self.is_worth_answering(asker));
         let bodies = asks.flat_map(|(_, asks)| asks.bodies.iter().copied());
-        bodies.filter(|&id| !self.answers.has_body(id) && !self.hold.has_body(&*self.disk, id))
+        bodies.filter(|&id| !self.answers.has_body(id) && !self.hold.has_body(&*self.cx.disk, id))
     }
 
     /// Keeps a body that its writer has supplied, if it is still asked for and there is room.
@@ -226,8 +226,8 @@ impl Replica {
     }
 
     pub(crate) fn answer_bytes(&self, load: Load) -> Option<Vec<u8>> {
-        let held = if let Load::Body(id) = load { self.hold.body(&*self.disk, &self.log, id) } else { None };
-        held.map(|body| compress(&body)).or_else(|| self.disk.get(Table::Answers, &encode(&load)))
+        let held = if let Load::Body(id) = load { self.hold.body(&*self.cx.disk, &self.log, id) } else { None };
+        held.map(|body| compress(&body)).or_else(|| self.cx.disk.get(Table::Answers, &encode(&load)))
     }
 
     pub(crate) fn take_answer(&mut self, load: Load, bytes: &[u8]) -> Result<(), Fault> {
@@ -243,7 +243,7 @@ impl Replica {
                 return Err(Fault::Forged);
             }
         }
-        self.answers.put(&mut *self.disk, load, bytes);
+        self.answers.put(&mut *self.cx.disk, load, bytes);
         Ok(())
     }
 
@@ -262,7 +262,7 @@ impl Replica {
             let as_of = report.as_ref().map(|report| report.vector.clone());
             let adopted = report.is_some_and(|report| self.adopt_report(report));
             let is_out_of_date = as_of.is_none_or(|as_of| !as_of.covers(self.log.floor()));
-            self.answers.remove(&mut *self.disk, load);
+            self.answers.remove(&mut *self.cx.disk, load);
             // Whatever record is still lacking is asked for again in any case, but a write in a gap names none yet.
             if let Some((inquiry, _)) = self.wishes.inquiries.remove(&number) {
                 if !adopted {
@@ -270,7 +270,7 @@ impl Replica {
                 }
                 for name in &inquiry.names {
                     if adopted && !unanswered.contains(name) {
-                        self.wishes.note_answered(name, self.now);
+                        self.wishes.note_answered(name, self.cx.now);
                     } else {
                         self.inquire_after_name(name);
                     }
@@ -299,7 +299,7 @@ impl Replica {
 
     /// Nothing if it cannot be read, or its shelter has been revoked.
     fn open_report(&self, load: Load) -> Option<Report> {
-        let signed: SignedReport = decode(&self.disk.get(Table::Answers, &encode(&load))?)?;
+        let signed: SignedReport = decode(&self.cx.disk.get(Table::Answers, &encode(&load))?)?;
         if self.roll.is_revoked(signed.shelter) {
             return None;
         }
@@ -315,24 +315,28 @@ impl Replica {
         let mut records: BTreeMap<_, _> = report.records.into_iter().collect();
         let reported: Vec<_> = records.keys().copied().collect();
         // A record can outlast its name, so one that is here already is adopted too, as it is here.
-        let kept: Vec<_> = records.keys().filter_map(|&id| Some((id, self.index.get(&*self.disk, id)?))).collect();
+        let kept: Vec<_> = records.keys().filter_map(|&id| Some((id, self.index.get(&*self.cx.disk, id)?))).collect();
         kept.iter().for_each(|(id, _)| drop(records.remove(id)));
-        let updates = self.log.since_to(&*self.disk, &report.vector, &records.keys().copied().collect(), |_| true);
+        let updates = self.log.since_to(&*self.cx.disk, &report.vector, &records.keys().copied().collect(), |_| true);
         let Some(updates) = updates else { return false };
         if !crate::log::needing_advice(updates.iter(), |id| records.get(&id).cloned()).is_empty() {
             return false;
         }
         updates.iter().for_each(|it| _ = records.entry(it.record()).and_modify(|record| record.apply(it)));
-        self.index.fold_all(&mut *self.disk, &self.log, self.now);
-        self.index.adopt(&mut *self.disk, records.into_iter().chain(kept).collect(), self.now + OUTLASTS_NEWS_FOR);
+        self.index.fold_all(&mut *self.cx.disk, &self.log, self.cx.now);
+        self.index.adopt(
+            &mut *self.cx.disk,
+            records.into_iter().chain(kept).collect(),
+            self.cx.now + OUTLASTS_NEWS_FOR,
+        );
         self.copies_arrived(&reported);
         true
     }
 
     /// The latest of the bodies that this device sent for. Whoever asked may not have been back to read them.
     fn granted_lately(&self) -> BTreeSet<Load> {
-        let lately = self.wishes.granted.iter().rev().filter(|&&(_, when)| self.now - when < OUTLASTS_NEWS_FOR);
-        let mut room = self.disk.capacity() / GRANTED_SHARE;
+        let lately = self.wishes.granted.iter().rev().filter(|&&(_, when)| self.cx.now - when < OUTLASTS_NEWS_FOR);
+        let mut room = self.cx.disk.capacity() / GRANTED_SHARE;
         let fits = |load: &Load| {
             let left = self.answers.0.get(load).and_then(|&bytes| room.checked_sub(bytes.into()));
             left.inspect(|&left| room = left).is_some()
@@ -346,7 +350,7 @@ impl Replica {
         let is_awaited = |load: &Load| granted.contains(load) || self.is_asked_for(*load);
         let spare = |load: &Load| (bodies_too || !matches!(load, Load::Body(_))) && !is_awaited(load);
         for load in self.answers.0.keys().copied().filter(spare).collect::<Vec<_>>() {
-            self.answers.remove(&mut *self.disk, load);
+            self.answers.remove(&mut *self.cx.disk, load);
         }
     }
 }

@@ -45,8 +45,8 @@ impl Replica {
         if !self.would_keep_part(load) || !self.log.retains(lot.span) {
             return Ok(());
         }
-        self.log.read_rows(&*self.disk, lot.span);
-        let unpacked = Hold::unpack(&*self.disk, &mut self.log, &self.roll, lot, bytes)?;
+        self.log.read_rows(&*self.cx.disk, lot.span);
+        let unpacked = Hold::unpack(&*self.cx.disk, &mut self.log, &self.roll, lot, bytes)?;
         let (places, bodies): (Vec<_>, Vec<_>) = unpacked.iter().map(|(n, id, body)| ((*n, *id), (*id, body))).unzip();
         let up_to = |next: Option<&(u32, _)>, first| Lot {
             span: Span { first, last: next.map_or(lot.span.last, |(n, _)| n - 1), ..lot.span },
@@ -62,8 +62,8 @@ impl Replica {
             (part, count, encode(&Parcel::new(part, &bodies[..count])))
         });
         if let Some((part, count, bytes)) = parts.find(|(.., bytes)| self.fits(Use::Carry, bytes.len() as u64)) {
-            self.hold.stow(&mut *self.disk, part, &bytes, &places[..count], Provenance::Spare, self.now);
-            self.timers.set(Timer::PublishHoldings, self.now);
+            self.hold.stow(&mut *self.cx.disk, part, &bytes, &places[..count], Provenance::Spare, self.cx.now);
+            self.cx.timers.set(Timer::PublishHoldings, self.cx.now);
         }
         Ok(())
     }

@@ -44,7 +44,7 @@ impl Replica {
     /// Parcels of edits have come.
     pub(crate) fn review_remains_soon(&mut self) {
         if self.me.role == Role::Shelter {
-            self.timers.set(Timer::Remains, self.now + REVIEW_DELAY);
+            self.cx.timers.set(Timer::Remains, self.cx.now + REVIEW_DELAY);
         }
     }
 
@@ -54,10 +54,10 @@ impl Replica {
             return;
         }
         let heavy = self.hold.parcels.iter().filter(|&(&lot, it)| lot.lane == Lane::Edits && !it.spreads(lot));
-        let recent = heavy.clone().filter(|(_, it)| self.now - it.arrived < LONGEST_REST);
+        let recent = heavy.clone().filter(|(_, it)| self.cx.now - it.arrived < LONGEST_REST);
         let bytes = recent.map(|(_, it)| u64::from(it.bytes)).sum::<u64>() * self.roll.shelter_sites().len() as u64;
         let rest = LONGEST_REST.min(Millis::hours(bytes.saturating_sub(FREE_BYTES) / REST_AN_HOUR_FOR_BYTES));
-        let rested = heavy.filter(|(_, it)| self.now - it.arrived >= rest).map(|(&lot, _)| lot);
+        let rested = heavy.filter(|(_, it)| self.cx.now - it.arrived >= rest).map(|(&lot, _)| lot);
         self.hold.rested = rested.filter(|lot| !self.hold.held().covers(lot.remains())).collect();
         self.thin_soon();
     }
@@ -65,7 +65,7 @@ impl Replica {
     /// The pause between parcels is when the host serves its clients.
     fn thin_soon(&mut self) {
         if !self.hold.rested.is_empty() {
-            self.timers.set(Timer::Thin, self.now + Millis(1));
+            self.cx.timers.set(Timer::Thin, self.cx.now + Millis(1));
         }
     }
 
@@ -77,7 +77,7 @@ impl Replica {
     }
 
     fn thin(&mut self, lot: Lot) -> Option<()> {
-        let disk = &*self.disk;
+        let disk = &*self.cx.disk;
         let (mut bodies, mut records) = (disk.load::<Parcel>(Table::Parcels, &encode(&lot))?.open()?, BTreeMap::new());
         let mut current = BTreeSet::new();
         let known = self.log.visit(disk, lot.span, |_, update| {
@@ -91,7 +91,7 @@ impl Replica {
         bodies.retain(|(id, _)| current.contains(id));
         let bytes = encode(&Parcel::remains(lot.span, &bodies, self.me.device, &self.enrolment.secret));
         (known && self.has_room(Use::Spare, bytes.len() as u64)).then(|| {
-            self.hold.stow(&mut *self.disk, lot.remains(), &bytes, &[], Provenance::Spare, self.now);
+            self.hold.stow(&mut *self.cx.disk, lot.remains(), &bytes, &[], Provenance::Spare, self.cx.now);
             self.cargo_changed();
         })
     }

@@ -23,7 +23,7 @@ impl Replica {
         let unheld: Vec<_> = spans.filter(|&span| !Lot::both(span).into_iter().all(is_held)).collect();
         let mut bare = Vec::new();
         for span in unheld {
-            self.log.visit(&*self.disk, span, |_, update| bare.extend(update.body.map(|_| (span, update.clone()))));
+            self.log.visit(&*self.cx.disk, span, |_, update| bare.extend(update.body.map(|_| (span, update.clone()))));
         }
         bare
     }
@@ -36,7 +36,7 @@ impl Replica {
         let mut astray = BTreeMap::new();
         if bare.iter().any(|(_, update)| !self.strays.lacked.contains(&update.id)) {
             let parcels =
-                self.strays.parcels().filter_map(|lot| self.disk.load::<Parcel>(Table::Parcels, &encode(lot)));
+                self.strays.parcels().filter_map(|lot| self.cx.disk.load::<Parcel>(Table::Parcels, &encode(lot)));
             let bodies = parcels.filter_map(|parcel| parcel.open()).flatten();
             astray.extend(bodies.filter(|(id, _)| bare.iter().any(|(_, update)| update.id == *id)));
             self.strays.lacked =
@@ -44,14 +44,21 @@ impl Replica {
         }
         for (span, update) in bare {
             let (id, lane) = (update.id, Lane::of(&update));
-            let body = astray.remove(&id).or_else(|| self.hold.body(&*self.disk, &self.log, id));
+            let body = astray.remove(&id).or_else(|| self.hold.body(&*self.cx.disk, &self.log, id));
             let Some(body) = body.filter(|body| update.matches(Some(body))) else { continue };
             if self.hold.held().covers(Lot { lane, span }) || !self.has_room(Use::Carry, body.bytes() as u64) {
                 continue;
             }
             for parcel in Parcel::wrap(span, &[(span.first, lane, id, &body)]) {
                 let bodies = Vec::from_iter((parcel.lot.lane == lane).then_some((span.first, id)));
-                self.hold.stow(&mut *self.disk, parcel.lot, &encode(&parcel), &bodies, Provenance::Native, self.now);
+                self.hold.stow(
+                    &mut *self.cx.disk,
+                    parcel.lot,
+                    &encode(&parcel),
+                    &bodies,
+                    Provenance::Native,
+                    self.cx.now,
+                );
             }
             self.cargo_changed();
         }

@@ -49,7 +49,7 @@ impl Replica {
     /// By rank, and among equals the oldest first.
     pub(crate) fn offers_for(&mut self, id: LinkId) -> Vec<Offer> {
         let mut offers: Vec<_> = self.answers_for(id);
-        let (luck, own_reach) = (self.rng.next_u64(), self.scores.reach(self.now));
+        let (luck, own_reach) = (self.cx.rng.next_u64(), self.scores.reach(self.cx.now));
         let Some(peer) = self.peer(id) else { return Vec::new() };
         let (theirs, mut lasting) = (self.board.holdings().get(&peer.device), Vec::new());
         // Weighing a parcel is slow, and a shelter may hold ten thousand that are not yet lasting.
@@ -85,14 +85,14 @@ impl Replica {
                 Some(case) if case.holders.standing() < crate::custody::Standing::Settled => {
                     // A camp's other laptop may have the record's create, and an absent shelter can put lasting off for good.
                     let next_door = (spreads && peer.bond == Bond::Camp).then_some(Urgency::Spread);
-                    (self.urgency(&case, id, peer, &own_reach, luck).or(next_door), manifest.age(self.now))
+                    (self.urgency(&case, id, peer, &own_reach, luck).or(next_door), manifest.age(self.cx.now))
                 }
                 _ => {
                     lasting.push(lot);
                     let is_frail = case.is_some_and(|case| firms_up && !case.holders.relieve(Role::Drone));
                     // Age brings a light parcel forward, but a handheld's little room is first for what is not lasting.
                     let ages = is_light(lot, manifest.bytes) && peer.role != Role::Handheld;
-                    let age = if ages { manifest.age(self.now) } else { 0 };
+                    let age = if ages { manifest.age(self.cx.now) } else { 0 };
                     ((spreads || is_frail).then_some(Urgency::Spread), age)
                 }
             };
@@ -119,14 +119,16 @@ impl Replica {
 
     /// Whether a parcel that is meant for every shelter has had time to reach those sites, and has not reached them all.
     fn is_due_at(&self, sites: &BTreeSet<Site>, lot: Lot, manifest: &Manifest) -> bool {
-        !sites.is_empty() && self.now - manifest.arrived >= RESTLESS && !sites.is_subset(&self.holders_of(lot).sites())
+        !sites.is_empty()
+            && self.cx.now - manifest.arrived >= RESTLESS
+            && !sites.is_subset(&self.holders_of(lot).sites())
     }
 
     fn case<'a>(&'a self, lot: Lot, manifest: &'a Manifest, pledgers: impl Iterator<Item = DeviceId>) -> Case<'a> {
         let others = pledgers.filter(|&holder| holder != self.me.device);
         let holders = Holders::new(&self.roll, others.chain([self.me.device]));
         let mut sites = holders.sites();
-        if self.now - manifest.moved < Millis::minutes(1) {
+        if self.cx.now - manifest.moved < Millis::minutes(1) {
             // A shelter that has only just taken it may not have said so yet.
             sites.extend(Holders::new(&self.roll, manifest.handed_to.last().copied()).sites());
         }
@@ -160,7 +162,7 @@ impl Replica {
         let falls_to_vehicles = peer.role.is_vehicle() && case.holders.is_spread();
         if !homeless
             && !case.holders.is_custodied()
-            && (falls_to_vehicles || self.now - manifest.arrived >= SHORT_AFTER)
+            && (falls_to_vehicles || self.cx.now - manifest.arrived >= SHORT_AFTER)
         {
             return Some(Urgency::Delivery);
         }
@@ -188,7 +190,7 @@ impl Replica {
         let travels = peer.role.is_vehicle() || worth > own_worth;
         if !travels && !matches!(self.policy, Policy::Flood | Policy::Random) {
             // A vehicle with the better score may have no room in its passes. Another route may go on from this camp.
-            let is_stuck = self.me.role.is_vehicle() && !homeless && self.now - manifest.arrived >= PATIENCE;
+            let is_stuck = self.me.role.is_vehicle() && !homeless && self.cx.now - manifest.arrived >= PATIENCE;
             let is_untried = peer.bond == Bond::Far && worth > 0.0 && !manifest.handed_to.contains(&peer.device);
             return (is_stuck && is_untried).then_some(Urgency::Spread);
         }
@@ -198,7 +200,7 @@ impl Replica {
         let has_lost_it =
             peer.role.is_vehicle() && manifest.handed_to.contains(&peer.device) && !case.holders.is_spread();
         let impatient =
-            fallen || has_lost_it || self.now - manifest.moved >= if worth > 0.0 { RESTLESS } else { PATIENCE };
+            fallen || has_lost_it || self.cx.now - manifest.moved >= if worth > 0.0 { RESTLESS } else { PATIENCE };
         let first = native && (has_lost_it || !handed_to().any(|&device| self.may_carry(device)));
         let chosen = match self.policy {
             Policy::Flood => true,
@@ -236,7 +238,7 @@ impl Replica {
     pub(crate) fn stopgaps(&self) -> Holdings {
         let at_once = self.pledges_for_transit();
         let is_short = |&(&lot, manifest): &(&Lot, &Manifest)| {
-            (at_once || self.now - manifest.arrived >= SHORT_AFTER) && {
+            (at_once || self.cx.now - manifest.arrived >= SHORT_AFTER) && {
                 let holders = self.holders_of(lot);
                 (at_once || !holders.sites().is_empty()) && !holders.relieve(Role::Handheld)
             }
@@ -254,7 +256,7 @@ impl Replica {
             let (device, worth): (DeviceId, _) =
                 (peer.device, self.worth(&peer.reach, &self.case(lot, manifest, self.board.holders(lot)).sites));
             let worth = if self.may_carry(device) { worth } else { 0.0 };
-            self.hold.note_handed(&mut *self.disk, lot, device, worth, self.now);
+            self.hold.note_handed(&mut *self.cx.disk, lot, device, worth, self.cx.now);
         }
     }
 
@@ -271,7 +273,9 @@ impl Replica {
                 // Its hub may have skipped the slice, and then cannot take the parcel.
                 let is_left = |lot: &Lot, manifest: &Manifest| {
                     let carriers = self.board.holders(*lot).count() as u64;
-                    !self.keeper || self.is_full() || self.now - manifest.moved >= Millis(LEFT_AFTER.0 * (1 + carriers))
+                    !self.keeper
+                        || self.is_full()
+                        || self.cx.now - manifest.moved >= Millis(LEFT_AFTER.0 * (1 + carriers))
                 };
                 self.could_stop_a_gap()
                     || self.stuck_waiting().next().is_some()

@@ -53,14 +53,14 @@ impl Replica {
     /// The parcels that this device's notices should leave out.
     pub(crate) fn in_transit(&self) -> impl Iterator<Item = Lot> {
         let can_do_without = |(_, manifest, others): &(_, &Manifest, Holders)| {
-            others.count() >= COPIES || self.now - manifest.arrived < PLEDGES_COME_WITHIN
+            others.count() >= COPIES || self.cx.now - manifest.arrived < PLEDGES_COME_WITHIN
         };
         self.unpledged().filter(can_do_without).map(|(lot, ..)| lot)
     }
 
     /// Whether a parcel is left out only because others' pledges may be about to come.
     pub(crate) fn awaits_pledges(&self) -> bool {
-        self.unpledged().any(|(_, manifest, _)| self.now - manifest.arrived < PLEDGES_COME_WITHIN)
+        self.unpledged().any(|(_, manifest, _)| self.cx.now - manifest.arrived < PLEDGES_COME_WITHIN)
     }
 
     /// The parcels in transit that have got where they were going.

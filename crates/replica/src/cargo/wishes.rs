@@ -89,8 +89,8 @@ impl Replica {
             let oldest = self.wishes.whole.iter().min_by_key(|&(_, since)| since).map(|(&id, _)| id);
             self.wishes.whole.retain(|&id, _| Some(id) != oldest);
         }
-        self.wishes.whole.entry(id).or_insert(self.now);
-        self.timers.set(Timer::PublishAsks, self.now);
+        self.wishes.whole.entry(id).or_insert(self.cx.now);
+        self.cx.timers.set(Timer::PublishAsks, self.cx.now);
     }
 
     /// Returns whether the search will go out. It will not if too many are out already.
@@ -106,14 +106,14 @@ impl Replica {
             self.wishes.draft.names.insert(name.into());
         }
         // The family has gone away, so the search must outlast a restart.
-        self.timers.set(Timer::PublishAsks, self.now);
+        self.cx.timers.set(Timer::PublishAsks, self.cx.now);
         self.wishes.draft.names.contains(name)
     }
 
     /// More has arrived, so some wishes may have come true, or become more exact.
     pub(crate) fn review_wishes(&mut self) {
         if !self.wishes.whole.is_empty() || !self.wishes.inquiries.is_empty() {
-            self.timers.set(Timer::PublishAsks, self.now + Millis(500));
+            self.cx.timers.set(Timer::PublishAsks, self.cx.now + Millis(500));
         }
     }
 
@@ -129,7 +129,7 @@ impl Replica {
         let closes = self.wishes.draft != Inquiry::default() && self.wishes.inquiries.len() < MAX_INQUIRIES;
         if closes {
             // A random number, so that a device with an old disk does not take an old report for a new one.
-            self.wishes.inquiries.insert(self.rng.next_u32(), (std::mem::take(&mut self.wishes.draft), self.now));
+            self.wishes.inquiries.insert(self.cx.rng.next_u32(), (std::mem::take(&mut self.wishes.draft), self.cx.now));
         }
         closes
     }
@@ -138,11 +138,11 @@ impl Replica {
         self.adopt_reports_for_others();
         self.adopt_reports();
         self.announce_bodies();
-        let (now, mut bodies, mut fulfilled) = (self.now, BTreeMap::new(), BTreeSet::new());
+        let (now, mut bodies, mut fulfilled) = (self.cx.now, BTreeMap::new(), BTreeSet::new());
         self.wishes.whole.retain(|_, since| now - *since < GIVE_UP_AFTER);
         self.wishes.inquiries.retain(|_, (_, since)| now - *since < GIVE_UP_AFTER);
         for id in self.wishes.whole.keys().copied().collect::<Vec<_>>() {
-            let Some(record) = self.index.showable(&*self.disk, id) else {
+            let Some(record) = self.index.showable(&*self.cx.disk, id) else {
                 if !self.index.is_complete() && self.log.writers().may_have(id) {
                     self.wishes.inquire_after_record(id);
                 }
@@ -160,8 +160,8 @@ impl Replica {
         granted.extend(come.map(|&id| (id, now)));
         *wished = bodies;
 
-        if self.disk.get(Table::State, KEY) != Some(crate::rows::encode(&self.wishes)) {
-            self.disk.save(Table::State, KEY, &self.wishes);
+        if self.cx.disk.get(Table::State, KEY) != Some(crate::rows::encode(&self.wishes)) {
+            self.cx.disk.save(Table::State, KEY, &self.wishes);
         }
         let asks = self.wishes.asks();
         if asks != Asks::default() && self.roll.is_lost(self.me.device) {
@@ -173,7 +173,7 @@ impl Replica {
     }
 
     pub(crate) fn body(&self, id: UpdateId, digest: Digest) -> Option<Body> {
-        let body = self.hold.body(&*self.disk, &self.log, id).or_else(|| self.answers.body(&*self.disk, id))?;
+        let body = self.hold.body(&*self.cx.disk, &self.log, id).or_else(|| self.answers.body(&*self.cx.disk, id))?;
         (body.digest(id) == digest).then_some(body)
     }
 

@@ -129,7 +129,7 @@ impl Replica {
     /// Nothing if there is no room to write the last values again. The person is then asked again.
     pub(crate) fn prepare_to_part(&mut self, refresh: &Refresh) -> Option<Parting> {
         let (device, included) = (self.me.device, self.pocket.cut.heads.clone());
-        self.pocket.fold(&mut *self.disk, |id| id.writer.device == device && !included.has(id));
+        self.pocket.fold(&mut *self.cx.disk, |id| id.writer.device == device && !included.has(id));
         let (mut last_copies, mut bytes) = (Vec::new(), 0);
         for (id, copy) in refresh.copies.iter().filter(|(id, _)| self.pocket.grip(*id).is_some()) {
             let (last, mut next) = (self.last_copy(*id, copy), copy.clone());
@@ -157,10 +157,10 @@ impl Replica {
         // Its own writes may be among the lost.
         self.pocket.cut.heads = own.clone();
         let device = self.me.device;
-        self.pocket.fold(&mut *self.disk, |id| id.writer.device == device && !own.has(id));
-        self.outbox.write_off(&mut *self.disk, &own);
-        self.outbox = Outbox::open(&*self.disk, &own);
-        self.writer.incarnation = self.rng.next_u32();
+        self.pocket.fold(&mut *self.cx.disk, |id| id.writer.device == device && !own.has(id));
+        self.outbox.write_off(&mut *self.cx.disk, &own);
+        self.outbox = Outbox::open(&*self.cx.disk, &own);
+        self.writer.incarnation = self.cx.rng.next_u32();
         // A count absorbs every amount in the copy that it is written on, so amounts come first, and each edit is
         // worked out from the copy as it is by then.
         for last in &last_copies {
@@ -189,7 +189,7 @@ impl Replica {
     fn write_own_again(&mut self) {
         let (mut renamed, written_off) = (BTreeMap::new(), self.outbox.written_off().map(|(_, number)| number));
         for number in written_off.collect::<BTreeSet<_>>() {
-            let Some(Handed { write, .. }) = Outbox::row(&*self.disk, number) else { continue };
+            let Some(Handed { write, .. }) = Outbox::row(&*self.cx.disk, number) else { continue };
             if !self.has_room(Use::Notice, 2 * write.bytes()) {
                 return;
             }
@@ -205,8 +205,8 @@ impl Replica {
     }
 
     fn last_copy(&self, id: RecordId, theirs: &Record) -> LastCopy {
-        let (record, placed) = (self.own_copy(id).unwrap_or_default(), self.pocket.get(&*self.disk, id));
-        let mut lost = LostEdits::between(&*self.disk, id, &placed.unwrap_or_default(), theirs);
+        let (record, placed) = (self.own_copy(id).unwrap_or_default(), self.pocket.get(&*self.cx.disk, id));
+        let mut lost = LostEdits::between(&*self.cx.disk, id, &placed.unwrap_or_default(), theirs);
         lost.edits.retain(|edit| self.outbox.get(edit.id).is_none());
         let bodies = record.bodies().into_iter().filter_map(|(by, digest)| Some((by, self.own_body(id, by, digest)?)));
         LastCopy { id, bodies: bodies.collect(), record, lost }

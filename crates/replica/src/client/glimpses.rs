@@ -89,11 +89,15 @@ impl Replica {
             if self.pocket.grip(id) == Some(Grip::Lent) && glimpses.iter().all(|glimpse| glimpse.id != id) {
                 // It came from the loan, so no answer has renewed that.
                 self.renew_loan(id);
-                glimpses.extend(self.pocket.get(&*self.disk, id).map(|record| Glimpse { id, record, is_whole: true }));
+                glimpses.extend(self.pocket.get(&*self.cx.disk, id).map(|record| Glimpse {
+                    id,
+                    record,
+                    is_whole: true,
+                }));
             }
         }
         for glimpse in glimpses {
-            self.shown.add(&mut *self.disk, glimpse.id);
+            self.shown.add(&mut *self.cx.disk, glimpse.id);
             self.clients.glimpses.add(glimpse);
         }
     }

@@ -88,23 +88,23 @@ impl Replica {
         if !self.has_pocket() || std::mem::replace(&mut self.horizon.is_copied, true) {
             return;
         }
-        match self.disk.get(Table::State, OF_VIEW).filter(|row| self.has_room_to_replace(OF_PAST, row)) {
-            Some(row) => self.disk.put(Table::State, OF_PAST, &row),
+        match self.cx.disk.get(Table::State, OF_VIEW).filter(|row| self.has_room_to_replace(OF_PAST, row)) {
+            Some(row) => self.cx.disk.put(Table::State, OF_PAST, &row),
             None => {
-                self.disk.delete(Table::State, OF_PAST);
+                self.cx.disk.delete(Table::State, OF_PAST);
                 self.ask_for_horizon();
             }
         }
     }
 
     fn has_room_to_replace(&self, key: &[u8], row: &[u8]) -> bool {
-        let old = self.disk.get(Table::State, key).map_or(0, |old| old.len());
+        let old = self.cx.disk.get(Table::State, key).map_or(0, |old| old.len());
         self.fits(Use::Refresh, row.len().saturating_sub(old) as u64)
     }
 
     /// A device lacks a horizon after an upgrade or a repair, or if it had no room for one.
     fn lacks_horizon(&self) -> bool {
-        self.disk.get(Table::State, OF_PAST).is_none() && !self.shown_past().is_only_of(self.me.device)
+        self.cx.disk.get(Table::State, OF_PAST).is_none() && !self.shown_past().is_only_of(self.me.device)
     }
 
     pub(crate) fn ask_for_horizon(&mut self) {
@@ -115,25 +115,25 @@ impl Replica {
 
     pub(crate) fn take_horizon(&mut self, HorizonChanges { records, is_whole }: HorizonChanges) {
         if self.upstream != Some(LOCAL) {
-            Shown::end_void(&mut *self.disk);
+            Shown::end_void(&mut *self.cx.disk);
         }
-        let old = self.disk.get(Table::State, OF_VIEW);
+        let old = self.cx.disk.get(Table::State, OF_VIEW);
         let Some(mut known) = old.as_deref().and_then(decode).or_else(|| is_whole.then(Known::default)) else { return };
         known.highest.merge(&records.highest);
         known.early.extend(records.early);
         let row = encode(&known);
         if old.is_none() {
-            OBSOLETE.into_iter().for_each(|key| self.disk.delete(Table::State, key));
+            OBSOLETE.into_iter().for_each(|key| self.cx.disk.delete(Table::State, key));
         }
         if old.as_ref() != Some(&row) {
             self.horizon.is_copied = false;
             if !self.has_room_to_replace(OF_VIEW, &row) {
-                return self.disk.delete(Table::State, OF_VIEW);
+                return self.cx.disk.delete(Table::State, OF_VIEW);
             }
-            self.disk.put(Table::State, OF_VIEW, &row);
+            self.cx.disk.put(Table::State, OF_VIEW, &row);
         }
         if self.lacks_horizon() && self.has_room_to_replace(OF_PAST, &row) {
-            self.disk.put(Table::State, OF_PAST, &row);
+            self.cx.disk.put(Table::State, OF_PAST, &row);
         }
     }
 }

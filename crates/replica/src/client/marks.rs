@@ -97,7 +97,7 @@ impl Replica {
     /// Answers from this device's own index.
     pub(crate) fn links_in_index(&self, entries: &[EntryId]) -> Links {
         let pairs_of = |entry: &EntryId| {
-            let linked = self.index.linked_to(&*self.disk, entry);
+            let linked = self.index.linked_to(&*self.cx.disk, entry);
             linked.into_iter().map(|other| (entry.clone(), other)).collect::<Vec<_>>()
         };
         let mut pairs = entries.iter().flat_map(pairs_of);
@@ -108,7 +108,7 @@ impl Replica {
     pub(crate) fn marks_in_index(&mut self, known: Option<u32>) -> Marks {
         let unidentified: Vec<_> = self.index.unidentified_marks().take(MAX_SENT_FOR).collect();
         unidentified.iter().for_each(|&record| self.wish_for(record));
-        let noted = self.disk.keys(Table::State, DOUBT).first().and_then(|key| decode(&key[DOUBT.len()..]));
+        let noted = self.cx.disk.keys(Table::State, DOUBT).first().and_then(|key| decode(&key[DOUBT.len()..]));
         let held_back = self.held_back_marks();
         let doubt = if self.me.role.is_vehicle() || self.is_suspect() {
             Some(Doubt::NoAnswer)
@@ -134,14 +134,14 @@ impl Replica {
                 if !visited.insert(entry.clone()) {
                     continue;
                 }
-                let record = self.index.get(&*self.disk, entry.record).unwrap_or_default();
+                let record = self.index.get(&*self.cx.disk, entry.record).unwrap_or_default();
                 let names = Mentions::in_record(entry.record, &record).names.into_iter().chain(told.names.clone());
                 let names: Vec<_> = names.filter(|(bearer, _)| *bearer == entry).map(|(_, name)| name).collect();
                 bytes += encode(&(&entry, &names)).len();
                 if bytes > MAX_HELD_BACK_BYTES {
                     return None;
                 }
-                reached.extend(self.index.linked_to(&*self.disk, &entry));
+                reached.extend(self.index.linked_to(&*self.cx.disk, &entry));
                 reached.extend(told.links.iter().filter(|(from, _)| *from == entry).map(|(_, to)| to.clone()));
                 marked.entry(entry).or_default().extend(names);
             }
@@ -189,8 +189,8 @@ impl Replica {
 
     /// A person has decided that the marks which this device has are all that it will get.
     pub(super) fn accept_marks(&mut self) {
-        self.disk.clear(Table::State, DOUBT);
-        self.index.accept_marks(&mut *self.disk);
+        self.cx.disk.clear(Table::State, DOUBT);
+        self.index.accept_marks(&mut *self.cx.disk);
     }
 }
 

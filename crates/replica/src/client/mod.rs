@@ -99,12 +99,12 @@ impl Replica {
             Ok(token) => {
                 self.clients
                     .pending
-                    .insert(number, Pending { request, token, deadline: self.now + PATIENCE, was_kept: None });
+                    .insert(number, Pending { request, token, deadline: self.cx.now + PATIENCE, was_kept: None });
                 self.pursue(number);
             }
             Err(refusal) => {
                 let session = session.cloned().unwrap_or_else(|| self.token().session(&self.enrolment.secret));
-                self.actions.push(Action::Respond {
+                self.cx.actions.push(Action::Respond {
                     ticket: Ticket(number),
                     response: Response { session, result: Err(refusal) },
                 });
@@ -122,22 +122,22 @@ impl Replica {
             let first_word = self.started + FIRST_WORD;
             let is_local = matches!(pending.request, Request::Status | Request::DeclareLost(_) | Request::Revoke(_));
             let doubt = behind || self.is_suspect();
-            if !is_local && self.now < deadline && (doubt || self.now < first_word) {
-                return self.timers.set(Timer::Requests, if doubt { deadline } else { first_word });
+            if !is_local && self.cx.now < deadline && (doubt || self.cx.now < first_word) {
+                return self.cx.timers.set(Timer::Requests, if doubt { deadline } else { first_word });
             }
             let answer = query.filter(|_| !behind).map(|query| self.answer(&query));
             return self.respond(number, answer.unwrap_or_default());
         }
         let unsure = !matches!(pending.request, Request::Status) && (behind || !self.clients.vouched_for);
         match (query.or(unsure.then_some(Query::Nothing)), self.upstream) {
-            (Some(query), hub) if self.now < deadline && self.subscribed => {
+            (Some(query), hub) if self.cx.now < deadline && self.subscribed => {
                 let was_kept =
                     if let Query::Read { record, kept_with: Some(_), .. } = query { Some(record) } else { None };
                 self.clients.pending.entry(number).and_modify(|pending| pending.was_kept = was_kept);
                 for query in doubt.map(Query::Vouch).into_iter().chain([query]) {
                     hub.into_iter().for_each(|hub| self.send(hub, ToHub::Query(number, query.clone())));
                 }
-                self.timers.set(Timer::Requests, deadline);
+                self.cx.timers.set(Timer::Requests, deadline);
             }
             _ => self.respond(number, Answer::Nothing),
         }
@@ -151,7 +151,11 @@ impl Replica {
             Request::Edit(record, _) => keep(*record),
             &(Request::Read(record) | Request::Fetch(record)) => {
                 let kept_with = self.keeps(record).then(|| {
-                    self.pocket.body_ids(&*self.disk, record).into_iter().chain(self.outbox.writes_to(record)).collect()
+                    self.pocket
+                        .body_ids(&*self.cx.disk, record)
+                        .into_iter()
+                        .chain(self.outbox.writes_to(record))
+                        .collect()
                 });
                 let gathered = self.clients.gathered.ids(record);
                 Some(Query::Read { record, kept_with, gathered, fetch: matches!(request, Request::Fetch(_)) })
@@ -178,13 +182,13 @@ impl Replica {
         for (number, deadline) in
             self.clients.pending.iter().map(|(&n, pending)| (n, pending.deadline)).collect::<Vec<_>>()
         {
-            if deadline <= self.now {
+            if deadline <= self.cx.now {
                 self.check_on_hub();
             }
-            if deadline <= self.now || !self.has_pocket() {
+            if deadline <= self.cx.now || !self.has_pocket() {
                 self.pursue(number);
             } else {
-                self.timers.set(Timer::Requests, deadline);
+                self.cx.timers.set(Timer::Requests, deadline);
             }
         }
     }
@@ -221,7 +225,7 @@ impl Replica {
     fn respond(&mut self, number: u64, answer: Answer) {
         let Some(Pending { request, token, .. }) = self.clients.pending.remove(&number) else { return };
         if self.clients.pending.is_empty() {
-            self.timers.cancel(Timer::Requests);
+            self.cx.timers.cancel(Timer::Requests);
         }
         let behind = self.is_behind(token.as_ref());
         let recovering = token.as_ref().is_some_and(|token| self.awaits_recovery(token));
@@ -278,13 +282,13 @@ impl Replica {
             token => self.next_token(token, recovering),
         };
         let session = token.session(&self.enrolment.secret);
-        self.actions.push(Action::Respond { ticket: Ticket(number), response: Response { session, result } });
+        self.cx.actions.push(Action::Respond { ticket: Ticket(number), response: Response { session, result } });
     }
 
     fn stage(&self, id: UpdateId) -> Result<Stage, Refusal> {
         match self.outbox.get(id) {
             Some(own) => Ok(own.standing().stage()),
-            None if Settled::has(&*self.disk, id) => Ok(Stage::Lasting),
+            None if Settled::has(&*self.cx.disk, id) => Ok(Stage::Lasting),
             None => Err(Refusal::NotWrittenHere),
         }
     }
@@ -305,9 +309,9 @@ impl Replica {
         let is_about_it = |id| self.own_copy(id).is_some_and(|copy| copy.subject() == Some(record));
         if self.pocket.records().any(is_about_it) {
             // Its summary must stay visible for as long as that record is.
-            Pocket::drop_bodies(&mut *self.disk, record);
+            Pocket::drop_bodies(&mut *self.cx.disk, record);
         } else if self.pocket.owns(record) {
-            self.shown.add(&mut *self.disk, record);
+            self.shown.add(&mut *self.cx.disk, record);
             self.give_up(record);
         } else if self.own_copy(record).is_none() && !self.has_known(record) {
             return Err(Refusal::Invalid(format!("this device keeps no record {record}: check the id")));
@@ -318,6 +322,6 @@ impl Replica {
 
     /// Whether this device made or has shown the record, so that releasing it a second time is no mistake.
     fn has_known(&self, record: RecordId) -> bool {
-        self.outbox.pen.written.has(record) || self.shown.may_have(&*self.disk, record)
+        self.outbox.pen.written.has(record) || self.shown.may_have(&*self.cx.disk, record)
     }
 }

@@ -59,7 +59,7 @@ impl Replica {
     /// Whether the pocket has only this device's edits to a record, while its past may include other updates to it.
     /// Anything that another device wrote may depend on those, so the edits alone could be an older version.
     fn may_lack_its_past(&self, id: RecordId) -> bool {
-        let disk = &*self.disk;
+        let disk = &*self.cx.disk;
         let is_beyond_past = || Horizon::excludes(disk, id) || self.shown_past().is_only_of(self.me.device);
         let is_blind = !self.pocket.grip(id).is_some_and(Grip::follows);
         let may_have_shown = || self.shown.may_have(disk, id) || self.recovery.may_lack_records() || !is_beyond_past();
@@ -71,7 +71,7 @@ impl Replica {
     fn is_lone_edit_after_repair(&self, id: RecordId) -> bool {
         let is_own = |edit: &UpdateId| edit.writer.device == self.me.device;
         let is_lone = |copy: Record| copy.origin.is_none() && copy.last_edits().is_some_and(|it| it.iter().all(is_own));
-        self.pocket.owns(id) && Shown::is_void(&*self.disk) && self.own_copy(id).is_some_and(is_lone)
+        self.pocket.owns(id) && Shown::is_void(&*self.cx.disk) && self.own_copy(id).is_some_and(is_lone)
     }
 
     /// `recovering` is for a session that wrote on a lost disk, and must not be shown its own values as pending.
@@ -97,7 +97,7 @@ impl Replica {
         let needed = record.bodies();
         bodies.retain(|id, body| needed.get(id) == Some(&body.digest(*id)));
         if self.keeps(id) && self.has_room_to_spare() {
-            bodies.iter().for_each(|(&by, body)| Pocket::put_body(&mut *self.disk, id, by, body));
+            bodies.iter().for_each(|(&by, body)| Pocket::put_body(&mut *self.cx.disk, id, by, body));
         }
         for (by, digest) in needed {
             if !bodies.contains_key(&by) {
@@ -117,11 +117,11 @@ impl Replica {
     /// What a blind copy has, for when it may not be shown as the record.
     fn own_edits(&mut self, id: RecordId) -> Option<Edit> {
         let is_blind = self.pocket.grip(id).is_some_and(|grip| !grip.follows()) || self.is_lone_edit_after_repair(id);
-        let mut record = self.pocket.get(&*self.disk, id).filter(|_| is_blind)?;
+        let mut record = self.pocket.get(&*self.cx.disk, id).filter(|_| is_blind)?;
         // Salvaged writes are listed too, but later writes must not come to depend on them.
         let salvaged = self.outbox.salvaged_to(id).filter(|&write| self.stand_in_for(write).is_none());
         for number in salvaged.filter_map(|write| Some(self.outbox.get(write)?.number)).collect::<BTreeSet<_>>() {
-            Grip::Blind.apply(&mut record, &Outbox::row(&*self.disk, number)?.write.update);
+            Grip::Blind.apply(&mut record, &Outbox::row(&*self.cx.disk, number)?.write.update);
         }
         let record = self.own_part(self.with_own_writes(id, Some(record)))?;
         let bodies = record.bodies().into_iter().filter_map(|(by, digest)| Some((by, self.own_body(id, by, digest)?)));
@@ -147,7 +147,7 @@ impl Replica {
     /// The outbox has those that an earlier release made, and those that a repair has salvaged.
     fn own_writes(&self, id: RecordId) -> Vec<OwnWrite> {
         let unsettled = self.outbox.writes_to(id).filter_map(|update| Some((update, self.outbox.get(update)?.at)));
-        let mut writes: Vec<_> = Pocket::blind_edits(&*self.disk, id).into_iter().chain(unsettled).collect();
+        let mut writes: Vec<_> = Pocket::blind_edits(&*self.cx.disk, id).into_iter().chain(unsettled).collect();
         writes.retain(|_| self.pocket.grip(id).is_some());
         writes.sort_by_key(|&(update, _)| (update.seq, update.writer));
         writes.dedup();
@@ -156,7 +156,7 @@ impl Replica {
     }
 
     pub(super) fn own_body(&self, record: RecordId, by: UpdateId, digest: Digest) -> Option<Body> {
-        let disk = &*self.disk;
+        let disk = &*self.cx.disk;
         Pocket::body(disk, record, by).or_else(|| self.body(by, digest)).or_else(|| self.outbox.body(disk, by))
     }
 
@@ -194,7 +194,7 @@ impl Replica {
         self.outbox.beyond().for_each(|update| list(&mut newest, update.record(), update.names()));
         let mut own = newest.search(&search.name);
         if scope != Scope::AllArrived {
-            own.extend(self.pocket.search(&*self.disk, &search.name));
+            own.extend(self.pocket.search(&*self.cx.disk, &search.name));
         }
         own.retain(|(own, _)| {
             (self.pocket.owns(own.record) || !self.has_pocket() || self.has_loan_of(own.record))

@@ -139,7 +139,7 @@ impl Replica {
     pub(crate) fn note_seen(&mut self, base: &Vector, updates: Option<impl IntoIterator<Item = UpdateId>>) {
         let mut seen = self.sights.seen.clone();
         seen.base.merge(base);
-        let most = if self.has_pocket() { (self.disk.capacity() / DISK_A_WRITER).min(MAX_LONG_WRITERS) } else { 0 };
+        let most = if self.has_pocket() { (self.cx.disk.capacity() / DISK_A_WRITER).min(MAX_LONG_WRITERS) } else { 0 };
         let seen = self.extended(seen, updates, MAX_WRITERS.max(most as usize));
         if seen != self.sights.seen {
             self.replace_seen(seen);
@@ -158,9 +158,9 @@ impl Replica {
     }
 
     fn assume_loans_were_shown(&mut self) {
-        Counts::forget(&mut *self.disk);
+        Counts::forget(&mut *self.cx.disk);
         for id in self.pocket.with_loans().filter(|&id| !self.pocket.owns(id)) {
-            self.shown.add(&mut *self.disk, id);
+            self.shown.add(&mut *self.cx.disk, id);
         }
     }
 
@@ -174,7 +174,7 @@ impl Replica {
             self.assume_loans_were_shown();
             // With no hub, it showed only its pocket. That is named by ids, since a repair may have taken the places.
             let newest = |id| {
-                let record = self.pocket.get(&*self.disk, id).unwrap_or_default();
+                let record = self.pocket.get(&*self.cx.disk, id).unwrap_or_default();
                 record.newest().map(|newest| Vec::from_iter(newest.chain(record.founder(id))))
             };
             let updates: Option<Vec<_>> = self.pocket.with_loans().map(newest).collect();
@@ -199,7 +199,7 @@ impl Replica {
     pub(crate) fn replace_seen(&mut self, seen: Seen) -> Seen {
         if !self.is_read_only {
             // A moment that the disk never heard of would later pass for one of a lost disk.
-            self.sights.count_a_moment(&mut *self.disk, self.writer);
+            self.sights.count_a_moment(&mut *self.cx.disk, self.writer);
         }
         let before = std::mem::replace(&mut self.sights.seen, seen);
         if self.sights.seen != before && !self.sights.seen.is_only_of(self.me.device) {
@@ -214,7 +214,7 @@ impl Replica {
         let Sights { seen, runs, pinned, .. } = &self.sights;
         let seen = if seen.is_long() { Seen::everything_in(self.view_frontier()) } else { seen.clone() };
         let row = Sights { seen, runs: runs.clone(), pinned: pinned.clone(), is_long_row_due: false };
-        self.disk.save(Table::State, KEY, &Some(row));
+        self.cx.disk.save(Table::State, KEY, &Some(row));
     }
 
     /// Without this row, a restart makes the next write depend on more than it need.
@@ -224,14 +224,14 @@ impl Replica {
         }
         let row = self.sights.seen.is_long().then(|| encode(&(self.sights.moment(), &self.sights.seen)));
         match row.filter(|row| self.fits(Use::Notice, row.len() as u64)) {
-            Some(row) => self.disk.put(Table::State, LONG, &row),
-            None => self.disk.delete(Table::State, LONG),
+            Some(row) => self.cx.disk.put(Table::State, LONG, &row),
+            None => self.cx.disk.delete(Table::State, LONG),
         }
     }
 
     /// The pocket's copy of this record may never go back from where it is now.
     pub(crate) fn pin_record(&mut self, id: RecordId) {
-        let record = self.pocket.get(&*self.disk, id).unwrap_or_default();
+        let record = self.pocket.get(&*self.cx.disk, id).unwrap_or_default();
         self.sights.pinned = self.extended(self.sights.pinned.clone(), record.newest(), MAX_WRITERS);
         self.replace_seen(self.sights.seen.clone());
     }
@@ -239,8 +239,8 @@ impl Replica {
     /// Whatever it has shown that is not in its view now, nothing depends on any more.
     pub(super) fn rest_past_on_view(&mut self) {
         self.sights.pinned = Seen::default();
-        Counts::forget(&mut *self.disk);
-        self.outbox.give_up_pasts(&mut *self.disk);
+        Counts::forget(&mut *self.cx.disk);
+        self.outbox.give_up_pasts(&mut *self.cx.disk);
         self.replace_seen(Seen::everything_in(self.view_frontier()));
     }
 
@@ -291,11 +291,11 @@ mod tests {
     #[test]
     fn a_long_past_outlives_a_restart_and_goes_with_the_next_write() {
         let mut phone = after_showing(1000);
-        assert_eq!(Sights::open(&*phone.disk, None).seen.updates.len(), 1000);
+        assert_eq!(Sights::open(&*phone.cx.disk, None).seen.updates.len(), 1000);
         phone.replace_seen(Seen::default());
-        assert_eq!(Sights::open(&*phone.disk, None).seen, Seen::default());
+        assert_eq!(Sights::open(&*phone.cx.disk, None).seen, Seen::default());
         phone.poll().unwrap();
-        assert_eq!(phone.disk.get(Table::State, LONG), None);
+        assert_eq!(phone.cx.disk.get(Table::State, LONG), None);
     }
 
     #[test]

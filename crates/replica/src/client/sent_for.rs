@@ -53,14 +53,14 @@ fn repeat_of(name: &str) -> Search {
 impl Replica {
     fn save_sent_for(&mut self) {
         if !self.is_read_only {
-            self.disk.save(Table::State, KEY, &self.sent_for);
+            self.cx.disk.save(Table::State, KEY, &self.sent_for);
         }
     }
 
     pub(super) fn note_sent_out(&mut self, name: &str) {
-        put_first(&mut self.sent_for.names, name.into(), self.now);
+        put_first(&mut self.sent_for.names, name.into(), self.cx.now);
         self.save_sent_for();
-        self.timers.set(Timer::SendOutAgain, self.now + REPEAT_EVERY);
+        self.cx.timers.set(Timer::SendOutAgain, self.cx.now + REPEAT_EVERY);
     }
 
     pub(super) fn note_fetching(&mut self, record: RecordId, fetch: bool, reply: &Reply) {
@@ -69,8 +69,8 @@ impl Replica {
         match records.iter().position(|&(other, _)| other == record) {
             Some(at) if is_whole => _ = records.remove(at),
             // A client that polls does not cause a write each time.
-            Some(at) if records[at].1 + REPEAT_EVERY > self.now + GIVE_UP_AFTER => return,
-            _ if fetch && !is_whole && has_pocket => put_first(records, record, self.now),
+            Some(at) if records[at].1 + REPEAT_EVERY > self.cx.now + GIVE_UP_AFTER => return,
+            _ if fetch && !is_whole && has_pocket => put_first(records, record, self.cx.now),
             _ => return,
         }
         self.save_sent_for();
@@ -83,7 +83,7 @@ impl Replica {
 
     pub(super) fn fetch_again(&mut self) {
         let Some(hub) = self.hub_that_meets_vehicles() else { return };
-        self.sent_for.records.retain(|&(_, until)| self.now < until);
+        self.sent_for.records.retain(|&(_, until)| self.cx.now < until);
         for (record, _) in self.sent_for.records.clone() {
             self.send(hub, ToHub::Fetch(record));
         }
@@ -91,18 +91,18 @@ impl Replica {
 
     pub(crate) fn send_out_again(&mut self) {
         let Some(hub) = self.hub_that_meets_vehicles() else { return };
-        if self.sent_for.names.extract_if(.., |&mut (_, until)| until <= self.now).count() > 0 {
+        if self.sent_for.names.extract_if(.., |&mut (_, until)| until <= self.cx.now).count() > 0 {
             self.save_sent_for();
         }
         for (name, _) in self.sent_for.names.clone() {
             self.send(hub, ToHub::Query(NO_REQUEST, Query::Search(repeat_of(&name))));
-            self.timers.set(Timer::SendOutAgain, self.now + REPEAT_EVERY);
+            self.cx.timers.set(Timer::SendOutAgain, self.cx.now + REPEAT_EVERY);
         }
     }
 
     /// The hub has replied to the repeat with this fingerprint. A scope of every record means that a shelter has answered.
     pub(super) fn take_reply_to_repeat(&mut self, search: [u8; 8], scope: Scope) {
-        let last = self.now + KEEP_ANSWERED_FOR;
+        let last = self.cx.now + KEEP_ANSWERED_FOR;
         let repeated = self.sent_for.names.iter_mut().find(|(name, _)| fingerprint(&repeat_of(name)) == search);
         if let Some((_, until)) = repeated.filter(|(_, until)| scope == Scope::AllArrived && *until > last) {
             *until = last;

@@ -127,7 +127,8 @@ impl Replica {
 
     /// Another device's token says nothing.
     fn has_lived_through(&self, token: &Token) -> bool {
-        token.device != self.me.device || token.moment.is_some_and(|moment| self.sights.includes(&*self.disk, moment))
+        token.device != self.me.device
+            || token.moment.is_some_and(|moment| self.sights.includes(&*self.cx.disk, moment))
     }
 
     /// Whether the disk has recorded all that the client was shown.
@@ -142,14 +143,14 @@ impl Replica {
             return;
         }
         let forgot_write = self.forgotten_write(token).is_some();
-        let forgot_moment = token.moment.is_some_and(|moment| !self.sights.includes(&*self.disk, moment));
+        let forgot_moment = token.moment.is_some_and(|moment| !self.sights.includes(&*self.cx.disk, moment));
         if token.device == self.me.device && (forgot_write || forgot_moment || token.shown > self.shown.count) {
             self.note_forgotten_records(request);
         }
         if !self.has_recorded(token) {
             if !self.is_read_only && token.moment.is_some() {
                 // This disk may be a backup from before the client was shown newer counts.
-                Counts::forget(&mut *self.disk);
+                Counts::forget(&mut *self.cx.disk);
             }
             let updates = token.seen.updates.lasts();
             self.note_seen(&token.seen.base, Some(updates.chain(token.last_write)));
@@ -188,18 +189,18 @@ impl Replica {
     }
 
     pub(super) fn is_suspect(&self) -> bool {
-        self.now - self.started < SUSPECT_AFTER_START && !self.log.vector().covers(&self.past.suspected)
+        self.cx.now - self.started < SUSPECT_AFTER_START && !self.log.vector().covers(&self.past.suspected)
     }
 
     pub(crate) fn is_lagging(&self) -> bool {
-        (self.is_catching_up() || self.is_suspect()) && self.now - self.past.since >= LAGGING_AFTER
+        (self.is_catching_up() || self.is_suspect()) && self.cx.now - self.past.since >= LAGGING_AFTER
     }
 
     fn fall_behind(&mut self) {
         if !self.is_catching_up() && !self.is_suspect() {
-            self.past.since = self.now;
+            self.past.since = self.cx.now;
         }
-        self.timers.set(Timer::Lag, self.now.max(self.past.since + LAGGING_AFTER));
+        self.cx.timers.set(Timer::Lag, self.cx.now.max(self.past.since + LAGGING_AFTER));
     }
 
     /// A peer has said what it has.
@@ -208,7 +209,7 @@ impl Replica {
         let missing = theirs.beyond(self.log.vector());
         if self.me.role == Role::Shelter
             && in_camp
-            && self.now - self.started < SUSPECT_AFTER_START
+            && self.cx.now - self.started < SUSPECT_AFTER_START
             && !missing.is_empty()
         {
             self.fall_behind();
@@ -222,14 +223,14 @@ impl Replica {
             self.fall_behind();
             self.past.vector.merge(&pledged.ends());
             if self.is_catching_up() {
-                self.disk.save(Table::Retries, PLEDGED, &self.past.vector);
+                self.cx.disk.save(Table::Retries, PLEDGED, &self.past.vector);
             }
         }
     }
 
     /// Goes on waiting for what it had learnt of before a restart.
     pub(crate) fn recall_past(&mut self) {
-        if let Some(vector) = self.disk.load(Table::Retries, PLEDGED) {
+        if let Some(vector) = self.cx.disk.load(Table::Retries, PLEDGED) {
             self.fall_behind();
             self.past.vector = vector;
         }
@@ -239,12 +240,12 @@ impl Replica {
     pub(super) fn give_up_past(&mut self) {
         self.forget_pledged();
         self.reconsider();
-        self.timers.set(Timer::Requests, self.now);
+        self.cx.timers.set(Timer::Requests, self.cx.now);
     }
 
     fn forget_pledged(&mut self) {
         if !std::mem::take(&mut self.past.vector).is_empty() {
-            self.disk.delete(Table::Retries, PLEDGED);
+            self.cx.disk.delete(Table::Retries, PLEDGED);
         }
     }
 
@@ -255,9 +256,9 @@ impl Replica {
         }
         if self.strays.spans().next().is_none() && self.has_caught_up_with(id) {
             // The peer has made good what it could of any marks of "do not disclose" that were lost.
-            super::settle_doubt(&mut *self.disk, Doubt::PartOfADrive);
+            super::settle_doubt(&mut *self.cx.disk, Doubt::PartOfADrive);
             if !self.is_rolled_back() {
-                super::settle_doubt(&mut *self.disk, Doubt::Repaired);
+                super::settle_doubt(&mut *self.cx.disk, Doubt::Repaired);
             }
         }
         let is_far = self.peer(id).is_some_and(|peer| peer.bond != Bond::Camp);
@@ -276,11 +277,11 @@ impl Replica {
             self.forget_pledged();
         }
         if self.is_suspect() {
-            self.timers.set(Timer::Lag, self.started + SUSPECT_AFTER_START);
+            self.cx.timers.set(Timer::Lag, self.started + SUSPECT_AFTER_START);
         } else {
             self.past.suspected = Vector::default();
         }
         self.reconsider();
-        self.timers.set(Timer::Requests, self.now);
+        self.cx.timers.set(Timer::Requests, self.cx.now);
     }
 }

@@ -152,16 +152,16 @@ impl Replica {
     pub(crate) fn note_forgotten_records(&mut self, request: u64) {
         if self.has_pocket() {
             (self.shown.incomplete, self.shown.asked) = (true, Some(request));
-            self.shown.doubt(&mut *self.disk, self.now);
-            self.disk.delete(Table::State, KNOWN);
-            Counts::forget(&mut *self.disk);
+            self.shown.doubt(&mut *self.cx.disk, self.cx.now);
+            self.cx.disk.delete(Table::State, KNOWN);
+            Counts::forget(&mut *self.cx.disk);
             self.tell_hub(ToHub::Query(request, Query::Known));
         }
     }
 
     /// A hub answers only if its log has all that the pocket has, and so all that the device has shown.
     pub(crate) fn ask_what_was_known(&mut self) {
-        if self.disk.get(Table::State, DAMAGED).is_some() {
+        if self.cx.disk.get(Table::State, DAMAGED).is_some() {
             self.shown.asked = Some(NO_REQUEST);
             self.tell_hub(ToHub::Query(NO_REQUEST, Query::Known));
         }
@@ -169,26 +169,26 @@ impl Replica {
 
     /// It has no copy of a record that it has edited, and only a disk that it has lost could say what it has shown of it.
     fn has_forgotten(&self, id: RecordId) -> bool {
-        let disk = &*self.disk;
+        let disk = &*self.cx.disk;
         self.pocket.grip(id) == Some(Grip::Blind) && self.shown.may_have(disk, id) && !Shown::has(disk, id)
     }
 
     pub(crate) fn note_if_forgotten(&mut self, id: RecordId) {
         if self.has_forgotten(id) {
-            self.shown.doubt(&mut *self.disk, self.now);
+            self.shown.doubt(&mut *self.cx.disk, self.cx.now);
         }
     }
 
     /// As to that record, it may still be behind its clients.
     pub(super) fn is_catching_up_on(&self, id: RecordId) -> bool {
         let has_edits = || self.own_copy(id).is_some_and(|copy| copy.version.updates > 0);
-        self.shown.is_in_doubt(self.now) && self.has_forgotten(id) && (self.recovery.awaits(id) || has_edits())
+        self.shown.is_in_doubt(self.cx.now) && self.has_forgotten(id) && (self.recovery.awaits(id) || has_edits())
     }
 
     pub(super) fn take_known(&mut self, number: u64, known: &Known) {
         if self.shown.asked == Some(number) && self.has_room(Use::Notice, encode(known).len() as u64) {
-            self.disk.save(Table::State, KNOWN, known);
-            self.disk.delete(Table::State, DAMAGED);
+            self.cx.disk.save(Table::State, KNOWN, known);
+            self.cx.disk.delete(Table::State, DAMAGED);
         }
     }
 }
@@ -206,13 +206,13 @@ mod tests {
         let mut bed = Testbed::new(&[Handheld]);
         let phone = &mut bed.devices[0];
         phone.note_forgotten_records(NO_REQUEST);
-        phone.pocket.keep(&mut *phone.disk, UpdateId::default(), Grip::Blind, &Default::default());
-        phone.recovery.add(&mut *phone.disk, UpdateId::default());
+        phone.pocket.keep(&mut *phone.cx.disk, UpdateId::default(), Grip::Blind, &Default::default());
+        phone.recovery.add(&mut *phone.cx.disk, UpdateId::default());
         for _ in 0..200 {
             bed.wait(Millis(100));
             bed.restart(0, false);
         }
         let phone = &bed.devices[0];
-        assert_eq!((phone.shown.is_in_doubt(phone.now), phone.is_recovering()), (true, true));
+        assert_eq!((phone.shown.is_in_doubt(phone.cx.now), phone.is_recovering()), (true, true));
     }
 }

@@ -40,23 +40,23 @@ impl Replica {
         let mut disk = BTreeMap::new();
         Table::ALL
             .into_iter()
-            .for_each(|table| *disk.entry(purpose(table).into()).or_default() += self.disk.bytes(table));
+            .for_each(|table| *disk.entry(purpose(table).into()).or_default() += self.cx.disk.bytes(table));
         let short_of = |standing| self.outbox.writes().filter(move |own| own.standing() < standing);
         let neighbours = self.links.iter().filter_map(|(&id, link)| {
             link.peer.as_ref().map(|peer| Neighbour {
                 name: self.roll.name(peer.device),
                 role: peer.role.name().into(),
-                open_s: (self.now - link.opened).as_seconds(),
+                open_s: (self.cx.now - link.opened).as_seconds(),
                 backlog_bytes: self.backlog_bytes(id),
                 received_bytes: link.received,
                 sent_bytes: link.sent,
             })
         });
         let ago = |(ended, contact): &(Millis, Contact)| Contact {
-            ended_s_ago: (self.now - *ended).as_seconds(),
+            ended_s_ago: (self.cx.now - *ended).as_seconds(),
             ..contact.clone()
         };
-        let lost = LostWrites::open(&*self.disk);
+        let lost = LostWrites::open(&*self.cx.disk);
         let duty = match self.duty {
             _ if self.is_read_only => "read_only",
             Duty::Searching { .. } => "searching",
@@ -79,8 +79,8 @@ impl Replica {
             turned_away_by: self.turned_away_by().map(|peer| self.roll.name(peer)),
             entries: self.log.vector().total(),
             neighbours: neighbours.collect(),
-            capacity_bytes: self.disk.capacity(),
-            room_bytes: self.disk.room(),
+            capacity_bytes: self.cx.disk.capacity(),
+            room_bytes: self.cx.disk.room(),
             disk,
             uncustodied: short_of(Standing::Custodied).count() as u64,
             oldest_uncustodied_s: short_of(Standing::Custodied).map(|own| self.age_of(own.at)).max(),
@@ -97,7 +97,7 @@ impl Replica {
             news: self.camp_news(),
             scores: self
                 .scores
-                .reach(self.now)
+                .reach(self.cx.now)
                 .iter()
                 .map(|(camp, score)| (self.roll.camp_name(camp), score))
                 .collect(),

@@ -32,7 +32,7 @@ impl Replica {
 
     pub(super) fn stranded(&self, from: u64) -> Stranded {
         let mut numbers = self.stranded_numbers().split_off(&from).into_iter();
-        let rows = numbers.by_ref().take(PAGE).filter_map(|number| Outbox::row(&*self.disk, number));
+        let rows = numbers.by_ref().take(PAGE).filter_map(|number| Outbox::row(&*self.cx.disk, number));
         Stranded { writes: rows.map(|handed| self.describe(handed.write)).collect(), next: numbers.next() }
     }
 
@@ -41,13 +41,13 @@ impl Replica {
             return Err(Refusal::NotAShelter);
         }
         let ids = self.held_back_in_order();
-        let page = ids.iter().skip(from as usize).take(PAGE).filter_map(|&id| self.waiting.load(&*self.disk, id));
+        let page = ids.iter().skip(from as usize).take(PAGE).filter_map(|&id| self.waiting.load(&*self.cx.disk, id));
         let next = Some(from.saturating_add(PAGE as u64)).filter(|&next| next < ids.len() as u64);
         Ok(Stranded { writes: page.map(|handed| self.describe(handed.write)).collect(), next })
     }
 
     pub(crate) fn stand_in_for(&self, original: UpdateId) -> Option<UpdateId> {
-        let own = Retries::earlier(&*self.disk, &retry_key(original)).map(|written| written.update);
+        let own = Retries::earlier(&*self.cx.disk, &retry_key(original)).map(|written| written.update);
         own.or_else(|| self.stand_ins.get(original))
     }
 
@@ -55,14 +55,14 @@ impl Replica {
     /// tells the shelters, which hold the originals back and would have them written a third time.
     pub(crate) fn mark_old_stand_ins(&mut self) {
         for number in self.stranded_numbers() {
-            let Some(Write { update, .. }) = Outbox::row(&*self.disk, number).map(|row| row.write) else { continue };
-            let Some(old) = Retries::under_first_release(&*self.disk, &retry_key(update.id)) else { continue };
+            let Some(Write { update, .. }) = Outbox::row(&*self.cx.disk, number).map(|row| row.write) else { continue };
+            let Some(old) = Retries::under_first_release(&*self.cx.disk, &retry_key(update.id)) else { continue };
             // If later damage has taken the stand-in, a shelter's ruling is needed after all.
             let has_survived = self.view_heads().has(old.update) || self.outbox.get(old.update).is_some();
             if has_survived && self.stand_ins.get(update.id).is_none() {
                 let edit = Edit { set: [late_marker(&update, old.update)].into(), ..Edit::default() };
                 match self.edit(old.record, edit, &Answer::Nothing) {
-                    Ok(_) => self.stand_ins.note(&mut *self.disk, update.id, old.update),
+                    Ok(_) => self.stand_ins.note(&mut *self.cx.disk, update.id, old.update),
                     // The next start tries again.
                     Err(refusal) => tracing::warn!(write = %update.id, %refusal, "could not mark it as written again"),
                 }
@@ -93,7 +93,7 @@ impl Replica {
         let named: BTreeSet<_> = fields.filter_map(|name| original_in(name)).collect();
         let Some(first) = named.first() else { return Ok(()) };
         // The original may have been shown since the first try. A key that was used for another write is refused later.
-        let is_retry = key.is_some_and(|key| Retries::earlier(&*self.disk, key).is_some());
+        let is_retry = key.is_some_and(|key| Retries::earlier(&*self.cx.disk, key).is_some());
         if is_retry || named.iter().filter_map(|&id| self.stranded_or_held_back(id)).any(is_copy_of) {
             return Ok(());
         }
@@ -129,7 +129,7 @@ impl Replica {
             self.check_stocktake(original, current)?;
             draft.add.extend(current.counts_restarted_by(&original.write.update).map(|field| (field.into(), 0)));
         }
-        let (mut update, body) = draft.into_update(id, self.wall, target, current)?;
+        let (mut update, body) = draft.into_update(id, self.cx.wall, target, current)?;
         originals.iter().for_each(|original| update.absorb_as(&original.write.update));
         Ok((update, body))
     }
@@ -143,7 +143,7 @@ impl Replica {
         let stranded = self.stranded_numbers();
         let is_stranded = |id| self.outbox.get(id).is_some_and(|own| stranded.contains(&own.number));
         for id in self.outbox.salvaged_to(record).filter(|&id| is_stranded(id) && self.stand_in_for(id).is_none()) {
-            let Some(original) = self.outbox.handed(&*self.disk, id) else { continue };
+            let Some(original) = self.outbox.handed(&*self.cx.disk, id) else { continue };
             let (update, current) = (&original.write.update, self.own_copy(record).unwrap_or_default());
             let amounts = Original::of(update).amounts.into_iter().map(|(field, _)| field.into_string());
             let mut fields = amounts.chain(update.amounts_written_again().map(|(field, _)| field));
@@ -190,10 +190,12 @@ impl Replica {
 
     fn load_stranded_or_held_back(&self, id: UpdateId) -> Option<Handed> {
         match self.outbox.get(id).filter(|own| self.stranded_numbers().contains(&own.number)) {
-            Some(own) => Outbox::row(&*self.disk, own.number),
+            Some(own) => Outbox::row(&*self.cx.disk, own.number),
             // Only a shelter rules on what it holds back.
             None if self.has_pocket() => None,
-            None => self.held_back_writes().find(|&held| held == id).and_then(|_| self.waiting.load(&*self.disk, id)),
+            None => {
+                self.held_back_writes().find(|&held| held == id).and_then(|_| self.waiting.load(&*self.cx.disk, id))
+            }
         }
     }
 
@@ -275,7 +277,7 @@ mod tests {
         let stranded = phone.stranded(0).writes;
         assert_eq!(stranded.len(), 3);
         // That release allowed a stocktake beside a stranded amount. This row gets past today's refusal, and is replaced below.
-        phone.disk.save(Table::Retries, &Retries::row(&retry_key(stranded[1].update)), &(rice, rice, vec![rice]));
+        phone.cx.disk.save(Table::Retries, &Retries::row(&retry_key(stranded[1].update)), &(rice, rice, vec![rice]));
         for StrandedWrite { record, kind, about, changes, .. } in stranded {
             let key = changes.key.clone();
             let written = match kind {
@@ -283,7 +285,7 @@ mod tests {
                 None => phone.edit(record, Edit { key: None, ..changes }, &Answer::Nothing),
             };
             let (written, row) = (written.unwrap(), Retries::row(&key.unwrap()));
-            phone.disk.save(Table::Retries, &row, &(written.record, written.update, written.replaced));
+            phone.cx.disk.save(Table::Retries, &row, &(written.record, written.update, written.replaced));
         }
         settle(&mut bed);
         assert_eq!(quantity(&mut bed, rice), json!(70));

@@ -48,7 +48,7 @@ impl Replica {
     ) -> RecordView {
         self.note_record_seen(id, record);
         if self.has_pocket() {
-            Counts::note_shown(&mut *self.disk, id, record);
+            Counts::note_shown(&mut *self.cx.disk, id, record);
         }
         let (mut fields, mut pending) = (BTreeMap::new(), Vec::new());
         let outdated = self.outdated.fields(id);
@@ -78,7 +78,7 @@ impl Replica {
         let founded = Timestamp(self.roll.fleet.founded.0.saturating_sub(FOUNDING_SLACK_S));
         let not_before = record.origin.map_or(founded, |origin| origin.at.max(founded));
         let clock_suspect =
-            is_in_the_future(written, self.wall) || record.earliest.0 < not_before.0.saturating_sub(CLOCK_SLACK_S);
+            is_in_the_future(written, self.cx.wall) || record.earliest.0 < not_before.0.saturating_sub(CLOCK_SLACK_S);
         RecordView {
             id,
             kind: record.origin.map(|origin| origin.kind),
@@ -189,11 +189,11 @@ impl Replica {
     /// Whether a write is stamped in the future, or before the fleet was founded.
     pub(super) fn is_misdated(&self, at: Timestamp) -> bool {
         let founded = self.roll.fleet.founded.0.saturating_sub(FOUNDING_SLACK_S);
-        is_in_the_future(at, self.wall) || at.0 < founded.saturating_sub(CLOCK_SLACK_S)
+        is_in_the_future(at, self.cx.wall) || at.0 < founded.saturating_sub(CLOCK_SLACK_S)
     }
 
     pub(super) fn age_of(&self, time: Timestamp) -> u64 {
-        self.wall.0.saturating_sub(time.0).max(0) as u64
+        self.cx.wall.0.saturating_sub(time.0).max(0) as u64
     }
 
     /// When each hub's stream was last written to, as of this device's view.
@@ -204,7 +204,7 @@ impl Replica {
 
     /// Nothing if the clock that dated the news is evidently wrong.
     fn age_of_news(&self, at: Timestamp) -> Option<u64> {
-        (at != UNDATED && !is_in_the_future(at, self.wall)).then(|| self.age_of(at))
+        (at != UNDATED && !is_in_the_future(at, self.cx.wall)).then(|| self.age_of(at))
     }
 
     /// The age of the latest news from that device, or from its camp.

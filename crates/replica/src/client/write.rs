@@ -27,7 +27,7 @@ impl Replica {
     ) -> Result<Written, Refusal> {
         let about = about.map(|record| {
             let has_it = self.own_copy(record).is_some_and(|copy| copy.origin.is_some());
-            About { record, seen: has_it || self.shown.may_have(&*self.disk, record) }
+            About { record, seen: has_it || self.shown.may_have(&*self.cx.disk, record) }
         });
         self.write(Target::Create { kind, about }, Draft { set: fields, ..Draft::default() }, key, answer)
     }
@@ -61,7 +61,10 @@ impl Replica {
     }
 
     fn first_write_of_new_writer(&mut self, seq: u32) -> (UpdateId, Tie) {
-        (UpdateId { writer: Writer { device: self.me.device, incarnation: self.rng.next_u32() }, seq }, Tie::default())
+        (
+            UpdateId { writer: Writer { device: self.me.device, incarnation: self.cx.rng.next_u32() }, seq },
+            Tie::default(),
+        )
     }
 
     fn has_no_copy(&self, id: RecordId) -> bool {
@@ -126,7 +129,7 @@ impl Replica {
     ) -> Result<Written, Refusal> {
         let key = key.map(|key| (key, digest_of(target, &draft)));
         if let Some((key, digest)) = &key
-            && let Some(earlier) = Retries::recall(&*self.disk, key, *digest)?
+            && let Some(earlier) = Retries::recall(&*self.cx.disk, key, *digest)?
             && self.still_stands(earlier.update, &draft)?
         {
             return Ok(earlier);
@@ -153,7 +156,7 @@ impl Replica {
         let current = match target {
             Target::Edit(record) => {
                 let (mut copy, lacking) = self.copy_to_edit(record, draft.seen.as_deref().unwrap_or_default());
-                let counts = Counts::recall(&*self.disk, record).filter(|_| self.has_no_copy(record));
+                let counts = Counts::recall(&*self.cx.disk, record).filter(|_| self.has_no_copy(record));
                 copy.fields.extend(counts.clone().unwrap_or_default());
                 // A stocktake must say which amounts it takes the place of. If the device has forgotten, they would be
                 // taken off again, so the count that it names stays beside it for a person to settle.
@@ -197,16 +200,16 @@ impl Replica {
         rests_on.into_iter().chain(restored).for_each(|record| self.keep_loan(record));
         if self.has_pocket() && self.pocket.grip(record).is_none() {
             let grip = if record == id { Grip::Unconfirmed } else { Grip::Blind };
-            self.pocket.keep(&mut *self.disk, record, grip, &Record::default());
+            self.pocket.keep(&mut *self.cx.disk, record, grip, &Record::default());
             self.tell_hub(if record == id { ToHub::WatchNew(record) } else { ToHub::Watch(record) });
         }
         self.note_if_forgotten(record);
-        self.pocket.note_if_blind(&mut *self.disk, &write.update);
-        Counts::note_written(&mut *self.disk, &write.update);
+        self.pocket.note_if_blind(&mut *self.cx.disk, &write.update);
+        Counts::note_written(&mut *self.cx.disk, &write.update);
 
         let written = Written { record, update: id, replaced: write.update.replaces.clone(), retried: false };
         if let Some((key, digest)) = key {
-            Retries::note(&mut *self.disk, &key, digest, &written);
+            Retries::note(&mut *self.cx.disk, &key, digest, &written);
         }
         let witnesses = if self.has_pocket() { self.pocket.cut.witnesses.clone() } else { vec![self.me.device] };
         // It may have written things that only its view remembers.
@@ -216,7 +219,7 @@ impl Replica {
         let handed = Handed { write, needs, witnesses, seen, after: self.outbox.pen.last };
         self.start_waiting();
         self.note_if_alone();
-        self.outbox.add(&mut *self.disk, handed, self.now);
+        self.outbox.add(&mut *self.cx.disk, handed, self.cx.now);
         self.trim_parity(0);
         self.hand_in();
         Ok(written)

@@ -83,15 +83,15 @@ impl Replica {
         exchange.wanted_again.iter().for_each(|place| has.lower(place.stream, place.n.saturating_sub(1)));
         let reached: Vector =
             self.log.floor().beyond(&has).iter().map(|(stream, _)| (stream, has.get(stream))).collect();
-        let contact = self.links.get(&id).map_or(self.now, |link| link.opened);
-        let (backfill, disk) = (&mut self.backfill, &mut *self.disk);
+        let contact = self.links.get(&id).map_or(self.cx.now, |link| link.opened);
+        let (backfill, disk) = (&mut self.backfill, &mut *self.cx.disk);
         if reached.is_empty() {
             backfill.forget(disk, peer);
         } else if role == Role::Shelter
             || backfill.helped.contains_key(&peer)
             || backfill.watch(disk, peer, &reached, contact)
         {
-            backfill.help(disk, peer, reached, self.now);
+            backfill.help(disk, peer, reached, self.cx.now);
         }
     }
 
@@ -99,7 +99,7 @@ impl Replica {
     /// shelter, so carriers have their turn only while no shelter is behind.
     fn helped(&self) -> impl Iterator<Item = (DeviceId, &Vector)> {
         let peers = self.backfill.helped.iter();
-        let current = peers.filter(|&(&peer, &(met, _))| self.now - met < REMEMBER_FOR && !self.roll.is_lost(peer));
+        let current = peers.filter(|&(&peer, &(met, _))| self.cx.now - met < REMEMBER_FOR && !self.roll.is_lost(peer));
         let is_shelter = |peer| self.is_a_shelter(peer);
         let only_shelters = current.clone().any(|(&peer, _)| is_shelter(peer));
         current.map(|(&peer, (_, reached))| (peer, reached)).filter(move |&(peer, _)| is_shelter(peer) == only_shelters)
@@ -146,7 +146,7 @@ impl Replica {
         };
         let by_peer: Vec<_> = self.helped().map(|(peer, reached)| (peer, fetched(reached))).collect();
         let for_any: BTreeMap<_, _> = by_peer.iter().flat_map(|(_, slices)| slices).collect();
-        let share = self.disk.capacity() / SHARE;
+        let share = self.cx.disk.capacity() / SHARE;
         let (is_spent, part) = (for_any.into_values().sum::<u64>() >= share, share / by_peer.len().max(1) as u64);
         let with_room = by_peer.iter().filter(|(_, slices)| !is_spent || slices.values().sum::<u64>() < part);
         with_room.map(|&(peer, _)| peer).collect()
@@ -156,7 +156,7 @@ impl Replica {
     /// So it lends those some of the room that it keeps for its crew's writes. It holds a twelfth of the disk back,
     /// since the crew is promised a sixteenth, and writes take more room than their bytes.
     pub(crate) fn can_backfill_from_reserve(&self, bytes: u64) -> bool {
-        self.is_catching_up_a_shelter() && self.fits(Use::Notice, bytes + self.disk.capacity() / 12)
+        self.is_catching_up_a_shelter() && self.fits(Use::Notice, bytes + self.cx.disk.capacity() / 12)
     }
 
     pub(super) fn is_catching_up_a_shelter(&self) -> bool {
@@ -227,7 +227,7 @@ impl Replica {
             self.find_sheltered();
             let is_safe = |span| self.is_sheltered(span) || self.is_safe_elsewhere(span, self.me.role);
             done.retain(|&(_, span)| is_safe(span) && !self.hold.has_any_of(span));
-            self.log.remove_slices(&mut *self.disk, done.into_iter().map(|(position, _)| position));
+            self.log.remove_slices(&mut *self.cx.disk, done.into_iter().map(|(position, _)| position));
         }
     }
 }

@@ -170,7 +170,7 @@ impl Replica {
             self.exchanges.iter().filter(|&(&id, exchange)| exchange.bond == Bond::Camp && self.upstream != Some(id));
         members.map(|(&id, _)| id).collect::<Vec<_>>().into_iter().for_each(|id| self.send(id, Trade::OfferAfresh));
         self.offer_afresh();
-        self.timers.set(Timer::Roundup, self.now);
+        self.cx.timers.set(Timer::Roundup, self.cx.now);
     }
 
     pub(super) fn offer(&mut self, id: LinkId) {
@@ -184,18 +184,18 @@ impl Replica {
             !early && (!loading.has_offered || (loading.more && loading.queued_bytes() < OFFER_BYTES / 4));
         match loading.last_offer.map(|last| last + pause) {
             Some(_) if !running_out && !loading.stale => return,
-            Some(due) if !running_out && self.now < due => return self.timers.set(Timer::Offer, due),
+            Some(due) if !running_out && self.cx.now < due => return self.cx.timers.set(Timer::Offer, due),
             _ => {}
         }
         // An offer would overtake the asks or summaries that are still to go, and be declined for want of them.
         let sending_slice = exchange.outgoing.as_ref().is_some_and(Outgoing::is_slice);
         if self.has_asks_due(id) || (!early && (sending_slice || self.has_slices_due(id))) {
-            return self.timers.set(Timer::Offer, self.now + OFFER_AGAIN);
+            return self.cx.timers.set(Timer::Offer, self.cx.now + OFFER_AGAIN);
         }
 
         let offers = if early { self.early_offers(id) } else { self.next_offers(id) };
         let Some(Exchange { loading, .. }) = self.exchanges.get_mut(&id) else { return };
-        (loading.stale, loading.last_offer) = (false, Some(self.now));
+        (loading.stale, loading.last_offer) = (false, Some(self.cx.now));
         // The first full offer is made even if empty: the peer waits for it, to know whose loads are more urgent.
         if (!early && !std::mem::replace(&mut loading.has_offered, true)) || !offers.is_empty() {
             loading.offered.extend(offers.iter().map(|offer| offer.load));
@@ -251,11 +251,11 @@ impl Replica {
         if exchange.loading.their_offer.is_none() {
             return;
         }
-        if exchange.bond == Bond::Camp && self.now < self.hub.informed && self.me.role == Role::Handheld {
-            return self.timers.set(Timer::Offer, self.hub.informed);
+        if exchange.bond == Bond::Camp && self.cx.now < self.hub.informed && self.me.role == Role::Handheld {
+            return self.cx.timers.set(Timer::Offer, self.hub.informed);
         }
         let in_camp = exchange.bond == Bond::Camp;
-        let may_put_off = exchange.loading.invited.is_none_or(|then| self.now - then >= PUT_OFF_EVERY);
+        let may_put_off = exchange.loading.invited.is_none_or(|then| self.cx.now - then >= PUT_OFF_EVERY);
         let coming: BTreeSet<_> = self.coming().collect();
         let mut promised: u64 = self.exchanges.values().map(|exchange| exchange.loading.expected_bytes()).sum();
 
@@ -308,7 +308,7 @@ impl Replica {
         }
         if self.coming().next().is_some() {
             // Nothing else happens when a peer stalls.
-            return self.timers.set(Timer::Offer, self.now + OFFER_EVERY);
+            return self.cx.timers.set(Timer::Offer, self.cx.now + OFFER_EVERY);
         } else if !loading.expected.is_empty() {
             return;
         }
@@ -323,7 +323,7 @@ impl Replica {
         self.review_left_to_others(id);
         if self.exchanges[&id].loading.has_put_off && self.coming().next().is_none() {
             self.exchanges.entry(id).and_modify(|Exchange { loading, .. }| {
-                (loading.has_put_off, loading.invited) = (false, Some(self.now));
+                (loading.has_put_off, loading.invited) = (false, Some(self.cx.now));
             });
             self.send(id, Trade::OfferAfresh);
         }
@@ -334,9 +334,9 @@ impl Replica {
         // A hub between two routes gets room for this once the vehicle has taken what was waiting for it.
         let may_swap = offer.urgency == Urgency::Spread
             && self.exchanges[&id].bond == Bond::Far
-            && self.hold.parcels.values().any(|manifest| manifest.is_passing_through(self.now));
+            && self.hold.parcels.values().any(|manifest| manifest.is_passing_through(self.cx.now));
         if offer.urgency < Urgency::Spare || may_swap {
-            let room = self.disk.room();
+            let room = self.cx.disk.room();
             self.exchanges.entry(id).and_modify(|exchange| exchange.loading.refused_with = Some(room));
         }
         // Its hub must turn to another keeper, or its keepers to another hub.
@@ -349,9 +349,9 @@ impl Replica {
             && self.roll.has_few_shelters()
             && !self.holders_of(lot).is_custodied()
             && self.fits(Use::Notice, 0)
-            && self.hold.stow_bodiless(&mut *self.disk, &mut self.log, lot, self.now)
+            && self.hold.stow_bodiless(&mut *self.cx.disk, &mut self.log, lot, self.cx.now)
         {
-            self.timers.set(Timer::PublishHoldings, self.now);
+            self.cx.timers.set(Timer::PublishHoldings, self.cx.now);
         }
     }
 
@@ -367,12 +367,12 @@ impl Replica {
                 loading.put_off();
             }
         }
-        self.timers.set(Timer::MakeRoom, self.now + OFFER_EVERY);
+        self.cx.timers.set(Timer::MakeRoom, self.cx.now + OFFER_EVERY);
     }
 
     /// Room has been made, so what was refused may fit now.
     pub(crate) fn invite_offers(&mut self) {
-        let room = self.disk.room();
+        let room = self.cx.disk.room();
         for id in self.exchanges.keys().copied().collect::<Vec<_>>() {
             if self
                 .exchanges
@@ -397,7 +397,7 @@ impl Replica {
         loading.next_wanted()?;
         let (Offer { load, bytes: length, .. }, offset) = loading.wanted.pop_front()?;
         let bytes = match load {
-            Load::Parcel(lot) => self.disk.get(Table::Parcels, &encode(&lot)),
+            Load::Parcel(lot) => self.cx.disk.get(Table::Parcels, &encode(&lot)),
             _ => self.answer_bytes(load),
         };
         match bytes {
@@ -431,21 +431,21 @@ impl Replica {
             return Ok(false);
         }
         if let Load::Parcel(lot) = load {
-            let bodies = Hold::verify(&*self.disk, &mut self.log, &self.roll, lot, bytes)?;
+            let bodies = Hold::verify(&*self.cx.disk, &mut self.log, &self.roll, lot, bytes)?;
             let provenance = match offer.urgency {
                 // It may have been written on the way in.
                 Urgency::Custody if self.is_on_foot(id) || self.is_from_crew(id, lot) => Provenance::Native,
                 Urgency::Race | Urgency::Spare | Urgency::Spread => Provenance::Spare,
                 _ => Provenance::Charge,
             };
-            self.hold.stow(&mut *self.disk, lot, bytes, &bodies, provenance, self.now);
-            self.hold.note_age(&mut *self.disk, lot, offer.age);
+            self.hold.stow(&mut *self.cx.disk, lot, bytes, &bodies, provenance, self.cx.now);
+            self.hold.note_age(&mut *self.cx.disk, lot, offer.age);
             if offer.urgency == Urgency::Spread && self.me.role == Role::Handheld {
                 self.hold.parcels.entry(lot).and_modify(|manifest| manifest.awaits_a_carrier = true);
             }
             // A writer may be waiting for this receipt, and the carrier may leave at any moment.
             let delay = if offer.urgency == Urgency::Custody { Millis(0) } else { Millis::seconds(4) };
-            self.timers.set(Timer::PublishHoldings, self.now + delay);
+            self.cx.timers.set(Timer::PublishHoldings, self.cx.now + delay);
             self.call_for_pledges();
             self.send(id, Trade::Got(load));
             if lot.lane == Lane::Edits {
@@ -456,7 +456,9 @@ impl Replica {
         }
         self.cargo_changed();
         self.review_wishes();
-        self.timers.set(Timer::MakeRoom, self.now + Millis::seconds(if self.has_room_to_spare() { 60 } else { 5 }));
+        self.cx
+            .timers
+            .set(Timer::MakeRoom, self.cx.now + Millis::seconds(if self.has_room_to_spare() { 60 } else { 5 }));
         Ok(true)
     }
 

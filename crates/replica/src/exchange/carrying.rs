@@ -21,12 +21,12 @@ impl Replica {
     /// Tells a shelter or a vehicle of the waiting writes that it should carry, and has not been told of.
     pub(super) fn list_unplaced(&mut self, id: LinkId) {
         let (exchange, Some(link)) = (&self.exchanges[&id], self.links.get(&id)) else { return };
-        let is_time = exchange.has_had_its_chance() || self.now - link.opened >= SUMMARIES_FIRST;
+        let is_time = exchange.has_had_its_chance() || self.cx.now - link.opened >= SUMMARIES_FIRST;
         let carrier = link.peer.as_ref().map(|peer| peer.role).filter(|&role| role > Role::Handheld);
         let (listed, count) = (exchange.unplaced_listed, self.waiting.count_taken());
         let Some(role) = carrier.filter(|_| exchange.bond == Bond::Far && is_time && listed < count) else { return };
         let delivers = self.me.role.is_vehicle() && role == Role::Shelter;
-        let writes: Vec<_> = self.waiting.to_be_carried(listed, delivers, self.now).collect();
+        let writes: Vec<_> = self.waiting.to_be_carried(listed, delivers, self.cx.now).collect();
         self.exchanges.entry(id).and_modify(|exchange| exchange.unplaced_listed = count);
         for part in writes.chunks(MAX_LISTED) {
             self.send(id, Trade::Unplaced(part.to_vec()));
@@ -53,7 +53,7 @@ impl Replica {
     pub(super) fn next_carried(&mut self, id: LinkId) -> Option<Message> {
         let due = &mut self.exchanges.get_mut(&id)?.carried_due;
         let mut unplaced = std::iter::from_fn(|| due.pop_first()).filter(|&write| self.waiting.has_unplaced(write));
-        let handed = unplaced.find_map(|write| self.waiting.load(&*self.disk, write))?;
+        let handed = unplaced.find_map(|write| self.waiting.load(&*self.cx.disk, write))?;
         self.waiting.note_delivered(handed.write.update.id);
         Some(Message::from(Trade::Carried(Box::new(handed))).packed())
     }

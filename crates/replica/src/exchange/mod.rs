@@ -227,7 +227,7 @@ impl Replica {
         }
         self.pass_on_waiting();
         self.muster_soon();
-        self.timers.set(Timer::Tidy, self.now + crate::TIDY_EVERY);
+        self.cx.timers.set(Timer::Tidy, self.cx.now + crate::TIDY_EVERY);
     }
 
     fn join_exchange(&mut self, id: LinkId) {
@@ -238,8 +238,8 @@ impl Replica {
         let answers = self.list_answers(id);
         self.send(id, Trade::Join { follow, versions: (!same_board).then_some(versions), answers });
         if bond == Bond::Aside {
-            let opened = self.links.get(&id).map_or(self.now, |link| link.opened);
-            self.timers.set(Timer::Follow(id), self.now.max(opened + HUB_FIRST));
+            let opened = self.links.get(&id).map_or(self.cx.now, |link| link.opened);
+            self.cx.timers.set(Timer::Follow(id), self.cx.now.max(opened + HUB_FIRST));
         }
     }
 
@@ -250,7 +250,7 @@ impl Replica {
             Some(Bond::Camp) => self.upstream != Some(id) || self.keeper || !self.strays.is_empty(),
             Some(Bond::Aside) if self.me.role.is_vehicle() => {
                 !self.is_busy_with_a_hub()
-                    || self.links.get(&id).is_some_and(|link| self.now - link.opened >= HUB_FIRST)
+                    || self.links.get(&id).is_some_and(|link| self.cx.now - link.opened >= HUB_FIRST)
             }
             Some(Bond::Aside) => self.me.role == Role::Shelter || self.could_stop_a_gap(),
             Some(Bond::Handover) | None => false,
@@ -265,17 +265,17 @@ impl Replica {
         let Some(exchange) = self.exchanges.remove(&id) else { return false };
         if exchange.bond == Bond::Far {
             if exchange.peer_drained {
-                self.hub.last_news = self.now;
+                self.hub.last_news = self.cx.now;
             }
             if exchange.peer_drained && exchange.paused.is_none() {
-                self.forsaken.note_contact(&mut *self.disk);
+                self.forsaken.note_contact(&mut *self.cx.disk);
             }
             if exchange.peer_drained && self.peer(id).is_some_and(|peer| peer.role >= Role::Truck) {
                 self.sound_floor(&exchange.confirmed);
             }
             let starved = !exchange.is_drained() && !exchange.overdue;
             self.starved_contacts = if starved { self.starved_contacts + 1 } else { 0 };
-            self.timers.set(Timer::MakeRoom, self.now + Millis::seconds(1));
+            self.cx.timers.set(Timer::MakeRoom, self.cx.now + Millis::seconds(1));
         }
         self.cargo_changed();
         exchange.is_drained() && exchange.loading.backlog_bytes() == 0
@@ -372,8 +372,8 @@ impl Replica {
             self.invite_put_off(id);
             self.ask_for_rescue(id);
             let exchange = &self.exchanges[&id];
-            if self.now < exchange.hushed_until {
-                self.timers.set(Timer::Offer, exchange.hushed_until);
+            if self.cx.now < exchange.hushed_until {
+                self.cx.timers.set(Timer::Offer, exchange.hushed_until);
             } else if more
                 || exchange.outgoing.is_some()
                 || exchange.loading.next_wanted().is_some()
@@ -389,7 +389,7 @@ impl Replica {
     /// The next bulk for a link that has room.
     pub(crate) fn next_bulk(&mut self, id: LinkId) -> Option<Message> {
         let exchange = self.exchanges.get(&id).filter(|exchange| exchange.joined && self.has_compared_rolls(id))?;
-        if self.now < exchange.hushed_until {
+        if self.cx.now < exchange.hushed_until {
             return None;
         }
         if exchange.outgoing.is_some() {
@@ -405,7 +405,7 @@ impl Replica {
             return self.next_overtaker(id);
         }
         // Once the backlog is through, what is new is small, and a receipt should not wait behind it.
-        let is_long = self.links.get(&id).is_some_and(|link| self.now - link.opened >= NOTICES_AFTER);
+        let is_long = self.links.get(&id).is_some_and(|link| self.cx.now - link.opened >= NOTICES_AFTER);
         let may_be_early = exchange.early_notice_bytes < MAX_EARLY_NOTICE_BYTES;
         if (exchange.drained || (may_be_early && (is_long || exchange.overdue || self.has_asks_due(id))))
             && let Some(notice) = self.next_notice(id)
@@ -425,7 +425,7 @@ impl Replica {
     fn next_pasts(&mut self, id: LinkId) -> Option<Message> {
         let exchange = self.exchanges.get_mut(&id)?;
         std::iter::from_fn(|| exchange.take_due_pasts())
-            .find_map(|(span, need)| Some(Trade::Pasts(span, Pasts::load(&*self.disk, span)?, need).into()))
+            .find_map(|(span, need)| Some(Trade::Pasts(span, Pasts::load(&*self.cx.disk, span)?, need).into()))
     }
 
     /// No poll need follow the last of a backlog, since a peer that has no room confirms nothing.
@@ -451,7 +451,7 @@ impl Replica {
             // One that another carrier has only just placed will come round.
             Some((place, _)) if sent.is_none_or(|sent| sent.has(place.into())) || self.log.is_loose(place) => false,
             Some((place, when)) => {
-                self.now - when.max(self.started) >= STUCK_AFTER || !self.board.speaks_of(place, self.me.device)
+                self.cx.now - when.max(self.started) >= STUCK_AFTER || !self.board.speaks_of(place, self.me.device)
             }
             None => self.has_stuck_writes(),
         };
@@ -467,7 +467,7 @@ impl Replica {
     }
 
     fn is_linked_to_a_shelter(&self) -> bool {
-        let mut answering = self.links.values().filter(|link| self.now - link.last_heard < SHELTER_HEARD_WITHIN);
+        let mut answering = self.links.values().filter(|link| self.cx.now - link.last_heard < SHELTER_HEARD_WITHIN);
         answering.any(|link| link.peer.as_ref().is_some_and(|it| it.bond == Bond::Far && it.role == Role::Shelter))
     }
 
@@ -477,8 +477,8 @@ impl Replica {
         let exchange = self.exchanges.get_mut(&id).filter(|exchange| exchange.has_leftovers_due())?;
         let is_due = |stuck: &Stuck| !matches!(*stuck, Stuck::Unplaced(number) if !self.outbox.is_unplaced(number));
         let handed = match std::iter::from_fn(|| exchange.stuck.as_mut()?.pop_front()).find(is_due) {
-            Some(Stuck::Own(number) | Stuck::Unplaced(number)) => Outbox::row(&*self.disk, number),
-            Some(Stuck::Waiting(write)) => self.waiting.load(&*self.disk, write),
+            Some(Stuck::Own(number) | Stuck::Unplaced(number)) => Outbox::row(&*self.cx.disk, number),
+            Some(Stuck::Waiting(write)) => self.waiting.load(&*self.cx.disk, write),
             None => self.next_blocked(id),
         };
         let handed = Box::new(handed?);
@@ -529,7 +529,7 @@ impl Replica {
     /// Whether this vehicle cannot yet tell what a new peer lacks. A phone with no hub takes news only once it has found
     /// one or become one, which it does within `HUB_FOUND_WITHIN`, or not at all.
     fn has_yet_to_compare_logs(&self, id: LinkId) -> bool {
-        let is_new = self.links.get(&id).is_some_and(|link| self.now - link.opened < HUB_FOUND_WITHIN);
+        let is_new = self.links.get(&id).is_some_and(|link| self.cx.now - link.opened < HUB_FOUND_WITHIN);
         let is_in_a_camp = |id| self.peer(id).is_some_and(|peer| !peer.role.is_vehicle());
         let has_compared = |it: &Exchange| it.bond == Bond::Far && it.their_notices.is_some();
         let has_met_a_hub = self.exchanges.iter().any(|(&other, it)| is_in_a_camp(other) && has_compared(it));

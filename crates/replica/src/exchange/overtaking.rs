@@ -31,7 +31,7 @@ impl Replica {
         }
         let (mut shares, mut flooders, mut behind) = (BTreeMap::<DeviceId, u64>::new(), BTreeSet::new(), Vec::new());
         for (position, item) in lacked() {
-            let writers = Log::writers_at(&*self.disk, position);
+            let writers = Log::writers_at(&*self.cx.disk, position);
             for &device in &writers {
                 let share = shares.entry(device).or_default();
                 *share += u64::from(item.bytes) / writers.len() as u64;

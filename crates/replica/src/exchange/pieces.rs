@@ -220,7 +220,7 @@ mod tests {
         });
         change(&mut bed.devices[1].partials.0[0]);
         bed.meet(1, 0);
-        assert!(bed.devices[1].hold.has_body(&*bed.devices[1].disk, record));
+        assert!(bed.devices[1].hold.has_body(&*bed.devices[1].cx.disk, record));
     }
 
     #[test]

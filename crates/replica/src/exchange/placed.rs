@@ -41,7 +41,7 @@ impl Replica {
             let span = Span { last: run[run.len() - 1].1.n, ..run[0].1.into() };
             let mut found = BTreeMap::new();
             for part in self.log.retained(span).collect::<Vec<_>>() {
-                self.log.visit(&*self.disk, part, |n, update| _ = found.insert(n, update.id));
+                self.log.visit(&*self.cx.disk, part, |n, update| _ = found.insert(n, update.id));
             }
             false_places.extend(run.iter().filter(|(write, place)| found.get(&place.n).is_some_and(|it| it != write)));
         }

@@ -87,9 +87,9 @@ impl Replica {
         let at_most = match self.me.role {
             Role::Shelter | Role::Truck => None,
             _ if self.upstream == Some(id) || self.log.vector().is_empty() => Some(
-                if self.me.role == Role::Drone { u64::MAX } else { NEW_KEEPER_BYTES }.min(self.disk.capacity() / 5),
+                if self.me.role == Role::Drone { u64::MAX } else { NEW_KEEPER_BYTES }.min(self.cx.disk.capacity() / 5),
             ),
-            _ => (exchange.bond == Bond::Camp || self.now - self.last_slice >= SKIP_AFTER).then_some(u64::MAX),
+            _ => (exchange.bond == Bond::Camp || self.cx.now - self.last_slice >= SKIP_AFTER).then_some(u64::MAX),
         };
         exchange.following = Some(Following {
             told: vector.clone(),
@@ -169,7 +169,7 @@ impl Replica {
         self.note_progress(id);
         self.suspect_past(id, &sent);
         if follow.lean && self.exchanges[&id].bond == Bond::Camp {
-            self.timers.set(Timer::Seal, self.now + LEAN_SEAL);
+            self.cx.timers.set(Timer::Seal, self.cx.now + LEAN_SEAL);
         }
         if let Some(bytes) = follow.at_most {
             self.find_sheltered();
@@ -197,7 +197,7 @@ impl Replica {
             let is_due =
                 if holes.is_empty() { must_skip || !safe.is_empty() } else { must_skip && self.hub.is_keeper(id) };
             if is_due {
-                let base = self.log.base_before(&*self.disk, end);
+                let base = self.log.base_before(&*self.cx.disk, end);
                 sent.merge(&base.vector);
                 self.exchanges.entry(id).and_modify(|exchange| exchange.is_hollow |= !holes.is_empty());
                 self.send(id, Trade::Base(base, holes));
@@ -318,7 +318,7 @@ impl Replica {
         feeding.sent.raise(span.stream, span.last);
         feeding.head_start = feeding.head_start.saturating_sub(item.bytes.into());
         if !item.sealed {
-            let mut entry: Box<Entry> = crate::rows::Rows::load(&*self.disk, Table::Loose, &key)?;
+            let mut entry: Box<Entry> = crate::rows::Rows::load(&*self.cx.disk, Table::Loose, &key)?;
             if self.hub.take_stood_in(id, entry.write.update.id) || self.is_in_outbox_of(id, &entry) {
                 entry.write.body = None;
             }
@@ -333,7 +333,7 @@ impl Replica {
                 Need::AfterBodies => exchange.pasts_spare.push_back(row),
             }
         }
-        self.start_load(id, Load::Slice(span), self.disk.get(Table::Slices, &key)?, offset)
+        self.start_load(id, Load::Slice(span), self.cx.disk.get(Table::Slices, &key)?, offset)
     }
 
     /// Whether an item from this peer should go into the log. `bytes` is all that it may take on disk, if it is to be kept.
@@ -368,7 +368,7 @@ impl Replica {
     pub(super) fn take_entry(&mut self, id: LinkId, entry: &mut Entry) -> Result<(), Fault> {
         // A keeper is not sent back the body of its own write, or of one that it was passed.
         if entry.write.lacks_its_body() {
-            let (disk, write) = (&*self.disk, entry.write.update.id);
+            let (disk, write) = (&*self.cx.disk, entry.write.update.id);
             entry.write.body = self.outbox.body(disk, write).or_else(|| self.waiting.load(disk, write)?.write.body);
         }
         entry.verify(&self.roll)?;
@@ -405,14 +405,14 @@ impl Replica {
             self.note_hole(slice.span);
         }
         self.check_continuity(bytes);
-        let new = self.log.add_slice(&mut *self.disk, slice, bytes, Some(&self.roll))?;
+        let new = self.log.add_slice(&mut *self.cx.disk, slice, bytes, Some(&self.roll))?;
         self.traffic(id).updates += new.len() as u64;
-        self.last_slice = self.now;
+        self.last_slice = self.cx.now;
         self.log_grew(&new);
         if passing {
             self.retry_parked(false);
-            self.index.fold_all(&mut *self.disk, &self.log, self.now);
-            self.log.pass_over_last(&mut *self.disk);
+            self.index.fold_all(&mut *self.cx.disk, &self.log, self.cx.now);
+            self.log.pass_over_last(&mut *self.cx.disk);
             self.refresh_members(true);
             self.refuse_carry();
         }
@@ -436,8 +436,8 @@ impl Replica {
         if may_skip && !lacked.is_empty() && !is_rotten {
             self.note_confirmed(id, &base.vector)?;
             holes.iter().for_each(|&hole| self.note_hole(hole));
-            self.log.skip_to(&mut *self.disk, base);
-            self.index.start_over(&mut *self.disk, &self.log);
+            self.log.skip_to(&mut *self.cx.disk, base);
+            self.index.start_over(&mut *self.cx.disk, &self.log);
             self.restart_subscriptions();
             self.log_grew(&[]);
         }

@@ -25,13 +25,13 @@ impl Exchange {
 
 impl Replica {
     pub(super) fn is_heard_lately(&self, id: LinkId) -> bool {
-        self.links.get(&id).is_some_and(|link| self.now - link.last_heard < STALLED)
+        self.links.get(&id).is_some_and(|link| self.cx.now - link.last_heard < STALLED)
     }
 
     /// Whether this vehicle and a hub have summaries left to exchange.
     pub(crate) fn is_busy_with_a_hub(&self) -> bool {
         let mut dialled = self.links.iter().filter(|&(&id, link)| {
-            let may_be_asleep = link.received == 0 && self.now - link.opened >= HUB_ANSWERS_WITHIN;
+            let may_be_asleep = link.received == 0 && self.cx.now - link.opened >= HUB_ANSWERS_WITHIN;
             link.address.is_some() && self.is_heard_lately(id) && !may_be_asleep
         });
         dialled.any(|(id, _)| self.exchanges.get(id).is_none_or(|hub| !hub.is_drained()))
@@ -43,14 +43,14 @@ impl Replica {
             let is_served = |&(&id, exchange): &(&LinkId, &Exchange)| {
                 exchange.bond == Bond::Aside && exchange.joined && exchange.is_busy() && self.is_heard_lately(id)
             };
-            let has_waited = self.links.get(&id).is_some_and(|link| self.now - link.opened >= LONGEST_WAIT);
+            let has_waited = self.links.get(&id).is_some_and(|link| self.cx.now - link.opened >= LONGEST_WAIT);
             if self.exchanges.iter().filter(is_served).count()
                 >= if self.is_busy_with_a_hub() { has_waited.into() } else { MAX_SERVED }
             {
-                return self.timers.set(Timer::Offer, self.now + LOOK_AGAIN);
+                return self.cx.timers.set(Timer::Offer, self.cx.now + LOOK_AGAIN);
             }
             // It has had no reason to speak while it waited.
-            self.links.entry(id).and_modify(|link| link.last_heard = self.now);
+            self.links.entry(id).and_modify(|link| link.last_heard = self.cx.now);
             self.join_exchange(id);
         }
     }

@@ -27,7 +27,7 @@ impl Replica {
     /// An ask or a member has come.
     pub(crate) fn ask_writers_soon(&mut self) {
         if self.board.asks().values().any(|asks| !asks.bodies.is_empty()) {
-            self.timers.set(Timer::AskWriters, self.now);
+            self.cx.timers.set(Timer::AskWriters, self.cx.now);
         }
     }
 
@@ -55,7 +55,7 @@ impl Replica {
         if wanted.len() > BODIES_A_REQUEST {
             return Err(Fault::Overloaded);
         }
-        let disk = &*self.disk;
+        let disk = &*self.cx.disk;
         let mut bodies = Pocket::find_bodies(disk, wanted);
         bodies.extend(wanted.iter().filter_map(|&id| Some((id, self.outbox.body(disk, id)?))));
         self.tell_hub(ToHub::Bodies(bodies));

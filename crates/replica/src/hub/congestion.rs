@@ -37,7 +37,7 @@ impl Lag {
 impl Replica {
     /// Stops the bulk on this device's links, both ways, except with a vehicle that is only passing.
     pub(super) fn hush(&mut self) {
-        let until = self.now + HUSH;
+        let until = self.cx.now + HUSH;
         self.hub.hushed_until = until;
         let stays = |id| self.is_on_foot(id) || self.stay(id) >= PARKED_AFTER;
         let is_running_out = |exchange: &Exchange| (until - exchange.hushed_until).0 >= HUSH.0 / 2;
@@ -49,12 +49,12 @@ impl Replica {
     }
 
     pub(super) fn was_lately_hushed(&self) -> bool {
-        self.hub.hushed_until > Millis(0) && self.now < self.hub.hushed_until + CATCHING_UP
+        self.hub.hushed_until > Millis(0) && self.cx.now < self.hub.hushed_until + CATCHING_UP
     }
 
     /// Only its own hub may hush a device's other links.
     pub(crate) fn take_hush(&mut self, from: LinkId) {
-        self.exchanges.entry(from).and_modify(|exchange| exchange.hushed_until = self.now + HUSH);
+        self.exchanges.entry(from).and_modify(|exchange| exchange.hushed_until = self.cx.now + HUSH);
         if self.upstream == Some(from) {
             self.hush();
         }

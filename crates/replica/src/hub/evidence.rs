@@ -212,7 +212,7 @@ impl Replica {
                 self.hub.ledger.expect(from, write);
             }
         }
-        self.timers.set(Timer::Roundup, self.now + ROUNDUP_DELAY);
+        self.cx.timers.set(Timer::Roundup, self.cx.now + ROUNDUP_DELAY);
     }
 
     /// Everything that speaks of a stream: this device's own hold, its keepers' receipts, and the board.
@@ -250,7 +250,7 @@ impl Replica {
     /// below the log's floor has gone to the shelters.
     pub(super) fn are_custodied(&mut self, record: RecordId, writer: DeviceId, known: &Heads) -> bool {
         let mut writes = BTreeMap::<UpdateId, bool>::new();
-        for (id, lane, place) in self.log.places_of_writes(&*self.disk, writer, known, |it| it.record() == record) {
+        for (id, lane, place) in self.log.places_of_writes(&*self.cx.disk, writer, known, |it| it.record() == record) {
             *writes.entry(id).or_default() |= self.holders_at(lane, place).0.is_custodied();
         }
         writes.into_values().all(|is_custodied| is_custodied)
@@ -286,7 +286,7 @@ impl Replica {
         for device in writes.iter().map(|id| id.writer.device).collect::<BTreeSet<_>>() {
             let mut known = self.log.heads().of(device);
             writes.iter().for_each(|id| known.lower(id.writer, id.seq.saturating_sub(1)));
-            let found = self.log.places_of_writes(&*self.disk, device, &known, |it| writes.contains(&it.id));
+            let found = self.log.places_of_writes(&*self.cx.disk, device, &known, |it| writes.contains(&it.id));
             places.extend(found.into_iter().map(|(id, _, place)| (place, id)));
         }
         places
@@ -307,23 +307,23 @@ impl Replica {
     pub(crate) fn round_up(&mut self) {
         self.await_other_places();
         let settling = self.exchanges.values().any(|exchange| exchange.bond == Bond::Camp && !exchange.is_drained());
-        if !self.is_sequencing() || (settling && self.now - self.started < Millis::minutes(2)) {
+        if !self.is_sequencing() || (settling && self.cx.now - self.started < Millis::minutes(2)) {
             if settling {
-                self.timers.set(Timer::Roundup, self.now + ROUNDUP_DELAY);
+                self.cx.timers.set(Timer::Roundup, self.cx.now + ROUNDUP_DELAY);
             }
             return;
         }
         let is_passing =
-            |id: &LinkId| self.links.get(id).is_some_and(|link| self.now - link.opened < Millis::minutes(2));
+            |id: &LinkId| self.links.get(id).is_some_and(|link| self.cx.now - link.opened < Millis::minutes(2));
         if self.is_full() && self.has_contact() && self.exchanges.keys().any(is_passing) {
             // A vehicle may have placed some, and has yet to give its receipt.
-            return self.timers.set(Timer::Roundup, self.now + ROUNDUP_DELAY);
+            return self.cx.timers.set(Timer::Roundup, self.cx.now + ROUNDUP_DELAY);
         }
         // A full hub cannot make the camp's three copies, so for it any holder will do. But a vehicle that has long
         // brought a write to no shelter may be gone, with nobody knowing.
         let mut entrusted = BTreeMap::new();
         let mut still_trusts = |place: Place| {
-            let since = self.hub.ledger.entrusted.get(&place).copied().unwrap_or(self.now);
+            let since = self.hub.ledger.entrusted.get(&place).copied().unwrap_or(self.cx.now);
             entrusted.insert(place, since);
             self.hub.last_news - since < STUCK_AFTER
         };
@@ -467,11 +467,11 @@ mod tests {
         // It has the summary, and the body only in its outbox.
         phone.seal_all();
         let parcels: Vec<_> = phone.hold.parcels.keys().copied().collect();
-        phone.hold.evict(&mut *phone.disk, &phone.log, &parcels);
+        phone.hold.evict(&mut *phone.cx.disk, &phone.log, &parcels);
         // The only pledge that is left is a phone's, which nobody knows to be lost.
         let (pin, pledged) = ((Topic::Holdings(Default::default()), lost.me.device), Holdings::from_iter(parcels));
         phone.take_notice(LOCAL, Notice::sign(&lost.enrolment.secret, pin, 1, &pledged).into()).unwrap();
-        phone.outbox.advance(&mut *phone.disk, write, Standing::Lasting, &Heads::default());
+        phone.outbox.advance(&mut *phone.cx.disk, write, Standing::Lasting, &Heads::default());
         phone.await_writes(LOCAL, phone.outbox.awaited());
         phone.room = Room::Full;
 
@@ -481,7 +481,7 @@ mod tests {
             phone.loopback.iter().any(|it| matches!(it, Message::ToMember(ToMember::Resend(_))))
         };
         assert!(!asks_again(phone), "receipts may yet come");
-        phone.hub.last_news = phone.now + STUCK_AFTER;
+        phone.hub.last_news = phone.cx.now + STUCK_AFTER;
         assert!(asks_again(phone));
     }
 }

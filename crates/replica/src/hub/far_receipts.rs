@@ -40,7 +40,7 @@ impl Replica {
     /// A peer may now hold writes that this device awaits.
     pub(crate) fn ask_for_receipts_soon(&mut self, id: LinkId) {
         if self.is_another_camp(id) && self.hub.awaited().next().is_some() {
-            self.timers.set(Timer::Evidence, self.now + Millis::seconds(1));
+            self.cx.timers.set(Timer::Evidence, self.cx.now + Millis::seconds(1));
         }
     }
 

@@ -91,9 +91,10 @@ impl Replica {
             let grace = if witnesses.len() >= COPIES { GRACE } else { LONG_GRACE };
             for (stream, n) in needs.beyond(self.log.vector()).iter().filter(|&(stream, _)| !self.is_on_its_way(stream))
             {
-                let absence = *self.forsaken.absent.get(&stream).unwrap_or(&Absence { since: self.now, contacts: 0 });
+                let absence =
+                    *self.forsaken.absent.get(&stream).unwrap_or(&Absence { since: self.cx.now, contacts: 0 });
                 absent.insert(stream, absence);
-                if self.now - absence.since >= grace && absence.contacts >= LEAST_CONTACTS {
+                if self.cx.now - absence.since >= grace && absence.contacts >= LEAST_CONTACTS {
                     lost.raise(stream, n);
                 }
             }
@@ -101,7 +102,7 @@ impl Replica {
         if absent != self.forsaken.absent || !lost.is_empty() {
             self.forsaken.absent = absent;
             self.forsaken.vector.merge(&lost);
-            self.disk.save(Table::State, KEY, &self.forsaken);
+            self.cx.disk.save(Table::State, KEY, &self.forsaken);
         }
         if !lost.is_empty() {
             tracing::warn!(streams = lost.len(), "updates that a member has shown seem lost with all their holders");

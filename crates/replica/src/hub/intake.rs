@@ -28,7 +28,7 @@ impl Replica {
         {
             member.refused.push(id);
         }
-        self.hub.debts.note_sent(write, self.now);
+        self.hub.debts.note_sent(write, self.cx.now);
         Ok(())
     }
 
@@ -59,7 +59,7 @@ impl Replica {
             return Ok(true);
         }
         if !known {
-            self.waiting.put(&mut *self.disk, handed, None);
+            self.waiting.put(&mut *self.cx.disk, handed, None);
             let others = self.exchanges.keys().copied().filter(|&to| to != from && self.would_hold(to));
             others.collect::<Vec<_>>().into_iter().for_each(|to| self.pass_waiting_to(to, vec![id]));
         }
@@ -90,10 +90,10 @@ impl Replica {
         loop {
             // The rest waits for the next commit.
             if self.placed_from_waiting >= self.movable_bytes() {
-                return self.timers.set(Timer::Review, self.now + Millis(1));
+                return self.cx.timers.set(Timer::Review, self.cx.now + Millis(1));
             }
             let ready = self.waiting.unplaced().find(|(id, wait)| self.can_place(*id, wait));
-            let Some(handed) = ready.and_then(|(id, _)| self.waiting.load(&*self.disk, id)) else { return };
+            let Some(handed) = ready.and_then(|(id, _)| self.waiting.load(&*self.cx.disk, id)) else { return };
             self.placed_from_waiting += handed.write.bytes();
             self.place(None, handed);
         }
@@ -109,7 +109,7 @@ impl Replica {
         }
         let entries = [self.next_entry(handed)];
         let (slice, (_, sealed)) = (Slice::from(&entries[0]), Slice::seal_next(&entries));
-        let new = self.log.add_slice(&mut *self.disk, &slice, &sealed, Some(&self.roll));
+        let new = self.log.add_slice(&mut *self.cx.disk, &slice, &sealed, Some(&self.roll));
         self.log_grew(&new.expect("a write that can be placed is next in its writer's order"));
         self.keep_pasts(&entries);
         self.place_waiting();

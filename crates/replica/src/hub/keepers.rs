@@ -49,7 +49,7 @@ impl Replica {
     pub(crate) fn muster_soon(&mut self) {
         let could_pass_round = !self.hub.shortfall.is_empty() && !self.exchanges.is_empty();
         if !self.hub.keepers.is_empty() || could_pass_round {
-            self.timers.set(Timer::Muster, self.now + MUSTER_AFTER);
+            self.cx.timers.set(Timer::Muster, self.cx.now + MUSTER_AFTER);
         }
     }
 
@@ -59,7 +59,7 @@ impl Replica {
         for &id in &self.hub.keepers {
             let Some(Exchange { confirmed, hushed_until, pieces_sent, .. }) = self.exchanges.get(&id) else { continue };
             // One that has been hushed since the last muster has had no chance.
-            if self.now - MUSTER_AFTER < *hushed_until {
+            if self.cx.now - MUSTER_AFTER < *hushed_until {
                 behind = true;
                 continue;
             }
@@ -75,7 +75,7 @@ impl Replica {
             progress.insert(id, got);
         }
         for id in &stalled {
-            self.hub.muster.doubt(self.hub.members[id].device, self.now);
+            self.hub.muster.doubt(self.hub.members[id].device, self.cx.now);
         }
         let (muster, has_stalled) = (&mut self.hub.muster, !stalled.is_empty());
         (muster.frontier, muster.progress) = (self.log.frontier().clone(), progress);
@@ -96,21 +96,21 @@ impl Replica {
 
     /// A member has stalled, and so may any number of others have. Trying them in turn could take many minutes.
     pub(super) fn call_the_roll(&mut self) {
-        if self.now < self.hub.muster.next_roll_call {
+        if self.cx.now < self.hub.muster.next_roll_call {
             return;
         }
-        self.hub.muster.next_roll_call = self.now + ROLL_CALL_EVERY;
+        self.hub.muster.next_roll_call = self.cx.now + ROLL_CALL_EVERY;
         let is_in_doubt = |id: &LinkId| !self.hub.is_keeper(*id) || self.hub.muster.stalled.contains(id);
         let others = self.hub.neighbours().map(|(id, _)| id).filter(is_in_doubt);
         others.collect::<Vec<_>>().into_iter().for_each(|id| self.ping(id));
-        self.timers.set(Timer::RollCall, self.now + PONG_WITHIN);
+        self.cx.timers.set(Timer::RollCall, self.cx.now + PONG_WITHIN);
     }
 
     /// Adds one peer to the roll call, unless it has already failed to answer.
     pub(super) fn call_on(&mut self, id: LinkId) {
         if !self.is_silent(id, PONG_WITHIN) {
             self.ping(id);
-            self.timers.set(Timer::RollCall, self.now + PONG_WITHIN);
+            self.cx.timers.set(Timer::RollCall, self.cx.now + PONG_WITHIN);
         }
     }
 
@@ -118,7 +118,7 @@ impl Replica {
     fn check_on_camps(&mut self) {
         let hubs = self.exchanges.iter().filter(|(_, exchange)| exchange.bond == Bond::Far).map(|(&id, _)| id);
         hubs.collect::<Vec<_>>().into_iter().for_each(|id| self.ping(id));
-        self.timers.set(Timer::RollCall, self.now + PONG_WITHIN);
+        self.cx.timers.set(Timer::RollCall, self.cx.now + PONG_WITHIN);
     }
 
     /// The members that are running have had time to answer.
@@ -143,13 +143,13 @@ impl Replica {
     /// A peer that had not answered has spoken. A member may be of more use than those that were chosen meanwhile.
     pub(crate) fn note_peer_awake(&mut self, id: LinkId) {
         if self.hub.has_member(id) || self.me.role.is_vehicle() {
-            self.timers.set(Timer::RollCall, self.now);
+            self.cx.timers.set(Timer::RollCall, self.cx.now);
         }
     }
 
     pub(crate) fn replace_lost_keepers(&mut self) {
         if self.hub.keepers.iter().any(|id| self.roll.is_lost(self.hub.members[id].device)) {
-            self.timers.set(Timer::Appoint, self.now);
+            self.cx.timers.set(Timer::Appoint, self.cx.now);
         }
     }
 
@@ -171,7 +171,7 @@ impl Replica {
         let mut candidates: Vec<_> = hub.neighbours().collect();
         candidates.retain(|(_, member)| member.laden || member.walker || member.role == Role::Shelter || anyone);
         candidates.sort_by_key(|&(id, member)| {
-            let doubted = hub.muster.doubts(member.device, self.now);
+            let doubted = hub.muster.doubts(member.device, self.cx.now);
             let is_far_off = self.links.get(&id).is_some_and(Link::is_relayed);
             let is_absent = self.roll.is_lost(member.device) || self.is_silent(id, PONG_WITHIN);
             (

@@ -43,7 +43,9 @@ impl Replica {
 
         let (mut copies, mut bytes) = (Vec::new(), 0);
         for write in writes {
-            let Some(handed) = self.outbox.handed(&*self.disk, write.id).filter(|_| bytes < MAX_BYTES) else { return };
+            let Some(handed) = self.outbox.handed(&*self.cx.disk, write.id).filter(|_| bytes < MAX_BYTES) else {
+                return;
+            };
             bytes += handed.write.bytes();
             copies.push((handed, write.place));
         }
@@ -57,13 +59,14 @@ impl Replica {
     pub(crate) fn take_last_copies(&mut self, copies: Vec<(Handed, Place)>) -> Result<(), Fault> {
         for (handed, place) in copies {
             let (id, bytes) = (handed.write.update.id, handed.write.bytes());
-            if self.disk.bytes(Table::Waiting) + bytes > self.disk.capacity() / SHARE || !self.fits(Use::Notice, bytes)
+            if self.cx.disk.bytes(Table::Waiting) + bytes > self.cx.disk.capacity() / SHARE
+                || !self.fits(Use::Notice, bytes)
             {
                 break;
             }
             handed.write.verify(&self.roll)?;
             if !self.log.heads().has(id) && !self.waiting.has_unplaced(id) {
-                self.waiting.put(&mut *self.disk, handed, Some(place));
+                self.waiting.put(&mut *self.cx.disk, handed, Some(place));
             }
         }
         Ok(())

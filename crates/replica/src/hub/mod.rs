@@ -184,9 +184,9 @@ impl Replica {
         self.hand_in();
         self.ask_again();
         self.place_waiting();
-        self.hub.informed = self.now + evidence::ROUNDUP_DELAY;
-        self.timers.set(Timer::Roundup, self.hub.informed);
-        self.timers.set(Timer::Tidy, self.now + crate::TIDY_EVERY);
+        self.hub.informed = self.cx.now + evidence::ROUNDUP_DELAY;
+        self.cx.timers.set(Timer::Roundup, self.hub.informed);
+        self.cx.timers.set(Timer::Tidy, self.cx.now + crate::TIDY_EVERY);
     }
 
     pub(crate) fn admit_self(&mut self) {
@@ -195,7 +195,7 @@ impl Replica {
 
     pub(crate) fn admit_member(&mut self, id: LinkId, laden: bool, room: Room) {
         let Some(peer) = self.peer(id) else { return };
-        let (device, role, own, reach) = (peer.device, peer.role, self.scores.reach(self.now), peer.reach.clone());
+        let (device, role, own, reach) = (peer.device, peer.role, self.scores.reach(self.cx.now), peer.reach.clone());
         let walker = reach.iter().any(|(camp, score)| Some(camp) != self.me.camp && score > own.to(camp));
         // A device that has started again may be heard from before its old link is known to be dead.
         let stale = self.hub.neighbours().find(|(_, member)| member.device == device).map(|(id, _)| id);
@@ -203,7 +203,7 @@ impl Replica {
         self.hub.members.insert(id, Member { laden, room, walker, ..Member::new(device, role) });
         self.send(id, ToMember::Remember(self.log.heads().of(device)));
         if walker {
-            self.scores.learn(&reach, self.now);
+            self.scores.learn(&reach, self.cx.now);
         }
         if laden || walker || role == Role::Shelter || self.depend_on_one_shelter(&self.hub.keepers) {
             self.appoint(false);
@@ -216,8 +216,8 @@ impl Replica {
         if !self.hub.is_keeper(id) {
             self.send(id, ToMember::Appoint(false));
         }
-        if !self.hub.is_keeper(id) || self.hub.muster.doubts(device, self.now) {
-            self.timers.set(Timer::Appoint, self.now + APPOINT_DELAY);
+        if !self.hub.is_keeper(id) || self.hub.muster.doubts(device, self.cx.now) {
+            self.cx.timers.set(Timer::Appoint, self.cx.now + APPOINT_DELAY);
         }
         self.reconsider();
     }
@@ -242,11 +242,11 @@ impl Replica {
         self.hub.ledger.forget(id, member.device);
         if member.laden {
             // The camp may be a copy short now.
-            self.timers.set(Timer::Recount, self.now + evidence::ROUNDUP_DELAY);
+            self.cx.timers.set(Timer::Recount, self.cx.now + evidence::ROUNDUP_DELAY);
         }
         if self.hub.keepers.remove(&id) {
-            self.hub.muster.doubt(member.device, self.now);
-            self.timers.set(Timer::Appoint, self.now + APPOINT_DELAY);
+            self.hub.muster.doubt(member.device, self.cx.now);
+            self.cx.timers.set(Timer::Appoint, self.cx.now + APPOINT_DELAY);
         }
     }
 
@@ -278,7 +278,7 @@ impl Replica {
                 if !member.is_full() {
                     self.hub.shortfall.note_room(member.device);
                 }
-                self.timers.set(Timer::Appoint, self.now);
+                self.cx.timers.set(Timer::Appoint, self.cx.now);
                 self.reconsider();
             }
         }

@@ -50,7 +50,7 @@ impl Replica {
             if is_too_large { Answer::Nothing } else { shortened(self.answer(query), MAX_SENT_PAGE_BYTES) };
         if let (Query::Read { record, .. }, Answer::Copy { bodies, .. }) = (query, &mut answer)
             && let Some(member) = self.hub.members.get(&id).filter(|_| id != LOCAL && bodies.len() > 1)
-            && let Some(record) = self.index.get(&*self.disk, *record)
+            && let Some(record) = self.index.get(&*self.cx.disk, *record)
         {
             member.outgoing.trim(bodies, &record);
         }
@@ -60,7 +60,7 @@ impl Replica {
     /// A member repeats a search that it has sent out, perhaps through another hub. It wants no matches, but only to
     /// know whether a shelter has answered, which a scope of every record tells it.
     fn take_repeated_search(&mut self, search: &Search) -> Answer {
-        let is_answered = self.index.is_complete() || self.wishes.is_answered(&search.name, self.now);
+        let is_answered = self.index.is_complete() || self.wishes.is_answered(&search.name, self.cx.now);
         Answer::Matches {
             search: crate::rows::fingerprint(search),
             matches: Vec::new(),
@@ -87,7 +87,7 @@ impl Replica {
         let (loans, mut subjects, mut bytes) = (answered.loans(), BTreeMap::new(), 0);
         let is_sent = |record| loans.iter().any(|&(lent, _)| lent == record);
         for (_, record) in &loans {
-            for (subject, copy) in self.index.subjects(&*self.disk, record).into_iter().flatten() {
+            for (subject, copy) in self.index.subjects(&*self.cx.disk, record).into_iter().flatten() {
                 if bytes < MAX_SUBJECT_BYTES && !is_sent(subject) && !subjects.contains_key(&subject) {
                     bytes += crate::rows::encode(&copy).len();
                     subjects.insert(subject, copy);
@@ -106,7 +106,7 @@ impl Replica {
 
     /// Answers from this device's own index.
     pub(crate) fn answer(&mut self, query: &Query) -> Answer {
-        let (disk, scope) = (&*self.disk, self.index.scope());
+        let (disk, scope) = (&*self.cx.disk, self.index.scope());
         let limit = |asked: u32| asked.clamp(1, MAX_RESULTS) as usize;
         match query {
             Query::Keep(record) if self.is_an_edit(*record) => Answer::IsAnEdit,

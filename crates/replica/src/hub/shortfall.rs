@@ -121,7 +121,7 @@ impl Shortfall {
 impl Replica {
     pub(super) fn watch_fresh(&mut self, writer: LinkId, write: Fresh, Age { made, sent }: Age) {
         let Some(member) = self.hub.members.get_mut(&writer) else { return };
-        let made = self.now - member.lag.delay(sent, self.now) - (sent - made);
+        let made = self.cx.now - member.lag.delay(sent, self.cx.now) - (sent - made);
         let shortfall = &mut self.hub.shortfall;
         let short = shortfall.writes.entry(write.id).or_insert_with(|| {
             shortfall.order.insert((made, write.id));
@@ -130,8 +130,8 @@ impl Replica {
             Short { write, writer, made, is_handed_in, kept: None, asked: None, answers: BTreeMap::new() }
         });
         let is_asked_for = short.asked.is_some();
-        shortfall.forget_oldest(self.now);
-        if is_asked_for || self.now - made >= MUSTER_AFTER || self.patience() < PATIENCE {
+        shortfall.forget_oldest(self.cx.now);
+        if is_asked_for || self.cx.now - made >= MUSTER_AFTER || self.patience() < PATIENCE {
             self.review_shortfall_soon();
         }
         self.muster_soon();
@@ -140,7 +140,7 @@ impl Replica {
     /// How long a write is left to the log.
     fn patience(&self) -> Millis {
         match self.hub.shortfall.bytes {
-            _ if self.now < self.hub.hushed_until => Millis(0),
+            _ if self.cx.now < self.hub.hushed_until => Millis(0),
             ..CROWDED_BYTES => PATIENCE,
             _ => CROWDED_PATIENCE,
         }
@@ -148,26 +148,26 @@ impl Replica {
 
     fn review_shortfall_soon(&mut self) {
         if !self.links.is_empty() {
-            self.timers.set(Timer::Shortfall, self.now + self.hub.shortfall.pause());
+            self.cx.timers.set(Timer::Shortfall, self.cx.now + self.hub.shortfall.pause());
         }
     }
 
     /// Passes round the writes that have fallen behind, the oldest first. If there are more than the radio can take at
     /// once, it is kept for them.
     pub(crate) fn review_shortfall(&mut self) {
-        let (behind, silent) = (self.fallen_behind(), self.hub.shortfall.silent(self.now));
+        let (behind, silent) = (self.fallen_behind(), self.hub.shortfall.silent(self.cx.now));
         if !behind.is_empty() && !silent.is_empty() {
             self.call_the_roll();
             // The roll call leaves out a keeper that has the whole log, but its repeater may have hung since.
             let relayed = silent.iter().copied().filter(|id| self.links.get(id).is_some_and(Link::is_relayed));
             relayed.collect::<Vec<_>>().into_iter().for_each(|id| self.call_on(id));
         }
-        let defaulters = self.hub.debts.defaulters(ANSWER_WITHIN, self.now);
+        let defaulters = self.hub.debts.defaulters(ANSWER_WITHIN, self.cx.now);
         let is_doubted = |short: &Short| short.kept.is_none() && defaulters.contains(&short.write.id.writer.device);
         let shortfall = &self.hub.shortfall;
         let passed = shortfall.unanswered.iter().filter(|((to, _), _)| !silent.contains(to));
         let mut passed: u64 = passed.map(|(_, &(_, bytes))| u64::from(bytes)).sum();
-        let is_coming = |short: &&Short| short.asked.is_some_and(|when| self.now - when < ANSWER_WITHIN);
+        let is_coming = |short: &&Short| short.asked.is_some_and(|when| self.cx.now - when < ANSWER_WITHIN);
         let coming = shortfall.writes.values().filter(is_coming).filter(|short| !is_doubted(short));
         let mut next_up: u64 = coming.map(|short| u64::from(short.write.bytes)).sum();
         let asked = shortfall.writes.values().filter(|short| short.asked.is_some());
@@ -209,7 +209,7 @@ impl Replica {
 
     /// Stops watching the writes that are on three disks, and says which of the rest cannot be left to the log.
     fn fallen_behind(&mut self) -> Vec<UpdateId> {
-        self.hub.shortfall.forget_oldest(self.now);
+        self.hub.shortfall.forget_oldest(self.cx.now);
         let done = self.hub.shortfall.writes.iter().filter(|(_, short)| self.has_its_copies(short));
         let done = done.map(|(&id, short)| (id, short.writer, short.answers.values().any(|&took| took)));
         for (id, writer, has_stand_ins) in done.collect::<Vec<_>>() {
@@ -220,12 +220,12 @@ impl Replica {
             }
         }
         let (Shortfall { writes, order, .. }, patience) = (&self.hub.shortfall, self.patience());
-        let overdue = order.iter().take_while(|&&(made, _)| self.now - made >= patience);
+        let overdue = order.iter().take_while(|&&(made, _)| self.cx.now - made >= patience);
         let mut behind: Vec<_> = overdue.map(|&(_, id)| id).collect();
         // Any later one is left to the next muster.
         let next = order.iter().nth(behind.len()).map(|&(made, _)| made + patience);
-        if let Some(due) = next.filter(|&due| due < self.now + MUSTER_AFTER) {
-            self.timers.set(Timer::Shortfall, due.max(self.now + self.hub.shortfall.pause()));
+        if let Some(due) = next.filter(|&due| due < self.cx.now + MUSTER_AFTER) {
+            self.cx.timers.set(Timer::Shortfall, due.max(self.cx.now + self.hub.shortfall.pause()));
         }
         behind.sort_by_key(|id| match &writes[id] {
             short if short.write.bytes <= LIGHT_BYTES => short.made,
@@ -236,14 +236,14 @@ impl Replica {
 
     fn send_for(&mut self, id: UpdateId) {
         let Some(short) = self.hub.shortfall.writes.get_mut(&id) else { return };
-        short.asked = Some(self.now);
-        self.hub.debts.note_asked(short.write, self.now);
+        short.asked = Some(self.cx.now);
+        self.hub.debts.note_asked(short.write, self.cx.now);
         let (writer, ask) = (short.writer, if short.is_handed_in { ToMember::Short(id) } else { ToMember::Hurry(id) });
         self.send(writer, ask);
     }
 
     fn pass_round(&mut self, to: LinkId, write: Fresh, handed: Box<Handed>) {
-        self.hub.shortfall.unanswered.insert((to, write.id), (self.now, write.bytes));
+        self.hub.shortfall.unanswered.insert((to, write.id), (self.cx.now, write.bytes));
         // It needs the notices and the write's place, to know when it may let go.
         self.start_exchange(to, Shared::default());
         self.send_packed(to, Trade::Hold(handed));
@@ -254,7 +254,7 @@ impl Replica {
         if !self.hold.held().covers(Lot { lane, span: place.into() }) {
             // An earlier hub placed it. If that one and the writer are lost, this hub must ask for the stand-in's copy.
             self.hub.ledger.expect(to, Awaited { id, place, lane, standing: Standing::Lasting });
-            self.timers.set(Timer::Roundup, self.now + FRESH_FOR);
+            self.cx.timers.set(Timer::Roundup, self.cx.now + FRESH_FOR);
         }
     }
 
@@ -262,7 +262,7 @@ impl Replica {
         // A false one would make the others drop this hub.
         handed.write.verify(&self.roll)?;
         self.hub.shortfall.keep(from, handed);
-        self.hub.debts.note_sent(Fresh::of(&handed.write, None), self.now);
+        self.hub.debts.note_sent(Fresh::of(&handed.write, None), self.cx.now);
         self.review_shortfall_soon();
         Ok(())
     }
@@ -313,7 +313,7 @@ impl Replica {
             let is_absent = self.roll.is_lost(it.device) || self.is_silent(id, PONG_WITHIN);
             (is_absent, hub.muster.stalled.contains(&id), !hub.is_keeper(id), !it.laden, it.room)
         });
-        let has_stayed = |id| self.links.get(id).is_some_and(|link| self.now - link.opened >= PATIENCE);
+        let has_stayed = |id| self.links.get(id).is_some_and(|link| self.cx.now - link.opened >= PATIENCE);
         let others = self.exchanges.iter().filter(|&(id, other)| other.bond == Bond::Far && has_stayed(id));
         let links = members.into_iter().map(|(id, _)| id).chain(others.map(|(&id, _)| id));
         let is_new = |device| !holders.contains(&device) && !short.answers.contains_key(&device);

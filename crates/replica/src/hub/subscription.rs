@@ -97,13 +97,13 @@ impl Replica {
         match subscribe.vector.covers(floor) {
             false => None,
             true if wanted.is_empty() => Some(Vec::new()),
-            true => self.log.since_to(&*self.disk, &subscribe.vector, &wanted, |update| !has.has(update.id)),
+            true => self.log.since_to(&*self.cx.disk, &subscribe.vector, &wanted, |update| !has.has(update.id)),
         }
     }
 
     /// Whether the log has all that a pocket has, or at least, after a while, all that its device has shown.
     fn could_serve(&self, id: LinkId, subscribe: &Subscribe) -> bool {
-        let has_waited = self.hub.parked.get(&id).is_some_and(|&since| self.now - since >= AFRESH_AFTER);
+        let has_waited = self.hub.parked.get(&id).is_some_and(|&since| self.cx.now - since >= AFRESH_AFTER);
         // A full vehicle's pocket is ahead of its log because a peer has brought it up to date.
         let stays_behind = self.me.role.is_vehicle() && self.is_full();
         let is_due = (has_waited && !stays_behind && !self.log.vector().is_empty()) || self.meets(&subscribe.vector);
@@ -149,9 +149,9 @@ impl Replica {
             feed.edits_noted = noted.filter(|_| !afresh);
             Subscription::Live(Feed { vector: if afresh { Vector::default() } else { vector }, afresh, ..feed })
         } else {
-            let due = *self.hub.parked.entry(id).or_insert(self.now) + AFRESH_AFTER;
-            if self.now < due {
-                self.timers.set(Timer::Parked, due);
+            let due = *self.hub.parked.entry(id).or_insert(self.cx.now) + AFRESH_AFTER;
+            if self.cx.now < due {
+                self.cx.timers.set(Timer::Parked, due);
             }
             if is_sure && !is_ready {
                 self.tell_of_loss(id, &subscribe.vector);
@@ -206,7 +206,7 @@ impl Replica {
         // A short disk may not keep them for long.
         self.refresh_members(false);
         self.supplement_listings(records);
-        self.actions.push(crate::Action::News);
+        self.cx.actions.push(crate::Action::News);
     }
 
     /// A contact has begun. Asks shelters for the records that members need and this device lacks, and tells those
@@ -308,7 +308,9 @@ impl Replica {
     pub(crate) fn refresh_members(&mut self, all: bool) {
         let due = self.hub.members.iter().filter(|(_, member)| match &member.subscription {
             Subscription::Live(feed) if member.held_back.is_empty() => {
-                all || !feed.gathered.is_empty() || !feed.owed.is_empty() || self.now - feed.refreshed >= IDLE_REFRESH
+                all || !feed.gathered.is_empty()
+                    || !feed.owed.is_empty()
+                    || self.cx.now - feed.refreshed >= IDLE_REFRESH
             }
             _ => false,
         });
@@ -317,9 +319,9 @@ impl Replica {
 
     /// The record as of the log's vector, with the records that it is about, if this device has them all.
     fn copy(&self, id: RecordId) -> Option<Vec<(RecordId, Record)>> {
-        let record = self.index.exact(&*self.disk, &self.log, id)?;
+        let record = self.index.exact(&*self.cx.disk, &self.log, id)?;
         let mut copies =
-            self.index.subjects(&*self.disk, &record).or_else(|| self.index.is_complete().then(Vec::new))?;
+            self.index.subjects(&*self.cx.disk, &record).or_else(|| self.index.is_complete().then(Vec::new))?;
         copies.push((id, record));
         Some(copies)
     }
@@ -363,7 +365,7 @@ impl Replica {
         feed.lacking.retain(|record| !copies.contains_key(record));
         feed.lent.retain(|record, _| !copies.contains_key(record));
         feed.gathered.retain(|update| !copies.contains_key(&update.record()));
-        (feed.refreshed, feed.weight) = (self.now, 0);
+        (feed.refreshed, feed.weight) = (self.cx.now, 0);
         let device = member.device;
         let heads = self.log.heads().of(device).beyond(&feed.heads);
         let is_news = !feed.vector.covers(self.log.vector()) || !heads.is_empty();

@@ -49,7 +49,7 @@ impl Replica {
             let device = update.id.writer.device;
             for original in update.stands_for() {
                 if device == original.writer.device || self.is_trusted_shelter(device) {
-                    self.stand_ins.note(&mut *self.disk, original, update.stand_in_for(original));
+                    self.stand_ins.note(&mut *self.cx.disk, original, update.stand_in_for(original));
                 }
             }
         }
@@ -67,7 +67,7 @@ impl Replica {
     /// Those that mark somebody "do not disclose", and have not been written again.
     pub(crate) fn held_back_with_marks(&self) -> impl Iterator<Item = Handed> {
         let marking = self.held_back_waits().filter(|&(id, wait)| wait.has_mark && self.stand_ins.get(id).is_none());
-        marking.filter_map(|(id, _)| self.waiting.load(&*self.disk, id))
+        marking.filter_map(|(id, _)| self.waiting.load(&*self.cx.disk, id))
     }
 
     /// Each after those that it depends on, since a write that is written again can replace only what is there.
@@ -146,7 +146,7 @@ mod tests {
     fn hand_in_stripped(bed: &mut Testbed, id: UpdateId) {
         let south = &bed.devices[SOUTH];
         let (needs, witnesses, seen, after) = Default::default();
-        let write = south.outbox.handed(&*south.disk, id).unwrap().write;
+        let write = south.outbox.handed(&*south.cx.disk, id).unwrap().write;
         bed.devices[BASE].take_waiting(LOCAL, Handed { write, needs, witnesses, seen, after }).unwrap();
     }
 
@@ -185,7 +185,8 @@ mod tests {
         let [mut bed, mut copy] = [(); 2].map(|()| Testbed::new(&[Shelter, Shelter, Handheld]));
         let ana = bed.create(2, json!({"status": "dead"}));
         assert_eq!(copy.create(2, json!({"status": "alive"})), ana);
-        let [first, second] = [&bed, &copy].map(|it| it.devices[2].outbox.handed(&*it.devices[2].disk, ana).unwrap());
+        let [first, second] =
+            [&bed, &copy].map(|it| it.devices[2].outbox.handed(&*it.devices[2].cx.disk, ana).unwrap());
         bed.devices[NORTH].take_waiting(LOCAL, first).unwrap();
         bed.devices[SOUTH].take_waiting(LOCAL, second).unwrap();
         bed.meet(NORTH, SOUTH);

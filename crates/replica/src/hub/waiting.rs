@@ -248,7 +248,7 @@ impl Replica {
     /// The writes that a member's full hub has long left without a place. Their writers may be gone, so a vehicle must
     /// place them.
     pub(crate) fn stuck_waiting(&self) -> impl Iterator<Item = UpdateId> {
-        let is_old = |wait: &Wait| wait.since.is_some_and(|since| self.now - since >= STUCK_AFTER);
+        let is_old = |wait: &Wait| wait.since.is_some_and(|since| self.cx.now - since >= STUCK_AFTER);
         let waiting = self.has_unfit_hub().then(|| self.waiting.unplaced());
         waiting.into_iter().flatten().filter(move |(_, wait)| is_old(wait)).map(|(id, _)| id)
     }
@@ -258,7 +258,7 @@ impl Replica {
         let placed = self.waiting.placed().map(|(id, _)| id);
         let last_copies: Vec<_> = placed.filter(|id| writes.contains(id)).collect();
         for &id in &last_copies {
-            self.waiting.note_placed(&mut *self.disk, id, None);
+            self.waiting.note_placed(&mut *self.cx.disk, id, None);
         }
         match self.upstream.filter(|hub| self.exchanges.contains_key(hub)) {
             Some(hub) => self.pass_waiting_to(hub, last_copies),
@@ -277,7 +277,7 @@ impl Replica {
         // A write from another camp has its copies already, and would only fill this camp's handhelds.
         let is_due = |id| self.waiting.has_unplaced(id) && !(self.duty == Duty::Hub && self.waiting.is_carried(id));
         let mut unplaced = std::iter::from_fn(|| due.pop_front()).filter(|&id| is_due(id));
-        let handed = unplaced.find_map(|id| self.waiting.load(&*self.disk, id))?;
+        let handed = unplaced.find_map(|id| self.waiting.load(&*self.cx.disk, id))?;
         Some(Trade::Waiting(Box::new(handed)).into())
     }
 
@@ -288,19 +288,19 @@ impl Replica {
         let mut moved = 0;
         for (id, Lot { lane, span }) in self.waiting.placed().filter(is_due).collect::<Vec<_>>() {
             if moved >= self.movable_bytes() {
-                return self.timers.set(Timer::Review, self.now + Millis(1));
+                return self.cx.timers.set(Timer::Review, self.cx.now + Millis(1));
             }
-            let handed = self.waiting.load(&*self.disk, id).filter(|it| self.fits(Use::Carry, it.write.bytes()));
+            let handed = self.waiting.load(&*self.cx.disk, id).filter(|it| self.fits(Use::Carry, it.write.bytes()));
             let Some(Handed { write, .. }) = handed else { continue };
             let bodies = Vec::from_iter(write.body.iter().map(|body| (span.first, lane, id, body)));
             for parcel in Parcel::wrap(span, &bodies) {
                 let (lot, bytes) = (parcel.lot, encode(&parcel));
                 if !self.hold.held().covers(lot)
-                    && let Ok(bodies) = Hold::verify(&*self.disk, &mut self.log, &self.roll, lot, &bytes)
+                    && let Ok(bodies) = Hold::verify(&*self.cx.disk, &mut self.log, &self.roll, lot, &bytes)
                 {
-                    self.hold.stow(&mut *self.disk, lot, &bytes, &bodies, Provenance::Native, self.now);
+                    self.hold.stow(&mut *self.cx.disk, lot, &bytes, &bodies, Provenance::Native, self.cx.now);
                     if !bodies.is_empty() {
-                        self.waiting.remove(&mut *self.disk, id);
+                        self.waiting.remove(&mut *self.cx.disk, id);
                         moved += write.bytes();
                     }
                     self.cargo_changed();
@@ -313,7 +313,7 @@ impl Replica {
         let is_held_twice = |lot: Lot| self.hold.held().covers(lot) && self.log.retains(lot.span);
         let relieved = |&(_, lot): &(_, Lot)| is_held_twice(lot) || self.is_safe_elsewhere(lot.span, self.me.role);
         for (id, _) in self.waiting.placed().filter(relieved).collect::<Vec<_>>() {
-            self.waiting.remove(&mut *self.disk, id);
+            self.waiting.remove(&mut *self.cx.disk, id);
         }
     }
 }

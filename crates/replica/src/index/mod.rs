@@ -402,8 +402,8 @@ mod tests {
 
     fn forget_everything(bed: &mut Testbed) {
         let hub = &mut bed.devices[HUB];
-        while !hub.index.trim(&mut *hub.disk, &hub.log, 0, |_| false, hub.now) {}
-        hub.index.trim_names(&mut *hub.disk, 0);
+        while !hub.index.trim(&mut *hub.cx.disk, &hub.log, 0, |_| false, hub.cx.now) {}
+        hub.index.trim_names(&mut *hub.cx.disk, 0);
     }
 
     /// A roster that the hub has had, and has forgotten since.
@@ -412,7 +412,7 @@ mod tests {
         let roster = bed.create(DESK, json!({"place": "Stadium", "guest/1": {"name": "Yusuf Demirci"}}));
         bed.meet(HUB, DESK);
         forget_everything(&mut bed);
-        assert!(bed.devices[HUB].index.get(&*bed.devices[HUB].disk, roster).is_none());
+        assert!(bed.devices[HUB].index.get(&*bed.devices[HUB].cx.disk, roster).is_none());
         (bed, roster)
     }
 
@@ -424,7 +424,7 @@ mod tests {
     /// For each of the hub's matches, whether it has its record.
     fn matches(bed: &Testbed, name: &str, departed: bool) -> Vec<bool> {
         let (hub, search) = (&bed.devices[HUB], Search { name: name.into(), limit: 9, departed, ..Search::default() });
-        hub.index.search(&*hub.disk, &search).0.iter().map(|found| found.copy.is_some()).collect()
+        hub.index.search(&*hub.cx.disk, &search).0.iter().map(|found| found.copy.is_some()).collect()
     }
 
     #[test]
@@ -439,7 +439,7 @@ mod tests {
         assert!(matches(&bed, "Yusuf Demirci", false).is_empty());
 
         let hub = &mut bed.devices[HUB];
-        while !hub.index.trim(&mut *hub.disk, &hub.log, 0, |_| false, hub.now) {}
+        while !hub.index.trim(&mut *hub.cx.disk, &hub.log, 0, |_| false, hub.cx.now) {}
         assert!(matches(&bed, "Yusuf Demirci", false).is_empty(), "a guest who has left is listed as present");
     }
 

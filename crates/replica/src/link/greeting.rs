@@ -84,8 +84,8 @@ impl Replica {
                 let shared = self.bond_with(id, bond)?;
                 self.open_exchange(id, shared);
                 // The peer's hello may then share a frame with bulk, and cannot be read until all of that has come.
-                self.timers.cancel(Timer::Greeting(id));
-                self.timers.set(Timer::Greeting(id), self.now + super::HELLO_WITH_BULK_TIME);
+                self.cx.timers.cancel(Timer::Greeting(id));
+                self.cx.timers.set(Timer::Greeting(id), self.cx.now + super::HELLO_WITH_BULK_TIME);
             }
             None => {}
         }
@@ -99,7 +99,7 @@ impl Replica {
         let dialled = self.links.get(&id).is_some_and(|link| link.address.is_some());
         let hello = Hello {
             bond,
-            reach: if bond == Bond::Camp && !dialled { Reach::default() } else { self.scores.reach(self.now) },
+            reach: if bond == Bond::Camp && !dialled { Reach::default() } else { self.scores.reach(self.cx.now) },
             laden: !self.log.vector().is_empty() || !self.waiting.is_empty() || !self.strays.is_empty(),
             room: self.room,
         };
@@ -163,8 +163,8 @@ impl Replica {
         if let Some(Link { peer: Some(peer), greeted, .. }) = self.links.get_mut(&id) {
             (peer.reach, *greeted) = (reach, true);
         }
-        self.timers.cancel(Timer::Greeting(id));
-        self.timers.cancel(Timer::Unanswered(id));
+        self.cx.timers.cancel(Timer::Greeting(id));
+        self.cx.timers.cancel(Timer::Unanswered(id));
         self.reconsider();
         self.note_encounter(id);
         match (bond, dialled) {
@@ -186,10 +186,10 @@ impl Replica {
         let is_hub =
             !peer.role.is_vehicle() && (peer.bond == Bond::Far || (peer.bond == Bond::Camp && address.is_some()));
         if let Some(camp) = self.roll.camp_of(peer.device).filter(|_| is_hub) {
-            self.scores.meet(camp, self.now);
+            self.scores.meet(camp, self.cx.now);
         }
         if peer.bond == Bond::Far {
-            self.scores.learn(&peer.reach, self.now);
+            self.scores.learn(&peer.reach, self.cx.now);
         }
         if is_hub || peer.bond == Bond::Far {
             self.save_scores();

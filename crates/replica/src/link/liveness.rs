@@ -19,14 +19,14 @@ impl Replica {
     /// Sends a ping, unless one is still unanswered.
     pub(crate) fn ping(&mut self, id: LinkId) {
         if let Some(link) = self.links.get_mut(&id).filter(|link| link.greeted && link.pinged.is_none()) {
-            link.pinged = Some(self.now);
+            link.pinged = Some(self.cx.now);
             self.send(id, Message::Ping);
         }
     }
 
     /// Whether a peer has left a ping unanswered for this long.
     pub(crate) fn is_silent(&self, id: LinkId, span: Millis) -> bool {
-        self.silent_from(id, span).is_some_and(|from| self.now >= from)
+        self.silent_from(id, span).is_some_and(|from| self.cx.now >= from)
     }
 
     /// When it will have, if a ping is unanswered now.
@@ -39,30 +39,30 @@ impl Replica {
         let Some(hub) = self.upstream else { return };
         self.ping(hub);
         if let Some(deadline) = self.silent_from(hub, GIVE_UP_AFTER) {
-            self.timers.set(Timer::HubSilence, deadline);
+            self.cx.timers.set(Timer::HubSilence, deadline);
         }
     }
 
     /// A write has been handed in, so the hub should be heard from.
     pub(crate) fn expect_hub(&mut self) {
         if self.upstream != Some(LOCAL) {
-            self.last_handed = self.now;
-            self.timers.set(Timer::HubSilence, self.now + PONG_WITHIN);
+            self.last_handed = self.cx.now;
+            self.cx.timers.set(Timer::HubSilence, self.cx.now + PONG_WITHIN);
         }
     }
 
     pub(crate) fn review_hub_silence(&mut self) {
         let Some((id, link)) = self.upstream.and_then(|id| Some((id, self.links.get(&id)?))) else { return };
         // A full hub leaves a write unanswered for as long as it is full, and is not pinged for all that time.
-        let is_awaited = self.outbox.has_unanswered() && self.now - self.last_handed < FRESH_FOR;
+        let is_awaited = self.outbox.has_unanswered() && self.cx.now - self.last_handed < FRESH_FOR;
         if let Some((hub, _)) = link.certified.filter(|_| self.is_silent(id, GIVE_UP_AFTER)) {
             tracing::warn!("left a hub that has stopped answering: {}", self.roll.name(hub));
             self.hang_up(id);
             self.doubt(hub);
-        } else if link.pinged.is_some() || (is_awaited && self.now - link.last_heard >= PONG_WITHIN) {
+        } else if link.pinged.is_some() || (is_awaited && self.cx.now - link.last_heard >= PONG_WITHIN) {
             self.check_on_hub();
         } else if is_awaited {
-            self.timers.set(Timer::HubSilence, link.last_heard + PONG_WITHIN);
+            self.cx.timers.set(Timer::HubSilence, link.last_heard + PONG_WITHIN);
         }
     }
 
@@ -72,10 +72,10 @@ impl Replica {
         let Some(link) = self.links.get(&id).filter(|link| link.is_relayed()) else { return };
         if self.is_silent(id, GIVE_UP_AFTER) {
             return self.hang_up(id);
-        } else if self.now - link.last_heard >= GIVE_UP_AFTER {
+        } else if self.cx.now - link.last_heard >= GIVE_UP_AFTER {
             self.ping(id);
         }
-        self.timers.set(Timer::KeepAlive(id), self.now + GIVE_UP_AFTER);
+        self.cx.timers.set(Timer::KeepAlive(id), self.cx.now + GIVE_UP_AFTER);
     }
 
     /// Members' links through repeaters are too many for that. One is pinged when another way to its hub is offered,
@@ -83,7 +83,7 @@ impl Replica {
     pub(crate) fn note_other_way_to(&mut self, device: DeviceId) {
         let hub = self.upstream.and_then(|hub| self.links.get(&hub)).filter(|link| link.is_relayed());
         if let Some(link) = hub.filter(|link| link.peer.as_ref().is_some_and(|peer| peer.device == device)) {
-            self.timers.set(Timer::CheckOnHub, self.now.max(link.last_heard + GIVE_UP_AFTER));
+            self.cx.timers.set(Timer::CheckOnHub, self.cx.now.max(link.last_heard + GIVE_UP_AFTER));
         }
     }
 
@@ -91,10 +91,10 @@ impl Replica {
     pub(super) fn note_heard(&mut self, id: LinkId) {
         let was_silent = self.is_silent(id, PONG_WITHIN);
         let Some(link) = self.links.get_mut(&id) else { return };
-        let is_steady = self.now - link.last_heard < GIVE_UP_AFTER;
-        let listening = link.listening_since.filter(|_| is_steady).unwrap_or(self.now);
-        (link.last_heard, link.pinged, link.listening_since) = (self.now, None, Some(listening));
-        if self.now - listening >= PONG_WITHIN && self.hub.has_member(id) {
+        let is_steady = self.cx.now - link.last_heard < GIVE_UP_AFTER;
+        let listening = link.listening_since.filter(|_| is_steady).unwrap_or(self.cx.now);
+        (link.last_heard, link.pinged, link.listening_since) = (self.cx.now, None, Some(listening));
+        if self.cx.now - listening >= PONG_WITHIN && self.hub.has_member(id) {
             // On a slow link, the member's ping may be queued behind minutes of its writes.
             self.send(id, Message::Pong);
         }

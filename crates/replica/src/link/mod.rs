@@ -104,8 +104,8 @@ impl Replica {
     pub(crate) fn open_link(&mut self, dial: Option<(Address, Bond)>) -> LinkId {
         let id = self.add_link(dial, None);
         if let Some((address, _)) = dial {
-            self.actions.push(Action::Dial { link: id, address });
-            self.timers.set(Timer::Unanswered(id), self.now + ANSWER_WITHIN);
+            self.cx.actions.push(Action::Dial { link: id, address });
+            self.cx.timers.set(Timer::Unanswered(id), self.cx.now + ANSWER_WITHIN);
         }
         id
     }
@@ -115,7 +115,7 @@ impl Replica {
         let is_relayed = tunnel.is_some() || heard.is_some_and(|heard| heard.beacon.hops > 0);
         self.last_link.0 += 1;
         let (id, mut seed) = (self.last_link, [0; 32]);
-        self.rng.fill_bytes(&mut seed);
+        self.cx.rng.fill_bytes(&mut seed);
         let (introduction, shared) = self.introduction();
         let link = Link {
             channel: Channel::new(&self.enrolment, &introduction, dial.is_some(), seed),
@@ -126,8 +126,8 @@ impl Replica {
             is_refused: false,
             greeted: false,
             peer: None,
-            opened: self.now,
-            last_heard: self.now,
+            opened: self.cx.now,
+            last_heard: self.cx.now,
             pinged: None,
             received: 0,
             sent: 0,
@@ -139,7 +139,7 @@ impl Replica {
         };
         self.links.insert(id, link);
         self.sendable.extend(dial.map(|_| id));
-        self.timers.set(Timer::Greeting(id), self.now + GREETING_TIME);
+        self.cx.timers.set(Timer::Greeting(id), self.cx.now + GREETING_TIME);
 
         let unproven = || self.links.iter().filter(|(_, link)| link.address.is_none() && link.certified.is_none());
         if (self.links.len() > MAX_LINKS || unproven().count() > MAX_UNPROVEN)
@@ -167,7 +167,7 @@ impl Replica {
             link.listening_since = None;
             self.sendable.insert(to);
             if link.channel.queued() > MAX_QUEUED_BYTES {
-                self.timers.set(Timer::Overflow(to), self.now);
+                self.cx.timers.set(Timer::Overflow(to), self.cx.now);
             }
         }
     }
@@ -324,7 +324,7 @@ impl Replica {
     pub(crate) fn hang_up(&mut self, id: LinkId) {
         match self.links.get(&id).map(|link| link.tunnel) {
             Some(Some((repeater, pipe))) => self.send(repeater, Message::Tunnel(Tunnel::Closed(pipe))),
-            Some(None) => self.actions.push(Action::Close(id)),
+            Some(None) => self.cx.actions.push(Action::Close(id)),
             None => {}
         }
         self.forget_link(id);
@@ -340,15 +340,15 @@ impl Replica {
         let finished = self.end_exchange(id);
         self.dismiss_member(id);
         self.sendable.remove(&id);
-        self.timers.cancel(Timer::Greeting(id));
-        self.timers.cancel(Timer::Unanswered(id));
+        self.cx.timers.cancel(Timer::Greeting(id));
+        self.cx.timers.cancel(Timer::Unanswered(id));
         let Some(link) = self.links.remove(&id) else { return };
         self.end_tunnels(id, &link);
         if let Some(peer) = link.peer.as_ref().filter(|peer| peer.bond != Bond::Camp) {
-            let (lasted_s, bytes) = ((self.now - link.opened).as_seconds(), link.received + link.sent);
+            let (lasted_s, bytes) = ((self.cx.now - link.opened).as_seconds(), link.received + link.sent);
             let contact = Contact { name: self.roll.name(peer.device), ended_s_ago: 0, lasted_s, bytes, finished };
             self.tally.contacts.truncate(MAX_RECENT_CONTACTS - 1);
-            self.tally.contacts.push_front((self.now, contact));
+            self.tally.contacts.push_front((self.cx.now, contact));
         }
         self.link_ended(id, &link);
     }

@@ -23,7 +23,7 @@ impl Replica {
         tracing::warn!(link = id.0, "dropped a peer: {}", Fault::Revoked);
         self.links.entry(id).and_modify(|link| link.is_refused = true);
         self.send(id, Message::TurnedAway);
-        self.timers.set(Timer::Greeting(id), self.now + LINGER);
+        self.cx.timers.set(Timer::Greeting(id), self.cx.now + LINGER);
     }
 
     pub(super) fn take_refusal(&mut self, id: LinkId) -> Result<(), Fault> {
@@ -31,7 +31,7 @@ impl Replica {
         let (peer, _) = link.and_then(|link| link.certified).ok_or(Fault::OutOfTurn)?;
         if self.turned_away_by().is_none() {
             tracing::warn!(%peer, "a peer says that this device, or the shelter that enrolled it, has been revoked");
-            self.disk.save(Table::State, KEY, &peer);
+            self.cx.disk.save(Table::State, KEY, &peer);
         }
         self.hang_up(id);
         Ok(())
@@ -39,14 +39,14 @@ impl Replica {
 
     /// The device that first refused this one, unless that has been put right since.
     pub(crate) fn turned_away_by(&self) -> Option<DeviceId> {
-        self.disk.load(Table::State, KEY)
+        self.cx.disk.load(Table::State, KEY)
     }
 
     /// A peer has said hello. Most peers prove nothing by that, since they may not have heard of the ruling.
     pub(super) fn note_accepted(&mut self, id: LinkId) {
         let peer = self.links.get(&id).and_then(|link| link.certified);
         if peer.is_some_and(|(peer, _)| self.turned_away_by() == Some(peer)) {
-            self.disk.delete(Table::State, KEY);
+            self.cx.disk.delete(Table::State, KEY);
         }
     }
 
@@ -59,7 +59,7 @@ impl Replica {
             _ => self.roll.is_revoked(by),
         };
         if may_end_it {
-            self.disk.delete(Table::State, KEY);
+            self.cx.disk.delete(Table::State, KEY);
         }
     }
 }

@@ -101,7 +101,7 @@ impl Replica {
     pub(crate) fn dial_for_hub(&mut self, address: Address) {
         if self.tunnels.pipes.values().all(|pipe| pipe.dialled != Some(address)) {
             let link = self.open_pipe(Some(address));
-            self.actions.push(Action::Dial { link, address });
+            self.cx.actions.push(Action::Dial { link, address });
         }
     }
 
@@ -150,7 +150,7 @@ impl Replica {
 
     fn close_pipe(&mut self, id: LinkId) {
         if self.tunnels.pipes.contains_key(&id) {
-            self.actions.push(Action::Close(id));
+            self.cx.actions.push(Action::Close(id));
             self.forget_pipe(id);
         }
     }

@@ -146,7 +146,7 @@ mod tests {
         (0..9).for_each(|_| _ = hand_out(&mut bed, rice));
         bed.meet(WRITER, READER);
         assert_eq!(bed.read(READER, rice).unwrap().version.updates, 10);
-        let crate::Replica { index, disk, log, now, .. } = &mut bed.devices[READER];
+        let crate::Replica { index, log, cx: crate::Context { disk, now, .. }, .. } = &mut bed.devices[READER];
         index.fold_all(&mut **disk, log, *now);
         let positions: Vec<_> = log.items_from(0).map(|(position, _)| position).collect();
         log.drop_slices(&mut **disk, &positions);

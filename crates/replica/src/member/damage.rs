@@ -24,33 +24,33 @@ impl Pocket {
 
 impl Replica {
     pub(crate) fn review_damaged_pocket(&mut self) {
-        let Some(has_lost_state) = self.disk.load(Table::State, DAMAGED) else { return };
+        let Some(has_lost_state) = self.cx.disk.load(Table::State, DAMAGED) else { return };
         // The journal's updates to a lost record must not be applied again to the copy that replaces it.
         let (included, device) = (self.pocket.cut.heads.clone(), self.me.device);
-        self.pocket.fold(&mut *self.disk, |id| id.writer.device == device && !included.has(id));
+        self.pocket.fold(&mut *self.cx.disk, |id| id.writer.device == device && !included.has(id));
 
         if has_lost_state {
             self.assume_all_was_shown();
-            self.shown.note_damage(&mut *self.disk, self.now);
+            self.shown.note_damage(&mut *self.cx.disk, self.cx.now);
             // A copy whose loan is lost would get no more refreshes.
             let loans = BTreeSet::from_iter(self.pocket.loans.latest_first());
             let orphans = self.pocket.with_loans().filter(|id| !self.pocket.owns(*id) && !loans.contains(id)).collect();
-            self.pocket.release(&mut *self.disk, orphans);
+            self.pocket.release(&mut *self.cx.disk, orphans);
         }
 
         let is_lost = |id: &RecordId| self.pocket.grip(*id).is_none();
         let loans: Vec<_> = self.pocket.loans.latest_first().into_iter().filter(is_lost).collect();
         let own: BTreeSet<_> = self.outbox.writes().map(|own| own.record).filter(is_lost).collect();
-        loans.iter().for_each(|&id| self.shown.add(&mut *self.disk, id));
+        loans.iter().for_each(|&id| self.shown.add(&mut *self.cx.disk, id));
         self.return_loans(loans);
         // Only a hub can name the records whose writes have all left the outbox.
-        self.recovery.list_again(&mut *self.disk, &self.outbox.pen.written);
+        self.recovery.list_again(&mut *self.cx.disk, &self.outbox.pen.written);
 
         // A record that the cut does not include yet had nothing in its row.
         let creates = self.outbox.beyond().filter(|update| update.is_create());
         let new: BTreeMap<_, _> = creates.map(|update| (update.id, update.subject())).collect();
         for id in own {
-            self.pocket.keep(&mut *self.disk, id, Grip::Unconfirmed, &Record::default());
+            self.pocket.keep(&mut *self.cx.disk, id, Grip::Unconfirmed, &Record::default());
             if !new.contains_key(&id) {
                 self.await_copy(id);
             }
@@ -58,7 +58,7 @@ impl Replica {
 
         let mut subjects: BTreeMap<_, _> = (self.pocket.records())
             .filter(|&id| self.keeps(id))
-            .filter_map(|id| Some((id, self.pocket.get(&*self.disk, id)?.subject().or_else(|| *new.get(&id)?)?)))
+            .filter_map(|id| Some((id, self.pocket.get(&*self.cx.disk, id)?.subject().or_else(|| *new.get(&id)?)?)))
             .collect();
         loop {
             let is_hidden = |subject: RecordId| !self.pocket.grip(subject).is_some_and(Grip::follows);
@@ -68,12 +68,12 @@ impl Replica {
             }
             hidden.into_iter().for_each(|(id, _)| self.await_copy(id));
         }
-        self.disk.delete(Table::State, DAMAGED);
+        self.cx.disk.delete(Table::State, DAMAGED);
     }
 
     fn await_copy(&mut self, id: RecordId) {
-        self.pocket.regrip(&mut *self.disk, id, Grip::Blind);
-        self.shown.add(&mut *self.disk, id);
+        self.pocket.regrip(&mut *self.cx.disk, id, Grip::Blind);
+        self.shown.add(&mut *self.cx.disk, id);
     }
 }
 
@@ -162,7 +162,7 @@ mod tests {
         bed.wait(Millis::seconds(5));
         assert_eq!(bed.read(PHONE, ana).unwrap().version.updates, 2);
         bed.scatter();
-        let edit = bed.devices[PHONE].disk.keys(Table::Loose, &[]).pop().unwrap();
+        let edit = bed.devices[PHONE].cx.disk.keys(Table::Loose, &[]).pop().unwrap();
         bed.repair(PHONE, |table, key| table == Table::State || (table == Table::Loose && key == edit));
         bed.wait(Millis::minutes(1));
         assert!(bed.shown(PHONE, ana).is_none_or(|view| view.version.updates == 2), "an older version is shown");
@@ -198,14 +198,14 @@ mod tests {
         // It no longer knows that it has shown this record, and must still not show its own edit as the whole of it.
         bed.edit(PHONE, theirs, json!({ "set": { "status": "safe" } }));
         assert!(bed.devices[PHONE].pocket.grip(theirs) == Some(Grip::Blind));
-        assert!(bed.devices[PHONE].shown.may_have(&*bed.devices[PHONE].disk, theirs));
+        assert!(bed.devices[PHONE].shown.may_have(&*bed.devices[PHONE].cx.disk, theirs));
 
         bed.gather();
         bed.wait(Millis::minutes(2));
         assert_eq!(shown(&mut bed, SHELTER, &all), [true; 3]);
         assert_eq!(bed.read(PHONE, theirs).unwrap().version.updates, 2);
         let later = bed.create(SHELTER, json!({ "name": "Ife Okoro" }));
-        assert!(!bed.devices[PHONE].shown.may_have(&*bed.devices[PHONE].disk, later));
+        assert!(!bed.devices[PHONE].shown.may_have(&*bed.devices[PHONE].cx.disk, later));
     }
 
     /// The phone has placed its last writes itself, so the damage takes their only places.

@@ -121,17 +121,22 @@ impl Loans {
 impl Replica {
     /// Takes in the copies that came with an answer, the most wanted first. They are exact as of the pocket's cut.
     pub(crate) fn borrow(&mut self, answer: u64, copies: Vec<(RecordId, &Record)>) {
-        let (mut declined, mut changed, mut share) = (Vec::new(), false, self.disk.capacity() / FIRM.share);
+        let (mut declined, mut changed, mut share) = (Vec::new(), false, self.cx.disk.capacity() / FIRM.share);
         for &(id, record) in &copies {
             let grip = self.pocket.grip(id);
             if matches!(grip, Some(Grip::Exact | Grip::Lent)) {
                 continue;
             }
-            let growth = Pocket::growth(&*self.disk, id, record);
+            let growth = Pocket::growth(&*self.cx.disk, id, record);
             // A page of large records is not worth letting anything else go.
             let is_modest = growth <= share || copies.len() <= 2;
             if self.subscribed && self.has_room(if is_modest { Use::Refresh } else { Use::Spare }, growth) {
-                self.pocket.replace(&mut *self.disk, id, if grip.is_some() { Grip::Exact } else { Grip::Lent }, record);
+                self.pocket.replace(
+                    &mut *self.cx.disk,
+                    id,
+                    if grip.is_some() { Grip::Exact } else { Grip::Lent },
+                    record,
+                );
                 (changed, share) = (true, share.checked_sub(growth).unwrap_or(share));
             } else if grip.is_none() {
                 declined.push((id, answer));
@@ -145,21 +150,21 @@ impl Replica {
         self.tell_of_returns(declined);
         self.return_overdue_loans();
         if changed {
-            self.pocket.loans.save(&mut *self.disk);
+            self.pocket.loans.save(&mut *self.cx.disk);
         }
     }
 
     /// A loan may be shown by itself only for its term, and while its subjects can be.
     pub(crate) fn has_loan_of(&self, id: RecordId) -> bool {
-        self.pocket.loans.loans.get(&id).is_some_and(|loan| self.now - loan.shown < TERM)
-            && self.pocket.with_subjects(&*self.disk, id).1
+        self.pocket.loans.loans.get(&id).is_some_and(|loan| self.cx.now - loan.shown < TERM)
+            && self.pocket.with_subjects(&*self.cx.disk, id).1
     }
 
     /// Its subjects last longer than it does, since it may not be shown without them.
     pub(crate) fn renew_loan(&mut self, id: RecordId) {
-        for id in self.pocket.with_subjects(&*self.disk, id).0 {
-            if self.pocket.loans.renew(id, self.now) {
-                self.pocket.loans.save(&mut *self.disk);
+        for id in self.pocket.with_subjects(&*self.cx.disk, id).0 {
+            if self.pocket.loans.renew(id, self.cx.now) {
+                self.pocket.loans.save(&mut *self.cx.disk);
             }
         }
     }
@@ -176,14 +181,14 @@ impl Replica {
     /// A vehicle has one pass in which to do it. Alongside a log that is behind, it must be told which edits each record has.
     pub(super) fn lighten_for_rescue(&mut self, is_ahead: bool) {
         self.return_loans_beyond(FIRM);
-        let is_busy = |&id: &RecordId| self.pocket.get(&*self.disk, id).is_none_or(|it| it.last_edits().is_none());
+        let is_busy = |&id: &RecordId| self.pocket.get(&*self.cx.disk, id).is_none_or(|it| it.last_edits().is_none());
         self.return_loans(self.pocket.loans.loans.keys().copied().filter(|id| is_ahead && is_busy(id)).collect());
     }
 
     fn return_loans_beyond(&mut self, Allowance { count, share }: Allowance) {
         // However short the disk is, a record and its subject.
         let most_beyond = if self.has_room_to_spare() { FIRM_LOANS } else { 2 };
-        self.return_loans(self.pocket.loans.overdue(self.now, count, self.disk.capacity() / share, most_beyond));
+        self.return_loans(self.pocket.loans.overdue(self.cx.now, count, self.cx.disk.capacity() / share, most_beyond));
     }
 
     /// Says whether there were any.
@@ -196,8 +201,8 @@ impl Replica {
     pub(super) fn return_loans(&mut self, records: Vec<RecordId>) {
         let ended: Vec<_> = records.into_iter().filter_map(|id| Some((id, self.pocket.loans.end(id)?))).collect();
         if !ended.is_empty() {
-            self.pocket.release(&mut *self.disk, ended.iter().map(|&(id, _)| id).collect());
-            self.pocket.loans.save(&mut *self.disk);
+            self.pocket.release(&mut *self.cx.disk, ended.iter().map(|&(id, _)| id).collect());
+            self.pocket.loans.save(&mut *self.cx.disk);
             self.tell_of_returns(ended);
         }
     }
@@ -210,9 +215,9 @@ impl Replica {
 
     /// A write is about to rest on this record, so a loan of it, or of its subjects, is kept for good.
     pub(crate) fn keep_loan(&mut self, id: RecordId) {
-        let (records, complete) = self.pocket.with_subjects(&*self.disk, id);
+        let (records, complete) = self.pocket.with_subjects(&*self.cx.disk, id);
         for id in records.into_iter().filter(|&id| self.pocket.grip(id) == Some(Grip::Lent)).collect::<Vec<_>>() {
-            self.pocket.regrip(&mut *self.disk, id, if complete { Grip::Exact } else { Grip::Unconfirmed });
+            self.pocket.regrip(&mut *self.cx.disk, id, if complete { Grip::Exact } else { Grip::Unconfirmed });
             if !complete {
                 // A hub sends a record with its subjects.
                 self.tell_hub(ToHub::Watch(id));
@@ -223,12 +228,12 @@ impl Replica {
     /// A record that is released is like any other that was shown lately.
     pub(crate) fn give_up(&mut self, id: RecordId) {
         if self.pocket.grip(id) != Some(Grip::Exact) {
-            return self.pocket.release(&mut *self.disk, vec![id]);
+            return self.pocket.release(&mut *self.cx.disk, vec![id]);
         }
-        Pocket::drop_bodies(&mut *self.disk, id);
-        self.pocket.regrip(&mut *self.disk, id, Grip::Lent);
+        Pocket::drop_bodies(&mut *self.cx.disk, id);
+        self.pocket.regrip(&mut *self.cx.disk, id, Grip::Lent);
         self.renew_loan(id);
-        self.pocket.loans.save(&mut *self.disk);
+        self.pocket.loans.save(&mut *self.cx.disk);
         self.return_overdue_loans();
     }
 

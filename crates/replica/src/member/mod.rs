@@ -79,7 +79,7 @@ impl Replica {
 
     /// The record from this device's own disk, with all its own writes.
     pub(crate) fn own_copy(&self, id: RecordId) -> Option<Record> {
-        let disk = &*self.disk;
+        let disk = &*self.cx.disk;
         self.with_own_writes(id, if self.has_pocket() { self.pocket.get(disk, id) } else { self.index.get(disk, id) })
     }
 
@@ -156,11 +156,11 @@ impl Replica {
     /// A write of this device's is fresh if it may not be on three disks yet, and is not overdue.
     fn age_if_fresh(&self, id: UpdateId) -> Option<Age> {
         let made = self.outbox.get(id).filter(|own| own.standing() == Standing::Saved && !own.is_copied)?.made?;
-        (self.now - made < FRESH_FOR).then_some(Age { made, sent: self.now })
+        (self.cx.now - made < FRESH_FOR).then_some(Age { made, sent: self.cx.now })
     }
 
     fn fresh_write(&self, id: UpdateId) -> Option<(Handed, Age)> {
-        self.age_if_fresh(id).and_then(|age| Some((self.outbox.handed(&*self.disk, id)?, age)))
+        self.age_if_fresh(id).and_then(|age| Some((self.outbox.handed(&*self.cx.disk, id)?, age)))
     }
 
     /// The hub must know of every fresh write, even one that it is not being handed.
@@ -191,7 +191,7 @@ impl Replica {
 
     pub(crate) fn hand_in(&mut self) {
         let Some(hub) = self.upstream.filter(|&hub| hub != LOCAL || self.is_sequencing()) else { return };
-        while let Some(handed) = self.outbox.next_to_hand(&*self.disk) {
+        while let Some(handed) = self.outbox.next_to_hand(&*self.cx.disk) {
             let age = self.age_if_fresh(handed.write.update.id);
             self.send(hub, ToHub::Hand(Box::new(handed), age));
             self.expect_hub();
@@ -202,19 +202,19 @@ impl Replica {
     /// Whether its hub has long had no room for its writes, or has lacked what they need.
     pub(crate) fn has_stuck_writes(&self) -> bool {
         let patience = if self.is_sequencing() || self.is_without_hub() { Millis(0) } else { STUCK_AFTER };
-        self.now - self.unplaced_since >= patience && self.outbox.unplaced().next().is_some()
+        self.cx.now - self.unplaced_since >= patience && self.outbox.unplaced().next().is_some()
     }
 
     /// A write is about to need a place.
     pub(crate) fn start_waiting(&mut self) {
         if self.outbox.unplaced().next().is_none() {
-            self.unplaced_since = self.now;
+            self.unplaced_since = self.cx.now;
         }
     }
 
     pub(crate) fn note_placed_afar(&mut self, id: UpdateId, place: Place) {
-        self.outbox.note_taken(&mut *self.disk, id, Some(place), self.now);
-        self.waiting.note_placed(&mut *self.disk, id, place);
+        self.outbox.note_taken(&mut *self.cx.disk, id, Some(place), self.cx.now);
+        self.waiting.note_placed(&mut *self.cx.disk, id, place);
         let own = self.outbox.get(id).map(|own| Awaited { id, place, lane: own.lane, standing: own.standing() });
         if let Some(write) = own.or_else(|| self.waiting.awaited().find(|write| write.id == id)) {
             self.tell_hub(ToHub::Await(vec![write]));
@@ -226,8 +226,8 @@ impl Replica {
             ToMember::Appoint(keeper) => self.take_appointment(keeper),
             ToMember::Remember(heads) => self.past.heads.merge(&heads.of(self.me.device)),
             ToMember::Taken(id, place) => {
-                self.outbox.note_taken(&mut *self.disk, id, place, self.now);
-                place.into_iter().for_each(|place| self.waiting.note_placed(&mut *self.disk, id, place));
+                self.outbox.note_taken(&mut *self.cx.disk, id, place, self.cx.now);
+                place.into_iter().for_each(|place| self.waiting.note_placed(&mut *self.cx.disk, id, place));
                 self.hand_in();
             }
             ToMember::Resend(writes) => {
@@ -242,7 +242,7 @@ impl Replica {
                 }
             }
             ToMember::Hurry(id) => {
-                if let Some(handed) = self.outbox.hand_out_of_turn(&*self.disk, id) {
+                if let Some(handed) = self.outbox.hand_out_of_turn(&*self.cx.disk, id) {
                     self.rush_to_hub(ToHub::Hand(Box::new(handed), self.age_if_fresh(id)));
                 }
             }
@@ -262,7 +262,7 @@ impl Replica {
             ToMember::Recall(count) => self.take_recall(count),
             ToMember::Confirmed(id) => {
                 if self.subscribed && self.pocket.grip(id) == Some(Grip::Unconfirmed) {
-                    self.pocket.regrip(&mut *self.disk, id, Grip::Exact);
+                    self.pocket.regrip(&mut *self.cx.disk, id, Grip::Exact);
                 }
             }
             ToMember::WantReceipts(streams) => self.give_asked_receipts(streams),
@@ -296,7 +296,7 @@ impl Replica {
         self.upstream.into_iter().for_each(|hub| self.review_following(hub));
         if !self.keeper && self.log.loose_spans().next().is_some() {
             // The hub may be about to think again, and sealing alone would make slices that overlap its own.
-            self.timers.set(Timer::Seal, self.now + Millis::minutes(1));
+            self.cx.timers.set(Timer::Seal, self.cx.now + Millis::minutes(1));
         }
     }
 }

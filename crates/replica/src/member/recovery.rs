@@ -175,11 +175,11 @@ impl Replica {
 
     /// Whether some of its own records still lack a copy or a body that is worth waiting for.
     pub(crate) fn is_recovering(&self) -> bool {
-        !self.recovery.incomplete.is_empty() && self.recovery.deadline.is_none_or(|deadline| self.now < deadline)
+        !self.recovery.incomplete.is_empty() && self.recovery.deadline.is_none_or(|deadline| self.cx.now < deadline)
     }
 
     pub(crate) fn hurry_recovery(&mut self) {
-        self.timers.set(Timer::RecoveryRound, self.now + HURRIED_ROUND_EVERY);
+        self.cx.timers.set(Timer::RecoveryRound, self.cx.now + HURRIED_ROUND_EVERY);
     }
 
     /// Takes the next step, unless the hub has yet to answer the last.
@@ -210,7 +210,7 @@ impl Replica {
                 room = needed;
                 self.take_back_record(id);
             } else if self.can_postpone(id) {
-                self.recovery.postpone(&mut *self.disk, id, bytes);
+                self.recovery.postpone(&mut *self.cx.disk, id, bytes);
             } else {
                 // The next hub will have to list it again.
                 has_gap = true;
@@ -219,7 +219,7 @@ impl Replica {
         if room > 0 && self.has_pocket() {
             self.tell_hub(ToHub::Query(NO_REQUEST, Query::Nothing));
         }
-        self.timers.set(Timer::Recover, self.now + Millis(1));
+        self.cx.timers.set(Timer::Recover, self.cx.now + Millis(1));
         if is_supplement {
             return;
         }
@@ -230,10 +230,10 @@ impl Replica {
             through.merge(&self.view_heads().of(self.me.device));
         } else if is_exact {
             self.recovery.listed.merge(&through);
-            self.disk.save(Table::State, LISTED, &self.recovery.listed);
+            self.cx.disk.save(Table::State, LISTED, &self.recovery.listed);
         }
         self.recovery.passed.merge(&through);
-        self.timers.set(Timer::Requests, self.now);
+        self.cx.timers.set(Timer::Requests, self.cx.now);
         self.recovery.awaits_hub = false;
     }
 
@@ -243,7 +243,7 @@ impl Replica {
     }
 
     fn can_postpone(&self, id: RecordId) -> bool {
-        let (postponed, most) = (&self.recovery.postponed, self.disk.capacity() / CAPACITY_A_POSTPONED);
+        let (postponed, most) = (&self.recovery.postponed, self.cx.disk.capacity() / CAPACITY_A_POSTPONED);
         postponed.contains_key(&id) || ((postponed.len() as u64) < most && self.fits(Use::Refresh, 0))
     }
 
@@ -268,22 +268,22 @@ impl Replica {
 
     /// A record that a person has released is not taken back, and may have left room for others.
     pub(crate) fn note_released(&mut self, id: RecordId) {
-        self.recovery.end_postponement(&mut *self.disk, id);
+        self.recovery.end_postponement(&mut *self.cx.disk, id);
         if !self.recovery.postponed.is_empty() {
             self.hurry_recovery();
         }
     }
 
     fn take_back_record(&mut self, id: RecordId) {
-        self.recovery.end_postponement(&mut *self.disk, id);
-        self.recovery.add(&mut *self.disk, id);
-        self.recovery.wait_until(&mut *self.disk, self.now + WAIT_FOR);
+        self.recovery.end_postponement(&mut *self.cx.disk, id);
+        self.recovery.add(&mut *self.cx.disk, id);
+        self.recovery.wait_until(&mut *self.cx.disk, self.cx.now + WAIT_FOR);
         if self.pocket.grip(id).is_some() {
             self.keep_loan(id);
         } else if self.has_pocket() {
-            self.pocket.keep(&mut *self.disk, id, Grip::Blind, &Record::default());
+            self.pocket.keep(&mut *self.cx.disk, id, Grip::Blind, &Record::default());
             if self.recovery.unlisted.lasts().next().is_some() {
-                self.shown.add(&mut *self.disk, id);
+                self.shown.add(&mut *self.cx.disk, id);
             }
             self.note_if_forgotten(id);
             self.tell_hub(ToHub::Watch(id));
@@ -297,7 +297,7 @@ impl Replica {
         let is_forgotten = self.has_pocket() && self.pocket.cut.heads.has(id) && is_unlisted;
         if is_forgotten && !self.pocket.owns(id) && self.has_room_to_spare() {
             self.take_back_record(id);
-            self.timers.set(Timer::Recover, self.now + Millis(1));
+            self.cx.timers.set(Timer::Recover, self.cx.now + Millis(1));
         }
     }
 
@@ -324,16 +324,16 @@ impl Replica {
         refresh.copies.retain(|(id, copy)| {
             let stays = !optional.contains(id) || self.fits(Use::Notice, bytes);
             if !stays {
-                let growth = Pocket::growth(&*self.disk, *id, copy);
+                let growth = Pocket::growth(&*self.cx.disk, *id, copy);
                 bytes -= growth;
                 declined.push((*id, growth));
             }
             stays
         });
-        self.pocket.release(&mut *self.disk, declined.iter().map(|&(id, _)| id).collect());
+        self.pocket.release(&mut *self.cx.disk, declined.iter().map(|&(id, _)| id).collect());
         for (id, growth) in declined {
-            self.recovery.remove(&mut *self.disk, id);
-            self.recovery.postpone(&mut *self.disk, id, growth);
+            self.recovery.remove(&mut *self.cx.disk, id);
+            self.recovery.postpone(&mut *self.cx.disk, id, growth);
         }
     }
 
@@ -347,7 +347,7 @@ impl Replica {
             }
             let lacking = self.own_bodies_lacking(id);
             if lacking.is_empty() {
-                self.recovery.remove(&mut *self.disk, id);
+                self.recovery.remove(&mut *self.cx.disk, id);
             }
             wanted.extend(lacking.into_iter().map(|(by, digest)| (id, by, digest)));
         }
@@ -356,10 +356,10 @@ impl Replica {
             (self.recovery.awaits_hub, self.recovery.sent_for) = (true, self.recovery.sent_for + wanted.len());
             self.tell_hub(ToHub::SendBodies(wanted));
         } else if !self.recovery.due.is_empty() && self.recovery.sent_for < MAX_SENT_FOR {
-            self.timers.set(Timer::Recover, self.now + Millis(1));
+            self.cx.timers.set(Timer::Recover, self.cx.now + Millis(1));
         }
         if !self.recovery.incomplete.is_empty() || !self.recovery.postponed.is_empty() {
-            self.timers.set(Timer::RecoveryRound, self.now + ROUND_EVERY);
+            self.cx.timers.set(Timer::RecoveryRound, self.cx.now + ROUND_EVERY);
         }
     }
 
@@ -371,7 +371,7 @@ impl Replica {
 
     /// The bodies of a record that this device wrote, and does not keep for good. A released record needs none.
     fn own_bodies_lacking(&self, id: RecordId) -> Vec<(UpdateId, Digest)> {
-        let disk = &*self.disk;
+        let disk = &*self.cx.disk;
         let copy = self.own_copy(id).filter(|_| !self.has_pocket() || self.pocket.owns(id));
         let is_kept = |by: UpdateId| {
             self.outbox.get(by).is_some()
@@ -393,12 +393,12 @@ impl Replica {
         for (id, by, body) in bodies {
             let is_lacking = self.own_bodies_lacking(id).contains(&(by, body.digest(by)));
             if is_lacking && self.has_room(Use::OwnWrite, body.bytes() as u64) {
-                Pocket::put_body(&mut *self.disk, id, by, &body);
+                Pocket::put_body(&mut *self.cx.disk, id, by, &body);
                 self.recovery.sent_for = self.recovery.sent_for.saturating_sub(1);
                 self.recovery.note_copy(id);
             }
         }
         self.recovery.awaits_hub = false;
-        self.timers.set(Timer::Recover, self.now + Millis(1));
+        self.cx.timers.set(Timer::Recover, self.cx.now + Millis(1));
     }
 }

@@ -37,7 +37,7 @@ impl Replica {
         // It may have shown more of its pocket meanwhile than the hub has.
         if (refresh.afresh && self.subscribed_at != self.sights.moment()) || (goes_back && parting.is_none()) {
             self.subscribed = false;
-            self.timers.set(Timer::Resubscribe, self.now);
+            self.cx.timers.set(Timer::Resubscribe, self.cx.now);
             return Ok(());
         }
         // A loan may have been edited since the hub was told that it could lapse.
@@ -66,7 +66,7 @@ impl Replica {
             let begun: Vec<_> = created.chain(refresh.copies.iter().map(|&(id, _)| id)).collect();
             let touched = self.touching_own_bodies(&refresh);
             self.note_mended_copies(&copied);
-            self.pocket.refresh(&mut *self.disk, refresh);
+            self.pocket.refresh(&mut *self.cx.disk, refresh);
             for (id, before) in touched {
                 if !self.own_bodies(id).is_superset(&before) {
                     self.pin_record(id);
@@ -82,11 +82,11 @@ impl Replica {
             self.past.heads = Heads::default();
             let included = self.pocket.cut.heads.clone();
             let device = self.me.device;
-            self.pocket.tidy(&mut *self.disk, |id| id.writer.device == device && !included.has(id));
+            self.pocket.tidy(&mut *self.cx.disk, |id| id.writer.device == device && !included.has(id));
             parting.into_iter().for_each(|parting| self.part_with_lost(parting));
         } else {
-            self.outdated.note(&self.pocket, &*self.disk, &refresh);
-            self.timers.set(Timer::Resubscribe, self.now + LOOK_FOR_ROOM);
+            self.outdated.note(&self.pocket, &*self.cx.disk, &refresh);
+            self.cx.timers.set(Timer::Resubscribe, self.cx.now + LOOK_FOR_ROOM);
         }
         Ok(())
     }
@@ -94,13 +94,13 @@ impl Replica {
     /// Whether the pocket can apply a refresh without guessing at a stand-in. If not, it asks for copies next time.
     fn can_apply_exactly(&mut self, refresh: &Refresh) -> bool {
         let followed = refresh.updates.iter().filter(|it| self.pocket.grip(it.record()).is_some_and(Grip::follows));
-        let guessed = needing_advice(followed.map(Arc::as_ref), |id| self.pocket.get(&*self.disk, id));
+        let guessed = needing_advice(followed.map(Arc::as_ref), |id| self.pocket.get(&*self.cx.disk, id));
         let (own, lent): (Vec<_>, Vec<_>) = guessed.into_iter().partition(|&id| self.pocket.owns(id));
         if !lent.is_empty() {
             self.return_loans(lent);
         }
         if !own.is_empty() {
-            self.refused_refresh = Some((self.now, 0));
+            self.refused_refresh = Some((self.cx.now, 0));
         }
         own.is_empty()
     }
@@ -124,19 +124,19 @@ impl Replica {
     /// Puts together a long refresh or answer, unless it is longer than this device could keep or wait for.
     pub(super) fn take_part(&mut self, Part { bytes, total, is_refresh, changed }: Part) -> Result<(), Fault> {
         if self.incoming.is_empty() {
-            self.incoming_since = self.now;
+            self.incoming_since = self.cx.now;
         }
         // Its request has been answered without it by now, and the rest would hold up the next ones.
-        let is_too_late = !is_refresh && self.now - self.incoming_since > crate::client::PATIENCE;
+        let is_too_late = !is_refresh && self.cx.now - self.incoming_since > crate::client::PATIENCE;
         let is_last = (self.incoming.len() + bytes.len()) as u64 >= total;
-        let wants_the_rest = total <= self.disk.capacity().max(LONG_MESSAGE_BYTES) && (is_last || !is_too_late);
+        let wants_the_rest = total <= self.cx.disk.capacity().max(LONG_MESSAGE_BYTES) && (is_last || !is_too_late);
         self.tell_hub(ToHub::NextPart { wants_the_rest });
         if !wants_the_rest {
             self.incoming = Vec::new();
             if is_refresh {
                 self.outdated.note_unread(changed.into_iter().filter(|&id| self.pocket.grip(id).is_some()));
-                (self.subscribed, self.refused_refresh) = (false, Some((self.now, total)));
-                self.timers.set(Timer::Resubscribe, self.now + LOOK_FOR_ROOM);
+                (self.subscribed, self.refused_refresh) = (false, Some((self.cx.now, total)));
+                self.cx.timers.set(Timer::Resubscribe, self.cx.now + LOOK_FOR_ROOM);
             }
             return Ok(());
         }
@@ -159,10 +159,10 @@ impl Replica {
         {
             let is_here = || {
                 refresh.copies.iter().any(|&(copy, _)| copy == subject)
-                    || self.pocket.with_subjects(&*self.disk, subject).1
+                    || self.pocket.with_subjects(&*self.cx.disk, subject).1
             };
             if self.keeps(id) && !is_here() {
-                self.pocket.regrip(&mut *self.disk, id, Grip::Blind);
+                self.pocket.regrip(&mut *self.cx.disk, id, Grip::Blind);
                 self.tell_hub(ToHub::Watch(id));
             }
         }
@@ -194,7 +194,7 @@ impl Replica {
         }
         let fits = self.fits(Use::Refresh, bytes);
         if !fits || !self.is_between_hubs() {
-            self.refused_refresh = (!fits).then_some((self.now, bytes));
+            self.refused_refresh = (!fits).then_some((self.cx.now, bytes));
         }
         fits
     }
@@ -204,7 +204,7 @@ impl Replica {
         let mut copies = BTreeMap::new();
         for id in refresh.updates.iter().map(|update| update.record()).collect::<BTreeSet<_>>() {
             let is_exact = matches!(self.pocket.grip(id), Some(Grip::Exact | Grip::Lent));
-            let copy = self.pocket.get(&*self.disk, id).filter(|copy| is_exact && copy.has_create());
+            let copy = self.pocket.get(&*self.cx.disk, id).filter(|copy| is_exact && copy.has_create());
             copies.extend(copy.map(|copy| (id, copy)));
         }
         refresh.updates.retain(|update| copies.get_mut(&update.record()).map(|copy| copy.apply(update)).is_none());
@@ -212,7 +212,7 @@ impl Replica {
     }
 
     pub(crate) fn room_for(&self, refresh: &Refresh) -> u64 {
-        let copies = refresh.copies.iter().map(|(id, copy)| Pocket::growth(&*self.disk, *id, copy));
+        let copies = refresh.copies.iter().map(|(id, copy)| Pocket::growth(&*self.cx.disk, *id, copy));
         refresh.updates.iter().map(|update| pocket_bytes(update)).chain(copies).sum()
     }
 
@@ -224,11 +224,11 @@ impl Replica {
     }
 
     pub(crate) fn resubscribe(&mut self) {
-        let is_worth_trying = |(at, bytes)| self.now - at >= TRY_COPIES_AFTER || self.fits(Use::Refresh, bytes);
+        let is_worth_trying = |(at, bytes)| self.cx.now - at >= TRY_COPIES_AFTER || self.fits(Use::Refresh, bytes);
         match (self.subscribed, self.refused_refresh.is_none_or(is_worth_trying)) {
             (true, _) => {}
             (false, true) => self.subscribe_afresh(),
-            (false, false) => self.timers.set(Timer::Resubscribe, self.now + LOOK_FOR_ROOM),
+            (false, false) => self.cx.timers.set(Timer::Resubscribe, self.cx.now + LOOK_FOR_ROOM),
         }
     }
 

@@ -42,8 +42,8 @@ pub(crate) struct Rescue {
 impl Replica {
     /// A pocket that gets nothing from its hub goes on asking at every pass. One that only lacks a copy waits again.
     pub(super) fn note_unserved(&mut self, lack: Lack) {
-        let since = self.rescue.unserved_since.unwrap_or(self.now);
-        self.rescue.is_wanted |= lack == Lack::Updates || self.now - since >= HUB_FIRST;
+        let since = self.rescue.unserved_since.unwrap_or(self.cx.now);
+        self.rescue.is_wanted |= lack == Lack::Updates || self.cx.now - since >= HUB_FIRST;
         self.rescue.unserved_since = (lack != Lack::Copy || !self.rescue.is_wanted).then_some(since);
         self.reconsider();
     }
@@ -51,7 +51,7 @@ impl Replica {
     pub(super) fn note_served(&mut self) {
         if self.subscribed && !self.is_between_hubs() {
             self.loss = Loss::default();
-            self.outbox.shorten_left(&mut *self.disk, &self.pocket.cut.frontier);
+            self.outbox.shorten_left(&mut *self.cx.disk, &self.pocket.cut.frontier);
         }
         if self.subscribed && self.pocket.blind().next().is_none() {
             (self.rescue.is_wanted, self.rescue.unserved_since) = (false, None);
@@ -62,7 +62,7 @@ impl Replica {
     fn cannot_follow(&self, id: LinkId) -> bool {
         let has_news = |peer: &Exchange| peer.is_paused() && !self.pocket.cut.vector.covers(&peer.confirmed);
         self.me.role.is_vehicle()
-            && self.now >= self.rescue.not_before
+            && self.cx.now >= self.rescue.not_before
             && self.pocket.records().next().is_some()
             && self.exchanges.get(&id).is_some_and(has_news)
     }
@@ -73,7 +73,7 @@ impl Replica {
         let is_level =
             |peer: &Exchange| peer.confirmed.covers(self.log.vector()) && self.log.vector().covers(&peer.confirmed);
         self.me.role.is_vehicle()
-            && self.now >= self.rescue.not_before
+            && self.cx.now >= self.rescue.not_before
             && self.peer(id).is_some_and(|peer| peer.role == Role::Shelter)
             && self.pocket.blind().next().is_some()
             && self.exchanges.get(&id).is_some_and(is_level)
@@ -99,10 +99,10 @@ impl Replica {
         if !is_ahead || !exchange.confirmed.is_empty() {
             let confirmed = exchange.confirmed.clone();
             self.lighten_for_rescue(is_ahead);
-            let contents = is_ahead.then(|| self.pocket.contents(&*self.disk)).flatten();
+            let contents = is_ahead.then(|| self.pocket.contents(&*self.cx.disk)).flatten();
             let pocket = self.pocket_to_rescue();
             (self.rescue.is_wanted, self.rescue.asked) = (false, Some((id, fingerprint(&pocket))));
-            self.rescue.not_before = self.now + VEHICLE_ASKS_EVERY;
+            self.rescue.not_before = self.cx.now + VEHICLE_ASKS_EVERY;
             self.exchanges.entry(id).and_modify(|exchange| exchange.pleaded_at = Some(confirmed));
             self.send(id, Trade::Stale(Box::new(Plea { pocket, contents, tail: self.pocket.cut.tail.clone() })));
         }
@@ -158,7 +158,7 @@ impl Replica {
 
     /// The part of the log that is too far back to read through for one pocket.
     pub(crate) fn recent_base(&self) -> Base {
-        self.log.base_before(&*self.disk, self.log.prefix(MAX_READ_BYTES, |_| true, |_| true))
+        self.log.base_before(&*self.cx.disk, self.log.prefix(MAX_READ_BYTES, |_| true, |_| true))
     }
 
     /// The log has all that the pocket has, and sends the updates since.
@@ -244,9 +244,9 @@ impl Replica {
     pub(crate) fn remake(&mut self, mut wanted: BTreeSet<RecordId>, recent: &Base) -> BTreeMap<RecordId, Record> {
         let mut found = BTreeMap::new();
         for _ in 0..=MAX_ABOUT_DEPTH {
-            found.extend(wanted.iter().filter_map(|&id| Some((id, self.index.exact(&*self.disk, &self.log, id)?))));
+            found.extend(wanted.iter().filter_map(|&id| Some((id, self.index.exact(&*self.cx.disk, &self.log, id)?))));
             wanted.retain(|id| !found.contains_key(id));
-            found.append(&mut self.log.replay(&*self.disk, recent, wanted));
+            found.append(&mut self.log.replay(&*self.cx.disk, recent, wanted));
             wanted = found.values().filter_map(Record::subject).filter(|id| !found.contains_key(id)).collect();
         }
         found
@@ -286,12 +286,12 @@ mod tests {
         let phone = &mut bed.devices[PHONE];
         let mut copy = Record { editors: None, ..phone.own_copy(rice).unwrap() };
         copy.version.updates += lost_edits;
-        phone.pocket.replace(&mut *phone.disk, rice, Grip::Exact, &copy);
+        phone.pocket.replace(&mut *phone.cx.disk, rice, Grip::Exact, &copy);
         let (mut pocket, device) = (phone.pocket_to_rescue(), phone.me.device);
         let listing = Refresh { edits: knows_its_tail.then(Vec::new), ..Refresh::default() };
         let tail = Tail::after(None, &pocket.vector, &listing);
         pocket.vector.raise(Stream(Writer::default()), 1);
-        let plea = Plea { pocket, contents: phone.pocket.contents(&*phone.disk), tail };
+        let plea = Plea { pocket, contents: phone.pocket.contents(&*phone.cx.disk), tail };
 
         let truck = &mut bed.devices[TRUCK];
         let recent = truck.recent_base();

@@ -51,9 +51,9 @@ impl Replica {
                 standing = self.anchored_standing(id, lot, &holders, &mut anchors);
             }
             let included = if self.has_pocket() { &self.pocket.cut.heads } else { self.log.heads() };
-            if self.outbox.advance(&mut *self.disk, id, standing, included) {
+            if self.outbox.advance(&mut *self.cx.disk, id, standing, included) {
                 anchors.entry(self.me.device).and_modify(|own| own.marked.add(id));
-                self.actions.push(Action::Staged { update: id, stage: standing.stage() });
+                self.cx.actions.push(Action::Staged { update: id, stage: standing.stage() });
             }
         }
         self.publish_anchor();
@@ -73,32 +73,35 @@ impl Replica {
     pub(crate) fn clear_outbox(&mut self) {
         let mut moved = 0;
         while moved < self.movable_bytes()
-            && let Some((write, place)) = self.outbox.take_settled(&mut *self.disk)
+            && let Some((write, place)) = self.outbox.take_settled(&mut *self.cx.disk)
         {
             moved += write.bytes();
             let Write { update, body, .. } = write;
             let record = update.record();
             // Its own receipt may be among those that settled it, so it reads that copy: damage stops the commit.
             let is_firm = self.me.role != Role::Handheld;
-            place.filter(|_| is_firm).into_iter().for_each(|it| _ = self.log.visit(&*self.disk, it.into(), |_, _| {}));
-            let is_held = is_firm && self.hold.body(&*self.disk, &self.log, update.id).is_some();
+            place
+                .filter(|_| is_firm)
+                .into_iter()
+                .for_each(|it| _ = self.log.visit(&*self.cx.disk, it.into(), |_, _| {}));
+            let is_held = is_firm && self.hold.body(&*self.cx.disk, &self.log, update.id).is_some();
             let needed = || self.own_copy(record).is_some_and(|copy| copy.bodies().contains_key(&update.id));
             if let Some(body) = body.filter(|_| (self.has_pocket() || !is_held) && needed()) {
-                Pocket::put_body(&mut *self.disk, record, update.id, &body);
+                Pocket::put_body(&mut *self.cx.disk, record, update.id, &body);
             }
         }
         if !self.has_pocket() {
-            self.outbox.shorten_left(&mut *self.disk, self.log.basis());
+            self.outbox.shorten_left(&mut *self.cx.disk, self.log.basis());
         }
         if self.is_full() {
-            self.timers.set(Timer::MakeRoom, self.now + Millis::seconds(1));
+            self.cx.timers.set(Timer::MakeRoom, self.cx.now + Millis::seconds(1));
         }
         self.clear_outbox_soon();
     }
 
     pub(crate) fn clear_outbox_soon(&mut self) {
         if self.outbox.has_leaving() {
-            self.timers.set(Timer::ClearOutbox, self.now + Millis(1));
+            self.cx.timers.set(Timer::ClearOutbox, self.cx.now + Millis(1));
         }
     }
 }

@@ -220,22 +220,22 @@ fn absent_own_writes(disk: &dyn Disk) -> Heads {
 impl Replica {
     /// Call it before each write. A repair must be able to tell which lost writes another device may have.
     pub(crate) fn note_if_alone(&mut self) {
-        if self.links.values().all(|link| link.peer.is_none()) && self.disk.get(Table::Retries, ALONE).is_none() {
-            self.disk.save(Table::Retries, ALONE, &AloneSince(self.outbox.pen.last));
+        if self.links.values().all(|link| link.peer.is_none()) && self.cx.disk.get(Table::Retries, ALONE).is_none() {
+            self.cx.disk.save(Table::Retries, ALONE, &AloneSince(self.outbox.pen.last));
         }
     }
 
     /// From now on, any of the device's writes may be on another disk.
     pub(crate) fn note_not_alone(&mut self) {
-        if self.disk.get(Table::Retries, ALONE).is_some() {
-            self.disk.delete(Table::Retries, ALONE);
+        if self.cx.disk.get(Table::Retries, ALONE).is_some() {
+            self.cx.disk.delete(Table::Retries, ALONE);
         }
     }
 
     /// Whether the view may lack an update that the device showed before a repair.
     pub(crate) fn is_rolled_back(&self) -> bool {
         self.rollback.as_ref().is_some_and(|Rollback { past, deadline, .. }| {
-            deadline.is_none_or(|deadline| self.now < deadline)
+            deadline.is_none_or(|deadline| self.cx.now < deadline)
                 && !past.as_ref().is_some_and(|past| self.view_has(past))
         })
     }
@@ -275,15 +275,15 @@ impl Replica {
         let Some(rollback) = self.rollback.as_ref().filter(|_| is_due) else { return };
         let mut known = self.log.heads().clone();
         rollback.past.iter().for_each(|past| known.merge(&past.updates));
-        let watermark = Watermark { known, at: self.wall };
-        self.disk.save(Table::Retries, WATERMARK, &watermark);
+        let watermark = Watermark { known, at: self.cx.wall };
+        self.cx.disk.save(Table::Retries, WATERMARK, &watermark);
         self.watermark = Some(watermark);
     }
 
     /// Whether this record was made after the repair, and so cannot have been shown before it.
     fn is_newer_than_repair(&self, id: RecordId) -> bool {
         let is_beyond = |Watermark { known, at }: &Watermark| {
-            let is_later = |made: Timestamp| made > *at && !is_in_the_future(made, self.wall);
+            let is_later = |made: Timestamp| made > *at && !is_in_the_future(made, self.cx.wall);
             id.writer.device != self.me.device
                 && !known.has(id)
                 && self.own_copy(id).and_then(|copy| copy.origin).is_some_and(|origin| is_later(origin.at))
@@ -342,7 +342,7 @@ impl Replica {
     /// The log has all that this peer's has.
     pub(crate) fn note_caught_up_after_repair(&mut self, peer: LinkId) {
         if !self.is_handheld(peer) {
-            Shown::end_void(&mut *self.disk);
+            Shown::end_void(&mut *self.cx.disk);
         }
         if self.rollback.is_some() {
             // Slices that were behind a gap may still be on their way back into the log.
@@ -355,13 +355,13 @@ impl Replica {
     fn note_neighbour_after_repair(&mut self, neighbour: LinkId, within_reach: Seen) {
         let Some(Rollback { past, mut deadline, .. }) = self.rollback.clone() else { return };
         let mut past = past.unwrap_or_else(|| {
-            let mut past = Evidence::open(&*self.disk).at_least;
+            let mut past = Evidence::open(&*self.cx.disk).at_least;
             past.merge(&within_reach);
             past
         });
         if !self.is_handheld(neighbour) && deadline.is_none() {
-            deadline = Some(self.now + NEWS_DUE);
-            let (me, disk) = (self.me.device, &*self.disk);
+            deadline = Some(self.cx.now + NEWS_DUE);
+            let (me, disk) = (self.me.device, &*self.cx.disk);
             // Its own places were most likely on its disk alone, unless it is a shelter.
             past.base.retain(|stream, _| stream.0.device != me || !self.has_pocket());
             Evidence::open(disk).leave_out_unshared(&mut past.updates, me);
@@ -380,7 +380,7 @@ impl Replica {
     pub(crate) fn review_rollback(&mut self) {
         match &self.rollback {
             Some(_) if self.is_rolled_back() => {}
-            Some(Rollback { deadline: Some(deadline), .. }) if self.now >= *deadline => self.end_rollback(),
+            Some(Rollback { deadline: Some(deadline), .. }) if self.cx.now >= *deadline => self.end_rollback(),
             Some(Rollback { has_met_neighbour: true, .. }) => self.note_past_restored(),
             Some(_) => {
                 self.resume_past();
@@ -412,18 +412,18 @@ impl Replica {
 
     fn set_rollback(&mut self, rollback: Rollback) {
         if self.rollback.as_ref() != Some(&rollback) {
-            self.disk.save(Table::Retries, KEY, &rollback);
+            self.cx.disk.save(Table::Retries, KEY, &rollback);
             self.rollback = Some(rollback);
         }
     }
 
     pub(crate) fn end_rollback(&mut self) {
         if self.rollback.take().is_some() {
-            self.disk.delete(Table::Retries, KEY);
-            self.disk.delete(Table::Retries, EVIDENCE);
+            self.cx.disk.delete(Table::Retries, KEY);
+            self.cx.disk.delete(Table::Retries, EVIDENCE);
         }
         if self.watermark.take().is_some() {
-            self.disk.delete(Table::Retries, WATERMARK);
+            self.cx.disk.delete(Table::Retries, WATERMARK);
         }
     }
 }
@@ -449,7 +449,7 @@ mod tests {
     }
 
     fn last_row(bed: &Testbed, table: Table) -> Vec<u8> {
-        bed.devices[DAMAGED].disk.keys(table, &[]).pop().unwrap()
+        bed.devices[DAMAGED].cx.disk.keys(table, &[]).pop().unwrap()
     }
 
     /// A device that has shown a record's create and its edit, which are in two slices of its log, and is now alone.
@@ -524,7 +524,7 @@ mod tests {
         bed.wait(Millis::minutes(1));
         bed.scatter();
         bed.edit(member, rice, json!({ "add": { "quantity": -30 } }));
-        let gone = bed.devices[member].disk.keys(Table::Outbox, &[]).pop().unwrap();
+        let gone = bed.devices[member].cx.disk.keys(Table::Outbox, &[]).pop().unwrap();
         bed.repair(member, |table, key| {
             matches!(table, Table::Parity | Table::Loose | Table::Waiting) || (table == Table::Outbox && key == gone)
         });
@@ -569,7 +569,7 @@ mod tests {
         lose_last_slice_and(&mut bed, &[Table::PocketJournal]);
         let sighting = bed.create(DAMAGED, json!({ "name": "Bo Chen" }));
         let phone = &bed.devices[DAMAGED];
-        let seen = phone.outbox.handed(&*phone.disk, sighting).unwrap().seen;
+        let seen = phone.outbox.handed(&*phone.cx.disk, sighting).unwrap().seen;
         let edit = UpdateId { seq: ana.seq + 1, ..ana };
         assert!(seen.updates.has(edit), "it does not depend on what the phone had shown");
     }
@@ -582,7 +582,7 @@ mod tests {
         bed.meet(DAMAGED, DESK);
         let sighting = bed.create(DAMAGED, json!({ "name": "Bo Chen" }));
         let phone = &bed.devices[DAMAGED];
-        let seen = phone.outbox.handed(&*phone.disk, sighting).unwrap().seen;
+        let seen = phone.outbox.handed(&*phone.cx.disk, sighting).unwrap().seen;
         assert!(seen.updates.has(UpdateId { seq: ana.seq + 1, ..ana }));
     }
 
@@ -723,7 +723,7 @@ mod tests {
         bed.create(device, json!({ "name": "Ana Ruiz" }));
         bed.edit(device, rice, json!({ "add": { "quantity": -30 } }));
         bed.wait(Millis::seconds(5));
-        let last_but_one = |table| bed.devices[device].disk.keys(table, &[]).into_iter().nth_back(1);
+        let last_but_one = |table| bed.devices[device].cx.disk.keys(table, &[]).into_iter().nth_back(1);
         let lost = [Table::Outbox, Table::Loose].map(|table| (table, last_but_one(table)));
         bed.repair(device, |table, key| table == Table::Parity || lost.contains(&(table, Some(key.to_vec()))));
     }
@@ -825,7 +825,7 @@ mod tests {
     fn an_earlier_record_does_not_pass_for_a_new_one_when_it_comes_back_or_its_writers_clock_is_fast() {
         for (is_create_lost, ahead_s) in [(true, 0), (false, 20), (true, 20)] {
             let mut bed = Testbed::new(&[Shelter, Shelter, Shelter]);
-            let now = Now { wall: Timestamp(bed.devices[DESK].wall.0 + ahead_s), steady: bed.devices[DESK].now };
+            let now = Now { wall: Timestamp(bed.devices[DESK].cx.wall.0 + ahead_s), steady: bed.devices[DESK].cx.now };
             bed.devices[DESK].tick(now);
             let create = serde_json::from_value(json!({ "kind": "sighting", "fields": { "name": "Ana Ruiz" } }));
             let ana = bed.devices[DESK].create(create.unwrap(), &Answer::Nothing).unwrap().record;
@@ -884,7 +884,7 @@ mod tests {
                 bed.meet(DAMAGED, DESK);
                 assert_eq!(bed.read(DAMAGED, record).unwrap().version.updates, 2);
             }
-            let lost = bed.devices[DAMAGED].disk.keys(Table::Slices, &[]).into_iter().nth_back(1).unwrap();
+            let lost = bed.devices[DAMAGED].cx.disk.keys(Table::Slices, &[]).into_iter().nth_back(1).unwrap();
             bed.repair(DAMAGED, |table, key| table == Table::Slices && key == lost);
             bed.restart(DAMAGED, true);
             bed.devices[DAMAGED].reclaim_while(|| true).unwrap();
@@ -906,7 +906,7 @@ mod tests {
         bed.create(DAMAGED, json!({ "name": "Ana Ruiz" }));
         bed.edit(DAMAGED, rice, json!({ "add": { "quantity": -30 } }));
         bed.wait(Millis::seconds(5));
-        let second_row = |table| (table, bed.devices[DAMAGED].disk.keys(table, &[]).swap_remove(1));
+        let second_row = |table| (table, bed.devices[DAMAGED].cx.disk.keys(table, &[]).swap_remove(1));
         let lost = [Table::Outbox, Table::Loose].map(second_row);
         bed.repair(DAMAGED, |table, key| lost.contains(&(table, key.to_vec())));
         (bed, rice)
@@ -953,7 +953,7 @@ mod tests {
         bed.edit(DAMAGED, rice, json!({ "add": { "sacks": -1 } }));
         bed.edit(DAMAGED, rice, json!({ "set": { "sacks": 8 }, "add": { "quantity": -30 } }));
         bed.wait(Millis::seconds(5));
-        let second_row = |table| (table, bed.devices[DAMAGED].disk.keys(table, &[]).swap_remove(1));
+        let second_row = |table| (table, bed.devices[DAMAGED].cx.disk.keys(table, &[]).swap_remove(1));
         let lost = [Table::Outbox, Table::Loose].map(second_row);
         bed.repair(DAMAGED, |table, key| table == Table::Parity || lost.contains(&(table, key.to_vec())));
         bed.wait(Millis::minutes(1));
@@ -984,7 +984,7 @@ mod tests {
         for carries_on in [true, false] {
             let (mut bed, ana) = after_showing_an_edit(Shelter);
             let pledged = bed.devices[DAMAGED].hold.held().clone();
-            bed.devices[DAMAGED].disk = Box::new(floodline_disk::MemoryDisk::new(1 << 30));
+            bed.devices[DAMAGED].cx.disk = Box::new(floodline_disk::MemoryDisk::new(1 << 30));
             bed.restart(DAMAGED, false);
             bed.devices[DAMAGED].learn_of_past(&pledged);
             for _ in 0..2 {
@@ -1068,7 +1068,7 @@ mod tests {
         bed.edit(DAMAGED, rice, json!({ "add": { "quantity": -30 } }));
         bed.wait(Millis::seconds(5));
         bed.scatter();
-        let second_row = |table| (table, bed.devices[DAMAGED].disk.keys(table, &[]).swap_remove(1));
+        let second_row = |table| (table, bed.devices[DAMAGED].cx.disk.keys(table, &[]).swap_remove(1));
         let lost = [Table::Outbox, Table::Loose].map(second_row);
         bed.repair(DAMAGED, |table, key| lost.contains(&(table, key.to_vec())));
         assert_eq!(versions(&mut bed, rice), [].into());

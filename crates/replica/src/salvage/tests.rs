@@ -436,7 +436,7 @@ fn a_session_that_read_from_a_full_drive_is_not_taken_for_one_of_a_lost_disk() {
     phone.replica.pocket.keep(&mut phone.disk, loan, Grip::Lent, &Record::default());
     phone.wait(0);
     let mut full = phone.read_only();
-    full.shown.add(&mut *full.disk, loan);
+    full.shown.add(&mut *full.cx.disk, loan);
     full.replace_seen(crate::client::Seen::default());
     let session = respond(&mut full, Request::Status, None).session;
 

@@ -94,8 +94,8 @@ impl Replica {
         search.passes[pass] = items.last().map(|(position, _)| position + 1);
         for (_, span) in items {
             let roll = &self.roll;
-            let has_body = |id| self.hold.has_body(&*self.disk, id);
-            self.log.visit(&*self.disk, span, |_, update| {
+            let has_body = |id| self.hold.has_body(&*self.cx.disk, id);
+            self.log.visit(&*self.cx.disk, span, |_, update| {
                 let writer = update.id.writer.device;
                 if pass == 0 {
                     let is_unreadable = || roll.is_lost(writer) && update.body.is_some() && !has_body(update.id);
@@ -543,11 +543,11 @@ mod tests {
             Some(last) => (UpdateId { seq: last.seq + 1, ..last }, phone.outbox.chain),
             None => (UpdateId { writer: phone.writer, seq: 1 }, Tie::default()),
         };
-        let (update, body) = draft.into_update(id, phone.wall, Target::Edit(record), &Record::default()).unwrap();
+        let (update, body) = draft.into_update(id, phone.cx.wall, Target::Edit(record), &Record::default()).unwrap();
         let write = Write::sign(&phone.enrolment.secret, chain, update, body);
         let (needs, witnesses, seen) = (phone.view_frontier().clone(), Vec::new(), Default::default());
         let handed = Handed { write, needs, witnesses, seen, after: phone.outbox.pen.last };
-        phone.outbox.add(&mut *phone.disk, handed, phone.now);
+        phone.outbox.add(&mut *phone.cx.disk, handed, phone.cx.now);
         phone.hand_in();
         id
     }
