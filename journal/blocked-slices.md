@@ -55,7 +55,7 @@ We looked with small random stories, 800 of each kind: three camps with no to th
 | A whole camp destroyed | 0 | 0 |
 | A whole camp destroyed, and its truck damaged | 7 | 5 |
 
-Those that are left are camps of three or more. Sending the pasts to the first vehicle from every camp should mend them. We did not build it then, though we [have since](bug-writes-behind-a-lost-update-stay-put.md): at some 100 bytes a write, it is about a byte more for each of the hundred
+Those that are left are camps of three or more. Sending the pasts to the first vehicle from every camp should mend them. We did not build it then, though we [have since](bugs/writes-behind-a-lost-update-stay-put.md): at some 100 bytes a write, it is about a byte more for each of the hundred
 devices that an update floods to, and that is at its limit of 20 already. The simulator's damage always costs a row, where a real truck puts back a flipped bit.
 
 ## A summary whose body is gone

@@ -78,7 +78,7 @@ The store's own tests lose each block of a full store in turn, roots and parity 
 
 ## What it does not
 
-- Two damaged blocks of the log are not mended. A repair [rescues the rows that follow them](bug-two-lost-blocks-of-the-log.md).
+- Two damaged blocks of the log are not mended. A repair [rescues the rows that follow them](bugs/two-lost-blocks-of-the-log.md).
 - Nor is a file that has lost more than its last 14 KB mended, or two lost pages of one stripe, or a lost block of a large store's `store.db`.
 - A block can still be past mending if it goes together with a kill in the middle of a [staged commit](storage-engine.md#commits-that-are-larger-than-the-room-for-them).
 - If a running device writes over a damaged page before it has read it, that stripe is out of step until the next start.

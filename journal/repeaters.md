@@ -21,7 +21,7 @@ hub in the list waits about a second, and then repeats. The list changes as soon
 others. Where everyone hears the hub, no member repeats for a pass.
 
 Two members of different hubs would never hear each other, so each member also repeats for 3 seconds soon after it joins, and
-then at growing intervals, up to about 2 hours under a handheld and a day under a laptop. It also does so when it hears another hub's [membership](bug-groups-that-touch-at-two-phones-meet-late.md). If one hears the other, the member
+then at growing intervals, up to about 2 hours under a handheld and a day under a laptop. It also does so when it hears another hub's [membership](bugs/groups-that-touch-at-two-phones-meet-late.md). If one hears the other, the member
 of the lesser hub moves, and its old hub follows through it. If neither hub can join the other, one member dials the other and
 the two hubs get a link through both.
 

@@ -39,7 +39,7 @@ most. That was the luck of the test's seed: when a new table moved the pages, on
 overrun, SQLite refused the page, and the 162 rows beneath it, of 481, were lost. Two ways to mend that:
 
 - *Read the orphaned leaves ourselves.* It would also outlive an inner page that is lost whole. But it takes a reader of SQLite's
-  format and its log, and a free page has old rows with good checksums, which must not come back. We built it [later](bug-one-block-empties-a-shelter.md).
+  format and its log, and a free page has old rows with good checksums, which must not come back. We built it [later](bugs/one-block-empties-a-shelter.md).
 - *Put the bit back*, which we did first. A page's CRC says which single bit has changed, so a repair loses nothing to one.
 
 Such a bit, and on a small store a whole block, is now [mended in place](mending-in-place.md), with no copying.

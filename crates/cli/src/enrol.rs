@@ -42,7 +42,7 @@ pub struct Enrol {
     out: PathBuf,
     /// Use a copy of a new fleet's key for its first devices. Do so only if no other copy has enrolled any: the
     /// same numbers would be given out twice
-    // It lets a spare copy found the fleet, which is all that it gains. See journal/bug-safe-copy-of-key-splits-valley.md.
+    // It lets a spare copy found the fleet, which is all that it gains. See journal/bugs/safe-copy-of-key-splits-valley.md.
     #[arg(long)]
     first: bool,
     #[command(flatten)]

@@ -28,7 +28,7 @@ pub enum Command {
         subject: Subject,
         /// Also give up its long values that have not arrived here, and write again what they replaced. It is off
         /// because another device may still have them: use it once `fetch` has failed to bring them
-        // How often that gains anything was not measured. See journal/bug-lost-body-hides-a-lasting-value.md.
+        // How often that gains anything was not measured. See journal/bugs/lost-body-hides-a-lasting-value.md.
         #[arg(long)]
         restore: bool,
     },
@@ -51,7 +51,7 @@ pub enum Command {
         subject: Subject,
         /// The device is a stolen shelter: leave it revoked, and undo every ruling that it has made
         // It saves reinstating each victim. It is off because it also undoes honest rulings, so use it only for a stolen
-        // shelter. There is nothing to measure. See journal/bug-revocation-cannot-be-undone.md.
+        // shelter. There is nothing to measure. See journal/bugs/revocation-cannot-be-undone.md.
         #[arg(long)]
         its_victims: bool,
         #[command(flatten)]

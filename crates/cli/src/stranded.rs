@@ -18,7 +18,7 @@ const WARNING: &str = "They will be shown without what they wait for, so write t
 pub struct Stranded {
     /// Make a new write of each, in order. Running it again does not write them twice
     // It gets stranded writes shown, and the gain was not measured. It is off because they are then shown without the lost
-    // write before them. Use it once that write cannot turn up. See journal/bug-written-again-changes-its-meaning.md.
+    // write before them. Use it once that write cannot turn up. See journal/bugs/written-again-changes-its-meaning.md.
     #[arg(long, long_help = format!("Make a new write of each, in order. {WARNING}"))]
     write_again: bool,
 }

@@ -34,7 +34,7 @@ pub enum Command {
         drive: PathBuf,
         /// Also take what only a revoked device vouches for. Use it for a backup that was filled before the device
         /// was stolen, and that has been in safe hands since: a thief can put false records on a drive
-        // It gains the rest of such a backup; how much was not measured. See journal/bug-revoked-device-acts-by-drive.md.
+        // It gains the rest of such a backup; how much was not measured. See journal/bugs/revoked-device-acts-by-drive.md.
         #[arg(long)]
         trust_revoked: bool,
         #[command(flatten)]

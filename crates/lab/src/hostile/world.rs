@@ -49,7 +49,7 @@ pub struct Draw {
     pub crowded_radio: bool,
     /// Add partial range, devices that were enrolled late, vehicles that write, and devices that hang.
     // It tests repeaters and late certificates; how many more bugs that finds was not measured. It is off so that a seed
-    // keeps its world. Turn it on after a change to links. See journal/bug-sightings-stop-at-the-edge-of-a-camp.md.
+    // keeps its world. Turn it on after a change to links. See journal/bugs/sightings-stop-at-the-edge-of-a-camp.md.
     #[arg(long, conflicts_with = "crowded_radio")]
     pub patchy: bool,
 }

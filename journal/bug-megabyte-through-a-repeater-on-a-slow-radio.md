@@ -1,11 +1,0 @@
-# A vehicle's large burst is late to its third disk through a repeater on a slow radio
-
-Status: open, tried
-
-**How it showed.** Hostile world 141300053, with `--patchy --tiny-disks`, also at `ce75612`. A drone that cannot hear the laptop writes 32 texts of 30 KB at once, on a radio at an eighth of its speed. The last of them miss the 2 minutes. Nothing is lost.
-
-**Cause.** Each text crosses the radio twice to reach the laptop, and then goes to both keepers. A hub hushes its camp and makes just three copies only for its members' fresh writes, since a vehicle does not tell it the age of its own.
-
-**What was tried.** We [took out the copies that crossed for nothing](bug-third-copy-is-late-through-a-repeater.md), which is enough for 19 such texts, but not for 32. Telling the hub the ages needs a change of protocol.
-
-**Test.** `crates/lab/tests/stories/open/megabyte-through-a-repeater-on-a-slow-radio.story` is expected to fail.

@@ -1,0 +1,534 @@
+# Bugs
+
+Each bug that has been found since commit `0d8df1a` has a file here: how it showed, its cause, its fix and its test. [Earlier bugs](../bugs.md) are in one table.
+
+## Open: tried, and not wholly fixed
+
+- [A sheet that gains a column while it changes a plain note leaves the old note](added-column-strands-a-note.md)
+- [A stocktake that is written again can miss amounts that cancelled before the upgrade](amounts-that-cancelled-before-the-upgrade.md)
+- [A vehicle, or a phone with no room, can be unable to read its own blind edit](blind-edit-exception-is-wider.md)
+- [A blind edit to a wiped device's new record can read as unavailable when it could be partial](blind-edit-to-a-wiped-devices-record.md)
+- [Beyond fixed bounds, a past or a record can no longer be named exactly](bounds-on-exact-pasts.md)
+- [A burst on a crowded radio is late to its third disk when devices also fail](burst-on-a-crowded-radio-is-late.md)
+- [A camp's first laptop, or a group of its phones, takes the camp's name with it](camp-is-taken-to-be-with-its-first-laptop.md)
+- [A modified carrier can have a write shown without its past](carrier-strips-a-writes-past.md)
+- [Heavy damage can make a lone handheld hide its intact writes](damaged-state-hides-own-writes.md)
+- [A drone in a small fleet fills for good](drone-fills-for-good.md)
+- [A modified program can make a write lasting with a false place](false-place-makes-a-write-lasting.md)
+- [A route that falls behind a camp of full phones gets no more news through it](far-route-falls-behind-full-phones.md)
+- [An export that a fast clock dated before the upgrade holds up later ones](fast-export-from-before-the-upgrade.md)
+- [A repaired device on a full drive cannot catch up with its camp](full-repaired-device-cannot-catch-up.md)
+- [A guest who left with no `left-as` is not known as a child, or found from another camp](guest-who-left-with-no-note.md)
+- [A handheld that has shown an update which no log has differs from the shelters](handheld-keeps-what-no-log-has.md)
+- [A large camp that was cut off for four days left writes unmarked](large-cut-off-camp-stays-unmarked.md)
+- [A vehicle's large burst is late to its third disk through a repeater on a slow radio](megabyte-through-a-repeater-on-a-slow-radio.md)
+- [A retry counts again once its key has been forgotten](old-retry-keys-are-forgotten.md)
+- [A restored shelter's own export doubles its records when another camp brings them back](own-export-doubles-records-that-return.md)
+- [A lone phone shows its own sighting without the record that it is about](own-sighting-without-its-subject.md)
+- [A repaired device refuses an edit that sets an age](repaired-device-refuses-an-age.md)
+- [A repaired device can show a new session an older version once it has stopped waiting](repaired-device-stops-waiting.md)
+- [A phone that is under half full takes no third copy](room-set-aside-takes-no-third-copy.md)
+- [An undated stocktake from before the upgrade replaces later changes, once](sheet-from-before-the-upgrade.md)
+- [A version of a sheet that was skipped undoes a later one](skipped-version-undoes-a-later-one.md)
+- [A small truck brings a wiped shelter its old summaries, but not all of their text](small-truck-brings-a-wiped-shelter-no-old-text.md)
+- [A stale edit that names no version can fill in a field that was cleared since](stale-edit-with-no-version.md)
+- [A stocktake that is imported on a phone can be disputed by an earlier hand-out](stocktake-on-a-phone-is-needlessly-disputed.md)
+- [A modified device that signs two histories splits the shelters for good](two-histories-split-the-shelters.md)
+- [An undated stocktake that goes back to an earlier count is misjudged both ways](undated-stocktakes-are-misjudged.md)
+- [Vectors grow with every restart of a hub](vectors-grow-with-restarts.md)
+- [After heavy damage, a new session's write does not depend on what the device had shown](write-after-a-repair-forgets-what-was-shown.md)
+- [Writes behind an update that is gone everywhere stay on the vehicle that has them](writes-behind-a-lost-update-stay-put.md)
+- [Writes that are whole on three disks stay saved](writes-on-three-disks-stay-saved.md)
+
+## Open: not yet tried
+
+- [A phone cannot read its edit of a record that is held back](blind-edit-to-a-held-back-record.md)
+- [A small drone that keeps meeting a lagging truck brings its camp no news](drone-that-helps-a-truck-starves-its-camp.md)
+- [A full truck refuses very small writes before they come to a sixteenth of its disk](full-truck-refuses-small-writes-early.md)
+- [An import leaves out the namesake of a guest who has left](namesake-of-a-departed-guest-is-left-out.md)
+- [A write that has been written again stays saved on its writer](originals-stay-saved.md)
+- [A lone phone's partial record can become unavailable](partial-blind-edit-becomes-unavailable.md)
+- [A repaired phone marks its old stand-ins a second time](repair-repeats-a-late-marker.md)
+- [A person whose expiry another shelter has lifted loses her notes](revived-person-loses-her-notes.md)
+- [A ruling doubles an unmarked stand-in whose writer has not been upgraded](ruling-before-the-writer-is-upgraded.md)
+- [A second repair waits for a write that the first knew to be gone](second-repair-waits-for-a-write-that-is-gone.md)
+- [An old copy of the fleet's key can give one camp a second number](stale-key-gives-one-camp-two-numbers.md)
+- [With fewer than three shelters, a vehicle that is full of summaries carries no more news](vehicle-fills-with-summaries-among-two-shelters.md)
+
+## Shown not to be bugs
+
+- [A clock past the year 9999 makes every request panic](far-future-clock-panics.md)
+
+## Fixed
+
+- [A guest's stay was taken for one moment](a-stay-is-taken-for-one-moment.md)
+- [A correction that two desks had both made turned the next into a dispute](agreeing-desks-make-a-dispute.md)
+- [A mark that read as an amount was not in force](amount-on-a-lifted-mark.md)
+- [An amount that was added to an age exposed a protected person](amount-on-an-age-exposes.md)
+- [A hand-out was shown nowhere once its count had become text](amount-vanishes-under-a-text-count.md)
+- [A thief's annulled rulings made an honest backup refuse to restore](annulled-rulings-block-a-drive.md)
+- [After an interrupted take, any other drive opened the kiosk](another-drive-ends-an-interrupted-take.md)
+- [A sighting did not answer a report whose status had been edited](answer-misses-an-edited-report.md)
+- [A sighting about a report never reached it](answer-to-a-report-is-never-shown.md)
+- [A handheld passed off the answer to an altered search as complete](answer-to-another-search.md)
+- [A device that had had no news from others showed a count without its stranded hand-outs once any phone was in range](any-phone-ends-the-wait-for-a-stranded-edit.md)
+- [Any handheld could bury a held-back write](any-write-poses-as-a-ruling.md)
+- [After a repair, `fill` left out the writes behind the gap](backup-after-repair-leaves-out-strays.md)
+- [After a restore, nobody watched for the waiting families](backup-lacks-standing-searches.md)
+- [A backup under a leftover log showed a mixture of two states](backup-over-a-leftover-log.md)
+- [Cut or misaligned files imported with no complaint](bad-files-import-clean.md)
+- [Bed 012 was stored as 12](bed-loses-its-zero.md)
+- [A blind edit to a new record can read as unavailable when it could be partial](blind-edit-needlessly-unavailable.md)
+- [A lone edit was shown as a version of its record](blind-edit-shown-as-version.md)
+- [A cookie, the history or another site betrayed a name](browser-betrays-a-name.md)
+- [After a flood, a count with many editors stayed stale on a phone](busy-count-stays-stale.md)
+- [A family in a camp with no laptop was never told of a guest whose name was corrected](camp-is-not-told-of-a-corrected-guest.md)
+- [A family in a camp with no laptop was never told of a guest who had left](camp-is-not-told-of-a-departed-guest.md)
+- [A stolen device could not be revoked until it had been met](cannot-revoke-unmet-device.md)
+- [A power cut after `enrol` lost the device's capacity](capacity-lost-with-the-power.md)
+- [A device whose capacity was below what it held failed every request](capacity-lowered.md)
+- [Carrying on dropped the last copy of an amount](carry-on-drops-amounts.md)
+- [After carrying on, a roster whose place had been corrected stayed partial](carry-on-leaves-a-renamed-roster-partial.md)
+- ["Catching up" never ended on a phone that was restarted every 15 minutes](catching-up-through-short-runs.md)
+- [One changed note in 65,536 was ignored](changed-note-has-the-same-key.md)
+- [On a patchy radio with lost disks, devices lacked their own writes](chaos-with-lost-disks.md)
+- [A check-out by the command line lost the time of the guest's check-in](check-out-command-forgets-when.md)
+- [A check-out put a child's place on the kiosk, and brought back a corrected name](check-out-forgets-a-child.md)
+- [A check-out at the command line, or one that was kept in a dispute, lost who the guest was](check-out-keeps-too-little.md)
+- [A check-out left standing the value that it named as seen](check-out-leaves-what-it-saw.md)
+- [A repeated check-out that got no answer said that there was no such guest](check-out-retry-hides-a-lost-answer.md)
+- [A check-out by name failed when it was sent again with its key](check-out-retry-is-refused.md)
+- [A check-out that was run again with the key from its error took a namesake](check-out-retry-takes-a-namesake.md)
+- [A check-out by name took the wrong one of two namesakes](check-out-takes-the-wrong-namesake.md)
+- [Checking a child out put her place on the kiosk](check-out-uncovers-a-namesake.md)
+- [The checker allowed no answer for a blind edit that followed an unseen replacement](checker-allows-no-answer-after-an-unseen-replacement.md)
+- [A wrong clock, or a correction, decided the latest news](clocks-decide-the-latest-news.md)
+- [`edit` replaced news without a word](command-overwrites-unseen-news.md)
+- [`release` and `check-out` of unknown ids exited 0, and a long item was listed as blank](commands-accept-unknown-ids.md)
+- [At a repaired device, the command line could neither carry on nor edit](commands-refused-at-a-repaired-device.md)
+- [A wrong clock at `fleet create` made right clocks suspect](coordinators-time-zone.md)
+- [Two copies of the fleet's key gave two camps one number](copies-of-the-key-give-two-camps-one-number.md)
+- [A lost copy was not made again for 8 hours, though empty trucks called](copy-is-not-made-again-for-8-hours.md)
+- [An age that was filled in or corrected in a sheet doubled its guest](corrected-age-doubles-a-guest.md)
+- [The kiosk gave a corrected place of disappearance as where somebody was](corrected-last-seen-goes-on-the-kiosk.md)
+- [Respelling a place made a found person missing again at the importer](corrected-place-makes-the-found-missing.md)
+- [Correcting a unit or an item in an export doubled the stock](corrected-unit-doubles-stock.md)
+- [A count that came to zero before the upgrade stayed unset at that device](count-of-zero-before-the-upgrade.md)
+- [A count vanished if amounts cancelled after it was unset](count-vanishes-at-zero.md)
+- [Bursts on a crowded radio were late more often once members could stand in for their hub](crowded-radio-is-worse-with-repeaters.md)
+- [Importing a sheet again undid the work of the desk](csv-again-undoes-the-desks-work.md)
+- [A copied row replaced the guest that it was copied from](csv-id-overrides-the-row.md)
+- [Two guests of one name became one](csv-namesake-overwrites-a-guest.md)
+- [One odd cell kept a guest off the roster](csv-odd-cell-drops-a-guest.md)
+- [One camp's sheet overwrote the stock and guests of another](csv-overwrites-another-camps-place.md)
+- [A stray quotation mark swallowed the rest of a sheet](csv-stray-quote-swallows-rows.md)
+- [The next of kin was checked in, in place of the guest](csv-takes-the-wrong-column.md)
+- [Of two rows for one supply, only the last was kept](csv-two-rows-for-one-item.md)
+- [Columns that were not known vanished](csv-unknown-column-vanishes.md)
+- [A sheet with CR line ends imported nothing](csv-with-cr-line-ends.md)
+- [A volunteer's phone did not say that it had been cut off](cut-off-volunteer-is-not-told.md)
+- [Damage to its cache makes a lone handheld hide its intact writes](damaged-cache-hides-own-writes.md)
+- [An older backup of the desk passed for a damaged later one](damaged-desk-backup-called-whole.md)
+- [One flipped bit in `device.key` locked away unsent writes](damaged-device-key.md)
+- [A device that found damage just after it started refused requests for a second](damaged-device-refuses-for-a-second.md)
+- [After losing its state, a phone showed its own edit as the version of a record](damaged-state-shows-a-lone-edit.md)
+- [A device made a new store beneath an unmounted drive](data-drive-drops-out.md)
+- [The kiosk gave the place of a child whose file had only a date of birth](date-of-birth-is-not-an-age.md)
+- [A dated stocktake erased the hand-outs made since its date](dated-stocktake-erases-later-hand-outs.md)
+- [A stocktake with a date could still replace a later count](dated-stocktake-replaces-a-later-count.md)
+- [A camp went without a hub for 90 seconds when its listed laptop died](dead-fixed-peer-stalls-the-camp.md)
+- [A phone trusted a dead link for five minutes](dead-link-is-trusted.md)
+- [A silent name server held up the desk](dead-name-server-stalls-the-desk.md)
+- [A death that was logged without knowing of a reunion was shown as a death](death-beats-an-unseen-reunion.md)
+- [A desk on an old disk showed older news to a browser that had been closed, and to waiting families](desk-on-an-old-disk-shows-older-news.md)
+- [A stay whose check-out was in dispute answered a later report](disputed-check-out-answers-a-later-report.md)
+- [A guest whose check-out was in dispute was exported as plainly there](disputed-check-out-is-exported-as-a-stay.md)
+- [A dispute between dead and alive was shown and exported as dead](disputed-death-is-shown-as-a-death.md)
+- [A link on a drive destroyed the laptop's store](drive-link-overwrites-store.md)
+- [One odd file on a drive used all memory, or all of the drive](drive-odd-files.md)
+- [Another fleet's earlier roster export undid a later one](earlier-roster-export-undoes-a-later-one.md)
+- [The edit form rewrote a place that had a line break](edit-form-rewrites-an-untouched-place.md)
+- [An edit to the id of an edit was acknowledged and shown nowhere](edit-to-an-updates-id.md)
+- [Edits' text never crossed a camp with no laptop](edits-stop-at-a-camp-with-no-laptop.md)
+- [Edits to records that do not exist filled other phones for good](edits-to-nothing-fill-phones.md)
+- [Filling in an empty field made a dispute with "Left empty"](empty-field-makes-a-false-dispute.md)
+- [In a small fleet, an empty truck ended a repaired shelter's wait for its own edit](empty-truck-ends-the-wait-for-an-own-edit.md)
+- [A truck that had been nowhere ended a repaired shelter's wait](empty-truck-ends-the-wait.md)
+- [A failed `enrol` used up names](enrol-cannot-be-repeated.md)
+- [A newer PFIF export is left out after its shelter's fast clock is put right](export-after-a-clock-is-put-right.md)
+- [After a shelter was put back from a backup, importers ignored its news](export-after-a-restore-is-ignored.md)
+- [A cell that was corrected back in an export was ignored](export-corrected-back-is-ignored.md)
+- [An export dropped a sex that was spelt out](export-drops-a-sex.md)
+- [An export from an old disk gave somebody who had since been protected](export-goes-back-on-an-old-disk.md)
+- [An export replaced the last one before it was on the disk](export-is-not-synced.md)
+- [An export gave news of a protected person that came while it ran](export-misses-news-of-the-withheld.md)
+- [A phone's export was empty, and exited with 0](export-on-a-phone-is-silently-empty.md)
+- [An export with no token emptied the earlier file](export-with-no-token-empties-the-file.md)
+- [A vehicle that heard a camp before it could reach it wasted the pass](failed-dials-waste-the-pass.md)
+- [A power cut took the writes acknowledged after a failed sync](failed-sync-then-power-cut.md)
+- [A false marker made replicas differ on one version of a record](false-marker-makes-replicas-differ.md)
+- [A modified program could make replicas differ by replacing a value that it never saw](false-replaces-makes-replicas-differ.md)
+- [A route that falls far behind a camp of phones gets no more news through it](far-route-falls-behind-a-camp-of-phones.md)
+- [A fast clock made a silent camp's news look fresh](fast-clock-freshens-a-silent-camp.md)
+- [A sheet's row for a father replaced his child of the same name and bed](father-replaces-his-child.md)
+- [A fetch was lost if its phone restarted and had another hub](fetch-is-lost-at-a-restart.md)
+- [A drive lacked acknowledged writes](fill-leaves-out-writes.md)
+- [`fill` wrote over another shelter's backup](fill-overwrites-backups.md)
+- [The first visitor to a desk with no account became staff](first-at-the-keyboard.md)
+- [One flipped bit lost everything after the capacity had been raised](flipped-bit-after-more-capacity.md)
+- [One phone's flood kept another's sighting off a pass](flood-takes-the-pass.md)
+- [A live page moved the keyboard to another entry's button](focus-jumps-to-another-button.md)
+- [A forged session token disabled the desk](forged-session-cookie.md)
+- [A hub that was declared lost, and turned up, never had its fetches answered](found-hub-is-never-answered.md)
+- [A waiting family was not told when its own report was set to alive](found-on-her-report-alerts-nobody.md)
+- [A phone that was declared lost, and turned up, stopped its camp's marks](found-phone-stops-custody.md)
+- [An edit to a fresh export is ignored after the desk has undone the same edit](fresh-export-is-taken-for-an-old-one.md)
+- [A phone that was read on a full drive and then restarted said "catching up"](full-drive-and-restart-says-catching-up.md)
+- [A device on a full drive forgot a revocation when it was restarted](full-drive-forgets-a-revocation.md)
+- [A device on a full drive kept a revocation and forgot its annulment](full-drive-forgets-an-annulment.md)
+- [A device on a full drive hands no writes on](full-drive-hands-no-writes-on.md)
+- [A full drive still failed the desk's pages and backups](full-drive-still-fails-the-desk.md)
+- [A full drive stopped reads, searches and status](full-drive-stops-reads.md)
+- [A token from a full drive hid a restore, and made a wiped phone catch up again](full-drive-token-names-no-moment.md)
+- [A full phone kept the only copy of a lasting write, and never offered it again](full-phone-never-offers-a-lasting-write-again.md)
+- [A full phone beside its laptop showed an old count as whole](full-phone-stale-count.md)
+- [A damaged device on a full drive could not be told to carry on](full-repaired-device-cannot-carry-on.md)
+- [After a repair, a full shelter could not read its own records](full-shelter-hides-own-records.md)
+- [A small truck that was full never caught up a wiped shelter](full-truck-never-catches-up-a-wiped-shelter.md)
+- [A full drone went on showing an old version of its crew's record](full-vehicle-shows-a-stale-record.md)
+- [A wiped phone that was full when it caught up never took its old records back](full-wiped-phone-never-takes-its-records-back.md)
+- [Two groups that touched only at two phones took hours to find each other](groups-that-touch-at-two-phones-meet-late.md)
+- [A phone whose records had grown was dropped at every join](grown-records-lock-a-phone-out.md)
+- [A guessed date made a newer stocktake count as older](guessed-date-drops-a-stocktake.md)
+- [A guest who came and went between two passes left no news](guest-between-two-passes-alerts-nobody.md)
+- [Saving a guest's form erased a bed that it showed](guest-edit-drops-what-the-form-showed.md)
+- [A handheld took protection away by writing a date of birth](handheld-birth-date-lifts-protection.md)
+- [A handheld that got no advice on a stand-in guessed](handheld-guesses-without-advice.md)
+- [Any handheld could lift a mark or hide a report, and the kiosk believed a revoked one](handheld-lifts-a-mark.md)
+- [A handheld uncovered a withheld person by editing her sighting](handheld-uncovers-a-namesake.md)
+- [A mark that was held back protected nobody](held-back-mark-protects-nobody.md)
+- [Fetching old slices for a far route held up the devices that did it](helping-a-far-route-holds-up-the-helper.md)
+- [Phones stayed with a hub that had hung](hub-hangs-with-its-beacon-on.md)
+- [A hub left a parcel to a member that never heard a vehicle](hub-leaves-a-parcel-to-a-member-that-hears-no-vehicle.md)
+- [Idle connections to the desk kept phones from linking](idle-browsers-stop-links.md)
+- [An import checked in again a guest who had left](import-checks-a-departed-guest-in-again.md)
+- [Another fleet took one account of a dispute for the truth](import-drops-a-dispute.md)
+- [A rollback after an import went unnoticed](import-leaves-no-session.md)
+- [One long row took all of a device's memory](import-takes-all-memory.md)
+- [An imported report stayed missing although she was on a roster](imported-report-is-not-answered-by-a-stay.md)
+- [An import can erase notes that its file never had](imports-erase-later-notes.md)
+- [One interrupted `fill` made a drive look damaged for good](interrupted-fill-spoils-the-drive.md)
+- [`join --at` forgot the address](join-forgets-the-address.md)
+- [A search with no report missed later news of its confirmed match](keep-looking-misses-later-news.md)
+- [Settling a count absorbed a hand-out](keep-this-one-swallows-a-hand-out.md)
+- [A kill during the repair of a store that was over half full lost intact writes](killed-during-a-repair.md)
+- [The kiosk sent a family to the place where she went missing](kiosk-gives-the-flooded-place.md)
+- [The kiosk showed a stranger in place of the person sought](kiosk-hides-one-of-two-people.md)
+- [The kiosk left people out without saying so](kiosk-stops-short-silently.md)
+- [A wiped laptop said "catching up" for good](laptop-catching-up-for-good.md)
+- [A large store served no reads while its repair had no room](large-store-waits-for-room-to-repair.md)
+- [A small store's last block was not mended if it was cut off](last-block-cut-off.md)
+- [A write was called lasting at one shelter of three](lasting-at-one-of-three-shelters.md)
+- [Taking a later backup removed the alert for an undecided match](later-backup-takes-the-alert.md)
+- [A camp that was added later was missing from status and from searches](later-camp-never-listed.md)
+- [Two copies of the fleet's key gave two later shelters the same range of volunteers' numbers](later-shelters-share-a-range.md)
+- [After a take that left out a stolen laptop's writes, the kiosk gave a protected person's place](left-out-mark-opens-the-kiosk.md)
+- [Lifting a namesake's mark lifted the protected person's](lifting-one-mark-frees-another-person.md)
+- [A linked sighting that was not on the device was passed over in silence](linked-news-that-is-not-here.md)
+- [The staff's lists did not say that news was held back, or that links were lacking](lists-do-not-say-what-they-lack.md)
+- [Locking the desk left another tab's roster on the screen](lock-leaves-a-roster-on-screen.md)
+- [A block of the log that was lost while the device ran was folded into the database](log-damaged-while-running.md)
+- [A log that could not be written stopped the device](log-stops-the-device.md)
+- [A very long name broke its page](long-name-breaks-its-page.md)
+- [A long outbox locked a second laptop out of its camp](long-outbox-locks-laptop-out.md)
+- [A phone could never fetch a long record, and one try spoilt shorter ones](long-record-is-never-whole-on-a-phone.md)
+- [A phone showed a sighting and not the one that it was about](long-trail-hides-the-subject.md)
+- [Replace All with a longer text erased hand-outs](longer-replacement-erases-hand-outs.md)
+- [Damage took a write, and nothing said so](loss-goes-unsaid.md)
+- [`lost+found` in the data folder stopped a device](lost-and-found.md)
+- [A hand-out whose answer was lost counted twice](lost-answer-counts-twice.md)
+- [One lost body hid every other value of its field](lost-body-hides-a-lasting-value.md)
+- [A lost device still counted towards the disks that a write's past is on](lost-devices-anchor-still-counts.md)
+- [After a lost disk, a device caught up without its own records](lost-disk-forgets-own-records.md)
+- [`lost --restore` removed news that had arrived](lost-restore-removes-what-had-arrived.md)
+- [Carrying on brought back a count that had been lowered and then cleared](lost-unset-brings-back-the-first-count.md)
+- [Somebody with over 50 linked notes stayed on the list of the missing](many-notes-keep-the-found-missing.md)
+- [A valley that had had many runs of hubs stopped marking writes](many-streams-stop-the-marks.md)
+- [A mark on a guest who had left protected nobody, and invented a sighting](mark-on-a-departed-guest-covers-nobody.md)
+- [A standing search never sent for its matches beyond the first ten](matches-beyond-ten-are-never-fetched.md)
+- [Mending the log corrupted a sound database](mending-the-log-spoils-the-database.md)
+- [The list of the missing was wrong in both directions](missing-list-is-wrong.md)
+- [Namesakes exposed a protected person](namesakes-expose-the-withheld.md)
+- [A narrowed search denied a sighting](narrowed-search-denies-a-sighting.md)
+- [One deeply nested value stopped a shelter's searches and lists](nested-value-breaks-every-search.md)
+- [A new version of an imported person made her home her place](new-version-puts-her-home-on-the-kiosk.md)
+- ["Same person" overruled a concurrent "Not them"](not-them-is-overruled.md)
+- [Long numbers and one odd key came back changed](odd-numbers-come-back-changed.md)
+- [A fill relied on unsigned boxes, which a take refuses after a revocation](old-drive-is-not-made-whole.md)
+- [An old copy of the fleet's key gave two shelters the same range of volunteers' numbers](old-key-gives-two-shelters-one-range.md)
+- [After the upgrade, a sheet's old note can stand beside its new one](old-note-stands-beside-the-new.md)
+- [Old slices for a wiped shelter took the room of a truck's crew](old-slices-take-the-crews-room.md)
+- [A ruling doubled the writes that the first release had already written again](old-stand-ins-are-written-a-third-time.md)
+- [A token from nine restarts ago made a sound phone say "catching up"](old-token-makes-a-phone-catch-up.md)
+- [An older copy of a file undid a later one](older-copy-undoes-a-later-one.md)
+- [Taking two backups, older first, left an old password and a removed account in force](older-drive-first-keeps-old-staff.md)
+- [A row that was left out for its old bed lost its note of an allergy](older-row-loses-its-notes.md)
+- [An older copy of a store did not get its standing searches back](older-store-skips-the-desk.md)
+- [The loss of a root page emptied a shelter](one-block-empties-a-shelter.md)
+- [One failed read of the log lost every write in it](one-failed-read-of-the-log.md)
+- [One failed read made a handheld rebuild a sound store](one-failed-read-rebuilds-the-store.md)
+- [One failed `stat` deleted a sound store](one-failed-stat.md)
+- [One roster made a shelter run out of memory](one-roster-exhausts-shelter.md)
+- [A standing search for one word never alerted](one-word-search-never-alerts.md)
+- [One long value stopped `revoke --undo-since` for good](one-write-blocks-the-undo.md)
+- [Only JSON true counted as "do not disclose"](only-json-true-is-a-mark.md)
+- [The OpenAPI description was inexact](openapi-is-inexact.md)
+- [Ordinary stocktakes were refused, or made a dispute](ordinary-stocktakes-are-refused.md)
+- [The desk's overlap of pages could skip all of a hub's hits](overlap-of-pages-skips-the-hubs-hits.md)
+- [A busy camp ended a returning phone's cached copies](own-edit-unavailable.md)
+- ["Unavailable here" did not give the id and age of each own edit](own-edits-have-no-ids-or-ages.md)
+- [An export that came ahead of its records left a twin who was missing for good](own-export-ahead-of-the-truck.md)
+- [A restored shelter's own export doubled other camps' stock and guests](own-export-doubles-other-camps.md)
+- [An export that came ahead of its records doubled the guests and the stock](own-sheet-ahead-of-the-truck.md)
+- [A shelter that had lost its disk could not load its own export](own-sheet-cannot-restore-a-lost-shelter.md)
+- [A full phone stopped again and again after a repair](own-text-takes-the-room-of-parity.md)
+- [After a lost disk, a phone's own text can stay pending though its hub has it](own-text-waits-half-an-hour.md)
+- [A vehicle that stayed beside a shelter could not read a record that it had edited](parked-vehicle-never-gets-a-copy.md)
+- [A parked vehicle's write stayed on too few disks while the camp's hub hung](parked-vehicle-writes-beside-a-hung-hub.md)
+- [A desk that was left signed in gave away its account](password-changed-without-old.md)
+- [Corrections and verdicts never reached an importer](pfif-corrections-never-cross.md)
+- [An export gave "Alive" in place of notes that had not arrived](pfif-export-makes-up-absent-notes.md)
+- [A disputed death was exported as a death](pfif-exports-a-disputed-death.md)
+- [An export followed only one direct link](pfif-exports-the-found-as-missing.md)
+- [An interrupted import left a found person missing for good](pfif-interrupted-import-stays-wrong.md)
+- [A note's later status was dropped after a correction](pfif-later-status-is-dropped.md)
+- [A sighting's new place never reached an importer](pfif-new-place-never-crosses.md)
+- [A note that came again with later news stayed behind an older sighting](pfif-newer-note-stays-behind-an-old-sighting.md)
+- [An older file put a withdrawn person back on the kiosk](pfif-older-file-revives-the-withdrawn.md)
+- [A person's other names were dropped, or found nobody](pfif-other-names-are-not-found.md)
+- [A retracted death came back from an older file, and a renamed person kept the old name](pfif-retracted-death-returns.md)
+- [A retracted note returns if its person was withdrawn and has come back](pfif-retraction-of-a-withdrawn-person.md)
+- [A reunited person was exported as being where she went missing](pfif-reunited-at-the-flooded-place.md)
+- [A later export was taken for an older one](pfif-revised-goes-backward.md)
+- [A second shelter ignored an imported person's id](pfif-second-shelter-ignores-the-id.md)
+- [Somebody who was found was imported as missing](pfif-the-found-arrive-as-missing.md)
+- [Two shelters that imported one file split each person in two](pfif-twin-imports-split-a-person.md)
+- [A new version kept what its source had taken out](pfif-update-keeps-what-was-taken-out.md)
+- [A new version of a person made them missing again](pfif-update-makes-the-found-missing.md)
+- [An import hid the importer's own sighting](pfif-withdrawal-hides-the-importers-own-sighting.md)
+- [A phone beside its laptop could not list 300 rosters](phone-cannot-list-rosters.md)
+- [A phone's kiosk forgot a mark, or gave up on one](phone-kiosk-loses-a-mark.md)
+- [A phone that could not hear the hub gave its writes to nobody](phone-out-of-the-hubs-range.md)
+- [The only phone with room stayed behind a repeater that had hung](phone-with-room-is-behind-a-hung-repeater.md)
+- ["Do not disclose" lapsed with no attacker](protection-is-narrower-than-matching.md)
+- [About a hundred quick restarts ended a wiped phone's day of "catching up" in seconds](quick-restarts-end-the-wait-for-own-text.md)
+- [A repair took read errors for damage](reads-fail-during-a-repair.md)
+- [Reading a record with over 8 MB of bodies dropped a phone's link](record-with-many-bodies-drops-the-link.md)
+- [A report form that failed after its write was written again](refused-report-is-written-twice.md)
+- [A refused `--undo-since` did not say that the device had been revoked](refused-undoing-hides-the-revocation.md)
+- [A body that the family had rejected stayed her headline](rejected-death-stays-the-headline.md)
+- [After a wipe, a phone released a report that was never custodied](release-after-a-wipe.md)
+- [A full handheld hub could make a copy that lacked an edit](remade-copy-lacks-a-passed-over-edit.md)
+- [A phone with no copy could still give a wrong count that stood alone](remembered-count-gives-a-lone-wrong-count.md)
+- [After a repair, a handheld no longer kept the records that it had written](repair-drops-own-records.md)
+- [A repair forgot certificates and revocations](repair-forgets-the-roll.md)
+- [After a repair, a lone handheld showed none of its intact writes](repair-hides-own-records.md)
+- [A repair or a restore showed somebody whose mark it lacked](repair-lifts-a-mark.md)
+- [An unfinished repair stopped if both its lists of moves were destroyed](repair-loses-both-lists-of-moves.md)
+- [Repairing a large store that was over half full threw most of it away](repair-of-a-large-store.md)
+- [One lost block stopped a shelter whose drive was over half full](repair-on-a-tight-drive.md)
+- [After a repair, any visitor could become staff](repair-opens-the-desk.md)
+- [A device with no room for its repair serves no reads](repair-without-room-serves-no-reads.md)
+- [After a repair that had waited for room, a phone's new writes were held back](repair-without-room-strands-new-writes.md)
+- [A repaired drone dropped a copy that phones had counted on](repaired-drone-drops-what-it-pledged.md)
+- [A repaired keeper showed a new session an older version of another device's record](repaired-keeper-shows-an-older-version.md)
+- [A repaired shelter's kiosk showed people whom it had been hiding](repaired-kiosk-tells-too-much.md)
+- [A stocktake at a repaired laptop had an earlier hand-out taken off again](repaired-laptop-takes-a-hand-out-twice.md)
+- [A repaired phone showed a new session an older count for a moment](repaired-phone-beside-its-hub-shows-an-older-count.md)
+- [A nearly full phone said "catching up" for ever after a repair](repaired-phone-has-no-room-to-catch-up.md)
+- [A repaired phone showed an older count as whole, though it had the later write](repaired-phone-shows-an-older-count.md)
+- [A repaired phone showed a new session an older version at another camp](repaired-phone-shows-an-older-version-at-another-camp.md)
+- [A repaired shelter's search gave a name that it had shown corrected](repaired-search-gives-old-names.md)
+- [One earlier record with a like name made a repaired shelter refuse a whole search](repaired-shelter-cannot-find-its-new-records.md)
+- [A shelter that had lost one of its own writes hid the reports that its camp made afterwards](repaired-shelter-hides-new-reports.md)
+- [A repaired vehicle never again showed its edit of a record that had yet to reach it](repaired-vehicle-hides-its-edits-for-good.md)
+- [Repeating `revoke` used up a shelter's rulings on a device](repeated-revoke-uses-up-its-rounds.md)
+- [A word that was replaced all through an export was ignored](replace-all-hides-an-edit.md)
+- [A value that was written again and then replaced came back with its original](replaced-stand-in-comes-back.md)
+- [A device that had shown nothing called its own lone edit unavailable](replaced-text-counts-as-shown.md)
+- [A restart silently ended an open search](restart-empties-an-open-search.md)
+- [An amount on an age that had been unset passed for the unsetting device's word](restarted-count-hides-its-amounts.md)
+- [What came from a drive was not copied on](restore-makes-no-copies.md)
+- [A restore left out texts that had fitted before](restore-refuses-what-fitted.md)
+- [A handheld's expiry that had been put back could pass for a shelter's](restored-expiry-passes-for-a-shelters.md)
+- [A restart made a restored shelter forget that it was behind, and nothing else could](restored-shelter-forgets-that-it-is-behind.md)
+- [A restored shelter refused every request](restored-shelter-is-mute.md)
+- [A cut transfer could be finished only from identical compressed bytes](resumed-load-assumes-identical-bytes.md)
+- [A retry was told that a lost write existed](retry-of-a-lost-write.md)
+- [A different write with a used key was answered as a success](reused-key-drops-a-write.md)
+- [A stolen shelter could end the fleet for good](revocation-cannot-be-undone.md)
+- [A revocation at a restored laptop was voided by an old annulment](revoke-after-a-restore-is-void.md)
+- [After 32 repeats, a revocation made no new ruling](revoke-after-many-repeats-does-nothing.md)
+- [Revoking a shelter did not name the volunteers that it had readmitted](revoke-cuts-off-unnamed.md)
+- [The new command line could not revoke at a device that had not been restarted](revoke-fails-at-an-older-device.md)
+- [`revoke 003` revoked the phone called 002](revoke-hits-another-device.md)
+- [A revoked device's amounts were not flagged on a record with over 1,024 editors](revoked-amounts-among-many-editors.md)
+- [A revoked phone's hand-outs and removals were not flagged](revoked-amounts-not-flagged.md)
+- [A revoked device still wrote and ruled through a drive](revoked-device-acts-by-drive.md)
+- [A revoked device could read drives that were filled later](revoked-device-reads-later-drive.md)
+- [A revoked laptop kept its members when only phones were in range of each other](revoked-hub-is-heard-only-through-its-members.md)
+- [A full phone showed a laptop's edit that no shelter could ever get](revoked-laptops-edit-stays-on-a-full-phone.md)
+- [Revoking a laptop silenced phones that were never revoked](revoking-a-laptop-silences-other-phones.md)
+- [Another fleet's newest roster export was refused after a restore](roster-export-after-a-restore-is-refused.md)
+- [An earlier roster export can undo a later one after a restore or a fast clock](roster-exports-in-the-wrong-order.md)
+- [A count of zero vanished when its amounts were written again](ruled-amounts-after-an-unset-vanish.md)
+- [After a ruling, two shelters showed different counts for one version](ruled-amounts-diverge.md)
+- [A stocktake that was written again gave a count that nobody had made](ruled-stocktake-is-wrong.md)
+- [A stocktake on a roster that was written again took amounts that cancelled for none](ruled-stocktake-on-a-roster.md)
+- [A stocktake whose earlier amounts came to zero was written again with a wrong count](ruled-stocktake-with-amounts-that-cancel.md)
+- [An unset that was written again swallowed an amount that its writer had not seen](ruled-unset-swallows-an-amount.md)
+- [A record that was written again stayed partial at a device that took it before its upgrade](ruling-before-the-upgrade-stays-partial.md)
+- [A ruling broke "same person" links](ruling-breaks-links.md)
+- [An expiry that was written again no longer hid its record](ruling-drops-an-expiry.md)
+- [A ruling gave a revoked phone's writes a shelter's authority](ruling-launders-a-revoked-phone.md)
+- [After a ruling, the desk could not tell which news was the latest](ruling-loses-the-order-of-news.md)
+- [After a shelter's ruling, a phone's own sighting turned partial on that phone](ruling-makes-own-text-pending.md)
+- [A ruling wrote a correction before what it corrected](ruling-writes-two-phones-in-the-wrong-order.md)
+- [In rare cases a record could not tell what a stand-in rests on](rulings-rest-on-sums-and-latest-runs.md)
+- [An old copy of the fleet's key gave two phones one number](safe-copy-of-key-splits-valley.md)
+- [The same sheet, imported again, settled a dispute over its count](same-sheet-again-resets-a-disputed-count.md)
+- [`search` said "on a roster" of a guest whose check-out was in dispute](search-command-hides-a-check-out.md)
+- [A search did not say that it had stopped short](search-hides-the-rest.md)
+- [A search that was to be sent out never went](search-is-never-sent-out.md)
+- [A search brought back a corrected name, or a guest who had left](search-lists-a-corrected-name.md)
+- [A search missed a person behind namesakes who had checked out](search-misses-behind-old-namesakes.md)
+- [Out of range, a search missed a person whom the phone could still read](search-misses-what-it-showed.md)
+- [With no laptop, a search's pages never got past the first](search-pages-never-advance.md)
+- [The pages of a search gave each match twice in a camp with no laptop](search-pages-repeat.md)
+- [A field given twice lost one of its values](second-add-drops-the-first.md)
+- [A second damage during an unfinished repair stops it](second-damage-stops-a-repair.md)
+- [With laptops in only one or two camps, a record ended whole at fewer than three of them](second-laptops-never-get-the-text.md)
+- [A fixed link was not used if its laptop was not the hub](second-laptops-peer-is-unused.md)
+- [A second sheet's blank column of notes erased a note with a heading](second-sheet-erases-a-headed-note.md)
+- [A second sheet's blank column of notes erases a note with no heading](second-sheet-erases-a-plain-note.md)
+- [When one truck left in the middle of a transfer, a second with the same text did not finish it](second-truck-does-not-finish-a-transfer.md)
+- [A phone that lost its disk twice showed its own text as pending](second-wipe-forgets-the-session-wrote.md)
+- [An edit replaced a value that its writer had never seen](seen-overwrites-an-unseen-value.md)
+- [A search that was said to be sent out was lost when the hub changed](sent-out-search-goes-with-its-hub.md)
+- [A search that was sent out never came back](sent-out-search-is-crowded-out.md)
+- [The service user's session was not kept](service-user-has-no-session.md)
+- [A place that was kept in a dispute was told as where she was last seen](settled-place-is-not-where-she-is.md)
+- [Settling a dispute at the command line made old news the latest](settling-by-command-makes-news.md)
+- [Settling an old dispute made it the latest news](settling-makes-old-news-the-latest.md)
+- [A row was called already here although its guest had not arrived](sheet-at-a-shelter-that-lacks-its-guest.md)
+- [A sheet cannot clear its own note after another sheet's blank column](sheet-cannot-clear-its-note.md)
+- [A sheet's column replaces a note with its heading that staff added before the upgrade](sheet-erases-a-note-from-before-the-upgrade.md)
+- [A sheet did not replace its own notes](sheet-keeps-its-own-replaced-notes.md)
+- [Sheets took a disputed or absent value for a plain one](sheets-hide-disputes-and-pending-values.md)
+- [A sheet erased notes that it never had](sheets-still-erase-added-notes.md)
+- [Sheets still undid the desk's work in five ways](sheets-still-undo-the-desk.md)
+- [What a phone showed while its drive was full dropped out of its past](shown-on-a-full-drive-is-forgotten.md)
+- [A sighting after a check-out was taken to be before it](sighting-after-a-check-out-is-ranked-before-it.md)
+- [A sighting buried another shelter's status, which its writer had never seen](sighting-buries-an-unseen-status.md)
+- [After a restart, an open page logged a sighting of nobody](sighting-loses-its-person-in-a-restart.md)
+- [A sighting about an expired person stayed on the kiosk](sighting-outlives-its-expired-person.md)
+- [A sighting waited for a lost update if its phone had shown over 256 writers](sighting-waits-after-reading-many-writers.md)
+- [A sighting waited for a lost update that its phone never showed](sighting-waits-for-unrelated-loss.md)
+- [Sightings did not get through, though radio links could carry them](sightings-stop-at-the-edge-of-a-camp.md)
+- [A very slow link was reset while a phone's writes were still arriving](slow-link-is-reset-while-it-works.md)
+- [A slow link to a fixed peer was dropped again and again](slow-link-stalls-a-phone.md)
+- [A small device took in more than it could index, and then failed every request](small-device-overfills.md)
+- [A small drone's own write can stay on its one disk](small-drones-write-stays-on-one-disk.md)
+- [A truck that had been full brought a fourth shelter nothing](small-truck-starves-a-shelter.md)
+- [A device whose key was gone or unreadable did not start, though its spare was sound](spare-key-is-not-used.md)
+- [A cookie copied from the camp's Wi-Fi gave staff rights](staff-cookie-copied.md)
+- [A stale edit through the API can undo a check-out](stale-edit-undoes-a-check-out.md)
+- [A verdict from an older page erased a colleague's](stale-verdict-replaces-a-colleagues.md)
+- [Sign-ins that were never finished took unbounded memory](stalled-sign-ins-eat-memory.md)
+- [One vanished browser blocked every import](stalled-upload-blocks-all-imports.md)
+- [An amount that was written again could count twice](stand-in-counts-beside-its-original.md)
+- [A full name did not match a sighting under a short one](standing-search-misses-a-shorter-name.md)
+- [A family was not told of news under another of their relative's names](standing-search-misses-another-name.md)
+- [A waiting family was never alerted](standing-search-misses.md)
+- [A verdict on a search with no report could not be undone](standing-search-verdict-is-final.md)
+- [A status with a capital letter meant nothing to the desk](status-with-a-capital.md)
+- [A stocktake with an ordinary date erased later hand-outs](stocktake-dates-erase-hand-outs.md)
+- [A stocktake was disputed by a hand-out that came before it](stocktake-is-disputed-by-an-earlier-hand-out.md)
+- [A stocktake on a phone with no copy takes old hand-outs off again](stocktake-with-no-copy.md)
+- [Revoking one laptop lost its volunteers' custodied writes](stolen-laptop-loses-custodied.md)
+- [A new enrolment ran on another fleet's store](store-of-another-fleet.md)
+- [A stranded hand-out was taken off the same device's later stocktake](stranded-hand-out-comes-off-a-later-stocktake.md)
+- [A lone device showed a count without its stranded hand-out](stranded-hand-out-gives-an-older-count.md)
+- [A stranded write hid its record whenever the drive was full or the hub was lost](stranded-write-hides-its-record.md)
+- [A shelter held stranded writes, and its searches said nothing of them](stranded-writes-go-unseen.md)
+- [Three small holes were open to strangers](strangers-small-holes.md)
+- [A stray phone made a silent camp's news look fresh](stray-phone-freshens-a-silent-camp.md)
+- [One stuck interface stopped the beacons on all of them](stuck-interface-silences-the-laptop.md)
+- [An older version's expiry hid a missing person](superseded-version-hides-the-missing.md)
+- [After an interrupted restore, an export of supplies passed for whole](supplies-export-after-half-a-restore.md)
+- [Suspended phones stalled a camp](suspended-phones-stall-the-camp.md)
+- [A desk test's laptop could lose its port while it was stopped](test-laptop-loses-its-port.md)
+- [A thief's box was trusted if it came before the revocation](thiefs-box-before-the-revocation.md)
+- [A thief's box was still trusted on a drive that had the thief's revocation](thiefs-box-is-still-trusted.md)
+- [A third copy can be late when it has to cross a repeater](third-copy-is-late-through-a-repeater.md)
+- [A write stays saved when its third holder has only its first place](third-holder-has-only-the-first-place.md)
+- [A timer showed a write without what it depended on](timer-shows-write-without-its-past.md)
+- [A lost block was not mended after a kill tore the parity](torn-parity.md)
+- [A truck's driver is told to drive on before a phone that has just been switched on has its news](truck-drives-on-before-a-lone-phone-is-a-hub.md)
+- [A truck claimed to search the records that it carried](truck-overstates-its-search.md)
+- [A parked truck's own write stayed on two disks](truck-write-on-two-disks.md)
+- [After a ruling, a phone and the shelters put different values first](twin-changes-the-first-value.md)
+- [A second shelter's import brought back a rejected death](twins-bring-back-a-rejected-death.md)
+- [Two drills that started together wrote to each other's devices](two-drills-share-their-ports.md)
+- [Two lost blocks of the log cost every later commit](two-lost-blocks-of-the-log.md)
+- [Two shelters that ruled on one new record made two records](two-rulings-double-a-record.md)
+- [In two stories a small device ended with an older copy of a record](two-untraced-older-copies.md)
+- [Undoing a thief's edits gave the thief's own values a shelter's authority](undo-copies-a-forged-stamp.md)
+- [`revoke --undo-since` removed a count of zero that followed an unset](undo-erases-a-count-of-zero.md)
+- [`revoke --undo-since` removed a supply's count altogether](undo-erases-a-count.md)
+- [Undoing a stolen shelter's edits erased an honest report that it had written again](undo-erases-a-record-that-was-written-again.md)
+- [Undoing a shelter's edits erased its volunteers' too](undo-erases-honest-volunteers.md)
+- [An undo erased staff's details of a guest, or kept a thief's, if one edit touched two guests](undo-follows-the-wrong-earlier-guest.md)
+- [Undoing put a thief's earlier age of a child back on the shelter's word](undo-launders-a-thiefs-age-for-a-guest.md)
+- [Undoing a thief's edits lifted "do not disclose"](undo-lifts-a-mark.md)
+- [Undoing could lose an honest value, or bring it back twice](undo-loses-an-honest-value.md)
+- [After an undo, a corrected death was among the latest news again](undo-loses-order-and-import.md)
+- [Undoing a thief's edits made old news the latest](undo-makes-old-news-the-latest.md)
+- [What a thief wrote of a guest stayed, once staff had moved her bed](undo-misses-a-guest-whose-bed-moved.md)
+- [Undoing two stolen phones swapped their values for ever](undo-of-two-thieves-never-ends.md)
+- [Hand-outs that were logged during `revoke --undo-since` vanished from the count](undo-swallows-hand-outs.md)
+- [Undoing a thief's edit makes a handheld's earlier value a shelter's](undo-vouches-for-a-handheld.md)
+- [A sent-out search for a less alike name never came back](unlike-search-is-crowded-out.md)
+- [A replayed beacon took a camp's hub away](unproved-beacon-deposes-hub.md)
+- [A block that the drive could not read was never mended](unreadable-block.md)
+- [An edit that unset `again/ID` buried a held-back report](unset-marker-buries-a-held-back-report.md)
+- [The upgrade put a found person back on the missing list, or hid her place](upgrade-changes-a-persons-news.md)
+- [After an upgrade, two shelters differed on a record that had been ruled on](upgraded-shelters-differ-on-an-unsure-stand-in.md)
+- [In one valley with faults, some records never became whole at three shelters](valley-100-faults-leaves-records-partial.md)
+- [Revoking a device repaired nothing that it had overwritten](vandalism-outlives-revocation.md)
+- [A vehicle could not read a record that its crew had edited, though its log had it](vehicle-cannot-read-what-it-edited.md)
+- [A vehicle's own held-back write stayed on two disks](vehicles-held-back-write-stays-on-two-disks.md)
+- [What a vehicle's crew wrote stayed on one or two disks in most company](vehicles-writes-miss-three-disks.md)
+- ["Not them" could not be undone, and "reunited" did not always end a search](verdicts-and-reunions-stick.md)
+- [`verify` deleted the log of a folder that lacked `store.db`](verify-erases-the-log.md)
+- [`verify` passed a folder that could not be served](verify-passes-a-broken-folder.md)
+- [Another system's column of versions made a stocktake erase a hand-out](version-column-erases-hand-outs.md)
+- [A stocktake with `seen` and `version` swallowed a later hand-out](versioned-stocktake-swallows-a-hand-out.md)
+- [A second laptop that is away from its camp made that camp's news look fresh](visiting-laptop-freshens-its-camp.md)
+- [A laptop in another camp was never told of custody](visiting-laptop-is-never-custodied.md)
+- [A visiting laptop kept trucks from being given a camp's writes](visiting-laptop-keeps-writes-from-trucks.md)
+- [A volunteer could write under a shelter's name](volunteer-takes-shelter-name.md)
+- [A wiped phone that was restarted daily never stopped waiting for lost text](wait-for-own-text-starts-again.md)
+- [The waiting card gave a family's contact from before their report was corrected](waiting-card-keeps-the-old-contact.md)
+- [The waiting card gave a protected person's place with no warning](waiting-card-lacks-the-mark.md)
+- [A write that waits for its dependencies stayed in its camp](waiting-write-is-not-carried.md)
+- [A wiped phone never learns which records it wrote](wiped-phone-never-learns-its-records.md)
+- [A wiped phone did not take back a record that it only edited, if its hub's log had skipped the edit](wiped-phone-skips-a-record-that-it-edited.md)
+- [A wiped phone on its own did not take back a record that its new log had skipped](wiped-phone-skips-its-own-record.md)
+- [A wiped phone's receipt counted for 30 minutes after it had rejoined](wiped-phones-receipt-counts-for-30-minutes.md)
+- [A very small phone that is wiped, and leaves its camp at once, goes on catching up](wiped-small-phone-walks-off.md)
+- [A truck that had lost its disk was not given a report's text again](wiped-truck-is-not-given-a-text-again.md)
+- [A phone lost its copy of its own text when the write reached the hub by a vehicle](write-overtakes-its-watch.md)
+- [A write could travel without its writer's certificate](write-travels-without-its-certificate.md)
+- [Writing a stranded write again swallowed hand-outs, and made old news the latest](written-again-changes-its-meaning.md)
+- [An amount that was written again counted twice when the original turned up](written-again-counts-twice.md)

@@ -1,0 +1,18 @@
+# Writes that are whole on three disks stay saved
+
+Status: open, tried
+
+**How it showed.** Hostile worlds 90078516, 93037591, 98016734 and 97044874 broke `Running`. Each has fewer than three shelters and very small phones that are full, and loses nothing.
+
+**Cause.** A mark also promises that the write's past is on three disks. Where the third copies of that past are spread over several full phones, only its writer's outbox knew that, and a wipe took the outbox.
+
+**Fix.** A shelter has every summary, so every half hour it works out from the others' receipts and anchors which places are on three disks with all their past. It says so in its own anchor, and any writer's mark may rest on that (`review_anchored`).
+It counts again whenever it hears of a ruling.
+
+A change of timing in [another fix](drone-fills-for-good.md) made 90078516 fail again. A wiped laptop's earlier write was whole on both phones, but beyond the end of their logs, so no anchor spoke for it,
+and nothing that depended on it was marked. A write that is kept whole names its own dependencies, so a writer that keeps one now counts its own disk as the third, and follows them (`past_outlives`).
+
+One case remains. A wiped laptop's write depends on all its earlier writes that it has taken back, even if its client has started a new session. If one of those is on two disks, with no room for a third,
+the mark is withheld. That is safe, since two losses would leave the write held back, but a new session need not have depended on them.
+
+**Test.** `writes_are_marked_among_few_shelters_and_full_phones`, in `crates/lab/tests/lab/promises.rs`, fails without either fix. `stories/open/new-session-rests-on-old-writes.story` is expected to fail.
