@@ -32,6 +32,7 @@ mod link;
 mod log;
 mod lost_writes;
 mod member;
+mod migrations;
 mod pasts;
 mod port;
 mod repeater;
@@ -48,7 +49,6 @@ pub mod staging;
 mod testbed;
 mod timers;
 mod undoing;
-mod upgrade;
 mod vector;
 mod volumes;
 
@@ -107,6 +107,12 @@ const UNCOUNTED: &[u8] = b"uncounted";
 const TIDY_EVERY: Millis = Millis::minutes(30);
 /// The most timers in one poll. The rest stay due, so that no chain of them can keep the host waiting.
 const MAX_RINGS: usize = 4096;
+
+/// How long the device had run, over all its starts, when it last saved that.
+fn running_time(disk: &dyn Disk) -> Millis {
+    let saved = |key| disk.load::<Millis>(Table::State, key).unwrap_or_default();
+    saved(SCORES).max(saved(CLOCK))
+}
 
 pub struct Replica {
     enrolment: Enrolment,
@@ -216,14 +222,15 @@ impl Replica {
     /// `seed` must be fresh randomness at every start.
     pub fn open(
         enrolment: Enrolment,
-        disk: Box<dyn Disk>,
+        mut disk: Box<dyn Disk>,
         options: Options,
         seed: [u8; 32],
         now: Now,
     ) -> Result<Self, DiskError> {
         let (me, mut rng) = (enrolment.certificate.claims.clone(), ChaCha20Rng::from_seed(seed));
-        let (scored, scores): (Millis, Scores) = disk.load(Table::State, SCORES).unwrap_or_default();
-        let started = scored.max(disk.load(Table::State, CLOCK).unwrap_or_default());
+        migrations::run(&mut *disk, &me);
+        let (_, scores): (Millis, Scores) = disk.load(Table::State, SCORES).unwrap_or_default();
+        let started = running_time(&*disk);
         let mut roll = Roll::new(&enrolment, options.checks);
         let mut log = Log::open(&*disk);
         let strays = Strays::open(&*disk);
@@ -329,7 +336,6 @@ impl Replica {
         }
         Pocket::save_first_cut(&mut *self.cx.disk);
         Spares::renew(&mut *self.cx.disk);
-        self.mend_after_upgrade();
         let uncounted = self.cx.disk.load(Table::State, UNCOUNTED).unwrap_or(SAVE_CLOCK_EVERY);
         self.shown.note_start(&mut *self.cx.disk, self.cx.now, uncounted);
         self.recovery.note_start(&mut *self.cx.disk, self.cx.now, uncounted);

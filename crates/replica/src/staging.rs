@@ -255,7 +255,7 @@ impl Staging {
             self.fill_hold(claims, disk);
         }
         self.fill_own(claims, disk);
-        crate::upgrade::note_nothing_to_mend(disk);
+        crate::migrations::mark_current(disk);
         commit(disk);
     }
 

@@ -87,7 +87,7 @@ pub enum OpenError {
         "the store is in format {found}, and this floodline knows only formats {} to {}: nothing was changed; \
          run the version of floodline that wrote it, or a later one",
         engine::FORMATS[0],
-        engine::FORMATS[2]
+        engine::FORMAT
     )]
     UnknownFormat { found: u32 },
     #[error("a capacity of {cap} bytes is too small: give the device at least {needed}")]

@@ -1,24 +1,23 @@
-//! Mending the records that an earlier release merged, once, at the first start after an upgrade.
+//! Merges again the records that a release of format 7 or 8 merged from a later release's drive.
 //!
-//! A drive can bring that release two things that it does not understand: the removal that an amount names, and the
-//! origin in a stand-in for a create. The index is mended from the log. The pocket has no log, and asks for new copies.
+//! Those releases ignored two things: the removal that an amount names, and the origin in a stand-in for a create.
+//! The index is corrected from the log. The pocket has no log, so it asks its hub for new copies.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_disk::{Disk, Table};
+use floodline_fleet::Claims;
 use floodline_record::{GUEST, Kind, Record, RecordId, Slot, Update};
 
 use crate::Replica;
+use crate::index::Index;
 use crate::link::message::ToHub;
+use crate::log::Log;
+use crate::member::Pocket;
 use crate::rows::Rows;
 
-/// Present once the index has been mended. It lists the records of which the pocket still needs a new copy.
+/// Lists the records of which the pocket still needs a new copy. Format 9 has this row once its index is correct.
 const KEY: &[u8] = b"mended";
-
-/// For a disk whose records this release has merged.
-pub(crate) fn note_nothing_to_mend(disk: &mut dyn Disk) {
-    disk.save(Table::State, KEY, &BTreeSet::<RecordId>::new());
-}
 
 fn has_missed_its_origin(id: RecordId, record: &Record) -> bool {
     record.origin.is_none() && record.stand_ins_for_create(id).next().is_some()
@@ -40,54 +39,62 @@ fn may_need_mending(id: RecordId, record: &Record) -> bool {
     has_removal(record) || has_missed_its_origin(id, record)
 }
 
+pub(super) fn remerge_records(disk: &mut dyn Disk, me: &Claims) {
+    if disk.get(Table::State, KEY).is_some() {
+        return;
+    }
+    remerge_index(disk, me);
+    let pocket = Pocket::open(disk, me.device);
+    let is_doubtful = |&id: &_| pocket.get(disk, id).is_some_and(|it| may_need_mending(id, &it));
+    let doubtful: BTreeSet<_> = pocket.with_loans().filter(is_doubtful).collect();
+    if !doubtful.is_empty() {
+        disk.save(Table::State, KEY, &doubtful);
+    }
+}
+
+/// Updates that are not folded yet are merged by this release, so only the rows matter.
+fn remerge_index(disk: &mut dyn Disk, me: &Claims) {
+    let mut log = Log::open(disk);
+    let (mut ids, mut stale, mut unknowable) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+    let (floor, skipped) = (log.floor().clone(), log.base_before(disk, 0));
+    disk.each(Table::Records, &[], |key, (_, record): (u32, Record)| {
+        let Some(id) = RecordId::from_key(key) else { return };
+        stale.extend(has_missed_its_origin(id, &record).then_some(id));
+        if has_removal(&record) {
+            ids.insert(id);
+            unknowable.extend((skipped.may_have_updates_to(id) && seems_to_have_amounts(&record)).then_some(id));
+        }
+    });
+    if ids.is_empty() && stale.is_empty() {
+        return;
+    }
+    let mut index = Index::open(disk, &mut log, me.role, me.device);
+    let now = crate::running_time(disk);
+    let names_a_removal = |update: &Update| update.changes.iter().any(|it| it.is_amount() && it.absorbed != 0);
+    let found = (!ids.is_empty()).then(|| log.since_to(disk, &floor, &ids, names_a_removal));
+    let mut amounts: BTreeMap<_, _> = stale.into_iter().map(|id| (id, Vec::new())).collect();
+    found.into_iter().flatten().flatten().for_each(|it| amounts.entry(it.record()).or_default().push(it));
+
+    let mend = |(id, amounts): (RecordId, Vec<Update>)| {
+        let before = index.get(disk, id)?;
+        let mut record = before.clone();
+        amounts.iter().for_each(|update| record.restart_counts(update));
+        record.take_origin_from_stand_ins(id);
+        // An unfolded edit may have given it its origin by now, but not the links that go with that.
+        (record != before || amounts.is_empty()).then_some((id, record))
+    };
+    let mended: Vec<_> = amounts.into_iter().filter_map(mend).collect();
+    if !mended.is_empty() {
+        index.fold_all(disk, &log, now);
+        index.adopt(disk, mended, now);
+    }
+    // A small device has let some of their amounts go. A shelter sends another copy when one is wanted.
+    if !unknowable.is_empty() && !index.is_complete() {
+        index.forget(disk, &log, &unknowable, now);
+    }
+}
+
 impl Replica {
-    /// It is all in the commit that ends the start, so a power cut costs only doing it again.
-    pub(crate) fn mend_after_upgrade(&mut self) {
-        if self.cx.disk.get(Table::State, KEY).is_some() {
-            return;
-        }
-        self.mend_index();
-        let is_doubtful = |&id: &_| self.pocket.get(&*self.cx.disk, id).is_some_and(|it| may_need_mending(id, &it));
-        let doubtful: BTreeSet<_> = self.pocket.with_loans().filter(is_doubtful).collect();
-        self.cx.disk.save(Table::State, KEY, &doubtful);
-    }
-
-    /// Updates that are not folded yet are merged by this release, so only the rows matter.
-    fn mend_index(&mut self) {
-        let (mut ids, mut stale, mut unknowable) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
-        let (floor, skipped) = (self.log.floor().clone(), self.log.base_before(&*self.cx.disk, 0));
-        self.cx.disk.each(Table::Records, &[], |key, (_, record): (u32, Record)| {
-            let Some(id) = RecordId::from_key(key) else { return };
-            stale.extend(has_missed_its_origin(id, &record).then_some(id));
-            if has_removal(&record) {
-                ids.insert(id);
-                unknowable.extend((skipped.may_have_updates_to(id) && seems_to_have_amounts(&record)).then_some(id));
-            }
-        });
-        let names_a_removal = |update: &Update| update.changes.iter().any(|it| it.is_amount() && it.absorbed != 0);
-        let found = (!ids.is_empty()).then(|| self.log.since_to(&*self.cx.disk, &floor, &ids, names_a_removal));
-        let mut amounts: BTreeMap<_, _> = stale.into_iter().map(|id| (id, Vec::new())).collect();
-        found.into_iter().flatten().flatten().for_each(|it| amounts.entry(it.record()).or_default().push(it));
-
-        let mend = |(id, amounts): (RecordId, Vec<Update>)| {
-            let before = self.index.get(&*self.cx.disk, id)?;
-            let mut record = before.clone();
-            amounts.iter().for_each(|update| record.restart_counts(update));
-            record.take_origin_from_stand_ins(id);
-            // An unfolded edit may have given it its origin by now, but not the links that go with that.
-            (record != before || amounts.is_empty()).then_some((id, record))
-        };
-        let mended: Vec<_> = amounts.into_iter().filter_map(mend).collect();
-        if !mended.is_empty() {
-            self.index.fold_all(&mut *self.cx.disk, &self.log, self.cx.now);
-            self.index.adopt(&mut *self.cx.disk, mended, self.cx.now);
-        }
-        // A small device has let some of their amounts go. A shelter sends another copy when one is wanted.
-        if !unknowable.is_empty() && !self.index.is_complete() {
-            self.index.forget(&mut *self.cx.disk, &self.log, &unknowable, self.cx.now);
-        }
-    }
-
     fn awaiting_mended_copies(&self) -> BTreeSet<RecordId> {
         self.cx.disk.load(Table::State, KEY).unwrap_or_default()
     }
@@ -146,7 +153,7 @@ mod tests {
         if let Some((grip, record)) = pocket.grip(id).zip(pocket.get(&**disk, id)) {
             pocket.replace(&mut **disk, id, grip, &as_before(record));
         }
-        disk.delete(Table::State, KEY);
+        disk.delete(Table::State, super::super::STEPS_RUN);
         disk.commit().unwrap();
         bed.restart(device, false);
         bed.wait(Millis::minutes(1));
