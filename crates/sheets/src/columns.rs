@@ -1,0 +1,323 @@
+//! Which of a file's columns is which, going by its headings and HXL hashtags.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::table::RawRow;
+use crate::text::{comparable, one_line, words};
+use crate::{Answers, Question, Unreadable};
+
+/// Headings must be within this many rows of the top, as HXL requires.
+pub const MAX_PREAMBLE: usize = 25;
+/// A longer heading is cut, since it is repeated in every row's notes.
+const MAX_HEADING_CHARS: usize = 100;
+/// Words that do not change what a heading or a hashtag means.
+const NEUTRAL_WORDS: &str = "the of in s de del du label text en es fr pt ar ru uk zh hi bn ne sw";
+/// A file with one of these columns is an export from KoboToolbox or ODK.
+const FORM_MARKERS: &str = "_id _uuid _index _submission_time submissiondate meta-instanceid meta/instanceid";
+/// What those tools record of each submission, besides the columns that begin with an underscore.
+const FORM_METADATA: &str = "start end today deviceid username submissiondate key parent_key submitterid submittername \
+    attachmentspresent attachmentsexpected reviewstate edits formversion meta-instanceid meta-instancename \
+    meta/instanceid meta/instancename meta/rootuuid";
+
+/// A column that the caller wants. Lists of words are in lower case and have no accents.
+#[derive(Clone, Copy, Debug)]
+pub struct Column {
+    /// What the caller calls it. It is also one of its headings.
+    pub name: &'static str,
+    pub need: Need,
+    pub holds: Holds,
+    /// HXL hashtags with the attributes that they must have. The first is preferred to any other.
+    pub hashtags: &'static [&'static str],
+    /// Headings that are as good as `name`. If a file has two, the person is asked.
+    pub headings: &'static [&'static str],
+    /// Headings that count only if the file has none of those.
+    pub synonyms: &'static [&'static str],
+    /// Further words or attributes that leave the meaning as it is, as "years" does for an age. With any others, as in
+    /// "quantity needed" or `#date+expiry`, the file's column only might be this one.
+    pub qualifiers: &'static [&'static str],
+}
+
+impl Column {
+    /// A column of text that is known only by its name.
+    pub const fn new(name: &'static str, need: Need) -> Self {
+        Self { name, need, holds: Holds::Text, hashtags: &[], headings: &[], synonyms: &[], qualifiers: &[] }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Need {
+    /// Every row must have a value.
+    Required,
+    /// The file may lack it, but missing it would do harm, so a column that might be it is asked about.
+    Important,
+    /// A column that only might be it is left unused.
+    Optional,
+}
+
+/// What a column's cells are read as, and so which questions they can raise.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Holds {
+    Text,
+    Count,
+    Date,
+    Sex,
+}
+
+/// One of the file's columns.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heading {
+    /// Its heading, or else its hashtag, or else its number.
+    pub text: String,
+    pub usage: Usage,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Usage {
+    /// It is the wanted column with this name.
+    As(String),
+    /// It is none of the wanted columns.
+    Other,
+    /// It is a form tool's record of the submission, such as `_uuid`.
+    FormMetadata,
+}
+
+/// How surely a file's column is a wanted one. The surest is first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Fit {
+    FirstHashtag,
+    Hashtag,
+    Heading,
+    Synonym,
+    /// A form tool has put the name of a group before the heading, as in `intake/full_name`.
+    InAGroup,
+    Possible,
+}
+
+impl Column {
+    fn is_neutral(&self, word: &str) -> bool {
+        self.qualifiers.contains(&word) || NEUTRAL_WORDS.split(' ').any(|neutral| neutral == word)
+    }
+
+    /// `sure` if `found` has the words of `known` and only neutral ones besides, and `Possible` if it has others too.
+    fn fit_of_words(&self, known: &[&str], found: &[String], sure: Fit) -> Option<Fit> {
+        let has_all = known.iter().all(|word| found.iter().any(|it| it == word));
+        let is_plain = found.iter().all(|word| known.contains(&&**word) || self.is_neutral(word));
+        has_all.then_some(if is_plain { sure } else { Fit::Possible })
+    }
+
+    fn fit_of_heading(&self, heading: &[String]) -> Option<Fit> {
+        let headings = [self.name].into_iter().chain(self.headings.iter().copied()).map(|it| (it, Fit::Heading));
+        let known = headings.chain(self.synonyms.iter().map(|&it| (it, Fit::Synonym)));
+        let fit =
+            |(known, sure): (&str, Fit)| self.fit_of_words(&known.split([' ', '_']).collect::<Vec<_>>(), heading, sure);
+        known.filter_map(fit).min()
+    }
+
+    fn fit_of_hashtag(&self, hashtag: &[String]) -> Option<Fit> {
+        let fit = |(nth, known): (usize, &&str)| {
+            let sure = if nth == 0 { Fit::FirstHashtag } else { Fit::Hashtag };
+            self.fit_of_words(&known.split('+').collect::<Vec<_>>(), hashtag, sure)
+        };
+        self.hashtags.iter().enumerate().filter_map(fit).min()
+    }
+
+    fn fit(&self, label: &Label) -> Option<Fit> {
+        let in_a_group = self.fit_of_heading(&label.last_part).map(|fit| fit.max(Fit::InAGroup));
+        let by_heading = self.fit_of_heading(&label.words).into_iter().chain(in_a_group).min();
+        match (label.hashtag.is_empty(), self.fit_of_hashtag(&label.hashtag)) {
+            (true, _) => by_heading,
+            // A hashtag that says something else casts doubt on the heading.
+            (false, by_hashtag) => by_hashtag.or(by_heading.map(|_| Fit::Possible)),
+        }
+    }
+}
+
+/// A heading and its hashtag, taken apart for matching.
+struct Label {
+    words: Vec<String>,
+    /// The words after the last group's name, in a form's export.
+    last_part: Vec<String>,
+    /// The tag and its attributes, less those that name a language (`+i_`) or a vocabulary (`+v_`).
+    hashtag: Vec<String>,
+}
+
+impl Label {
+    fn new(heading: &str, hashtag: &str) -> Self {
+        // Kobo joins groups with a slash and ODK with a hyphen. Without a space, they are seldom ordinary punctuation.
+        let last_part =
+            heading.rsplit_once(['/', '-']).filter(|(groups, _)| !groups.ends_with(' ')).map(|parts| parts.1);
+        let parts =
+            hashtag.split('+').map(comparable).filter(|part| !part.starts_with("i_") && !part.starts_with("v_"));
+        Self {
+            words: words(&split_camel_case(heading)),
+            last_part: last_part.map(words).unwrap_or_default(),
+            hashtag: if is_hashtag(hashtag) { parts.collect() } else { Vec::new() },
+        }
+    }
+}
+
+fn split_camel_case(heading: &str) -> String {
+    let mut spaced = String::new();
+    for letter in heading.chars() {
+        if letter.is_uppercase() && spaced.ends_with(char::is_lowercase) {
+            spaced.push(' ');
+        }
+        spaced.push(letter);
+    }
+    spaced
+}
+
+fn is_hashtag(cell: &str) -> bool {
+    let is_name = |part: &str| {
+        part.starts_with(|letter: char| letter.is_ascii_alphabetic())
+            && part.chars().all(|letter| letter.is_ascii_alphanumeric() || letter == '_')
+    };
+    cell.strip_prefix('#').is_some_and(|rest| rest.split('+').map(str::trim).all(is_name))
+}
+
+/// A row is one of hashtags even if somebody has typed something else in a few of its cells.
+pub fn is_hashtag_row(row: &RawRow) -> bool {
+    let hashtags = row.cells().filter(|cell| is_hashtag(cell)).count();
+    hashtags >= 2 && hashtags * 2 >= row.cells().filter(|cell| !cell.is_empty()).count()
+}
+
+/// The rows at the top of a table that name its columns.
+pub struct Header<'a> {
+    headings: Option<&'a RawRow>,
+    hashtags: Option<&'a RawRow>,
+    /// How many of the table's rows come before the first of data.
+    pub rows: usize,
+}
+
+impl<'a> Header<'a> {
+    /// The headings are the row that names the most wanted columns, or else the first of the widest.
+    pub fn find(rows: &'a [RawRow], columns: &[Column], answers: &Answers) -> Self {
+        let top = &rows[..rows.len().min(MAX_PREAMBLE)];
+        let hashtags = top.iter().position(is_hashtag_row);
+        let score = |row: &RawRow| {
+            let is_named = |cell: &&str| {
+                let label = Label::new(cell, "");
+                let is_answer = answers.columns.values().any(|answer| comparable(answer) == comparable(cell));
+                is_answer || columns.iter().any(|column| column.fit(&label).is_some_and(|fit| fit < Fit::Possible))
+            };
+            let filled = || row.cells().filter(|cell| !cell.is_empty());
+            // A title or a row of data can have one such cell by chance.
+            let named = Some(filled().filter(is_named).count()).filter(|&named| named >= 2);
+            (named, named.is_none().then(|| filled().count()))
+        };
+        let above = top[..hashtags.unwrap_or(top.len())].iter().enumerate();
+        let headings = above.rev().max_by_key(|(_, row)| score(row)).map(|(at, _)| at);
+        let rows = hashtags.or(headings).map_or(0, |last| last + 1);
+        Self { headings: headings.map(|at| &top[at]), hashtags: hashtags.map(|at| &top[at]), rows }
+    }
+
+    pub fn has(&self, row: &RawRow) -> bool {
+        [self.headings, self.hashtags].into_iter().flatten().any(|own| own.line == row.line)
+    }
+}
+
+/// Where the wanted columns are in a file.
+#[derive(Debug)]
+pub struct Layout {
+    pub headings: Vec<Heading>,
+    pub positions: BTreeMap<&'static str, usize>,
+    pub questions: Vec<Question>,
+}
+
+impl Layout {
+    /// `sample` is the first rows of data.
+    pub fn new(header: &Header, sample: &[RawRow], columns: &[Column], answers: &Answers) -> Result<Self, Unreadable> {
+        let cell = |row: Option<&RawRow>, at| row.map(|row| one_line(row.cell(at))).unwrap_or_default();
+        let width = [header.headings, header.hashtags].into_iter().flatten().map(RawRow::width).max().unwrap_or(0);
+        let named: Vec<_> = (0..width).map(|at| (cell(header.headings, at), cell(header.hashtags, at))).collect();
+        let is_listed = |list: &str, heading: &str| list.split(' ').any(|known| known.eq_ignore_ascii_case(heading));
+        let is_a_form = named.iter().any(|(heading, _)| is_listed(FORM_MARKERS, heading));
+
+        let mut layout = Self { headings: Vec::new(), positions: BTreeMap::new(), questions: Vec::new() };
+        for (at, (heading, hashtag)) in named.iter().enumerate() {
+            let text = [heading, hashtag].into_iter().find(|text| !text.is_empty());
+            let text = text.map_or_else(|| (at + 1).to_string(), |text| text.chars().take(MAX_HEADING_CHARS).collect());
+            let is_metadata = is_a_form && (heading.starts_with('_') || is_listed(FORM_METADATA, heading));
+            layout.headings.push(Heading { text, usage: if is_metadata { Usage::FormMetadata } else { Usage::Other } });
+        }
+        for (name, answer) in &answers.columns {
+            let column = columns.iter().find(|it| it.name == name).ok_or_else(|| Unreadable::NoSuch(name.clone()))?;
+            if !answer.is_empty() {
+                let at = layout.position_of(answer).ok_or_else(|| Unreadable::NoSuch(answer.clone()))?;
+                layout.take(column, at);
+            } else if column.need == Need::Required {
+                layout.ask(column, &[]);
+            }
+        }
+
+        let is_free = |at: &usize| layout.headings[*at].usage == Usage::Other && !holds_gps_points(sample, *at);
+        let free: Vec<_> = (0..width).filter(is_free).map(|at| (at, Label::new(&named[at].0, &named[at].1))).collect();
+        // A file's column can only be the wanted one that it fits best: "first name" is not also a possible "name".
+        let best: Vec<_> = free.iter().map(|(_, label)| columns.iter().filter_map(|it| it.fit(label)).min()).collect();
+        for column in columns.iter().filter(|column| !answers.columns.contains_key(column.name)) {
+            let fits = free.iter().zip(&best).filter_map(|((at, label), best)| {
+                let fit = column.fit(label).filter(|fit| Some(fit) == best.as_ref())?;
+                (layout.headings[*at].usage == Usage::Other).then_some((fit, *at))
+            });
+            let fits: Vec<_> = fits.collect();
+            let surest = fits.iter().map(|(fit, _)| *fit).min();
+            let candidates: Vec<_> = fits.iter().filter(|(fit, _)| Some(*fit) == surest).map(|(_, at)| *at).collect();
+            match (&candidates[..], column.need) {
+                (&[only], _) if surest < Some(Fit::Possible) => layout.take(column, only),
+                (_, Need::Required) | ([_, ..], Need::Important) => layout.ask(column, &candidates),
+                _ => {}
+            }
+        }
+        Ok(layout)
+    }
+
+    /// The column that an answer names, by its heading or else by its number.
+    fn position_of(&self, answer: &str) -> Option<usize> {
+        let by_heading = self.headings.iter().position(|heading| comparable(&heading.text) == comparable(answer));
+        by_heading.or_else(|| answer.parse::<usize>().ok()?.checked_sub(1).filter(|&at| at < self.headings.len()))
+    }
+
+    fn take(&mut self, column: &Column, at: usize) {
+        self.positions.insert(column.name, at);
+        self.headings[at].usage = Usage::As(column.name.into());
+    }
+
+    fn ask(&mut self, column: &Column, candidates: &[usize]) {
+        let candidates = candidates.iter().map(|&at| self.headings[at].text.clone()).collect();
+        self.questions.push(Question::Column { column: column.name.into(), candidates });
+    }
+
+    /// Whether every required column is there, or might be.
+    pub fn is_plausible(&self) -> bool {
+        !self.questions.iter().any(|it| matches!(it, Question::Column { candidates, .. } if candidates.is_empty()))
+    }
+
+    /// Whether a row among the data is a row of headings, and if so, whether it has the same columns in the same places.
+    pub fn repeats_headings(&self, row: &RawRow, columns: &[Column]) -> Option<bool> {
+        let required = columns.iter().filter(|column| column.need == Need::Required);
+        let (mut count, mut is_same) = (0, true);
+        for (column, at) in required.filter_map(|column| Some((column, *self.positions.get(column.name)?))) {
+            let label = Label::new(row.cell(at), "");
+            let names = |column: &Column| column.fit(&label).is_some_and(|fit| fit < Fit::Possible);
+            let is_own = row.cell(at) == self.headings[at].text || names(column);
+            if !is_own && !columns.iter().any(names) {
+                return None;
+            }
+            (count, is_same) = (count + 1, is_same && is_own);
+        }
+        (count >= 2).then_some(is_same)
+    }
+}
+
+/// Forms record a position as a latitude, a longitude and perhaps more numbers, often under the heading `location`.
+fn holds_gps_points(sample: &[RawRow], at: usize) -> bool {
+    let is_a_point = |cell: &str| {
+        let numbers: Vec<_> = cell.split([' ', ',']).filter(|part| !part.is_empty()).collect();
+        numbers.iter().all(|it| it.parse::<f64>().is_ok()) && numbers.iter().filter(|it| it.contains('.')).count() >= 2
+    };
+    let mut cells = sample.iter().map(|row| row.cell(at)).filter(|cell| !cell.is_empty()).peekable();
+    cells.peek().is_some() && cells.all(is_a_point)
+}

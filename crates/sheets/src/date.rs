@@ -1,0 +1,227 @@
+//! Dates in the past, as people type them and as spreadsheets write them back.
+
+use jiff::civil::{Date, DateTime, Time};
+use jiff::tz::{Offset, TimeZone};
+use jiff::{SignedDuration, Timestamp, ToSpan, ZonedDateTime};
+use serde::{Deserialize, Serialize};
+
+use crate::text::{comparable, words};
+
+/// How each month's name begins, in English, Spanish, French and Portuguese.
+const MONTHS: [&[&str]; 12] = [
+    &["jan", "ene"],
+    &["feb", "fev"],
+    &["mar"],
+    &["apr", "abr", "avr"],
+    &["may", "mai"],
+    &["jun", "juin"],
+    &["jul", "juil"],
+    &["aug", "ago", "aou"],
+    &["sep", "set"],
+    &["oct", "out"],
+    &["nov"],
+    &["dec", "dic", "dez"],
+];
+/// Words that say nothing more than the rest of a date does.
+const FILLERS: &str = "mon monday tue tues tuesday wed wednesday thu thur thurs thursday fri friday sat saturday sun sunday \
+    st nd rd th of at t de del lunes martes miercoles jueves viernes sabado domingo \
+    lundi mardi mercredi jeudi vendredi samedi dimanche er 年 月 日";
+/// Spreadsheets count days from here.
+const SERIAL_EPOCH: Date = Date::constant(1899, 12, 30);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DateOrder {
+    DayFirst,
+    MonthFirst,
+}
+
+/// The time that a date stands for. A day is all of that day, and a time with no seconds is all of that minute.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Period {
+    /// The day as it was written, whatever the time zone.
+    pub day: Date,
+    /// The first second and the last, since 1970.
+    pub first: i64,
+    pub last: i64,
+}
+
+/// Reads a date. A time with no offset is in the zone of `now`, and a year that is missing or has two digits is the
+/// latest that does not put the date after tomorrow.
+pub fn read(cell: &str, order: DateOrder, now: &ZonedDateTime) -> Option<Period> {
+    let text = comparable(cell);
+    let (day, clock) = match serial(&text) {
+        Some((day, seconds)) => (day, seconds.map(|time| Clock { time, has_seconds: true, offset: None })),
+        None => {
+            let (day, clock) = split_off_clock(&text)?;
+            (read_day(day, order, now.date().tomorrow().ok()?)?, clock)
+        }
+    };
+    let zone = clock.and_then(|clock| clock.offset).map_or_else(|| now.time_zone().clone(), TimeZone::fixed);
+    let second = |time: DateTime| zone.to_timestamp(time).ok().map(Timestamp::as_second);
+    let first = second(day.to_datetime(clock.map_or(Time::midnight(), |clock| clock.time)))?;
+    let last = match clock {
+        None => second(day.tomorrow().ok()?.into())? - 1,
+        Some(clock) => first + if clock.has_seconds { 0 } else { 59 },
+    };
+    Some(Period { day, first, last })
+}
+
+/// A spreadsheet's count of days, perhaps with a fraction of a day. Five digits cover the years from 1927 to 2173.
+fn serial(text: &str) -> Option<(Date, Option<Time>)> {
+    let days = text.replace(',', ".").parse::<f64>().ok().filter(|days| (1e4..1e5).contains(days))?;
+    let seconds = SignedDuration::from_secs(((days.fract() * 86_400.0).round() as i64).min(86_399));
+    let time = (!seconds.is_zero()).then(|| Time::midnight() + seconds);
+    Some((SERIAL_EPOCH.checked_add((days as i64).days()).ok()?, time))
+}
+
+#[derive(Clone, Copy)]
+struct Clock {
+    time: Time,
+    has_seconds: bool,
+    offset: Option<Offset>,
+}
+
+/// Splits a date from a time that follows it, such as `14:05`, `2:05:30 pm` or `09:12:44.120+03:00`.
+fn split_off_clock(text: &str) -> Option<(&str, Option<Clock>)> {
+    let Some(colon) = text.find(':') else { return Some((text, None)) };
+    let day = text[..colon].trim_end_matches(|letter: char| letter.is_ascii_digit());
+    let clock = text[day.len()..].replace(' ', "").replace("a.m", "am").replace("p.m", "pm");
+    let (time, zone) = clock.split_at(clock.find(['+', '-', 'z', 'u', 'g']).unwrap_or(clock.len()));
+    let offset = match zone.trim_start_matches("utc").trim_start_matches("gmt") {
+        _ if zone.is_empty() => None,
+        "" | "z" => Some(Offset::UTC),
+        offset => {
+            Some(jiff::fmt::temporal::Pieces::parse(&format!("2000-01-01T00:00{offset}")).ok()?.to_numeric_offset()?)
+        }
+    };
+    let formats = ["%H:%M", "%H:%M:%S%.f", "%I:%M%p", "%I:%M:%S%p"];
+    let has_seconds = time.matches(':').count() == 2;
+    let time = formats.into_iter().find_map(|format| Time::strptime(format, time).ok())?;
+    Some((day, Some(Clock { time, has_seconds, offset })))
+}
+
+fn read_day(text: &str, order: DateOrder, latest: Date) -> Option<Date> {
+    let (mut numbers, mut named_month) = (Vec::new(), None);
+    for word in words(text).iter().flat_map(|word| runs(word)) {
+        if word.starts_with(|letter: char| letter.is_ascii_digit()) {
+            numbers.push(word.to_owned());
+        } else if !FILLERS.split(' ').any(|filler| filler == word) {
+            let month = MONTHS.iter().position(|starts| starts.iter().any(|start| word.starts_with(start)))?;
+            if named_month.replace((month + 1).to_string()).is_some() {
+                return None;
+            }
+        }
+    }
+    let numbers: Vec<&str> = numbers.iter().map(String::as_str).collect();
+    let in_order = |a, b| if order == DateOrder::DayFirst { (b, a) } else { (a, b) };
+    let (year, (month, day)) = match (named_month.as_deref(), &numbers[..]) {
+        (Some(month), &[year, day]) if year.len() == 4 => (year, (month, day)),
+        (Some(month), &[day, year]) => (year, (month, day)),
+        (Some(month), &[day]) => ("", (month, day)),
+        (None, &[year, month, day]) if year.len() == 4 => (year, (month, day)),
+        (None, &[a, b, year]) => (year, in_order(a, b)),
+        (None, &[compact]) if compact.len() == 8 => (&compact[..4], (&compact[4..6], &compact[6..])),
+        _ => return None,
+    };
+    let (month, day) = (month.parse().ok()?, day.parse().ok()?);
+    let latest_of = |years: [i16; 2]| {
+        years.into_iter().filter_map(|year| Date::new(year, month, day).ok()).find(|date| *date <= latest)
+    };
+    match year.len() {
+        0 => latest_of([latest.year(), latest.year() - 1]),
+        2 => {
+            let year = latest.year() / 100 * 100 + year.parse::<i16>().ok()?;
+            // A date that is at most a year ahead is a slip or a misreading, and not one from the last century.
+            if year <= latest.year() + 1 { Date::new(year, month, day).ok() } else { latest_of([year, year - 100]) }
+        }
+        4 => Date::new(year.parse().ok()?, month, day).ok(),
+        _ => None,
+    }
+}
+
+/// Splits a word such as `5th` or `05jan2027` where digits meet other characters.
+fn runs(word: &str) -> impl Iterator<Item = &str> {
+    let runs = word.as_bytes().chunk_by(|a, b| a.is_ascii_digit() == b.is_ascii_digit());
+    runs.map(|run| str::from_utf8(run).expect("a run ends beside an ASCII digit, which is a whole character"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::DateOrder::{DayFirst, MonthFirst};
+    use super::*;
+
+    fn now() -> ZonedDateTime {
+        "2027-03-10T12:00+06:00[+06:00]".parse().unwrap()
+    }
+
+    fn days(cell: &str) -> [Option<String>; 2] {
+        [DayFirst, MonthFirst].map(|order| read(cell, order, &now()).map(|period| period.day.to_string()))
+    }
+
+    #[test]
+    fn a_date_that_has_one_meaning_is_read_in_either_order() {
+        for cell in [
+            "2027-01-05",
+            "2027/1/5",
+            "20270105",
+            "2027年1月5日",
+            "२०२७-०१-०५",
+            "5 Jan 2027",
+            "05JAN27",
+            "5-Jan",
+            "Jan 5th",
+            "Tuesday, January 5, 2027",
+            "martes, 5 de enero de 2027",
+            "5 janv. 2027",
+            "46392",
+            "46392.5",
+            "2027-01-05T23:12:44.120-03:00",
+        ] {
+            assert_eq!(days(cell), [Some("2027-01-05".into()), Some("2027-01-05".into())], "{cell}");
+        }
+    }
+
+    #[test]
+    fn a_date_in_numbers_depends_on_the_order() {
+        assert_eq!(days("05/01/27"), [Some("2027-01-05".into()), Some("2027-05-01".into())]);
+        assert_eq!(days("25.12.84"), [Some("1984-12-25".into()), None]);
+        assert_eq!(days("20 Dec")[0].as_deref(), Some("2026-12-20"));
+    }
+
+    #[test]
+    fn a_time_is_local_unless_it_has_an_offset_and_is_as_exact_as_it_was_written() {
+        let noon_in_utc = "2027-02-20T12:00Z".parse::<Timestamp>().unwrap().as_second();
+        for (cell, first, last) in [
+            ("2027-02-20 18:00", 0, 59),
+            ("2/20/2027 6:00:00 PM", 0, 0),
+            ("Feb 20, 2027 at 6:00 p.m.", 0, 59),
+            ("2027-02-20T12:00:00Z", 0, 0),
+            ("2027-02-20 12:00 UTC", 0, 59),
+            ("2027-02-20T15:00:00.5+03:00", 0, 0),
+            ("46438.75", 0, 0),
+            ("2027-02-20", -18 * 3600, 6 * 3600 - 1),
+        ] {
+            let period = read(cell, MonthFirst, &now()).expect(cell);
+            assert_eq!((period.first - noon_in_utc, period.last - noon_in_utc), (first, last), "{cell}");
+        }
+    }
+
+    #[test]
+    fn what_is_not_a_date_is_not_read() {
+        for cell in [
+            "",
+            "Friday",
+            "5/1",
+            "13/13/2027",
+            "1/5/2027 evening",
+            "1 2 3",
+            "2027",
+            "14:30",
+            "5 Jan 2027 25:00",
+            "May 2026",
+        ] {
+            assert_eq!(days(cell), [None, None], "{cell}");
+        }
+    }
+}
