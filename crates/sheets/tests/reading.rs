@@ -199,7 +199,7 @@ fn a_file_that_is_no_table_is_refused_with_the_cause() {
     assert_eq!(cause(b" \n,,\n"), Unreadable::Empty);
     assert_eq!(cause(b"\xd0\xcf\x11\xe0\xa1\xb1\x1a\xe1\0\0"), Unreadable::NotText);
     assert_eq!(cause(b"p\0l\0a\0c\0e\0,\0n\0a\0m\0e\0"), Unreadable::NotText);
-    assert_eq!(cause("a\",\"b\n".repeat(20_000).as_bytes()), Unreadable::StrayQuotes);
+    assert_eq!(cause(("place,name\n".to_owned() + &"a\",\"b\n".repeat(20_000)).as_bytes()), Unreadable::StrayQuotes);
     assert_eq!(cause("a,b\n".repeat(floodline_sheets::MAX_ROWS + 9).as_bytes()), Unreadable::TooLarge);
     let whole = workbook(&[("List", &["place,name"])]);
     assert!(matches!(cause(&whole[..whole.len() / 2]), Unreadable::BadWorkbook(_)));
