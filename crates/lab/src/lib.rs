@@ -36,7 +36,7 @@ pub use report::Report;
 pub use run::{Processes, find_program};
 pub use scenario::Scenario;
 pub use settings::{Progress, Settings};
-pub use sim::Simulator;
+pub use sim::{DigestingSimulator, Simulator};
 pub use story::{Ending, Story};
 pub use time::Time;
 pub use witness::Witness;

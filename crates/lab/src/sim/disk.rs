@@ -10,6 +10,7 @@ use floodline_fleet::Claims;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
+use super::digest::Digest;
 use super::values::Values;
 use crate::Time;
 use crate::device::DiskUse;
@@ -105,6 +106,7 @@ struct State {
     peak: u64,
     now: Time,
     observer: Option<(Arc<dyn Observer>, DeviceId)>,
+    digest: Option<Digest>,
 }
 
 impl SimDisk {
@@ -115,6 +117,10 @@ impl SimDisk {
 
     pub fn report_to(&self, observer: Arc<dyn Observer>, device: DeviceId) {
         self.state.lock().observer = Some((observer, device));
+    }
+
+    pub fn digest_into(&self, digest: Option<Digest>) {
+        self.state.lock().digest = digest;
     }
 
     pub fn set_time(&self, now: Time) {
@@ -237,7 +243,7 @@ impl Disk for SimDisk {
         }
         state.peak = state.peak.max(state.image.used);
         let changed = std::mem::take(&mut state.undo);
-        if let Some((observer, device)) = &state.observer {
+        if state.observer.is_some() || state.digest.is_some() {
             let rows = changed.iter().map(|(table, key, _)| {
                 let value = state.image.cell(*table, key).and_then(|cell| match cell {
                     Cell::Value(value) => Some(&**value),
@@ -246,7 +252,12 @@ impl Disk for SimDisk {
                 RowChange { table: *table, key, value }
             });
             let rows: Vec<_> = rows.collect();
-            observer.observe(state.now, *device, Happening::Commit { rows: &rows, bytes: state.image.used });
+            if let Some((observer, device)) = &state.observer {
+                observer.observe(state.now, *device, Happening::Commit { rows: &rows, bytes: state.image.used });
+            }
+            if let Some(digest) = &state.digest {
+                digest.add_commit(&rows);
+            }
         }
         Ok(())
     }

@@ -1,5 +1,6 @@
 //! Devices in this process: the real replica and its real wire bytes, on a disk in memory.
 
+mod digest;
 mod disk;
 mod values;
 
@@ -13,6 +14,8 @@ use floodline_replica::{Action, Checks, Now, Options, Replica, Ticket};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use self::digest::Digest;
+pub use self::digest::DigestingSimulator;
 use self::disk::{Image, SimDisk};
 use self::values::Values;
 use crate::device::{Call, Device, DiskUse, Input, Tampering, Trouble, Turn};
@@ -22,39 +25,50 @@ pub struct Simulator;
 
 impl Host for Simulator {
     fn devices(&self, founding: &Founding, settings: &Settings) -> Result<Vec<Box<dyn Device>>, LabError> {
-        let values = Arc::new(Values::default());
-        let mut common = SimDisk::new(u64::MAX, values.clone());
-        founding.staging.fill_common_to_shelters(&mut common);
-        let common = common.into_shared_image();
-        let options = Options { policy: settings.policy, checks: Checks::remembering(), is_read_only: false };
-        let members: Vec<_> = founding.members.iter().zip(&founding.specs).collect();
-        let devices = settings.map(&members, |&(enrolment, spec)| {
-            let id = enrolment.certificate.claims.device;
-            let mut disk = SimDisk::new(spec.capacity_bytes, values.clone());
-            if spec.role == Role::Shelter {
-                disk.restore(common.clone());
-            }
-            founding.staging.fill(enrolment, &mut disk);
-            let too_small = |_| LabError::Scenario(format!("the existing records do not fit on {:?}", spec.device));
-            disk.commit().map_err(too_small)?;
-            if let Some(observer) = settings.observer.clone().filter(|observer| observer.wants_commits()) {
-                disk.report_to(observer, id);
-            }
-            Ok(Box::new(Simulated {
-                enrolment: enrolment.clone(),
-                options: options.clone(),
-                disk,
-                images: BTreeMap::new(),
-                ragged: settings.ragged.then(|| ChaCha8Rng::from_seed(settings.draw("pieces", id.0 as usize))),
-                running: None,
-            }) as Box<dyn Device>)
-        });
-        devices.into_iter().collect()
+        devices(founding, settings, |_| None)
     }
 
     fn reports_commits(&self) -> bool {
         true
     }
+}
+
+fn devices(
+    founding: &Founding,
+    settings: &Settings,
+    digest_of: impl Fn(usize) -> Option<Digest> + Sync,
+) -> Result<Vec<Box<dyn Device>>, LabError> {
+    let values = Arc::new(Values::default());
+    let mut common = SimDisk::new(u64::MAX, values.clone());
+    founding.staging.fill_common_to_shelters(&mut common);
+    let common = common.into_shared_image();
+    let options = Options { policy: settings.policy, checks: Checks::remembering(), is_read_only: false };
+    let members: Vec<_> = founding.members.iter().zip(&founding.specs).enumerate().collect();
+    let devices = settings.map(&members, |&(index, (enrolment, spec))| {
+        let id = enrolment.certificate.claims.device;
+        let mut disk = SimDisk::new(spec.capacity_bytes, values.clone());
+        if spec.role == Role::Shelter {
+            disk.restore(common.clone());
+        }
+        founding.staging.fill(enrolment, &mut disk);
+        let too_small = |_| LabError::Scenario(format!("the existing records do not fit on {:?}", spec.device));
+        disk.commit().map_err(too_small)?;
+        if let Some(observer) = settings.observer.clone().filter(|observer| observer.wants_commits()) {
+            disk.report_to(observer, id);
+        }
+        let digest = digest_of(index);
+        disk.digest_into(digest.clone());
+        Ok(Box::new(Simulated {
+            enrolment: enrolment.clone(),
+            options: options.clone(),
+            disk,
+            images: BTreeMap::new(),
+            ragged: settings.ragged.then(|| ChaCha8Rng::from_seed(settings.draw("pieces", id.0 as usize))),
+            running: None,
+            digest,
+        }) as Box<dyn Device>)
+    });
+    devices.into_iter().collect()
 }
 
 struct Simulated {
@@ -64,6 +78,7 @@ struct Simulated {
     images: BTreeMap<u32, Image>,
     ragged: Option<ChaCha8Rng>,
     running: Option<Running>,
+    digest: Option<Digest>,
 }
 
 struct Running {
@@ -103,7 +118,11 @@ impl Device for Simulated {
             rng.gen_range(1..=scale)
         });
         switchboard.transmit(replica, room)?;
-        Ok(Turn { outputs: switchboard.outputs(), responses, wake: replica.next_wake() })
+        let turn = Turn { outputs: switchboard.outputs(), responses, wake: replica.next_wake() };
+        if let Some(digest) = &self.digest {
+            digest.add_turn(at, &turn);
+        }
+        Ok(turn)
     }
 
     fn stop(&mut self) {

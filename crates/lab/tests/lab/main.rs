@@ -3,6 +3,7 @@
 mod ageing;
 mod carrying_on;
 mod demo;
+mod digests;
 mod drill;
 mod field;
 mod hostile_peers;

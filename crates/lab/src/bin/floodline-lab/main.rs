@@ -2,6 +2,7 @@
 
 mod ageing;
 mod checking;
+mod digesting;
 #[cfg(target_os = "linux")]
 mod passing;
 mod playing;
@@ -86,6 +87,8 @@ enum Command {
     },
     /// Draw small hostile worlds from seeds, play them in the simulator, and check each.
     Hostile(checking::Hostile),
+    /// Print a digest of all that the devices do in stories and hostile worlds, to compare with another commit's.
+    Digest(digesting::Arguments),
     /// Play a story, and check it.
     Story {
         file: PathBuf,
@@ -219,6 +222,7 @@ fn run(command: Command) -> Result<ExitCode, LabError> {
             let (outcome, history) = Part::merge(&parts)?;
             write(&outcome, &history, &out)?
         }
+        Command::Digest(arguments) => digesting::digest(arguments)?,
         Command::Drill(drill) => drill.run()?,
         Command::Report { results, out, svg } => report(&results, &out, svg.as_deref())?,
         #[cfg(target_os = "linux")]
