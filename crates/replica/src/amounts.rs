@@ -57,7 +57,7 @@ impl AmountSearch {
 impl Replica {
     /// Does a short step of the search.
     pub fn last_amount(&mut self, search: &mut AmountSearch, id: RecordId) -> LastAmount {
-        if !self.index.is_complete() || !search.records.contains_key(&id) {
+        if !self.log.index().is_complete() || !search.records.contains_key(&id) {
             return LastAmount::Unknown;
         }
         let mut left = STEP;

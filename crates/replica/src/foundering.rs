@@ -11,7 +11,6 @@ use rand_chacha::rand_core::RngCore;
 
 use crate::cargo::Hold;
 use crate::link::LOCAL;
-use crate::log::Log;
 use crate::rows::Rows;
 use crate::salvage::Strays;
 use crate::vector::{Span, Stream, Vector};
@@ -113,15 +112,14 @@ impl Replica {
         (self.foundering.floor, self.foundering.has_foundered) = (Doubt::default(), true);
         self.seal_all();
         self.hang_up_all();
-        self.index.fold_all(&mut *self.cx.disk, &self.log, self.cx.now);
+        self.log.fold_all(&mut self.cx);
         let disk = &mut *self.cx.disk;
         Strays::set_aside(disk);
         [Table::Manifest, Table::BodyIndex].into_iter().for_each(|table| disk.clear(table, &[]));
         disk.delete(Table::State, crate::hollow::KEY);
         (self.strays, self.hollow) = (Strays::open(disk), None);
-        self.log = Log::cleared(disk, &self.log);
+        self.log.clear(disk);
         self.hold = Hold::open(disk, &self.log);
-        self.index.start_over(disk, &self.log);
         self.stream = Stream(Writer { incarnation: self.cx.rng.next_u32(), ..self.writer });
         self.hub = Default::default();
         self.attach(Some(LOCAL));

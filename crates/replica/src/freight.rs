@@ -441,13 +441,13 @@ impl Replica {
         if !self.log.vector().admits(span, &slice.needs) {
             return Ok(Outcome::Early);
         }
-        if !self.has_room(source.allows(Use::Summaries), slice.bytes_on_disk(bytes, self.index.is_complete())) {
+        if !self.has_room(source.allows(Use::Summaries), slice.bytes_on_disk(bytes, self.log.index().is_complete())) {
             return Ok(Outcome::NoRoom);
         }
         self.check_continuity(bytes);
-        let new = self.log.add_slice(&mut *self.cx.disk, &slice, bytes, Some(&self.roll))?;
+        let growth = self.log.add_slice(&mut self.cx, &slice, bytes, &self.roll)?;
         self.last_slice = self.cx.now;
-        self.log_grew(&new);
+        self.log_grew(growth);
         Ok(Outcome::New)
     }
 
@@ -463,7 +463,7 @@ impl Replica {
         if !has_room || !self.log.retains(lot.span) {
             return Ok(Outcome::NoRoom);
         }
-        let bodies = Hold::verify(&*self.cx.disk, &mut self.log, &self.roll, lot, bytes)?;
+        let bodies = Hold::verify(&*self.cx.disk, &self.log, &self.roll, lot, bytes)?;
         // Every other holder may be gone, so this device sees to its copies as if it had been written here.
         self.hold.stow(&mut *self.cx.disk, lot, bytes, &bodies, Provenance::Native, self.cx.now);
         Ok(Outcome::New)

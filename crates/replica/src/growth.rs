@@ -1,18 +1,14 @@
-//! What follows whenever the log grows, on a hub, a keeper or a vehicle alike, and when its loose entries are sealed.
-
-use std::collections::BTreeMap;
-use std::sync::Arc;
+//! Appending whole entries to the log, on a hub, a keeper or a vehicle alike, and sealing them into slices.
 
 use floodline_disk::Table;
-use floodline_record::Update;
 
 use crate::fault::Fault;
 use crate::holdings::Lane;
 use crate::link::message::{Bond, Trade};
-use crate::log::{Entry, needing_advice};
+use crate::log::Entry;
 use crate::timers::Timer;
 use crate::vector::{Place, Vector};
-use crate::{Action, Millis, Replica};
+use crate::{Millis, Replica};
 
 /// Loose entries are sealed at this size even with no contact in sight, which bounds the memory that sealing takes.
 const MAX_LOOSE_BYTES: u64 = 2 << 20;
@@ -25,14 +21,14 @@ impl Replica {
     /// Adds a whole entry to the log.
     pub(crate) fn append(&mut self, entry: &Entry) -> Result<(), Fault> {
         let own = entry.place.stream == self.stream && self.outbox.pen.written.has(entry.write.update.id);
-        let new = self.log.add_entry(&mut *self.cx.disk, entry, own, Some(&self.roll))?;
+        let growth = self.log.append(&mut self.cx, entry, own, &self.roll)?;
         self.hold.note_loose(&mut *self.cx.disk, entry);
         let (id, lane) = (entry.write.update.id, Lane::of(&entry.write.update));
         if self.waiting.remove(&mut *self.cx.disk, id) && entry.place.stream != self.stream {
             // Another hub had placed it after all, and its writer may not know.
             self.report_placed(None, id, lane, entry.place);
         }
-        self.log_grew(new.as_ref().as_slice());
+        self.log_grew(growth);
 
         let limit = MAX_LOOSE_BYTES.min(self.cx.disk.capacity() / 16);
         // A keeper seals when its hub does, unless the hub has far more room than it.
@@ -49,33 +45,6 @@ impl Replica {
                 .set(Timer::Seal, self.last_seal + if self.cx.now - opened < RESEAL.1 { RESEAL.0 } else { RESEAL.1 });
         }
         Ok(())
-    }
-
-    /// Everything that follows from the log having gained these updates.
-    pub(crate) fn log_grew(&mut self, new: &[&Arc<Update>]) {
-        let advised = self.log.advise(&*self.cx.disk, &Vec::from_iter(new.iter().map(|update| update.as_ref())));
-        let advised: BTreeMap<_, _> = advised.into_iter().map(|(index, update)| (index, Arc::new(update))).collect();
-        let new = &Vec::from_iter(new.iter().enumerate().map(|(index, &update)| advised.get(&index).unwrap_or(update)));
-        let mut doubted =
-            needing_advice(new.iter().map(|update| update.as_ref()), |id| self.index.get(&*self.cx.disk, id));
-        doubted.retain(|_| !self.index.is_complete());
-        doubted.append(&mut self.log.take_doubted());
-        self.index.merge(&mut *self.cx.disk, &self.log, new, self.cx.now);
-        self.note_stand_ins(new);
-        if !doubted.is_empty() {
-            self.index.forget(&mut *self.cx.disk, &self.log, &doubted, self.cx.now);
-            self.restart_subscriptions();
-        }
-        self.fold_soon();
-        self.feed_watchers(new);
-        self.muster_soon();
-        self.cx.timers.set(Timer::Review, self.cx.now);
-        if !self.has_room_to_spare() || new.len() > 1 {
-            self.cx.timers.set(Timer::MakeRoom, self.cx.now + Millis::seconds(10));
-        }
-        if self.cx.actions.last() != Some(&Action::News) {
-            self.cx.actions.push(Action::News);
-        }
     }
 
     pub(crate) fn seal_all(&mut self) {

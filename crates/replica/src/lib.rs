@@ -28,6 +28,7 @@ mod holdings;
 mod hollow;
 mod hub;
 mod index;
+mod indexed_log;
 mod link;
 mod log;
 mod lost_writes;
@@ -77,11 +78,10 @@ use crate::handover::Handovers;
 use crate::hearing::Hearing;
 use crate::hollow::Hollow;
 use crate::hub::{Forsaken, Hub, StandIns, Waiting};
-use crate::index::Index;
+use crate::indexed_log::{Growth, IndexedLog};
 pub use crate::link::WIRE_VERSION;
 use crate::link::message::Message;
 use crate::link::{LOCAL, Link, Tunnels};
-use crate::log::Log;
 use crate::member::{Outbox, Outdated, Pocket, Recovery, Rescue, Spares};
 use crate::pasts::Pasts;
 pub use crate::port::*;
@@ -134,11 +134,10 @@ pub struct Replica {
     roll: Roll,
     board: Board,
     scores: Scores,
-    log: Log,
+    log: IndexedLog,
     hollow: Option<Hollow>,
     sheltered: Option<vector::Vector>,
     on_three_disks: OnThreeDisks,
-    index: Index,
     hold: Hold,
     waiting: Waiting,
     /// Bytes, since the last commit.
@@ -232,12 +231,8 @@ impl Replica {
         let (_, scores): (Millis, Scores) = disk.load(Table::State, SCORES).unwrap_or_default();
         let started = running_time(&*disk);
         let mut roll = Roll::new(&enrolment, options.checks);
-        let mut log = Log::open(&*disk);
         let strays = Strays::open(&*disk);
-        log.wall = Some(now.wall);
-        log.handheld = (me.role == floodline_fleet::Role::Handheld).then_some(me.device);
-        log.checks = roll.checks.clone();
-        log.keep_clear_of(strays.end());
+        let log = IndexedLog::open(&*disk, &me, roll.checks.clone(), now.wall, strays.end());
         let pocket = Pocket::open(&*disk, me.device);
         let included = if me.role == floodline_fleet::Role::Shelter { log.heads() } else { &pocket.cut.heads };
         let writer = Writer { device: me.device, incarnation: rng.next_u32() };
@@ -252,8 +247,7 @@ impl Replica {
             clock_saved: started,
             outbox: Outbox::open(&*disk, included),
             board: Board::open(&*disk, &mut roll),
-            sights: Sights::open(&*disk, (me.role == floodline_fleet::Role::Shelter).then_some(&log)),
-            index: Index::open(&*disk, &mut log, me.role, me.device),
+            sights: Sights::open(&*disk, (me.role == floodline_fleet::Role::Shelter).then_some(&*log)),
             hold: Hold::open(&*disk, &log),
             waiting: Waiting::open(&*disk),
             placed_from_waiting: 0,
@@ -378,7 +372,8 @@ impl Replica {
 
     /// Sets the clock. Call it before any other input, and at `next_wake`. Then `poll`.
     pub fn tick(&mut self, now: Now) {
-        (self.cx.wall, self.log.wall) = (now.wall, Some(now.wall));
+        self.cx.wall = now.wall;
+        self.log.set_wall(now.wall);
         self.cx.now = self.cx.now.max(self.started + (now.steady - self.host_started));
     }
 
@@ -533,7 +528,7 @@ impl Replica {
                 self.review_past();
             }
             Timer::Fold => {
-                self.index.fold_some(&mut *self.cx.disk, &self.log, self.cx.now);
+                self.log.fold_some(&mut self.cx);
                 self.fold_soon();
             }
             Timer::Remains => self.review_remains(),
@@ -553,9 +548,28 @@ impl Replica {
         }
     }
 
+    /// Tells every part that follows the log what it has gained.
+    fn log_grew(&mut self, growth: Growth) {
+        let new = &Vec::from_iter(&growth.updates);
+        self.note_stand_ins(new);
+        if growth.has_dropped_records {
+            self.restart_subscriptions();
+        }
+        self.fold_soon();
+        self.feed_watchers(new);
+        self.muster_soon();
+        self.cx.timers.set(Timer::Review, self.cx.now);
+        if !self.has_room_to_spare() || new.len() > 1 {
+            self.cx.timers.set(Timer::MakeRoom, self.cx.now + Millis::seconds(10));
+        }
+        if self.cx.actions.last() != Some(&Action::News) {
+            self.cx.actions.push(Action::News);
+        }
+    }
+
     /// The pause between steps is when the host serves its clients.
     fn fold_soon(&mut self) {
-        if self.index.has_work() {
+        if self.log.index().has_work() {
             self.cx.timers.set(Timer::Fold, self.cx.now + Millis(1));
         }
     }

@@ -127,7 +127,7 @@ impl Replica {
     /// Whether there is room as things are.
     pub(crate) fn fits(&self, what: Use, bytes: u64) -> bool {
         let is_least = what.least().is_some_and(|(table, least)| self.cx.disk.bytes(table) + bytes < self.share(least));
-        let bytes = bytes.saturating_add(self.index.owed_bytes());
+        let bytes = bytes.saturating_add(self.log.index().owed_bytes());
         let may_borrow = !matches!(what, Use::OwnWrite | Use::Spare);
         let leaving = |what: Use| {
             let percent = if is_least { Use::OwnWrite } else { what }.leaves();
@@ -161,9 +161,9 @@ impl Replica {
 
     /// As `fits`, but lets go of what it may before saying no.
     pub(crate) fn has_room(&mut self, what: Use, bytes: u64) -> bool {
-        if what != Use::Spare && !self.fits(what, bytes) && self.index.owed_bytes() > 0 {
+        if what != Use::Spare && !self.fits(what, bytes) && self.log.index().owed_bytes() > 0 {
             // What the index owes is only an estimate, and a generous one.
-            self.index.fold_all(&mut *self.cx.disk, &self.log, self.cx.now);
+            self.log.fold_all(&mut self.cx);
         }
         // Looking for something to let go is slow, and finds nothing new until receipts have come.
         let has_looked =
@@ -198,7 +198,7 @@ impl Replica {
     fn can_pass_through(&self, bytes: u64) -> bool {
         let passing = self.hold.parcels.values().filter(|manifest| manifest.is_passing_through(self.cx.now));
         self.me.role == Role::Handheld
-            && self.cx.disk.room() >= self.share(FULL.0) + self.promised() + self.index.owed_bytes() + bytes
+            && self.cx.disk.room() >= self.share(FULL.0) + self.promised() + self.log.index().owed_bytes() + bytes
             && passing.map(|manifest| u64::from(manifest.bytes)).sum::<u64>() + bytes <= self.share(PASSING_THROUGH)
     }
 
@@ -284,16 +284,15 @@ impl Replica {
         match table {
             Table::Records => {
                 let local = |id: floodline_record::RecordId| self.roll.camp_of(id.writer.device) == self.me.camp;
-                return self.index.trim(&mut *self.cx.disk, &self.log, bytes, local, self.cx.now);
+                return self.log.trim_records(&mut self.cx, bytes, local);
             }
-            Table::Names => self.index.trim_names(&mut *self.cx.disk, bytes),
+            Table::Names => self.log.trim_names(&mut *self.cx.disk, bytes),
             _ if role == Role::Truck && !low => {}
             _ => {
                 // Members whose pockets are behind would have to be sent copies of everything once the floor passed them.
                 self.refresh_members(true);
                 let spare = self.spare_slices(bytes);
-                self.index.fold_all(&mut *self.cx.disk, &self.log, self.cx.now);
-                self.log.drop_slices(&mut *self.cx.disk, &spare);
+                self.log.drop_slices(&mut self.cx, &spare);
             }
         }
         true

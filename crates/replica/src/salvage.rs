@@ -300,7 +300,7 @@ impl Replica {
         while before != Some(self.strays.count()) && has_memory() {
             before = Some(self.strays.count());
             self.reclaim_strays();
-            self.index.fold_all(&mut *self.cx.disk, &self.log, self.cx.now);
+            self.log.fold_all(&mut self.cx);
             self.cx.disk.commit()?;
         }
         Ok(())
@@ -411,8 +411,8 @@ impl Replica {
             if is_skipped {
                 self.log.put_back(&mut *self.cx.disk, &slice, &bytes);
             } else {
-                let new = self.log.add_slice(&mut *self.cx.disk, &slice, &bytes, Some(&self.roll)).ok()?;
-                self.log_grew(&new);
+                let growth = self.log.add_slice(&mut self.cx, &slice, &bytes, &self.roll).ok()?;
+                self.log_grew(growth);
             }
         }
         self.forget_stray_slice(position);
@@ -428,7 +428,7 @@ impl Replica {
         let bytes = self.cx.disk.get(Table::Parcels, &key).filter(|_| !self.hold.parcels.contains_key(&lot));
         match &bytes {
             Some(bytes) if self.log.retains(lot.span) => {
-                let bodies = Hold::verify(&*self.cx.disk, &mut self.log, &self.roll, lot, bytes).ok()?;
+                let bodies = Hold::verify(&*self.cx.disk, &self.log, &self.roll, lot, bytes).ok()?;
                 self.hold.stow(&mut *self.cx.disk, lot, bytes, &bodies, Provenance::Native, self.cx.now);
             }
             Some(_) => self.cx.disk.delete(Table::Parcels, &key),

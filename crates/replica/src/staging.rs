@@ -222,7 +222,7 @@ impl Staging {
 
     fn fill_log(&self, disk: &mut dyn Disk, role: Role, device: DeviceId) {
         let mut log = Log::open(disk);
-        let mut index = Index::open(disk, &mut log, role, device);
+        let mut index = Index::open(disk, &log, role, device);
         for part in &self.parts {
             let new = log
                 .add_slice(disk, &part.slice, &part.sealed, None)
@@ -271,7 +271,7 @@ impl Staging {
     fn fill_keeper(&self, device: &Enrolment, disk: &mut dyn Disk) {
         let claims = &device.certificate.claims;
         let mut log = Log::open(disk);
-        let mut index = Index::open(disk, &mut log, claims.role, claims.device);
+        let mut index = Index::open(disk, &log, claims.role, claims.device);
         log.skip_to(disk, self.base.clone());
         index.start_over(disk, &log);
         let is_local = |part: &&Part| {

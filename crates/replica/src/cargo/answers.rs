@@ -100,7 +100,8 @@ impl Replica {
         let askers =
             self.board.asks().iter().filter(|&(&asker, _)| asker != self.me.device && (relays || asker == peer.device));
         // A report that is older than its asker's log cannot be brought up to date, and the ask came ahead of that log.
-        let reports = self.index.is_complete() && self.exchanges.get(&id).is_some_and(Exchange::has_had_its_chance);
+        let reports =
+            self.log.index().is_complete() && self.exchanges.get(&id).is_some_and(Exchange::has_had_its_chance);
         let (mut sizes, mut unreported) = (BTreeMap::new(), Vec::new());
         for (&asker, asks) in askers.filter(|&(&asker, _)| self.is_worth_answering(asker)) {
             for &id in &asks.bodies {
@@ -138,13 +139,14 @@ impl Replica {
             return None;
         }
         // The id of an edit stands for the record that it is to.
-        let edits = asked().filter(|&id| self.log.heads().has(id) && self.index.get(disk, id).is_none()).collect();
+        let edits =
+            asked().filter(|&id| self.log.heads().has(id) && self.log.index().get(disk, id).is_none()).collect();
         let edited = self.log.records_of(disk, edits);
         let mut named = Vec::new();
         // A family is told of guests who have left too. Those are searched for apart, so that they crowd out nobody.
         for (name, departed) in inquiry.names.iter().take(MAX_INQUIRY_NAMES).flat_map(|it| [(it, false), (it, true)]) {
             let search = Search { name: name.clone(), limit: MATCHES_PER_NAME.1 as u32, departed, ..Search::default() };
-            let ranked = self.index.search(disk, &search).0.into_iter().enumerate();
+            let ranked = self.log.index().search(disk, &search).0.into_iter().enumerate();
             let kept = ranked.filter(|(rank, found)| *rank < MATCHES_PER_NAME.0 || found.score == 1.0);
             named.extend(kept.map(|(rank, found)| (rank > 0 && found.score < LIKELY, rank, found.record, Some(name))));
         }
@@ -158,9 +160,9 @@ impl Replica {
         {
             if !records.contains_key(&id)
                 && !too_large.contains(&id)
-                && let Some(record) = self.index.get(disk, id)
+                && let Some(record) = self.log.index().get(disk, id)
             {
-                let mut group = self.index.subjects(disk, &record).unwrap_or_default();
+                let mut group = self.log.index().subjects(disk, &record).unwrap_or_default();
                 group.retain(|(id, _)| !records.contains_key(id));
                 group.push((id, record));
                 let size = encode(&group).len();
@@ -315,7 +317,8 @@ impl Replica {
         let mut records: BTreeMap<_, _> = report.records.into_iter().collect();
         let reported: Vec<_> = records.keys().copied().collect();
         // A record can outlast its name, so one that is here already is adopted too, as it is here.
-        let kept: Vec<_> = records.keys().filter_map(|&id| Some((id, self.index.get(&*self.cx.disk, id)?))).collect();
+        let kept: Vec<_> =
+            records.keys().filter_map(|&id| Some((id, self.log.index().get(&*self.cx.disk, id)?))).collect();
         kept.iter().for_each(|(id, _)| drop(records.remove(id)));
         let updates = self.log.since_to(&*self.cx.disk, &report.vector, &records.keys().copied().collect(), |_| true);
         let Some(updates) = updates else { return false };
@@ -323,12 +326,7 @@ impl Replica {
             return false;
         }
         updates.iter().for_each(|it| _ = records.entry(it.record()).and_modify(|record| record.apply(it)));
-        self.index.fold_all(&mut *self.cx.disk, &self.log, self.cx.now);
-        self.index.adopt(
-            &mut *self.cx.disk,
-            records.into_iter().chain(kept).collect(),
-            self.cx.now + OUTLASTS_NEWS_FOR,
-        );
+        self.log.adopt_records(&mut self.cx, records.into_iter().chain(kept).collect(), OUTLASTS_NEWS_FOR);
         self.copies_arrived(&reported);
         true
     }

@@ -46,7 +46,7 @@ impl Replica {
             return Ok(());
         }
         self.log.read_rows(&*self.cx.disk, lot.span);
-        let unpacked = Hold::unpack(&*self.cx.disk, &mut self.log, &self.roll, lot, bytes)?;
+        let unpacked = Hold::unpack(&*self.cx.disk, &self.log, &self.roll, lot, bytes)?;
         let (places, bodies): (Vec<_>, Vec<_>) = unpacked.iter().map(|(n, id, body)| ((*n, *id), (*id, body))).unzip();
         let up_to = |next: Option<&(u32, _)>, first| Lot {
             span: Span { first, last: next.map_or(lot.span.last, |(n, _)| n - 1), ..lot.span },

@@ -132,7 +132,7 @@ impl Hold {
     /// Checks a peer's parcel against the log's summaries. Returns the bodies in it, with their places' numbers.
     pub fn verify(
         disk: &dyn Disk,
-        log: &mut Log,
+        log: &Log,
         roll: &Roll,
         lot: Lot,
         bytes: &[u8],
@@ -147,7 +147,7 @@ impl Hold {
     /// The same check, for when the bodies themselves are wanted.
     pub fn unpack(
         disk: &dyn Disk,
-        log: &mut Log,
+        log: &Log,
         roll: &Roll,
         lot: Lot,
         bytes: &[u8],
@@ -224,7 +224,7 @@ impl Hold {
     }
 
     /// Pledges the updates of a lot that have no body, and so are whole in the log. Returns whether there were any.
-    pub fn stow_bodiless(&mut self, disk: &mut dyn Disk, log: &mut Log, lot: Lot, now: Millis) -> bool {
+    pub fn stow_bodiless(&mut self, disk: &mut dyn Disk, log: &Log, lot: Lot, now: Millis) -> bool {
         let (mut runs, mut is_open) = (Vec::<Span>::new(), false);
         log.visit(disk, lot.span, |n, update| match (Lane::of(update) == lot.lane, &update.body, runs.last_mut()) {
             (false, ..) => {}

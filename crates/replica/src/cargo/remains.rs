@@ -83,7 +83,7 @@ impl Replica {
         let known = self.log.visit(disk, lot.span, |_, update| {
             if lot.lane.carries(update) {
                 let needed = records.entry(update.record()).or_insert_with(|| {
-                    self.index.get(disk, update.record()).map(|record| record.bodies()).unwrap_or_default()
+                    self.log.index().get(disk, update.record()).map(|record| record.bodies()).unwrap_or_default()
                 });
                 current.extend(needed.contains_key(&update.id).then_some(update.id));
             }

@@ -142,8 +142,8 @@ impl Replica {
         self.wishes.whole.retain(|_, since| now - *since < GIVE_UP_AFTER);
         self.wishes.inquiries.retain(|_, (_, since)| now - *since < GIVE_UP_AFTER);
         for id in self.wishes.whole.keys().copied().collect::<Vec<_>>() {
-            let Some(record) = self.index.showable(&*self.cx.disk, id) else {
-                if !self.index.is_complete() && self.log.writers().may_have(id) {
+            let Some(record) = self.log.index().showable(&*self.cx.disk, id) else {
+                if !self.log.index().is_complete() && self.log.writers().may_have(id) {
                     self.wishes.inquire_after_record(id);
                 }
                 continue;

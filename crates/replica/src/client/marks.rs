@@ -97,7 +97,7 @@ impl Replica {
     /// Answers from this device's own index.
     pub(crate) fn links_in_index(&self, entries: &[EntryId]) -> Links {
         let pairs_of = |entry: &EntryId| {
-            let linked = self.index.linked_to(&*self.cx.disk, entry);
+            let linked = self.log.index().linked_to(&*self.cx.disk, entry);
             linked.into_iter().map(|other| (entry.clone(), other)).collect::<Vec<_>>()
         };
         let mut pairs = entries.iter().flat_map(pairs_of);
@@ -106,19 +106,19 @@ impl Replica {
 
     /// Answers from this device's own index.
     pub(crate) fn marks_in_index(&mut self, known: Option<u32>) -> Marks {
-        let unidentified: Vec<_> = self.index.unidentified_marks().take(MAX_SENT_FOR).collect();
+        let unidentified: Vec<_> = self.log.index().unidentified_marks().take(MAX_SENT_FOR).collect();
         unidentified.iter().for_each(|&record| self.wish_for(record));
         let noted = self.cx.disk.keys(Table::State, DOUBT).first().and_then(|key| decode(&key[DOUBT.len()..]));
         let held_back = self.held_back_marks();
         let doubt = if self.me.role.is_vehicle() || self.is_suspect() {
             Some(Doubt::NoAnswer)
-        } else if self.index.lacks_marks() || !unidentified.is_empty() || held_back.is_none() {
+        } else if self.log.index().lacks_marks() || !unidentified.is_empty() || held_back.is_none() {
             Some(Doubt::Trimmed)
         } else {
             noted
         };
-        let version = self.index.marks_version();
-        let entries = (known != Some(version)).then(|| self.index.marks());
+        let version = self.log.index().marks_version();
+        let entries = (known != Some(version)).then(|| self.log.index().marks());
         Marks { version, entries, own: Vec::new(), held_back: held_back.unwrap_or_default(), doubt }
     }
 
@@ -134,14 +134,14 @@ impl Replica {
                 if !visited.insert(entry.clone()) {
                     continue;
                 }
-                let record = self.index.get(&*self.cx.disk, entry.record).unwrap_or_default();
+                let record = self.log.index().get(&*self.cx.disk, entry.record).unwrap_or_default();
                 let names = Mentions::in_record(entry.record, &record).names.into_iter().chain(told.names.clone());
                 let names: Vec<_> = names.filter(|(bearer, _)| *bearer == entry).map(|(_, name)| name).collect();
                 bytes += encode(&(&entry, &names)).len();
                 if bytes > MAX_HELD_BACK_BYTES {
                     return None;
                 }
-                reached.extend(self.index.linked_to(&*self.cx.disk, &entry));
+                reached.extend(self.log.index().linked_to(&*self.cx.disk, &entry));
                 reached.extend(told.links.iter().filter(|(from, _)| *from == entry).map(|(_, to)| to.clone()));
                 marked.entry(entry).or_default().extend(names);
             }
@@ -151,7 +151,7 @@ impl Replica {
 
     /// Whether the list of marks fits in an answer to a member.
     pub(crate) fn can_send_marks(&self) -> bool {
-        self.index.marks_bytes() <= MAX_MARKS_SENT_BYTES
+        self.log.index().marks_bytes() <= MAX_MARKS_SENT_BYTES
     }
 
     pub(super) fn links(&self, entries: &[EntryId], answer: Answer) -> Links {
@@ -190,7 +190,7 @@ impl Replica {
     /// A person has decided that the marks which this device has are all that it will get.
     pub(super) fn accept_marks(&mut self) {
         self.cx.disk.clear(Table::State, DOUBT);
-        self.index.accept_marks(&mut *self.cx.disk);
+        self.log.accept_marks(&mut *self.cx.disk);
     }
 }
 

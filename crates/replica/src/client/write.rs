@@ -99,7 +99,7 @@ impl Replica {
         if self.own_copy(id).is_some_and(|copy| copy.origin.is_some()) {
             return false;
         }
-        if self.index.is_complete() {
+        if self.log.index().is_complete() {
             return self.log.heads().has(id);
         }
         let is_edited_by_it = |record| self.own_copy(record).is_some_and(|copy| record != id && copy.mentions(id));

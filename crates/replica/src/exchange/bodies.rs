@@ -349,7 +349,7 @@ impl Replica {
             && self.roll.has_few_shelters()
             && !self.holders_of(lot).is_custodied()
             && self.fits(Use::Notice, 0)
-            && self.hold.stow_bodiless(&mut *self.cx.disk, &mut self.log, lot, self.cx.now)
+            && self.hold.stow_bodiless(&mut *self.cx.disk, &self.log, lot, self.cx.now)
         {
             self.cx.timers.set(Timer::PublishHoldings, self.cx.now);
         }
@@ -431,7 +431,7 @@ impl Replica {
             return Ok(false);
         }
         if let Load::Parcel(lot) = load {
-            let bodies = Hold::verify(&*self.cx.disk, &mut self.log, &self.roll, lot, bytes)?;
+            let bodies = Hold::verify(&*self.cx.disk, &self.log, &self.roll, lot, bytes)?;
             let provenance = match offer.urgency {
                 // It may have been written on the way in.
                 Urgency::Custody if self.is_on_foot(id) || self.is_from_crew(id, lot) => Provenance::Native,

@@ -389,7 +389,7 @@ impl Replica {
             self.review_backfill(id);
             return Ok(is_kept);
         }
-        let on_disk = slice.bytes_on_disk(bytes, self.index.is_complete());
+        let on_disk = slice.bytes_on_disk(bytes, self.log.index().is_complete());
         // What follows a hole cannot be pledged, so it is not worth the last of the room.
         let is_useless = self.hollow.is_some() && self.is_full();
         let passing = self.may_pass_over(id) && (is_useless || !self.has_room(Use::Summaries, on_disk));
@@ -405,14 +405,13 @@ impl Replica {
             self.note_hole(slice.span);
         }
         self.check_continuity(bytes);
-        let new = self.log.add_slice(&mut *self.cx.disk, slice, bytes, Some(&self.roll))?;
-        self.traffic(id).updates += new.len() as u64;
+        let growth = self.log.add_slice(&mut self.cx, slice, bytes, &self.roll)?;
+        self.traffic(id).updates += growth.updates.len() as u64;
         self.last_slice = self.cx.now;
-        self.log_grew(&new);
+        self.log_grew(growth);
         if passing {
             self.retry_parked(false);
-            self.index.fold_all(&mut *self.cx.disk, &self.log, self.cx.now);
-            self.log.pass_over_last(&mut *self.cx.disk);
+            self.log.pass_over_last(&mut self.cx);
             self.refresh_members(true);
             self.refuse_carry();
         }
@@ -436,10 +435,8 @@ impl Replica {
         if may_skip && !lacked.is_empty() && !is_rotten {
             self.note_confirmed(id, &base.vector)?;
             holes.iter().for_each(|&hole| self.note_hole(hole));
-            self.log.skip_to(&mut *self.cx.disk, base);
-            self.index.start_over(&mut *self.cx.disk, &self.log);
-            self.restart_subscriptions();
-            self.log_grew(&[]);
+            let growth = self.log.skip_to(&mut *self.cx.disk, base);
+            self.log_grew(growth);
         }
         Ok(())
     }

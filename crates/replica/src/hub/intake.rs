@@ -109,8 +109,8 @@ impl Replica {
         }
         let entries = [self.next_entry(handed)];
         let (slice, (_, sealed)) = (Slice::from(&entries[0]), Slice::seal_next(&entries));
-        let new = self.log.add_slice(&mut *self.cx.disk, &slice, &sealed, Some(&self.roll));
-        self.log_grew(&new.expect("a write that can be placed is next in its writer's order"));
+        let growth = self.log.add_slice(&mut self.cx, &slice, &sealed, &self.roll);
+        self.log_grew(growth.expect("a write that can be placed is next in its writer's order"));
         self.keep_pasts(&entries);
         self.place_waiting();
         Ok(())

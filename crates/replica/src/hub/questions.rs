@@ -50,7 +50,7 @@ impl Replica {
             if is_too_large { Answer::Nothing } else { shortened(self.answer(query), MAX_SENT_PAGE_BYTES) };
         if let (Query::Read { record, .. }, Answer::Copy { bodies, .. }) = (query, &mut answer)
             && let Some(member) = self.hub.members.get(&id).filter(|_| id != LOCAL && bodies.len() > 1)
-            && let Some(record) = self.index.get(&*self.cx.disk, *record)
+            && let Some(record) = self.log.index().get(&*self.cx.disk, *record)
         {
             member.outgoing.trim(bodies, &record);
         }
@@ -60,11 +60,11 @@ impl Replica {
     /// A member repeats a search that it has sent out, perhaps through another hub. It wants no matches, but only to
     /// know whether a shelter has answered, which a scope of every record tells it.
     fn take_repeated_search(&mut self, search: &Search) -> Answer {
-        let is_answered = self.index.is_complete() || self.wishes.is_answered(&search.name, self.cx.now);
+        let is_answered = self.log.index().is_complete() || self.wishes.is_answered(&search.name, self.cx.now);
         Answer::Matches {
             search: crate::rows::fingerprint(search),
             matches: Vec::new(),
-            scope: if is_answered { Scope::AllArrived } else { self.index.scope() },
+            scope: if is_answered { Scope::AllArrived } else { self.log.index().scope() },
             more: true,
             sent_out: !is_answered && self.inquire_after_name(&search.name),
         }
@@ -87,7 +87,7 @@ impl Replica {
         let (loans, mut subjects, mut bytes) = (answered.loans(), BTreeMap::new(), 0);
         let is_sent = |record| loans.iter().any(|&(lent, _)| lent == record);
         for (_, record) in &loans {
-            for (subject, copy) in self.index.subjects(&*self.cx.disk, record).into_iter().flatten() {
+            for (subject, copy) in self.log.index().subjects(&*self.cx.disk, record).into_iter().flatten() {
                 if bytes < MAX_SUBJECT_BYTES && !is_sent(subject) && !subjects.contains_key(&subject) {
                     bytes += crate::rows::encode(&copy).len();
                     subjects.insert(subject, copy);
@@ -106,7 +106,7 @@ impl Replica {
 
     /// Answers from this device's own index.
     pub(crate) fn answer(&mut self, query: &Query) -> Answer {
-        let (disk, scope) = (&*self.cx.disk, self.index.scope());
+        let (disk, scope) = (&*self.cx.disk, self.log.index().scope());
         let limit = |asked: u32| asked.clamp(1, MAX_RESULTS) as usize;
         match query {
             Query::Keep(record) if self.is_an_edit(*record) => Answer::IsAnEdit,
@@ -114,7 +114,7 @@ impl Replica {
             Query::Vouch(_) => Answer::Vouched,
             Query::Known => Answer::Known(Known::by(&self.log)),
             Query::Read { record: id, kept_with, gathered, fetch } => {
-                let record = self.index.showable(disk, *id);
+                let record = self.log.index().showable(disk, *id);
                 let except = &[kept_with.as_deref().unwrap_or_default(), gathered].concat();
                 let bodies = record.as_ref().map(|record| self.bodies_of(record, except)).unwrap_or_default();
                 let lacks =
@@ -125,8 +125,9 @@ impl Replica {
                 Answer::Copy { record: record.filter(|_| kept_with.is_none()).map(|record| (*id, record)), bodies }
             }
             Query::Search(search) => {
-                let (matches, more) = self.index.search(disk, search);
-                let sent_out = search.send_out && !self.index.is_complete() && self.inquire_after_name(&search.name);
+                let (matches, more) = self.log.index().search(disk, search);
+                let sent_out =
+                    search.send_out && !self.log.index().is_complete() && self.inquire_after_name(&search.name);
                 Answer::Matches { search: crate::rows::fingerprint(search), matches, scope, more, sent_out }
             }
             Query::Links(entries) => Answer::Links(self.links_in_index(&entries[..entries.len().min(MAX_LINKS_ASKED)])),
@@ -139,7 +140,7 @@ impl Replica {
                 }
             }
             Query::List(list) => {
-                let (records, next) = self.index.list(disk, list.kind, list.after, limit(list.limit));
+                let (records, next) = self.log.index().list(disk, list.kind, list.after, limit(list.limit));
                 shortened(Answer::Page { records, next, scope }, MAX_ANSWER_BYTES)
             }
         }

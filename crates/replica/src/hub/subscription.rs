@@ -137,7 +137,7 @@ impl Replica {
                 feed.lapsed = lent.split_off(lent.len().min(MAX_RESENT_LOANS));
                 feed.lapsed.extend(lent.extract_if(.., |record| self.copy(*record).is_none()));
                 feed.owed = all.iter().chain(&lent).copied().collect();
-            } else if feed.gathered.len() > MAX_REPLAYED && self.index.is_complete() {
+            } else if feed.gathered.len() > MAX_REPLAYED && self.log.index().is_complete() {
                 // From far behind, copies of the records that have changed are the shorter way.
                 feed.owed.extend(feed.gathered.drain(..).map(|update| update.record()));
             }
@@ -171,7 +171,7 @@ impl Replica {
             Subscription::Live(feed) => feed.lent.len(),
             _ => 0,
         };
-        let (members, most) = (&self.hub.members, if self.index.is_complete() { MAX_LENT.0 } else { MAX_LENT.1 });
+        let (members, most) = (&self.hub.members, if self.log.index().is_complete() { MAX_LENT.0 } else { MAX_LENT.1 });
         let share = (most / members.len().max(1)).max(FIRM_LOANS);
         if members.get(&id).is_some_and(|it| lent(it) > share) && members.values().map(lent).sum::<usize>() > most {
             self.tell(id, ToMember::Recall(share));
@@ -216,7 +216,7 @@ impl Replica {
         let (mut lacking, mut unserved) = (BTreeSet::new(), Vec::new());
         for (&id, member) in &self.hub.members {
             match &member.subscription {
-                Subscription::Live(feed) if !feed.lacking.is_empty() && !self.index.is_complete() => {
+                Subscription::Live(feed) if !feed.lacking.is_empty() && !self.log.index().is_complete() => {
                     lacking.extend(&feed.lacking);
                     unserved.push((id, Lack::Copy));
                 }
@@ -287,7 +287,7 @@ impl Replica {
     pub(crate) fn feed_watchers(&mut self, updates: &[&Arc<Update>]) {
         self.hub.recent_edits.note(updates, self.log.vector());
         let share = MAX_GATHERED_FOR_ALL / self.hub.members.len().max(1);
-        let limit = if self.index.is_complete() { MAX_GATHERED_WEIGHT } else { MAX_GATHERED_WEIGHT.min(share) };
+        let limit = if self.log.index().is_complete() { MAX_GATHERED_WEIGHT } else { MAX_GATHERED_WEIGHT.min(share) };
         let mut overflowing = BTreeSet::new();
         for update in updates {
             let creator = self.unwatching_creator(update.record());
@@ -319,9 +319,12 @@ impl Replica {
 
     /// The record as of the log's vector, with the records that it is about, if this device has them all.
     fn copy(&self, id: RecordId) -> Option<Vec<(RecordId, Record)>> {
-        let record = self.index.exact(&*self.cx.disk, &self.log, id)?;
-        let mut copies =
-            self.index.subjects(&*self.cx.disk, &record).or_else(|| self.index.is_complete().then(Vec::new))?;
+        let record = self.log.index().exact(&*self.cx.disk, &self.log, id)?;
+        let mut copies = self
+            .log
+            .index()
+            .subjects(&*self.cx.disk, &record)
+            .or_else(|| self.log.index().is_complete().then(Vec::new))?;
         copies.push((id, record));
         Some(copies)
     }

@@ -296,7 +296,7 @@ impl Replica {
             for parcel in Parcel::wrap(span, &bodies) {
                 let (lot, bytes) = (parcel.lot, encode(&parcel));
                 if !self.hold.held().covers(lot)
-                    && let Ok(bodies) = Hold::verify(&*self.cx.disk, &mut self.log, &self.roll, lot, &bytes)
+                    && let Ok(bodies) = Hold::verify(&*self.cx.disk, &self.log, &self.roll, lot, &bytes)
                 {
                     self.hold.stow(&mut *self.cx.disk, lot, &bytes, &bodies, Provenance::Native, self.cx.now);
                     if !bodies.is_empty() {

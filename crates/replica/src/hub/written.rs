@@ -93,13 +93,13 @@ impl Replica {
         if let Some(gap) = &gap {
             through.merge(&gap.below_floor);
             self.hub.gaps.add(gap);
-            records.extend(self.index.find(&*self.cx.disk, |id, record| gap.has_write_to(id, record)));
+            records.extend(self.log.index().find(&*self.cx.disk, |id, record| gap.has_write_to(id, record)));
         }
         WrittenPage { records: self.with_sizes(records), through, has_gap: gap.is_some() }
     }
 
     fn with_sizes(&self, records: impl IntoIterator<Item = RecordId>) -> Vec<(RecordId, u64)> {
-        let room = |id| encode(&self.index.get(&*self.cx.disk, id)).len() as u64 + ROW_OVERHEAD_BYTES;
+        let room = |id| encode(&self.log.index().get(&*self.cx.disk, id)).len() as u64 + ROW_OVERHEAD_BYTES;
         records.into_iter().map(|id| (id, room(id))).collect()
     }
 
@@ -130,7 +130,7 @@ impl Replica {
         for (&id, member) in &self.hub.members {
             let Some(gap) = &member.gap else { continue };
             let is_theirs =
-                |&id: &RecordId| self.index.get(&*self.cx.disk, id).is_some_and(|it| gap.has_write_to(id, &it));
+                |&id: &RecordId| self.log.index().get(&*self.cx.disk, id).is_some_and(|it| gap.has_write_to(id, &it));
             let theirs = self.with_sizes(records.iter().copied().filter(is_theirs));
             pages.extend((!theirs.is_empty()).then(|| (id, WrittenPage::supplement(theirs))));
         }

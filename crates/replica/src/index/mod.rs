@@ -67,7 +67,7 @@ pub(crate) fn index_bytes(update: &Update, is_complete: bool) -> u64 {
 }
 
 impl Index {
-    pub fn open(disk: &dyn Disk, log: &mut Log, role: Role, device: DeviceId) -> Self {
+    pub fn open(disk: &dyn Disk, log: &Log, role: Role, device: DeviceId) -> Self {
         let (records, recent) = Records::open(disk, log, role, device);
         let folding = records.folding().map(|update| index_bytes(update, role == Role::Shelter)).sum();
         let mut links = LinkIndex::open(disk, role, &|id| records.get(disk, id));
@@ -402,8 +402,8 @@ mod tests {
 
     fn forget_everything(bed: &mut Testbed) {
         let hub = &mut bed.devices[HUB];
-        while !hub.index.trim(&mut *hub.cx.disk, &hub.log, 0, |_| false, hub.cx.now) {}
-        hub.index.trim_names(&mut *hub.cx.disk, 0);
+        while !hub.log.trim_records(&mut hub.cx, 0, |_| false) {}
+        hub.log.trim_names(&mut *hub.cx.disk, 0);
     }
 
     /// A roster that the hub has had, and has forgotten since.
@@ -412,7 +412,7 @@ mod tests {
         let roster = bed.create(DESK, json!({"place": "Stadium", "guest/1": {"name": "Yusuf Demirci"}}));
         bed.meet(HUB, DESK);
         forget_everything(&mut bed);
-        assert!(bed.devices[HUB].index.get(&*bed.devices[HUB].cx.disk, roster).is_none());
+        assert!(bed.devices[HUB].log.index().get(&*bed.devices[HUB].cx.disk, roster).is_none());
         (bed, roster)
     }
 
@@ -424,7 +424,7 @@ mod tests {
     /// For each of the hub's matches, whether it has its record.
     fn matches(bed: &Testbed, name: &str, departed: bool) -> Vec<bool> {
         let (hub, search) = (&bed.devices[HUB], Search { name: name.into(), limit: 9, departed, ..Search::default() });
-        hub.index.search(&*hub.cx.disk, &search).0.iter().map(|found| found.copy.is_some()).collect()
+        hub.log.index().search(&*hub.cx.disk, &search).0.iter().map(|found| found.copy.is_some()).collect()
     }
 
     #[test]
@@ -439,7 +439,7 @@ mod tests {
         assert!(matches(&bed, "Yusuf Demirci", false).is_empty());
 
         let hub = &mut bed.devices[HUB];
-        while !hub.index.trim(&mut *hub.cx.disk, &hub.log, 0, |_| false, hub.cx.now) {}
+        while !hub.log.trim_records(&mut hub.cx, 0, |_| false) {}
         assert!(matches(&bed, "Yusuf Demirci", false).is_empty(), "a guest who has left is listed as present");
     }
 

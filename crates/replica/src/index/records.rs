@@ -59,7 +59,7 @@ fn hour(now: Millis) -> u32 {
 
 impl Records {
     /// Also returns the updates that have come since the present batch was begun.
-    pub fn open(disk: &dyn Disk, log: &mut Log, role: Role, device: DeviceId) -> (Self, Vec<Update>) {
+    pub fn open(disk: &dyn Disk, log: &Log, role: Role, device: DeviceId) -> (Self, Vec<Update>) {
         let progress: Progress = disk.load(Table::State, PROGRESS).unwrap_or_default();
         const SURE: &str = "the index is folded whenever the log comes to doubt an update";
         let recent = log.since(disk, &progress.to, |_| true).expect(SURE);
@@ -280,8 +280,8 @@ mod tests {
 
     #[test]
     fn an_edit_to_a_record_that_never_comes_is_trimmed_and_not_started_again() {
-        let (mut disk, mut log) = (MemoryDisk::new(1 << 20), Log::default());
-        let (mut records, _) = Records::open(&disk, &mut log, Role::Handheld, DeviceId(1));
+        let (mut disk, log) = (MemoryDisk::new(1 << 20), Log::default());
+        let (mut records, _) = Records::open(&disk, &log, Role::Handheld, DeviceId(1));
         let id = RecordId { seq: 9, ..RecordId::default() };
         let edit = |seq| {
             let (id, target) = (UpdateId { seq, ..id }, Target::Edit(id));

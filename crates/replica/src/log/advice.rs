@@ -29,7 +29,7 @@ pub(crate) fn needing_advice<'a>(
 impl Log {
     /// Gives advice with the stand-ins among `due`, which are the updates in this log that some copies of records have
     /// yet to apply, in order. Returns each with its index.
-    pub fn advise(&mut self, disk: &dyn Disk, due: &[&Update]) -> Vec<(usize, Update)> {
+    pub fn advise(&self, disk: &dyn Disk, due: &[&Update]) -> Vec<(usize, Update)> {
         let is_stand_in = |&(_, update): &(usize, &Update)| update.original() != update.id;
         let stand_ins: Vec<_> = due.iter().copied().enumerate().filter(is_stand_in).collect();
         if stand_ins.is_empty() {
@@ -51,14 +51,14 @@ impl Log {
     }
 
     /// The records that these updates are to, for those whose summaries are still on the disk.
-    pub fn records_of(&mut self, disk: &dyn Disk, ids: BTreeSet<UpdateId>) -> BTreeMap<UpdateId, RecordId> {
+    pub fn records_of(&self, disk: &dyn Disk, ids: BTreeSet<UpdateId>) -> BTreeMap<UpdateId, RecordId> {
         let mut records = BTreeMap::new();
         self.visit_originals(disk, ids, |update| _ = records.insert(update.id, update.record()));
         records
     }
 
     /// Visits each of these updates where the log first had it, if that summary is still on the disk.
-    pub fn visit_originals(&mut self, disk: &dyn Disk, mut ids: BTreeSet<UpdateId>, mut visit: impl FnMut(&Update)) {
+    pub fn visit_originals(&self, disk: &dyn Disk, mut ids: BTreeSet<UpdateId>, mut visit: impl FnMut(&Update)) {
         let mut found: BTreeMap<Position, BTreeSet<UpdateId>> = BTreeMap::new();
         if !ids.is_empty() {
             // A writer's updates enter a log in order, so the first item that reaches one has it.
@@ -146,10 +146,9 @@ mod tests {
         (0..9).for_each(|_| _ = hand_out(&mut bed, rice));
         bed.meet(WRITER, READER);
         assert_eq!(bed.read(READER, rice).unwrap().version.updates, 10);
-        let crate::Replica { index, log, cx: crate::Context { disk, now, .. }, .. } = &mut bed.devices[READER];
-        index.fold_all(&mut **disk, log, *now);
+        let crate::Replica { log, cx, .. } = &mut bed.devices[READER];
         let positions: Vec<_> = log.items_from(0).map(|(position, _)| position).collect();
-        log.drop_slices(&mut **disk, &positions);
+        log.drop_slices(cx, &positions);
         assert!(log.writers.is_unsure_of(lost));
 
         let amounts = vec![("quantity".into(), -10)];

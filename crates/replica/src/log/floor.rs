@@ -91,7 +91,7 @@ impl Log {
     }
 
     /// Makes these records again from their updates, if all of those come after `base`.
-    pub fn replay(&mut self, disk: &dyn Disk, base: &Base, mut ids: BTreeSet<RecordId>) -> BTreeMap<RecordId, Record> {
+    pub fn replay(&self, disk: &dyn Disk, base: &Base, mut ids: BTreeSet<RecordId>) -> BTreeMap<RecordId, Record> {
         ids.retain(|&id| !base.may_have_updates_to(id));
         let mut records = BTreeMap::<_, Record>::new();
         if !ids.is_empty() {
@@ -174,7 +174,7 @@ impl Log {
             disk.delete(Table::Shelf, &position.to_be_bytes());
             disk.delete(Table::Slices, &position.to_be_bytes());
             self.by_end.remove(&Place { stream: item.span.stream, n: item.span.last });
-            self.touched.remove(&position);
+            self.touched.get_mut().remove(&position);
         }
         self.close_slice();
     }

@@ -11,6 +11,7 @@ mod slice;
 mod verifying;
 mod writers;
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -114,9 +115,9 @@ pub(crate) struct Log {
     /// Grows with every change, so that others can tell when to look again.
     version: u64,
     /// The slice opened last, since its parcels tend to come together.
-    opened: Option<(Position, Arc<Slice>)>,
+    opened: RefCell<Option<(Position, Arc<Slice>)>>,
     /// For the slices that have been looked through for some record's updates.
-    touched: BTreeMap<Position, Touched>,
+    touched: RefCell<BTreeMap<Position, Touched>>,
 }
 
 impl Log {
@@ -365,17 +366,18 @@ impl Log {
         }
     }
 
-    fn contents(&mut self, disk: &dyn Disk, position: Position) -> Option<Arc<Slice>> {
+    fn contents(&self, disk: &dyn Disk, position: Position) -> Option<Arc<Slice>> {
         let key = position.to_be_bytes();
         if !self.items.get(&position)?.sealed {
             return Some(Arc::new(Slice::from(&disk.load::<Entry>(Table::Loose, &key)?)));
         }
-        if self.opened.as_ref().is_none_or(|(opened, _)| *opened != position) {
+        let mut opened = self.opened.borrow_mut();
+        if opened.as_ref().is_none_or(|(opened, _)| *opened != position) {
             let bytes = disk.get(Table::Slices, &key)?;
             let slice = Slice::recall(&bytes, &self.checks).or_else(|| Slice::reopen(&bytes).map(Arc::new))?;
-            self.opened = Some((position, slice));
+            *opened = Some((position, slice));
         }
-        self.opened.as_ref().map(|(_, slice)| slice.clone())
+        opened.as_ref().map(|(_, slice)| slice.clone())
     }
 
     /// The items that have a part of `span`, in the order of their ends.
@@ -391,8 +393,8 @@ impl Log {
     }
 
     /// Frees the memory of the slice opened last.
-    pub fn close_slice(&mut self) {
-        self.opened = None;
+    pub fn close_slice(&self) {
+        self.opened.take();
     }
 
     /// Whether every summary in `span` is on the disk.
@@ -417,7 +419,7 @@ impl Log {
     }
 
     /// Visits the summaries in a span that the log retains. Returns whether it could.
-    pub fn visit(&mut self, disk: &dyn Disk, span: Span, mut visit: impl FnMut(u32, &Update)) -> bool {
+    pub fn visit(&self, disk: &dyn Disk, span: Span, mut visit: impl FnMut(u32, &Update)) -> bool {
         let mut next = span.first;
         while next <= span.last {
             let holder = self.by_end.range(Place { stream: span.stream, n: next }..).next();

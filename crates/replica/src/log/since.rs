@@ -48,13 +48,13 @@ fn items_with_writes(disk: &dyn Disk, device: DeviceId, known: &Heads, most: usi
 impl Log {
     /// The updates that the log has and `cut` does not, once each and in causal order. Stand-ins have advice.
     /// `cut` must include the floor. Nothing, if one of them may also be below the floor.
-    pub fn since(&mut self, disk: &dyn Disk, cut: &Vector, wanted: impl Fn(&Update) -> bool) -> Option<Vec<Update>> {
+    pub fn since(&self, disk: &dyn Disk, cut: &Vector, wanted: impl Fn(&Update) -> bool) -> Option<Vec<Update>> {
         self.read_since(disk, cut, None, wanted)
     }
 
     /// As `since`, of the updates to these records alone.
     pub fn since_to(
-        &mut self,
+        &self,
         disk: &dyn Disk,
         cut: &Vector,
         records: &BTreeSet<RecordId>,
@@ -64,7 +64,7 @@ impl Log {
     }
 
     /// The records of a device's next writes beyond `known`, from a few slices, and how far through its writes those go.
-    pub fn written_by(&mut self, disk: &dyn Disk, device: DeviceId, known: &Heads) -> (BTreeSet<RecordId>, Heads) {
+    pub fn written_by(&self, disk: &dyn Disk, device: DeviceId, known: &Heads) -> (BTreeSet<RecordId>, Heads) {
         let (mut records, mut through, mut read) = (BTreeSet::new(), Heads::default(), 0);
         for position in items_with_writes(disk, device, known, MAX_LISTED_ITEMS) {
             let Some(slice) = self.contents(disk, position) else { break };
@@ -83,7 +83,7 @@ impl Log {
 
     /// Every place of a device's `wanted` writes beyond `known`.
     pub fn places_of_writes(
-        &mut self,
+        &self,
         disk: &dyn Disk,
         device: DeviceId,
         known: &Heads,
@@ -106,11 +106,14 @@ impl Log {
     }
 
     fn may_touch(&self, position: Position, records: &BTreeSet<RecordId>) -> bool {
-        self.touched.get(&position).is_none_or(|touched| records.iter().any(|&record| touched.may_have(record)))
+        self.touched
+            .borrow()
+            .get(&position)
+            .is_none_or(|touched| records.iter().any(|&record| touched.may_have(record)))
     }
 
     fn read_since(
-        &mut self,
+        &self,
         disk: &dyn Disk,
         cut: &Vector,
         records: Option<&BTreeSet<RecordId>>,
@@ -126,7 +129,7 @@ impl Log {
             let item = &self.items[&position];
             // A handheld has no memory to spare, and a short log.
             if records.is_some() && item.sealed && self.handheld.is_none() {
-                self.touched.entry(position).or_insert_with(|| Touched::by(&slice));
+                self.touched.borrow_mut().entry(position).or_insert_with(|| Touched::by(&slice));
             }
             for (n, update) in slice.entries() {
                 if n >= item.new_from && outside(item.span.stream, n) && wanted(update) {

@@ -80,7 +80,10 @@ impl Replica {
     /// The record from this device's own disk, with all its own writes.
     pub(crate) fn own_copy(&self, id: RecordId) -> Option<Record> {
         let disk = &*self.cx.disk;
-        self.with_own_writes(id, if self.has_pocket() { self.pocket.get(disk, id) } else { self.index.get(disk, id) })
+        self.with_own_writes(
+            id,
+            if self.has_pocket() { self.pocket.get(disk, id) } else { self.log.index().get(disk, id) },
+        )
     }
 
     /// Turns to another hub: a neighbour, this device itself, or none while a link is being made.

@@ -244,7 +244,9 @@ impl Replica {
     pub(crate) fn remake(&mut self, mut wanted: BTreeSet<RecordId>, recent: &Base) -> BTreeMap<RecordId, Record> {
         let mut found = BTreeMap::new();
         for _ in 0..=MAX_ABOUT_DEPTH {
-            found.extend(wanted.iter().filter_map(|&id| Some((id, self.index.exact(&*self.cx.disk, &self.log, id)?))));
+            found.extend(
+                wanted.iter().filter_map(|&id| Some((id, self.log.index().exact(&*self.cx.disk, &self.log, id)?))),
+            );
             wanted.retain(|id| !found.contains_key(id));
             found.append(&mut self.log.replay(&*self.cx.disk, recent, wanted));
             wanted = found.values().filter_map(Record::subject).filter(|id| !found.contains_key(id)).collect();

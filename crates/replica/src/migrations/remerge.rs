@@ -54,7 +54,7 @@ pub(super) fn remerge_records(disk: &mut dyn Disk, me: &Claims) {
 
 /// Updates that are not folded yet are merged by this release, so only the rows matter.
 fn remerge_index(disk: &mut dyn Disk, me: &Claims) {
-    let mut log = Log::open(disk);
+    let log = Log::open(disk);
     let (mut ids, mut stale, mut unknowable) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
     let (floor, skipped) = (log.floor().clone(), log.base_before(disk, 0));
     disk.each(Table::Records, &[], |key, (_, record): (u32, Record)| {
@@ -68,7 +68,7 @@ fn remerge_index(disk: &mut dyn Disk, me: &Claims) {
     if ids.is_empty() && stale.is_empty() {
         return;
     }
-    let mut index = Index::open(disk, &mut log, me.role, me.device);
+    let mut index = Index::open(disk, &log, me.role, me.device);
     let now = crate::running_time(disk);
     let names_a_removal = |update: &Update| update.changes.iter().any(|it| it.is_amount() && it.absorbed != 0);
     let found = (!ids.is_empty()).then(|| log.since_to(disk, &floor, &ids, names_a_removal));
@@ -145,9 +145,10 @@ mod tests {
             values.filter(|value| value.slot == Slot::Restarted).for_each(|value| value.slot = Slot::Removed);
             record
         };
-        let Replica { index, pocket, log, cx: crate::Context { disk, now, .. }, .. } = &mut bed.devices[device];
-        index.fold_all(&mut **disk, log, *now);
-        if let Some(record) = index.get(&**disk, id) {
+        let Replica { pocket, log, cx, .. } = &mut bed.devices[device];
+        log.fold_all(cx);
+        let disk = &mut cx.disk;
+        if let Some(record) = log.index().get(&**disk, id) {
             disk.save(Table::Records, &id.to_key(), &(0_u32, as_before(record)));
         }
         if let Some((grip, record)) = pocket.grip(id).zip(pocket.get(&**disk, id)) {
@@ -183,10 +184,9 @@ mod tests {
     #[test]
     fn a_phone_that_has_let_the_amounts_go_keeps_its_copy_until_a_shelter_sends_another() {
         let (mut bed, rice) = count_of_zero();
-        let Replica { index, log, cx: crate::Context { disk, now, .. }, .. } = &mut bed.devices[PHONE];
-        index.fold_all(&mut **disk, log, *now);
+        let Replica { log, cx, .. } = &mut bed.devices[PHONE];
         let positions: Vec<_> = log.items_from(0).map(|(position, _)| position).collect();
-        log.drop_slices(&mut **disk, &positions);
+        log.drop_slices(cx, &positions);
         upgrade(&mut bed, PHONE, rice);
         assert!(bed.read(PHONE, rice).is_some());
         bed.restart(PHONE, false);
