@@ -8,4 +8,4 @@ Status: fixed
 
 **Fix.** The field is optional. Without it, `revoke` names the volunteers that the shelter enrolled, as it used to.
 
-**Test.** `an_older_programs_list_of_devices_is_understood` in `crates/replica/src/rulings.rs`.
+**Test.** None. The allowance was removed again, since the command line and the device are one program.

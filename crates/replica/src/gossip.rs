@@ -59,7 +59,7 @@ impl Replica {
     }
 
     /// The certificates that this device has announced, and `more`.
-    fn certificates_with(&self, mut more: Vec<Certificate>) -> Vec<Certificate> {
+    pub(crate) fn certificates_with(&self, mut more: Vec<Certificate>) -> Vec<Certificate> {
         if let Some(Content::Enrolled(own)) = self.own(Topic::Enrolled) {
             more.extend(own);
         }

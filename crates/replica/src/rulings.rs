@@ -196,8 +196,7 @@ pub struct Enrolled {
     /// The shelter that enrolled it, if it is a volunteer's.
     pub sponsor: Option<DeviceId>,
     /// The shelters, other than revoked ones, that have enrolled or readmitted it. A volunteer needs one.
-    /// A device that runs an older program does not say.
-    pub vouched_by: Option<BTreeSet<DeviceId>>,
+    pub vouched_by: BTreeSet<DeviceId>,
     pub lost: bool,
     pub revoked: bool,
 }
@@ -205,8 +204,7 @@ pub struct Enrolled {
 impl Enrolled {
     /// Whether revoking that shelter would cut this volunteer off.
     pub fn depends_on(&self, shelter: DeviceId) -> bool {
-        let is_only_voucher = |vouchers: &BTreeSet<_>| *vouchers == [shelter].into();
-        !self.revoked && self.vouched_by.as_ref().map_or(self.sponsor == Some(shelter), is_only_voucher)
+        !self.revoked && self.vouched_by == [shelter].into()
     }
 }
 
@@ -245,7 +243,7 @@ impl Replica {
         let Claims { device, role, .. } = certificate.claims;
         let (name, sponsor) = (certificate.claims.name.clone(), certificate.sponsor());
         let revoked = self.roll.verdicts.is_revoked(device) || self.roll.is_cut_off(certificate);
-        let vouched_by = Some(self.roll.verdicts.vouchers(certificate).collect());
+        let vouched_by = self.roll.verdicts.vouchers(certificate).collect();
         Enrolled { device, name, role, sponsor, vouched_by, lost: revoked || self.roll.is_lost(device), revoked }
     }
 
@@ -298,6 +296,11 @@ impl Replica {
         if certificate.sponsor().is_none() || !self.admit(certificate) || self.roll.verdicts.is_revoked(device) {
             return Err(Refusal::Invalid(format!("only the fleet's key can reinstate device {device}")));
         }
+        // The ruling names only a number and a key. If the volunteer's own announcement has not arrived, nothing else
+        // would put its certificate on this disk, or carry it to other devices.
+        if self.board.get((Topic::Enrolled, device)).is_none() {
+            self.publish(Topic::Enrolled, &self.certificates_with(vec![certificate.clone()]));
+        }
         self.publish(Topic::Ruling(Ruling::Readmitted(device, key_print(&certificate.claims))), &());
         Ok(())
     }
@@ -319,7 +322,9 @@ impl Replica {
 
 #[cfg(test)]
 mod tests {
+    use floodline_api::Request;
     use floodline_disk::{Disk, MemoryDisk, Table};
+    use floodline_fleet::{SecretKey, Volunteer};
 
     use super::*;
     use crate::Millis;
@@ -406,11 +411,25 @@ mod tests {
         }
     }
 
+    /// The volunteer's own announcement has not arrived, as when its link is cut just after the handshake.
     #[test]
-    fn an_older_programs_list_of_devices_is_understood() {
-        let older =
-            r#"{"device": 9, "name": "Ana", "role": "handheld", "sponsor": 1, "lost": false, "revoked": false}"#;
-        let volunteer: Enrolled = serde_json::from_str(older).unwrap();
-        assert!(volunteer.depends_on(DeviceId(1)) && !volunteer.depends_on(DeviceId(2)));
+    fn a_shelter_passes_on_the_certificate_of_a_volunteer_that_it_has_readmitted() {
+        const EAST: usize = 2;
+        let mut bed = Testbed::new(&[Role::Shelter; 3]);
+        let (north, south) = (bed.devices[NORTH].me.device, bed.devices[SOUTH].me.device);
+        let mut authority = Authority::found("valley", Timestamp(0), [255; 32]);
+        authority.catch_up(&bed.devices[NORTH].roll.fleet);
+        let (delegation, key) = (authority.delegate(north).unwrap(), SecretKey::from([9; 32]));
+        let ana = Volunteer { name: "Ana".into(), signing_key: key.signing_key(), link_key: key.link_key() };
+        let certificate = delegation.enrol(ana, delegation.number(7), &bed.devices[NORTH].enrolment.secret);
+
+        bed.ask(SOUTH, Request::Revoke(north));
+        bed.devices[SOUTH].readmit(&certificate).unwrap();
+        bed.meet(SOUTH, EAST);
+        for shelter in [SOUTH, EAST] {
+            bed.restart(shelter, false);
+            let dependants = bed.devices[shelter].devices().into_iter().filter(|it| it.depends_on(south));
+            assert_eq!(dependants.map(|it| it.name).collect::<Vec<_>>(), ["Ana"]);
+        }
     }
 }
