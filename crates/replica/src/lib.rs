@@ -82,7 +82,7 @@ use crate::indexed_log::{Growth, IndexedLog};
 pub use crate::link::WIRE_VERSION;
 use crate::link::message::Message;
 use crate::link::{LOCAL, Link, Tunnels};
-use crate::member::{Outbox, Outdated, Pocket, Recovery, Rescue, Spares};
+use crate::member::{Outbox, Outdated, PendingReleases, Pocket, Recovery, Rescue, Spares};
 use crate::pasts::Pasts;
 pub use crate::port::*;
 use crate::repeater::Repeating;
@@ -168,6 +168,7 @@ pub struct Replica {
     /// When it last handed its hub a write.
     last_handed: Millis,
     pocket: Pocket,
+    releases: PendingReleases,
     shown: Shown,
     horizon: Horizon,
     sights: Sights,
@@ -270,6 +271,7 @@ impl Replica {
             last_slice: started,
             unplaced_since: started,
             has_long_outbox: false,
+            releases: PendingReleases::open(&*disk),
             shown: Shown::open(&*disk),
             horizon: Horizon::default(),
             clients: Clients::default(),

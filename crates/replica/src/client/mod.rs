@@ -166,6 +166,10 @@ impl Replica {
             &Request::Release(record) if self.may_have_forgotten_writes_to(record) => {
                 Some(Query::Custody { record, writer: self.me.device, known: self.outbox.pen.written.clone() })
             }
+            // Every answer follows a refresh, which lets the release take effect at once.
+            &Request::Release(record) if self.outbox.beyond().any(|update| update.record() == record) => {
+                Some(Query::Nothing)
+            }
             &Request::Marks { known } => Some(Query::Marks { known }),
             _ => None,
         }
@@ -298,13 +302,17 @@ impl Replica {
         self.pocket.owns(record) && !self.outbox.pen.written.covers(&self.view_heads().of(self.me.device))
     }
 
-    fn release(&mut self, record: RecordId, answer: &Answer) -> Result<Reply, Refusal> {
+    pub(crate) fn release(&mut self, record: RecordId, answer: &Answer) -> Result<Reply, Refusal> {
         if self.may_have_forgotten_writes_to(record) && !matches!(answer, Answer::Custodied) {
             return Err(Refusal::NotCustodied);
         }
-        let unsafe_write = self.outbox.writes().any(|own| own.record == record && own.standing() < Standing::Custodied);
-        if unsafe_write || self.outbox.beyond().any(|update| update.record() == record && self.has_pocket()) {
+        if self.outbox.writes().any(|own| own.record == record && own.standing() < Standing::Custodied) {
             return Err(Refusal::NotCustodied);
+        }
+        let uncached = self.outbox.beyond().filter(|update| update.record() == record).last();
+        if let Some(last_write) = uncached.filter(|_| self.has_pocket()) {
+            self.releases.add(&mut *self.cx.disk, record, last_write.id);
+            return Ok(Reply::Done);
         }
         let is_about_it = |id| self.own_copy(id).is_some_and(|copy| copy.subject() == Some(record));
         if self.pocket.records().any(is_about_it) {

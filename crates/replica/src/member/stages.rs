@@ -11,7 +11,7 @@ use crate::board::Content;
 use crate::custody::{COPIES, Holders, Standing};
 use crate::fault::Fault;
 use crate::holdings::Lot;
-use crate::link::message::{Evidence, ToMember};
+use crate::link::message::{Answer, Evidence, ToMember};
 use crate::log::Write;
 use crate::timers::Timer;
 use crate::{Action, Millis, Replica};
@@ -64,6 +64,15 @@ impl Replica {
     pub(crate) fn note_view_moved(&mut self) {
         let included = if self.has_pocket() { &self.pocket.cut.heads } else { self.log.heads() };
         self.outbox.note_included(included);
+        for (record, last_write) in self.releases.take_due(&mut *self.cx.disk, |write| included.has(write)) {
+            // A later write to the record cancels its release.
+            let latest = self.outbox.writes_to(record).max_by_key(|&id| self.outbox.get(id).map(|own| own.number));
+            if latest == Some(last_write)
+                && let Err(refusal) = self.release(record, &Answer::Custodied)
+            {
+                tracing::warn!(%record, "a record that was released is still kept: {refusal}");
+            }
+        }
         self.review_rollback();
         self.recover();
         self.clear_outbox_soon();
