@@ -13,3 +13,4 @@ mod site;
 mod store;
 mod stranded;
 mod strangers;
+mod upgrades;

@@ -1,0 +1,127 @@
+//! Folders and drives that earlier releases wrote open with everything in them. `tests/releases/README.md` describes them.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use serde_json::{Value, json};
+
+use crate::site::{Site, radio, until};
+
+/// A copy of the fleet that one release left.
+struct Upgraded {
+    site: Site,
+    release: PathBuf,
+}
+
+fn copy_files(from: &Path, to: &Path) {
+    fs::create_dir_all(to).unwrap();
+    for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        fs::copy(entry.path(), to.join(entry.file_name())).unwrap();
+    }
+}
+
+/// Each value of a field, with the update that set it.
+fn values(reading: &Value, field: &str) -> Vec<[Value; 2]> {
+    let values = reading["fields"][field].as_array().into_iter().flatten();
+    values.map(|value| [value["value"].clone(), value["by"].clone()]).collect()
+}
+
+fn name_of(reading: &Value) -> Option<&str> {
+    ["name", "item"].iter().find_map(|field| reading["fields"][field][0]["value"].as_str())
+}
+
+impl Upgraded {
+    fn from(format: u32) -> Self {
+        let release = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/releases/format-{format}"));
+        let site = Site::with(&["other,handheld,North"]);
+        for device in ["desk", "phone", "far"] {
+            copy_files(&release.join(device), &site.path(&format!("devices/{device}")));
+            site.configure(device, "discovery = false");
+        }
+        copy_files(&release.join("drive"), &site.plug_in("usb"));
+        Self { site, release }
+    }
+
+    /// What the earlier release answered when each record was read on this device.
+    fn readings_at(&self, device: &str) -> Vec<Value> {
+        let lines = fs::read_to_string(self.release.join(format!("{device}.jsonl"))).unwrap();
+        let readings: Vec<_> = lines.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+        assert!(readings.len() >= 10);
+        readings
+    }
+
+    fn id_of(&self, name: &str) -> String {
+        let reading = self.readings_at("phone").into_iter().find(|reading| name_of(reading) == Some(name)).unwrap();
+        reading["id"].as_str().unwrap().into()
+    }
+
+    /// `device` shows every record as the earlier release showed it on `shown_at`.
+    fn assert_shows(&self, device: &str, shown_at: &str) {
+        for old in self.readings_at(shown_at) {
+            let new = self.site.json(device, &format!("read {}", old["id"].as_str().unwrap()));
+            for key in ["availability", "kind", "about", "version"] {
+                assert_eq!(new[key], old[key], "{key} at {device} of {old}");
+            }
+            for field in old["fields"].as_object().unwrap().keys() {
+                assert_eq!(values(&new, field), values(&old, field), "{field} at {device} of {old}");
+            }
+        }
+        for name in ["Ana Ruiz", "Bo Chen", "Ife Okoro", "Omar Haddad", "Graciela Montenegro"] {
+            assert!(self.site.finds(device, name), "{device} does not find {name}");
+        }
+        assert_eq!(values(&self.site.json(device, &format!("read {}", self.id_of("Ana Ruiz"))), "status").len(), 2);
+    }
+}
+
+fn check_folders(format: u32) {
+    let mut fleet = Upgraded::from(format);
+    for device in ["desk", "phone"] {
+        fleet.site.shows(device, "verify", &["Sound"]);
+        // The second start finds the migrations done.
+        for signal in ["KILL", "TERM"] {
+            fleet.site.serve(device);
+            fleet.assert_shows(device, device);
+            assert!(!fleet.site.log(device).contains("repaired"));
+            fleet.site.signal(device, signal);
+        }
+    }
+
+    // The phone's unsent writes reach the desk, and each amount counts once.
+    let (sighting, rice, Upgraded { mut site, .. }) = (fleet.id_of("Li Wei"), fleet.id_of("rice"), fleet);
+    site.tune(&["desk", "phone"], radio());
+    site.serve("desk");
+    site.serve("phone");
+    site.run("desk", &format!("supply hand-out {rice} 8"));
+    for device in ["desk", "phone"] {
+        let count = || site.json(device, &format!("read {rice}"))["fields"]["quantity"][0]["value"].clone();
+        until("the count has all four hand-outs", || count() == json!(100 - 10 - 5 - 7 - 8));
+        until("the sighting is whole", || site.has_whole(device, &sighting));
+    }
+}
+
+fn check_drive(format: u32) {
+    let mut fleet = Upgraded::from(format);
+    fleet.site.serve("far");
+    fleet.site.run("far", "drive take usb");
+    fleet.assert_shows("far", "desk");
+}
+
+#[test]
+fn folders_of_format_7_open_whole() {
+    check_folders(7);
+}
+
+#[test]
+fn folders_of_format_9_open_whole() {
+    check_folders(9);
+}
+
+#[test]
+fn a_drive_of_format_7_is_taken_whole() {
+    check_drive(7);
+}
+
+#[test]
+fn a_drive_of_format_9_is_taken_whole() {
+    check_drive(9);
+}
