@@ -12,7 +12,7 @@ use floodline_record::{BadId, DeviceId, Writer};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{GUEST, RecordId, RecordView, UpdateId};
+use crate::{GUEST, RecordId, RecordView, UpdateId, ValueView};
 
 /// The mark "do not disclose".
 pub const WITHHELD: &str = "withheld";
@@ -24,6 +24,14 @@ pub const LEFT_AS: &str = "left-as";
 pub const SAME: &str = "same/";
 /// Followed by the name of a field that the same update puts back: the `Stamp` of the value's first writing.
 pub const RESTORED: &str = "restored/";
+/// Followed by `status` or `place`. Written when a dispute is settled: the `Stamp` of the value that was kept.
+pub const KEPT: &str = "kept/";
+/// The fields whose time is that of some news, which settling a dispute must not change.
+pub const DATED: [&str; 2] = ["status", "place"];
+/// When the original of an imported record was written, in RFC 3339.
+pub const SOURCE_DATE: &str = "source_date";
+/// Written with a status: when the person was seen, if not just now. It is a time in RFC 3339, or a day as YYYY-MM-DD.
+pub const SEEN_AT: &str = "seen_at";
 /// The fingerprint of the id under which a record was imported. Entries with the same one count as linked.
 pub const IMPORT_KEY: &str = "pfif/key";
 /// The most entries whose links one request may ask for.
@@ -157,6 +165,25 @@ pub struct Stamp {
     pub at: i64,
     #[schema(value_type = String)]
     pub by: UpdateId,
+}
+
+impl RecordView {
+    /// A field's concurrent values, without its removals.
+    pub fn values<'a>(&'a self, field: &str) -> impl Iterator<Item = &'a ValueView> + use<'a> {
+        self.fields.get(field).into_iter().flatten().filter(|value| !value.removed)
+    }
+
+    /// When a value was written. If it has been put back after vandalism, or kept in a dispute, that is when it was
+    /// first written. One that was written again goes by its original, which is what other entries name.
+    pub fn stamp(&self, field: &str, value: &ValueView) -> Option<Stamp> {
+        let noted = |note: &ValueView| Stamp::deserialize(&note.value).ok();
+        let restored = self.values(&format!("{RESTORED}{field}")).find(|it| it.by == value.by && it.by_shelter);
+        let own = restored.and_then(noted).or(Some(Stamp { at: value.at, by: value.by? }))?;
+        let kept = self.values(&format!("{KEPT}{field}")).find(|it| it.by == Some(own.by) && DATED.contains(&field));
+        let Stamp { at, by } = kept.and_then(noted).unwrap_or(own);
+        let original = value.stands_for.filter(|&original| value.by == Some(by) && original != self.id);
+        Some(Stamp { at, by: if self.is_create(by) { self.id } else { original.unwrap_or(by) } })
+    }
 }
 
 /// Whether a value of a link or a mark says "no". The command line writes it as text.

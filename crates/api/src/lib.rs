@@ -2,6 +2,7 @@
 //! the lab all speak in these types.
 
 mod entries;
+mod places;
 mod reply;
 mod request;
 pub mod schema;
@@ -9,6 +10,7 @@ mod status;
 
 pub use entries::*;
 pub use floodline_record::{ALIAS, BadId, DeviceId, GUEST, Kind, RecordId, UpdateId, check_exact};
+pub use places::*;
 pub use reply::*;
 pub use request::*;
 pub use status::*;

@@ -37,6 +37,7 @@ fn ago(age: floodline_api::Age) -> String {
 
 fn value(value: &ValueView) -> String {
     let text = if value.removed { "(removed)".into() } else { plain(&value.value) };
+    let text = value.camp.iter().fold(text, |place, camp| format!("{place} ({})", plain(&camp.as_str().into())));
     if value.revoked { text + " (from a device since revoked)" } else { text }
 }
 

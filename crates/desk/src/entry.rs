@@ -5,16 +5,16 @@
 use std::collections::BTreeMap;
 
 use floodline_api::{
-    ALIAS, GUEST, Hit, Kind, LEFT_AS, LeftAs, RESTORED, RecordId, RecordView, Stamp, UpdateId, ValueView, WITHHELD_AS,
+    ALIAS, GUEST, Hit, Kind, LEFT_AS, LeftAs, Place, RecordId, RecordView, Stamp, UpdateId, ValueView, WITHHELD_AS,
     is_explicit_false,
 };
-pub use floodline_api::{EntryId, SAME, WITHHELD};
+pub use floodline_api::{DATED, EntryId, KEPT, SAME, SOURCE_DATE, WITHHELD};
 use serde::Deserialize;
 use serde_json::Value;
 
 use crate::age::Age;
 use crate::device::Device;
-use crate::fields::{field, is_disputed, text, values_here};
+use crate::fields::{is_disputed, text, values_here};
 use crate::imported::{
     AS_FILED, BORN, FOREIGN_REST, Imported, NEWS, as_last_imported, has_inherited_expiry, imports_of,
     is_from_a_superseded_import,
@@ -24,18 +24,12 @@ use crate::problem::{Outcome, Problem};
 
 /// The time, in RFC 3339, after which a record is hidden.
 pub const EXPIRES: &str = "expires";
-/// When the original of an imported record was written, in RFC 3339.
-pub const SOURCE_DATE: &str = "source_date";
 /// Written with a status: the labels of the accounts that its writer had been shown, and that it is later than.
 pub const FOLLOWS: &str = "follows";
 /// In `FOLLOWS`, it says that the list has every concurrent status that was shown. An earlier release listed one for each entry.
 pub const EVERY_STATUS: &str = "*";
 /// Written with a place: the label of the status that its writer had been shown.
 pub const PLACE_FOLLOWS: &str = "follows/place";
-/// Followed by `status` or `place`. Written when a dispute is settled: the `Stamp` of the value that was kept.
-pub const KEPT: &str = "kept/";
-/// The fields whose time is that of some news, which settling a dispute must not change.
-pub const DATED: [&str; 2] = ["status", "place"];
 /// A guest's mark: the `Stamp` of their check-in. A correction or a check-out replaces the value that would otherwise tell.
 pub const SINCE: &str = "since";
 /// A guest's mark, and a supply's field: what a spreadsheet had in its other columns.
@@ -96,7 +90,10 @@ pub struct Entry {
     pub names: Vec<String>,
     /// Every concurrent status, once each. A guest's is `sheltered` or `checked_out`.
     pub statuses: Vec<String>,
-    pub place: String,
+    /// The first of its `places`, or an empty one.
+    pub place: Place,
+    /// Every concurrent place, once each.
+    pub places: Vec<Place>,
     /// A report's status has changed since its place was written. So the place is where the person went missing, and
     /// must not be given as where they are.
     pub place_is_stale: bool,
@@ -140,30 +137,14 @@ pub struct Entry {
     pub imported: Option<Imported>,
 }
 
-fn values<'a>(view: &'a RecordView, field: &str) -> impl Iterator<Item = &'a ValueView> + use<'a> {
-    view.fields.get(field).into_iter().flatten().filter(|value| !value.removed)
-}
-
-/// When a value was written. If it has been put back after vandalism, or kept in a dispute, that is when it was first written.
-/// One that was written again goes by its original, which is what other entries name.
-pub fn stamp(view: &RecordView, field: &str, value: &ValueView) -> Option<Stamp> {
-    let restored = values(view, &format!("{RESTORED}{field}")).find(|it| it.by == value.by && it.by_shelter);
-    let own =
-        restored.and_then(|it| Stamp::deserialize(&it.value).ok()).or(Some(Stamp { at: value.at, by: value.by? }))?;
-    let kept = values(view, &format!("{KEPT}{field}")).find(|it| it.by == Some(own.by) && DATED.contains(&field));
-    let Stamp { at, by } = kept.and_then(|it| Stamp::deserialize(&it.value).ok()).unwrap_or(own);
-    let original = value.stands_for.filter(|&original| value.by == Some(by) && original != view.id);
-    Some(Stamp { at, by: if view.is_create(by) { view.id } else { original.unwrap_or(by) } })
-}
-
 /// The update that first wrote a value.
 pub fn first_writer(view: &RecordView, field: &str, value: &ValueView) -> Option<UpdateId> {
-    stamp(view, field, value).map(|stamp| stamp.by)
+    view.stamp(field, value).map(|stamp| stamp.by)
 }
 
 /// The values of a field that this update first wrote.
 fn written_by<'a>(view: &'a RecordView, field: &'a str, by: UpdateId) -> impl Iterator<Item = &'a ValueView> {
-    values(view, field).filter(move |value| first_writer(view, field, value) == Some(by))
+    view.values(field).filter(move |value| first_writer(view, field, value) == Some(by))
 }
 
 /// How other entries refer to the status that this update wrote. An import writes each version's status again, so
@@ -177,7 +158,7 @@ fn label(view: &RecordView, by: UpdateId) -> String {
 
 /// Whether all of a field's values are as they were first logged, or as a shelter has corrected them.
 fn is_trusted(view: &RecordView, field: &str) -> bool {
-    values(view, field).all(|value| value.by_shelter || first_writer(view, field, value) == Some(view.id))
+    view.values(field).all(|value| value.by_shelter || first_writer(view, field, value) == Some(view.id))
 }
 
 fn distinct(texts: impl Iterator<Item = String>) -> Vec<String> {
@@ -251,7 +232,8 @@ impl Entry {
             name: String::new(),
             names: Vec::new(),
             statuses: Vec::new(),
-            place: field(view, "place"),
+            place: Place::of(view),
+            places: Place::all(view),
             place_is_stale: false,
             age: None,
             ages: Age::Unknown,
@@ -268,7 +250,7 @@ impl Entry {
             lists_what_it_follows: false,
             follows: Vec::new(),
             about: view.about.filter(|_| guest.is_none()),
-            disputed: is_disputed(view, "place"),
+            disputed: is_disputed(view, "place") || Place::all(view).len() > 1,
             expired,
             revoked: own_values.into_iter().any(|value| value.revoked),
             mark: view.withheld.get(&mark).cloned().or_else(|| view.pending.contains(&mark).then(Vec::new)),
@@ -291,7 +273,7 @@ impl Entry {
     }
 
     fn fill_in_guest(&mut self, view: &RecordView, guest: &str) {
-        let values = || values(view, guest);
+        let values = || view.values(guest);
         let is_here = values().next().is_some() || view.pending.iter().any(|field| field == guest);
         self.names = distinct(values().map(|value| text(value.value.get("name").unwrap_or(&value.value))));
         self.statuses = vec![if is_here { "sheltered" } else { CHECKED_OUT }.into()];
@@ -312,8 +294,8 @@ impl Entry {
     /// A guest who was checked out through the API, or by an earlier release, has no `LEFT_AS`.
     fn fill_in_departed(&mut self, view: &RecordView) {
         let mark = self.id.mark(LEFT_AS);
-        let left_as: Vec<_> = values(view, &mark).filter_map(|it| LeftAs::deserialize(&it.value).ok()).collect();
-        let marked_as = values(view, &self.id.mark(WITHHELD_AS)).map(|name| text(&name.value[0]));
+        let left_as: Vec<_> = view.values(&mark).filter_map(|it| LeftAs::deserialize(&it.value).ok()).collect();
+        let marked_as = view.values(&self.id.mark(WITHHELD_AS)).map(|name| text(&name.value[0]));
         self.names = distinct(left_as.iter().flat_map(|it| it.names.clone()).chain(marked_as));
         let ages: Vec<_> = left_as.iter().map(|it| it.age.clone().into()).collect();
         self.ages = if view.pending.contains(&mark) { Age::Unclear } else { Age::of(ages.iter()) };
@@ -324,17 +306,17 @@ impl Entry {
     }
 
     fn fill_in_record(&mut self, view: &RecordView, now: i64) {
-        let texts = |field| values(view, field).map(|value| text(&value.value));
+        let texts = |field| view.values(field).map(|value| text(&value.value));
         let aliases = view.fields.keys().filter(|field| field.starts_with(ALIAS));
         self.names = distinct(texts("name").chain(aliases.flat_map(|field| texts(field))));
         let accounts = |status: String| status.split(OR).map(|it| it.trim().to_lowercase()).collect::<Vec<_>>();
         self.statuses = distinct(texts("status").flat_map(accounts));
         self.disputed |= self.statuses.len() > 1;
         // Any device can add an amount to an age, and the sum does not say which did.
-        let has_amounts = values(view, "age").any(|age| age.counted.is_some() || age.by.is_none());
+        let has_amounts = view.values("age").any(|age| age.counted.is_some() || age.by.is_none());
         self.ages = match has_amounts || view.pending.iter().any(|field| field == "age") {
             true => Age::Unclear,
-            false => Age::of(values(view, "age").map(|value| &value.value)),
+            false => Age::of(view.values("age").map(|value| &value.value)),
         };
         let mut is_from_a_birth_date = false;
         if self.ages == Age::Unknown {
@@ -349,7 +331,7 @@ impl Entry {
         // A handheld may have written the date, or removed the age that stood before it.
         self.has_trusted_traits = is_trusted(view, "age") && is_trusted(view, "sex") && !is_from_a_birth_date;
 
-        let stamps = |field| values(view, field).filter_map(move |value| stamp(view, field, value));
+        let stamps = |field| view.values(field).filter_map(move |value| view.stamp(field, value));
         let original = view.fields.values().flatten().find(|value| value.by.is_some_and(|by| view.is_create(by)));
         let original = original.map(|value| Stamp { at: value.at, by: view.id });
         let Some(Stamp { at, by }) = stamps("status").max_by_key(|stamp| stamp.at).or(original) else { return };
@@ -440,7 +422,7 @@ impl Entry {
 
     /// Stands for what it says has become of its person, for comparing with what it or another said.
     pub fn news(&self) -> String {
-        crate::fingerprint([&*self.statuses.join(OR), &self.place])
+        crate::fingerprint([&*self.statuses.join(OR), &self.place.name])
     }
 
     /// Whether any of its concurrent statuses is this one.
@@ -484,10 +466,10 @@ impl Entry {
 
 /// When a guest was checked in, as nearly as the roster tells.
 pub fn check_in(view: &RecordView, guest: &EntryId) -> Option<Stamp> {
-    let noted = values(view, &guest.mark(SINCE)).filter_map(|value| Stamp::deserialize(&value.value).ok());
+    let noted = view.values(&guest.mark(SINCE)).filter_map(|value| Stamp::deserialize(&value.value).ok());
     let current = || {
         let field = guest.guest_field()?;
-        values(view, &field).filter_map(|value| stamp(view, &field, value)).min_by_key(|stamp| stamp.at)
+        view.values(&field).filter_map(|value| view.stamp(&field, value)).min_by_key(|stamp| stamp.at)
     };
     noted.min_by_key(|check_in| check_in.at).or_else(current)
 }
@@ -508,10 +490,10 @@ pub fn settlement_notes(
 ) -> BTreeMap<String, Value> {
     let mut notes = BTreeMap::new();
     for (field, new) in DATED.into_iter().filter_map(|field| Some((field, set.get(field)?))) {
-        let Some(kept) = values(view, field).find(|it| it.value == *new) else { return BTreeMap::new() };
+        let Some(kept) = view.values(field).find(|it| it.value == *new) else { return BTreeMap::new() };
         let note = format!("{KEPT}{field}");
-        if is_disputed(view, field) || (may_be_a_retry && values(view, &note).any(|it| it.by == kept.by)) {
-            notes.extend(stamp(view, field, kept).map(|first| (note, serde_json::json!(first))));
+        if is_disputed(view, field) || (may_be_a_retry && view.values(&note).any(|it| it.by == kept.by)) {
+            notes.extend(view.stamp(field, kept).map(|first| (note, serde_json::json!(first))));
         }
     }
     notes
@@ -537,7 +519,7 @@ pub fn has_expired(view: &RecordView, now: i64) -> bool {
     if has_inherited_expiry(view) && values_here(view, EXPIRES).iter().any(is_put_off) {
         return false;
     }
-    values(view, EXPIRES).filter(counts).any(|date| has_passed(date) && !is_from_a_superseded_import(view, date))
+    view.values(EXPIRES).filter(counts).any(|date| has_passed(date) && !is_from_a_superseded_import(view, date))
 }
 
 #[cfg(test)]

@@ -42,7 +42,9 @@ pub fn field(view: &RecordView, name: &str) -> String {
     view.value(name).map(text).unwrap_or_default()
 }
 
-/// Whether writers gave a field different values without seeing each other's.
+/// Whether writers gave a field different values, or places in different camps, without seeing each other's.
 pub fn is_disputed(view: &RecordView, field: &str) -> bool {
-    view.fields.get(field).is_some_and(|values| values.iter().any(|value| value.value != values[0].value))
+    view.fields.get(field).is_some_and(|values| {
+        values.iter().any(|value| (&value.value, &value.camp) != (&values[0].value, &values[0].camp))
+    })
 }

@@ -64,7 +64,7 @@ fn ends(guest: &Entry, other: &Entry) -> bool {
     let is_there = guest.left.is_some()
         && other.source == Source::Sighting
         && other.status() == "alive"
-        && other.place.to_lowercase() == guest.place.to_lowercase();
+        && other.place.key() == guest.place.key();
     is_before_it && (other.is_as_filed || is_there)
 }
 

@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{Coverage, Scope};
+use floodline_api::{Coverage, Place, Scope};
 use floodline_fleet::Role;
 use floodline_names::{Lookalikes, is_short_form};
 
@@ -152,7 +152,7 @@ pub enum PublicNews {
     Safe {
         age: u32,
         /// Each place with its time. There are several if it is not known which is the latest.
-        places: Vec<(String, i64)>,
+        places: Vec<(Place, i64)>,
     },
     Missing {
         at: i64,
@@ -213,9 +213,9 @@ fn public_news(person: &Person, around: &Around) -> PublicNews {
         ("missing", _) if only_missing && !around.lacks_their_news => PublicNews::Missing { at: person.latest()[0].at },
         _ if person.latest().iter().any(|entry| entry.place_is_stale) => PublicNews::AskAtTheDesk,
         ("alive" | "sheltered", Some(age)) if !around.has_a_child && around.is_complete => {
-            let mut places: Vec<(String, i64)> = Vec::new();
+            let mut places: Vec<(Place, i64)> = Vec::new();
             for entry in person.latest() {
-                if places.iter().all(|(place, _)| *place != entry.place) {
+                if places.iter().all(|(place, _)| place.key() != entry.place.key()) {
                     places.push((entry.place.clone(), entry.at));
                 }
             }

@@ -5,6 +5,7 @@
 //! reads only the most promising mentions from the `pages` to give each its `likeness`.
 //! The options that were tried are in `journal/name-search.md`.
 
+mod folding;
 mod index;
 mod likeness;
 mod list;
@@ -18,6 +19,7 @@ mod vocabulary;
 
 use floodline_record::RecordId;
 
+pub use folding::fold;
 pub use index::NameIndex;
 pub use likeness::{LIKELY, THRESHOLD, is_short_form, similarity};
 pub use list::NameList;

@@ -40,7 +40,7 @@ pub(crate) fn words(name: &str) -> Vec<Word> {
     words
 }
 
-fn parts_words(letter: char) -> bool {
+pub(crate) fn parts_words(letter: char) -> bool {
     letter.is_whitespace() || "-‐–—,./_()\"،、，・·".contains(letter)
 }
 

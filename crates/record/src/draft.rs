@@ -15,7 +15,7 @@ const SHORT_TEXT_CHARS: usize = 40;
 /// The same for objects and lists, such as a roster's guest, as JSON.
 const SHORT_OBJECT_CHARS: usize = 160;
 /// What a search result shows must be in the summary, so these fields may be longer.
-pub const HEADLINE_FIELDS: [&str; 3] = ["name", "status", "place"];
+pub const HEADLINE_FIELDS: [&str; 4] = ["name", "status", "place", "camp"];
 const HEADLINE_CHARS: usize = 256;
 /// The largest amount. Nine million of these would have to be added together to overflow a count.
 const MAX_AMOUNT: i64 = 1_000_000_000_000;

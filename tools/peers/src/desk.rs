@@ -56,6 +56,7 @@ fn view(id: UpdateId, create: &Update) -> RecordView {
             removed: false,
             by: Some(id),
             device: None,
+            camp: None,
             at: 0,
             revoked: false,
             by_shelter: false,

@@ -2,14 +2,14 @@
 
 use axum::response::Redirect;
 use axum::{Extension, Form};
-use floodline_api::{AwaitedValue, Edit, GUEST, PendingValues, RecordView, ValueView};
+use floodline_api::{AwaitedValue, Edit, GUEST, PLACE, PendingValues, Place, RecordView, ValueView};
 use maud::{Markup, html};
 
 use super::form::{self, Typed, hidden, seen_text};
 use super::icons::icon;
-use super::parts::{field_label, field_value};
+use super::parts::{self, field_label, field_value};
 use super::{Path, address};
-use crate::entry::{DATED, EntryId, KEPT, stamp};
+use crate::entry::{DATED, EntryId, KEPT};
 use crate::fields::{setting, values_here};
 use crate::guard::Visitor;
 use crate::people::keep_identity;
@@ -41,7 +41,8 @@ fn sides(id: &EntryId, field: &str, values: &[ValueView], awaited: &[AwaitedValu
                         (hidden("keep", &by(value)))
                         (hidden("seen", &seen_text(&seen)))
                         div.value {
-                            @if !value.removed { (field_value(field, &value.value)) }
+                            @if !value.removed && field == PLACE { (parts::place(&Place::in_value(value))) }
+                            @else if !value.removed { (field_value(field, &value.value)) }
                             @else if field.starts_with(GUEST) { (say!("record.checked_out")) }
                             @else { (say!("record.removed")) }
                         }
@@ -79,7 +80,7 @@ pub async fn resolve(
         }
         kept => {
             let mut edit = setting(field, kept.value.clone());
-            let first = stamp(&view, field, kept).filter(|_| DATED.contains(&field));
+            let first = view.stamp(field, kept).filter(|_| DATED.contains(&field));
             edit.set.extend(first.map(|first| (format!("{KEPT}{field}"), serde_json::json!(first))));
             edit
         }
@@ -107,6 +108,7 @@ mod tests {
                     removed: false,
                     by: Some(here),
                     device: None,
+                    camp: None,
                     at: 0,
                     revoked: false,
                     by_shelter: false,

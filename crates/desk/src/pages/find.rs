@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use axum::http::StatusCode;
 use axum::response::Redirect;
 use axum::{Extension, Form};
-use floodline_api::{Found, Hit, Scope, Search};
-use floodline_names::{LIKELY, THRESHOLD, is_short_form};
+use floodline_api::{Found, Hit, Place, Scope, Search};
+use floodline_names::{LIKELY, THRESHOLD, fold, is_short_form};
 use maud::{Markup, html};
 
 use super::form::{self, Typed, hidden};
@@ -57,11 +57,12 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
     let has_left = |hit: &Hit| hit.score >= LIKELY && Entry::of_hit(hit, now).is_some_and(|it| it.says(CHECKED_OUT));
     found.hits.extend(traced.hits.into_iter().filter(has_left));
 
-    let (ages, place) = (query.get("age").parse().ok().into(), query.get("place").to_lowercase());
+    let (ages, place) = (query.get("age").parse().ok().into(), fold(query.get("place")));
+    let is_there = |it: &Place| place.split(' ').all(|word| fold(&it.to_string()).contains(word));
     let could_be = |entry: &Entry| entry.could_be(ages, query.get("sex"), YEARS_OUT);
     let fits = |person: &Person| {
         person.entries.iter().any(could_be)
-            && person.entries.iter().any(|entry| entry.place.to_lowercase().contains(&place))
+            && person.entries.iter().any(|entry| place.is_empty() || entry.places.iter().any(is_there))
     };
     let likely = found.hits.iter().filter(|hit| hit.score >= floor || is_short_form(&hit.name, name));
     let likely: BTreeSet<_> = likely.map(|hit| EntryId::of_field(hit.record, &hit.field)).collect();

@@ -8,7 +8,7 @@ use super::coverage;
 use super::find::search_field;
 use super::frame::Page;
 use super::icons::icon;
-use super::parts::status;
+use super::parts::{self, status};
 use crate::guard::Visit;
 use crate::privacy::{PublicNews, PublicPerson, PublicResults, kiosk_search};
 use crate::problem::{Outcome, Problem};
@@ -76,7 +76,7 @@ fn card(person: &PublicPerson, now: i64) -> Markup {
                 PublicNews::Safe { places, .. } => {
                     @for (place, at) in places { div.entry {
                         span.standing { (status("alive")) }
-                        span.where { strong { bdi { (place) } } }
+                        span.where { strong { (parts::place(place)) } }
                         span.when { (since(*at, now)) }
                     } }
                     @if places.len() > 1 { p.aside { (say!("person.unknown_order")) } }

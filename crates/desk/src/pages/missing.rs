@@ -86,7 +86,7 @@ fn table(entries: &[Entry], now: i64) -> Markup {
                         th scope="row" { a href=(address(&entry.id)) { bdi { (entry.title()) } } @if entry.is_withheld() { " " (parts::withheld()) } }
                         td { @if let Some(age) = entry.age { (age) } }
                         td.wide { (term("sex", &entry.sex)) }
-                        td { bdi { (entry.place) } }
+                        td { (parts::places(&entry.places)) }
                         td.wide { (since(entry.at, now)) }
                     }
                 } }

@@ -1,6 +1,6 @@
 //! The small pieces that say how a person, a field or a write stands.
 
-use floodline_api::{GUEST, Stage};
+use floodline_api::{GUEST, Place, Stage};
 use maud::{Markup, html};
 use serde_json::Value;
 
@@ -49,7 +49,7 @@ pub fn standing(entry: &Entry) -> Markup {
 /// A warning, if several entries could each be a person's latest news and they differ.
 pub fn unknown_order(person: &Person) -> Markup {
     let latest = person.latest();
-    let differ = person.status() == DISPUTED || latest.iter().any(|entry| entry.place != latest[0].place);
+    let differ = person.status() == DISPUTED || latest.iter().any(|entry| entry.place.key() != latest[0].place.key());
     html! { @if latest.len() > 1 && differ { p.notice.warning { (icon("warning")) (say!("person.unknown_order")) } } }
 }
 
@@ -85,6 +85,21 @@ pub fn not_for_paper(list: Markup) -> Markup {
     html! { div.screen-only { (list) } p.paper-only { (say!("list.use_print")) } }
 }
 
+/// A place with its camp. No page gives one without the other.
+pub fn place(place: &Place) -> Markup {
+    html! { bdi { (place.name) } @if !place.camp.is_empty() { " " bdi.camp { "(" (place.camp) ")" } } }
+}
+
+/// Every account of a place, so that a dispute is not shown as one of its sides.
+pub fn places(places: &[Place]) -> Markup {
+    html! { @for (at, one) in places.iter().enumerate() { @if at > 0 { " " em { (say!("list.or")) } " " } (place(one)) } }
+}
+
+/// The same as plain text, for a title or a sentence.
+pub fn places_text(places: &[Place]) -> String {
+    places.iter().map(Place::to_string).collect::<Vec<_>>().join(&format!(" {} ", say!("list.or")))
+}
+
 /// Age and sex, as far as they are known.
 pub fn traits(age: Option<u32>, sex: &str) -> String {
     let age = age.map_or_else(|| say!("person.age_unknown"), |age| say!("person.years", n = age));
@@ -110,8 +125,8 @@ pub fn entry_line(entry: &Entry, under_name: &str, now: i64) -> Markup {
             span.standing { (standing(entry)) }
             span.where {
                 @if entry.place.is_empty() { (say!("person.place_unknown")) }
-                @else if entry.place_is_stale { (say!("person.went_missing_at", place = entry.place)) }
-                @else { bdi { (entry.place) } }
+                @else if entry.place_is_stale { (say!("person.went_missing_at", place = places_text(&entry.places))) }
+                @else { (places(&entry.places)) }
                 @if !entry.name.is_empty() && entry.name != under_name { small { (say!("person.as", name = entry.name)) } }
             }
             span.when { (what_and_when(entry, now)) }

@@ -2,7 +2,7 @@
 
 use axum::Extension;
 use axum::response::Redirect;
-use floodline_api::{GUEST, Kind, RESTORED, RecordView, UpdateId, WITHHELD_AS};
+use floodline_api::{CAMP, GUEST, Kind, PLACE, Place, RESTORED, RecordView, UpdateId, WITHHELD_AS};
 use maud::{Markup, html};
 use serde_json::Value;
 
@@ -44,7 +44,9 @@ pub async fn page(Extension(visit): Visitor, Path(id): Path<EntryId>) -> Outcome
             (title, about_a_person(&visit, view, entry, person, &graph, now).await?)
         }
         (Some(view), None) => {
-            let title = [field(view, "item"), field(view, "place")].into_iter().find(|title| !title.is_empty());
+            let title = [field(view, "item"), parts::places_text(&Place::all(view))]
+                .into_iter()
+                .find(|title| !title.is_empty());
             let contents = html! {
                 (contents(&visit, &id, view, now))
                 @if view.kind == Some(Kind::Roster) { a.button href={ "/rosters/" (view.id) } { (icon("rosters")) (say!("rosters.open")) } }
@@ -137,7 +139,7 @@ fn contents(visit: &Visit, id: &EntryId, view: &RecordView, now: i64) -> Markup 
     let mut fields: Vec<_> = view.fields.keys().filter(|field| is_shown(id, field)).collect();
     fields.sort_by_key(|field| (*field != "place", *field == "contact"));
     let is_in_heading = |field: &str| {
-        ["name", "status", "age", "sex"].contains(&field) || (id.guest.is_none() && field.starts_with(GUEST))
+        ["name", "status", "age", "sex", CAMP].contains(&field) || (id.guest.is_none() && field.starts_with(GUEST))
     };
     let writer = fields.iter().flat_map(|field| &view.fields[*field]).max_by_key(|value| value.at);
     html! {
@@ -153,6 +155,7 @@ fn contents(visit: &Visit, id: &EntryId, view: &RecordView, now: i64) -> Markup 
                         Some(Value::Object(guest)) if id.guest.is_some() => @for (name, value) in guest.iter().filter(|part| !is_in_heading(part.0)) {
                             dt { (field_label(name)) } dd dir="auto" { (text(value)) }
                         },
+                        Some(_) if *field == PLACE => { dt { (field_label(field)) } dd { (parts::places(&Place::all(view))) } },
                         Some(value) => { dt { (field_label(field)) } dd { (field_value(field, value)) } },
                         None => {}
                     }

@@ -2,7 +2,7 @@
 
 use axum::response::{Redirect, Response};
 use axum::{Extension, Form};
-use floodline_api::{Edit, GUEST, Kind, RecordId, RecordView};
+use floodline_api::{Edit, GUEST, Kind, Place, RecordId, RecordView};
 use maud::{Markup, html};
 use serde_json::{Map, Value};
 
@@ -13,7 +13,7 @@ use super::list::{self, List};
 use super::parts;
 use super::{Path, address};
 use crate::entry::{Entry, EntryId};
-use crate::fields::{field, seen, setting, text};
+use crate::fields::{seen, setting, text};
 use crate::guard::{Visit, Visitor};
 use crate::people::{keep_check_in, keep_identity};
 use crate::privacy::Screen;
@@ -36,7 +36,7 @@ pub async fn all(Extension(visit): Visitor) -> Outcome<Markup> {
         }
     }
     let mut list = List::read(device, Kind::Roster, &query, ROWS, |_| true).await?;
-    list.records.sort_by_cached_key(|roster| field(roster, "place").to_lowercase());
+    list.records.sort_by_cached_key(|roster| Place::of(roster).key());
     let others = list.records.iter().filter(|roster| at_hand.iter().all(|shown| shown.id != roster.id));
     let body = html! {
         h1 { (say!("section.rosters")) }
@@ -44,7 +44,7 @@ pub async fn all(Extension(visit): Visitor) -> Outcome<Markup> {
         div.tiles.rosters {
             @for roster in at_hand.iter().chain(others) {
                 a href={ "/rosters/" (roster.id) } {
-                    strong { bdi { (field(roster, "place")) } }
+                    strong { (parts::places(&Place::all(roster))) }
                     span { (say!("rosters.guests", n = roster.guests())) }
                     small { (say!("rosters.updated", when = ago(roster.age.seconds))) }
                 }
@@ -99,7 +99,7 @@ async fn open(visit: &Visit, roster: RecordId, now: i64) -> Outcome<(RecordView,
 pub async fn page(Extension(visit): Visitor, Path(id): Path<RecordId>) -> Outcome<Markup> {
     let now = visit.device.now();
     let (roster, guests) = open(&visit, id, now).await?;
-    let place = field(&roster, "place");
+    let place = parts::places_text(&Place::all(&roster));
     let body = html! {
         div.heading {
             h1 { bdi { (place) } }
@@ -134,7 +134,7 @@ pub async fn print(Extension(visit): Visitor, Path(id): Path<RecordId>) -> Outco
     let now = visit.device.now();
     let (roster, guests) = open(&visit, id, now).await?;
     let (shown, _) = Screen::default().public(&visit.device, guests, now).await?;
-    let place = field(&roster, "place");
+    let place = parts::places_text(&Place::all(&roster));
     let absent = roster.pending.iter().filter(|field| field.starts_with(GUEST)).count();
     let body = html! {
         (list::print_heading(&place, now))

@@ -2,7 +2,7 @@
 
 use axum::response::{Redirect, Response};
 use axum::{Extension, Form};
-use floodline_api::{Edit, Kind, RecordId, RecordView};
+use floodline_api::{Edit, Kind, Place, RecordId, RecordView};
 use maud::{Markup, html};
 
 use super::form::{self, Input, PLACE, Shape, Typed, hidden};
@@ -28,14 +28,14 @@ const ROWS: usize = 150;
 pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
     let query = visit.query();
     let mut list = List::read(&visit.device, Kind::Supply, &query, ROWS, |_| true).await?;
-    let place = |supply: &RecordView| field(supply, "place").to_lowercase();
+    let place = |supply: &RecordView| Place::of(supply).key();
     list.records.sort_by_cached_key(|supply| (place(supply), field(supply, "item").to_lowercase()));
     let body = html! {
         div.heading { h1 { (say!("section.supplies")) } a.button href="#new" { (say!("supplies.new")) } }
         (list::filter(&query, say!("supplies.filter")))
         @for shelter in list.records.chunk_by(|a, b| place(a) == place(b)) {
             table.card.supplies {
-                caption { h2 { bdi { (field(&shelter[0], "place")) } } }
+                caption { h2 { (parts::place(&Place::of(&shelter[0]))) } }
                 thead { tr {
                     th { (say!("field.item")) } th.end { (say!("field.quantity")) } th { (say!("list.updated")) } td.screen-only {}
                 } }

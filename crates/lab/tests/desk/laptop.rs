@@ -74,8 +74,9 @@ impl Laptop {
 
     /// The laptops of two camps, which are out of each other's range until they `meet`.
     pub fn two_camps() -> (Self, Self) {
-        let mut north = Self::enrol();
-        north.says(&["enrol", "south", "--role", "shelter", "--camp", "South"]);
+        let mut north = Self::found_a_fleet();
+        let devices = north.file("devices.csv", "name,role,camp\ndesk,shelter,North\nsouth,shelter,South\n");
+        north.says(&["enrol", "--csv", &devices]);
         let scratch = north.scratch.clone();
         let mut south =
             Self { url: String::new(), scratch, name: "south", peers: String::new(), clock_ahead: 0, process: None };
@@ -115,11 +116,16 @@ impl Laptop {
     }
 
     fn enrol() -> Self {
+        let laptop = Self::found_a_fleet();
+        laptop.says(&["enrol", "desk", "--role", "shelter", "--camp", "North"]);
+        laptop
+    }
+
+    fn found_a_fleet() -> Self {
         let scratch = Arc::new(TempDir::new().unwrap());
         let laptop =
             Self { url: String::new(), scratch, name: "desk", peers: String::new(), clock_ahead: 0, process: None };
         laptop.says(&["fleet", "create", "Elm Valley"]);
-        laptop.says(&["enrol", "desk", "--role", "shelter", "--camp", "North"]);
         laptop
     }
 

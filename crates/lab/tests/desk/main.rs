@@ -5,6 +5,7 @@ mod care;
 mod exchange;
 mod laptop;
 mod pfif;
+mod places;
 mod plain;
 mod protecting;
 mod sheets;

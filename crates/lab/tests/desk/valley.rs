@@ -142,7 +142,12 @@ fn two_camps_disagree_and_one_tap_settles_it_but_do_not_disclose_wins_by_itself(
     valley.close_roads(false);
 
     for browser in [&north, &south] {
-        for words in ["Accounts differ: Place", "Hill farm weir-laptop,", "Boat house quarry-laptop,", "Tell nobody"] {
+        for words in [
+            "Accounts differ: Place",
+            "Hill farm (Weir) weir-laptop,",
+            "Boat house (Quarry) quarry-laptop,",
+            "Tell nobody",
+        ] {
             browser.sees(words);
         }
     }

@@ -150,7 +150,7 @@ fn odd_records_and_addresses_still_get_a_proper_page() {
     let desk = laptop.sign_in(Browser::laptop());
     for (page, words) in [
         (&*format!("records/{unnamed}"), "Name not known Injured"),
-        ("rosters", "Gym 2 guests"),
+        ("rosters", "Gym (North) 2 guests"),
         ("rosters?q=Mill", "Nothing here fits"),
         ("records/mistyped", "There is no such page"),
     ] {

@@ -97,6 +97,7 @@ impl Replica {
             outdated: outdated.is_some(),
             revoked: self.bears_on_revoked(record),
         }
+        .with_camps(|device| self.roll.camp_of(device).map(|camp| self.roll.camp_name(camp)))
     }
 
     /// A record does not say who added each amount, so any of its editors may have, or anybody if it has too many to name.
@@ -145,6 +146,7 @@ impl Replica {
             removed: false,
             by: None,
             device: None,
+            camp: None,
             at,
             revoked: false,
             by_shelter: false,
@@ -176,6 +178,7 @@ impl Replica {
                 value: shown.unwrap_or_default(),
                 by: Some(value.by),
                 device: Some(self.roll.name(device)),
+                camp: None,
                 at: value.at.0,
                 revoked: self.is_by_revoked(record, value.by),
                 by_shelter: self.is_by_shelter(record, value.by),

@@ -1,0 +1,31 @@
+//! A place is always given with its camp.
+
+use floodline_api::Kind;
+use serde_json::json;
+
+use crate::laptop::Laptop;
+
+#[test]
+fn every_page_says_which_camps_clinic_it_means() {
+    let (mut north, south) = Laptop::two_camps();
+    let report = south.report(&[("name", "Tomas Keller"), ("place", "Clinic")]);
+    south.create(Kind::Sighting, json!({ "name": "Helen Brandt", "age": 40, "status": "alive", "place": "Clinic" }));
+    let roster = south.create(Kind::Roster, json!({ "place": "Clinic" }));
+    for laptop in [&north, &south] {
+        laptop.create(Kind::Supply, json!({ "place": "Clinic", "item": "Insulin", "quantity": 3 }));
+    }
+    north.exchange_with(&south);
+
+    let kiosk = north.kiosk("Helen Brandt");
+    assert!(kiosk.contains("Clinic (South)"), "{kiosk}");
+    let records = [format!("/records/{report}"), format!("/rosters/{roster}"), format!("/rosters/{roster}/print")];
+    let lists = ["/?q=Helen Brandt", "/missing", "/missing/print", "/rosters", "/supplies"];
+    for path in records.iter().map(String::as_str).chain(lists) {
+        assert!(north.page(path).text().contains("Clinic (South)"), "{path}");
+    }
+    assert!(north.page("/supplies").text().contains("Clinic (North)"));
+    assert!(north.says(&["search", "Helen Brandt"]).contains("Clinic (South)"));
+
+    north.edit(report, json!({ "set": { "status": "alive", "place": "Clinic" } }));
+    assert!(north.page("/?q=Tomas Keller").text().contains("Clinic (North)"));
+}

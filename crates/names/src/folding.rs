@@ -1,0 +1,26 @@
+//! Text reduced to plain letters, for sorting and filtering lists in the way that the search reads names.
+
+use any_ascii::any_ascii;
+
+/// Lower-case ASCII words with one space between them: "Zoë O'Brien-Müller" becomes "zoe obrien muller".
+pub fn fold(text: &str) -> String {
+    let word = |word: &str| {
+        let mut letters = if word.is_ascii() { word.to_owned() } else { any_ascii(word) };
+        letters.retain(|letter| letter.is_ascii_alphanumeric());
+        letters.make_ascii_lowercase();
+        letters
+    };
+    let words = text.split(crate::spelling::parts_words).map(word).filter(|word| !word.is_empty());
+    words.collect::<Vec<_>>().join(" ")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn accents_case_script_and_punctuation_are_folded_away() {
+        let texts = ["Zoë O'Brien-Müller", "Zoe\u{308}  O’BRIEN müller", "Łukasz Straße", "Иван Петров", "?"];
+        assert_eq!(texts.map(fold), ["zoe obrien muller", "zoe obrien muller", "lukasz strasse", "ivan petrov", ""]);
+    }
+}
