@@ -5,7 +5,6 @@ use std::net::TcpStream;
 use std::path::PathBuf;
 use std::process::{Child, Command, Output, Stdio};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
 
 use floodline_api::{Create, Kind, RecordId, Reply, Request};
 use floodline_client::Client;
@@ -15,6 +14,7 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::browser::Browser;
+use crate::ports::unused_address;
 use crate::until;
 
 pub const PASSWORD: &str = "high ground";
@@ -28,19 +28,6 @@ pub struct Laptop {
     /// In seconds.
     clock_ahead: i64,
     process: Option<Child>,
-}
-
-/// An address that stays free while its laptop is stopped. The port is below the range that the system hands out to
-/// other sockets, and no two laptops of one run are given the same.
-fn unused_address() -> String {
-    static GIVEN: AtomicU32 = AtomicU32::new(0);
-    loop {
-        let offset = std::process::id() % 12 * 1_000 + GIVEN.fetch_add(1, Ordering::Relaxed);
-        let address = format!("127.0.0.1:{}", 20_000 + offset % 12_000);
-        if TcpStream::connect(&address).is_err() {
-            return address;
-        }
-    }
 }
 
 impl Laptop {

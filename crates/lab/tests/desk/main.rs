@@ -7,6 +7,7 @@ mod laptop;
 mod pfif;
 mod places;
 mod plain;
+mod ports;
 mod protecting;
 mod sheets;
 mod telling;
