@@ -126,6 +126,10 @@ impl Living {
     }
 
     fn read_disk(&mut self, member: usize) -> Result<(), LabError> {
+        // Its store is erased only when the valley next moves, and a paused valley may not.
+        if self.members[member].destroyed {
+            return Ok(());
+        }
         let holdings = &mut self.holdings[member];
         self.valley.inspect(id(member), &mut |disk| *holdings = Holdings::read(disk))?;
         self.follow_to(member)
