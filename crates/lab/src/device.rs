@@ -1,6 +1,6 @@
 //! All that the engine needs of a device, be it simulated or a real process.
 
-use floodline_api::{Request, Response, Session};
+use floodline_api::{RecordId, Request, Response, Session};
 use floodline_disk::{Disk, DiskError};
 pub use floodline_node::driven::{Input, Output};
 use floodline_replica::{Millis, Now, Ticket};
@@ -29,6 +29,11 @@ pub trait Device: Send {
 
     /// Only `KeepImage` is done to a device that is running.
     fn tamper(&mut self, tampering: Tampering) -> Result<(), Trouble>;
+
+    /// False only if the record has certainly not reached this device's log. It spares the lab a search that must fail.
+    fn may_have(&self, _record: RecordId) -> bool {
+        true
+    }
 
     fn disk_use(&mut self) -> DiskUse;
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use floodline_disk::Table;
 use floodline_record::{Body, Update, UpdateId};
 
+use crate::Replica;
 use crate::cargo::Parcel;
 use crate::holdings::Lane;
 use crate::hub::Waiting;
@@ -19,6 +20,11 @@ pub struct Contents {
 
 /// The tables in which a device holds updates. The others are indexes and spare copies.
 pub const HOLDING: [Table; 5] = [Table::Outbox, Table::Waiting, Table::Loose, Table::Slices, Table::Parcels];
+
+/// False only if the device's log has certainly never had that update.
+pub fn log_may_have(replica: &Replica, id: UpdateId) -> bool {
+    replica.log.writers().may_have(id)
+}
 
 /// Decodes one row. A device holds an update if it has its summary and, where that names one, its body.
 pub fn row(table: Table, value: &[u8]) -> Option<Contents> {

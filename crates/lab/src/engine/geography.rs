@@ -2,6 +2,8 @@
 
 use std::collections::HashMap;
 
+use floodline_fleet::Role;
+
 use crate::scenario::{Contact, Move};
 use crate::{LabError, Scenario, Time};
 
@@ -31,6 +33,7 @@ pub struct Meeting {
 pub struct Geography {
     names: HashMap<String, Side>,
     pub devices: Vec<String>,
+    pub roles: Vec<Role>,
     pub camps: Vec<String>,
     pub homes: Vec<Option<Camp>>,
     pub moves: Vec<(Time, usize, Option<Camp>)>,
@@ -58,6 +61,7 @@ impl Geography {
                 return invalid(format!("devices.csv lists {:?} twice", spec.device));
             }
             geography.devices.push(spec.device.clone());
+            geography.roles.push(spec.role);
         }
         for spec in &scenario.devices {
             let home = geography.camp(spec.camp.as_deref())?;
@@ -73,6 +77,13 @@ impl Geography {
             Some(Side::Device(index)) => Ok(*index),
             _ => invalid(format!("there is no device {name:?}: add it to devices.csv")),
         }
+    }
+
+    /// The contacts that join two parts of one camp. They last the whole run, as does an uplink between two shelters.
+    pub fn standing_in_camps(&self, end: Time) -> Vec<usize> {
+        let is_shelter = |side: &Side| matches!(*side, Side::Device(device) if self.roles[device] == Role::Shelter);
+        let is_standing = |it: &Meeting| it.start <= Time::ZERO && it.end >= end && !it.sides.iter().all(is_shelter);
+        (0..self.meetings.len()).filter(|&contact| is_standing(&self.meetings[contact])).collect()
     }
 
     fn add_move(&mut self, step: &Move) -> Result<(), LabError> {

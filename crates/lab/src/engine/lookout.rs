@@ -3,10 +3,11 @@
 //! Looking for every write at every shelter all the time would cost more than the run. So each write
 //! also spreads as a rumour, at infinite speed, and a device is asked about it only once the rumour is
 //! there. That moment is the physical limit, and a write that is there before any link has opened is a leak.
+//! A handheld is asked only when the answer can have changed, because each of its answers costs its hub a whole search.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{Found, MAX_RESULTS, Reading, RecordId, RecordView, Reply, Request, Search};
+use floodline_api::{Found, MAX_RESULTS, Reading, RecordId, RecordView, Reply, Request, Scope, Search};
 use floodline_fleet::Role;
 
 use super::client::Errand;
@@ -45,7 +46,7 @@ struct Awaited {
 
 /// Stands at every shelter, and at one handheld of each camp that has none.
 pub struct Lookout {
-    at_shelter: bool,
+    pub at_shelter: bool,
     awaited: BTreeMap<usize, Awaited>,
     /// When something last happened that could bring news. Looks grow rarer from then on.
     stirred: Time,
@@ -129,9 +130,12 @@ impl Island<'_> {
         }
     }
 
+    /// What that device would answer may have changed. A handheld's answers come from whoever is its hub.
     pub fn note_news(&mut self, slot: Slot) {
-        if let Some(lookout) = &mut self.stations[slot].lookout {
-            lookout.has_news = true;
+        for (at, station) in self.stations.iter_mut().enumerate() {
+            if let Some(lookout) = station.lookout.as_mut().filter(|lookout| at == slot || !lookout.at_shelter) {
+                lookout.has_news = true;
+            }
         }
     }
 
@@ -151,8 +155,10 @@ impl Island<'_> {
             return;
         }
         let has_news = std::mem::take(&mut lookout.has_news);
-        let due = lookout.awaited.iter().filter(|(_, it)| !it.asking && (has_news || it.next != Step::Read));
-        let looks: Vec<Look> = due.map(|(&watch, awaited)| Look { watch, step: awaited.next }).collect();
+        let at_shelter = lookout.at_shelter;
+        let is_due = |it: &Awaited| !it.asking && (has_news || (at_shelter && it.next != Step::Read));
+        let due = lookout.awaited.iter().filter(|(_, awaited)| is_due(awaited));
+        let mut looks: Vec<Look> = due.map(|(&watch, awaited)| Look { watch, step: awaited.next }).collect();
         let since = now - lookout.stirred;
         let next = now
             + match lookout.at_shelter {
@@ -162,7 +168,16 @@ impl Island<'_> {
             };
         lookout.next_sweep = Some(next);
         self.schedule(next, slot, Due::Sweep);
+        looks.retain(|look| at_shelter || self.could_be_listed(self.record_of(look.watch)));
         looks.into_iter().for_each(|look| self.look(slot, look));
+    }
+
+    /// Whether anybody here could list the record for a handheld. A vehicle lists only what its own crew has written.
+    fn could_be_listed(&self, record: RecordId) -> bool {
+        self.stations.iter().any(|station| {
+            station.id() == record.writer.device
+                || (!self.shared.geography.roles[station.index].is_vehicle() && station.device.may_have(record))
+        })
     }
 
     /// At the scenario's end, for each probe that was found here.
@@ -232,7 +247,11 @@ impl Island<'_> {
                             then = Some(Step::Fetch);
                         }
                     }
-                    None => then = wider(&found, probe, limit).map(|limit| Step::Search { limit }),
+                    None => {
+                        // It has no hub just now, so this says nothing of what its camp has.
+                        lookout.has_news |= found.coverage.scope == Scope::OwnRecords;
+                        then = wider(&found, probe, limit).map(|limit| Step::Search { limit });
+                    }
                 }
             }
             (Step::SearchAtEnd { limit }, Some(Reply::Found(found)), Some(probe)) => {

@@ -154,6 +154,7 @@ impl Valley {
         let watched = |Watch { sort, label, written, writer, .. }| Watched { sort, label, written, writer };
         Ok(Outcome {
             tallies: tallies.collect(),
+            standing_contacts: self.shared.geography.standing_in_camps(self.heading.end),
             heading: self.heading,
             devices: self.specs,
             watched: self.shared.watches.into_iter().map(watched).collect(),

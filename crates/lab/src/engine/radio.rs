@@ -130,6 +130,9 @@ impl Island<'_> {
     pub fn set_membership(&mut self, slot: Slot, membership: Option<Membership>) {
         let had_rivals = self.has_rival_memberships();
         self.stations[slot].membership = membership;
+        if self.stations[slot].lookout.as_ref().is_some_and(|lookout| !lookout.at_shelter) {
+            self.note_news(slot);
+        }
         if had_rivals || self.has_rival_memberships() {
             self.listen_soon();
         }

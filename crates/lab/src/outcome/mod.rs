@@ -35,6 +35,8 @@ pub struct Outcome {
     pub contact_bytes: Vec<u64>,
     /// Those of the contacts that were metered as short passes.
     pub short_contacts: Vec<usize>,
+    /// Those of the contacts that join two parts of one camp. Their bytes are that camp's, and no pass's.
+    pub standing_contacts: Vec<usize>,
     pub camp_bytes: u64,
     /// From a [`Spread`], if one was watching.
     pub spread: Option<(Waits, Waits)>,

@@ -85,11 +85,12 @@ impl FromIterator<Option<Time>> for Waits {
 
 impl Outcome {
     pub fn summary(&self) -> Summary {
+        let standing: u64 = self.standing_contacts.iter().map(|&contact| self.contact_bytes[contact]).sum();
         let mut summary = Summary {
             scenario: self.heading.name.clone(),
-            contacts: self.contact_bytes.len(),
-            contact_bytes: self.contact_bytes.iter().sum(),
-            camp_bytes: self.camp_bytes,
+            contacts: self.contact_bytes.len() - self.standing_contacts.len(),
+            contact_bytes: self.contact_bytes.iter().sum::<u64>() - standing,
+            camp_bytes: self.camp_bytes + standing,
             find_without_laptop: self.timing(Role::Handheld, Sort::Probe),
             custodied: self.stage_waits(|write| write.custodied),
             lasting: self.stage_waits(|write| write.lasting),

@@ -7,10 +7,11 @@ mod values;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use floodline_api::RecordId;
 use floodline_disk::Disk;
 use floodline_fleet::{Enrolment, Role};
 use floodline_node::driven::{SEND_BUFFER_BYTES, Switchboard};
-use floodline_replica::{Action, Checks, Now, Options, Replica, Ticket};
+use floodline_replica::{Action, Checks, Now, Options, Replica, Ticket, audit};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -139,6 +140,10 @@ impl Device for Simulated {
             Tampering::Truncate(pick) => self.disk.damage(pick, usize::MAX),
         }
         Ok(())
+    }
+
+    fn may_have(&self, record: RecordId) -> bool {
+        self.running.as_ref().is_some_and(|running| audit::log_may_have(&running.replica, record))
     }
 
     fn disk_use(&mut self) -> DiskUse {

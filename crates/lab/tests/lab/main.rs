@@ -9,6 +9,7 @@ mod field;
 mod hostile_peers;
 mod hosts;
 mod loans;
+mod measuring;
 mod pass;
 mod promises;
 mod radio;
@@ -16,3 +17,7 @@ mod requests;
 mod rulings;
 mod scenarios;
 mod valleys;
+
+/// As in the lab itself. The simulator spends much of its time allocating.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
