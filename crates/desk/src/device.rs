@@ -7,7 +7,7 @@ use floodline_api::{
     Create, Doubt, Edit, EntryId, Found, Hit, Kind, Links, List, Listing, MAX_RESULTS, MarkedEntry, Marks, OWN_STEP,
     Reading, RecordId, RecordView, Refusal, Reply, Request, Scope, Search, Session, Stage, Status, UpdateId, Written,
 };
-use floodline_names::{LIKELY, THRESHOLD, is_short_form, similarity};
+use floodline_names::{Agreement, Name, THRESHOLD};
 use floodline_node::Handle;
 use serde_json::Value;
 
@@ -22,8 +22,8 @@ const FIRST_TRY: u32 = 30;
 /// Pages of hits overlap by this much, in case some are withdrawn between one and the next.
 const OVERLAP: u32 = 20;
 const MAX_PAGES_OF_HITS: usize = 16;
-/// The least that a short form of a name scores in a search for the full name.
-const SHORT_FORM_SCORES: f32 = 0.55;
+/// A search ranks its candidates by an estimate, so a name that agrees can come after others that score only this much.
+const LOOK_DOWN_TO: f32 = 0.55;
 /// No more of a name is searched for. A device refuses a search for much more.
 const MAX_NAME_CHARS: usize = 256;
 
@@ -126,17 +126,16 @@ impl Device {
 
     /// Every hit that could be of the person with this name, even if they have checked out.
     pub async fn matches(&self, name: &str) -> Outcome<Found> {
-        let mut found = self.search_pages(name, SHORT_FORM_SCORES, true).await?;
-        found.hits.retain(|hit| is_alike(hit, name));
+        let sought = Name::new(name);
+        let floor = if sought.is_one_word() { THRESHOLD } else { LOOK_DOWN_TO };
+        let mut found = self.search_pages(name, floor, true).await?;
+        found.hits.retain(|hit| is_worth_offering(&sought, sought.compare(&Name::new(&hit.name))));
         Ok(found)
     }
 
-    /// What staff are offered for a name: its matches, and for a single word, every name that has it.
+    /// What staff are offered for a name.
     pub async fn candidates(&self, name: &str) -> Outcome<Vec<Hit>> {
-        let is_one_word = name.split_whitespace().count() == 1;
-        let has_the_word = |hit: &Hit| hit.name.split([' ', '-']).any(|word| similarity(name, word) >= LIKELY);
-        let hits = self.search_pages(name, if is_one_word { THRESHOLD } else { SHORT_FORM_SCORES }, true).await?.hits;
-        Ok(hits.into_iter().filter(|hit| is_alike(hit, name) || (is_one_word && has_the_word(hit))).collect())
+        Ok(self.matches(name).await?.hits)
     }
 
     /// Fails if the device has lost some of what this visitor was shown. Every request for records does so anyway.
@@ -227,8 +226,9 @@ fn overlapping(next: u32) -> u32 {
     next - OVERLAP.min(next % OWN_STEP)
 }
 
-fn is_alike(hit: &Hit, name: &str) -> bool {
-    hit.score >= LIKELY || is_short_form(&hit.name, name)
+/// Somebody who is known by a single word could be anybody who has it.
+fn is_worth_offering(sought: &Name, agreement: Agreement) -> bool {
+    agreement >= Agreement::Possible || (agreement == Agreement::OnePart && sought.is_one_word())
 }
 
 /// Why a list, as far as it has been read, may lack some of what has reached the camp.

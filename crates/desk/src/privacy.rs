@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::{Coverage, Place, Scope};
 use floodline_fleet::Role;
-use floodline_names::{Lookalikes, is_short_form};
+use floodline_names::{Agreement, Lookalikes, compare};
 
 use crate::device::{Device, MarkLists};
 use crate::entry::{Entry, EntryId};
@@ -17,9 +17,8 @@ use crate::news::Person;
 use crate::people::{Graph, YEARS_OUT_FOR_A_STRANGER};
 use crate::problem::{Outcome, Problem};
 
-/// The kiosk answers only to most of a name, so that it cannot be used to browse.
-const KIOSK_FLOOR: f32 = 0.8;
-const KIOSK_FLOOR_FOR_INITIALS: f32 = 0.92;
+/// The kiosk does not answer to initials or to one part of a name, so it cannot be used to browse. Nor does it guess.
+const KIOSK_AGREEMENT: Agreement = Agreement::Likely;
 const KIOSK_PEOPLE: usize = 8;
 /// How many hits are looked into at a time, until there are enough people.
 const KIOSK_BATCH: usize = 32;
@@ -32,9 +31,8 @@ pub struct Screen {
     listed: BTreeSet<EntryId>,
     /// Those whose records do not show their marks yet.
     held_back: BTreeSet<EntryId>,
-    names: Lookalikes,
-    /// The entry of each of those names.
-    bearers: Vec<EntryId>,
+    /// Each name that a listed entry has had.
+    names: Lookalikes<EntryId>,
 }
 
 impl Screen {
@@ -55,11 +53,13 @@ impl Screen {
 
     fn new(source: MarkLists) -> Self {
         let all = || source.entries.iter().chain(&source.own).chain(&source.held_back);
-        let named = all().flat_map(|marked| marked.names.iter().map(|name| (marked.entry.clone(), name.clone())));
-        let (bearers, names): (Vec<_>, Vec<_>) = named.unzip();
+        let mut names = Lookalikes::default();
+        for marked in all() {
+            marked.names.iter().for_each(|name| names.add(name, marked.entry.clone()));
+        }
         let listed = all().map(|marked| marked.entry.clone()).collect();
         let held_back = source.held_back.iter().map(|marked| marked.entry.clone()).collect();
-        Self { listed, held_back, names: Lookalikes::new(names), bearers, source }
+        Self { listed, held_back, names, source }
     }
 
     /// Those of the entries that may go on paper or into a file, with the graph that tells whose they are.
@@ -79,8 +79,11 @@ impl Screen {
         let mut alike = BTreeMap::<EntryId, BTreeSet<EntryId>>::new();
         for entry in ids.iter().flat_map(|id| graph.possibly(id)).filter_map(|id| graph.get(id)) {
             alike.entry(entry.id.clone()).or_insert_with(|| {
-                let positions = entry.names.iter().flat_map(|name| self.names.of(name));
-                positions.map(|at| self.bearers[at].clone()).collect()
+                let mut bearers = BTreeSet::new();
+                for name in &entry.names {
+                    bearers.extend(self.names.of(name).into_iter().map(|(bearer, _)| bearer.clone()));
+                }
+                bearers
             });
         }
         graph.look_up(device, alike.values().flatten().cloned().collect()).await?;
@@ -171,15 +174,11 @@ pub struct PublicResults {
 
 /// A withheld person is left out, exactly as if there were no news of them.
 pub async fn kiosk_search(device: &Device, name: &str, now: i64) -> Outcome<PublicResults> {
-    let has_initials =
-        name.split(|letter: char| !letter.is_alphanumeric()).any(|word| (1..3).contains(&word.chars().count()));
-    let floor = if has_initials { KIOSK_FLOOR_FOR_INITIALS } else { KIOSK_FLOOR };
     let mut screen = Screen::open(device).await?;
     let mut namesakes = BTreeMap::from([(name.to_owned(), Namesakes::find(device, name, now).await?)]);
-    let is_sought =
-        |(entry, score): &&(Entry, f32)| *score >= floor || (!has_initials && is_short_form(&entry.name, name));
+    let is_sought = |entry: &&Entry| entry.names.iter().any(|theirs| compare(name, theirs) >= KIOSK_AGREEMENT);
     let sought = namesakes[name].entries.iter().filter(is_sought);
-    let (departed, sought): (Vec<_>, Vec<_>) = sought.map(|(entry, _)| entry.clone()).partition(|it| it.left.is_some());
+    let (departed, sought): (Vec<_>, Vec<_>) = sought.cloned().partition(|it| it.left.is_some());
 
     let (mut graph, mut public, mut people) = (Graph::new(now), Vec::new(), Vec::new());
     for batch in sought.chunks(KIOSK_BATCH).chain(departed.chunks(KIOSK_BATCH)) {
@@ -225,9 +224,9 @@ fn public_news(person: &Person, around: &Around) -> PublicNews {
     }
 }
 
-/// The entries under names like one name, each with its score.
+/// The entries under names like one name, the most alike first.
 struct Namesakes {
-    entries: Vec<(Entry, f32)>,
+    entries: Vec<Entry>,
     is_complete: bool,
     coverage: Coverage,
 }
@@ -241,7 +240,7 @@ impl Namesakes {
         let is_covered =
             found.coverage.scope == Scope::AllArrived || (found.coverage.scope == Scope::Recent && !is_shelter);
         Ok(Self {
-            entries: found.hits.iter().filter_map(|hit| Some((Entry::of_hit(hit, now)?, hit.score))).collect(),
+            entries: found.hits.iter().filter_map(|hit| Entry::of_hit(hit, now)).collect(),
             is_complete: !found.more && !has_leads && is_covered,
             coverage: found.coverage,
         })
@@ -274,7 +273,7 @@ impl Around {
             let could_be_them = |other: &&Entry| {
                 person.entries.iter().any(|entry| entry.could_be(other.ages, &other.sex, YEARS_OUT_FOR_A_STRANGER))
             };
-            alike.extend(namesakes[name].entries.iter().map(|(entry, _)| entry).filter(could_be_them).cloned());
+            alike.extend(namesakes[name].entries.iter().filter(could_be_them).cloned());
             is_complete &= namesakes[name].is_complete;
         }
         let ids: Vec<_> = alike.iter().map(|entry| entry.id.clone()).collect();
@@ -309,8 +308,8 @@ mod tests {
         let listed = vec![MarkedEntry { entry: entry.id.clone(), names: ["Ana Ruiz".into()].into() }];
         let graph = Graph::of(entry.clone());
         let lifted = Screen::new(MarkLists { entries: listed.clone().into(), ..MarkLists::default() });
-        let held_back = Screen::new(MarkLists { held_back: listed, ..MarkLists::default() });
+        let mut held_back = Screen::new(MarkLists { held_back: listed, ..MarkLists::default() });
         assert!(held_back.is_marked(&graph, &entry.id) && !lifted.is_marked(&graph, &entry.id));
-        assert_eq!(held_back.bearers, [entry.id]);
+        assert_eq!(held_back.names.of("Ana Ruiz"), [(&entry.id, Agreement::Same)]);
     }
 }

@@ -6,6 +6,7 @@ use floodline_disk::{Disk, Table};
 use floodline_record::RecordId;
 
 use crate::likeness::{Sought, THRESHOLD};
+use crate::name::Name;
 use crate::pages::Pages;
 use crate::postings::{Block, Tail};
 use crate::query::{Best, Reading, SAME_WORDS};
@@ -148,7 +149,7 @@ impl NameIndex {
     /// A score is as `similarity` gives it, except that the query's rarer words count for more.
     pub fn search(&self, disk: &dyn Disk, query: &str, limit: usize) -> Vec<(Mention, f32)> {
         let words = words(query);
-        let readings = Reading::all(&words, &self.vocabulary, self.blocks.len());
+        let readings = Reading::all(&words, Name::new(query).own_words(), &self.vocabulary, self.blocks.len());
         let mut wanted = vec![false; 1 << 14];
         readings.iter().flat_map(Reading::terms).for_each(|term| wanted[term as usize % (1 << 14)] = true);
         let tail = self.tail.to_block(self.pages.first(), |term| wanted[term as usize % (1 << 14)]);

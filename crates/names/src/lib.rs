@@ -4,15 +4,21 @@
 //! `vocabulary` which words resemble the query's, then asks the `postings` who has those words, and
 //! reads only the most promising mentions from the `pages` to give each its `likeness`.
 //! The options that were tried are in `journal/name-search.md`.
+//!
+//! A score only ranks. Whether two names could be one person's is decided by `compare`, in `name`.
 
 mod folding;
 mod index;
+mod lexicon;
 mod likeness;
 mod list;
 mod lookalikes;
+mod name;
 mod pages;
+mod part;
 mod postings;
 mod query;
+mod sounds;
 mod spelling;
 mod superseded;
 mod vocabulary;
@@ -21,9 +27,10 @@ use floodline_record::RecordId;
 
 pub use folding::fold;
 pub use index::NameIndex;
-pub use likeness::{LIKELY, THRESHOLD, is_short_form, similarity};
+pub use likeness::{LIKELY, THRESHOLD, similarity};
 pub use list::NameList;
 pub use lookalikes::Lookalikes;
+pub use name::{Agreement, Name, compare};
 
 /// A place where a name appears.
 #[derive(Clone, Debug, PartialEq, Eq)]

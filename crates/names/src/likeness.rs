@@ -1,11 +1,14 @@
 //! How alike two whole names are.
 
+use crate::name::{Agreement, Name};
 use crate::spelling::{Word, resemblance, slips, sound, words};
 
 /// Below this, two names are no match. One part in common out of two or three is just above it.
 pub const THRESHOLD: f32 = 0.3;
-/// From here on, two names may well be one person's: every part of one has a close fellow in the other.
+/// Names whose `Agreement` is at least `Possible` score this or more, and those that are `Different` score less.
 pub const LIKELY: f32 = 0.76;
+/// The scores of different names are squeezed between this and `LIKELY`, and keep their order.
+const SQUEEZED_FROM: f32 = 0.6;
 
 /// How much of a score is for accounting for the query. The rest is for accounting for the name.
 pub(crate) const QUERY_SHARE: f32 = 0.6;
@@ -13,12 +16,6 @@ pub(crate) const QUERY_SHARE: f32 = 0.6;
 /// How alike two names are: 1 for the same name, and below `THRESHOLD` for no match.
 pub fn similarity(query: &str, name: &str) -> f32 {
     similarity_to(query)(name)
-}
-
-/// Whether `short` is likely to be `full` with parts left out, as "Ana Ruiz" is of "Ana Maria Ruiz Lopez". A search for
-/// the full name scores it low, since most of a score is for accounting for the query. One word alone says too little.
-pub fn is_short_form(short: &str, full: &str) -> bool {
-    (2..words(full).len()).contains(&words(short).len()) && similarity(short, full) >= LIKELY
 }
 
 /// As `similarity`, for comparing one name with many.
@@ -31,6 +28,7 @@ pub(crate) fn similarity_to(query: &str) -> impl Fn(&str) -> f32 + use<> {
 
 /// A name, ready to be compared with many others.
 pub(crate) struct Sought {
+    name: Name,
     as_written: Vec<char>,
     words: Vec<Word>,
     sounds: Vec<u32>,
@@ -42,7 +40,14 @@ pub(crate) struct Sought {
 impl Sought {
     pub fn new(name: &str, words: Vec<Word>, weights: Vec<f32>) -> Self {
         let sounds = words.iter().map(|word| sound(word)).collect();
-        Self { as_written: as_written(name), run_together: words.concat(), words, sounds, weights }
+        Self {
+            name: Name::new(name),
+            as_written: as_written(name),
+            run_together: words.concat(),
+            words,
+            sounds,
+            weights,
+        }
     }
 
     pub fn likeness(&self, name: &str) -> f32 {
@@ -54,7 +59,14 @@ impl Sought {
         let in_plain_letters = self.part_by_part(&theirs).max(self.ignoring_spaces(&theirs));
         // Plain letters lose accents, and make one of many Chinese characters. Those break ties.
         let shared = self.as_written.iter().filter(|letter| written.contains(letter)).count();
-        in_plain_letters * (0.97 + 0.02 * shared as f32 / self.as_written.len().max(written.len()) as f32)
+        let score = in_plain_letters * (0.97 + 0.02 * shared as f32 / self.as_written.len().max(written.len()) as f32);
+        match self.name.compare(&Name::new(name)) {
+            Agreement::Different if score > SQUEEZED_FROM => {
+                SQUEEZED_FROM + (score - SQUEEZED_FROM) * (LIKELY - SQUEEZED_FROM) / (1.0 - SQUEEZED_FROM)
+            }
+            Agreement::Different | Agreement::OnePart => score,
+            _ => LIKELY + score * (1.0 - LIKELY),
+        }
     }
 
     /// Pairs off the words, the most alike first.

@@ -1,96 +1,115 @@
-//! A few thousand names, each of which is compared with millions of others.
+//! Thousands of names, each of which is compared with millions of others.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::likeness::similarity;
-use crate::spelling::{Word, resemblance, slips, sound, words};
+use crate::name::{Agreement, Name};
+use crate::part::{Fit, Part};
+use crate::sounds::Script;
 
-/// Names this alike, in either direction, are lookalikes. A search weighs rare words more than `similarity` does, so
-/// this is well below `LIKELY`. It is above what one word in common can score, unless that word is a whole name.
-const LOOKALIKE: f32 = 0.6;
-/// What is remembered of words that have been looked up is forgotten at this many.
-const MAX_REMEMBERED: usize = 20_000;
+/// What is remembered of words that have been looked up is forgotten at this many, which take about 5 MB.
+const MAX_REMEMBERED: usize = 30_000;
 
-/// Finds, for any name, those of its own names that matching could take for the same person's.
-#[derive(Default)]
-pub struct Lookalikes {
-    names: Vec<Listed>,
-    /// Each word's sound, and the positions of the names that have the word.
-    bearers: BTreeMap<Word, (u32, Vec<usize>)>,
-    /// The names that have a word which resembles this one.
-    remembered: BTreeMap<Word, BTreeSet<usize>>,
+type Spelling = (Vec<u8>, Script, bool);
+
+fn spelling(part: &Part) -> Spelling {
+    (part.spelt.clone(), part.script, part.is_joined)
 }
 
-struct Listed {
-    name: String,
-    words: usize,
-    run_together: Word,
+/// Finds, for any name, those of its own that agree with it. It gives what comparing every pair would, but compares
+/// only the names that have like words.
+pub struct Lookalikes<K> {
+    /// Names are kept as text, which takes a tenth of the memory of a `Name`.
+    names: Vec<Listed<K>>,
+    /// Each word of those names, with the positions of the names that have it. Joined words are in the second list.
+    words: [Vec<(Part, Vec<u32>)>; 2],
+    positions: BTreeMap<Spelling, usize>,
+    /// For a word that has been looked up, and for each list: how much of it has been searched, and what fitted.
+    remembered: BTreeMap<Spelling, [(usize, Vec<u32>); 2]>,
 }
 
-fn are_lookalikes(one: &str, other: &str) -> bool {
-    similarity(one, other) >= LOOKALIKE || similarity(other, one) >= LOOKALIKE
+struct Listed<K> {
+    text: Box<str>,
+    is_brief: bool,
+    key: K,
 }
 
-impl Lookalikes {
-    pub fn new(names: impl IntoIterator<Item = String>) -> Self {
-        let mut all = Self::default();
-        for name in names {
-            let words = words(&name);
-            for word in &words {
-                all.bearers.entry(word.clone()).or_insert_with(|| (sound(word), Vec::new())).1.push(all.names.len());
-            }
-            all.names.push(Listed { name, words: words.len(), run_together: words.concat() });
+impl<K> Default for Lookalikes<K> {
+    fn default() -> Self {
+        Self { names: Vec::new(), words: Default::default(), positions: BTreeMap::new(), remembered: BTreeMap::new() }
+    }
+}
+
+impl<K> Lookalikes<K> {
+    pub fn add(&mut self, text: &str, key: K) {
+        let name = Name::new(text);
+        for part in name.pieces() {
+            let list = &mut self.words[usize::from(part.is_joined)];
+            let at = *self.positions.entry(spelling(part)).or_insert_with(|| {
+                list.push((part.clone(), Vec::new()));
+                list.len() - 1
+            });
+            list[at].1.push(self.names.len() as u32);
         }
-        all
+        self.names.push(Listed { text: text.into(), is_brief: name.is_brief(), key });
     }
 
-    /// The positions, in the list that was given, of the names that are like this one.
-    pub fn of(&mut self, name: &str) -> Vec<usize> {
-        if self.names.is_empty() || name.trim().is_empty() {
+    /// The key of each name that is not `Different` from this one, in the order in which they were added.
+    pub fn of(&mut self, text: &str) -> Vec<(&K, Agreement)> {
+        if self.names.is_empty() {
             return Vec::new();
         }
-        let (words, mut shared) = (words(name), vec![0; self.names.len()]);
-        for word in &words {
-            self.resembling(word).iter().for_each(|&at| shared[at] += 1);
-        }
-        // Only these few are worth weighing.
-        let run_together = words.concat();
-        let is_near = |at: usize, listed: &Listed| {
-            shared[at] >= words.len().min(listed.words).min(2)
-                || slips(&run_together, &listed.run_together, 3).is_some()
-        };
-        let near = self.names.iter().enumerate().filter(|(at, listed)| is_near(*at, listed));
-        near.filter(|(_, listed)| are_lookalikes(name, &listed.name)).map(|(at, _)| at).collect()
-    }
-
-    fn resembling(&mut self, word: &Word) -> &BTreeSet<usize> {
         if self.remembered.len() >= MAX_REMEMBERED {
             self.remembered.clear();
         }
-        self.remembered.entry(word.clone()).or_insert_with(|| {
-            let heard = sound(word);
-            let alike =
-                self.bearers.iter().filter(|(other, (sound, _))| resemblance(word, other, *sound == heard) > 0.0);
-            alike.flat_map(|(_, (_, bearers))| bearers.iter().copied()).collect()
-        })
+        let (name, mut candidates) = (Name::new(text), BTreeSet::new());
+        // For each name, the first of the query's words that it has. A second makes it a candidate.
+        let mut first_shared = vec![u8::MAX; self.names.len()];
+        for (nth, part) in name.pieces().enumerate() {
+            // A joined word seldom comes again, so it is not worth remembering.
+            let mut once = Default::default();
+            let found = if part.is_joined { &mut once } else { self.remembered.entry(spelling(part)).or_default() };
+            for (list, (searched, fitting)) in self.words.iter().zip(found).take(if part.is_joined { 1 } else { 2 }) {
+                let fits = |at: &usize| part.fit(&list[*at].0) > Some(Fit::Initial);
+                fitting.extend((*searched..list.len()).filter(fits).map(|at| at as u32));
+                *searched = list.len();
+                for (word, bearers) in fitting.iter().map(|&at| &list[at as usize]) {
+                    let is_enough = part.is_joined || word.is_joined || name.is_brief();
+                    for at in bearers.iter().map(|&at| at as usize) {
+                        first_shared[at] = first_shared[at].min(nth as u8);
+                        if is_enough || self.names[at].is_brief || first_shared[at] != nth as u8 {
+                            candidates.insert(at);
+                        }
+                    }
+                }
+            }
+        }
+        let candidates = candidates.into_iter().map(|at| &self.names[at]);
+        let compared = candidates.map(|listed| (&listed.key, name.compare(&Name::new(&listed.text))));
+        compared.filter(|(_, agreement)| *agreement > Agreement::Different).collect()
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::compare;
 
     #[test]
     fn the_shortcut_finds_exactly_what_comparing_every_pair_does() {
-        let given = ["Ana", "Anna Maria", "Muhammad", "Mohamed", "Abd al Rahman", "Abdalrahman", "Иван", "Ivan", ""];
-        let family = ["Ruiz", "Ruis", "Qasim", "Kassem", "Carvalho Duarte", "Duarte", "Li"];
-        let names: Vec<_> = given.iter().flat_map(|given| family.map(|family| format!("{given} {family}"))).collect();
-        let mut lookalikes = Lookalikes::new(names.clone());
-        for name in &names {
-            let expected: Vec<_> = (0..names.len()).filter(|&at| are_lookalikes(name, &names[at])).collect();
-            assert_eq!(lookalikes.of(name), expected, "{name}");
+        let given = "Ana|Anna Maria|Muhammad|Md.|Abd al Rahman|Abdalrahman|Иван|Ivan|Bill|William|W.|Mrs|محمد|K P|";
+        let family = ["Ruiz", "Ruis", "Qasim", "Kassem", "Carvalho Duarte", "Duarte", "Li", "w/o Ivan Li", "قاسم", ""];
+        let names = given.split('|').flat_map(|given| family.map(|family| format!("{given} {family}")));
+        let names: Vec<_> = names.collect();
+        let mut lookalikes = Lookalikes::default();
+        // Adding in two halves checks what is remembered between them.
+        for added in [0..names.len() / 2, names.len() / 2..names.len()] {
+            added.clone().for_each(|at| lookalikes.add(&names[at], at));
+            for name in &names {
+                let expected = (0..added.end).map(|at| (at, compare(name, &names[at])));
+                let expected: Vec<_> = expected.filter(|(_, it)| *it > Agreement::Different).collect();
+                let found: Vec<_> = lookalikes.of(name).into_iter().map(|(at, it)| (*at, it)).collect();
+                assert_eq!(found, expected, "{name}");
+            }
         }
-        assert!(are_lookalikes("Muhammad Qasim", "Mohamed Kassem"));
-        assert!(!are_lookalikes("Ana Ruiz", "Ana Duarte"));
     }
 }

@@ -34,8 +34,9 @@ pub(crate) struct Reading {
 }
 
 impl Reading {
-    /// The query as it was typed, and then with a space taken out or put in.
-    pub fn all(words: &[Word], vocabulary: &Vocabulary, blocks: usize) -> Vec<Self> {
+    /// The query as it was typed, then its `own` words if it has titles or a relative's name besides, and then the query
+    /// with a space taken out or put in.
+    pub fn all(words: &[Word], own: Vec<Word>, vocabulary: &Vocabulary, blocks: usize) -> Vec<Self> {
         let most = (LOOKUPS_A_WORD / (blocks + 1)).clamp(SPELLINGS.0, SPELLINGS.1);
         let mut known: BTreeMap<Word, Vec<(Term, f32)>> = BTreeMap::new();
         let mut read = |mut parts: Vec<Word>, guessed| {
@@ -59,6 +60,9 @@ impl Reading {
             Self { parts, spellings, guessed }
         };
         let mut readings = vec![read(words.to_vec(), false)];
+        if (1..words.len()).contains(&own.len()) {
+            readings.push(read(own, false));
+        }
         readings.extend(respacings(words, vocabulary).into_iter().map(|parts| read(parts, true)));
         readings
     }

@@ -2,7 +2,11 @@
 
 use std::collections::BTreeSet;
 
+use crate::lexicon::other_forms;
 use crate::spelling::{at_most, hash, letters, resemblance, slips_allowed, sound};
+
+/// How much a listed form of a name, such as Bill for William, resembles it: about as much as after one slip.
+const OTHER_FORM: f32 = 0.85;
 
 /// Stands for a word in the postings. Two words may share one: that costs a wasted read, no more.
 pub(crate) type Term = u32;
@@ -64,6 +68,7 @@ impl Vocabulary {
                 found.push((term(self.word(at)), alike));
             }
         }
+        found.extend(other_forms(word).filter(|form| self.knows(form)).map(|form| (term(form), OTHER_FORM)));
         found.sort_by(|a, b| b.1.total_cmp(&a.1));
         found.truncate(limit);
         found

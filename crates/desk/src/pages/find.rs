@@ -6,7 +6,7 @@ use axum::http::StatusCode;
 use axum::response::Redirect;
 use axum::{Extension, Form};
 use floodline_api::{Found, Hit, Place, Scope, Search};
-use floodline_names::{LIKELY, THRESHOLD, fold, is_short_form};
+use floodline_names::{LIKELY, THRESHOLD, fold};
 use maud::{Markup, html};
 
 use super::form::{self, Typed, hidden};
@@ -64,7 +64,7 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
         person.entries.iter().any(could_be)
             && person.entries.iter().any(|entry| place.is_empty() || entry.places.iter().any(is_there))
     };
-    let likely = found.hits.iter().filter(|hit| hit.score >= floor || is_short_form(&hit.name, name));
+    let likely = found.hits.iter().filter(|hit| hit.score >= floor);
     let likely: BTreeSet<_> = likely.map(|hit| EntryId::of_field(hit.record, &hit.field)).collect();
     let is_close = |person: &Person| person.entries.iter().any(|entry| likely.contains(&entry.id));
     let entries: Vec<_> = found.hits.iter().filter_map(|hit| Entry::of_hit(hit, now)).collect();

@@ -4,6 +4,7 @@ mod browser;
 mod care;
 mod exchange;
 mod laptop;
+mod names;
 mod pfif;
 mod places;
 mod plain;

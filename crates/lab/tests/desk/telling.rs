@@ -31,7 +31,7 @@ fn card(laptop: &Laptop, name: &str, report: RecordId) -> String {
 fn two_strangers_with_like_names_are_two_people() {
     let laptop = Laptop::start();
     check_in(&laptop, "North gym", json!({ "name": "Maria Santos", "age": 34 }));
-    check_in(&laptop, "South stadium", json!({ "name": "Marta Santos", "age": 36 }));
+    check_in(&laptop, "South stadium", json!({ "name": "Maria Santoz", "age": 36 }));
     let told = laptop.kiosk("Maria Santos");
     assert!(told.contains("2 people Maria Santos 34 years old Alive North gym"), "{told}");
 }

@@ -1,0 +1,59 @@
+//! The mark, the kiosk and standing searches all compare names part by part.
+
+use floodline_api::Kind;
+use serde_json::json;
+
+use crate::laptop::Laptop;
+use crate::until;
+
+fn log_sighting(laptop: &Laptop, name: &str, place: &str) {
+    laptop.create(Kind::Sighting, json!({ "name": name, "age": 40, "status": "alive", "place": place }));
+}
+
+#[test]
+fn a_mark_covers_short_forms_of_a_name_and_no_other_name() {
+    let laptop = Laptop::start();
+    let covered = ["Kathy Walsh", "Mrs K. Walsh", "Bill Okafor", "Fatema Khan", "فاطمة خان"];
+    let others = ["Caroline Walsh", "Karim Khan", "Samira Khan", "Fatima Osman"];
+    covered.iter().chain(&others).for_each(|name| log_sighting(&laptop, name, "Stadium"));
+    assert!(covered.iter().all(|name| laptop.kiosk(name).contains("Stadium")));
+    for name in ["Katherine Walsh", "William Okafor", "Fatima Khan"] {
+        laptop.create(Kind::Person, json!({ "name": name, "status": "missing", "withheld": true }));
+    }
+    let export = laptop.says(&["export", "people"]);
+    for (name, is_shown) in covered.map(|name| (name, false)).into_iter().chain(others.map(|name| (name, true))) {
+        assert_eq!([laptop.kiosk(name).contains("Stadium"), export.contains(name)], [is_shown; 2], "{name}");
+    }
+}
+
+#[test]
+fn the_kiosk_forgives_a_spelling_or_a_short_form_and_never_answers_with_another_name() {
+    let laptop = Laptop::start();
+    log_sighting(&laptop, "Tariq Khan", "Stadium");
+    log_sighting(&laptop, "Bill Okafor", "Stadium");
+    assert!(
+        ["Tarik Khan", "Khan, Mr Tariq", "William Okafor"].iter().all(|name| laptop.kiosk(name).contains("Stadium"))
+    );
+    for name in ["Karim Khan", "T. Khan", "Khan", "Mr Khan"] {
+        assert!(laptop.kiosk(name).contains("No match"), "{name}");
+    }
+}
+
+#[test]
+fn a_family_is_told_of_a_name_in_another_form_among_many_with_that_surname() {
+    let laptop = Laptop::start();
+    let pairs = [
+        ("William Okafor", "Bill Okafor"),
+        ("Smt. Leela Devi W/o Ram Prasad", "Lila Devi"),
+        ("Suresh KP", "K.P. Suresh"),
+    ];
+    for (at, (_, seen_as)) in pairs.iter().enumerate() {
+        log_sighting(&laptop, seen_as, &format!("Hall {at}"));
+    }
+    ["Chidi Okafor", "Ram Prasad", "Suresh Nair"].iter().for_each(|name| laptop.fill_with_namesakes(name, 200));
+    for (at, (name, _)) in pairs.iter().enumerate() {
+        laptop.report(&[("name", name)]);
+        until(name, || laptop.page("/waiting").text().contains(&format!("Hall {at}")));
+    }
+    assert!(!laptop.page("/waiting").text().contains("Arena"));
+}

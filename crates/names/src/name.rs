@@ -1,0 +1,266 @@
+//! Whether two names could be one person's. Every decision of that kind is made by `Name::compare`.
+//!
+//! The parts of the two names are paired off in any order. One name may have parts that the other lacks, but a part
+//! that is contradicted makes them different names, however well the rest agree.
+
+use std::cmp::Reverse;
+use std::ops::Range;
+
+use crate::lexicon::{is_title_or_particle, look_up};
+use crate::part::{Fit, Part};
+use crate::sounds::{Script, sounds};
+use crate::spelling::{Word, words};
+
+/// Each of these starts the name of a relative, as in "Leela Devi W/o Ram Prasad". The list is model-made.
+const RELATIONS: [&str; 13] =
+    ["s/o", "d/o", "w/o", "c/o", "h/o", "m/o", "f/o", "a/l", "a/p", "son of", "daughter of", "wife of", "husband of"];
+/// "Abd al Rahman" is also written as one word.
+const MAX_JOINED: usize = 3;
+/// It bounds the cost of a comparison, and lets a set of parts be a `u32`.
+const MAX_PARTS: usize = 16;
+
+/// How well two names agree, from worst to best.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Agreement {
+    /// A part of one is contradicted by the other: Karim Khan and Fatima Khan.
+    Different,
+    /// One is a single word, which the other has among more: Farida and Farida Noor.
+    OnePart,
+    /// Worth a person's look: K. Walsh and Katherine Walsh, or Jamal Khan and Kamal Khan.
+    Possible,
+    /// They differ only in spelling, script, short forms, or parts that one leaves out.
+    Likely,
+    /// They differ only in case, accents, punctuation, titles or order.
+    Same,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Role {
+    Own,
+    /// A title or a particle. It may be paired, since some are names too, but it need not be.
+    Optional,
+    /// It is from a relative's name, which may serve as the person's surname.
+    Relative,
+}
+
+/// A name that has been taken apart, for comparing with many others.
+#[derive(Clone)]
+pub struct Name {
+    is_latin: bool,
+    roles: Vec<Role>,
+    /// Each part, and then each run of neighbours as one word, with the positions that it covers.
+    pieces: Vec<(Part, Range<usize>)>,
+}
+
+/// Compares two names. The order of the two does not matter.
+pub fn compare(one: &str, other: &str) -> Agreement {
+    Name::new(one).compare(&Name::new(other))
+}
+
+impl Name {
+    pub fn new(text: &str) -> Self {
+        let (own, relative) = split_at_relation(text);
+        // "Ruiz, Ana" is put in its spoken order.
+        let own = own.split_once(',').map_or_else(|| parts(own), |(last, first)| [parts(first), parts(last)].concat());
+        let is_optional = |part: &Part| is_title_or_particle(&part.spelt);
+        let mut roles: Vec<_> = own.iter().map(|it| if is_optional(it) { Role::Optional } else { Role::Own }).collect();
+        if !roles.contains(&Role::Own) {
+            roles.fill(Role::Own);
+        }
+        let all: Vec<_> = own.into_iter().chain(parts(relative)).take(MAX_PARTS).collect();
+        roles.resize(all.len(), Role::Relative);
+
+        let mut joined = Vec::new();
+        for length in 2..=MAX_JOINED {
+            for (start, run) in all.windows(length).enumerate() {
+                if roles[start + length - 1] != Role::Relative {
+                    let spelt = run.iter().flat_map(|part| &part.spelt).copied().collect();
+                    joined.push((Part::new(spelt, run[length - 1].script, true), start..start + length));
+                }
+            }
+        }
+        let single = all.into_iter().enumerate().map(|(at, part)| (part, at..at + 1));
+        let is_latin = !text.chars().any(|letter| letter.is_alphabetic() && !is_latin(letter));
+        Self { is_latin, roles, pieces: single.chain(joined).collect() }
+    }
+
+    /// Whether it is a single word, apart from titles and any relative's name.
+    pub fn is_one_word(&self) -> bool {
+        self.own().count_ones() == 1
+    }
+
+    pub(crate) fn pieces(&self) -> impl Iterator<Item = &Part> {
+        self.pieces.iter().map(|(part, _)| part)
+    }
+
+    /// Whether another name can agree with this one though they share only one whole word.
+    pub(crate) fn is_brief(&self) -> bool {
+        self.is_one_word() || self.pieces().any(Part::is_initial)
+    }
+
+    /// The words of the person's own name, as the index spells them.
+    pub(crate) fn own_words(&self) -> Vec<Word> {
+        let own = self.pieces().zip(&self.roles).filter(|(_, role)| **role == Role::Own);
+        let word = |part: &Part| match part.script {
+            Script::Unvowelled => part.spelt.to_ascii_uppercase(),
+            _ => part.spelt.clone(),
+        };
+        own.map(|(part, _)| word(part)).collect()
+    }
+
+    /// A bit for the position of each part that must be accounted for.
+    fn own(&self) -> u32 {
+        self.roles.iter().enumerate().filter(|(_, role)| **role == Role::Own).map(|(at, _)| 1 << at).sum()
+    }
+
+    /// The order of the two does not matter.
+    pub fn compare(&self, other: &Self) -> Agreement {
+        // Pairing breaks ties by position, so it always starts from the same one of the two names.
+        let is_first = self.pieces().map(|part| &part.spelt).le(other.pieces().map(|part| &part.spelt));
+        let names = if is_first { [self, other] } else { [other, self] };
+        judge(names, &pair_off(names))
+    }
+}
+
+/// Two pieces that agree, each as the positions that it covers.
+struct Pair {
+    fit: Fit,
+    at: [Range<usize>; 2],
+    /// Both are initials, titles or particles, so their agreement says little about who is meant.
+    is_slight: bool,
+}
+
+fn bits(positions: &Range<usize>) -> u32 {
+    (1 << positions.end) - (1 << positions.start)
+}
+
+/// Pairs each part with at most one of the other name's, the best fits first.
+fn pair_off([one, other]: [&Name; 2]) -> Vec<Pair> {
+    let (mut pairs, own) = (Vec::new(), [one.own(), other.own()]);
+    for (ours, here) in &one.pieces {
+        for (theirs, there) in &other.pieces {
+            let Some(fit) = ours.fit(theirs) else { continue };
+            let is_own = [own[0] & bits(here) != 0, own[1] & bits(there) != 0];
+            // Only a part that must be accounted for is worth a guess.
+            if is_own == [true, true] || (is_own != [false, false] && fit >= Fit::Close) {
+                let is_slight = fit == Fit::Initial || ours.is_initial();
+                pairs.push(Pair { fit, at: [here.clone(), there.clone()], is_slight });
+            }
+        }
+    }
+    pairs.sort_by_key(|Pair { fit, at, is_slight }| {
+        let accounted_for = (own[0] & bits(&at[0])).count_ones() + (own[1] & bits(&at[1])).count_ones();
+        Reverse((*fit, !is_slight, accounted_for))
+    });
+    let mut taken = [0, 0];
+    pairs.retain(|pair| {
+        let is_free = (0..2).all(|side| taken[side] & bits(&pair.at[side]) == 0);
+        if is_free {
+            (0..2).for_each(|side| taken[side] |= bits(&pair.at[side]));
+        }
+        is_free
+    });
+    pairs
+}
+
+fn judge(names: [&Name; 2], pairs: &[Pair]) -> Agreement {
+    let paired = [0, 1].map(|side| pairs.iter().map(|pair| bits(&pair.at[side])).sum::<u32>());
+    let unpaired = [0, 1].map(|side| names[side].own() & !paired[side]);
+    let close = pairs.iter().filter(|pair| pair.fit >= Fit::Close && !pair.is_slight).count();
+    let loose = pairs.iter().filter(|pair| pair.fit == Fit::Loose).count();
+    // "Ram Prasad" is not "Leela W/o Ram Prasad", though "Leela Prasad" may be.
+    let is_the_relative = |side: usize| {
+        let own = names[side].own();
+        pairs.iter().any(|pair| names[side].roles[pair.at[side].start] == Role::Relative)
+            && unpaired[side] & (1 << own.trailing_zeros().min(31)) != 0
+    };
+    let is_whole = unpaired == [0, 0];
+    // A transliteration can blur every part of a name. Within one script, that is two names.
+    let crosses_scripts = names[0].is_latin != names[1].is_latin;
+    let has_support = close > 0 || (is_whole && loose > 0 && (pairs.len() == 1 || crosses_scripts));
+    if is_whole && !pairs.is_empty() && pairs.iter().all(|pair| pair.fit == Fit::Exact) {
+        Agreement::Same
+    } else if !has_support || is_the_relative(0) || is_the_relative(1) {
+        Agreement::Different
+    } else if !unpaired.contains(&0) {
+        // Each has a part that the other lacks. That is no contradiction if one is a middle name and one a surname.
+        let gaps = [0, 1].map(|side| gaps(unpaired[side], paired[side]));
+        if close >= 2 && loose == 0 && gaps[0] & gaps[1] == 0 { Agreement::Possible } else { Agreement::Different }
+    } else if !is_whole
+        && pairs.len() == 1
+        && pairs[0].at.iter().any(|at| at.len() == 1)
+        && names.iter().any(|it| it.is_one_word())
+    {
+        Agreement::OnePart
+    } else if loose == 0 && (close >= 2 || pairs.iter().all(|pair| pair.fit >= Fit::Close)) {
+        Agreement::Likely
+    } else {
+        Agreement::Possible
+    }
+}
+
+/// Where a name's unpaired parts are: bit N is set if one comes after exactly N paired parts.
+fn gaps(unpaired: u32, paired: u32) -> u32 {
+    let positions = (0..MAX_PARTS).filter(|at| unpaired >> at & 1 == 1);
+    positions.fold(0, |gaps, at| gaps | 1 << (paired & ((1 << at) - 1)).count_ones())
+}
+
+/// The person's own name, and then their relative's if one is given.
+fn split_at_relation(text: &str) -> (&str, &str) {
+    let lower = text.to_ascii_lowercase();
+    let stands_alone = |at: &Range<usize>| {
+        text[..at.start].contains(char::is_alphanumeric)
+            && lower[..at.start].ends_with([' ', ',', '('])
+            && !lower[at.end..].starts_with(char::is_alphanumeric)
+    };
+    let found = RELATIONS.iter().flat_map(|it| lower.match_indices(it)).map(|(at, it)| at..at + it.len());
+    found.filter(stands_alone).min_by_key(|at| at.start).map_or((text, ""), |at| (&text[..at.start], &text[at.end..]))
+}
+
+fn parts(text: &str) -> Vec<Part> {
+    if !text.chars().any(char::is_alphanumeric) {
+        return Vec::new();
+    }
+    let is_syllabic = text.chars().any(|letter| matches!(letter, '\u{3040}'..='\u{9fff}' | '\u{ac00}'..='\u{d7af}'));
+    let mut parts = Vec::new();
+    for word in words(&respell(text)) {
+        let script = match word[0].is_ascii_uppercase() {
+            true => Script::Unvowelled,
+            false if is_syllabic => Script::Syllabic,
+            false => Script::Alphabet,
+        };
+        if script == Script::Alphabet && is_initials(&word, text) {
+            parts.extend(word.iter().map(|&letter| Part::new(vec![letter], script, false)));
+        } else {
+            parts.push(Part::new(word.to_ascii_lowercase(), script, false));
+        }
+    }
+    parts
+}
+
+fn is_latin(letter: char) -> bool {
+    matches!(letter, ..'\u{370}' | '\u{1e00}'..='\u{1eff}')
+}
+
+/// Changes what a romanisation letter by letter would get wrong.
+fn respell(text: &str) -> String {
+    // The Arabic article is written as part of its word, and a romanisation may keep it, part it or drop it.
+    let parted = text.split(' ').map(|word| match word.strip_prefix("ال") {
+        Some(rest) if rest.chars().count() > 2 => format!("al {rest}"),
+        _ => word.into(),
+    });
+    // In kana, the first of these only doubles a consonant, and the second is a hyphen.
+    parted.collect::<Vec<_>>().join(" ").replace(['ッ', 'っ'], "").replace('＝', " ")
+}
+
+/// Whether a word is initials without their dots, as in "Suresh KP" and "AK Sharma".
+fn is_initials(word: &[u8], text: &str) -> bool {
+    let is_vowel = |letter: &u8| b"aeiouy".contains(letter);
+    let is_in_capitals =
+        || text.contains(char::is_lowercase) && text.split(' ').any(|it| it.as_bytes() == word.to_ascii_uppercase());
+    (2..=3).contains(&word.len())
+        && word.iter().all(u8::is_ascii_alphabetic)
+        && !word[1..].iter().any(is_vowel)
+        && (!is_vowel(&word[0]) || is_in_capitals())
+        && !(is_title_or_particle(word) || word == b"ng" || look_up(&sounds(word)).is_some())
+}

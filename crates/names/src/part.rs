@@ -1,0 +1,152 @@
+//! One part of a name, such as a given name or a surname, and how well two parts agree.
+
+use crate::lexicon::{self, Known, Relation};
+use crate::sounds::{Script, consonant_families, distance, is_vowel, sounds};
+use crate::spelling::slips;
+
+/// The distance in sound that is allowed for a close match and for a loose one, in tenths for each sound of the words.
+/// `journal/comparing-names.md` has what other values gave.
+const CLOSE: u32 = 13;
+const LOOSE: u32 = 21;
+const LOOSE_ACROSS_SCRIPTS: u32 = 27;
+/// A word of fewer letters than this is another word after one slip: Wei and Lei.
+const SHORTEST_TO_SLIP: usize = 4;
+/// From this many letters, a word is still recognisable after two slips, or with another first letter.
+const LONG: usize = 8;
+/// A word that begins another may be its short form, if it has this many sounds.
+const SHORTEST_BEGINNING: usize = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Fit {
+    /// One is the other's first letter.
+    Initial,
+    /// They may be one name, and are about as likely to be two.
+    Loose,
+    /// They differ by a slip, by their romanisation, or as a name and its short form.
+    Close,
+    Exact,
+}
+
+#[derive(Clone)]
+pub(crate) struct Part {
+    /// In lower-case ASCII.
+    pub spelt: Vec<u8>,
+    pub script: Script,
+    /// It was made by joining neighbouring parts.
+    pub is_joined: bool,
+    sounds: Vec<u8>,
+    families: u8,
+    has_digits: bool,
+    is_courtesy_name: bool,
+    known: Option<&'static Known>,
+}
+
+impl Part {
+    pub fn new(spelt: Vec<u8>, script: Script, is_joined: bool) -> Self {
+        let sounds = sounds(&spelt);
+        let is_a_word = !is_joined && script != Script::Unvowelled && spelt.len() > 1;
+        Self {
+            families: consonant_families(&sounds),
+            has_digits: spelt.iter().any(u8::is_ascii_digit),
+            is_courtesy_name: is_a_word && lexicon::is_courtesy_name(&spelt),
+            known: is_a_word.then(|| lexicon::look_up(&sounds)).flatten(),
+            spelt,
+            script,
+            is_joined,
+            sounds,
+        }
+    }
+
+    pub fn is_initial(&self) -> bool {
+        self.spelt.len() == 1 && !self.has_digits
+    }
+
+    /// Nothing if they are different names. The order of the two does not matter.
+    pub fn fit(&self, other: &Self) -> Option<Fit> {
+        if self.is_joined && other.is_joined {
+            return None;
+        }
+        if self.families == other.families && self.spelt == other.spelt {
+            return Some(Fit::Exact);
+        }
+        // A number is a label, as in "Unknown man 12", and the next number is somebody else's.
+        if self.has_digits && other.has_digits {
+            return None;
+        }
+        if self.is_joined || other.is_joined {
+            return self.fit_joined(other);
+        }
+        if self.is_initial() || other.is_initial() {
+            let begin_alike = self.spelt[0] == other.spelt[0] || self.sounds[0] == other.sounds[0];
+            return begin_alike.then_some(Fit::Initial);
+        }
+        let relation = self.known.zip(other.known).map_or(Relation::Unknown, |(ours, theirs)| ours.relation(theirs));
+        match relation {
+            Relation::SameName => Some(Fit::Close),
+            Relation::Distinct => self.fit_by_slips(other).map(|_| Fit::Loose),
+            Relation::Siblings | Relation::Unknown => {
+                let may_be_one = relation == Relation::Siblings
+                    || (self.is_courtesy_name && other.is_courtesy_name)
+                    || self.begins(other)
+                    || other.begins(self);
+                let by_letters = self.is_near(other).then(|| self.fit_by_sound(other).max(self.fit_by_slips(other)));
+                by_letters.flatten().max(may_be_one.then_some(Fit::Loose))
+            }
+        }
+    }
+
+    /// A quick test that most pairs of unrelated words fail.
+    fn is_near(&self, other: &Self) -> bool {
+        (self.families ^ other.families).count_ones() <= 2
+    }
+
+    /// Joining gives many more pairs the chance to agree, so they must agree closely, and in their consonants.
+    fn fit_joined(&self, other: &Self) -> Option<Fit> {
+        let is_near = match self.script == other.script {
+            true => self.families == other.families && self.spelt.len().abs_diff(other.spelt.len()) <= 2,
+            false => (self.families ^ other.families).count_ones() <= 1,
+        };
+        let fit = is_near.then(|| self.fit_by_sound(other))??;
+        let consonants = |part: &Self| part.sounds.iter().filter(|&&sound| !is_vowel(sound) && sound != b'h').count();
+        (fit == Fit::Close && consonants(self).abs_diff(consonants(other)) <= 1).then_some(fit)
+    }
+
+    fn fit_by_sound(&self, other: &Self) -> Option<Fit> {
+        let (plain, foreign) = if self.script <= other.script { (self, other) } else { (other, self) };
+        let script = if plain.script == foreign.script { Script::Alphabet } else { foreign.script };
+        let length = match script {
+            Script::Alphabet => (plain.sounds.len() + foreign.sounds.len()).div_ceil(2),
+            _ => plain.sounds.len().min(foreign.sounds.len()),
+        };
+        let allowed = |tenths: u32| tenths * length as u32 / 10;
+        let loose = if script == Script::Alphabet { LOOSE } else { LOOSE_ACROSS_SCRIPTS };
+        let distance = distance(&plain.sounds, &foreign.sounds, script, allowed(loose))?;
+        Some(if distance <= allowed(CLOSE) { Fit::Close } else { Fit::Loose })
+    }
+
+    /// Slips of the pen or the keyboard, which need not sound alike.
+    fn fit_by_slips(&self, other: &Self) -> Option<Fit> {
+        let (ours, theirs) = (&self.spelt, &other.spelt);
+        let (shorter, longer) = (ours.len().min(theirs.len()), ours.len().max(theirs.len()));
+        if self.script != other.script {
+            return None;
+        }
+        if longer < SHORTEST_TO_SLIP {
+            let is_swapped = longer == 3 && shorter == 3 && ours[0] == theirs[0] && ours[1..] == [theirs[2], theirs[1]];
+            return is_swapped.then_some(Fit::Loose);
+        }
+        let slips = slips(ours, theirs, if shorter >= LONG { 2 } else { 1 })?;
+        let is_telling = self.script == Script::Alphabet && (ours[0] == theirs[0] || longer >= LONG);
+        Some(if slips == 1 && is_telling { Fit::Close } else { Fit::Loose })
+    }
+
+    /// Whether this could be the other cut short, perhaps with a pet ending: Rafi or Rafiq for Rafiqul.
+    fn begins(&self, other: &Self) -> bool {
+        if self.sounds[0] != other.sounds[0] || self.script != other.script {
+            return false;
+        }
+        let stem = self.sounds.strip_suffix(b"ie").or(self.sounds.strip_suffix(b"i"));
+        let stem = stem.filter(|stem| stem.len() > SHORTEST_BEGINNING).unwrap_or(&self.sounds);
+        stem.len() >= SHORTEST_BEGINNING && self.sounds.len() < other.sounds.len() && other.sounds.starts_with(stem)
+    }
+}

@@ -1,0 +1,152 @@
+//! How a word sounds, roughly, and how far apart two words sound.
+//!
+//! A sound is one byte: a letter, or `S` for "sh", `C` for "ch" and `K` for "kh". The distance is an edit distance in
+//! which the changes that romanisations and listeners make are cheap. An unrelated change costs `EDIT`.
+
+pub(crate) const EDIT: u32 = 10;
+/// Longer words are compared by this many sounds.
+const MAX_SOUNDS: usize = 32;
+
+/// The kind of writing that a word was in, which says how much of its sound its romanisation keeps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Script {
+    Alphabet,
+    /// Arabic, Hebrew and the Indic scripts leave some vowels unwritten.
+    Unvowelled,
+    /// Kana, Hangul and Han add vowels to a foreign name, and lack some of its consonants.
+    Syllabic,
+}
+
+/// Longer spellings come before those that they begin with.
+const SPELLINGS: [(&[u8], &[u8]); 31] = [
+    (b"tsch", b"C"),
+    (b"shch", b"S"),
+    (b"sch", b"S"),
+    (b"tch", b"C"),
+    (b"tsh", b"C"),
+    (b"dzh", b"j"),
+    (b"chr", b"kr"),
+    (b"sh", b"S"),
+    (b"sz", b"S"),
+    (b"ch", b"C"),
+    (b"cz", b"C"),
+    (b"kh", b"K"),
+    (b"ts", b"z"),
+    (b"tz", b"z"),
+    (b"zh", b"j"),
+    (b"dj", b"j"),
+    (b"ph", b"f"),
+    (b"th", b"t"),
+    (b"dh", b"d"),
+    (b"bh", b"b"),
+    (b"gh", b"g"),
+    (b"ck", b"k"),
+    (b"ce", b"se"),
+    (b"ci", b"si"),
+    (b"ee", b"i"),
+    (b"oo", b"u"),
+    (b"ou", b"u"),
+    (b"c", b"k"),
+    (b"q", b"k"),
+    (b"x", b"ks"),
+    (b"y", b"i"),
+];
+
+/// The sounds of a word in lower-case ASCII. A doubled sound counts once.
+pub(crate) fn sounds(mut word: &[u8]) -> Vec<u8> {
+    let mut sounds = Vec::with_capacity(word.len());
+    while !word.is_empty() {
+        let listed = SPELLINGS.iter().find(|(spelt, _)| spelt[0] == word[0] && word.starts_with(spelt));
+        let (spelt, heard) = listed.copied().unwrap_or((&word[..1], &word[..1]));
+        sounds.extend(heard);
+        word = &word[spelt.len()..];
+    }
+    sounds.dedup();
+    sounds.truncate(MAX_SOUNDS);
+    sounds
+}
+
+pub(crate) fn is_vowel(sound: u8) -> bool {
+    matches!(sound, b'a' | b'e' | b'i' | b'o' | b'u')
+}
+
+/// A bit for each family of consonants that a word has. Words that sound alike differ in few of these bits.
+pub(crate) fn consonant_families(sounds: &[u8]) -> u8 {
+    let family = |sound: &u8| match sound {
+        b'b' | b'p' | b'f' => 1,
+        b'd' | b't' => 2,
+        b'k' | b'g' | b'K' => 4,
+        b's' | b'z' | b'S' | b'C' => 8,
+        b'l' => 16,
+        b'r' => 32,
+        b'm' => 64,
+        b'n' => 128,
+        _ => 0,
+    };
+    sounds.iter().map(family).fold(0, |bits, bit| bits | bit)
+}
+
+/// The cost of hearing `plain` for `other`, which is from a word in `script`.
+fn change(plain: u8, other: u8, script: Script) -> u32 {
+    if plain == other {
+        return 0;
+    }
+    match (script, &[plain.min(other), plain.max(other)]) {
+        (Script::Unvowelled, b"ei" | b"ou" | b"ow" | b"uw" | b"vw" | b"bp" | b"fp" | b"fv" | b"gj" | b"Ss") => 1,
+        // Hebrew writes o, u and b with the letters that are romanised as v.
+        (Script::Unvowelled, b"ov" | b"uv") if other == b'v' => 1,
+        (Script::Unvowelled, b"ah" | b"eh" | b"bv" | b"CS" | b"Ck" | b"Ch" | b"ij") => 2,
+        (Script::Syllabic, b"lr" | b"bv" | b"fp" | b"fh" | b"uw" | b"jz" | b"Ss") => 1,
+        (Script::Syllabic, b"gk" | b"bp" | b"dt" | b"Cj" | b"Ct" | b"bw" | b"sz" | b"js") => 2,
+        (Script::Syllabic, _) if is_vowel(plain) && is_vowel(other) => 3,
+        (_, b"vw" | b"sz" | b"Kk" | b"Kh" | b"CK") => 2,
+        (_, b"ae" | b"ei" | b"ou" | b"uw" | b"ij" | b"CS" | b"Ck" | b"Ss") => 3,
+        (_, b"ao" | b"bv" | b"fv" | b"gj" | b"gk" | b"dt" | b"uv" | b"Cs" | b"Ch" | b"jz" | b"Kj") => 5,
+        (_, b"bp" | b"fp" | b"mn" | b"gh" | b"hj" | b"ks" | b"Cj" | b"Sj" | b"ow") => 7,
+        _ if is_vowel(plain) && is_vowel(other) => 6,
+        _ => EDIT,
+    }
+}
+
+/// The cost of a sound that only one of two words has. `is_plain` says that it is in the alphabetic one.
+fn gap(sound: u8, script: Script, is_plain: bool) -> u32 {
+    match (script, sound) {
+        (Script::Unvowelled, b'a' | b'e') if is_plain => 0,
+        (Script::Unvowelled, _) if is_vowel(sound) && is_plain => 1,
+        (Script::Unvowelled, b'h') => 2,
+        (Script::Unvowelled, b'a' | b'i' | b'w' | b'v') => 4,
+        (Script::Syllabic, b'u') if !is_plain => 0,
+        (Script::Syllabic, b'e' | b'i' | b'o') if !is_plain => 1,
+        (Script::Syllabic, b'r') if is_plain => 3,
+        (Script::Syllabic, _) if is_vowel(sound) => 3,
+        (_, b'h') => 3,
+        (_, b'e' | b'i') => 4,
+        _ if is_vowel(sound) => 5,
+        (_, b'w' | b'j') => 6,
+        _ => EDIT,
+    }
+}
+
+/// The distance between two words, if it is at most `limit`. `other` was in `script`, and `plain` in an alphabet.
+/// For two words of one script, give `Script::Alphabet`.
+pub(crate) fn distance(plain: &[u8], other: &[u8], script: Script, limit: u32) -> Option<u32> {
+    let (mut row, mut gaps) = ([0; MAX_SOUNDS + 1], [0; MAX_SOUNDS]);
+    for (at, &sound) in other.iter().enumerate() {
+        gaps[at] = gap(sound, script, false);
+        row[at + 1] = row[at] + gaps[at];
+    }
+    for &ours in plain {
+        let (dropped, mut diagonal) = (gap(ours, script, true), row[0]);
+        row[0] += dropped;
+        let mut least = row[0];
+        for (at, &theirs) in other.iter().enumerate() {
+            let best = (diagonal + change(ours, theirs, script)).min(row[at + 1] + dropped).min(row[at] + gaps[at]);
+            diagonal = std::mem::replace(&mut row[at + 1], best);
+            least = least.min(best);
+        }
+        if least > limit {
+            return None;
+        }
+    }
+    Some(row[other.len()]).filter(|&distance| distance <= limit)
+}

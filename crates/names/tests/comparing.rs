@@ -1,0 +1,141 @@
+//! Which names may be one person's. These pairs are model-made.
+
+use floodline_names::Agreement::{self, *};
+use floodline_names::{LIKELY, compare, similarity};
+
+/// Each pair is two names with a `|` between them.
+fn check(expected: Agreement, pairs: &[&str]) {
+    let mut wrong = Vec::new();
+    for (one, other) in pairs.iter().map(|pair| pair.split_once('|').unwrap()) {
+        for (one, other) in [(one, other), (other, one)] {
+            let (found, score) = (compare(one, other), similarity(one, other));
+            if found != expected || (expected != OnePart && (score >= LIKELY) != (expected >= Possible)) {
+                wrong.push(format!("{one} and {other}: {found:?}, {score}"));
+            }
+        }
+    }
+    assert!(wrong.is_empty(), "these should be {expected:?}: {wrong:#?}");
+}
+
+#[test]
+fn case_accents_titles_punctuation_and_order_make_no_other_name() {
+    check(
+        Same,
+        &[
+            "María José Fernández|maria jose FERNANDEZ",
+            "Ana Ruiz|Ruiz, Ana",
+            "Ana Ruiz|AnaRuiz",
+            "Dr. Helen Brandt|Mrs Helen Brandt",
+            "Suresh KP|K.P. Suresh",
+            "AK Sharma|Sharma A. K.",
+            "Leela Devi|Smt. Leela Devi W/o Ram Prasad",
+            "Maryann O'Neill|Mary Ann ONeill",
+            "王秀英|Xiuying Wang",
+            "Ahmad bin Ismail|Haji Ahmad Ismail",
+            "Farida|farida",
+            "Sri Wahyuni|Ibu Sri Wahyuni",
+        ],
+    );
+}
+
+#[test]
+fn short_forms_spellings_scripts_and_missing_parts_are_likely() {
+    check(
+        Likely,
+        &[
+            "Katherine Walsh|Kathy Walsh",
+            "William Okafor|Bill Okafor",
+            "Margaret Olsen|Peggy Olsen",
+            "Francisco Ruiz|Paco Ruiz",
+            "Александр Петров|Sasha Petrov",
+            "Mohammed Rahman|Md Rahman",
+            "Mohammad Rafiqul Islam|Md. Rafiqul Islam",
+            "Catherine Mwangi|Kathryn Mwangy",
+            "Helen Brandt|Hellen Brant",
+            "Fatima Khan|Fatema Kahn",
+            "Tariq Khan|Tarik Khan",
+            "Muhammad Qasim|Mohamed Kassem",
+            "Abdul Rahman Said|Abdelrahman Saeed",
+            "Ana Maria Ruiz Lopez|Ana Ruiz",
+            "John F. Kennedy|John Fitzgerald Kennedy",
+            "محمد حسن|Mohammed Hassan",
+            "فاطمة خليل|Fatima Khalil",
+            "दीपक शर्मा|Deepak Sharma",
+            "Дмитрий Кузнецов|Dmitry Kuznetsov",
+            "עמוס כהן|Amos Kohen",
+            "عبد الله الحسن|Abdullah Hassan",
+            "Faridah|Farida",
+        ],
+    );
+}
+
+#[test]
+fn initials_and_near_names_are_only_possible() {
+    check(
+        Possible,
+        &[
+            "K. Walsh|Katherine Walsh",
+            "Anil Kumar Sharma|AK Sharma",
+            "Jamal Khan|Kamal Khan",
+            "Amina Yusuf|Amira Yusuf",
+            "Ana Maria Ruiz|Ana Ruiz Lopez",
+            "Liz Carter|Beth Carter",
+            "Rokeya Begum|Rokeya Khatun",
+            "Tendai Moyo|Tendaishe Moyo",
+        ],
+    );
+    check(OnePart, &["Farida|Faridah Noor Begum Ali", "Mrs Keller|Helen Keller"]);
+}
+
+#[test]
+fn one_part_that_is_contradicted_makes_another_name() {
+    check(
+        Different,
+        &[
+            "Fatima Khan|Karim Khan",
+            "Fatima Khan|Samira Khan",
+            "Fatima Khan|Halima Khan",
+            "Fatima Khan|Fatima Osman",
+            "Karim Khan|Tariq Khan",
+            "Hassan Ali|Hussein Ali",
+            "Ahmed Said|Mohamed Said",
+            "Salma Noor|Salim Noor",
+            "Suresh Kumar|Ramesh Kumar",
+            "Wang Wei|Wang Lei",
+            "Mohammed Karim Khan|Mohammed Tariq Khan",
+            "Md Karim|Md Rahim",
+            "Mrs Ana Ruiz|Mrs Eva Ruiz",
+            "T. Walsh|Katherine Walsh",
+            "Ram Prasad|Leela Devi W/o Ram Prasad",
+            "Tariq Khan|Karim Khan s/o Tariq Khan",
+            "Unknown man 12|Unknown man 13",
+            "Farida|Frieda Novak",
+            "K. W.|Katherine Walsh",
+            "Tomas Keller|Unknown woman",
+            "|Ana Ruiz",
+            "?|Ana",
+        ],
+    );
+}
+
+#[test]
+fn any_text_can_be_compared() {
+    let texts = [
+        "",
+        " ",
+        ",",
+        "w/o",
+        " w/o ",
+        "a, w/o b",
+        "🙂",
+        "ال",
+        " ال ال",
+        "İ s/o İ",
+        &"x y ".repeat(99),
+        &"bcd ".repeat(99),
+        &"xa".repeat(999),
+    ];
+    for one in texts {
+        texts.iter().for_each(|other| assert_eq!(compare(one, other), compare(other, one)));
+    }
+}
