@@ -129,11 +129,14 @@ pub enum Reading {
 }
 
 /// An edit that this device made to a record of which it has no copy.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct OwnWrite {
     #[schema(value_type = Id)]
     pub update: UpdateId,
     pub age: Age,
+    /// What it set, unset and added. A long value may be left out once a later edit of this device's has replaced it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub edit: Option<Edit>,
 }
 
 impl Reading {

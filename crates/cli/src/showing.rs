@@ -101,7 +101,10 @@ pub fn reading(reading: &Reading, sent_for: bool) -> String {
         if let Reading::UnavailableHere { own_edits: Some(edits), own_writes } = reading {
             text += "This device's own edits to it are saved:\n";
             text += &changes(edits);
-            own_writes.iter().for_each(|own| text += &format!("Edit {}, written {}\n", own.update, ago(own.age)));
+            for own in own_writes {
+                text += &format!("Edit {}, written {}\n", own.update, ago(own.age));
+                text.extend(own.edit.as_ref().filter(|_| own_writes.len() > 1).map(changes));
+            }
         }
         return text;
     };

@@ -67,7 +67,7 @@ use crate::anchor::OnThreeDisks;
 use crate::board::Board;
 use crate::cargo::{Answers, Hold, Wishes};
 pub use crate::checks::Checks;
-use crate::client::{Clients, Horizon, Loss, Moment, Past, SentFor, Shown, Sights, Tally};
+use crate::client::{Clients, Loss, Moment, Past, SentFor, Shown, Sights, Tally};
 use crate::context::Context;
 use crate::duty::Duty;
 use crate::exchange::{Backfill, Exchange, Partials};
@@ -170,7 +170,6 @@ pub struct Replica {
     pocket: Pocket,
     releases: PendingReleases,
     shown: Shown,
-    horizon: Horizon,
     sights: Sights,
     clients: Clients,
     sent_for: SentFor,
@@ -273,7 +272,6 @@ impl Replica {
             has_long_outbox: false,
             releases: PendingReleases::open(&*disk),
             shown: Shown::open(&*disk),
-            horizon: Horizon::default(),
             clients: Clients::default(),
             sent_for: SentFor::open(&*disk),
             past: Past::default(),

@@ -20,7 +20,7 @@ pub(crate) use self::preview::Preview;
 pub(crate) use self::rollback::{Rollback, Watermark};
 use crate::board::{Board, Notice};
 use crate::cargo::{Hold, Parcel, Provenance};
-use crate::client::{Shown, Sights, raise_doubt};
+use crate::client::{Sights, raise_doubt};
 use crate::custody::Standing;
 use crate::fault::Fault;
 use crate::holdings::{Holdings, Lot};
@@ -131,7 +131,6 @@ pub fn salvage(disk: &mut dyn Disk, me: &Claims, damage: &Damage) {
 fn empty_pocket(disk: &mut dyn Disk, mut own_records: BTreeSet<RecordId>) {
     [Table::Pocket, Table::PocketJournal, Table::PocketBodies].into_iter().for_each(|table| disk.clear(table, &[]));
     Sights::void(disk);
-    Shown::void(disk);
 
     // The next hub is asked for copies of these.
     own_records.extend(Outbox::salvage(disk));

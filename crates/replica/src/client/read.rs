@@ -6,18 +6,42 @@ use floodline_api::{
     Age, Edit, Found, Hit, List, Listing, MAX_RESULTS, OWN_STEP, OwnWrite, Reading, Refusal, Scope, Search,
 };
 use floodline_names::{Mention, NameList};
-use floodline_record::{Body, Digest, Record, RecordId, UpdateId};
+use floodline_record::{Action, Body, Change, DeviceId, Digest, Record, RecordId, Update, UpdateId, is_note};
 
-use super::{Horizon, Shown};
 use crate::Replica;
 use crate::index::{Match, headline, is_listed};
 use crate::link::LOCAL;
 use crate::link::message::Answer;
-use crate::member::{Grip, Outbox, Pocket, list};
+use crate::member::{Grip, Outbox, Pocket, blind_edits, list};
 use crate::rows::fingerprint;
 
 pub(super) fn for_the_hub(search: &Search) -> Search {
     Search { skip: search.skip % OWN_STEP, ..search.clone() }
+}
+
+/// Whether a record has neither its create nor any other device's update.
+fn has_only_edits_by(record: &Record, device: DeviceId) -> bool {
+    let are_all_own = |edits: &[UpdateId]| edits.iter().all(|edit| edit.writer.device == device);
+    record.origin.is_none() && record.last_edits().is_some_and(are_all_own)
+}
+
+/// The changes that an update made. Without its body, the long values are left out.
+fn edit_in(update: &Update, body: Option<Body>) -> Edit {
+    let (mut edit, mut long_values) = (Edit::default(), body.into_iter().flat_map(|body| body.0));
+    for Change { field, action, .. } in &update.changes {
+        let value = match action {
+            Action::Set(json) => Some(json.parse()),
+            Action::SetLong(_) => long_values.next().map(|json| json.parse()),
+            Action::Unset | Action::Add(_) => None,
+        };
+        match action {
+            _ if is_note(field) => {}
+            Action::Set(_) | Action::SetLong(_) => edit.set.extend(value.map(|value| (field.to_string(), value))),
+            Action::Unset => edit.unset.push(field.to_string()),
+            Action::Add(amount) => _ = edit.add.insert(field.to_string(), *amount),
+        }
+    }
+    edit
 }
 
 impl Replica {
@@ -37,41 +61,26 @@ impl Replica {
         self.newest_copy(id, theirs).filter(|_| !self.lacks_salvaged_write(id) && !self.may_be_rolled_back(id))
     }
 
+    /// A handheld or a vehicle never shows its own edits alone as a version: its past may include the rest of the record.
     fn newest_copy(&self, id: RecordId, theirs: Option<Record>) -> Option<(Record, Option<String>)> {
-        match theirs {
-            Some(theirs) if !self.keeps(id) => Some((self.with_own_writes(id, Some(theirs))?, self.source())),
-            None if self.pocket.grip(id) == Some(Grip::Lent) => self
-                .own_copy(id)
-                .filter(|record| record.version.updates > 0 && self.has_loan_of(id))
-                .map(|record| (record, None)),
-            _ => {
-                let record = self.own_copy(id).filter(|record| record.version.updates > 0)?;
-                (!self.may_lack_its_past(id)).then_some((record, None))
-            }
+        if !self.has_pocket() {
+            return Some((
+                theirs.map_or_else(|| self.own_copy(id), |theirs| self.with_own_writes(id, Some(theirs)))?,
+                None,
+            ));
         }
+        let copy = match (theirs, self.pocket.grip(id)) {
+            (_, Some(Grip::Exact | Grip::Unconfirmed)) => (self.own_copy(id)?, None),
+            (Some(theirs), _) => (self.with_own_writes(id, Some(theirs))?, self.source()),
+            (None, Some(Grip::Lent)) if self.has_loan_of(id) => (self.own_copy(id)?, None),
+            (None, _) => return None,
+        };
+        Some(copy).filter(|(record, _)| !has_only_edits_by(record, self.me.device))
     }
 
     /// Whether the record as it is would be older than the device showed it before a repair.
     fn lacks_salvaged_write(&self, id: RecordId) -> bool {
         self.outbox.awaits_salvaged(id, self.view_heads(), !self.is_read_only)
-    }
-
-    /// Whether the pocket has only this device's edits to a record, while its past may include other updates to it.
-    /// Anything that another device wrote may depend on those, so the edits alone could be an older version.
-    fn may_lack_its_past(&self, id: RecordId) -> bool {
-        let disk = &*self.cx.disk;
-        let is_beyond_past = || Horizon::excludes(disk, id) || self.shown_past().is_only_of(self.me.device);
-        let is_blind = !self.pocket.grip(id).is_some_and(Grip::follows);
-        let may_have_shown = || self.shown.may_have(disk, id) || self.recovery.may_lack_records() || !is_beyond_past();
-        self.has_pocket() && ((is_blind && may_have_shown()) || self.is_lone_edit_after_repair(id))
-    }
-
-    /// A device that is its own hub gives itself an empty copy of a record that its log has never heard of.
-    /// After a repair, it may have shown that record all the same.
-    fn is_lone_edit_after_repair(&self, id: RecordId) -> bool {
-        let is_own = |edit: &UpdateId| edit.writer.device == self.me.device;
-        let is_lone = |copy: Record| copy.origin.is_none() && copy.last_edits().is_some_and(|it| it.iter().all(is_own));
-        self.pocket.owns(id) && Shown::is_void(&*self.cx.disk) && self.own_copy(id).is_some_and(is_lone)
     }
 
     /// `recovering` is for a session that wrote on a lost disk, and must not be shown its own values as pending.
@@ -114,10 +123,9 @@ impl Replica {
         Ok(if is_whole { Reading::Whole(view) } else { Reading::Partial(view) })
     }
 
-    /// What a blind copy has, for when it may not be shown as the record.
+    /// This device's edits to a record of which it has no copy, merged into one.
     fn own_edits(&mut self, id: RecordId) -> Option<Edit> {
-        let is_blind = self.pocket.grip(id).is_some_and(|grip| !grip.follows()) || self.is_lone_edit_after_repair(id);
-        let mut record = self.pocket.get(&*self.cx.disk, id).filter(|_| is_blind)?;
+        let mut record = self.pocket.get(&*self.cx.disk, id).filter(|_| self.pocket.owns(id))?;
         // Salvaged writes are listed too, but later writes must not come to depend on them.
         let salvaged = self.outbox.salvaged_to(id).filter(|&write| self.stand_in_for(write).is_none());
         for number in salvaged.filter_map(|write| Some(self.outbox.get(write)?.number)).collect::<BTreeSet<_>>() {
@@ -144,15 +152,21 @@ impl Replica {
         Some(record)
     }
 
-    /// The outbox has those that an earlier release made, and those that a repair has salvaged.
+    /// The outbox has the edits that a repair has salvaged.
     fn own_writes(&self, id: RecordId) -> Vec<OwnWrite> {
+        let disk = &*self.cx.disk;
         let unsettled = self.outbox.writes_to(id).filter_map(|update| Some((update, self.outbox.get(update)?.at)));
-        let mut writes: Vec<_> = Pocket::blind_edits(&*self.cx.disk, id).into_iter().chain(unsettled).collect();
+        let mut writes: Vec<_> = blind_edits::list(disk, id).into_iter().chain(unsettled).collect();
         writes.retain(|_| self.pocket.grip(id).is_some());
         writes.sort_by_key(|&(update, _)| (update.seq, update.writer));
         writes.dedup();
+        let edit = |by| {
+            let in_outbox = || Some(Outbox::row(disk, self.outbox.get(by)?.number)?.write.update);
+            let update = blind_edits::summary(disk, id, by).or_else(in_outbox)?;
+            Some(edit_in(&update, update.body.and_then(|digest| self.own_body(id, by, digest))))
+        };
         let age = |at| Age { seconds: self.age_of(at), clock_suspect: self.is_misdated(at) };
-        writes.into_iter().map(|(update, at)| OwnWrite { update, age: age(at) }).collect()
+        writes.into_iter().map(|(update, at)| OwnWrite { update, age: age(at), edit: edit(update) }).collect()
     }
 
     pub(super) fn own_body(&self, record: RecordId, by: UpdateId, digest: Digest) -> Option<Body> {
@@ -276,5 +290,36 @@ impl Replica {
         }
         let records = listed.into_iter().map(|(id, record, of)| self.view(id, &record, &BTreeMap::new(), of)).collect();
         Ok(Listing { records, next, coverage: self.coverage(scope, self.source()) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_api::{Reply, Request};
+    use floodline_fleet::Role::{Handheld, Shelter, Truck};
+    use serde_json::json;
+
+    use super::*;
+    use crate::testbed::{Testbed, noise};
+
+    #[test]
+    fn a_device_with_no_copy_lists_each_of_its_edits_until_one_comes() {
+        for role in [Handheld, Truck] {
+            let mut bed = Testbed::new(&[Shelter, role]);
+            let rice = bed.create(0, json!({"quantity": 100, "place": "Hall"}));
+            let edits = [
+                json!({"add": {"quantity": -5}, "set": {"place": "Mill"}}),
+                json!({"add": {"quantity": -7}, "set": {"notes": noise(1, 3000)}, "unset": ["place"]}),
+            ];
+            let made = edits.map(|edit| (bed.edit(1, rice, edit.clone()).update, serde_json::from_value(edit).ok()));
+            bed.restart(1, false);
+            let Reply::Reading(Reading::UnavailableHere { own_writes, .. }) = bed.ask(1, Request::Read(rice)) else {
+                panic!("a {role:?} shows its edits as a version")
+            };
+            assert_eq!(Vec::from_iter(own_writes.into_iter().map(|own| (own.update, own.edit))), made);
+
+            bed.meet(1, 0);
+            assert_eq!(bed.read(1, rice).unwrap().fields["quantity"][0].value, 88);
+        }
     }
 }

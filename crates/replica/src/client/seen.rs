@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use floodline_disk::{Disk, Table};
-use floodline_record::{DeviceId, Record, RecordId, UpdateId, Writer};
+use floodline_record::{Record, RecordId, UpdateId, Writer};
 use serde::{Deserialize, Serialize};
 
 use super::counts::Counts;
@@ -55,11 +55,6 @@ impl Seen {
 
     pub fn covers(&self, other: &Self) -> bool {
         other.is_within(&self.updates, |base| self.base.covers(base))
-    }
-
-    /// Whether it is certain to have no update by any other device.
-    pub fn is_only_of(&self, device: DeviceId) -> bool {
-        self.base.is_empty() && self.updates.lasts().all(|last| last.writer.device == device)
     }
 
     /// Whether `heads` has its updates, and `has_places` accepts its base.
@@ -143,9 +138,6 @@ impl Replica {
         let seen = self.extended(seen, updates, MAX_WRITERS.max(most as usize));
         if seen != self.sights.seen {
             self.replace_seen(seen);
-        } else if seen.updates.is_empty() && !seen.base.is_empty() {
-            // The same places can stand for more than had been shown from them.
-            self.note_past_grew();
         }
     }
 
@@ -202,9 +194,6 @@ impl Replica {
             self.sights.count_a_moment(&mut *self.cx.disk, self.writer);
         }
         let before = std::mem::replace(&mut self.sights.seen, seen);
-        if self.sights.seen != before && !self.sights.seen.is_only_of(self.me.device) {
-            self.note_past_grew();
-        }
         self.sights.is_long_row_due |= before.is_long() || self.sights.seen.is_long();
         self.save_sights();
         before
@@ -275,6 +264,7 @@ impl Replica {
 mod tests {
     use floodline_disk::MemoryDisk;
     use floodline_fleet::Role::Handheld;
+    use floodline_record::DeviceId;
 
     use super::*;
     use crate::testbed::Testbed;

@@ -1,4 +1,4 @@
-//! Which records a device may ever have shown. Its own edits to one of those cannot be shown alone.
+//! Which records a device may ever have shown. A new record depends on its subject only if that is one of them.
 
 use std::collections::BTreeSet;
 
@@ -21,8 +21,6 @@ const SHOWN_COUNT: &[u8] = b"shown";
 const KNOWN: &[u8] = b"known";
 /// It is there until a hub has said which records were known when damage took some of these rows.
 const DAMAGED: &[u8] = b"shown: damaged";
-/// There is a row from a repair that emptied the pocket, until a neighbour has served the device.
-const VOID: &[u8] = b"void of what was shown";
 const UNCOUNTED: &[u8] = b"uncounted in doubt";
 /// Earlier releases kept the number of restarts instead.
 const RESTARTS: &[u8] = b"restarts in doubt";
@@ -48,7 +46,7 @@ impl Known {
 }
 
 /// Every record that this device has ever shown without keeping it, as fingerprints in 256 rows.
-/// A row that is full counts as having all of its records, which errs towards "unavailable here".
+/// A row that is full counts as having all of its records, which errs towards one dependency too many.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Shown {
     pub count: u32,
@@ -84,21 +82,6 @@ impl Shown {
         self.doubt(disk, now);
         disk.delete(Table::State, KNOWN);
         disk.put(Table::State, DAMAGED, &[0]);
-    }
-
-    /// The rows have gone with the pocket, and the device's own log may lack any record that it has shown.
-    pub fn void(disk: &mut dyn Disk) {
-        disk.put(Table::State, VOID, &[0]);
-    }
-
-    pub fn is_void(disk: &dyn Disk) -> bool {
-        disk.get(Table::State, VOID).is_some()
-    }
-
-    pub fn end_void(disk: &mut dyn Disk) {
-        if Self::is_void(disk) {
-            disk.delete(Table::State, VOID);
-        }
     }
 
     fn doubt(&mut self, disk: &mut dyn Disk, now: Millis) {

@@ -11,7 +11,7 @@ use super::view::add_twins;
 use crate::Replica;
 use crate::link::message::{Answer, ToHub};
 use crate::log::{Handed, Tie, Write};
-use crate::member::{Grip, Outbox, pocket_bytes};
+use crate::member::{Grip, Outbox, blind_edits, pocket_bytes};
 use crate::room::Use;
 use crate::rows::encode;
 use crate::vector::Vector;
@@ -189,13 +189,18 @@ impl Replica {
         rests_on.into_iter().for_each(|record| self.renew_loan(record));
         self.return_overdue_loans();
         let long_past = if self.sights.seen.is_long() { encode(&self.sights.seen).len() } else { 0 };
-        if !self.has_room(Use::OwnWrite, (encode(&write).len() + long_past) as u64 + pocket_bytes(&write.update) + 512)
-        {
+        let record = write.update.record();
+        // A hub's copy of a record that it has never heard of is exact, and is still no more than this device's edits.
+        let is_blind = self.has_pocket()
+            && record != id
+            && (self.has_no_copy(record) || self.own_copy(record).is_none_or(|copy| copy.origin.is_none()));
+        let listing = if is_blind { encode(&write.update).len() } else { 0 };
+        let bytes = (encode(&write).len() + long_past + listing) as u64 + pocket_bytes(&write.update) + 512;
+        if !self.has_room(Use::OwnWrite, bytes) {
             self.tally.refused_writes += 1;
             return Err(Refusal::Full);
         }
 
-        let record = write.update.record();
         let restored = (rests_on != Some(record) && record != id).then_some(record);
         rests_on.into_iter().chain(restored).for_each(|record| self.keep_loan(record));
         if self.has_pocket() && self.pocket.grip(record).is_none() {
@@ -204,7 +209,9 @@ impl Replica {
             self.tell_hub(if record == id { ToHub::WatchNew(record) } else { ToHub::Watch(record) });
         }
         self.note_if_forgotten(record);
-        self.pocket.note_if_blind(&mut *self.cx.disk, &write.update);
+        if is_blind {
+            blind_edits::add(&mut *self.cx.disk, &write.update);
+        }
         Counts::note_written(&mut *self.cx.disk, &write.update);
 
         let written = Written { record, update: id, replaced: write.update.replaces.clone(), retried: false };

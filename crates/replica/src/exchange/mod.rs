@@ -334,7 +334,7 @@ impl Replica {
             }
             Trade::Got(load) => self.note_got(id, load),
             Trade::Stale(plea) => self.rescue(id, &plea),
-            Trade::Refresh(refresh, horizon) => self.take_rescue(id, *refresh, horizon)?,
+            Trade::Refresh(refresh) => self.take_rescue(id, *refresh)?,
             Trade::Unplaced(writes) => self.answer_unplaced(id, writes),
             Trade::WillCarry(writes) => self.queue_carried(id, writes),
             Trade::Carried(handed) => self.take_carried(id, *handed)?,

@@ -41,7 +41,6 @@ pub(crate) use self::unshown::StandIns;
 pub(crate) use self::waiting::Waiting;
 use self::watchers::Watchers;
 use self::written::{Gap, GapQueue};
-use crate::client::HorizonSource;
 use crate::fault::Fault;
 use crate::holdings::Lot;
 use crate::link::message::{ToHub, ToMember};
@@ -64,7 +63,6 @@ pub(crate) struct Hub {
     pub keepers: BTreeSet<LinkId>,
     watchers: Watchers,
     recent_edits: RecentEdits,
-    horizon: HorizonSource,
     gaps: GapQueue,
     /// Members with messages held back.
     holding_back: BTreeSet<LinkId>,
@@ -103,8 +101,6 @@ struct Member {
     /// Messages that rest on parts of the log, each held back until enough keepers have those parts.
     held_back: VecDeque<(Vector, ToMember)>,
     outgoing: Outgoing,
-    /// The last generation of the horizon that it has been sent.
-    horizon_sent: u64,
     /// This device's own writes that it has been sent, for want of any other log.
     last_copies: Heads,
     /// The bodies that it has asked for, and that this device has had to send for.
@@ -133,7 +129,6 @@ impl Member {
             subscription: Subscription::None,
             held_back: VecDeque::new(),
             outgoing: Outgoing::default(),
-            horizon_sent: 0,
             last_copies: Heads::default(),
             awaited_bodies: AwaitedBodies::default(),
             asked: AskedOfWriter::default(),

@@ -6,7 +6,6 @@
 use std::collections::BTreeMap;
 
 use floodline_api::{MAX_LINKS_ASKED, MAX_RESULTS, Scope, Search};
-use floodline_fleet::Role;
 use floodline_record::{Record, RecordId};
 
 use super::subscription::{MAX_WATCHED, Subscription};
@@ -38,11 +37,7 @@ impl Replica {
         match query {
             Query::Keep(record) if !self.is_an_edit(*record) => self.watch(id, *record)?,
             Query::Vouch(seen) if !self.has_all(seen) => return Ok(()),
-            Query::Horizon => _ = self.hub.members.entry(id).and_modify(|member| member.horizon_sent = 0),
             _ => {}
-        }
-        if !matches!(query, Query::Nothing | Query::Vouch(_) | Query::Keep(_) | Query::Known) {
-            self.send_horizon(id);
         }
         self.refresh(id);
         let is_too_large = matches!(query, Query::Marks { .. }) && !self.can_send_marks();
@@ -67,15 +62,6 @@ impl Replica {
             scope: if is_answered { Scope::AllArrived } else { self.log.index().scope() },
             more: true,
             sent_out: !is_answered && self.inquire_after_name(&search.name),
-        }
-    }
-
-    /// The member is about to be sent what it could show of other devices' writes.
-    pub(super) fn send_horizon(&mut self, id: LinkId) {
-        if let Some(member) = self.hub.members.get_mut(&id).filter(|member| member.role != Role::Shelter)
-            && let Some(changes) = self.hub.horizon.changes_since(&self.log, &mut member.horizon_sent)
-        {
-            self.send(id, ToMember::Horizon(changes));
         }
     }
 
@@ -110,7 +96,7 @@ impl Replica {
         let limit = |asked: u32| asked.clamp(1, MAX_RESULTS) as usize;
         match query {
             Query::Keep(record) if self.is_an_edit(*record) => Answer::IsAnEdit,
-            Query::Nothing | Query::Keep(_) | Query::Horizon => Answer::Nothing,
+            Query::Nothing | Query::Keep(_) => Answer::Nothing,
             Query::Vouch(_) => Answer::Vouched,
             Query::Known => Answer::Known(Known::by(&self.log)),
             Query::Read { record: id, kept_with, gathered, fetch } => {

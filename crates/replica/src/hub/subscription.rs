@@ -390,7 +390,6 @@ impl Replica {
             refresh.frontier = self.log.basis().clone();
         }
         if !refresh.copies.is_empty() || refresh.updates.iter().any(|update| update.id.writer.device != device) {
-            self.send_horizon(id);
             self.send_last_copies(id, &refresh);
         }
         self.tell(id, ToMember::Refresh(refresh));

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::tunnel::Tunnel;
 use crate::board::{Notice, Versions};
 use crate::cargo::is_light;
-use crate::client::{HorizonChanges, Known, Seen};
+use crate::client::{Known, Seen};
 use crate::custody::{Receipt, Standing};
 use crate::handover::Handover;
 use crate::holdings::{Lane, Lot};
@@ -172,7 +172,7 @@ pub(crate) enum Trade {
     Withdrawn(Load),
     /// My hub cannot bring my pocket up to date. Do it once, if you can.
     Stale(Box<Plea>),
-    Refresh(Box<Refresh>, HorizonChanges),
+    Refresh(Box<Refresh>),
     /// I hold these writes, and lack what they depend on.
     Unplaced(Vec<UpdateId>),
     /// Of those, I will carry these.
@@ -421,8 +421,6 @@ pub(crate) enum Query {
     },
     /// Which records have you heard of?
     Known,
-    /// Send me your whole horizon again.
-    Horizon,
     Search(Search),
     List(List),
     Links(Vec<EntryId>),
@@ -541,8 +539,6 @@ pub(crate) enum ToMember {
     Copied(UpdateId),
     /// I now have bodies of these records that I lacked when you asked for them.
     BodiesCame(Vec<RecordId>),
-    /// It comes ahead of any refresh or answer that has other devices' writes.
-    Horizon(HorizonChanges),
     /// Writes of mine that the next refresh rests on, and that no other log has. Keep them if you can.
     LastCopies(Vec<(Handed, Place)>),
     /// Somebody has asked for these bodies, which you wrote and I lack.

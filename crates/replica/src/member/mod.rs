@@ -1,6 +1,7 @@
 //! A device's own side: its writes, the records that it keeps, and its dealings with its hub.
 
 mod amounts;
+pub(crate) mod blind_edits;
 mod damage;
 mod loans;
 mod outbox;
@@ -128,7 +129,6 @@ impl Replica {
         self.take_back_postponed();
         self.recover();
         self.ask_what_was_known();
-        self.ask_for_horizon();
         self.ask_again();
     }
 
@@ -276,7 +276,6 @@ impl Replica {
             ToMember::Bodies(bodies) => self.take_own_bodies(bodies),
             ToMember::WantBodies(wanted) => self.give_asked_bodies(&wanted)?,
             ToMember::BodiesCame(records) => self.note_bodies_came(&records),
-            ToMember::Horizon(changes) => self.take_horizon(changes),
             ToMember::LastCopies(copies) => self.take_last_copies(copies)?,
             ToMember::Answer(answered) => {
                 self.borrow(answered.number, answered.loans());

@@ -11,7 +11,7 @@ use floodline_record::{Action, Body, DeviceId, Record, RecordId, Timestamp, Upda
 use serde::{Deserialize, Serialize};
 
 use super::loans::Loans;
-use super::{Spares, Tail, amounts};
+use super::{Spares, Tail, amounts, blind_edits};
 use crate::index::MAX_ABOUT_DEPTH;
 use crate::link::message::{Contents, Refresh, Subscribe};
 use crate::rows::{Rows, encode, number_in};
@@ -92,11 +92,6 @@ pub(crate) fn pocket_bytes(update: &Update) -> u64 {
 
 fn body_key(record: RecordId, id: UpdateId) -> Vec<u8> {
     [record.to_key(), id.to_key()].concat()
-}
-
-/// It is beside the record's bodies, and goes with them.
-fn blind_edits_key(record: RecordId) -> Vec<u8> {
-    [&record.to_key()[..], b"?"].concat()
 }
 
 pub(crate) fn list<'a>(list: &mut NameList, record: RecordId, names: impl Iterator<Item = (&'a str, String)>) {
@@ -231,8 +226,9 @@ impl Pocket {
     fn save(&mut self, disk: &mut dyn Disk, id: RecordId, grip: Grip, record: &Record) {
         let row = encode(&(grip, record));
         disk.put(Table::Pocket, &id.to_key(), &row);
-        if self.kept.insert(id, grip).is_some_and(|old| !old.follows()) && grip.follows() {
-            disk.delete(Table::PocketBodies, &blind_edits_key(id));
+        let was_own = self.kept.insert(id, grip).is_some_and(|old| old != Grip::Lent);
+        if was_own && grip.follows() && record.origin.is_some() {
+            blind_edits::forget(disk, id);
         }
         if grip == Grip::Lent {
             self.loans.weigh(id, row.len());
@@ -372,19 +368,6 @@ impl Pocket {
     pub fn growth(disk: &dyn Disk, id: RecordId, copy: &Record) -> u64 {
         let old = disk.get(Table::Pocket, &id.to_key()).map_or(0, |row| row.len());
         crate::rows::encode(copy).len().saturating_sub(old) as u64
-    }
-
-    /// This device's edits to a record while it has had no copy, each with its time. The record keeps only their result.
-    pub fn blind_edits(disk: &dyn Disk, id: RecordId) -> Vec<(UpdateId, Timestamp)> {
-        disk.load(Table::PocketBodies, &blind_edits_key(id)).unwrap_or_default()
-    }
-
-    pub fn note_if_blind(&self, disk: &mut dyn Disk, edit: &Update) {
-        if self.grip(edit.record()).is_some_and(|grip| !grip.follows()) {
-            let mut edits = Self::blind_edits(disk, edit.record());
-            edits.push((edit.id, edit.at));
-            disk.save(Table::PocketBodies, &blind_edits_key(edit.record()), &edits);
-        }
     }
 
     pub fn put_body(disk: &mut dyn Disk, record: RecordId, id: UpdateId, body: &Body) {

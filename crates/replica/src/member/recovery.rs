@@ -106,6 +106,7 @@ impl Recovery {
     }
 
     /// Whether the device may have written to a record, and have no trace of that.
+    #[cfg(test)]
     pub fn may_lack_records(&self) -> bool {
         !self.listed.covers(&self.unlisted)
     }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use floodline_fleet::Role;
 use floodline_record::{DeviceId, Record, RecordId, Update};
 
-use crate::client::{HorizonChanges, Known, Loss};
+use crate::client::Loss;
 use crate::exchange::Exchange;
 use crate::fault::Fault;
 use crate::index::MAX_ABOUT_DEPTH;
@@ -122,11 +122,10 @@ impl Replica {
         }
     }
 
-    pub(crate) fn take_rescue(&mut self, from: LinkId, refresh: Refresh, horizon: HorizonChanges) -> Result<(), Fault> {
+    pub(crate) fn take_rescue(&mut self, from: LinkId, refresh: Refresh) -> Result<(), Fault> {
         // If the pocket has changed meanwhile, or more has been shown, the next contact will do.
         if self.rescue.asked.take() == Some((from, fingerprint(&self.pocket_to_rescue()))) && self.subscribed {
             self.subscribed_at = self.sights.moment();
-            self.take_horizon(horizon);
             self.take_refresh(refresh)?;
             if self.subscribed {
                 self.note_refreshed_after_repair(from);
@@ -151,8 +150,7 @@ impl Replica {
             .or_else(|| self.start_afresh(device, &plea.pocket, &recent))
             .or_else(|| self.go_on_alongside(device, plea, &recent));
         if let Some(refresh) = refresh.filter(|refresh| encode(refresh).len() <= MAX_SENT_BYTES) {
-            let horizon = HorizonChanges { records: Known::by(&self.log), is_whole: self.includes(&plea.pocket) };
-            self.send(id, Trade::Refresh(Box::new(refresh), horizon));
+            self.send(id, Trade::Refresh(Box::new(refresh)));
         }
     }
 

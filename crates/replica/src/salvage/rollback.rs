@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Preview;
 use crate::board::{Content, Notice};
-use crate::client::{NO_REQUEST, Seen, Shown, Sights};
+use crate::client::{NO_REQUEST, Seen, Sights};
 use crate::index::MAX_ABOUT_DEPTH;
 use crate::link::LOCAL;
 use crate::link::message::{Query, ToHub};
@@ -341,9 +341,6 @@ impl Replica {
 
     /// The log has all that this peer's has.
     pub(crate) fn note_caught_up_after_repair(&mut self, peer: LinkId) {
-        if !self.is_handheld(peer) {
-            Shown::end_void(&mut *self.cx.disk);
-        }
         if self.rollback.is_some() {
             // Slices that were behind a gap may still be on their way back into the log.
             let within_reach = Seen::everything_in(&self.strays.reach_from(self.log.vector()));
@@ -1074,15 +1071,5 @@ mod tests {
         assert_eq!(versions(&mut bed, rice), [].into());
         bed.gather();
         assert_eq!(versions(&mut bed, rice), [2].into());
-    }
-
-    #[test]
-    fn a_repaired_vehicle_that_has_caught_up_shows_its_edit_of_a_record_that_has_yet_to_reach_it() {
-        let (mut bed, _) = after_showing_an_edit(Truck);
-        bed.repair(DAMAGED, |table, _| table == Table::State);
-        bed.meet(DAMAGED, DESK);
-        let far = bed.create(STRANGER, json!({ "name": "Bo Chen" }));
-        bed.edit(DAMAGED, far, json!({ "set": { "place": "Mill" } }));
-        assert_eq!(versions(&mut bed, far), [1].into());
     }
 }

@@ -219,11 +219,8 @@ fn shows_an_intact_write_after_losing(lost: &[Table]) {
 fn a_handheld_that_has_lost_its_state_does_not_show_a_lone_edit_as_a_version() {
     let record = UpdateId { writer: floodline_record::Writer { device: DeviceId(2), incarnation: 7 }, seq: 1 };
     let mut phone = phone_with_two_writes().0.repaired(|table, _| matches!(table, Table::State | Table::Retries));
-    let (mut sound, edit) = (Device::new(Role::Handheld).0, [("place".into(), "Mill".into())]);
+    let edit = [("place".into(), "Mill".into())];
     let edit = Request::Edit(record, Edit { set: edit.into(), ..Edit::default() });
-    sound.write(edit.clone());
-    assert!(matches!(sound.ask(Request::Read(record)), Ok(Reply::Reading(Reading::Partial(_)))));
-
     phone.write(edit);
     for _ in 0..60 {
         let reply = phone.ask(Request::Read(record));

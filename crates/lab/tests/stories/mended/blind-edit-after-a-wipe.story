@@ -17,7 +17,7 @@ edit h3 r0 status=alive
 edit h3 r1 status=alive
 wait 10s
 expect h3 catching-up r0
-expect h3 partial r1
+expect h3 own-edits r1
 wait 25h
 expect h3 own-edits r0
 move h3 north

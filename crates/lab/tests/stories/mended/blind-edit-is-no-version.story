@@ -1,5 +1,5 @@
 # The sighting depends on the report and its correction, so a lone edit of the report would be an older version.
-# A record that is newer than all that the phone has shown cannot be in its past.
+# The phone answers in the same way for a record that is newer than all that it has shown.
 camp north s0 h0 h1 h2 h3
 wait 1m
 create s0 ana person name=Ana_Ruiz status=missing
@@ -17,7 +17,7 @@ edit h3 ana status=missing
 edit h3 mei status=alive
 wait 10s
 expect h3 own-edits ana
-expect h3 partial mei
+expect h3 own-edits mei
 move h3 north
 wait 2m
 expect h3 whole ana

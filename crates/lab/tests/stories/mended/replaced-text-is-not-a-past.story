@@ -1,4 +1,4 @@
-# The truck has shown nothing of others', though its own text has been replaced. So its lone edit reads as partial.
+# The truck has shown nothing of others', though its own text has been replaced. It then edits a record that it has no copy of.
 camp c0 s1
 camp c0 h1
 alone t0

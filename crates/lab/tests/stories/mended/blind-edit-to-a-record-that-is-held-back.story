@@ -1,6 +1,5 @@
-# fails: Broken (OwnWrites)
 # From hostile world 140030161. The only log with the first records is a revoked drone's, so all that follows them is held
-# back. A phone then edits one of the records that are held back, and can show only its edit.
+# back. A phone then edits one of the records that are held back, which no shelter may show, and lists its edit.
 camp c0 s0
 camp c0 h0
 camp c0 h1

@@ -1,4 +1,3 @@
-# fails: Broken (OwnWrites)
 # A wiped phone numbers a new record below its lost ones, so by its id the record may be older than another phone's past.
 camp north s0 h0 h1 h2 h3
 wait 1m
@@ -17,3 +16,4 @@ edit h3 mei status=alive
 wait 70s
 read h3 mei
 wait 10s
+expect h3 own-edits mei

@@ -1,5 +1,4 @@
-# fails: "expect d0 partial r0" got Some(Ok(Reading(UnavailableHere
-# A drone on the road has shown another's record, and edits one that is below its log's floor. Only a handheld was promised this exception.
+# A drone on the road has shown another's record, and edits one that is below its log's floor.
 camp c0 s0 h0 h1
 alone t0 t1 d0
 capacity 554KB d0
@@ -20,4 +19,7 @@ move d0
 wait 1m
 edit d0 r0 status=alive
 wait 110s
-expect d0 partial r0
+expect d0 own-edits r0
+move d0 c0
+wait 110s
+expect d0 whole r0
