@@ -270,61 +270,41 @@ fn what_a_handheld_accepted_from_a_revoked_device_is_owed_to_the_shelter() {
 }
 
 #[test]
-fn a_blind_edit_may_be_unavailable_only_if_it_is_listed_and_the_past_may_include_its_record() {
-    for (shows_other, is_report_newer, lists, broken) in
-        [(true, false, true, false), (true, false, false, true), (false, false, true, true), (true, true, true, true)]
-    {
+fn a_blind_edit_may_be_unavailable_only_if_it_is_listed_and_never_at_a_shelter() {
+    for (device, lists, is_broken) in [(ANA, true, false), (ANA, false, true), (SHELTER, true, true)] {
         let mut tale = Tale::new();
-        let (older, sighting) = (tale.write(SHELTER, None), tale.write(SHELTER, None));
-        if shows_other {
-            tale.show(ANA, &[sighting], &[sighting]);
-            tale.alter_last_view(|view| view.copy_of = Some(SHELTER));
-        }
-        tale.wait(15);
-        let report = if is_report_newer { tale.write(SHELTER, None) } else { older };
-        tale.write_blind(ANA, report);
-        tale.say_unavailable(ANA, report, lists);
-        assert_eq!(tale.broken() == [Clause::OwnWrites], broken, "{shows_other} {is_report_newer} {lists}");
+        let report = tale.write(BEN, None);
+        tale.write_blind(device, report);
+        tale.say_unavailable(device, report, lists);
+        assert_eq!(tale.broken().contains(&Clause::OwnWrites), is_broken, "{device} {lists}");
     }
 }
 
 #[test]
-fn leaving_at_once_does_not_excuse_a_blind_edit_to_a_newer_record() {
-    let mut tale = Tale::new();
-    let sighting = tale.write(SHELTER, None);
-    tale.show(ANA, &[sighting], &[sighting]);
-    tale.tell(ANA, What::Befell(Fate::Moved(None)));
-    let report = tale.write(SHELTER, None);
-    tale.write_blind(ANA, report);
-    tale.say_unavailable(ANA, report, true);
-    assert_eq!(tale.broken(), [Clause::OwnWrites]);
+fn only_a_shelter_may_show_its_own_edit_alone() {
+    for (writer, reader, broken) in
+        [(ANA, ANA, vec![Clause::Availability]), (SHELTER, SHELTER, vec![]), (CHE, ANA, vec![])]
+    {
+        let mut tale = Tale::new();
+        let report = tale.write(BEN, None);
+        let edit = tale.write_blind(writer, report);
+        tale.show(reader, &[edit], &[edit]);
+        tale.alter_last_view(|view| (view.kind, view.extent) = (None, Extent::Partial));
+        assert_eq!(tale.broken(), broken, "{writer} {reader}");
+    }
 }
 
 #[test]
-fn replacing_anothers_value_unseen_brings_its_past_and_so_the_exception() {
-    let verdict = |replaces: bool, is_shown: bool| {
+fn replacing_anothers_value_unseen_brings_its_past() {
+    for (replaces, broken) in [(false, vec![]), (true, vec![Clause::Dependencies])] {
         let mut tale = Tale::new();
         let (report, sighting) = (tale.write(SHELTER, None), tale.write(SHELTER, None));
         _ = if replaces { tale.write(ANA, Some(sighting)) } else { tale.write_blind(ANA, sighting) };
-        let edit = tale.write_blind(ANA, report);
-        if is_shown {
-            tale.show(ANA, &[edit], &[edit]);
-            tale.alter_last_view(|view| (view.kind, view.extent) = (None, Extent::Partial));
-        } else {
-            tale.say_unavailable(ANA, report, true);
-        }
-        tale.broken()
-    };
-    assert_eq!((verdict(false, true), verdict(false, false)), (vec![], vec![Clause::OwnWrites]));
-    assert_eq!((verdict(true, true), verdict(true, false)), (vec![Clause::Dependencies], vec![]));
-
-    // A record that was created after the replaced value cannot be in its past.
-    let mut tale = Tale::new();
-    let (sighting, report) = (tale.write(SHELTER, None), tale.write(SHELTER, None));
-    tale.write(ANA, Some(sighting));
-    tale.write_blind(ANA, report);
-    tale.say_unavailable(ANA, report, true);
-    assert_eq!(tale.broken(), [Clause::OwnWrites]);
+        let edit = tale.write_blind(CHE, report);
+        tale.show(ANA, &[edit], &[edit]);
+        tale.alter_last_view(|view| (view.kind, view.extent) = (None, Extent::Partial));
+        assert_eq!(tale.broken(), broken);
+    }
 }
 
 #[test]
@@ -344,17 +324,16 @@ fn an_unavailable_record_must_list_every_edit_even_after_a_lost_disk() {
 }
 
 #[test]
-fn a_blind_edit_that_was_shown_as_partial_may_not_become_unavailable() {
+fn an_edit_may_not_make_a_readable_record_unavailable() {
     let mut tale = Tale::new();
     tale.history.devices.iter_mut().for_each(|device| device.capacity_bytes = 1 << 30);
-    let (report, sighting) = (tale.write(SHELTER, None), tale.write(SHELTER, None));
-    let edit = tale.write_blind(ANA, report);
-    tale.show(ANA, &[edit], &[edit]);
-    tale.alter_last_view(|view| (view.kind, view.extent) = (None, Extent::Partial));
-    tale.show(ANA, &[sighting], &[sighting]);
+    let report = tale.write(SHELTER, None);
+    tale.show(ANA, &[report], &[report]);
+    tale.wait(60);
+    tale.write(ANA, Some(report));
     assert_eq!(tale.broken(), []);
     tale.say_unavailable(ANA, report, true);
-    assert_eq!(tale.broken(), [Clause::Availability]);
+    assert_eq!(tale.broken(), [Clause::OwnWrites, Clause::Availability]);
 }
 
 #[test]

@@ -1,63 +1,43 @@
-//! The two cases in which a handheld may give less than its own record whole, and the limits of each.
+//! The two cases in which a handheld or a vehicle may give less than its own record whole, and the limits of each.
 
-use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use floodline_api::{DeviceId, RecordId, UpdateId};
 
+use super::Judge;
 use super::ledger::{Chronicle, Entry, WriteNo};
 use super::versions::Bounds;
-use super::{Judge, Standing};
 use crate::history::View;
 use crate::{Clause, Verdict};
 
 /// A shelter in range sends a copy of a record that was edited blind within this long.
 const COPY_DUE: Duration = Duration::from_secs(120);
 
-/// What bears on one device's edits to records that it has no copy of.
-#[derive(Clone, Default)]
-pub struct Uncopied {
-    /// Each record that it edited with no copy that it must have had, and when, until it shows a copy from its own disk.
-    pub records: HashMap<RecordId, Duration>,
-    /// The records that it created, and that a person has since released.
-    released: HashSet<RecordId>,
-    /// When it last showed another device's update.
-    shown_others: Option<Duration>,
-}
-
-impl Uncopied {
-    pub fn note_released(&mut self, device: DeviceId, record: RecordId) {
-        self.released.extend((record.writer.device == device).then_some(record));
-    }
-
-    pub fn note_others_shown(&mut self, at: Duration) {
-        self.shown_others = self.shown_others.max(Some(at));
-    }
-}
-
 impl Judge<'_> {
-    pub(super) fn note_copy_shown(&mut self, device: DeviceId, record: &Chronicle, view: &View, bounds: &Bounds) {
+    /// A device that has no copy of a record answers "unavailable here" from the first, so only a shelter may show a
+    /// version that has nothing but its own edits. A copy from the device's own disk ends the exception.
+    pub(super) fn check_is_a_copy(
+        &mut self,
+        device: DeviceId,
+        record: &Chronicle,
+        view: &View,
+        bounds: &Bounds,
+        verdict: &mut Verdict,
+    ) {
         let has_others = self.ledger.entries_of(record).any(|(_, it)| it.device != device && bounds.perhaps[it.slot]);
-        let now = self.now;
-        let uncopied = &mut self.standing_mut(device).uncopied;
-        if has_others {
-            uncopied.note_others_shown(now);
-        }
+        verdict.expect(Clause::Availability, self.is_shelter(device) || view.kind.is_some() || has_others, || {
+            vec![self.tell_view(self.now, device, view, ", which has only its own edits and so is no copy")]
+        });
         if view.kind.is_some() && view.copy_of.is_none() {
-            uncopied.records.remove(&view.record);
+            self.standing_mut(device).uncopied.remove(&view.record);
         }
     }
 
-    /// The exception to reading one's own writes: a handheld edited a record that it had no copy of, and its past may
-    /// include updates to that which it lacks. It cannot, if the device has lost no disk, and has shown nothing from
-    /// others since the record was created, unless it has let go of its own create by a release.
+    /// The exception to reading one's own writes: a handheld or a vehicle edited a record that it had no copy of, and
+    /// no shelter has yet had the time to send one.
     pub(super) fn may_await_a_copy(&self, device: DeviceId, id: RecordId) -> bool {
-        let Standing { uncopied, disk_lost_at, .. } = self.standing(device);
-        let Some(&edited) = uncopied.records.get(&id) else { return false };
-        let created = self.ledger.by_id.get(&id).and_then(|&create| self.ledger.entries[create].write.asked);
-        let has_shown_since = uncopied.shown_others.is_some_and(|shown| created.is_none_or(|created| created <= shown));
-        let may_lack_its_past = has_shown_since || disk_lost_at.is_some() || uncopied.released.contains(&id);
-        !self.is_shelter(device) && may_lack_its_past && !self.is_copy_overdue(device, id, edited)
+        let edited = self.standing(device).uncopied.get(&id);
+        !self.is_shelter(device) && edited.is_some_and(|&edited| !self.is_copy_overdue(device, id, edited))
     }
 
     /// Whether an "unavailable here" lists each of the device's writes to the record that it must keep readable.

@@ -88,7 +88,8 @@ struct Standing<'h> {
     keys: HashMap<u64, UpdateId>,
     /// The records that it must keep readable, each with its first write since it last released them.
     keeps: HashMap<RecordId, WriteNo>,
-    uncopied: exceptions::Uncopied,
+    /// Each record that it edited with no copy that it must have had, and when, until it shows a copy from its own disk.
+    uncopied: HashMap<RecordId, Duration>,
 }
 
 struct Ruling {
@@ -127,10 +128,7 @@ impl<'h> Judge<'h> {
             What::Wrote(write) => self.wrote(device, write, verdict),
             What::Read { record, view: None, own_writes } => self.unavailable(device, *record, own_writes, verdict),
             What::Read { record, view: Some(view), .. } => self.read(device, *record, view, verdict),
-            What::ShowedOthers(views) => {
-                self.sights.pass_over(device, *views);
-                self.devices[index(device)].uncopied.note_others_shown(self.now);
-            }
+            What::ShowedOthers(views) => self.sights.pass_over(device, *views),
             What::Searched(search) => self.searched(device, search, verdict),
             What::Listed(views) => views.iter().for_each(|view| _ = self.shown(device, view, verdict)),
             // Alone, and with no token, a device cannot tell an old disk from a restart.
@@ -141,7 +139,6 @@ impl<'h> Judge<'h> {
             What::Reached(update, stage) => self.reached(*update, *stage),
             What::Released(record) => {
                 self.standing_mut(device).keeps.remove(record);
-                self.standing_mut(device).uncopied.note_released(device, *record);
                 self.sights.release(device, *record);
             }
             &What::Ruled { on, revoked } => self.rulings.push(Ruling { at: self.now, by: device, on, revoked }),

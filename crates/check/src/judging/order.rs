@@ -157,7 +157,7 @@ impl<'h> Judge<'h> {
         self.check_age(device, record, view, &bounds, verdict);
 
         self.check_outdated(device, record, view, &bounds, verdict);
-        self.note_copy_shown(device, record, view, &bounds);
+        self.check_is_a_copy(device, record, view, &bounds, verdict);
         let screen = &mut self.sights.screens[index(device)];
         screen.creates.extend(view.kind.map(|_| view.record));
         // A writer must show its own record, even if it had already let go of the subject when it wrote.

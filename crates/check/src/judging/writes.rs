@@ -47,12 +47,6 @@ impl<'h> Judge<'h> {
         for earlier in write.replaced.iter().filter_map(|id| self.ledger.by_id.get(id)) {
             self.pasts.learn(self.ledger, device, *earlier, self.now);
         }
-        // Another's value joins the device's past with all that it depends on, as if it had been shown when it was written.
-        let others = write.replaced.iter().filter(|id| id.writer.device != device);
-        if let Some(at) = others.filter_map(|id| self.ledger.by_id.get(id)).map(|&it| self.ledger.entries[it].at).max()
-        {
-            self.standing_mut(device).uncopied.note_others_shown(at);
-        }
         self.pasts.wrote(self.ledger, number);
         if write.kind.is_some() {
             self.sights.created(device, write.record);
@@ -67,7 +61,7 @@ impl<'h> Judge<'h> {
         standing.bytes_written += u64::from(write.bytes);
         let had_copy = write.kind.is_some() || sight.is_some() || is_kept || standing.keeps.contains_key(&write.record);
         if !had_copy {
-            standing.uncopied.records.insert(write.record, now);
+            standing.uncopied.insert(write.record, now);
         }
         standing.keeps.entry(write.record).or_insert(number);
     }
