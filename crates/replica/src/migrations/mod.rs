@@ -12,6 +12,7 @@
 //!   whose layout changes moves to a new key, and the old key is deleted.
 //! - It guesses nothing. Where old data lacks a fact, it leaves a dispute or a refusal for a person to settle.
 
+mod horizon;
 mod remerge;
 
 use floodline_disk::{Disk, Table};
@@ -25,6 +26,7 @@ type Step = fn(&mut dyn Disk, &Claims);
 /// In the order in which they run. Once a step has been released, it is never removed or moved.
 const STEPS: &[Step] = &[
     remerge::remerge_records,
+    horizon::drop_horizon,
     // Add new steps above this line.
 ];
 
