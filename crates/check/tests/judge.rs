@@ -385,3 +385,20 @@ fn only_a_full_handheld_that_lacks_a_write_may_call_its_copy_outdated() {
         assert_eq!(tale.broken() == [Clause::Availability], broken, "{device} {bytes} {lacks_one}");
     }
 }
+
+#[test]
+fn a_blind_edit_may_be_unavailable_in_the_end_only_if_no_shelter_may_show_its_record() {
+    for (has_create, has_its_past) in [(true, true), (true, false), (false, true)] {
+        let mut tale = Tale::new();
+        let north = || What::Befell(Fate::Moved(Some("north".into())));
+        [SHELTER, ANA].into_iter().for_each(|device| tale.tell(device, north()));
+        let (earlier, report) = (tale.write(BEN, None), tale.write(BEN, None));
+        for (write, is_there) in [(earlier, has_its_past), (report, has_create)] {
+            is_there.then(|| tale.store(SHELTER, write));
+        }
+        tale.write_blind(ANA, report);
+        tale.tell(SHELTER, What::Closing);
+        tale.say_unavailable(ANA, report, true);
+        assert_eq!(tale.broken().contains(&Clause::OwnWrites), has_create && has_its_past);
+    }
+}

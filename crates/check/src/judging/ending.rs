@@ -77,6 +77,18 @@ impl<'h> Judge<'h> {
         })
     }
 
+    /// Whether the run has ended, and the devices that are connected to this one have a shelter, the write's summary,
+    /// and all that the write depends on.
+    pub(super) fn is_showable_in_the_end(&self, device: DeviceId, number: WriteNo) -> bool {
+        if !self.shelters.iter().any(|&shelter| self.are_connected(device, shelter)) {
+            return false;
+        }
+        let members: BTreeSet<_> = self.history.device_ids().filter(|&id| self.are_connected(device, id)).collect();
+        !self.pasts.stranded[number]
+            && self.summary_holders(number).any(|holder| members.contains(&holder))
+            && !self.cut_off_from(&members)[number]
+    }
+
     pub(super) fn must_have_heard(&self, device: DeviceId, ruling: &Ruling) -> bool {
         self.are_connected(device, ruling.by) && self.is_remembered(ruling)
     }

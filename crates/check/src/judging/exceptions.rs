@@ -48,7 +48,8 @@ impl Judge<'_> {
         own.all(|(_, entry)| listed.contains(&entry.write.id))
     }
 
-    /// The run has ended within reach of a shelter, or it has had 2 minutes beside one that has the record and its past.
+    /// The run has ended within reach of a shelter that may show the record, or the device has had 2 minutes beside
+    /// one that has the record and its past.
     fn is_copy_overdue(&self, device: DeviceId, id: RecordId, edited: Duration) -> bool {
         let Some(&create) = self.ledger.by_id.get(&id) else { return false };
         let could_send = |shelter: DeviceId| {
@@ -62,8 +63,7 @@ impl Judge<'_> {
                 && !self.is_ruled_out(shelter)
                 && (0..self.ledger.entries.len()).filter(is_due).all(has_it)
         };
-        let is_reachable = |shelter: DeviceId| self.are_connected(device, shelter) && !self.pasts.stranded[create];
-        self.shelters.iter().any(|&shelter| is_reachable(shelter) || could_send(shelter))
+        self.shelters.iter().any(|&shelter| could_send(shelter)) || self.is_showable_in_the_end(device, create)
     }
 
     /// A view may be called outdated only by a handheld that lacks another's write to it, and has no room for the news.
