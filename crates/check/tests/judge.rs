@@ -402,3 +402,16 @@ fn a_blind_edit_may_be_unavailable_in_the_end_only_if_no_shelter_may_show_its_re
         assert_eq!(tale.broken().contains(&Clause::OwnWrites), has_create && has_its_past);
     }
 }
+
+#[test]
+fn a_session_goes_on_after_damage_only_if_the_device_still_shows_the_write_that_no_disk_holds() {
+    for (is_damage, shows_it) in [(true, true), (true, false), (false, true)] {
+        let mut tale = Tale::new();
+        let first = tale.write(ANA, None);
+        tale.tell(ANA, What::Befell(Fate::DiskLost));
+        is_damage.then(|| tale.tell(ANA, What::Befell(Fate::Salvaged)));
+        tale.write(ANA, None);
+        shows_it.then(|| tale.show(ANA, &[first], &[first]));
+        assert_eq!(tale.broken().contains(&Clause::OwnWrites), !(is_damage && shows_it));
+    }
+}

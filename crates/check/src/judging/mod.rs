@@ -39,6 +39,7 @@ pub fn judge(history: &History) -> Verdict {
             judge.check_holders(&mut verdict);
         }
     }
+    judge.check_unproven(&mut verdict);
     judge.check_ending(&mut verdict);
     verdict.remarks = judge.remarks();
     verdict
@@ -82,6 +83,10 @@ struct Standing<'h> {
     forgotten: Vec<WriteNo>,
     /// Those of them that it wrote itself and that no other disk had, until it next answers.
     vanished: Vec<WriteNo>,
+    /// Its last loss was damage, and it started again with what was intact.
+    is_salvaged: bool,
+    /// The vanished writes in spite of which it then answered, each with the story of that, until it shows them.
+    unproven: Vec<(WriteNo, Vec<String>)>,
     disk_bytes: u64,
     bytes_written: u64,
     /// The write that each retry key was first used for.
@@ -165,6 +170,7 @@ impl<'h> Judge<'h> {
             }
             Fate::Destroyed | Fate::DiskLost | Fate::Salvaged => {
                 standing.destroyed = *fate == Fate::Destroyed;
+                standing.is_salvaged = *fate == Fate::Salvaged;
                 standing.down |= standing.destroyed;
                 (standing.disk_lost_at, standing.amnesiac) = (Some(now), true);
                 standing.keys.clear();

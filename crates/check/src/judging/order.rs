@@ -157,6 +157,7 @@ impl<'h> Judge<'h> {
         self.check_age(device, record, view, &bounds, verdict);
 
         self.check_outdated(device, record, view, &bounds, verdict);
+        self.note_spared(device, view, &bounds);
         self.check_is_a_copy(device, record, view, &bounds, verdict);
         let screen = &mut self.sights.screens[index(device)];
         screen.creates.extend(view.kind.map(|_| view.record));
@@ -207,9 +208,28 @@ impl<'h> Judge<'h> {
         standing.amnesiac = false;
         for number in std::mem::take(&mut standing.vanished) {
             let is_behind = self.is_owed(device, number) && self.summary_holders(number).next().is_none();
-            verdict.expect(Clause::OwnWrites, !is_behind, || {
-                self.tell_travels(number, device, "answers in the same session, though no disk has that")
-            });
+            let story = || self.tell_travels(number, device, "answers in the same session, though no disk has that");
+            if is_behind && self.standing(device).is_salvaged {
+                let story = story();
+                self.standing_mut(device).unproven.push((number, story));
+            } else {
+                verdict.expect(Clause::OwnWrites, !is_behind, story);
+            }
+        }
+    }
+
+    /// Damage may spare a device's own copy of a record, which does not count as holding the writes in it. The device was
+    /// right to answer only if it goes on to show each such write from its own disk.
+    fn note_spared(&mut self, device: DeviceId, view: &View, bounds: &Bounds) {
+        let entries = &self.ledger.entries;
+        let is_shown =
+            |number: WriteNo| entries[number].write.record == view.record && bounds.surely[entries[number].slot];
+        self.standing_mut(device).unproven.retain(|&(number, _)| view.copy_of.is_some() || !is_shown(number));
+    }
+
+    pub(super) fn check_unproven(&self, verdict: &mut Verdict) {
+        for (_, story) in self.devices.iter().flat_map(|standing| &standing.unproven) {
+            verdict.broken(Clause::OwnWrites, || story.clone());
         }
     }
 
