@@ -10,6 +10,7 @@ pub mod audit;
 mod beacon;
 mod board;
 mod cargo;
+mod catch_up;
 mod checks;
 mod client;
 mod context;
@@ -66,8 +67,9 @@ pub use crate::amounts::{AmountSearch, LastAmount};
 use crate::anchor::OnThreeDisks;
 use crate::board::Board;
 use crate::cargo::{Answers, Hold, Wishes};
+use crate::catch_up::CatchUp;
 pub use crate::checks::Checks;
-use crate::client::{Clients, Loss, Moment, Past, SentFor, Shown, Sights, Tally};
+use crate::client::{Clients, Loss, Moment, SentFor, Shown, Sights, Tally};
 use crate::context::Context;
 use crate::duty::Duty;
 use crate::exchange::{Backfill, Exchange, Partials};
@@ -173,7 +175,7 @@ pub struct Replica {
     sights: Sights,
     clients: Clients,
     sent_for: SentFor,
-    past: Past,
+    past: CatchUp,
     /// The link to its hub.
     upstream: Option<LinkId>,
     /// The fingerprint of what it asked that hub for.
@@ -274,7 +276,7 @@ impl Replica {
             shown: Shown::open(&*disk),
             clients: Clients::default(),
             sent_for: SentFor::open(&*disk),
-            past: Past::default(),
+            past: CatchUp::open(&*disk, started),
             upstream: None,
             subscription: [0; 8],
             subscribed: true,
@@ -319,7 +321,9 @@ impl Replica {
     fn start(&mut self) {
         self.review_damaged_pocket();
         self.restore_own_writes();
-        self.recall_past();
+        if let Some(at) = self.past.next_review(self.cx.now) {
+            self.cx.timers.set(Timer::Lag, at);
+        }
         if self.is_read_only {
             // No hub will answer, so requests do not wait for one.
             self.subscribed = false;

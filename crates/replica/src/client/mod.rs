@@ -30,7 +30,6 @@ pub(crate) use self::marks::{doubt_drive, raise_doubt, review_drive_doubts, sett
 use self::paging::Paging;
 pub(crate) use self::seen::{Moment, Seen, Sights};
 pub(crate) use self::sent_for::SentFor;
-pub(crate) use self::session::Past;
 use self::session::Token;
 pub(crate) use self::shown::{Known, Shown};
 pub(crate) use self::status::Tally;

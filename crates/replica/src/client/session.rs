@@ -3,7 +3,6 @@
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use floodline_api::{Doubt, Refusal, Session};
-use floodline_disk::Table;
 use floodline_fleet::{Role, SecretKey};
 use floodline_record::{DeviceId, UpdateId};
 use serde::{Deserialize, Serialize};
@@ -11,24 +10,22 @@ use serde::{Deserialize, Serialize};
 use super::counts::Counts;
 use super::seen::AND_MORE;
 use super::{Moment, Seen};
+use crate::catch_up::CampLogs;
 use crate::holdings::Holdings;
 use crate::link::message::Bond;
-use crate::rows::{Rows, decode, encode};
+use crate::rows::{decode, encode};
 use crate::timers::Timer;
-use crate::vector::{Heads, Vector};
-use crate::{LinkId, Millis, Replica};
+use crate::vector::Vector;
+use crate::{LinkId, Replica};
 
 const TOKEN: &str = "session token";
-/// `Past::vector`, in `Table::Retries`, which outlives a repair. The notice that it came from is replaced at once.
-const PLEDGED: &[u8] = b"once pledged";
 /// Room for thousands of streams, where a token usually names a few. It still fits in a request's headers.
 const MAX_TOKEN_BYTES: usize = 40 << 10;
-/// For this long after a start, whatever a shelter's camp has may be what the shelter had.
-const SUSPECT_AFTER_START: Millis = Millis::minutes(5);
-/// A hub that takes longer than this to catch up lets a keeper take over meanwhile.
-const LAGGING_AFTER: Millis = Millis::seconds(5);
-/// A token must fit in a cookie, so beyond this many writers it names the whole view instead.
+/// Beyond this many writers, a token usually names the positions of the whole view instead, which is shorter.
 const MAX_TOKEN_WRITERS: usize = 48;
+/// A shelter shows updates at positions that only it has. If its disk is lost, their writers hand them in again at other
+/// positions. So its token names writers for as long as it fits in a cookie's 4,096 characters, which is about 200 writers.
+const MAX_COOKIE_PAST_BYTES: usize = 2800;
 
 /// What a client has been shown and has written at one device.
 #[derive(Clone, Serialize, Deserialize)]
@@ -77,25 +74,15 @@ impl Token {
     }
 }
 
-/// What neighbours remember of this device.
-#[derive(Default)]
-pub(crate) struct Past {
-    /// What a shelter's log must have had, by a notice of its own that its disk has forgotten.
-    vector: Vector,
-    /// What its camp says it has. That is only hearsay: worth waiting a little for, but no reason to refuse.
-    suspected: Vector,
-    since: Millis,
-    /// What the device must have written.
-    pub heads: Heads,
-}
-
 impl Replica {
     pub(super) fn token(&self) -> Token {
         let (seen, frontier) = (&self.sights.seen, self.view_frontier());
+        let is_exact = seen.updates.len() <= MAX_TOKEN_WRITERS
+            || (!self.has_pocket() && encode(&(frontier, seen)).len() <= MAX_COOKIE_PAST_BYTES);
         Token {
             device: self.me.device,
             frontier: frontier.clone(),
-            seen: if seen.updates.len() <= MAX_TOKEN_WRITERS { seen.clone() } else { Seen::everything_in(frontier) },
+            seen: if is_exact { seen.clone() } else { Seen::everything_in(frontier) },
             moment: self
                 .sights
                 .moment()
@@ -185,101 +172,77 @@ impl Replica {
     }
 
     pub(crate) fn is_catching_up(&self) -> bool {
-        !self.log.vector().covers(&self.past.vector)
+        self.past.is_behind(self.log.vector())
     }
 
     pub(super) fn is_suspect(&self) -> bool {
-        self.cx.now - self.started < SUSPECT_AFTER_START && !self.log.vector().covers(&self.past.suspected)
+        self.past.is_suspect(self.log.vector(), self.cx.now)
     }
 
     pub(crate) fn is_lagging(&self) -> bool {
-        (self.is_catching_up() || self.is_suspect()) && self.cx.now - self.past.since >= LAGGING_AFTER
-    }
-
-    fn fall_behind(&mut self) {
-        if !self.is_catching_up() && !self.is_suspect() {
-            self.past.since = self.cx.now;
-        }
-        self.cx.timers.set(Timer::Lag, self.cx.now.max(self.past.since + LAGGING_AFTER));
+        self.past.is_lagging(self.log.vector(), self.cx.now)
     }
 
     /// A peer has said what it has.
     pub(crate) fn suspect_past(&mut self, id: LinkId, theirs: &Vector) {
-        let in_camp = self.peer(id).is_some_and(|peer| peer.bond == Bond::Camp);
-        let missing = theirs.beyond(self.log.vector());
-        if self.me.role == Role::Shelter
-            && in_camp
-            && self.cx.now - self.started < SUSPECT_AFTER_START
-            && !missing.is_empty()
-        {
-            self.fall_behind();
-            self.past.suspected.merge(&missing);
+        if self.peer(id).is_some_and(|peer| peer.bond == Bond::Camp) {
+            self.past.note_camp_log(theirs, self.log.vector(), self.me.role == Role::Shelter, self.cx.now);
+        } else {
+            self.past.note_far_log(theirs, self.log.vector());
+        }
+        if self.past.is_waiting() {
+            self.cx.timers.set(Timer::Lag, self.cx.now);
         }
     }
 
     /// A peer has a receipt of this device's that its disk does not remember.
     pub(crate) fn learn_of_past(&mut self, pledged: &Holdings) {
         if self.me.role == Role::Shelter {
-            self.fall_behind();
-            self.past.vector.merge(&pledged.ends());
-            if self.is_catching_up() {
-                self.cx.disk.save(Table::Retries, PLEDGED, &self.past.vector);
-            }
-        }
-    }
-
-    /// Goes on waiting for what it had learnt of before a restart.
-    pub(crate) fn recall_past(&mut self) {
-        if let Some(vector) = self.cx.disk.load(Table::Retries, PLEDGED) {
-            self.fall_behind();
-            self.past.vector = vector;
+            self.past.note_receipt(&mut *self.cx.disk, &pledged.ends(), self.log.vector(), self.cx.now);
+            self.cx.timers.set(Timer::Lag, self.cx.now);
         }
     }
 
     /// Makes do with what the log has.
     pub(super) fn give_up_past(&mut self) {
-        self.forget_pledged();
+        self.past.stop_waiting(&mut *self.cx.disk);
         self.reconsider();
         self.cx.timers.set(Timer::Requests, self.cx.now);
     }
 
-    fn forget_pledged(&mut self) {
-        if !std::mem::take(&mut self.past.vector).is_empty() {
-            self.cx.disk.delete(Table::Retries, PLEDGED);
-        }
-    }
-
-    /// What even a drained contact did not bring may be gone for good. Tokens still guard the clients that saw it.
+    /// A peer has sent all that it can. What even a vehicle did not bring may be gone for good.
     pub(crate) fn settle_past(&mut self, id: LinkId) {
         if self.has_caught_up_with(id) {
             self.note_caught_up_after_repair(id);
-        }
-        if self.strays.spans().next().is_none() && self.has_caught_up_with(id) {
-            // The peer has made good what it could of any marks of "do not disclose" that were lost.
-            super::settle_doubt(&mut *self.cx.disk, Doubt::PartOfADrive);
-            if !self.is_rolled_back() {
-                super::settle_doubt(&mut *self.cx.disk, Doubt::Repaired);
+            if self.strays.spans().next().is_none() {
+                // The peer has made good what it could of any marks of "do not disclose" that were lost.
+                super::settle_doubt(&mut *self.cx.disk, Doubt::PartOfADrive);
+                if !self.is_rolled_back() {
+                    super::settle_doubt(&mut *self.cx.disk, Doubt::Repaired);
+                }
+            }
+            if self.is_catching_up() && self.peer(id).is_some_and(|peer| peer.bond != Bond::Camp) {
+                self.give_up_past();
             }
         }
-        let is_far = self.peer(id).is_some_and(|peer| peer.bond != Bond::Camp);
-        if is_far && !self.past.vector.is_empty() && self.has_caught_up_with(id) {
-            self.past.vector = self.log.vector().clone();
-            self.review_past();
-        }
+        self.review_past();
     }
 
     /// The log has grown or time has passed, and the device may have caught up.
     pub(crate) fn review_past(&mut self) {
-        if self.past.vector.is_empty() && self.past.suspected.is_empty() {
+        if !self.past.is_waiting() {
             return;
         }
-        if !self.is_catching_up() {
-            self.forget_pledged();
+        let mut camp = CampLogs::default();
+        for (&id, exchange) in &self.exchanges {
+            if self.peer(id).is_some_and(|peer| peer.bond == Bond::Camp) {
+                camp.union.merge(&exchange.confirmed);
+                camp.is_any_drained |= exchange.peer_drained;
+            }
         }
-        if self.is_suspect() {
-            self.cx.timers.set(Timer::Lag, self.started + SUSPECT_AFTER_START);
-        } else {
-            self.past.suspected = Vector::default();
+        self.past.review(&mut *self.cx.disk, self.log.vector(), &camp, self.cx.now);
+        if let Some(at) = self.past.next_review(self.cx.now) {
+            self.cx.timers.set(Timer::Lag, at);
         }
         self.reconsider();
         self.cx.timers.set(Timer::Requests, self.cx.now);
