@@ -26,7 +26,7 @@ pub use desk_backup::DeskBackup;
 pub use desk_rows::DeskRows;
 pub use floodline_replica::{
     AmountSearch, Annulment, Bookmark, BoxId, Consignment, Enrolled, Freight, Loaded, Readers, Ruled, Source, Undone,
-    Unloaded,
+    Unloaded, WIRE_VERSION,
 };
 pub use floodline_store::Syncing;
 pub use folder::{Addresses, Folder, FolderError};
