@@ -5,6 +5,7 @@ mod carrying_on;
 mod demo;
 mod digests;
 mod drill;
+mod ended_streams;
 mod field;
 mod hostile_peers;
 mod hosts;

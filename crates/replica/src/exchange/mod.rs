@@ -80,6 +80,8 @@ pub(crate) struct Exchange {
     pub hushed_until: Millis,
     /// While the peer follows this log.
     feeding: Option<Feeding>,
+    /// The peer follows this log, but has yet to say what it has.
+    awaits_vector: bool,
     /// While this device follows the peer's log.
     following: Option<Following>,
     /// This device stopped following, for lack of this much room.
@@ -131,6 +133,10 @@ pub(crate) struct Exchange {
 impl Exchange {
     pub fn is_paused(&self) -> bool {
         self.paused.is_some()
+    }
+
+    fn knows_what_peer_has(&self) -> bool {
+        self.their_notices.is_some() && !self.awaits_vector
     }
 
     pub fn is_drained(&self) -> bool {
@@ -192,6 +198,7 @@ impl Replica {
             pleaded_at: None,
             hushed_until: Millis(0),
             feeding: None,
+            awaits_vector: false,
             following: None,
             paused: None,
             their_notices: None,
@@ -234,9 +241,10 @@ impl Replica {
         let (versions, Some(exchange)) = (self.board.versions(false), self.exchanges.get_mut(&id)) else { return };
         let (bond, same_board) = (exchange.bond, exchange.shared.board.as_ref() == Some(&versions));
         (exchange.joined, exchange.notices_due) = (true, versions.keys().copied().collect());
-        let follow = self.should_follow(id).then(|| self.follow(id));
+        let mut follow = self.should_follow(id).then(|| self.follow(id));
+        let omitted = follow.as_mut().and_then(|follow| self.log.abridge(follow.vector.as_mut()?, self.cx.wall));
         let answers = self.list_answers(id);
-        self.send(id, Trade::Join { follow, versions: (!same_board).then_some(versions), answers });
+        self.send(id, Trade::Join { follow, omitted, versions: (!same_board).then_some(versions), answers });
         if bond == Bond::Aside {
             let opened = self.links.get(&id).map_or(self.cx.now, |link| link.opened);
             self.cx.timers.set(Timer::Follow(id), self.cx.now.max(opened + HUB_FIRST));
@@ -287,19 +295,35 @@ impl Replica {
         }
         let exchange = self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?;
         match message {
-            Trade::Join { follow, versions, answers } => {
+            Trade::Join { mut follow, omitted, versions, answers } => {
+                if let Some((vector, omitted)) = follow.as_mut().and_then(|follow| follow.vector.as_mut()).zip(omitted)
+                {
+                    exchange.awaits_vector = !self.log.restore(vector, omitted);
+                }
                 exchange.loading.compare_answers(answers);
                 exchange.their_notices =
                     Some(versions.or_else(|| exchange.shared.board.take()).ok_or(Fault::OutOfTurn)?);
                 self.remind_of_pledge(id);
-                follow.map_or(Ok(()), |follow| self.start_feeding(id, follow))?;
+                match follow {
+                    Some(_) if self.exchanges[&id].awaits_vector => self.send(id, Trade::SendWholeVector),
+                    Some(follow) => self.start_feeding(id, follow)?,
+                    None => {}
+                }
             }
             Trade::Recall(versions) => {
                 exchange.their_notices = Some(versions);
                 exchange.notices_due = self.board.versions(false).into_keys().collect();
             }
-            Trade::Follow(follow) => self.start_feeding(id, follow)?,
-            Trade::Unfollow => exchange.feeding = None,
+            Trade::Follow(follow) => {
+                exchange.awaits_vector = false;
+                self.start_feeding(id, follow)?;
+            }
+            Trade::Unfollow => (exchange.feeding, exchange.awaits_vector) = (None, false),
+            Trade::SendWholeVector if exchange.following.is_some() => {
+                let follow = self.follow(id);
+                self.send(id, Trade::Follow(follow));
+            }
+            Trade::SendWholeVector => {}
             Trade::Have(grown) => {
                 self.note_confirmed(id, &grown)?;
                 self.note_progress(id);
@@ -354,7 +378,7 @@ impl Replica {
             let has_waiting = !self.exchanges[&id].waiting_due.is_empty();
             let more = has_waiting || self.next_item(id).is_some() || self.due_notice(id).is_some();
             let Some(exchange) =
-                self.exchanges.get_mut(&id).filter(|exchange| exchange.joined && exchange.their_notices.is_some())
+                self.exchanges.get_mut(&id).filter(|exchange| exchange.joined && exchange.knows_what_peer_has())
             else {
                 continue;
             };
@@ -431,7 +455,7 @@ impl Replica {
     /// No poll need follow the last of a backlog, since a peer that has no room confirms nothing.
     fn say_drained(&mut self, id: LinkId) -> Option<Message> {
         let exchange =
-            self.exchanges.get_mut(&id).filter(|exchange| !exchange.drained && exchange.their_notices.is_some())?;
+            self.exchanges.get_mut(&id).filter(|exchange| !exchange.drained && exchange.knows_what_peer_has())?;
         exchange.drained = true;
         Some(Trade::Drained.into())
     }

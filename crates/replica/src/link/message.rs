@@ -18,7 +18,7 @@ use crate::custody::{Receipt, Standing};
 use crate::handover::Handover;
 use crate::holdings::{Lane, Lot};
 use crate::index::Match;
-use crate::log::{Base, Entry, Handed, Write};
+use crate::log::{Base, Entry, Handed, Omitted, Write};
 use crate::member::{Edits, Tail};
 use crate::room::Room;
 use crate::rows::{decode, encode};
@@ -121,6 +121,8 @@ pub(crate) enum Trade {
     /// Opens the exchange. Either part is left out if it is the same as the peer's.
     Join {
         follow: Option<Follow>,
+        /// The quiet streams that the vector in `follow` leaves out.
+        omitted: Option<Omitted>,
         versions: Option<Versions>,
         /// A fingerprint of the answers that the sender could offer. If the peer's is the same, neither offers them.
         answers: [u8; 8],
@@ -130,6 +132,8 @@ pub(crate) enum Trade {
     /// Send me what I lack of the log, from now on.
     Follow(Follow),
     Unfollow,
+    /// I cannot tell what your `Join` left out of your vector. Send a `Follow` with all of it.
+    SendWholeVector,
     /// These entries of my vector have grown, on disk.
     Have(Vector),
     /// I have sent all the summaries and notices that you lacked when we met.

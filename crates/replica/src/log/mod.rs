@@ -2,6 +2,7 @@
 //!
 //! New entries are *loose*: whole, and one to a row. Before they leave the camp they are sealed.
 
+mod abridged;
 mod advice;
 mod entry;
 mod floor;
@@ -19,6 +20,7 @@ use floodline_disk::{Disk, Table};
 use floodline_record::{DeviceId, RecordId, Timestamp, Update, UpdateId};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::abridged::Omitted;
 pub(crate) use self::advice::needing_advice;
 pub(crate) use self::entry::{Chain, Entry, Handed, Proof, Tie, Write};
 pub(crate) use self::floor::Base;
