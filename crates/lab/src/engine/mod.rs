@@ -38,7 +38,7 @@ use self::watches::Watch;
 use crate::founding::Founder;
 use crate::observer::Occasion;
 use crate::outcome::Watched;
-use crate::scenario::{Contact, DeviceSpec, Event, Fault, FaultKind, Heading, Op};
+use crate::scenario::{CampSpec, Contact, DeviceSpec, Event, Fault, FaultKind, Heading, Op};
 use crate::{Host, LabError, Outcome, Scenario, Settings, Time};
 
 /// Time enough for any request to be answered.
@@ -48,6 +48,7 @@ const ANSWER_WITHIN: Time = Time::seconds(10);
 pub struct Valley {
     heading: Heading,
     specs: Vec<DeviceSpec>,
+    camps: Vec<CampSpec>,
     shared: Shared,
     stations: Vec<Station>,
     short_contacts: Vec<usize>,
@@ -112,7 +113,8 @@ impl Valley {
             split,
         };
         let (heading, specs) = (scenario.heading.clone(), scenario.devices.clone());
-        let mut valley = Self { heading, specs, shared, stations, short_contacts, now: Time::ZERO, images: 0 };
+        let camps = scenario.camps.clone();
+        let mut valley = Self { heading, specs, camps, shared, stations, short_contacts, now: Time::ZERO, images: 0 };
         scenario.faults.iter().try_for_each(|fault| valley.add_fault(fault.clone()))?;
         valley.show_disks(Occasion::Start)?;
         Ok(valley)
@@ -157,6 +159,7 @@ impl Valley {
             standing_contacts: self.shared.geography.standing_in_camps(self.heading.end),
             heading: self.heading,
             devices: self.specs,
+            camps: self.camps,
             watched: self.shared.watches.into_iter().map(watched).collect(),
             contact_bytes: self.shared.contact_bytes.into_iter().map(AtomicU64::into_inner).collect(),
             short_contacts: self.short_contacts,

@@ -21,13 +21,14 @@ pub use spread::Spread;
 pub use summary::{Summary, Timing, Waits};
 
 use crate::device::DiskUse;
-use crate::scenario::{DeviceSpec, Heading, write_csv};
+use crate::scenario::{CampSpec, DeviceSpec, Heading, write_csv};
 use crate::{LabError, Time};
 
 #[derive(Serialize, Deserialize)]
 pub struct Outcome {
     pub heading: Heading,
     pub devices: Vec<DeviceSpec>,
+    pub camps: Vec<CampSpec>,
     /// One for each device.
     pub tallies: Vec<Tally>,
     pub watched: Vec<Watched>,

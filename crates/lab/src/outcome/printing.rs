@@ -29,7 +29,11 @@ impl fmt::Display for Timing {
         pairs.take(3).try_for_each(|(measured, limit)| match measured.zip(limit) {
             Some((measured, limit)) => write!(f, " {:.3}", measured / limit),
             None => write!(f, " {:>5}", "-"),
-        })
+        })?;
+        match self.measured.p95.zip(self.limit.p95) {
+            Some((measured, limit)) => write!(f, " {:>9.1} h", measured - limit),
+            None => write!(f, " {:>11}", "-"),
+        }
     }
 }
 
@@ -45,7 +49,7 @@ impl fmt::Display for Summary {
         }
         writeln!(f, "  {} refused carries, {} leaks\n", self.refused_carries, self.leaks)?;
 
-        let columns = "   count   never       p50       p95       p99       max   over the physical limit";
+        let columns = "   count   never       p50       p95       p99       max      over the limit    p95 late";
         writeln!(f, "{:<24}{columns}", "time to")?;
         for (sort, timing) in &self.find {
             let name = match sort {
@@ -56,6 +60,12 @@ impl fmt::Display for Summary {
                 Sort::Count => "see a count",
             };
             writeln!(f, "{name:<24}{timing}")?;
+        }
+        if !self.find_by_district.is_empty() {
+            writeln!(f, "find a probe, by district")?;
+        }
+        for (district, timing) in &self.find_by_district {
+            writeln!(f, "  in {district:<19}{timing}")?;
         }
         writeln!(f, "{:<24}{}", "find with no laptop", self.find_without_laptop)?;
         writeln!(f, "{:<24}{}", "open a probe", self.open)?;

@@ -1,12 +1,13 @@
 //! A run in a page of figures.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_fleet::Role;
 use serde::{Deserialize, Serialize};
 
 use super::{Arrival, Outcome, ShortPasses, Sort, Watched, Write};
 use crate::Time;
+use crate::scenario::DeviceSpec;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Summary {
@@ -20,6 +21,9 @@ pub struct Summary {
     pub leaks: u64,
     /// At shelters that were out of range of the write.
     pub find: BTreeMap<Sort, Timing>,
+    /// Of the probes, at the shelters of each district. A pooled percentile can hide a district that is starved.
+    #[serde(default)]
+    pub find_by_district: BTreeMap<String, Timing>,
     /// Of the probes, at one handheld in each camp with no shelter.
     pub find_without_laptop: Timing,
     pub open: Waits,
@@ -83,6 +87,10 @@ impl FromIterator<Option<Time>> for Waits {
     }
 }
 
+fn is_shelter(spec: &DeviceSpec) -> bool {
+    spec.role == Role::Shelter
+}
+
 impl Outcome {
     pub fn summary(&self) -> Summary {
         let standing: u64 = self.standing_contacts.iter().map(|&contact| self.contact_bytes[contact]).sum();
@@ -91,7 +99,8 @@ impl Outcome {
             contacts: self.contact_bytes.len() - self.standing_contacts.len(),
             contact_bytes: self.contact_bytes.iter().sum::<u64>() - standing,
             camp_bytes: self.camp_bytes + standing,
-            find_without_laptop: self.timing(Role::Handheld, Sort::Probe),
+            find_without_laptop: self.timing(|spec| spec.role == Role::Handheld, Sort::Probe),
+            find_by_district: self.find_by_district(),
             custodied: self.stage_waits(|write| write.custodied),
             lasting: self.stage_waits(|write| write.lasting),
             disk: self.devices.iter().map(|spec| (spec.role, DiskByRole::default())).collect(),
@@ -99,10 +108,10 @@ impl Outcome {
         };
         (summary.body_outside_camp, summary.body_at_three_shelters) = self.spread.clone().unzip();
         let probes = self.watched.iter().filter(|watched| watched.sort == Sort::Probe).count();
-        let opens = self.arrivals(Role::Shelter).filter_map(|(watched, at)| Some(at.opened? - watched.written));
+        let opens = self.arrivals(is_shelter).filter_map(|(watched, at)| Some(at.opened? - watched.written));
         summary.open = opens.map(Some).chain(std::iter::repeat(None)).take(probes).collect();
         for watched in &self.watched {
-            summary.find.entry(watched.sort).or_insert_with(|| self.timing(Role::Shelter, watched.sort));
+            summary.find.entry(watched.sort).or_insert_with(|| self.timing(is_shelter, watched.sort));
         }
         summary.disk.iter_mut().for_each(|(role, disk)| *disk = self.disk(*role));
         let mut news = 0;
@@ -129,15 +138,27 @@ impl Outcome {
         summary
     }
 
-    fn arrivals(&self, role: Role) -> impl Iterator<Item = (&Watched, &Arrival)> {
-        let tallies = self.devices.iter().zip(&self.tallies).filter(move |(spec, it)| spec.role == role && !it.lost);
+    fn arrivals(&self, is_wanted: impl Fn(&DeviceSpec) -> bool) -> impl Iterator<Item = (&Watched, &Arrival)> {
+        let tallies = self.devices.iter().zip(&self.tallies).filter(move |(spec, it)| is_wanted(spec) && !it.lost);
         tallies.flat_map(|(_, tally)| &tally.arrivals).map(|(&watch, arrival)| (&self.watched[watch], arrival))
     }
 
-    fn timing(&self, role: Role, sort: Sort) -> Timing {
+    fn find_by_district(&self) -> BTreeMap<String, Timing> {
+        let mut camps: BTreeMap<&String, BTreeSet<&String>> = BTreeMap::new();
+        for (district, camp) in self.camps.iter().filter_map(|spec| Some((spec.district.as_ref()?, &spec.camp))) {
+            camps.entry(district).or_default().insert(camp);
+        }
+        let timing = |(district, camps): (&String, BTreeSet<&String>)| {
+            let is_there = |spec: &DeviceSpec| spec.camp.as_ref().is_some_and(|camp| camps.contains(camp));
+            (district.clone(), self.timing(|spec| is_shelter(spec) && is_there(spec), Sort::Probe))
+        };
+        camps.into_iter().map(timing).collect()
+    }
+
+    fn timing(&self, is_wanted: impl Fn(&DeviceSpec) -> bool, sort: Sort) -> Timing {
         // A write takes a moment to be acknowledged, and only then does its rumour start.
         let is_far = |watched: &Watched, at: &Arrival| at.possible - watched.written > Time::seconds(10);
-        let far = || self.arrivals(role).filter(|(watched, at)| watched.sort == sort && is_far(watched, at));
+        let far = || self.arrivals(&is_wanted).filter(|(watched, at)| watched.sort == sort && is_far(watched, at));
         Timing {
             measured: far().map(|(watched, at)| Some(at.found? - watched.written)).collect(),
             limit: far().map(|(watched, at)| Some(at.possible - watched.written)).collect(),

@@ -10,6 +10,7 @@ use super::{Events, Scenario};
 use crate::LabError;
 
 const HEADING: &str = "scenario.json";
+const CAMPS: &str = "camps.csv";
 const EVENTS: &str = "events.jsonl.zst";
 
 impl Scenario {
@@ -20,6 +21,7 @@ impl Scenario {
         Ok(Self {
             heading: serde_json::from_slice(&text).map_err(LabError::in_file(&path))?,
             devices: read_csv(&folder.join("devices.csv"))?,
+            camps: if folder.join(CAMPS).exists() { read_csv(&folder.join(CAMPS))? } else { Vec::new() },
             moves: read_csv(&folder.join("moves.csv"))?,
             contacts: read_csv(&folder.join("contacts.csv"))?,
             faults: read_csv(&folder.join("faults.csv"))?,
@@ -33,6 +35,7 @@ impl Scenario {
         let heading = serde_json::to_string_pretty(&self.heading).expect("a heading always encodes");
         fs::write(folder.join(HEADING), heading + "\n").map_err(LabError::in_file(folder))?;
         write_csv(&folder.join("devices.csv"), "device,role,capacity_bytes,camp", &self.devices)?;
+        write_csv(&folder.join(CAMPS), "camp,x_km,y_km,district", &self.camps)?;
         write_csv(&folder.join("moves.csv"), "t,device,camp", &self.moves)?;
         write_csv(&folder.join("contacts.csv"), "start_s,end_s,a,b,bits_per_s", &self.contacts)?;
         write_csv(&folder.join("faults.csv"), "t,device,fault,seconds", &self.faults)?;

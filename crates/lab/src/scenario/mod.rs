@@ -23,6 +23,8 @@ pub struct Scenario {
     pub heading: Heading,
     /// The n-th is enrolled as `DeviceId(n)`, counting from 1.
     pub devices: Vec<DeviceSpec>,
+    /// It may leave out any camp.
+    pub camps: Vec<CampSpec>,
     pub moves: Vec<Move>,
     pub contacts: Vec<Contact>,
     pub faults: Vec<Fault>,
@@ -83,6 +85,17 @@ impl From<&DeviceSpec> for floodline_check::Device {
         let DeviceSpec { device: name, role, capacity_bytes, camp } = spec.clone();
         Self { name, role, capacity_bytes, camp }
     }
+}
+
+/// What is known of a camp at enrolment.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CampSpec {
+    pub camp: String,
+    pub x_km: f64,
+    pub y_km: f64,
+    /// Missing in a fleet of one district.
+    #[serde(default)]
+    pub district: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,12 +1,14 @@
 //! The lab's own measurements.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use floodline_api::{DeviceId, Request};
 use floodline_fleet::Role;
 use floodline_lab::observer::{Asker, Happening, Observer};
-use floodline_lab::scenario::{Contact, Recipe};
+use floodline_lab::outcome::Sort;
+use floodline_lab::scenario::{CampSpec, Contact, Recipe};
 use floodline_lab::{Scenario, Settings, Simulator, Time, Valley};
 
 fn small() -> Scenario {
@@ -47,4 +49,22 @@ fn a_standing_link_between_two_parts_of_a_camp_is_camp_traffic() {
     assert!(standing > 0);
     assert_eq!((summary.contacts, summary.contact_bytes), (passes, outcome.contact_bytes[..passes].iter().sum()));
     assert_eq!(summary.camp_bytes, outcome.camp_bytes + standing);
+}
+
+#[test]
+fn each_district_has_its_own_time_to_find() {
+    let (folder, mut scenario) = (tempfile::tempdir().unwrap(), small());
+    let camps = BTreeSet::from_iter(scenario.devices.iter().filter_map(|spec| spec.camp.clone()));
+    let districts = ["lower", "upper"].into_iter().cycle().map(|district| Some(district.into()));
+    let spec = |(camp, district)| CampSpec { camp, x_km: 1.5, y_km: -2.0, district };
+    scenario.camps = camps.into_iter().zip(districts).map(spec).collect();
+    scenario.write(folder.path()).unwrap();
+
+    let read = Scenario::read(folder.path()).unwrap();
+    assert_eq!(read.camps, scenario.camps);
+    let summary = Valley::new(&read, &Simulator, Settings::default()).unwrap().finish().unwrap().summary();
+    let [lower, upper] = ["lower", "upper"].map(|district| summary.find_by_district[district].measured.count);
+    assert!(lower > 0 && upper > 0);
+    assert_eq!(lower + upper, summary.find[&Sort::Probe].measured.count);
+    assert!(summary.to_string().contains("  in upper"));
 }
