@@ -12,6 +12,6 @@ written.
 beacon, and puts whoever dials it through to the hub. The link is encrypted from end to end, so everything that rests on
 a link to the hub works unchanged. [Repeaters](../repeaters.md) has the design.
 
-**Cost.** Each hop takes the radio once more. See `docs/upgrading.md`.
+**Cost.** Each hop takes the radio once more. See [the costs](../costs-of-the-first-fixes.md).
 
 **Test.** `phone-out-of-the-laptops-range.story`, in `crates/lab/tests/stories/mended`. It fails without the fix.
