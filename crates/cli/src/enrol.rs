@@ -11,8 +11,8 @@ use floodline_api::DeviceId;
 use floodline_fleet::{Applicant, Enrolment, Fleet, Role, is_good_name, later_camp_number};
 use floodline_node::stamped::FileError;
 use floodline_node::{Config, Folder, random};
+use floodline_sheets::{Answers, Column, Need, Row, Sheet, Usage, comparable, normalise};
 use indicatif::ProgressIterator;
-use serde::Deserialize;
 use serde_json::json;
 
 use crate::fleet::KeyFile;
@@ -20,6 +20,13 @@ use crate::output::{Output, count};
 
 /// Leaves a store room to work beside the list of a large fleet.
 const MIN_CAPACITY: ByteSize = ByteSize::mb(1);
+
+const COLUMNS: &[Column] = &[
+    Column { synonyms: &["device"], qualifiers: &["device"], ..Column::new("name", Need::Required) },
+    Column { qualifiers: &["device"], ..Column::new("role", Need::Required) },
+    Column { qualifiers: &["home", "name"], ..Column::new("camp", Need::Important) },
+    Column { qualifiers: &["bytes", "disk"], ..Column::new("capacity", Need::Important) },
+];
 
 #[derive(Args)]
 pub struct Enrol {
@@ -34,7 +41,7 @@ pub struct Enrol {
     /// The most that it may keep on disk [default: 64 MB for a handheld, 2 GB drone, 8 GB truck, 32 GB shelter]
     #[arg(long)]
     capacity: Option<ByteSize>,
-    /// A file with the columns name, role and camp, and perhaps capacity
+    /// A CSV or .xlsx file with the columns name, role and camp, and perhaps capacity
     #[arg(long, value_name = "FILE", conflicts_with_all = ["name", "role", "camp", "capacity"])]
     csv: Option<PathBuf>,
     /// Where to make the data folders, each named after its device
@@ -56,27 +63,40 @@ struct Newcomer {
     capacity: Option<ByteSize>,
 }
 
-#[derive(Deserialize)]
-struct Row {
-    #[serde(alias = "device")]
-    name: String,
-    role: String,
-    camp: Option<String>,
-    #[serde(alias = "capacity_bytes")]
-    capacity: Option<String>,
+impl Newcomer {
+    fn from_row(row: Row) -> Result<Self> {
+        if let Some(flaw) = row.flaw() {
+            bail!("{flaw}");
+        }
+        let cell = |column| Some(row.text(column)).filter(|text| !text.is_empty());
+        let capacity = cell("capacity").map(|text| text.parse().map_err(|_| anyhow!("write a capacity as in 64 MB")));
+        Ok(Self {
+            name: row.text("name").into(),
+            role: row.text("role").parse()?,
+            camp: cell("camp").map(String::from),
+            capacity: capacity.transpose()?,
+        })
+    }
 }
 
-impl Row {
-    fn read(self) -> Result<Newcomer> {
-        let capacity = self.capacity.map(|text| text.parse().map_err(|_| anyhow!("write a capacity as in 64 MB")));
-        Ok(Newcomer { name: self.name, role: self.role.parse()?, camp: self.camp, capacity: capacity.transpose()? })
-    }
+/// Refuses a file whose columns could be taken in two ways.
+fn read_list(path: &Path) -> Result<Sheet> {
+    let bytes = fs::read(path).map_err(FileError::at(path))?;
+    let sheet = floodline_sheets::read(&bytes, COLUMNS, &Answers::default(), &jiff::ZonedDateTime::now())
+        .map_err(|error| anyhow!("cannot read {}: {error}", path.display()))?;
+    let questions: String = sheet.questions().iter().map(|question| format!("\n  {question}")).collect();
+    ensure!(
+        questions.is_empty(),
+        "nobody was enrolled; {} must be one sheet with the headings name,role,camp and perhaps capacity:{questions}",
+        path.display()
+    );
+    Ok(sheet)
 }
 
 /// Checks newcomers against the fleet, and against each other.
 struct Vetting<'a> {
     out: &'a Path,
-    /// In lower case, because some file systems do not tell cases apart.
+    /// In the form that `comparable` gives, because neither people nor some file systems can tell more apart.
     names: BTreeSet<String>,
     camps: Vec<String>,
     has_founders: bool,
@@ -85,8 +105,9 @@ struct Vetting<'a> {
 }
 
 impl Vetting<'_> {
-    fn pass(&mut self, newcomer: Newcomer) -> Result<Newcomer> {
-        let Newcomer { name, role, camp, capacity } = &newcomer;
+    fn pass(&mut self, mut newcomer: Newcomer) -> Result<Newcomer> {
+        let Newcomer { name, role, camp, capacity } = &mut newcomer;
+        let name = &*name;
         if self.done.contains_key(name) {
             return Ok(newcomer);
         }
@@ -95,7 +116,7 @@ impl Vetting<'_> {
             "{name:?} cannot be a device's name: use 1 to 64 bytes, with no slash, and no dot at the start"
         );
         ensure!(
-            self.names.insert(name.to_lowercase()),
+            self.names.insert(comparable(name)),
             "the fleet already has a device called {name:?}: pick another name"
         );
         ensure!(!self.out.join(name).exists(), "{} already exists: move it away", self.out.join(name).display());
@@ -103,9 +124,14 @@ impl Vetting<'_> {
         ensure!(camp.is_some() || *role != Role::Shelter, "a shelter must have a camp");
         if let Some(camp) = camp {
             ensure!(is_good_name(camp), "a camp's name is 1 to 64 bytes of plain text");
-            match self.camps.iter().find(|known| known.to_lowercase() == camp.to_lowercase()) {
+            match self.camps.iter().find(|known| comparable(known) == comparable(camp)) {
                 Some(known) => {
-                    ensure!(known == camp, "the camp {camp:?} is spelt {known:?} elsewhere: use one spelling")
+                    ensure!(
+                        normalise(known) == *camp,
+                        "the camp {camp:?} is spelt {known:?} elsewhere: use one spelling"
+                    );
+                    // The fleet may have it with invisible differences, which must not make a second camp.
+                    camp.clone_from(known);
                 }
                 None => {
                     let is_clash = |known: &&String| later_camp_number(known) == later_camp_number(camp);
@@ -121,28 +147,23 @@ impl Vetting<'_> {
 
     /// All of the file's rows or none, so that it can be corrected and given again.
     fn pass_file(&mut self, path: &Path) -> Result<Vec<Newcomer>> {
-        let unreadable = |error: csv::Error| anyhow!("cannot read {}: {error}", path.display());
-        let mut file =
-            csv::ReaderBuilder::new().trim(csv::Trim::All).flexible(true).from_path(path).map_err(unreadable)?;
-        let columns: csv::StringRecord = file.headers().map_err(unreadable)?.iter().map(str::to_lowercase).collect();
-        let has = |column| columns.iter().any(|found| found == column);
-        ensure!(
-            (has("name") || has("device")) && has("role"),
-            "{} must start with the line name,role,camp",
-            path.display()
-        );
-        let (mut newcomers, mut mistakes) = (Vec::new(), String::new());
-        for record in file.records() {
-            let record = record.map_err(unreadable)?;
-            let row = record.deserialize::<Row>(Some(&columns)).map_err(|_| anyhow!("it needs a name and a role"));
-            match row.and_then(Row::read).and_then(|newcomer| self.pass(newcomer)) {
+        let (sheet, mut newcomers, mut mistakes) = (read_list(path)?, Vec::new(), String::new());
+        for row in sheet.rows() {
+            match Newcomer::from_row(row).and_then(|newcomer| self.pass(newcomer)) {
                 Ok(newcomer) => newcomers.push(newcomer),
-                Err(mistake) => {
-                    mistakes += &format!("\n  line {}: {mistake}", record.position().map_or(0, |at| at.line()))
-                }
+                Err(mistake) => mistakes += &format!("\n  line {}: {mistake}", row.line()),
             }
         }
         ensure!(mistakes.is_empty(), "nobody was enrolled; correct {} and try again:{mistakes}", path.display());
+        for heading in sheet.headings().iter().filter(|heading| heading.usage == Usage::Other) {
+            eprintln!("The column {:?} is not used.", heading.text);
+        }
+        for line in sheet.lines_that_are_not_data() {
+            eprintln!("Line {line} is taken for a title, a total or headings, and is not enrolled.");
+        }
+        for name in sheet.unread_sheets() {
+            eprintln!("The sheet {name:?} is not used.");
+        }
         Ok(newcomers)
     }
 }
@@ -214,12 +235,15 @@ impl Enrol {
         );
         let staging = Staging::new(&out, &authority.fleet);
         let done = staging.resume(&authority.fleet)?;
-        let names = authority.fleet.members.values().map(|member| member.claims.name.to_lowercase()).collect();
+        let names = authority.fleet.members.values().map(|member| comparable(&member.claims.name)).collect();
         let (camps, has_founders) = (authority.fleet.camps.clone(), authority.fleet.founders > 0);
         let mut vetting = Vetting { out: &out, names, camps, has_founders, done };
         let listed = match csv {
             Some(path) => vetting.pass_file(&path)?,
-            None => vec![vetting.pass(Newcomer { name: name.unwrap_or_default(), role, camp, capacity })?],
+            None => {
+                let (name, camp) = (normalise(&name.unwrap_or_default()), camp.as_deref().map(normalise));
+                vec![vetting.pass(Newcomer { name, role, camp, capacity })?]
+            }
         };
         let newcomers: Vec<_> = listed.iter().filter(|newcomer| !vetting.done.contains_key(&newcomer.name)).collect();
         let mut numbers = vetting.done;

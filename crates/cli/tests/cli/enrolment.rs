@@ -95,3 +95,47 @@ fn a_device_that_is_enrolled_later_is_accepted_by_those_that_never_heard_of_it()
     site.serve("north");
     until("the far camp has it", || site.finds("north", "Ana Ruiz"));
 }
+
+/// Each device's name and camp in a new fleet that is enrolled from this file, or else the complaint.
+fn enrol_from(text: &str) -> Result<Vec<String>, String> {
+    let site = Site::with(&["unused,truck,"]);
+    std::fs::write(site.path("list"), text).unwrap();
+    site.run("", "fleet create Another --fleet other.key");
+    site.attempt("", "enrol --csv list --fleet other.key")?;
+    let devices = site.json("", "fleet list --fleet other.key");
+    let text_of = |value: &serde_json::Value| value.as_str().unwrap().to_owned();
+    Ok(devices.as_array().unwrap().iter().map(|it| text_of(&it["name"]) + " of " + &text_of(&it["camp"])).collect())
+}
+
+#[test]
+fn a_list_of_devices_means_the_same_however_a_spreadsheet_saves_it() {
+    let plain = "name,role,camp\ndesk,shelter,North Bank\nphone,handheld,North Bank\n";
+    for saved in [
+        plain.to_owned(),
+        plain.replace(',', ";"),
+        plain.replace(',', "\t"),
+        format!("\u{feff}{},,\r\n", plain.replace('\n', "\r\n")),
+        format!("Our devices,,\n{}", plain.replace("name", "Device name")),
+        plain.replacen("North Bank", "North\u{a0}Bank", 1),
+    ] {
+        assert_eq!(enrol_from(&saved).unwrap(), ["desk of North Bank", "phone of North Bank"], "{saved:?}");
+    }
+}
+
+#[test]
+fn a_row_that_could_be_misread_is_refused_by_its_own_line() {
+    for (row, cause) in [("desk,shelter,School, east", "more cells"), ("phone,mobile,North", "a role is")] {
+        let complaint = enrol_from(&format!("name,role,camp\r\none,handheld,North\r\n{row}\r\n")).unwrap_err();
+        assert!(complaint.contains("line 3:") && complaint.contains(cause), "{complaint}");
+    }
+}
+
+#[test]
+fn a_column_of_capacities_is_used_or_asked_about_and_never_passed_over() {
+    let site = Site::with(&["unused,truck,"]);
+    std::fs::write(site.path("list"), "name,role,Capacity (MB)\nphone,handheld,16\n").unwrap();
+    site.refuses("", "enrol --csv list", "Capacity (MB)");
+    std::fs::write(site.path("list"), "name,role,Disk capacity\nphone,handheld,16 MB\n").unwrap();
+    site.run("", "enrol --csv list");
+    assert_eq!(site.folder("phone").config().unwrap().capacity, Some(bytesize::ByteSize::mb(16)));
+}
