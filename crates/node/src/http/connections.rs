@@ -12,6 +12,7 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinHandle;
 
@@ -22,6 +23,8 @@ const MAX_REMOTE: usize = 256;
 const MAX_BUFFER_BYTES: usize = 64 << 10;
 /// Another computer must send each request's headers within this time. This also ends its idle connections.
 const HEADERS_WITHIN: Duration = Duration::from_secs(60);
+/// How long a client is given to finish sending a request that has already been answered.
+const LINGER: Duration = Duration::from_secs(5);
 
 struct Connection {
     peer: IpAddr,
@@ -63,7 +66,7 @@ async fn make_room(open: &mut VecDeque<Connection>, most: usize) {
     }
 }
 
-async fn serve(stream: TcpStream, peer: SocketAddr, router: Router, is_busy: Arc<AtomicBool>) {
+async fn serve(mut stream: TcpStream, peer: SocketAddr, router: Router, is_busy: Arc<AtomicBool>) {
     let _ = stream.set_nodelay(true);
     let router = TowerToHyperService::new(router);
     let service = service_fn(|mut request| {
@@ -79,5 +82,8 @@ async fn serve(stream: TcpStream, peer: SocketAddr, router: Router, is_busy: Arc
     let mut http = http1::Builder::new();
     let deadline = (!peer.ip().to_canonical().is_loopback()).then_some(HEADERS_WITHIN);
     http.timer(TokioTimer::new()).header_read_timeout(deadline).max_buf_size(MAX_BUFFER_BYTES);
-    let _ = http.serve_connection(TokioIo::new(stream), service).await;
+    let _ = http.serve_connection(TokioIo::new(&mut stream), service).await;
+    // Closing a socket that has unread input resets it, which discards whatever is left of the last reply.
+    let _ = stream.shutdown().await;
+    let _ = tokio::time::timeout(LINGER, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await;
 }

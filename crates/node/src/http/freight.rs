@@ -13,6 +13,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::reply::{Outcome, Problem};
+use super::request::IgnoredBody;
 use crate::{DeskBackup, Event, Handle, Unavailable};
 
 /// Room for the largest single piece, after a helping of small ones.
@@ -59,11 +60,11 @@ async fn finish(State(handle): State<Handle>, body: Bytes) -> Outcome {
     pack(handle.with_replica(move |replica| replica.finish_unloading(whole.as_deref())).await?)
 }
 
-async fn readers(State(handle): State<Handle>) -> Outcome {
+async fn readers(State(handle): State<Handle>, _: IgnoredBody) -> Outcome {
     pack(handle.with_replica(|replica| replica.readers()).await?)
 }
 
-async fn annulled(State(handle): State<Handle>) -> Outcome {
+async fn annulled(State(handle): State<Handle>, _: IgnoredBody) -> Outcome {
     pack(handle.with_replica(|replica| replica.annulled_rulings()).await?)
 }
 
@@ -72,7 +73,7 @@ async fn standing(State(handle): State<Handle>, body: Bytes) -> Outcome {
     pack(handle.with_replica(move |replica| replica.standing_of(&certificate)).await?)
 }
 
-async fn load_desk(State(handle): State<Handle>) -> Outcome {
+async fn load_desk(State(handle): State<Handle>, _: IgnoredBody) -> Outcome {
     pack(handle.desk(DeskBackup::make).await?.map_err(Unavailable::Disk)?)
 }
 

@@ -1,6 +1,8 @@
 //! How a request in HTTP reaches the device.
 
 use axum::Json;
+use axum::body::Bytes;
+use axum::extract::rejection::JsonRejection;
 use axum::extract::{FromRequest, FromRequestParts};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
@@ -24,6 +26,18 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
         let Json(text) = Json::<Box<RawValue>>::from_request(request, state).await?;
         check_exact(text.get()).map_err(|error| Problem::new(StatusCode::BAD_REQUEST, "invalid", error))?;
         Ok(Self(Json::from_bytes(text.get().as_bytes())?.0))
+    }
+}
+
+/// For a POST that takes no body. Any that is sent is read all the same, so that the connection can be used again.
+pub struct IgnoredBody;
+
+impl<S: Send + Sync> FromRequest<S> for IgnoredBody {
+    type Rejection = Problem;
+
+    async fn from_request(request: axum::extract::Request, state: &S) -> Result<Self, Problem> {
+        let body = Bytes::from_request(request, state).await;
+        body.map(|_| Self).map_err(|rejection| JsonRejection::from(rejection).into())
     }
 }
 

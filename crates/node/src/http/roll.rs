@@ -11,7 +11,7 @@ use floodline_replica::{Annulment, Undoing};
 use serde::Serialize;
 
 use super::reply::{Outcome, Problem};
-use super::request::Body;
+use super::request::{Body, IgnoredBody};
 use crate::Handle;
 
 pub fn routes() -> Router<Handle> {
@@ -29,11 +29,11 @@ fn reply(result: Result<impl Serialize, Refusal>) -> Outcome {
     Ok(Json(serde_json::json!({ "result": value })).into_response())
 }
 
-async fn devices(State(handle): State<Handle>) -> Outcome {
+async fn devices(State(handle): State<Handle>, _: IgnoredBody) -> Outcome {
     reply(Ok(handle.with_replica(|replica| replica.devices()).await?))
 }
 
-async fn rulings(State(handle): State<Handle>) -> Outcome {
+async fn rulings(State(handle): State<Handle>, _: IgnoredBody) -> Outcome {
     reply(Ok(handle.with_replica(|replica| replica.rulings()).await?))
 }
 

@@ -18,7 +18,7 @@ use utoipa::openapi::{Content, Ref, ResponseBuilder};
 use utoipa::{IntoParams, OpenApi, PartialSchema, ToSchema};
 
 use super::reply::{Answer, Done, Outcome, Problem, StageNow, answer};
-use super::request::{Body, Client, Path, Query};
+use super::request::{Body, Client, IgnoredBody, Path, Query};
 use crate::{Handle, Invitation, InviteError};
 
 pub fn v1() -> Router<Handle> {
@@ -127,13 +127,13 @@ async fn edit(client: Client, Path(id): Path<RecordId>, Body(edit): Body<Edit>) 
 
 /// Read a record, and send for whatever is missing
 #[utoipa::path(post, path = "/v1/records/{id}/fetch", params(("id" = Id, Path)), responses((status = OK, body = Answer<Reading>)))]
-async fn fetch(client: Client, Path(id): Path<RecordId>) -> Outcome {
+async fn fetch(client: Client, Path(id): Path<RecordId>, _: IgnoredBody) -> Outcome {
     client.ask(Request::Fetch(id)).await
 }
 
 /// Stop keeping a record that this device wrote, once it is safe elsewhere
 #[utoipa::path(post, path = "/v1/records/{id}/release", params(("id" = Id, Path)), responses((status = OK, body = Answer<Done>)))]
-async fn release(client: Client, Path(id): Path<RecordId>) -> Outcome {
+async fn release(client: Client, Path(id): Path<RecordId>, _: IgnoredBody) -> Outcome {
     client.ask(Request::Release(id)).await
 }
 
@@ -170,7 +170,7 @@ async fn marks(client: Client, Query(Known { known }): Query<Known>) -> Outcome 
 ///
 /// Its kiosk, printed lists and exports may then show somebody whose mark it lacks.
 #[utoipa::path(post, path = "/v1/marks/accept", responses((status = OK, body = Answer<Done>)))]
-async fn accept_marks(client: Client) -> Outcome {
+async fn accept_marks(client: Client, _: IgnoredBody) -> Outcome {
     client.ask(Request::AcceptMarks).await
 }
 
@@ -207,19 +207,19 @@ async fn held_back(client: Client, Query(Start { from }): Query<Start>) -> Outco
 ///
 /// Records may then be older than it has shown them. Values and amounts that only it still has are written again.
 #[utoipa::path(post, path = "/v1/carry-on", responses((status = OK, body = Answer<Done>)))]
-async fn carry_on(client: Client) -> Outcome {
+async fn carry_on(client: Client, _: IgnoredBody) -> Outcome {
     client.ask(Request::CarryOn).await
 }
 
 /// At a shelter: declare a device gone for good, so that its copies are made again
 #[utoipa::path(post, path = "/v1/devices/{number}/lost", params(("number" = u32, Path, format = Int64, maximum = 4_294_967_295_u32)), responses((status = OK, body = Answer<Done>)))]
-async fn lost(client: Client, Path(number): Path<u32>) -> Outcome {
+async fn lost(client: Client, Path(number): Path<u32>, _: IgnoredBody) -> Outcome {
     client.ask(Request::DeclareLost(DeviceId(number))).await
 }
 
 /// At a shelter: declare a device lost, and have every device refuse its links and receipts
 #[utoipa::path(post, path = "/v1/devices/{number}/revoke", params(("number" = u32, Path, format = Int64, maximum = 4_294_967_295_u32)), responses((status = OK, body = Answer<Done>)))]
-async fn revoke(client: Client, Path(number): Path<u32>) -> Outcome {
+async fn revoke(client: Client, Path(number): Path<u32>, _: IgnoredBody) -> Outcome {
     client.ask(Request::Revoke(DeviceId(number))).await
 }
 
