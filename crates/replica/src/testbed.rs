@@ -24,6 +24,8 @@ pub(crate) struct Testbed {
     beacons: BTreeMap<Address, Vec<u8>>,
     /// The links that the devices have dialled since they were gathered.
     gathered: Option<Vec<Contact>>,
+    /// Devices that are heard but take no connection, as behind NAT.
+    pub unreachable: Vec<usize>,
 }
 
 /// The two ends of a link, each with its device's index.
@@ -43,7 +45,8 @@ impl Testbed {
             Replica::open(enrolment, disk, Options::default(), [n; 32], Now::default()).unwrap()
         };
         let devices = enrolments.into_iter().zip(0_u8..).map(open).collect();
-        let mut bed = Self { devices, now: Millis(0), beacons: BTreeMap::new(), gathered: None };
+        let mut bed =
+            Self { devices, now: Millis(0), beacons: BTreeMap::new(), gathered: None, unreachable: Vec::new() };
         bed.wait(Millis::minutes(1));
         bed
     }
@@ -68,6 +71,9 @@ impl Testbed {
                     self.beacons.remove(&Address(device as u64));
                     self.beacons.extend(beacon.clone().map(|beacon| (Address(device as u64), beacon)));
                     self.spread_beacons();
+                }
+                (&Action::Dial { link, address }, Some(_)) if self.unreachable.contains(&(address.0 as usize)) => {
+                    self.devices[device].closed(link);
                 }
                 (&Action::Dial { link, address }, Some(contacts)) => {
                     let other = address.0 as usize;
@@ -136,6 +142,11 @@ impl Testbed {
         crate::salvage(&mut fresh, &old.me, &Damage { bytes_before, ..Damage::default() });
         old.cx.disk = Box::new(fresh);
         self.restart(device, false);
+    }
+
+    /// The links that are open stay so, but carry nothing more.
+    pub fn freeze_links(&mut self) {
+        self.gathered = Some(Vec::new());
     }
 
     /// From now on no device hears another.

@@ -126,8 +126,10 @@ impl Replica {
             return self.respond(number, answer.unwrap_or_default());
         }
         let unsure = !matches!(pending.request, Request::Status) && (behind || !self.clients.vouched_for);
+        // A hub that has already been silent for as long as a request would wait is not waited for again.
+        let is_hub_silent = self.upstream.is_some_and(|hub| self.is_silent(hub, PATIENCE));
         match (query.or(unsure.then_some(Query::Nothing)), self.upstream) {
-            (Some(query), hub) if self.cx.now < deadline && self.subscribed => {
+            (Some(query), hub) if self.cx.now < deadline && self.subscribed && !is_hub_silent => {
                 let was_kept =
                     if let Query::Read { record, kept_with: Some(_), .. } = query { Some(record) } else { None };
                 self.clients.pending.entry(number).and_modify(|pending| pending.was_kept = was_kept);

@@ -103,3 +103,27 @@ impl Replica {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use floodline_api::{Request, Search};
+    use floodline_fleet::Role::{Handheld, Shelter};
+
+    use super::*;
+    use crate::client::PATIENCE;
+    use crate::testbed::Testbed;
+
+    #[test]
+    fn a_hub_that_has_frozen_holds_up_only_the_first_two_requests() {
+        const PHONE: usize = 1;
+        let mut bed = Testbed::new(&[Shelter, Handheld]);
+        bed.gather();
+        bed.wait(Millis::seconds(30));
+        bed.freeze_links();
+        let start = bed.devices[PHONE].cx.now;
+        for _ in 0..6 {
+            bed.ask(PHONE, Request::Search(Search { name: "Ana Ruiz".into(), limit: 1, ..Search::default() }));
+        }
+        assert!(bed.devices[PHONE].cx.now - start < Millis(3 * PATIENCE.0));
+    }
+}
