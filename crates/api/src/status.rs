@@ -38,6 +38,9 @@ pub struct Status {
     pub entries: u64,
     /// Devices with an open link to this one.
     pub neighbours: Vec<Neighbour>,
+    /// Links that this device should have and cannot make.
+    #[serde(default)]
+    pub failed_links: Vec<FailedLink>,
     pub capacity_bytes: u64,
     pub room_bytes: u64,
     /// Bytes on disk, by purpose.
@@ -99,6 +102,37 @@ impl Neighbour {
         let moved = self.received_bytes + self.sent_bytes;
         (moved > 0).then(|| self.backlog_bytes.saturating_mul(self.open_s.max(1)).div_ceil(moved))
     }
+}
+
+/// A link that cannot be made.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct FailedLink {
+    /// A device's name, an entry of `peers`, or the names in `interfaces`. Null if the device cannot be identified.
+    pub peer: Option<String>,
+    pub cause: LinkFailure,
+    /// The system's or the protocol's own message, if there is one.
+    pub detail: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum LinkFailure {
+    /// None of the configured `interfaces` is up with an address, so the device announces itself nowhere.
+    NoInterface,
+    /// An entry of `peers` does not resolve to an address.
+    UnknownHost,
+    /// The system cannot send to an entry of `peers`.
+    NoRoute,
+    /// An entry of `peers` does not answer by UDP.
+    NoAnswer,
+    /// The device is heard by UDP, but a TCP connection to it fails or gets no reply.
+    NoConnection,
+    /// The device takes the connection, and then hangs up.
+    Refused,
+    /// This device hangs up, for the reason in `detail`.
+    Dropped,
+    /// A device of this fleet runs a release that this one cannot talk to.
+    OtherVersion,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use anyhow::Result;
-use floodline_api::{Contact, Fork, Neighbour, Reply, Request, Status};
+use floodline_api::{Contact, FailedLink, Fork, LinkFailure, Neighbour, Reply, Request, Status};
 
 use crate::connection::{Connection, unexpected};
 use crate::output::{Output, count, size, span, table};
@@ -13,7 +13,7 @@ const MAX_NEIGHBOURS_SHOWN: usize = 12;
 
 pub fn run(device: &mut Connection, output: Output) -> Result<()> {
     let Reply::Status(status) = device.ask(Request::Status)? else { return unexpected() };
-    let sections = [identity, shared_numbers, forks, writes, neighbours, contacts, news, disk];
+    let sections = [identity, shared_numbers, forks, writes, neighbours, failed_links, contacts, news, disk];
     output.show(&status, || {
         sections
             .map(|section| section(&status))
@@ -104,7 +104,7 @@ fn writes(status: &Status) -> String {
 
 fn neighbours(status: &Status) -> String {
     if status.neighbours.is_empty() {
-        return "Nobody is in range.\n".into();
+        return if status.failed_links.is_empty() { "Nobody is in range.\n" } else { "Nobody is linked.\n" }.into();
     }
     let row = |neighbour: &Neighbour| {
         let left = match (neighbour.backlog_bytes, neighbour.seconds_to_finish()) {
@@ -122,6 +122,30 @@ fn neighbours(status: &Status) -> String {
         text += "  (--json lists them all)\n";
     }
     text
+}
+
+fn failed_links(status: &Status) -> String {
+    let line = |FailedLink { peer, cause, detail }: &FailedLink| {
+        let advice = match cause {
+            LinkFailure::NoInterface => {
+                "no such network interface is up, so nothing is announced. Correct `interfaces` in floodline.toml"
+            }
+            LinkFailure::UnknownHost => "that name cannot be resolved. Check `peers` in floodline.toml",
+            LinkFailure::NoRoute => "nothing can be sent there. Check this device's network",
+            LinkFailure::NoAnswer => {
+                "nothing answers there. Check that a device of this fleet is running at that address, and that UDP gets through"
+            }
+            LinkFailure::NoConnection => {
+                "it is heard, but does not answer a connection. Check that it has not hung, and that TCP gets through to its port"
+            }
+            LinkFailure::Refused => "it answers, and then hangs up. Its own log says why",
+            LinkFailure::Dropped => "this device hangs up on it",
+            LinkFailure::OtherVersion => "it runs another release. Upgrade the older of the two",
+        };
+        let detail = detail.as_ref().map(|detail| format!(" ({detail})")).unwrap_or_default();
+        format!("  {}: {advice}{detail}.\n", peer.as_deref().unwrap_or("a device in range"))
+    };
+    titled("LINKS THAT CANNOT BE MADE", status.failed_links.iter().map(line).collect())
 }
 
 fn contacts(status: &Status) -> String {

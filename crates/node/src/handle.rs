@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
-use floodline_api::{Request, Response, Session, Stage, UpdateId};
+use floodline_api::{Reply, Request, Response, Session, Stage, UpdateId};
 use floodline_disk::DiskError;
 use floodline_fleet::{Claims, Enrolment, Fleet};
 use floodline_record::{RecordId, Timestamp};
 use floodline_replica::{AmountSearch, LastAmount, Replica};
 use tokio::sync::{broadcast, mpsc, oneshot};
 
+use crate::field::Reachability;
 use crate::joining::{Invitation, InviteError, Reception};
 use crate::{Bell, DeskRows};
 
@@ -56,6 +57,7 @@ pub struct Handle {
     pub(crate) enrolment: Arc<Enrolment>,
     pub(crate) token: Arc<str>,
     pub(crate) reception: Arc<Reception>,
+    pub(crate) reachability: Reachability,
 }
 
 impl Handle {
@@ -72,7 +74,11 @@ impl Handle {
     ) -> Result<Response, Unavailable> {
         let (answer, answered) = oneshot::channel();
         self.send(Errand::Request(Box::new(request), session, answer, number)).await?;
-        answered.await.unwrap_or(Err(Unavailable::Stopped))
+        let mut response = answered.await.unwrap_or(Err(Unavailable::Stopped))?;
+        if let Ok(Reply::Status(status)) = &mut response.result {
+            status.failed_links.extend(self.reachability.failed_links(tokio::time::Instant::now()));
+        }
+        Ok(response)
     }
 
     /// A subscriber that falls behind is told that it has lagged, which it should take as [`Event::News`].

@@ -130,6 +130,7 @@ impl Setup {
             enrolment: Arc::new(enrolment.clone()),
             token,
             clock_ahead: Arc::default(),
+            reachability: Default::default(),
             reception: Arc::new(Reception::new(folder.clone())),
         };
 

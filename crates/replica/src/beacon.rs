@@ -6,6 +6,7 @@ use floodline_record::DeviceId;
 use serde::{Deserialize, Serialize};
 
 use crate::Membership;
+use crate::fault::Fault;
 use crate::link::WIRE_VERSION;
 use crate::rows::{decode, encode};
 
@@ -59,18 +60,17 @@ impl Beacon {
         [&[WIRE_VERSION][..], &tag, &mask(fleet, &tag, &plain)].concat()
     }
 
-    pub fn open(fleet: &Fleet, bytes: &[u8]) -> Option<Self> {
-        let (&version, rest) = bytes.split_first()?;
-        let (given, masked) = rest.split_at_checked(TAG_BYTES)?;
+    pub fn open(fleet: &Fleet, bytes: &[u8]) -> Result<Self, Fault> {
+        let (&version, rest) = bytes.split_first().ok_or(Fault::Stranger)?;
+        let (given, masked) = rest.split_at_checked(TAG_BYTES).ok_or(Fault::Stranger)?;
         let plain = mask(fleet, given, masked);
         if tag(fleet, &plain) != given {
-            return None;
+            return Err(Fault::Stranger);
         }
         if version != WIRE_VERSION {
-            tracing::warn!("ignored a device in range: {}", crate::fault::Fault::Version(version));
-            return None;
+            return Err(Fault::Version(version));
         }
-        decode(&plain)
+        decode(&plain).ok_or(Fault::Garbled)
     }
 
     /// Whether it says of its device what the certificate does.

@@ -13,7 +13,8 @@ use rand_chacha::rand_core::RngCore;
 
 use crate::beacon::Beacon;
 use crate::fault::Fault;
-use crate::hearing::Neighbour;
+use crate::hearing::{Neighbour, SECOND_DIALLER_WAITS};
+use crate::join_queue::{Crowd, LISTEN_FOR};
 use crate::link::message::Bond;
 use crate::link::{LOCAL, Link, PONG_WITHIN};
 use crate::repeater::HUB_ANSWERS_WITHIN;
@@ -51,6 +52,13 @@ struct Dial {
     address: Address,
     bond: Bond,
     at: Millis,
+}
+
+/// The hubs among some neighbours that are heard directly, as seen from the `present` hub.
+fn crowd_around<'a>(present: &Beacon, neighbours: impl Iterator<Item = (Address, &'a Neighbour)>) -> Crowd {
+    let hubs = neighbours.map(|(_, heard)| &heard.beacon).filter(|it| it.hops == 0 && !it.role.is_vehicle());
+    let outrank: Vec<bool> = hubs.map(|hub| hub.rank() > present.rank()).collect();
+    Crowd { hubs: outrank.len(), ahead: outrank.into_iter().filter(|&is_ahead| is_ahead).count() }
 }
 
 impl Replica {
@@ -145,7 +153,11 @@ impl Replica {
         self.try_a_better_hub();
         self.far_dials().into_iter().for_each(|dial| self.dial(dial));
         self.aside_dials().into_iter().for_each(|dial| self.dial(dial));
-        let beacon = if self.is_sequencing() { Some(self.beacon()) } else { self.repeated_beacon() };
+        let beacon = match self.duty {
+            Duty::Hub if self.join_queue.queued_until(self.cx.now).is_some() && !self.hub.has_members() => None,
+            Duty::Hub | Duty::Carrier => Some(self.beacon()),
+            Duty::Searching { .. } | Duty::Member { .. } => self.repeated_beacon(),
+        };
         if self.hearing.announced != beacon {
             self.cx.actions.push(Action::Beacon(beacon.as_ref().map(|beacon| beacon.seal(&self.roll.fleet))));
             self.hearing.announced = beacon;
@@ -203,7 +215,11 @@ impl Replica {
                 return (other.hops < present.hops).then_some(heard.since);
             }
             // A member goes where its hub would go, if its hub could hear that far.
-            let grace = if own.is_some() { Millis(0) } else { STEP_DOWN_WITHIN };
+            let grace = match &own {
+                Some(own) if own.attended => Millis(0),
+                Some(_) => LISTEN_FOR,
+                None => STEP_DOWN_WITHIN,
+            };
             let stay = if other.camp == present.camp { Millis(0) } else { STAY };
             (other.rank() > present.rank() && other.admits(present.role, present.camp))
                 .then_some(heard.since + grace + stay)
@@ -213,16 +229,31 @@ impl Replica {
 
     /// Dials a better hub, and carries on as it is until that one answers.
     fn try_a_better_hub(&mut self) {
+        let is_due = self.better_hubs().iter().any(|&(_, _, when)| when <= self.cx.now);
+        let present =
+            is_due.then(|| if self.duty == Duty::Hub { Some(self.beacon()) } else { self.hub_beacon().cloned() });
+        let crowd = present.flatten().map(|present| crowd_around(&present, self.audible()));
+        self.join_queue.review(self.cx.now, crowd);
+        if let Some(until) = self.join_queue.queued_until(self.cx.now) {
+            self.cx.timers.set(Timer::Duty, until);
+        }
+
         let is_trial = |link: &&Link| link.is_joining() && link.certified.is_none();
         if self.links.values().filter(is_trial).any(|link| self.expected_peer(link).is_some()) {
             return;
         }
         let mut better = self.better_hubs();
         better.retain(|&(address, ..)| !self.links.values().any(|it| it.is_joining() && it.address == Some(address)));
-        let next = better
-            .into_iter()
-            .min_by_key(|&(_, hub, when)| (when.max(hub.next_try).max(self.cx.now), Reverse(self.preference(hub))));
-        match next.map(|(address, hub, when)| (address, when.max(hub.next_try))) {
+        // A hub that has just been heard is worth waiting for, if it is better than those that may be dialled now.
+        let (soon, turn) = (self.cx.now + LISTEN_FOR, self.join_queue.turn());
+        let timed = better.into_iter().map(|(address, hub, when)| (address, hub, when.max(hub.next_try).max(turn)));
+        let next = timed.min_by_key(|&(_, hub, at)| {
+            (
+                at.max(if hub.has_failed() && at > self.cx.now { soon + Millis(1) } else { soon }),
+                Reverse(self.preference(hub)),
+            )
+        });
+        match next.map(|(address, _, at)| (address, at)) {
             Some((address, at)) if at <= self.cx.now => {
                 self.open_link(Some((address, Bond::Camp)));
                 self.reconsider();
@@ -258,9 +289,12 @@ impl Replica {
 
     /// The hubs and vehicles that a hub or a vehicle should link to, each by the best way that is left.
     fn far_dials(&self) -> Vec<Dial> {
-        if !self.is_sequencing() {
+        if !self.is_sequencing() || self.join_queue.queued_until(self.cx.now).is_some() {
             return Vec::new();
         }
+        // A hub that is going to step down links only to its successor, so that n hubs make n links and not n².
+        let successors = self.better_hubs().into_iter().map(|(_, hub, _)| hub).filter(|hub| !hub.is_doubted());
+        let successor = successors.max_by_key(|hub| self.preference(hub)).map(|hub| hub.beacon.device);
         // Vehicles that wait together all link to one of them, and a newcomer to that one, so that nothing crosses twice.
         let vehicles = self.audible().filter(|(_, heard)| heard.beacon.role.is_vehicle() && !heard.is_doubted());
         let first_vehicle = vehicles.map(|(_, heard)| heard.beacon.rank()).max();
@@ -268,26 +302,35 @@ impl Replica {
         let is_wanted = |heard: &Neighbour| match (is_vehicle, heard.beacon.role.is_vehicle()) {
             (true, false) => true,
             (true, true) => Some(heard.beacon.rank()) >= first_vehicle && heard.beacon.rank() > own.rank(),
-            // A hub that is heard through a repeater may not hear this one.
-            (false, false) => heard.beacon.device < own.device || heard.beacon.hops > 0,
+            (false, false) => successor.is_none_or(|successor| successor == heard.beacon.device),
             (false, true) => false,
         };
+        // Of two hubs, the one with the higher number dials first. One that is heard through a repeater may not hear
+        // this one, and is not waited for.
+        let dials_first = |heard: &Neighbour| is_vehicle || heard.beacon.device < own.device || heard.beacon.hops > 0;
         let is_served = |heard: &Neighbour| {
             let mut links = self.links.values().filter(|link| link.is_far() || link.is_joining());
             let is_shorter = |link: &Link| link.is_relayed() && heard.beacon.hops == 0 && !heard.has_failed();
             // A direct link that is still open when its device is heard at a new address is from before a restart.
-            let is_stale = |link: &Link| heard.beacon.hops == 0 && link.is_far() && !link.is_relayed();
+            // A link that the other end had to make, as from behind NAT, is not replaced by one that may be impossible.
+            let is_stale = |link: &Link| {
+                let is_theirs =
+                    link.address.is_none() && (!dials_first(heard) || heard.has_failed() || link.opened >= heard.since);
+                heard.beacon.hops == 0 && link.is_far() && !link.is_relayed() && !is_theirs
+            };
             links.any(|link| {
                 self.expected_peer(link) == Some(heard.beacon.device) && !is_shorter(link) && !is_stale(link)
             })
         };
+        let crowd = crowd_around(&own, self.audible());
         let when = |heard: &Neighbour| {
             let is_rival = !is_vehicle && own.camp.is_some() && heard.beacon.camp == own.camp;
             let wait = match heard.beacon.hops {
-                _ if is_rival => STEP_DOWN_WITHIN,
+                _ if is_rival => STEP_DOWN_WITHIN + crowd.time_to_clear(),
                 0 => Millis(0),
                 _ => DIRECT_FIRST,
             };
+            let wait = if dials_first(heard) { wait } else { wait + SECOND_DIALLER_WAITS };
             heard.next_try.max(heard.since + wait).max(self.cx.now)
         };
         let mut ways: Vec<_> = self.audible().collect();
@@ -326,7 +369,7 @@ impl Replica {
     }
 
     pub(crate) fn link_ended(&mut self, id: LinkId, link: &Link) {
-        self.note_outcome(link);
+        self.hearing.note_outcome(link, &self.me, self.cx.now);
         if matches!(self.duty, Duty::Member { link, .. } if link == id) {
             // A link that was opened only to hear a ruling on that hub has no more to do.
             let idle = self.links.iter().filter(|(id, link)| link.greeted && !self.exchanges.contains_key(id));

@@ -5,12 +5,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use floodline_api::{FailedLink, LinkFailure};
+use floodline_fleet::Claims;
 use floodline_record::DeviceId;
 
 use crate::beacon::Beacon;
 use crate::duty::Duty;
-use crate::link::Link;
+use crate::fault::Fault;
+use crate::link::{Link, WIRE_VERSION};
 use crate::repeater::Call;
+use crate::roll::Roll;
 use crate::timers::Timer;
 use crate::{Address, Heard, LinkId, Membership, Millis, Replica};
 
@@ -26,11 +30,26 @@ const AFTER_REFUSAL: Millis = Millis::seconds(60);
 const AFTER_SILENCE: Millis = Millis::seconds(30);
 /// A vehicle is often heard before it can be reached, and its pass is short. So it is tried every second, this often.
 const PASSING_TRIES: u32 = 60;
+/// Of two hubs, the one with the lower number dials too if no link has come in this long: it may be behind NAT. It is
+/// longer than a dial is given to connect.
+pub(crate) const SECOND_DIALLER_WAITS: Millis = Millis::seconds(5);
+/// A device that is still wanted has been dialled again by then, even after a refusal.
+const REPORT_FAILURE_FOR: Millis = Millis::seconds(90);
+
+/// How a dial went wrong.
+#[derive(Clone, Copy)]
+struct Failure {
+    at: Millis,
+    was_answered: bool,
+    /// Why this device hung up, if it did.
+    fault: Option<Fault>,
+}
 
 pub(crate) struct Neighbour {
     pub beacon: Beacon,
     pub since: Millis,
     failures: u32,
+    last_failure: Option<Failure>,
     pub next_try: Millis,
     /// While its sender has no link to this member's hub.
     pub call: Option<Call>,
@@ -49,6 +68,8 @@ impl Neighbour {
 #[derive(Default)]
 pub(crate) struct Hearing {
     pub neighbours: BTreeMap<Address, Neighbour>,
+    /// The wire versions of the beacons in range that this program cannot read.
+    other_versions: BTreeSet<u8>,
     pub announced: Option<Beacon>,
     /// Those that devices in range have announced.
     pub memberships: BTreeSet<Membership>,
@@ -56,12 +77,77 @@ pub(crate) struct Hearing {
     pub announced_hub: Option<DeviceId>,
 }
 
+impl Hearing {
+    /// A link has ended. Decides when to dial its other end again.
+    pub fn note_outcome(&mut self, link: &Link, me: &Claims, now: Millis) {
+        let Some(address) = link.address else {
+            let peer = link.certified.map(|(peer, _)| peer).filter(|&peer| link.is_far() && me.device < peer);
+            let is_peer = |heard: &&mut Neighbour| Some(heard.beacon.device) == peer && heard.beacon.hops == 0;
+            for heard in self.neighbours.values_mut().filter(is_peer).filter(|_| !me.role.is_vehicle()) {
+                heard.next_try = heard.next_try.max(now + SECOND_DIALLER_WAITS);
+            }
+            return;
+        };
+        let Some(heard) = self.neighbours.get_mut(&address) else { return };
+        let (lasted, was_answered) = (now - link.opened, link.certified.is_some());
+        heard.failures = match heard.failures {
+            _ if link.peer.is_some() && lasted >= SOUND_AFTER => 0,
+            failures if !was_answered && lasted >= ANSWER_WITHIN => MAX_FAILURES.max(failures + 1),
+            failures => failures + 1,
+        };
+        heard.last_failure = (!link.greeted || link.fault.is_some()).then_some(Failure {
+            at: now,
+            was_answered: link.received > 0,
+            fault: link.fault,
+        });
+        let is_passing = (me.role.is_vehicle() || heard.beacon.role.is_vehicle()) && heard.failures < PASSING_TRIES;
+        let wait = match heard.failures.checked_sub(MAX_FAILURES) {
+            None => Millis(u64::from(heard.failures) * 500),
+            Some(_) if was_answered => AFTER_REFUSAL,
+            Some(_) if is_passing => Millis::seconds(1),
+            Some(more) => Millis::seconds(1 << more.min(8)).min(AFTER_SILENCE),
+        };
+        heard.next_try = now + wait;
+    }
+
+    /// The devices in range that this one keeps failing to link to, apart from those that are `linked` some other way.
+    pub fn failed_links(&self, now: Millis, roll: &Roll, linked: &BTreeSet<DeviceId>) -> Vec<FailedLink> {
+        let mut latest = BTreeMap::new();
+        for heard in self.neighbours.values().filter(|it| it.is_doubted() && !linked.contains(&it.beacon.device)) {
+            let failure = heard.last_failure.filter(|failure| now - failure.at < REPORT_FAILURE_FOR);
+            latest.extend(failure.map(|failure| (heard.beacon.device, failure)));
+        }
+        let dialled = latest.into_iter().map(|(device, failure)| {
+            let (cause, detail) = match failure.fault {
+                _ if !failure.was_answered => (LinkFailure::NoConnection, None),
+                Some(fault) => (LinkFailure::Dropped, Some(fault.to_string())),
+                None => (LinkFailure::Refused, None),
+            };
+            FailedLink { peer: Some(roll.name(device)), cause, detail }
+        });
+        let unreadable = self.other_versions.iter().map(|version| FailedLink {
+            peer: None,
+            cause: LinkFailure::OtherVersion,
+            detail: Some(format!("it speaks wire version {version}, and this device {WIRE_VERSION}")),
+        });
+        dialled.chain(unreadable).collect()
+    }
+}
+
 impl Replica {
     pub(crate) fn listen(&mut self, heard: Vec<Heard>) {
         let mut before = std::mem::take(&mut self.hearing.neighbours);
-        let beacons = heard.iter().filter_map(|it| Some((it.address, Beacon::open(&self.roll.fleet, &it.beacon)?)));
-        let mut beacons: Vec<_> = beacons.collect();
-        beacons.retain(|(_, beacon)| beacon.device != self.me.device);
+        let (mut beacons, versions_before) = (Vec::new(), std::mem::take(&mut self.hearing.other_versions));
+        for Heard { address, beacon } in heard {
+            match Beacon::open(&self.roll.fleet, &beacon) {
+                Ok(beacon) if beacon.device != self.me.device => beacons.push((address, beacon)),
+                Err(Fault::Version(version)) => _ = self.hearing.other_versions.insert(version),
+                _ => {}
+            }
+        }
+        for &version in self.hearing.other_versions.difference(&versions_before) {
+            tracing::warn!("ignored a device in range: {}", Fault::Version(version));
+        }
         // If there are too many, those in use stay, and repeaters are the first to go.
         beacons.sort_by_key(|(address, beacon)| (!self.is_dialling(*address), beacon.hops));
         for (address, beacon) in beacons.into_iter().take(MAX_HEARD) {
@@ -75,7 +161,14 @@ impl Replica {
             }
             let neighbour = match known {
                 Some(known) => Neighbour { beacon, ..known },
-                None => Neighbour { beacon, since: self.cx.now, failures: 0, next_try: self.cx.now, call: None },
+                None => Neighbour {
+                    beacon,
+                    since: self.cx.now,
+                    failures: 0,
+                    last_failure: None,
+                    next_try: self.cx.now,
+                    call: None,
+                },
             };
             self.hearing.neighbours.insert(address, neighbour);
         }
@@ -118,25 +211,5 @@ impl Replica {
         for heard in self.hearing.neighbours.values_mut().filter(|heard| heard.beacon.device == device) {
             heard.failures = heard.failures.max(MAX_FAILURES);
         }
-    }
-
-    /// A link has ended. If this device dialled it, it decides when to dial there again.
-    pub(crate) fn note_outcome(&mut self, link: &Link) {
-        let Some(heard) = link.address.and_then(|address| self.hearing.neighbours.get_mut(&address)) else { return };
-        let (lasted, was_answered) = (self.cx.now - link.opened, link.certified.is_some());
-        heard.failures = match heard.failures {
-            _ if link.peer.is_some() && lasted >= SOUND_AFTER => 0,
-            failures if !was_answered && lasted >= ANSWER_WITHIN => MAX_FAILURES.max(failures + 1),
-            failures => failures + 1,
-        };
-        let is_passing =
-            (self.me.role.is_vehicle() || heard.beacon.role.is_vehicle()) && heard.failures < PASSING_TRIES;
-        let wait = match heard.failures.checked_sub(MAX_FAILURES) {
-            None => Millis(u64::from(heard.failures) * 500),
-            Some(_) if was_answered => AFTER_REFUSAL,
-            Some(_) if is_passing => Millis::seconds(1),
-            Some(more) => Millis::seconds(1 << more.min(8)).min(AFTER_SILENCE),
-        };
-        heard.next_try = self.cx.now + wait;
     }
 }

@@ -30,6 +30,7 @@ mod hollow;
 mod hub;
 mod index;
 mod indexed_log;
+mod join_queue;
 mod link;
 mod log;
 mod lost_writes;
@@ -81,6 +82,7 @@ use crate::hearing::Hearing;
 use crate::hollow::Hollow;
 use crate::hub::{Forsaken, Hub, StandIns, Waiting};
 use crate::indexed_log::{Growth, IndexedLog};
+use crate::join_queue::JoinQueue;
 pub use crate::link::WIRE_VERSION;
 use crate::link::message::Message;
 use crate::link::{LOCAL, Link, Tunnels};
@@ -199,6 +201,7 @@ pub struct Replica {
     duty: Duty,
     keeper: bool,
     hearing: Hearing,
+    join_queue: JoinQueue,
     repeating: Repeating,
     hub: Hub,
     links: BTreeMap<LinkId, Link>,
@@ -291,6 +294,7 @@ impl Replica {
             duty: Duty::Carrier,
             keeper: false,
             hearing: Hearing::default(),
+            join_queue: JoinQueue::default(),
             hub: Hub::default(),
             links: BTreeMap::new(),
             last_link: LOCAL,

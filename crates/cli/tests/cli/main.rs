@@ -6,6 +6,7 @@ mod drives;
 mod edits;
 mod enrolment;
 mod keys;
+mod links;
 mod records;
 mod rulings;
 mod running;

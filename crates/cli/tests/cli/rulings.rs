@@ -8,7 +8,7 @@ impl Site {
         format!("join {code} --at {}", self.addresses(shelter).links.unwrap())
     }
 
-    fn is_linked(&self, device: &str, other: &str) -> bool {
+    pub fn is_linked(&self, device: &str, other: &str) -> bool {
         self.json(device, "status")["neighbours"].as_array().unwrap().iter().any(|it| it["name"] == other)
     }
 

@@ -2,7 +2,7 @@
 
 use axum::Extension;
 use axum::response::Redirect;
-use floodline_api::{Doubt, Neighbour, Status};
+use floodline_api::{Doubt, FailedLink, LinkFailure, Neighbour, Status};
 use maud::{Markup, html};
 
 use super::coverage::camps;
@@ -63,7 +63,7 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
                         } }
                     }
                 }
-                div { (neighbours(&status)) (contacts(&status)) }
+                div { (failed_links(&status.failed_links)) (neighbours(&status)) (contacts(&status)) }
             }
         }
     };
@@ -121,11 +121,41 @@ fn driver_advice(status: &Status) -> Markup {
     }
 }
 
+fn failed_links(links: &[FailedLink]) -> Markup {
+    let advice = |cause| match cause {
+        LinkFailure::NoInterface => say!("link.no_interface"),
+        LinkFailure::UnknownHost => say!("link.unknown_host"),
+        LinkFailure::NoRoute => say!("link.no_route"),
+        LinkFailure::NoAnswer => say!("link.no_answer"),
+        LinkFailure::NoConnection => say!("link.no_connection"),
+        LinkFailure::Refused => say!("link.refused"),
+        LinkFailure::Dropped => say!("link.dropped"),
+        LinkFailure::OtherVersion => say!("link.other_version"),
+    };
+    html! {
+        @if !links.is_empty() {
+            section.card {
+                h2 { (say!("link.failed")) }
+                @for link in links.iter().take(NEIGHBOURS_SHOWN) {
+                    p.notice.warning { span {
+                        strong { bdi { (link.peer.clone().unwrap_or_else(|| say!("link.unknown_device"))) } } br;
+                        (advice(link.cause))
+                        @if let Some(detail) = &link.detail { br; small { bdi { (detail) } } }
+                    } }
+                }
+                @if links.len() > NEIGHBOURS_SHOWN { p.aside { (say!("device.others", count = links.len() - NEIGHBOURS_SHOWN)) } }
+            }
+        }
+    }
+}
+
 fn neighbours(status: &Status) -> Markup {
     html! {
         section.card {
             h2 { (say!("device.in_range")) }
-            @if status.neighbours.is_empty() { p { (say!("device.nobody")) } }
+            @if status.neighbours.is_empty() {
+                p { @if status.failed_links.is_empty() { (say!("device.nobody")) } @else { (say!("link.none")) } }
+            }
             ul.pairs { @for link in status.neighbours.iter().take(NEIGHBOURS_SHOWN) { li {
                 div { bdi { (link.name) } " " small { (term("role", &link.role)) } }
                 span { @if link.backlog_bytes == 0 { (say!("device.up_to_date")) } @else { (say!("device.backlog", size = bytes(link.backlog_bytes))) } }

@@ -7,6 +7,7 @@ mod digests;
 mod drill;
 mod ended_streams;
 mod field;
+mod gathering;
 mod hostile_peers;
 mod hosts;
 mod loans;

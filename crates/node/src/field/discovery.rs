@@ -4,19 +4,22 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::pending;
+use std::io;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::Arc;
 use std::time::Duration;
 
+use floodline_api::LinkFailure;
 use floodline_replica::{Address, Membership};
 use tokio::net::UdpSocket;
 use tokio::sync::{broadcast, oneshot, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::announcement::{Announcement, Foreign, Seal};
-use super::broadcast::{everyone, receive, send};
+use super::broadcast::{receive, send, send_to_everyone};
 use super::earshot::{Earshot, InRange};
 use super::memberships::{self, Memberships};
+use super::reachability::{FIXED_SILENCE, Reachability};
 use crate::joining::{ANSWER, KNOCK};
 use crate::{Config, Handle};
 
@@ -28,8 +31,9 @@ const SEEK_EVERY: Duration = Duration::from_millis(100);
 const SILENCE: Duration = Duration::from_secs(4);
 /// Fixed peers may be at the end of a link that is paid for by the byte.
 const ASK_EVERY: Duration = Duration::from_secs(1);
-/// A fixed peer does not drive off, and on a slow link its beacon can queue behind a minute's worth of data.
-const FIXED_SILENCE: Duration = Duration::from_secs(90);
+/// With more devices than this in earshot, a newcomer waits for the next broadcast. If every device in a crowd answered
+/// every other, 200 of them would send 40,000 datagrams.
+const MAX_ANSWERED_DEVICES: usize = 4;
 const LOOK_UP_EVERY: Duration = Duration::from_secs(30);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(300);
 
@@ -42,30 +46,30 @@ struct Voice {
     seal: Seal,
     name: Address,
     beacon: watch::Receiver<Option<Vec<u8>>>,
-    /// The addresses that `peers` have stood for.
-    fixed: Arc<Mutex<BTreeSet<SocketAddr>>>,
+    reachability: Reachability,
 }
 
 /// Each look-up has a thread of its own, since one can hang for as long as a name server does. The runtime's few
 /// threads are needed to check passwords.
-async fn look_up(peer: String) -> Vec<SocketAddr> {
+async fn look_up(peer: String) -> io::Result<Vec<SocketAddr>> {
     let (answer, answered) = oneshot::channel();
-    let work = move || drop(answer.send(peer.to_socket_addrs().into_iter().flatten().collect()));
-    let _ = std::thread::Builder::new().name("look-up".into()).spawn(work);
-    answered.await.unwrap_or_default()
+    // The system's resolver knows interface names, as in `[fe80::1%wlan0]:7351`, but not the brackets.
+    let work = move || drop(answer.send(peer.replace(['[', ']'], "").to_socket_addrs().map(Iterator::collect)));
+    std::thread::Builder::new().name("look-up".into()).spawn(work)?;
+    answered.await.map_err(io::Error::other)?
 }
 
 impl Voice {
-    fn say(&self, to: SocketAddr, wants_answer: bool) {
+    fn announcement(&self, wants_answer: bool) -> Vec<u8> {
         let beacon = self.beacon.borrow().clone().unwrap_or_default();
-        send(&self.socket, &self.seal.close(&Announcement { sender: self.name, wants_answer, beacon }), to);
+        self.seal.close(&Announcement { sender: self.name, wants_answer, beacon })
     }
 
     async fn broadcast(mut self, config: Config, mut in_range: watch::Receiver<InEarshot>, is_vehicle: bool) {
         while self.beacon.wait_for(Option::is_some).await.is_ok() {
             loop {
                 let withdrawn = self.beacon.borrow_and_update().is_none();
-                everyone(&config).into_iter().for_each(|to| self.say(to, false));
+                send_to_everyone(&self.socket, &self.announcement(false), &config);
                 if withdrawn {
                     break;
                 }
@@ -84,7 +88,7 @@ impl Voice {
         loop {
             let membership = *own.borrow_and_update();
             if let Some(datagram) = membership.map(|membership| self.seal.close_membership(membership)) {
-                everyone(&config).into_iter().for_each(|to| send(&self.socket, &datagram, to));
+                send_to_everyone(&self.socket, &datagram, &config);
             }
             tokio::select! {
                 () = sleep(memberships::ANNOUNCE_EVERY), if membership.is_some() => {}
@@ -93,21 +97,27 @@ impl Voice {
         }
     }
 
-    fn fixed(&self) -> MutexGuard<'_, BTreeSet<SocketAddr>> {
-        self.fixed.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
     async fn ask(self, peer: String) {
         let mut found = Vec::new();
         loop {
-            // A name server that has gone does not take the peer with it.
-            if let fresh @ [_, ..] = &look_up(peer.clone()).await[..] {
-                found = fresh.to_vec();
-                self.fixed().extend(fresh);
+            match look_up(peer.clone()).await {
+                Ok(fresh) => {
+                    self.reachability.note_addresses(&peer, &fresh);
+                    found = fresh;
+                }
+                Err(error) if found.is_empty() => {
+                    self.reachability.note_asked(&peer, Err((LinkFailure::UnknownHost, &error)));
+                }
+                // A name server that has gone does not take the peer with it.
+                Err(_) => {}
             }
             let stale = Instant::now() + if found.is_empty() { ASK_EVERY } else { LOOK_UP_EVERY };
             while Instant::now() < stale {
-                found.iter().for_each(|to| self.say(*to, true));
+                let outcomes = found.iter().map(|&to| send(&self.socket, &self.announcement(true), to));
+                if let Some(best) = outcomes.reduce(Result::or) {
+                    let outcome = best.as_ref().copied().map_err(|error| (LinkFailure::NoRoute, error));
+                    self.reachability.note_asked(&peer, outcome);
+                }
                 sleep(ASK_EVERY).await;
             }
         }
@@ -138,8 +148,9 @@ impl Discovery {
         silenced: broadcast::Sender<IpAddr>,
     ) -> Self {
         let name = Address(u64::from_le_bytes(crate::random()));
-        let voice =
-            Voice { socket: Arc::new(own), seal: Seal::of(handle.fleet()), name, beacon, fixed: Arc::default() };
+        let reachability = handle.reachability.clone();
+        reachability.watch(config, Instant::now());
+        let voice = Voice { socket: Arc::new(own), seal: Seal::of(handle.fleet()), name, beacon, reachability };
         let (earshot, in_range) = (Earshot::default(), watch::Sender::default());
         if config.discovery {
             let is_vehicle = handle.claims().role.is_vehicle();
@@ -196,7 +207,7 @@ impl Discovery {
 
     fn hear(&mut self, datagram: &[u8], from: SocketAddr, is_broadcast: bool) -> bool {
         if datagram == KNOCK && self.handle.reception.answers_knocks() {
-            send(&self.voice.socket, ANSWER, from);
+            let _ = send(&self.voice.socket, ANSWER, from);
         }
         if let Some(membership) = self.voice.seal.open_membership(datagram) {
             self.memberships.hear(membership, Instant::now());
@@ -204,7 +215,8 @@ impl Discovery {
         }
         match self.voice.seal.open(datagram) {
             Ok(Announcement { sender, wants_answer, beacon }) if sender != self.voice.name => {
-                let is_fixed = wants_answer || self.voice.fixed().contains(&from);
+                let is_fixed = self.voice.reachability.note_heard(from, Instant::now()) || wants_answer;
+                let has_beacon = !beacon.is_empty();
                 let has_restarted = is_fixed && self.earshot.forget_others_at(from, sender);
                 // A peer whose broadcasts are heard is on this network, and its camp must soon notice if it has gone.
                 let is_far = is_fixed && !is_broadcast && !self.earshot.is_near(sender);
@@ -215,8 +227,9 @@ impl Discovery {
                 }
                 // A newcomer need not wait for the next broadcast. And whoever this device dials will have heard
                 // its beacon, and so will notice when it has gone.
-                if wants_answer || (is_news && self.voice.beacon.borrow().is_some()) {
-                    self.voice.say(from, false);
+                let is_newcomer = is_news && has_beacon && self.earshot.device_count() <= MAX_ANSWERED_DEVICES;
+                if wants_answer || (is_newcomer && self.voice.beacon.borrow().is_some()) {
+                    let _ = send(&self.voice.socket, &self.voice.announcement(false), from);
                 }
                 return is_news;
             }

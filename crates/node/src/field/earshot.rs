@@ -45,6 +45,10 @@ impl Earshot {
         new_route || new_beacon
     }
 
+    pub fn device_count(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn is_near(&self, sender: Address) -> bool {
         self.0.get(&sender).is_some_and(|device| device.is_near)
     }

@@ -10,6 +10,7 @@ mod memberships;
 mod pace;
 mod patience;
 mod ports;
+mod reachability;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::{IpAddr, SocketAddr};
@@ -27,6 +28,7 @@ use self::earshot::InRange;
 pub use self::link::CHUNK;
 use self::link::Link;
 use self::ports::Ports;
+pub use self::reachability::Reachability;
 use crate::{Bell, Config, Handle, StartError, Surroundings};
 
 /// Bounds the bytes that have been read and not yet given to the replica, at this many chunks.

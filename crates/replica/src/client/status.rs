@@ -52,6 +52,7 @@ impl Replica {
                 sent_bytes: link.sent,
             })
         });
+        let linked = self.links.values().filter(|link| link.greeted).filter_map(|link| Some(link.certified?.0));
         let ago = |(ended, contact): &(Millis, Contact)| Contact {
             ended_s_ago: (self.cx.now - *ended).as_seconds(),
             ..contact.clone()
@@ -79,6 +80,7 @@ impl Replica {
             turned_away_by: self.turned_away_by().map(|peer| self.roll.name(peer)),
             entries: self.log.vector().total(),
             neighbours: neighbours.collect(),
+            failed_links: self.hearing.failed_links(self.cx.now, &self.roll, &linked.collect()),
             capacity_bytes: self.cx.disk.capacity(),
             room_bytes: self.cx.disk.room(),
             disk,
@@ -107,7 +109,7 @@ impl Replica {
 
 #[cfg(test)]
 mod tests {
-    use floodline_api::{Reply, Request};
+    use floodline_api::{LinkFailure, Reply, Request, Status};
     use floodline_fleet::Role::{Handheld, Shelter, Truck};
     use serde_json::json;
 
@@ -133,5 +135,41 @@ mod tests {
             assert!(!is_done || bed.devices[PHONE].log.heads().has(news), "the driver is told to drive on");
         }
         assert!(is_done, "the driver is kept waiting");
+    }
+
+    fn status(bed: &mut Testbed, device: usize) -> Status {
+        let Reply::Status(status) = bed.ask(device, Request::Status) else { panic!("there is always a status") };
+        *status
+    }
+
+    #[test]
+    fn a_laptop_behind_nat_dials_out_whichever_number_it_has() {
+        for (hidden, base) in [(0, 1), (1, 0)] {
+            let mut bed = Testbed::new(&[Shelter, Shelter]);
+            let news = [hidden, base].map(|laptop| bed.create(laptop, json!({ "name": "Ana Ruiz" })));
+            bed.unreachable = vec![hidden];
+            bed.gather();
+            bed.wait(Millis::minutes(1));
+            assert!(bed.read(base, news[0]).is_some() && bed.read(hidden, news[1]).is_some());
+            for laptop in [hidden, base] {
+                let status = status(&mut bed, laptop);
+                assert_eq!((status.neighbours.len(), status.failed_links), (1, vec![]));
+            }
+        }
+    }
+
+    #[test]
+    fn a_device_that_is_heard_and_cannot_be_reached_is_named_until_it_can() {
+        let mut bed = Testbed::new(&[Shelter, Handheld]);
+        bed.unreachable = vec![0, 1];
+        bed.gather();
+        bed.wait(Millis::minutes(1));
+        for (device, other) in [(0, "handheld-1"), (1, "shelter-0")] {
+            let failed = status(&mut bed, device).failed_links.into_iter().map(|link| (link.peer, link.cause));
+            assert_eq!(Vec::from_iter(failed), [(Some(other.into()), LinkFailure::NoConnection)]);
+        }
+        bed.unreachable.clear();
+        bed.wait(Millis::minutes(1));
+        assert_eq!([0, 1].map(|device| status(&mut bed, device).failed_links), [[], []]);
     }
 }

@@ -127,13 +127,23 @@ impl Replica {
         Ok(shared)
     }
 
-    /// Two hubs may each find a way to the other at once. A direct link is kept, or failing that the older one.
+    /// Two hubs may each find a way to the other at once. A direct link is kept, or failing that the older one. Of two
+    /// direct links, the one that the higher-numbered hub dialled is kept.
     fn drop_second_way(&mut self, id: LinkId) {
         let Some(link) = self.links.get(&id) else { return };
         let same = self.links.iter().filter(|(_, it)| it.greeted && it.is_far() && it.certified == link.certified);
-        let mut same: Vec<_> = same.map(|(&id, link)| (link.is_relayed(), id)).collect();
+        let is_second_dialler = link
+            .certified
+            .is_some_and(|(peer, role)| self.me.device < peer && !role.is_vehicle() && !self.me.role.is_vehicle());
+        let is_spare =
+            |link: &Link| (link.is_relayed(), is_second_dialler && !link.is_relayed() && link.address.is_some());
+        let mut same: Vec<_> = same.map(|(&id, link)| (is_spare(link), id)).collect();
         same.sort();
-        same.into_iter().skip(1).filter(|&(is_relayed, _)| is_relayed).for_each(|(_, id)| self.hang_up(id));
+        for ((is_relayed, is_own_dial), id) in same.into_iter().skip(1) {
+            if is_relayed || is_own_dial {
+                self.hang_up(id);
+            }
+        }
     }
 
     /// An aside has an exchange only if one of the two is a vehicle.

@@ -53,6 +53,8 @@ pub(crate) struct Link {
     shared: Shared,
     /// The peer has been told that it is refused. The link stays only so that the message can leave.
     is_refused: bool,
+    /// Why this device is dropping it.
+    pub fault: Option<Fault>,
     /// The peer has said hello.
     pub greeted: bool,
     /// Once both ends have proved who they are, and this one has said hello.
@@ -124,6 +126,7 @@ impl Replica {
             certified: None,
             shared,
             is_refused: false,
+            fault: None,
             greeted: false,
             peer: None,
             opened: self.cx.now,
@@ -312,7 +315,8 @@ impl Replica {
     }
 
     pub(crate) fn drop_link(&mut self, id: LinkId, fault: Fault) {
-        if self.links.contains_key(&id) {
+        if let Some(link) = self.links.get_mut(&id) {
+            link.fault = Some(fault);
             match fault {
                 Fault::OutOfTurn => tracing::debug!(link = id.0, "dropped a peer: {fault}"),
                 _ => tracing::warn!(link = id.0, "dropped a peer: {fault}"),

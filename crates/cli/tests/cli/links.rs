@@ -1,0 +1,83 @@
+//! Reaching other devices on awkward networks, and saying why a link cannot be made.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpStream, UdpSocket};
+use std::time::Duration;
+
+use serde_json::json;
+
+use crate::site::{Site, in_own_network, radio, until};
+
+#[test]
+fn status_names_a_peer_that_does_not_answer() {
+    let (mut site, deaf) = (Site::with(&["desk,shelter,North"]), UdpSocket::bind("127.0.0.1:0").unwrap());
+    let peer = deaf.local_addr().unwrap().to_string();
+    site.configure("desk", &format!("discovery = false\npeers = ['{peer}']"));
+    site.serve("desk");
+    let expected = json!([{"peer": peer, "cause": "no_answer", "detail": null}]);
+    until("it is named", || site.json("desk", "status")["failed_links"] == expected);
+    site.shows("desk", "status", &[&format!("{peer}: nothing answers there")]);
+}
+
+#[test]
+fn status_names_interfaces_that_the_device_does_not_have() {
+    let mut site = Site::with(&["desk,shelter,North"]);
+    let settings = format!("api = '127.0.0.1:0'\nlinks = '127.0.0.1:0'\ndiscovery_port = {}\n", radio());
+    std::fs::write(site.path("devices/desk/floodline.toml"), settings + "interfaces = ['absent0']").unwrap();
+    site.serve("desk");
+    site.shows("desk", "status", &["absent0: no such network interface"]);
+}
+
+#[test]
+fn a_peer_in_brackets_with_an_interfaces_name_is_reached() {
+    if !in_own_network("ip address add fe80::9/64 dev lo nodad") {
+        return;
+    }
+    let mut site = Site::with(&["desk,shelter,North", "phone,handheld,North"]);
+    site.serve_by("desk", site.command("desk", "serve --links [::]:7351"));
+    site.configure("phone", "discovery = false\npeers = ['[fe80::9%lo]:7351']");
+    site.serve_by("phone", site.command("phone", "serve --links [::]:0"));
+    until("they are linked", || site.is_linked("desk", "phone"));
+    assert_eq!(site.json("phone", "status")["failed_links"], json!([]));
+}
+
+#[test]
+fn announcements_go_to_an_address_that_every_netmask_accepts() {
+    let wifi = "ip link add wlan0 type veth peer name far; ip address add 192.168.1.10/16 dev wlan0
+        ip link set far up; ip link set wlan0 up";
+    if !in_own_network(wifi) {
+        return;
+    }
+    let mut site = Site::with(&["desk,shelter,North"]);
+    std::fs::write(site.path("devices/desk/floodline.toml"), "interfaces = ['wlan0']").unwrap();
+    let listener = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::DGRAM, None).unwrap();
+    listener.set_reuse_port(true).unwrap();
+    listener.bind(&std::net::SocketAddr::from(([255; 4], 7352)).into()).unwrap();
+    listener.set_read_timeout(Some(Duration::from_secs(90))).unwrap();
+    site.serve("desk");
+    let (_, sender) = UdpSocket::from(listener).recv_from(&mut [0; 512]).unwrap();
+    assert_eq!(sender.to_string(), "192.168.1.10:7351");
+}
+
+/// A socket that is closed with unread input is reset, which cuts a long reply short.
+#[test]
+fn a_request_is_read_whole_before_it_is_answered_even_if_its_body_is_not_needed() {
+    let mut site = Site::with(&["desk,shelter,North"]);
+    site.serve("desk");
+    let (api, token) = (site.addresses("desk").api.unwrap(), site.folder("desk").token().unwrap());
+    for route in ["roll/devices", "roll/rulings", "freight/readers", "marks/accept"] {
+        let mut stream = BufReader::new(TcpStream::connect(api).unwrap());
+        let headers = "Expect: 100-continue\r\nConnection: close\r\nContent-Length: 4";
+        let head =
+            format!("POST /v1/{route} HTTP/1.1\r\nHost: {api}\r\nAuthorization: Bearer {token}\r\n{headers}\r\n\r\n");
+        stream.get_mut().write_all(head.as_bytes()).unwrap();
+        let mut first_line = String::new();
+        stream.read_line(&mut first_line).unwrap();
+        assert_eq!(first_line.trim(), "HTTP/1.1 100 Continue", "{route}");
+
+        stream.get_mut().write_all(b"null").unwrap();
+        let mut rest = Vec::new();
+        stream.read_to_end(&mut rest).unwrap();
+        assert!(String::from_utf8_lossy(&rest).contains("HTTP/1.1 200"), "{route}");
+    }
+}

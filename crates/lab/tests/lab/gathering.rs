@@ -1,0 +1,55 @@
+//! Many phones come back in range at once, as they do when an access point restarts.
+
+use floodline_api::{Reply, Request, Status};
+use floodline_lab::{Simulator, Story, Time, Valley};
+
+const PHONES: usize = 200;
+
+/// Every phone is alone for long enough to become a hub, logs a sighting, and returns after 3 minutes.
+/// The simulator charges nothing for packet headers or repeated beacons, so its radio is a third of a real 250 kbps.
+fn gathering(laptop: &str) -> Valley {
+    let phones: Vec<_> = (0..PHONES).map(|n| format!("h{n}")).collect();
+    let story = format!(
+        "radio 10KB\nlatency 20ms\ncamp north {laptop} {}\nwait 2m
+         repeat {PHONES}\nmove h$\nend\nwait 50s
+         repeat {PHONES}\ncreate h$ r$ sighting name=Guest_$ status=alive\nend\nwait 10s
+         repeat {PHONES}\nmove h$ north\nend\nwait 5m",
+        phones.join(" ")
+    );
+    story.parse::<Story>().unwrap().begin(&Simulator).unwrap()
+}
+
+fn status(valley: &mut Valley, device: &str) -> Status {
+    let response = valley.ask(valley.device(device).unwrap(), Request::Status).unwrap().unwrap();
+    let Ok(Reply::Status(status)) = response.result else { panic!("{device} gives no status") };
+    *status
+}
+
+/// The phones' statuses 2 minutes after their return.
+fn phones_after_gathering(laptop: &str) -> Vec<Status> {
+    let mut valley = gathering(laptop);
+    valley.run_until(Time::minutes(5)).unwrap();
+    (0..PHONES).map(|n| status(&mut valley, &format!("h{n}"))).collect()
+}
+
+/// How many phones have had a link to another hub, other than to become its member.
+fn linked_as_hubs(phones: &[Status]) -> usize {
+    phones.iter().filter(|phone| !phone.recent_contacts.is_empty()).count()
+}
+
+fn hubs(phones: &[Status]) -> usize {
+    phones.iter().filter(|phone| phone.duty == "hub").count()
+}
+
+#[test]
+fn two_hundred_phones_that_return_together_join_their_laptop_and_are_custodied_in_two_minutes() {
+    let phones = phones_after_gathering("s0");
+    let uncustodied: u64 = phones.iter().map(|phone| phone.uncustodied).sum();
+    assert_eq!((hubs(&phones), linked_as_hubs(&phones), uncustodied), (0, 0, 0));
+}
+
+#[test]
+fn two_hundred_phones_that_return_together_to_a_camp_with_no_laptop_agree_on_one_hub() {
+    let phones = phones_after_gathering("");
+    assert_eq!((hubs(&phones), linked_as_hubs(&phones)), (1, 0));
+}

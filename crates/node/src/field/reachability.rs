@@ -1,0 +1,120 @@
+//! Whether the `peers` and `interfaces` in the configuration work. The replica knows only of devices that it can hear,
+//! so these failures are added to its status.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use floodline_api::{FailedLink, LinkFailure};
+use tokio::time::Instant;
+
+use super::broadcast;
+use crate::Config;
+
+/// A peer is asked every second, so this allows for a few lost datagrams and a satellite's round trip.
+const FIRST_ANSWER_WITHIN: Duration = Duration::from_secs(5);
+/// A fixed peer does not drive off, and on a slow link its beacon can queue behind a minute's worth of data.
+pub const FIXED_SILENCE: Duration = Duration::from_secs(90);
+
+/// One entry of `peers`.
+struct FixedPeer {
+    /// Every address that it has resolved to.
+    addresses: BTreeSet<SocketAddr>,
+    /// When it will have been silent for too long.
+    answer_due: Instant,
+    /// Why it could not be asked, the last time that this was tried.
+    error: Option<(LinkFailure, String)>,
+}
+
+#[derive(Default)]
+struct State {
+    peers: BTreeMap<String, FixedPeer>,
+    /// Empty if the device does not broadcast, or does so on all of them.
+    interfaces: Vec<String>,
+}
+
+/// Clones share their state.
+#[derive(Clone, Default)]
+pub struct Reachability(Arc<Mutex<State>>);
+
+impl Reachability {
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub(super) fn watch(&self, config: &Config, now: Instant) {
+        let unheard = || FixedPeer { addresses: BTreeSet::new(), answer_due: now + FIRST_ANSWER_WITHIN, error: None };
+        *self.state() = State {
+            peers: config.peers.iter().map(|peer| (peer.clone(), unheard())).collect(),
+            interfaces: if config.discovery { config.interfaces.clone() } else { Vec::new() },
+        };
+    }
+
+    pub(super) fn note_addresses(&self, peer: &str, addresses: &[SocketAddr]) {
+        if let Some(peer) = self.state().peers.get_mut(peer) {
+            peer.addresses.extend(addresses);
+        }
+    }
+
+    pub(super) fn note_asked(&self, peer: &str, outcome: Result<(), (LinkFailure, &io::Error)>) {
+        if let Some(peer) = self.state().peers.get_mut(peer) {
+            peer.error = outcome.err().map(|(cause, error)| (cause, error.to_string()));
+        }
+    }
+
+    /// An announcement has come from that address. Returns whether it is a fixed peer's.
+    pub(super) fn note_heard(&self, from: SocketAddr, now: Instant) -> bool {
+        let mut is_fixed = false;
+        for peer in self.state().peers.values_mut().filter(|peer| peer.addresses.contains(&from)) {
+            (peer.answer_due, is_fixed) = (now + FIXED_SILENCE, true);
+        }
+        is_fixed
+    }
+
+    pub fn failed_links(&self, now: Instant) -> Vec<FailedLink> {
+        let state = self.state();
+        let silent = state.peers.iter().filter_map(|(name, peer)| {
+            let (cause, detail) = match &peer.error {
+                Some((cause, error)) => (*cause, Some(error.clone())),
+                None if now < peer.answer_due => return None,
+                // The look-up has not returned yet.
+                None if peer.addresses.is_empty() => (LinkFailure::UnknownHost, None),
+                None => (LinkFailure::NoAnswer, None),
+            };
+            Some(FailedLink { peer: Some(name.clone()), cause, detail })
+        });
+        let has_no_interface = !state.interfaces.is_empty() && broadcast::everyone(&state.interfaces, 0).is_empty();
+        let no_interface = has_no_interface.then(|| FailedLink {
+            peer: Some(state.interfaces.join(", ")),
+            cause: LinkFailure::NoInterface,
+            detail: None,
+        });
+        no_interface.into_iter().chain(silent).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_fixed_peer_is_reported_only_while_it_is_silent_or_cannot_be_asked() {
+        let (reachability, start) = (Reachability::default(), Instant::now());
+        let (name, address) = ("base:7351", SocketAddr::from(([127, 0, 0, 1], 7351)));
+        let causes = |after| Vec::from_iter(reachability.failed_links(start + after).into_iter().map(|it| it.cause));
+        reachability.watch(&Config { peers: vec![name.into()], ..Config::default() }, start);
+        assert_eq!(causes(Duration::ZERO), []);
+        assert_eq!(causes(FIRST_ANSWER_WITHIN), [LinkFailure::UnknownHost]);
+
+        reachability.note_addresses(name, &[address]);
+        assert_eq!(causes(FIRST_ANSWER_WITHIN), [LinkFailure::NoAnswer]);
+        assert!(reachability.note_heard(address, start));
+        assert_eq!(causes(FIRST_ANSWER_WITHIN), []);
+        assert_eq!(causes(FIXED_SILENCE), [LinkFailure::NoAnswer]);
+
+        reachability.note_asked(name, Err((LinkFailure::NoRoute, &io::ErrorKind::NetworkUnreachable.into())));
+        assert_eq!(causes(Duration::ZERO), [LinkFailure::NoRoute]);
+    }
+}
