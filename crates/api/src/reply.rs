@@ -217,7 +217,6 @@ pub struct VersionView {
     pub updates: u32,
     /// Tells apart versions with as many updates: the wrapping sum, over the updates' ids, of the first
     /// four bytes (little-endian) of the BLAKE3 hash of the id's three numbers as big-endian 32-bit words.
-    #[schema(format = Int64, maximum = 4_294_967_295_u32)]
     pub digest: u32,
 }
 

@@ -99,8 +99,10 @@ pub struct Edit {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Search {
+    /// At most 1,024 bytes.
+    #[schema(max_length = 1024)]
     pub name: String,
-    /// At most `MAX_RESULTS`.
+    /// A page has from 1 to 2,000 hits (`MAX_RESULTS`), and any other limit is taken as the nearer of those.
     pub limit: u32,
     /// Where no shelter is in range, also send the search out to one. Its results join later searches.
     #[serde(default)]

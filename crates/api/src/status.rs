@@ -10,7 +10,6 @@ use crate::{CampNews, HeldBack, RecordId};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
-    #[schema(format = Int64, maximum = 4_294_967_295_u32)]
     pub device: u32,
     pub name: String,
     pub role: String,
@@ -77,7 +76,6 @@ pub struct Status {
 /// A device that has signed two different writes under one id, or as a hub for one place. Only a modified program does.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Fork {
-    #[schema(format = Int64, maximum = 4_294_967_295_u32)]
     pub device: u32,
     pub name: String,
     /// Up to 64 records that are known to be affected. Any that it wrote or passed on as a hub may be.

@@ -135,7 +135,7 @@ fn run(command: Command, global: &Global) -> Result<()> {
         Command::Stranded(writes) => writes.run(stranded::Whose::Own, &mut device()?, output),
         Command::HeldBack(writes) => writes.run(stranded::Whose::HeldBack, &mut device()?, output),
         Command::Verify(verify) => verify.run(&global.data(), output),
-        Command::Openapi => output::print(&floodline_node::openapi().to_pretty_json()?),
+        Command::Openapi => output::print(&serde_json::to_string_pretty(&floodline_node::openapi())?),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Arguments::command(), "floodline", &mut script);

@@ -18,7 +18,7 @@ const SHORT_OBJECT_CHARS: usize = 160;
 pub const HEADLINE_FIELDS: [&str; 4] = ["name", "status", "place", "camp"];
 const HEADLINE_CHARS: usize = 256;
 /// The largest amount. Nine million of these would have to be added together to overflow a count.
-const MAX_AMOUNT: i64 = 1_000_000_000_000;
+pub const MAX_AMOUNT: i64 = 1_000_000_000_000;
 
 /// What a person wants changed.
 #[derive(Clone, Debug, Default)]

@@ -18,12 +18,13 @@ mod update;
 
 pub use again::{AGAIN, Original, add_origin, is_late_marker, late_marker, original_in};
 pub use compression::{deflate, inflate};
-pub use draft::{BadWrite, Draft, HEADLINE_FIELDS};
+pub use draft::{BadWrite, Draft, HEADLINE_FIELDS, MAX_AMOUNT};
 pub use id::{BadId, DeviceId, RecordId, Timestamp, UpdateId, Writer};
 pub use json::{Inexact, check_exact};
 pub use merge::{Field, Origin, Record, Slot, Value, Version};
 pub use pack::{MAX_PACKED, MAX_PACKED_WEIGHT, Malformed, pack, unpack};
 pub use twins::is_note;
 pub use update::{
-    ALIAS, About, Action, Body, Change, Digest, GUEST, Json, Kind, MAX_FIELDS, MAX_WRITE_BYTES, Target, Update,
+    ALIAS, About, Action, Body, Change, Digest, GUEST, Json, Kind, MAX_FIELD_NAME_BYTES, MAX_FIELDS, MAX_WRITE_BYTES,
+    Target, Update,
 };

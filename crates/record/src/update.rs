@@ -11,7 +11,7 @@ pub const MAX_WRITE_BYTES: usize = 64 * 1024;
 pub const MAX_FIELDS: usize = 512;
 /// Begins each field that holds a further name of a record's person. A search finds them by any of their names.
 pub const ALIAS: &str = "name/";
-pub(crate) const MAX_FIELD_NAME_BYTES: usize = 96;
+pub const MAX_FIELD_NAME_BYTES: usize = 96;
 /// An edit resolves at most this many concurrent updates. Any beyond it stay for the next edit.
 pub(crate) const MAX_REPLACED: usize = 4096;
 /// A roster has a field for each guest, whose name starts with this.

@@ -2,6 +2,7 @@
 
 mod backups;
 mod bad_input;
+mod description;
 mod drives;
 mod edits;
 mod enrolment;

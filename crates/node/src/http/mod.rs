@@ -1,6 +1,7 @@
 //! The HTTP/JSON API.
 
 mod connections;
+mod description;
 mod freight;
 mod metrics;
 mod reply;
@@ -19,8 +20,8 @@ use axum::routing::get;
 use axum::{Json, Router};
 use tokio::net::TcpListener;
 
+pub use self::description::openapi;
 use self::reply::Problem;
-pub use self::routes::openapi;
 use crate::{Config, Handle, StartError};
 
 /// Room for the largest write even if every character of it is escaped.

@@ -6,16 +6,13 @@ use axum::Router;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::routing::{get, post};
-use floodline_api::schema::{Id, KindName};
+use floodline_api::schema::{Entries, Entry, Id, KindName};
 use floodline_api::{
     Create, DeviceId, Edit, EntryId, Found, Kind, Links, List, Listing, Marks, Reading, RecordId, Request, Search,
     Status, Stranded, UpdateId, Written,
 };
 use serde::Deserialize;
-use utoipa::openapi::path::{ParameterBuilder, ParameterIn};
-use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
-use utoipa::openapi::{Content, Ref, ResponseBuilder};
-use utoipa::{IntoParams, OpenApi, PartialSchema, ToSchema};
+use utoipa::{IntoParams, OpenApi, ToSchema};
 
 use super::reply::{Answer, Done, Outcome, Problem, StageNow, answer};
 use super::request::{Body, Client, IgnoredBody, Path, Query};
@@ -50,36 +47,10 @@ pub fn v1() -> Router<Handle> {
 #[openapi(
     info(title = "Floodline", description = "One device's view of the valley's records."),
     paths(create, list, read, edit, fetch, release, search, links, marks, accept_marks, stage, stranded, held_back, carry_on, lost, revoke, invite, status),
-    components(schemas(Problem, Id, KindName)),
+    components(schemas(Problem, Id, Entry, KindName)),
     security(("token" = []))
 )]
-struct Description;
-
-pub fn openapi() -> utoipa::openapi::OpenApi {
-    let mut description = Description::openapi();
-    let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
-    description.components.get_or_insert_default().add_security_scheme("token", bearer);
-
-    let session = ParameterBuilder::new()
-        .name("Floodline-Session")
-        .parameter_in(ParameterIn::Header)
-        .description(Some(
-            "The `session` of this client's latest reply. A device that is behind it says `catching_up`.",
-        ))
-        .schema(Some(String::schema()))
-        .build();
-    let problem = ResponseBuilder::new()
-        .description("What went wrong, and what to do")
-        .content("application/json", Content::new(Some(Ref::from_schema_name("Problem"))))
-        .build();
-    let paths = description.paths.paths.values_mut();
-    for operation in paths.flat_map(|path| [&mut path.get, &mut path.post, &mut path.patch]).flatten() {
-        operation.tags = None;
-        operation.parameters.get_or_insert_default().push(session.clone());
-        operation.responses.responses.insert("default".into(), problem.clone().into());
-    }
-    description
-}
+pub struct Description;
 
 /// Make a record
 ///
@@ -98,7 +69,7 @@ struct Page {
     /// The `next` of the page before.
     #[param(value_type = Option<Id>)]
     after: Option<RecordId>,
-    /// 100 if left out.
+    /// 100 if left out. A page has from 1 to 2,000 records, and any other limit is taken as the nearer of those.
     limit: Option<u32>,
 }
 
@@ -148,7 +119,7 @@ async fn search(client: Client, Body(search): Body<Search>) -> Outcome {
 /// Find what some entries are linked to
 ///
 /// An entry is a record's id, or `ROSTER.GUEST`. This finds the sightings that are `about` a report, under any name.
-#[utoipa::path(post, path = "/v1/links", request_body = Vec<String>, responses((status = OK, body = Answer<Links>)))]
+#[utoipa::path(post, path = "/v1/links", request_body = inline(Entries), responses((status = OK, body = Answer<Links>)))]
 async fn links(client: Client, Body(entries): Body<Vec<EntryId>>) -> Outcome {
     client.ask(Request::Links(entries)).await
 }
@@ -184,6 +155,7 @@ async fn stage(client: Client, Path(id): Path<UpdateId>) -> Outcome {
 #[into_params(parameter_in = Query)]
 struct Start {
     /// The `next` of the page before.
+    #[param(format = "uint64", maximum = 18_446_744_073_709_551_615_u64)]
     from: Option<u64>,
 }
 
@@ -212,20 +184,21 @@ async fn carry_on(client: Client, _: IgnoredBody) -> Outcome {
 }
 
 /// At a shelter: declare a device gone for good, so that its copies are made again
-#[utoipa::path(post, path = "/v1/devices/{number}/lost", params(("number" = u32, Path, format = Int64, maximum = 4_294_967_295_u32)), responses((status = OK, body = Answer<Done>)))]
+#[utoipa::path(post, path = "/v1/devices/{number}/lost", params(("number" = u32, Path, minimum = 1)), responses((status = OK, body = Answer<Done>)))]
 async fn lost(client: Client, Path(number): Path<u32>, _: IgnoredBody) -> Outcome {
     client.ask(Request::DeclareLost(DeviceId(number))).await
 }
 
 /// At a shelter: declare a device lost, and have every device refuse its links and receipts
-#[utoipa::path(post, path = "/v1/devices/{number}/revoke", params(("number" = u32, Path, format = Int64, maximum = 4_294_967_295_u32)), responses((status = OK, body = Answer<Done>)))]
+#[utoipa::path(post, path = "/v1/devices/{number}/revoke", params(("number" = u32, Path, minimum = 1)), responses((status = OK, body = Answer<Done>)))]
 async fn revoke(client: Client, Path(number): Path<u32>, _: IgnoredBody) -> Outcome {
     client.ask(Request::Revoke(DeviceId(number))).await
 }
 
 #[derive(Deserialize, ToSchema)]
 struct Invite {
-    /// How long the code lasts: at most 3600.
+    /// How long the code lasts.
+    #[schema(minimum = 1, maximum = 3600)]
     seconds: u64,
 }
 
