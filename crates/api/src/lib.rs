@@ -2,6 +2,7 @@
 //! the lab all speak in these types.
 
 mod entries;
+mod lists;
 mod places;
 mod reply;
 mod request;
@@ -10,6 +11,7 @@ mod status;
 
 pub use entries::*;
 pub use floodline_record::{ALIAS, BadId, DeviceId, GUEST, Kind, RecordId, UpdateId, check_exact};
+pub use lists::*;
 pub use places::*;
 pub use reply::*;
 pub use request::*;

@@ -148,7 +148,7 @@ impl Reading {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct RecordView {
     #[schema(value_type = Id)]
     pub id: RecordId,
@@ -211,7 +211,7 @@ impl RecordView {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct VersionView {
     /// How many updates it includes. It never falls on one device.
     pub updates: u32,
@@ -220,7 +220,7 @@ pub struct VersionView {
     pub digest: u32,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Age {
     /// Since the latest timestamp among the version's updates.
     pub seconds: u64,
@@ -228,7 +228,7 @@ pub struct Age {
     pub clock_suspect: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ValueView {
     /// For a count, with every amount added. Null for a removal.
     pub value: Value,

@@ -7,7 +7,7 @@ use serde_json::Value;
 use utoipa::ToSchema;
 
 use crate::schema::{Id, KindName};
-use crate::{DeviceId, EntryId, Kind, RecordId, UpdateId, VersionView};
+use crate::{DeviceId, EntryId, Kind, RecordId, UpdateId, VersionView, Window};
 
 /// Names what a client has seen of a device. Every reply carries one, and the client sends the
 /// latest back, so that a device restored from an old disk can tell that it is behind.
@@ -122,12 +122,14 @@ pub const MAX_RESULTS: u32 = 2000;
 pub const OWN_STEP: u32 = 1 << 18;
 
 /// A page of the records of one kind, in id order.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct List {
-    #[schema(value_type = KindName)]
     pub kind: Kind,
-    #[schema(value_type = Option<Id>)]
     pub after: Option<RecordId>,
     /// At most `MAX_RESULTS`.
     pub limit: u32,
+    /// With this, the page may leave out any record that is not among its first `limit` in the window. The desk uses
+    /// it, and the HTTP API does not carry it.
+    #[serde(default)]
+    pub window: Option<Box<Window>>,
 }

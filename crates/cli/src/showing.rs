@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use floodline_api::{
     Coverage, Edit, Found, Hit, Kind, Listing, PendingValues, Reading, RecordView, Scope, Stage, UpdateId, ValueView,
 };
+use floodline_desk::Seen;
 use floodline_names::LIKELY;
 
 use crate::output::{count, plain, span, table};
@@ -29,6 +30,21 @@ pub fn kind(kind: Option<Kind>) -> &'static str {
 
 fn age(view: &RecordView) -> String {
     ago(view.age)
+}
+
+/// When a record's person was seen, if it says, and otherwise when their status was written.
+fn news_time(view: &RecordView) -> Option<(i64, Option<Seen>)> {
+    let status = view.values("status").filter_map(|status| view.stamp("status", status)).max_by_key(|it| it.at)?;
+    let seen = Seen::of(view, status).filter(|seen| seen.is_known());
+    Some((seen.map_or(status.at, |seen| seen.from), seen))
+}
+
+/// When a record's person was seen, if it says, and otherwise its age.
+fn when(view: &RecordView) -> String {
+    match news_time(view).and_then(|(_, seen)| seen).map(Seen::day_and_time) {
+        Some((day, time)) => format!("seen {day} {time}").trim().into(),
+        None => age(view),
+    }
 }
 
 fn ago(age: floodline_api::Age) -> String {
@@ -156,9 +172,22 @@ pub fn found(found: &Found) -> String {
             None if view.kind == Some(Kind::Roster) => ("on a roster".into(), String::new()),
             None => (brief(view, "status"), brief(view, "age")),
         };
-        [name, status, format!("{years} {}", brief(view, "sex")).trim().into(), brief(view, "place"), age(view), record]
+        [
+            name,
+            status,
+            format!("{years} {}", brief(view, "sex")).trim().into(),
+            brief(view, "place"),
+            when(view),
+            record,
+        ]
     };
-    let (likely, unlike): (Vec<_>, Vec<_>) = found.hits.iter().partition(|hit| hit.score >= LIKELY);
+    let time = |hit: &Hit| {
+        let view = hit.summary.as_ref()?;
+        news_time(view).map(|(at, _)| at).or_else(|| view.values(&hit.field).map(|value| value.at).max())
+    };
+    let mut hits: Vec<_> = found.hits.iter().collect();
+    hits.sort_by(|a, b| b.score.total_cmp(&a.score).then_with(|| time(b).cmp(&time(a))));
+    let (likely, unlike): (Vec<_>, Vec<_>) = hits.into_iter().partition(|hit| hit.score >= LIKELY);
     let mut text = match likely.is_empty() {
         true => "No match here yet. That does not mean that they have not been found.\n".into(),
         false => table(likely.into_iter().map(row)),
@@ -182,7 +211,7 @@ pub fn listing(listing: &Listing) -> String {
             Some(Kind::Supply) => (brief(view, "item"), brief(view, "quantity")),
             _ => (brief(view, "name"), brief(view, "status")),
         };
-        [what, state, brief(view, "place"), age(view), view.id.to_string()]
+        [what, state, brief(view, "place"), when(view), view.id.to_string()]
     };
     let mut text =
         if listing.records.is_empty() { "None here yet.\n".into() } else { table(listing.records.iter().map(row)) };

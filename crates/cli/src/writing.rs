@@ -6,10 +6,10 @@ use anyhow::{Result, bail};
 use clap::{Args, Subcommand};
 use floodline_api::{
     Create, Edit, EntryId, GUEST, Kind, LEFT_AS, LeftAs, MAX_RESULTS, Reading, RecordId, Refusal, Reply, Request,
-    Scope, Search, UpdateId, ValueView, check_exact,
+    SEEN_AT, Scope, Search, UpdateId, ValueView, check_exact,
 };
 use floodline_client::fresh_key;
-use floodline_desk::{check_in_note, settlement_notes};
+use floodline_desk::{Seen, check_in_note, settlement_notes};
 use serde_json::{Value, json};
 
 use crate::connection::{Connection, unexpected};
@@ -41,6 +41,9 @@ pub enum Command {
         /// The missing-person report that this answers
         #[arg(long, value_name = "RECORD")]
         about: Option<RecordId>,
+        /// When they were seen, if not just now: a local day or time, as in 2027-01-05 or "2027-01-05 14:30"
+        #[arg(long, value_name = "WHEN", value_parser = past_time)]
+        seen_at: Option<String>,
         /// What was seen
         #[arg(long)]
         text: Option<String>,
@@ -136,6 +139,9 @@ pub struct Person {
     /// Where they were last seen
     #[arg(long)]
     place: Option<String>,
+    /// The camp that the place is in, if it is not this device's
+    #[arg(long)]
+    camp: Option<String>,
     #[arg(long)]
     age: Option<u8>,
     #[arg(long)]
@@ -167,6 +173,13 @@ fn assignment(text: &str) -> Result<(String, Value), String> {
         }
         None => Ok((field.into(), value.into())),
     }
+}
+
+fn past_time(text: &str) -> Result<String, &'static str> {
+    let (seen, stored) =
+        Seen::parse(text).zip(Seen::stored(text)).ok_or("write it as 2027-01-05 or \"2027-01-05 14:30\"")?;
+    let now = std::time::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs() as i64);
+    if seen.is_in_the_future(now) { Err("that time has not come yet") } else { Ok(stored) }
 }
 
 fn amount(text: &str) -> Result<(String, i64), &'static str> {
@@ -201,7 +214,7 @@ impl More {
 
 impl Person {
     fn fields(self) -> Value {
-        json!({"name": self.name, "place": self.place, "age": self.age, "sex": self.sex})
+        json!({"name": self.name, "place": self.place, "camp": self.camp, "age": self.age, "sex": self.sex})
     }
 }
 
@@ -284,9 +297,11 @@ impl Command {
                 let report = json!({"status": "missing", "description": description, "contact": contact});
                 more.create(Kind::Person, None, [person.fields(), report])?
             }
-            Self::Sighting { person, status, about, text, more } => {
-                more.create(Kind::Sighting, about, [person.fields(), json!({"status": status, "text": text})])?
-            }
+            Self::Sighting { person, status, about, seen_at, text, more } => more.create(
+                Kind::Sighting,
+                about,
+                [person.fields(), json!({"status": status, "text": text, SEEN_AT: seen_at})],
+            )?,
             Self::Roster(Roster::Create { place, more }) => {
                 more.create(Kind::Roster, None, [json!({"place": place})])?
             }

@@ -40,6 +40,7 @@ function swap(region, fresh) {
 }
 
 async function refresh() {
+  if (!document.getElementById("main")) return;
   const began = performance.now();
   try {
     const response = await ask(document.body.dataset.refresh);
@@ -59,7 +60,7 @@ async function refresh() {
     }
     document.title = document.title.replace(/^(● )?/, document.querySelector("#alerts a, .watch.alert") ? "● " : "");
   } catch {
-    document.getElementById("stale").hidden = false;
+    document.getElementById("stale")?.removeAttribute("hidden");
   }
   // A slow device is asked less often, and so is any device by a page that nobody is looking at.
   setTimeout(refresh, Math.max(REFRESH_MS * (document.hidden ? 5 : 1), 4 * Math.min(performance.now() - began, 5000)));
@@ -69,9 +70,42 @@ async function send(form, button) {
   const body = new URLSearchParams(new FormData(form));
   if (button?.name) body.append(button.name, button.value);
   const response = await ask(form.getAttribute("action"), { method: "POST", body });
-  if (!response.redirected) return showProblem(adviceIn(parse(await response.text())));
-  location.assign(response.url);
+  if (response.redirected) return location.assign(response.url);
+  const page = parse(await response.text());
+  const question = page.getElementById("question");
+  if (!question) return showProblem(adviceIn(page));
+  // The style sheet hides the rest of the page meanwhile, so that "Cancel" finds the form as it was typed.
+  document.querySelector("main").append(question);
+  question.focus();
 }
+
+// The device may be down, so the screen is cleared first, and a cookie keeps the desk locked until staff sign in again.
+const { lockCookie } = document.body.dataset;
+const isLocked = () => document.cookie.split("; ").includes(`${lockCookie}=yes`);
+
+async function lock() {
+  document.cookie = `${lockCookie}=yes; Path=/; SameSite=Lax`;
+  const notice = Object.assign(document.createElement("p"), { className: "notice" });
+  notice.textContent = document.body.dataset.locked;
+  document.body.className = "public";
+  document.body.replaceChildren(document.createElement("main"));
+  document.querySelector("main").append(notice);
+  for (;;) {
+    // Staff may have signed in again in another tab, and must not be signed out.
+    const response = await ask(isLocked() ? "/sign-out" : "/", { method: isLocked() ? "POST" : "GET" }).catch(() => null);
+    if (response?.ok) return location.replace("/");
+    await new Promise((resume) => setTimeout(resume, REFRESH_MS));
+  }
+}
+
+// Another tab was locked, and this one may not be able to learn that from the device.
+function followLock() {
+  if (!document.body.classList.contains("staff") || !isLocked()) return;
+  if (hasTyped) document.body.classList.add("locked");
+  else lock();
+}
+setInterval(followLock, REFRESH_MS / 4);
+addEventListener("visibilitychange", followLock);
 
 async function importFile(form, button) {
   const [file] = form.elements.file.files;
@@ -101,6 +135,7 @@ addEventListener("submit", async (event) => {
   // A search writes nothing, and the kiosk's results can be fetched only once.
   if ((form.method !== "post" && form.id !== "import") || isSearch(form)) return;
   event.preventDefault();
+  if (form.classList.contains("sign-out")) return lock();
   const question = event.submitter?.dataset.confirm;
   if (form.hasAttribute("aria-busy") || (question && !confirm(question))) return;
   form.setAttribute("aria-busy", "true");
@@ -113,7 +148,14 @@ addEventListener("submit", async (event) => {
   form.removeAttribute("aria-busy");
 });
 
-addEventListener("click", (event) => event.target.closest("[data-print]") && print());
+addEventListener("click", (event) => {
+  if (event.target.closest("[data-print]")) print();
+  const asked = event.target.closest("[data-cancel]")?.closest("#question");
+  if (asked) {
+    event.preventDefault();
+    asked.remove();
+  }
+});
 
 // A page that the Back button brings out of memory has used keys, and may be for staff who have left.
 addEventListener("pageshow", (event) => event.persisted && location.reload());

@@ -5,7 +5,8 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use floodline_api::{
     Create, Doubt, Edit, EntryId, Found, Hit, Kind, Links, List, Listing, MAX_RESULTS, MarkedEntry, Marks, OWN_STEP,
-    Reading, RecordId, RecordView, Refusal, Reply, Request, Scope, Search, Session, Stage, Status, UpdateId, Written,
+    Reading, RecordId, RecordView, Refusal, Reply, Request, Scope, Search, Session, Stage, Status, UpdateId, Window,
+    Written,
 };
 use floodline_names::{Agreement, Name, THRESHOLD};
 use floodline_node::Handle;
@@ -78,6 +79,11 @@ impl Device {
         Ok(self.request(Request::CarryOn).await?.map(drop)?)
     }
 
+    /// The name of the camp in which this device is enrolled. A vehicle's may be empty.
+    pub fn camp(&self) -> &str {
+        self.handle.claims().camp.and_then(|camp| self.handle.fleet().camp_name(camp)).map_or("", String::as_str)
+    }
+
     /// Seconds since 1970.
     pub fn now(&self) -> i64 {
         self.handle.now().0
@@ -96,6 +102,13 @@ impl Device {
     /// Replaces only the values in `seen`, so that nothing is overwritten unseen.
     pub async fn edit(&self, record: RecordId, edit: Edit, seen: Vec<UpdateId>, key: String) -> Outcome<Written> {
         ask!(self, Request::Edit(record, Edit { seen: Some(seen), key: Some(key), ..edit }), Written)
+    }
+
+    /// Whether this device has already made or edited the record with this key, so that a form is being sent again.
+    pub async fn has_written(&self, record: RecordId, key: String) -> bool {
+        // An edit that changes nothing only asks what became of its key.
+        let inquiry = Request::Edit(record, Edit { key: Some(key), ..Edit::default() });
+        matches!(self.request(inquiry).await, Ok(Ok(_)))
     }
 
     pub async fn read(&self, record: RecordId) -> Outcome<Option<RecordView>> {
@@ -195,8 +208,20 @@ impl Device {
         Ok(self.request(Request::AcceptMarks).await?.map(drop)?)
     }
 
-    pub async fn list(&self, kind: Kind, after: Option<RecordId>) -> Outcome<Listing> {
-        ask!(self, Request::List(List { kind, after, limit: LIST_PAGE }), Listing)
+    async fn list(&self, kind: Kind, after: Option<RecordId>) -> Outcome<Listing> {
+        ask!(self, Request::List(List { kind, after, limit: LIST_PAGE, window: None }), Listing)
+    }
+
+    /// The first `limit` records in the window, out of one part of the device's records. It may give others too.
+    pub async fn list_sorted(
+        &self,
+        kind: Kind,
+        after: Option<RecordId>,
+        window: &Window,
+        limit: usize,
+    ) -> Outcome<Listing> {
+        let window = Some(Box::new(window.clone()));
+        ask!(self, Request::List(List { kind, after, limit: limit as u32, window }), Listing)
     }
 
     /// Every record of a kind, a page at a time. It fails if the hub does not answer.

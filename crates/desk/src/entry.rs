@@ -14,13 +14,13 @@ use serde_json::Value;
 
 use crate::age::Age;
 use crate::device::Device;
-use crate::fields::{is_disputed, text, values_here};
+use crate::fields::{distinct, is_disputed, text, values_here};
 use crate::imported::{
     AS_FILED, BORN, FOREIGN_REST, Imported, NEWS, as_last_imported, has_inherited_expiry, imports_of,
     is_from_a_superseded_import,
 };
-use crate::news::CLOCKS_AGREE_WITHIN_S;
 use crate::problem::{Outcome, Problem};
+use crate::seen::{CLOCKS_AGREE_WITHIN_S, Seen};
 
 /// The time, in RFC 3339, after which a record is hidden.
 pub const EXPIRES: &str = "expires";
@@ -88,6 +88,8 @@ pub struct Entry {
     pub name: String,
     /// Every concurrent name, and then any other names that the person goes by.
     pub names: Vec<String>,
+    /// How many of those are concurrent names. There are several only in a dispute.
+    pub rival_names: usize,
     /// Every concurrent status, once each. A guest's is `sheltered` or `checked_out`.
     pub statuses: Vec<String>,
     /// The first of its `places`, or an empty one.
@@ -102,8 +104,10 @@ pub struct Entry {
     pub ages: Age,
     /// Empty if it is not known, or is disputed.
     pub sex: String,
-    /// When the status was written. Correcting anything else does not change it.
+    /// When the person was `seen`, or else when the status was written. Correcting anything else does not change it.
     pub at: i64,
+    /// When the status was seen, if its writer has said.
+    pub seen: Option<Seen>,
     pub clock: Clock,
     /// The `at` and the `clock` of each concurrent status. Only an entry that is later than them all is later than this one.
     pub other_times: Vec<(i64, Clock)>,
@@ -159,14 +163,6 @@ fn label(view: &RecordView, by: UpdateId) -> String {
 /// Whether all of a field's values are as they were first logged, or as a shelter has corrected them.
 fn is_trusted(view: &RecordView, field: &str) -> bool {
     view.values(field).all(|value| value.by_shelter || first_writer(view, field, value) == Some(view.id))
-}
-
-fn distinct(texts: impl Iterator<Item = String>) -> Vec<String> {
-    let mut all: Vec<String> = Vec::new();
-    for text in texts.filter(|text| !text.is_empty()) {
-        all.extend((!all.contains(&text)).then_some(text));
-    }
-    all
 }
 
 /// The API and the command line take any text for a sex.
@@ -231,6 +227,7 @@ impl Entry {
             lacks_create: view.kind.is_none(),
             name: String::new(),
             names: Vec::new(),
+            rival_names: 1,
             statuses: Vec::new(),
             place: Place::of(view),
             places: Place::all(view),
@@ -239,6 +236,7 @@ impl Entry {
             ages: Age::Unknown,
             sex: String::new(),
             at: now.saturating_sub_unsigned(view.age.seconds),
+            seen: None,
             clock: Clock::Unknown,
             other_times: Vec::new(),
             left: guest.as_ref().and_then(|guest| view.departed.get(guest).copied()),
@@ -276,6 +274,7 @@ impl Entry {
         let values = || view.values(guest);
         let is_here = values().next().is_some() || view.pending.iter().any(|field| field == guest);
         self.names = distinct(values().map(|value| text(value.value.get("name").unwrap_or(&value.value))));
+        self.rival_names = self.names.len().max(1);
         self.statuses = vec![if is_here { "sheltered" } else { CHECKED_OUT }.into()];
         self.ages = Age::of(values().map(|value| &value.value["age"]));
         self.sex = undisputed(values().map(|value| sex(text(&value.value["sex"]))));
@@ -309,6 +308,7 @@ impl Entry {
         let texts = |field| view.values(field).map(|value| text(&value.value));
         let aliases = view.fields.keys().filter(|field| field.starts_with(ALIAS));
         self.names = distinct(texts("name").chain(aliases.flat_map(|field| texts(field))));
+        self.rival_names = distinct(texts("name")).len().max(1);
         let accounts = |status: String| status.split(OR).map(|it| it.trim().to_lowercase()).collect::<Vec<_>>();
         self.statuses = distinct(texts("status").flat_map(accounts));
         self.disputed |= self.statuses.len() > 1;
@@ -342,8 +342,9 @@ impl Entry {
         };
         (self.at, self.clock) = time(Stamp { at, by });
         self.label = label(view, by);
+        let latest_time = |status| Seen::of(view, status).map_or(time(status), |seen| (seen.until, time(status).1));
         let others = stamps("status").filter(|other| other.by != by);
-        (self.other_labels, self.other_times) = others.map(|other| (label(view, other.by), time(other))).unzip();
+        (self.other_labels, self.other_times) = others.map(|other| (label(view, other.by), latest_time(other))).unzip();
         self.follows =
             written_with_it(FOLLOWS).filter_map(|value| value.value.as_array()).flatten().map(text).collect();
         self.lists_what_it_follows = !self.follows.is_empty();
@@ -352,6 +353,8 @@ impl Entry {
             _ => written_with_it(AS_FILED).next().is_some(),
         };
         self.is_as_filed = is_filed && self.status() == "missing";
+        self.seen = Seen::of(view, Stamp { at, by }).filter(|_| !self.is_as_filed);
+        self.at = self.seen.filter(|seen| seen.is_known()).map_or(self.at, |seen| seen.from);
 
         // A place is where the person now is only if its writer had seen this status. An earlier release did not say
         // what its writers saw, so beside its statuses there are only the clocks to go by.
@@ -408,6 +411,11 @@ impl Entry {
             [status] => status,
             _ => DISPUTED,
         }
+    }
+
+    /// The first and the last second at which its status may have been true.
+    pub fn span(&self) -> Seen {
+        self.seen.unwrap_or(Seen { from: self.at, until: self.at })
     }
 
     /// The labels that an entry lists in what it `follows`, if its writer has been shown this one.

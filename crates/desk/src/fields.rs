@@ -42,6 +42,20 @@ pub fn field(view: &RecordView, name: &str) -> String {
     view.value(name).map(text).unwrap_or_default()
 }
 
+/// Each different value of a field, as text. There are several only in a dispute.
+pub fn accounts(view: &RecordView, field: &str) -> Vec<String> {
+    distinct(view.values(field).map(|value| text(&value.value)))
+}
+
+/// The texts that are not empty, once each.
+pub fn distinct(texts: impl Iterator<Item = String>) -> Vec<String> {
+    let mut all: Vec<String> = Vec::new();
+    for text in texts.filter(|text| !text.is_empty()) {
+        all.extend((!all.contains(&text)).then_some(text));
+    }
+    all
+}
+
 /// Whether writers gave a field different values, or places in different camps, without seeing each other's.
 pub fn is_disputed(view: &RecordView, field: &str) -> bool {
     view.fields.get(field).is_some_and(|values| {

@@ -22,6 +22,8 @@ const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; i
 
 /// The cookie that holds the session of a browser's staff.
 const SEEN: &str = "seen";
+/// The cookie that the script sets when "Lock" is pressed. It outranks a sign-in, which a device that is down cannot end.
+pub const LOCKED: &str = "locked";
 
 /// One request, and who made it.
 #[derive(Clone)]
@@ -43,7 +45,7 @@ pub type Visitor = Extension<Visit>;
 
 impl Visit {
     /// Browsers send a host's cookies to all of its ports, so each device's have names of their own.
-    fn cookie_name(&self, purpose: &str) -> String {
+    pub fn cookie_name(&self, purpose: &str) -> String {
         let identity = format!("{:?}", self.desk.handle.claims().link_key);
         format!("floodline-{purpose}-{}", &fingerprint([&*identity])[..8])
     }
@@ -64,6 +66,12 @@ impl Visit {
         let (name, age) = (self.cookie_name(purpose), if purpose == SEEN { "; Max-Age=31536000" } else { "" });
         let cookie = format!("{name}={}; Path=/; HttpOnly; SameSite=Lax{age}", escaped(value));
         response.headers_mut().append(header::SET_COOKIE, cookie.parse().expect("it has been escaped"));
+    }
+
+    /// It is deleted and not emptied, because a script cannot overwrite a cookie that `set_cookie` has set.
+    pub fn unlock(&self, response: &mut Response) {
+        let cookie = format!("{}=; Path=/; Max-Age=0", self.cookie_name(LOCKED));
+        response.headers_mut().append(header::SET_COOKIE, cookie.parse().expect("a cookie's name is plain text"));
     }
 
     pub fn is_demonstration(&self) -> bool {
@@ -87,6 +95,7 @@ impl Visit {
         // The desk is plain HTTP, so anybody on the camp's Wi-Fi could copy a cookie that crossed it.
         self.token = self.cookie(headers, "staff").filter(|_| self.address.is_loopback());
         self.staff = match &self.token {
+            _ if self.cookie(headers, LOCKED).is_some() => None,
             Some(token) => staff::signed_in_as(&self.device, token).await?,
             None => self.is_demonstration().then(|| say!("staff.demonstration")),
         };

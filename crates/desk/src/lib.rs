@@ -20,6 +20,7 @@ mod privacy;
 mod problem;
 mod ration;
 mod rows;
+mod seen;
 mod sent;
 mod staff;
 mod stash;
@@ -33,6 +34,7 @@ use floodline_node::Handle;
 
 pub use entry::{check_in_note, settlement_notes};
 pub use exchange::{BadRow, Exported, Progress};
+pub use seen::Seen;
 pub use words::{BadWording, ENGLISH, translate};
 
 use crate::device::KnownMarks;

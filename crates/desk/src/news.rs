@@ -4,11 +4,8 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::entry::{Clock, DISPUTED, EVERY_STATUS, Entry, Source};
+use crate::seen::{CLOCKS_AGREE_WITHIN_S, FUTURE_S};
 
-/// Two devices' clocks are trusted to be less than this far apart. A wrong time zone is the usual mistake.
-pub const CLOCKS_AGREE_WITHIN_S: i64 = 14 * 3600;
-/// A time further than this in the future comes from a wrong clock.
-const FUTURE_S: i64 = 600;
 /// So that the list of labels travels with a record's summary. Each takes three more characters than its own.
 const MAX_FOLLOWS_CHARS: usize = 158;
 
@@ -25,7 +22,7 @@ fn is_dated_later(one: &Entry, other: &Entry, now: i64) -> bool {
     if ends(one, other) || ends(other, one) {
         return ends(one, other);
     }
-    let mut times = [(other.at, other.clock)].into_iter().chain(other.other_times.iter().copied());
+    let mut times = [(other.span().until, other.clock)].into_iter().chain(other.other_times.iter().copied());
     times.all(|time| is_later_than_status(one, other, time, now))
 }
 
@@ -34,6 +31,17 @@ fn is_later_than_status(one: &Entry, other: &Entry, (at, clock): (i64, Clock), n
     let is_about_it = one.about.is_some_and(|about| other.id == about.into());
     match (one.clock, clock) {
         (Clock::Unknown, _) | (_, Clock::Unknown) => false,
+        // The order in which sightings were typed in says nothing of the order in which they were made.
+        _ if one.seen.is_some() || other.seen.is_some() => {
+            let is_one_clock = match (one.clock, clock) {
+                (Clock::Writer(a), Clock::Writer(b)) => a.writer.device == b.writer.device,
+                _ => false,
+            };
+            let is_stated = |entry: &Entry| entry.seen.is_some() || entry.clock == Clock::Foreign;
+            let is_exact = is_one_clock || other.is_as_filed || (is_stated(one) && is_stated(other));
+            let error = if is_exact { 0 } else { CLOCKS_AGREE_WITHIN_S };
+            !one.is_as_filed && one.at <= now.saturating_add(FUTURE_S) && one.span().from > at.saturating_add(error)
+        }
         (Clock::Writer(a), Clock::Writer(b)) if a.writer.device == b.writer.device && a.seq != b.seq => {
             // A device numbers its writes in order, unless it has lost its disk. Then its clock must agree.
             a.seq > b.seq && (a.writer == b.writer || one.at >= at)
@@ -57,6 +65,7 @@ fn ends(guest: &Entry, other: &Entry) -> bool {
         return guest.status() == "sheltered" && other.is_as_filed;
     };
     let is_before_it = match other.clock {
+        _ if other.seen.is_some() => other.span().until <= left.at,
         _ if other.follows.contains(&left.by.to_string()) => false,
         Clock::Writer(by) if by.writer == left.by.writer => by.seq < left.by.seq,
         _ => other.at <= left.at || other.follows.contains(&guest.label),
@@ -80,6 +89,27 @@ fn put_check_outs_last(entries: &mut [Entry]) {
     }
 }
 
+/// An entry is taken to be later than the news that its writer had been shown, unless it says when the person was seen.
+/// That time then decides which of the two comes first, and if it cannot, neither does.
+fn order_by_time_seen(entries: &mut [Entry]) {
+    for dated in 0..entries.len() {
+        let Some(seen) = entries[dated].seen else { continue };
+        for shown in (0..entries.len()).filter(|&shown| shown != dated) {
+            let (label, span) = (entries[shown].label.clone(), entries[shown].span());
+            // A report says only that a family had no news, which cannot put an earlier death in doubt.
+            let is_answer = entries[shown].is_as_filed && entries[dated].says("dead");
+            if !entries[dated].follows.contains(&label) || span.until <= seen.from || is_answer {
+                continue;
+            }
+            entries[dated].follows.retain(|other| *other != label);
+            if span.from > seen.until && !entries[shown].is_as_filed {
+                let labels: Vec<_> = entries[dated].labels().collect();
+                entries[shown].follows.extend(labels);
+            }
+        }
+    }
+}
+
 /// The positions of the entries that the one at `start` was written in answer to, directly or not.
 fn followed(entries: &[Entry], positions: &BTreeMap<&str, usize>, start: usize) -> BTreeSet<usize> {
     let (mut reached, mut next) = (BTreeSet::new(), vec![start]);
@@ -98,6 +128,7 @@ impl Person {
     /// Decides the latest news. An entry is later than whatever it answers, whatever the clocks say. Clocks decide
     /// only the rest, and only where they can be trusted to. If that leaves several, they are all the latest.
     pub fn new(mut entries: Vec<Entry>, now: i64) -> Self {
+        order_by_time_seen(&mut entries);
         put_check_outs_last(&mut entries);
         let all = 0..entries.len();
         let positions = entries.iter().map(|entry| &*entry.label).zip(0..).collect();

@@ -214,6 +214,11 @@ impl Roll {
         self.fleet.camp_name(camp).cloned().unwrap_or_else(|| format!("camp {}", camp.0))
     }
 
+    /// The name of the camp in which a device is enrolled.
+    pub fn home_camp(&self, device: DeviceId) -> Option<String> {
+        self.camp_of(device).map(|camp| self.camp_name(camp))
+    }
+
     pub fn verify(&self, signer: DeviceId, purpose: &str, message: &[u8], signature: &Signature) -> Result<(), Fault> {
         self.get(signer).ok_or(Fault::UnknownSigner)?;
         let is_its = |key: PublicKey| {

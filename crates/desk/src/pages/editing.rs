@@ -1,17 +1,21 @@
 //! Correcting an entry.
 
-use axum::response::{Redirect, Response};
+use axum::response::{IntoResponse, Redirect, Response};
 use axum::{Extension, Form};
-use floodline_api::{Edit, PendingValues, RecordView};
+use floodline_api::{Edit, PendingValues, RecordView, SEEN_AT};
+use floodline_names::{Agreement, compare};
 use maud::{Markup, html};
 use serde_json::{Map, Value, json};
 
 use super::form::{
-    self, AGE, CONTACT, DESCRIPTION, Input, NAME, NOTES, PLACE, SEX, Shape, Typed, follows_text, hidden, seen_text,
+    self, AGE, CAMP, CONTACT, DESCRIPTION, Input, NAME, NOTES, PLACE, SEEN_DAY, SEEN_TIME, SEX, Shape, Typed,
+    follows_text, hidden, seen_text,
 };
 use super::frame::Page;
 use super::icons::icon;
-use super::{Path, address, dispute, rosters};
+use super::question::{Question, contradictions};
+use super::{Path, address, dispute, parts, rosters};
+use crate::device::Device;
 use crate::entry::{CHECKED_OUT, Entry, EntryId, FOLLOWS, PLACE_FOLLOWS, Source};
 use crate::fields::{is_disputed, seen, setting, text, values_here, writers_of};
 use crate::guard::Visitor;
@@ -24,12 +28,14 @@ const STATUS: Input = Input::new("status", Shape::Choice(&["missing", "alive", "
 const WAS: &str = "was-";
 /// The hidden input that holds all of a guest's value, as JSON, as it was when the form was opened.
 const GUEST_SHOWN: &str = "guest";
+/// The hidden input that holds the day and the time of the sighting as they were when the form was opened.
+const SEEN_SHOWN: &str = "was-seen";
 
 fn inputs(source: Source) -> &'static [Input] {
-    const REPORT: &[Input] = &[NAME, STATUS, PLACE, AGE, SEX, DESCRIPTION, CONTACT.labelled("family")];
+    const REPORT: &[Input] = &[NAME, STATUS, PLACE, CAMP, AGE, SEX, DESCRIPTION, CONTACT.labelled("family")];
     match source {
         Source::Report => REPORT,
-        Source::Sighting => &[NAME, STATUS, PLACE, AGE, SEX, NOTES, CONTACT],
+        Source::Sighting => &[NAME, STATUS, PLACE, CAMP, AGE, SEX, NOTES, CONTACT],
         Source::Guest => rosters::GUEST_INPUTS,
     }
 }
@@ -56,12 +62,17 @@ fn page(view: &RecordView, entry: &Entry, typed: &Typed, now: i64) -> Page {
     disputed.dedup();
     let body = html! {
         h1 { (title) }
+        p.lead { (parts::traits(entry.age, &entry.sex)) @if !entry.places.is_empty() { " · " (parts::places(&entry.places)) } }
         div.sheet { @for field in &disputed { (dispute::show(&entry.id, view, field, now)) } }
         div.card.sheet {
             (form::post(&(address(&entry.id) + "/edit"), typed, html! {
                 @for name in ["seen", "version", FOLLOWS, PLACE_FOLLOWS, GUEST_SHOWN] { (hidden(name, typed.get(name))) }
                 @for name in inputs.iter().map(was) { (hidden(&name, typed.get(&name))) }
                 (form::inputs(&inputs, typed))
+                @if entry.source == Source::Sighting || entry.seen.is_some() {
+                    (hidden(SEEN_SHOWN, typed.get(SEEN_SHOWN)))
+                    (form::seen_inputs(typed))
+                }
                 div.actions {
                     button.primary { (icon("tick")) (say!("form.save")) }
                     a.button href=(address(&entry.id)) { (say!("form.cancel")) }
@@ -90,7 +101,15 @@ pub async fn form(Extension(visit): Visitor, Path(id): Path<EntryId>) -> Outcome
             shown.push(field);
         }
     }
-    let mut seen = seen(&view, |field| field == FOLLOWS || shown.iter().any(|shown| shown == field));
+    // The camp is typed only to change it.
+    for name in [CAMP.field.into(), was(&CAMP)] {
+        typed.0.entry(name).and_modify(String::clear);
+    }
+    if let Some((day, time)) = entry.seen.filter(|seen| seen.is_known()).map(|seen| seen.day_and_time()) {
+        let inputs = [(SEEN_SHOWN, format!("{day} {time}")), (SEEN_DAY, day), (SEEN_TIME, time)];
+        typed.0.extend(inputs.map(|(name, text)| (name.into(), text)));
+    }
+    let mut seen = seen(&view, |field| [FOLLOWS, SEEN_AT].contains(&field) || shown.iter().any(|shown| shown == field));
     seen.extend(shown.iter().filter_map(|field| view.pending_values.get(field)?.here.first()?.by));
     if let Some(field) = id.guest_field() {
         // A guest is one value. Saving replaces only the one that fills the form, since another may have other details.
@@ -108,7 +127,7 @@ pub async fn form(Extension(visit): Visitor, Path(id): Path<EntryId>) -> Outcome
 }
 
 /// Only the fields that were changed, so that others' edits to the rest merge with it.
-fn changes(entry: &Entry, typed: &Typed) -> Outcome<Edit> {
+fn changes(entry: &Entry, typed: &Typed, device: &Device) -> Outcome<Edit> {
     let mut edit = Edit::default();
     for input in offered(entry, typed) {
         // A browser leaves out a choice that it could not show, such as a status that the form lacks.
@@ -119,15 +138,51 @@ fn changes(entry: &Entry, typed: &Typed) -> Outcome<Edit> {
             }
         }
     }
+    // A new place is in this desk's camp, but correcting its spelling does not move it.
+    let (old_place, new_place) = (typed.get(&was(&PLACE)), typed.get(PLACE.field));
+    if edit.set.contains_key(PLACE.field)
+        && entry.place.camp != device.camp()
+        && !old_place.is_empty()
+        && is_respelling(old_place, new_place)
+    {
+        edit.set.entry(CAMP.field.into()).or_insert(entry.place.camp.clone().into());
+    }
+    // A new status is of the time that the form shows.
+    let has_new_time = format!("{} {}", typed.get(SEEN_DAY), typed.get(SEEN_TIME)).trim() != typed.get(SEEN_SHOWN);
+    match typed.seen_at(device.now())? {
+        Some(seen) if has_new_time || edit.set.contains_key("status") => {
+            _ = edit.set.insert(SEEN_AT.into(), seen.into())
+        }
+        None if has_new_time => edit.unset.push(SEEN_AT.into()),
+        _ => {}
+    }
     Ok(edit)
+}
+
+fn is_respelling(old: &str, new: &str) -> bool {
+    compare(old, new) >= Agreement::Likely
+}
+
+/// Asks before an entry is typed over with somebody else. Any one of a name, an age and a sex may simply have been wrong.
+fn doubt(entry: &Entry, typed: &Typed) -> Option<Question> {
+    let differences = contradictions(typed, std::slice::from_ref(entry));
+    let was = format!("{} ({})", entry.title(), parts::traits(entry.age, &entry.sex));
+    (differences.name && differences.count() > 1).then(|| Question {
+        text: say!("record.doubt", subject = was, typed = differences.typed),
+        answers: vec![("yes", say!("record.save_anyway"))],
+        back: address(&entry.id),
+    })
 }
 
 pub async fn save(Extension(visit): Visitor, Path(id): Path<EntryId>, Form(typed): Form<Typed>) -> Outcome<Response> {
     let (view, entry) = Entry::open(&visit.device, &id).await?;
     let save = async {
-        let mut edit = changes(&entry, &typed)?;
+        let mut edit = changes(&entry, &typed, &visit.device)?;
         if edit == Edit::default() {
-            return Ok(Redirect::to(&address(&id)));
+            return Ok(Redirect::to(&address(&id)).into_response());
+        }
+        if let Some(question) = doubt(&entry, &typed).filter(|_| typed.answer().is_empty()) {
+            return Ok(visit.ask("find", question, &typed).await);
         }
         if let Some(field) = id.guest_field() {
             if entry.status() == CHECKED_OUT {
@@ -154,7 +209,10 @@ pub async fn save(Extension(visit): Visitor, Path(id): Path<EntryId>, Form(typed
         let is_contradicted = offered(&entry, &typed).into_iter().filter(is_written).any(|it| is_cleared_since(&it));
         edit.version = opened_at.map(|opened_at| if is_contradicted { opened_at } else { view.version });
         let written = visit.device.edit(id.record, edit, typed.seen(), typed.key()).await?;
-        Ok(visit.wrote(&written, id.clone(), say!("sent.edit", name = entry.title()), &address(&id)).await)
+        Ok(visit
+            .wrote(&written, id.clone(), say!("sent.edit", name = entry.title()), &address(&id))
+            .await
+            .into_response())
     };
     Ok(visit.or_again(save.await, page(&view, &entry, &typed, visit.device.now())).await)
 }

@@ -3,22 +3,25 @@
 use std::collections::BTreeMap;
 
 use axum::response::{IntoResponse, Redirect, Response};
-use floodline_api::{UpdateId, Written};
+use floodline_api::{Place, UpdateId, Written};
 use maud::{Markup, html};
 use serde::Deserialize;
 use serde_json::Value;
 
 use super::frame::Page;
-use crate::entry::{EntryId, FOLLOWS};
+use crate::entry::{EntryId, FOLLOWS, WITHHELD};
 use crate::guard::Visit;
 use crate::news::Person;
 use crate::problem::{Outcome, Problem};
+use crate::seen::Seen;
 use crate::words::term;
 use crate::{fingerprint, random_text, sent};
 
 /// A longer name or place would not travel with its summary.
 const MAX_LINE: usize = 120;
 const MAX_PROSE: usize = 8000;
+/// The name of the button that answers a `Question`.
+pub const ANSWER: &str = "answer";
 
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(transparent)]
@@ -32,8 +35,38 @@ impl Typed {
     /// The same for a form that is sent again, so that it is written once, but not if it was changed in between.
     pub fn key(&self) -> String {
         // A form that is shown again has its text trimmed, and an empty choice ticked.
-        let filled = self.0.keys().filter(|name| !self.get(name).is_empty());
+        let filled = self.0.keys().filter(|name| !self.get(name).is_empty() && *name != ANSWER);
         fingerprint(filled.flat_map(|name| [name.as_str(), self.get(name)]))
+    }
+
+    /// Empty unless the form has come back from a `Question`.
+    pub fn answer(&self) -> &str {
+        self.get(ANSWER)
+    }
+
+    /// Whether the box that `withhold_box` shows was ticked.
+    pub fn withholds(&self) -> bool {
+        !self.get(WITHHELD).is_empty()
+    }
+
+    /// The place that was typed, which is in the desk's own camp unless another was given.
+    pub fn place(&self, own_camp: &str) -> Place {
+        let camp = Some(self.get(CAMP.field)).filter(|camp| !camp.is_empty()).unwrap_or(own_camp);
+        Place { name: self.get(PLACE.field).into(), camp: camp.into() }
+    }
+
+    /// The value for `SEEN_AT`, if the inputs of `seen_inputs` were filled in. A time alone is today's.
+    pub fn seen_at(&self, now: i64) -> Outcome<Option<String>> {
+        let text = match (self.get(SEEN_DAY), self.get(SEEN_TIME)) {
+            ("", "") => return Ok(None),
+            ("", time) => format!("{} {time}", Seen { from: now, until: now }.day_and_time().0),
+            (day, time) => format!("{day} {time}"),
+        };
+        match Seen::parse(&text) {
+            None => Err(Problem::invalid(say!("problem.not_a_date"))),
+            Some(seen) if seen.is_in_the_future(now) => Err(Problem::invalid(say!("problem.future_date"))),
+            Some(_) => Ok(Seen::stored(&text)),
+        }
     }
 
     /// The values that were on the screen when the form was.
@@ -157,9 +190,33 @@ pub const NAME: Input = Input::new("name", Shape::Line).required();
 pub const AGE: Input = Input::new("age", Shape::Number(130));
 pub const SEX: Input = Input::new("sex", Shape::Choice(&["f", "m", "x", ""]));
 pub const PLACE: Input = Input::new("place", Shape::Line);
+pub const CAMP: Input = Input::new(floodline_api::CAMP, Shape::Line);
 pub const CONTACT: Input = Input::new("contact", Shape::Line);
 pub const DESCRIPTION: Input = Input::new("description", Shape::Prose);
 pub const NOTES: Input = Input::new("text", Shape::Prose);
+
+pub const SEEN_DAY: &str = "seen_day";
+pub const SEEN_TIME: &str = "seen_time";
+
+/// When somebody was seen. A slip of paper often gives only the day, so the time has an input of its own.
+pub fn seen_inputs(typed: &Typed) -> Markup {
+    html! {
+        fieldset.field.when-seen {
+            legend { span.label { (say!("field.seen_when")) } span.hint { (say!("hint.seen_when")) } }
+            input type="date" name=(SEEN_DAY) value=(typed.get(SEEN_DAY)) aria-label=(say!("field.day"));
+            input type="time" name=(SEEN_TIME) value=(typed.get(SEEN_TIME)) aria-label=(say!("field.time"));
+        }
+    }
+}
+
+pub fn withhold_box(typed: &Typed) -> Markup {
+    html! {
+        label.check {
+            input type="checkbox" name=(WITHHELD) value="yes" checked[typed.withholds()];
+            span { span.label { (say!("record.withheld")) } span.hint { (say!("record.withheld_means")) } }
+        }
+    }
+}
 
 pub fn inputs(inputs: &[Input], typed: &Typed) -> Markup {
     html! { div.fields { @for input in inputs { (input.show(typed)) } } }
@@ -196,9 +253,9 @@ impl Visit {
     }
 
     /// After a failure, shows the form again with what was typed.
-    pub async fn or_again(&self, outcome: Outcome<Redirect>, form: Page) -> Response {
+    pub async fn or_again(&self, outcome: Outcome<impl IntoResponse>, form: Page) -> Response {
         match outcome {
-            Ok(redirect) => redirect.into_response(),
+            Ok(response) => response.into_response(),
             Err(problem) => (problem.status, self.show_with(form, Some(&problem)).await).into_response(),
         }
     }

@@ -8,7 +8,7 @@ use maud::{DOCTYPE, Markup, html};
 use super::form::Typed;
 use super::icons::icon;
 use super::parts::ticks;
-use crate::guard::{Visit, Visitor};
+use crate::guard::{LOCKED, Visit, Visitor};
 use crate::problem::Problem;
 use crate::stash::TOKEN;
 use crate::words::term;
@@ -84,7 +84,8 @@ impl Visit {
                     script src="/desk.js" defer {}
                 }
                 body.staff[is_staff].public[!is_staff] data-refresh=[is_staff.then_some(refresh)]
-                    data-offline=(say!("problem.offline")) {
+                    data-offline=(say!("problem.offline")) data-locked=(say!("frame.locked_offline"))
+                    data-lock-cookie=(self.cookie_name(LOCKED)) {
                     a.skip href="#main" { (say!("frame.skip")) }
                     header {
                         a.brand href="/" { img src="/desk.svg" alt="" width="32" height="32"; (say!("product")) }

@@ -1,91 +1,124 @@
-//! Long lists of records: filtered, a page at a time, and on paper.
+//! Long lists of records: sorted and filtered as a whole, and shown a page at a time.
 
-use floodline_api::{HeldBack, Kind, RecordId, RecordView, Scope};
+use std::collections::BTreeMap;
+
+use floodline_api::{HeldBack, ITEM, Kind, RecordView, Scope, SortKey, Window};
 use maud::{Markup, html};
 
 use super::form::Typed;
 use super::icons::icon;
 use super::{coverage, escaped, parts};
 use crate::device::Device;
-use crate::fields::field;
-use crate::problem::Outcome;
+use crate::guard::Visit;
+use crate::problem::{Outcome, Problem};
 use crate::stash::TOKEN;
-
-/// How many records one page of a list may look through.
-const MAX_LOOKED_THROUGH: usize = 20_000;
-/// What each request counts for at the least, since the device's own pages may be empty.
-const LEAST_A_REQUEST: usize = 100;
 
 /// One page of the records of a kind that contain what was typed in the filter.
 pub struct List {
-    pub records: Vec<RecordView>,
+    /// In the list's order.
+    pub rows: Vec<(SortKey, RecordView)>,
+    /// The last row of the page before, unless this is the first.
+    pub previous: Option<SortKey>,
+    /// Unless this is the last page: the last row that it accounts for, and the row after that.
+    pub next: Option<(SortKey, SortKey)>,
     pub scope: Scope,
     pub held_back: Option<HeldBack>,
     /// The page shows people, and some of their links could not be followed.
     pub lacks_links: bool,
-    pub next: Option<RecordId>,
+}
+
+/// The part of the list that a page's address asks for. A position that the desk has forgotten leads to the first
+/// page, so that no row is skipped.
+pub fn window(visit: &Visit) -> Window {
+    let query = visit.query();
+    let mut window = Window::new(query.get("q"), visit.device.camp());
+    let position = visit.desk.staff_stash.get(query.get("after")).unwrap_or_default();
+    let record = position.get("record").and_then(|record| record.parse().ok());
+    window.after = position.get("text").cloned().zip(record).map(|(text, record)| SortKey { text, record });
+    window
 }
 
 impl List {
-    pub async fn read(
-        device: &Device,
-        kind: Kind,
-        query: &Typed,
-        rows: usize,
-        wanted: impl Fn(&RecordView) -> bool,
-    ) -> Outcome<Self> {
-        let filter = query.get("q").to_lowercase();
-        let fits = |view: &RecordView| {
-            let text = ["name", "place", "item"].map(|name| field(view, name)).join(" ").to_lowercase();
-            filter.split_whitespace().all(|word| text.contains(word))
-        };
-        let mut list = Self {
-            records: Vec::new(),
-            scope: Scope::AllArrived,
-            held_back: None,
-            lacks_links: false,
-            next: query.get("after").parse().ok(),
-        };
-        let mut looked_through = 0;
+    /// The first `rows` records in the window, out of all that the device has.
+    pub async fn read(device: &Device, kind: Kind, mut window: Window, rows: usize) -> Outcome<Self> {
+        let (mut first, mut after) = (BTreeMap::new(), None);
+        let (mut scope, mut held_back) = (None, None);
         loop {
-            let listing = device.list(kind, list.next).await?;
-            looked_through += listing.records.len().max(LEAST_A_REQUEST);
-            for summary in listing.records {
-                let view = device.filled_in(summary, |name| name == "item").await?;
-                list.records.extend(Some(view).filter(|view| fits(view) && wanted(view)));
+            // One row more shows whether the list goes on.
+            let listing = device.list_sorted(kind, after, &window, rows + 1).await?;
+            // The hub answered for only some of its records, so there is no telling what the page would lack.
+            if *scope.get_or_insert(listing.coverage.scope) != listing.coverage.scope {
+                return Err(Problem::no_answer());
             }
-            (list.scope, list.next) = (listing.coverage.scope, listing.next);
-            list.held_back = listing.coverage.held_back;
-            if list.records.len() > rows {
-                list.records.truncate(rows);
-                list.next = list.records.last().map(|last| last.id);
+            held_back = held_back.or(listing.coverage.held_back);
+            first.extend(listing.records.into_iter().filter_map(|summary| Some((window.key(&summary)?, summary))));
+            if let Some(beyond) = first.keys().nth(rows).cloned() {
+                first.retain(|key, _| *key <= beyond);
+                window.before = Some(beyond);
             }
-            if list.next.is_none() || list.records.len() == rows || looked_through >= MAX_LOOKED_THROUGH {
-                return Ok(list);
+            after = listing.next;
+            if after.is_none() {
+                break;
             }
+        }
+        let beyond = if first.len() > rows { first.pop_last() } else { None };
+        let next = first.keys().next_back().cloned().zip(beyond.map(|(key, _)| key));
+        let mut rows = Vec::new();
+        for (key, summary) in first {
+            let view = device.filled_in(summary, |field| field == ITEM).await?;
+            if window.may_fit(&view) {
+                rows.push((key, view));
+            }
+        }
+        let scope = scope.expect("there has been a reply");
+        Ok(Self { rows, previous: window.after, next, scope, held_back, lacks_links: false })
+    }
+
+    /// Says, on screen and on paper, that rows are left out before this page or by a filter.
+    pub fn head(&self, query: &Typed) -> Markup {
+        html! {
+            @if self.previous.is_some() {
+                p.notice { span { (say!("list.continued")) } a.screen-only href=(first_page(query)) { (say!("list.first")) } }
+            }
+            @if !query.get("q").is_empty() { p.paper-only { (say!("list.filtered")) } }
         }
     }
 
     /// `is_empty` is whether the page shows no row, since it may have left some of the records out.
-    pub fn foot(&self, query: &Typed, is_empty: bool) -> Markup {
+    pub fn foot(&self, visit: &Visit, is_empty: bool) -> Markup {
+        let query = visit.query();
         html! {
             @if is_empty {
                 p.empty {
-                    @if self.next.is_some() { (say!("list.none_so_far")) }
+                    @if self.next.is_some() || self.previous.is_some() { (say!("list.none_on_this_page")) }
                     @else if query.get("q").is_empty() { (say!("list.none")) }
                     @else { (say!("list.none_fit")) }
                 }
             }
-            @if let Some(next) = self.next {
-                p.paper-only { (say!("list.continues")) }
-                @let filter = if query.get(TOKEN).is_empty() { "q" } else { TOKEN };
-                a.button href={ "?" (filter) "=" (escaped(query.get(filter))) "&after=" (next) } { (say!("list.next")) }
+            @if let Some((last, _)) = &self.next {
+                // A key has a person's name in it, which must stay out of the browser's history.
+                @let after = visit.desk.staff_stash.put(&[("text", &last.text), ("record", &last.record.to_string())]);
+                p.notice {
+                    span { (say!("list.continues")) }
+                    a.button href={ (first_page(&query)) "&after=" (after) } { (say!("list.next")) }
+                }
             }
+            (self.caveats())
+        }
+    }
+
+    fn caveats(&self) -> Markup {
+        html! {
             (parts::links_lacking(self.lacks_links))
             (coverage::held_back(self.held_back.as_ref()))
             p.aside { (coverage::scope(self.scope)) }
         }
     }
+}
+
+fn first_page(query: &Typed) -> String {
+    let filter = if query.get(TOKEN).is_empty() { "q" } else { TOKEN };
+    format!("?{filter}={}", escaped(query.get(filter)))
 }
 
 pub fn filter(query: &Typed, label: String) -> Markup {
@@ -121,9 +154,10 @@ mod tests {
 
     #[test]
     fn a_list_says_what_it_lacks() {
-        let held_back = Some(HeldBack { writes: 1, waits_for: vec!["hill-phone".into()] });
-        let list = List { records: Vec::new(), scope: Scope::AllArrived, held_back, lacks_links: true, next: None };
-        let foot = list.foot(&Typed::default(), true).into_string();
-        assert!(foot.contains("hill-phone") && foot.contains("could not be followed"), "{foot}");
+        let (scope, held_back) =
+            (Scope::AllArrived, Some(HeldBack { writes: 1, waits_for: vec!["hill-phone".into()] }));
+        let list = List { rows: Vec::new(), previous: None, next: None, scope, held_back, lacks_links: true };
+        let caveats = list.caveats().into_string();
+        assert!(caveats.contains("hill-phone") && caveats.contains("could not be followed"), "{caveats}");
     }
 }

@@ -1,8 +1,10 @@
 //! The list of people who are still missing: those reports whose person's latest news says so.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use axum::response::Redirect;
 use axum::{Extension, Form};
-use floodline_api::Kind;
+use floodline_api::{Kind, MAX_RESULTS};
 use maud::{Markup, html};
 
 use super::address;
@@ -11,36 +13,57 @@ use super::frame::Page;
 use super::icons::icon;
 use super::list::{self, List};
 use super::parts;
-use crate::entry::Entry;
+use crate::entry::{DISPUTED, Entry, EntryId};
 use crate::guard::{Visit, Visitor};
 use crate::people::Graph;
-use crate::privacy::Screen;
+use crate::privacy::{Caution, Screen, cautions};
 use crate::problem::Outcome;
 use crate::words::{since, term};
 
-/// A page ends once it has this many rows, or has looked through so many times as many reports.
 const ROWS: usize = 200;
-const MAX_BATCHES: usize = 20;
+/// How many reports a page takes from each pass over the device's records, until it has its rows. Most people may have
+/// been found, and each pass reads every report, so there are few passes and the later ones take many.
+const BATCHES: [usize; 4] = [2 * ROWS, LARGEST_BATCH, LARGEST_BATCH, LARGEST_BATCH];
+const LARGEST_BATCH: usize = MAX_RESULTS as usize - 1;
 
-async fn read(visit: &Visit, now: i64) -> Outcome<(List, Vec<Entry>)> {
-    let (mut query, mut missing, mut batches, mut lacks_links) = (visit.query(), Vec::new(), 0, false);
+/// A page of the list.
+struct Missing {
+    list: List,
+    reports: Vec<Entry>,
+    /// The reports of people of whom some news that is as late says something other than "missing".
+    doubted: BTreeSet<EntryId>,
+    graph: Graph,
+}
+
+async fn read(visit: &Visit, now: i64) -> Outcome<Missing> {
+    let mut window = list::window(visit);
+    let (previous, mut batches) = (window.after.clone(), BATCHES.into_iter().peekable());
+    let (mut reports, mut doubted, mut graph) = (Vec::new(), BTreeSet::new(), Graph::new(now));
     loop {
+        let batch = batches.next().expect("the last batch ends the page");
+        let mut list = List::read(&visit.device, Kind::Person, window.clone(), batch).await?;
         // A report that says "alive" may have later news that says "missing", so every report is looked into.
-        let list = List::read(&visit.device, Kind::Person, &query, ROWS, |_| true).await?;
-        let reports: Vec<_> = list.records.iter().filter_map(|view| Entry::new(view.id.into(), view, now)).collect();
-        let graph = Graph::around(&visit.device, reports.clone(), now).await?;
-        missing.extend(
-            reports.into_iter().filter(|report| {
-                graph.person(&report.id).is_some_and(|it| it.is_missing() && !it.is_duplicate(report))
-            }),
-        );
-        batches += 1;
-        lacks_links |= graph.cut_short;
-        match list.next.filter(|_| list.records.len() == ROWS && missing.len() < ROWS && batches < MAX_BATCHES) {
-            Some(next) => _ = query.0.insert("after".into(), next.to_string()),
-            None => {
-                missing.sort_by_cached_key(|entry: &Entry| entry.name.to_lowercase());
-                return Ok((List { lacks_links, ..list }, missing));
+        let entries = list.rows.iter().filter_map(|(_, view)| Entry::new(view.id.into(), view, now));
+        graph.add(&visit.device, entries.collect()).await?;
+        for (key, view) in &list.rows {
+            let id = view.id.into();
+            let Some((report, person)) = graph.shown(&id).zip(graph.person(&id)) else { continue };
+            if !person.is_missing() || person.is_duplicate(report) {
+                continue;
+            }
+            if reports.len() == ROWS {
+                list.next = window.after.clone().map(|last| (last, key.clone()));
+                break;
+            }
+            doubted.extend((person.status() == DISPUTED).then_some(id));
+            reports.push(report.clone());
+            window.after = Some(key.clone());
+        }
+        match &list.next {
+            Some((last, _)) if reports.len() < ROWS && batches.peek().is_some() => window.after = Some(last.clone()),
+            _ => {
+                let list = List { previous, lacks_links: graph.cut_short, ..list };
+                return Ok(Missing { list, reports, doubted, graph });
             }
         }
     }
@@ -52,42 +75,53 @@ pub async fn filter(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Redi
 
 pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
     let (now, query) = (visit.device.now(), visit.query());
-    let (list, entries) = read(&visit, now).await?;
+    let Missing { list, reports, doubted, mut graph } = read(&visit, now).await?;
+    let cautions = cautions(&visit.device, &mut graph, reports.iter().map(|it| it.id.clone()).collect()).await?;
     let body = html! {
         div.heading {
             h1 { (say!("missing.title")) }
             a.button href={ "/missing/print?" (visit.uri.query().unwrap_or_default()) } { (icon("print")) (say!("list.print")) }
         }
         (list::filter_by(&query, say!("missing.filter"), "post"))
-        (parts::not_for_paper(table(&entries, now)))
-        (list.foot(&query, entries.is_empty()))
+        (list.head(&query))
+        (parts::not_for_paper(table(&reports, &doubted, &cautions, now)))
+        (list.foot(&visit, reports.is_empty()))
     };
     Ok(visit.show(Page::new("missing", say!("missing.title"), body)).await)
 }
 
 pub async fn print(Extension(visit): Visitor) -> Outcome<Markup> {
     let now = visit.device.now();
-    let (list, entries) = read(&visit, now).await?;
-    let (shown, _) = Screen::default().public(&visit.device, entries, now).await?;
-    let body = html! { (list::print_heading(&say!("missing.title"), now)) (table(&shown, now)) (list.foot(&visit.query(), shown.is_empty())) };
+    let Missing { list, reports, doubted, .. } = read(&visit, now).await?;
+    let (shown, _) = Screen::default().public(&visit.device, reports, now).await?;
+    let body = html! {
+        (list::print_heading(&say!("missing.title"), now))
+        (list.head(&visit.query()))
+        (table(&shown, &doubted, &BTreeMap::new(), now))
+        (list.foot(&visit, shown.is_empty()))
+    };
     Ok(visit.show(Page::new("missing", say!("missing.title"), body)).await)
 }
 
-fn table(entries: &[Entry], now: i64) -> Markup {
+fn table(reports: &[Entry], doubted: &BTreeSet<EntryId>, cautions: &BTreeMap<EntryId, Caution>, now: i64) -> Markup {
     html! {
-        @if !entries.is_empty() {
+        @if !reports.is_empty() {
             table.card {
                 thead { tr {
                     th { (say!("field.name")) } th { (say!("field.age")) } th.wide { (say!("field.sex")) }
                     th { (say!("field.last_seen")) } th.wide { (say!("missing.reported")) }
                 } }
-                tbody { @for entry in entries {
+                tbody { @for report in reports {
                     tr {
-                        th scope="row" { a href=(address(&entry.id)) { bdi { (entry.title()) } } @if entry.is_withheld() { " " (parts::withheld()) } }
-                        td { @if let Some(age) = entry.age { (age) } }
-                        td.wide { (term("sex", &entry.sex)) }
-                        td { (parts::places(&entry.places)) }
-                        td.wide { (since(entry.at, now)) }
+                        th scope="row" {
+                            a href=(address(&report.id)) { (parts::names(report)) }
+                            " " (parts::caution(cautions.get(&report.id)))
+                            @if report.disputed || doubted.contains(&report.id) { " " (parts::disputed()) }
+                        }
+                        td { (report.ages.to_text()) }
+                        td.wide { (term("sex", &report.sex)) }
+                        td { (parts::places(&report.places)) }
+                        td.wide { (since(report.at, now)) }
                     }
                 } }
             }

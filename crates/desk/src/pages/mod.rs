@@ -15,6 +15,7 @@ mod missing;
 mod others;
 mod parts;
 mod person;
+mod question;
 mod record;
 mod rosters;
 mod sent;

@@ -97,7 +97,20 @@ pub fn places(places: &[Place]) -> Markup {
 
 /// The same as plain text, for a title or a sentence.
 pub fn places_text(places: &[Place]) -> String {
-    places.iter().map(Place::to_string).collect::<Vec<_>>().join(&format!(" {} ", say!("list.or")))
+    either(places.iter().map(Place::to_string).collect())
+}
+
+/// Every account of one value.
+pub fn either(accounts: Vec<String>) -> String {
+    accounts.join(&format!(" {} ", say!("list.or")))
+}
+
+/// An entry's name, or all of them if it is in dispute.
+pub fn names(entry: &Entry) -> Markup {
+    html! {
+        bdi { (entry.title()) }
+        @for name in entry.names.iter().take(entry.rival_names).skip(1) { " " em { (say!("list.or")) } " " bdi { (name) } }
+    }
 }
 
 /// Age and sex, as far as they are known.
@@ -109,6 +122,11 @@ pub fn traits(age: Option<u32>, sex: &str) -> String {
 pub fn what_and_when(entry: &Entry, now: i64) -> String {
     let when = since(entry.at, now);
     match entry.source {
+        _ if entry.seen.is_some_and(|seen| !seen.is_known()) => say!("person.undated", when = when),
+        _ if entry.seen.is_some() => {
+            let (day, time) = entry.span().day_and_time();
+            say!("person.sighted_on", date = format!("{day} {time}").trim())
+        }
         Source::Report => say!("person.reported", when = when),
         Source::Sighting => say!("person.sighted", when = when),
         Source::Guest => match entry.left {

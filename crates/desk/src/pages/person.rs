@@ -2,17 +2,21 @@
 
 use std::collections::BTreeMap;
 
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use axum::{Extension, Form};
-use floodline_api::Kind;
+use floodline_api::{Kind, SEEN_AT};
 use maud::{Markup, html};
 use serde_json::Value;
 
-use super::form::{self, AGE, CONTACT, DESCRIPTION, Input, NAME, NOTES, PLACE, SEX, Shape, Typed, hidden};
+use super::form::{self, AGE, CAMP, CONTACT, DESCRIPTION, Input, NAME, NOTES, PLACE, SEX, Shape, Typed, hidden};
 use super::frame::Page;
+use super::icons::icon;
+use super::parts::traits;
+use super::question::{Question, contradictions};
 use super::{address, waiting};
 use crate::entry::{EntryId, FOLLOWS, SAME, WITHHELD};
-use crate::guard::Visitor;
+use crate::guard::{Visit, Visitor};
+use crate::news::Person;
 use crate::people::{self, Graph};
 use crate::problem::{Outcome, Problem};
 use crate::watches::{self, Watch};
@@ -20,40 +24,62 @@ use crate::watches::{self, Watch};
 const SEEN_AS: Input =
     Input::new("status", Shape::Choice(&["alive", "injured", "dead"])).labelled("seen_as").required();
 
-const REPORT: &[Input] = &[NAME, AGE, SEX, PLACE.labelled("last_seen"), DESCRIPTION, CONTACT.labelled("family")];
-const SIGHTING: &[Input] = &[NAME, SEEN_AS, PLACE.labelled("seen_at").required(), AGE, SEX, NOTES, CONTACT];
+const REPORT: &[Input] = &[NAME, AGE, SEX, PLACE.labelled("last_seen"), CAMP, DESCRIPTION, CONTACT.labelled("family")];
+const SIGHTING: &[Input] = &[NAME, SEEN_AS, PLACE.labelled("seen_where").required(), CAMP, AGE, SEX, NOTES, CONTACT];
+/// How many of those come before the inputs for when the person was seen.
+const BEFORE_WHEN: usize = 4;
+/// The answer that a sighting is of somebody other than the person from whose page it was logged.
+const SOMEBODY_ELSE: &str = "somebody-else";
 
-fn new_form(section: &'static str, inputs: &[Input], [title, lead, submit]: [String; 3], typed: &Typed) -> Page {
+fn new_form(section: &'static str, [title, submit]: [String; 2], lead: Markup, inputs: Markup, typed: &Typed) -> Page {
     let body = html! {
         h1 { (title) }
-        p.lead { (lead) }
+        (lead)
         div.card.sheet {
-            (form::post(&format!("/{section}"), typed, html! {
-                (hidden("about", typed.get("about")))
-                (hidden(FOLLOWS, typed.get(FOLLOWS)))
-                (form::inputs(inputs, typed))
-                label.check {
-                    input type="checkbox" name=(WITHHELD) value="yes" checked[!typed.get(WITHHELD).is_empty()];
-                    span { span.label { (say!("record.withheld")) } span.hint { (say!("record.withheld_means")) } }
-                }
-                button.primary { (submit) }
-            }))
+            (form::post(&format!("/{section}"), typed, html! { (inputs) (form::withhold_box(typed)) button.primary { (submit) } }))
         }
     };
     Page::new(section, title, body)
 }
 
 fn report_page(typed: &Typed) -> Page {
-    new_form("report", REPORT, [say!("report.title"), say!("report.lead"), say!("report.submit")], typed)
+    let (words, lead) = ([say!("report.title"), say!("report.submit")], html! { p.lead { (say!("report.lead")) } });
+    new_form("report", words, lead, form::inputs(REPORT, typed), typed)
 }
 
-fn sighting_page(typed: &Typed) -> Page {
-    new_form("sighting", SIGHTING, [say!("sighting.title"), say!("sighting.lead"), say!("sighting.submit")], typed)
+/// `subject` is the person whom the form is about, if it is about anybody and this device has their record.
+fn sighting_page(typed: &Typed, subject: Option<&Person>) -> Page {
+    let lead = html! {
+        @if typed.get("about").is_empty() { p.lead { (say!("sighting.lead")) } } @else {
+            p.notice.about.sheet {
+                (icon("sighting"))
+                span {
+                    strong {
+                        @if let Some(person) = subject { (say!("sighting.about", name = described(person))) }
+                        @else { (say!("sighting.about_unavailable")) }
+                    }
+                    " " a href="/sighting" { (say!("sighting.somebody_else")) }
+                }
+            }
+        }
+    };
+    let inputs = html! {
+        (hidden("about", typed.get("about")))
+        (hidden(FOLLOWS, typed.get(FOLLOWS)))
+        (form::inputs(&SIGHTING[..BEFORE_WHEN], typed))
+        (form::seen_inputs(typed))
+        (form::inputs(&SIGHTING[BEFORE_WHEN..], typed))
+    };
+    new_form("sighting", [say!("sighting.title"), say!("sighting.submit")], lead, inputs, typed)
+}
+
+fn described(person: &Person) -> String {
+    format!("{} ({})", person.principal().title(), traits(person.age(), person.sex()))
 }
 
 fn new_fields(typed: &Typed, inputs: &[Input]) -> Outcome<BTreeMap<String, Value>> {
     let mut fields = typed.fields(inputs)?;
-    fields.extend((!typed.get(WITHHELD).is_empty()).then(|| (WITHHELD.into(), true.into())));
+    fields.extend(typed.withholds().then(|| (WITHHELD.into(), true.into())));
     Ok(fields)
 }
 
@@ -76,21 +102,46 @@ pub async fn report(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Resp
     visit.or_again(file.await, report_page(&typed)).await
 }
 
-/// A sighting that is logged from somebody's page is later than all that the page showed.
+async fn subject(visit: &Visit, typed: &Typed) -> Outcome<Option<Person>> {
+    let Ok(about) = typed.get("about").parse::<EntryId>() else { return Ok(None) };
+    let mut graph = Graph::new(visit.device.now());
+    graph.look_up(&visit.device, [about.clone()].into()).await?;
+    Ok(graph.person(&about))
+}
+
+/// A sighting that is logged from somebody's page is later than all that the page showed, unless it is given a date.
 pub async fn sighting_form(Extension(visit): Visitor) -> Outcome<Markup> {
     let mut query = visit.query();
-    if let Ok(about) = query.get("about").parse::<EntryId>() {
-        let mut graph = Graph::new(visit.device.now());
-        graph.look_up(&visit.device, [about.clone()].into()).await?;
-        query.0.extend(graph.person(&about).map(|person| (FOLLOWS.into(), form::follows_text(&person))));
-    }
-    Ok(visit.show(sighting_page(&query)).await)
+    let subject = subject(&visit, &query).await?;
+    query.0.extend(subject.iter().map(|person| (FOLLOWS.into(), form::follows_text(person))));
+    Ok(visit.show(sighting_page(&query, subject.as_ref())).await)
+}
+
+/// Asks before a form that was opened for one person gives them the news of another.
+fn doubt(typed: &Typed, subject: &Person) -> Option<Question> {
+    let differences = contradictions(typed, &subject.entries);
+    // People are known by several names, so another name is no surprise if the age bears it out.
+    let is_borne_out = differences.is_name_only() && !typed.get("age").is_empty() && subject.age().is_some();
+    let name = subject.principal().title();
+    (differences.count() > 0 && !is_borne_out).then(|| Question {
+        text: say!("sighting.doubt", subject = described(subject), typed = differences.typed),
+        answers: vec![(SOMEBODY_ELSE, say!("sighting.log_apart")), ("same", say!("sighting.log_as", name = name))],
+        back: address(&subject.principal().id),
+    })
 }
 
 pub async fn sighting(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Response {
+    // A device that cannot read the person's records can still save news of them.
+    let subject = subject(&visit, &typed).await.unwrap_or_default();
     let log = async {
-        let about: Option<EntryId> = typed.get("about").parse().ok();
         let mut fields = new_fields(&typed, SIGHTING)?;
+        fields.extend(typed.seen_at(visit.device.now())?.map(|seen| (SEEN_AT.into(), seen.into())));
+        if typed.answer().is_empty()
+            && let Some(question) = subject.as_ref().and_then(|subject| doubt(&typed, subject))
+        {
+            return Ok(visit.ask("sighting", question, &typed).await);
+        }
+        let about: Option<EntryId> = typed.get("about").parse().ok().filter(|_| typed.answer() != SOMEBODY_ELSE);
         if let Some(about) = &about {
             fields.insert(format!("{SAME}{about}"), true.into());
             fields.extend(typed.follows());
@@ -102,7 +153,7 @@ pub async fn sighting(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Re
             people::link(&visit.device, [about, &entry], true, &[], &typed.key()).await?;
         }
         let next = address(&entry);
-        Ok(visit.wrote(&written, entry, say!("sent.sighting", name = typed.get("name")), &next).await)
+        Ok(visit.wrote(&written, entry, say!("sent.sighting", name = typed.get("name")), &next).await.into_response())
     };
-    visit.or_again(log.await, sighting_page(&typed)).await
+    visit.or_again(log.await, sighting_page(&typed, subject.as_ref())).await
 }

@@ -2,7 +2,7 @@
 
 use axum::Extension;
 use axum::response::Redirect;
-use floodline_api::{CAMP, GUEST, Kind, PLACE, Place, RESTORED, RecordView, UpdateId, WITHHELD_AS};
+use floodline_api::{CAMP, GUEST, Kind, PLACE, Place, RESTORED, RecordView, SEEN_AT, UpdateId, WITHHELD_AS};
 use maud::{Markup, html};
 use serde_json::Value;
 
@@ -23,6 +23,7 @@ use crate::news::Person;
 use crate::people::Graph;
 use crate::privacy::Caution;
 use crate::problem::Outcome;
+use crate::seen::Seen;
 use crate::words::ago;
 
 pub async fn page(Extension(visit): Visitor, Path(id): Path<EntryId>) -> Outcome<Markup> {
@@ -100,9 +101,8 @@ async fn about_a_person(
 
 fn deeds(visit: &Visit, view: &RecordView, entry: &Entry, person: &Person, marks: Option<Vec<UpdateId>>) -> Markup {
     let here = address(&entry.id);
-    let age = entry.age.map(|age| age.to_string()).unwrap_or_default();
     let about = entry.id.to_string();
-    let known = [("name", &*entry.name), ("age", &age), ("sex", &entry.sex)];
+    let known = [("name", &*entry.name)];
     html! {
         @if entry.source == Source::Report && entry.status() != "reunited" { (reunite_button(view, person)) }
         // The device forgets what the address stands for when it restarts, and the link must outlast that.
@@ -139,7 +139,9 @@ fn contents(visit: &Visit, id: &EntryId, view: &RecordView, now: i64) -> Markup 
     let mut fields: Vec<_> = view.fields.keys().filter(|field| is_shown(id, field)).collect();
     fields.sort_by_key(|field| (*field != "place", *field == "contact"));
     let is_in_heading = |field: &str| {
-        ["name", "status", "age", "sex", CAMP].contains(&field) || (id.guest.is_none() && field.starts_with(GUEST))
+        ["name", "status", "age", "sex", CAMP].contains(&field)
+            || (field == SEEN_AT && view.values(field).all(|it| Seen::parse(&text(&it.value)).is_some()))
+            || (id.guest.is_none() && field.starts_with(GUEST))
     };
     let writer = fields.iter().flat_map(|field| &view.fields[*field]).max_by_key(|value| value.at);
     html! {

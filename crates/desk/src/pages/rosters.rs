@@ -1,27 +1,31 @@
 //! Who is staying where.
 
-use axum::response::{Redirect, Response};
-use axum::{Extension, Form};
-use floodline_api::{Edit, GUEST, Kind, Place, RecordId, RecordView};
-use maud::{Markup, html};
-use serde_json::{Map, Value};
+use std::collections::BTreeMap;
 
-use super::form::{self, AGE, Input, NAME, PLACE, SEX, Shape, Typed, hidden, seen_text};
+use axum::response::{IntoResponse, Redirect, Response};
+use axum::{Extension, Form};
+use floodline_api::{Edit, GUEST, Kind, Place, RecordId, RecordView, WITHHELD, WITHHELD_AS};
+use floodline_names::{Agreement, compare, fold};
+use maud::{Markup, html};
+use serde_json::{Map, json};
+
+use super::form::{self, AGE, CAMP, Input, NAME, PLACE, SEX, Shape, Typed, hidden, seen_text};
 use super::frame::Page;
 use super::icons::icon;
 use super::list::{self, List};
 use super::parts;
+use super::question::Question;
 use super::{Path, address};
 use crate::entry::{Entry, EntryId};
-use crate::fields::{seen, setting, text};
+use crate::fields::{distinct, is_disputed, seen, setting, text};
 use crate::guard::{Visit, Visitor};
-use crate::people::{keep_check_in, keep_identity};
-use crate::privacy::Screen;
+use crate::people::{Graph, keep_check_in, keep_identity};
+use crate::privacy::{Caution, Screen, cautions};
 use crate::problem::{Outcome, Problem};
 use crate::words::{ago, since, term};
 
 pub const GUEST_INPUTS: &[Input] = &[NAME, AGE, Input::new("bed", Shape::Code), SEX];
-const ROSTER_INPUTS: &[Input] = &[PLACE.labelled("shelter").required()];
+const ROSTER_INPUTS: &[Input] = &[PLACE.labelled("shelter").required(), CAMP];
 const ROWS: usize = 60;
 /// The rosters lately used at this desk, which come first among the valley's thousands.
 const AT_HAND: &str = "rosters";
@@ -35,12 +39,13 @@ pub async fn all(Extension(visit): Visitor) -> Outcome<Markup> {
             at_hand.extend(device.read(roster).await?);
         }
     }
-    let mut list = List::read(device, Kind::Roster, &query, ROWS, |_| true).await?;
-    list.records.sort_by_cached_key(|roster| Place::of(roster).key());
-    let others = list.records.iter().filter(|roster| at_hand.iter().all(|shown| shown.id != roster.id));
+    let list = List::read(device, Kind::Roster, list::window(&visit), ROWS).await?;
+    let others =
+        list.rows.iter().map(|(_, roster)| roster).filter(|roster| at_hand.iter().all(|shown| shown.id != roster.id));
     let body = html! {
         h1 { (say!("section.rosters")) }
         (list::filter(&query, say!("rosters.filter")))
+        (list.head(&query))
         div.tiles.rosters {
             @for roster in at_hand.iter().chain(others) {
                 a href={ "/rosters/" (roster.id) } {
@@ -50,7 +55,7 @@ pub async fn all(Extension(visit): Visitor) -> Outcome<Markup> {
                 }
             }
         }
-        (list.foot(&query, list.records.is_empty()))
+        (list.foot(&visit, list.rows.is_empty()))
         (new_roster(&Typed::default()))
     };
     Ok(visit.show(Page::new("rosters", say!("section.rosters"), body)).await)
@@ -78,7 +83,8 @@ pub async fn create(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Resp
     let create = async {
         let written = visit.device.create(Kind::Roster, None, typed.fields(ROSTER_INPUTS)?, typed.key()).await?;
         keep_at_hand(&visit, written.record).await;
-        let (what, next) = (say!("sent.roster", place = typed.get("place")), format!("/rosters/{}", written.record));
+        let (what, next) =
+            (say!("sent.roster", place = typed.place(visit.device.camp())), format!("/rosters/{}", written.record));
         Ok(visit.wrote(&written, written.record.into(), what, &next).await)
     };
     visit.or_again(create.await, Page::new("rosters", say!("rosters.new"), new_roster(&typed))).await
@@ -92,13 +98,15 @@ async fn open(visit: &Visit, roster: RecordId, now: i64) -> Outcome<(RecordView,
         .filter(|view| view.kind == Some(Kind::Roster))
         .ok_or_else(Problem::not_here)?;
     let mut guests = Entry::all_in(&roster, now);
-    guests.sort_by_cached_key(|guest| guest.name.to_lowercase());
+    guests.sort_by_cached_key(|guest| fold(&guest.name));
     Ok((roster, guests))
 }
 
 pub async fn page(Extension(visit): Visitor, Path(id): Path<RecordId>) -> Outcome<Markup> {
     let now = visit.device.now();
     let (roster, guests) = open(&visit, id, now).await?;
+    let mut graph = Graph::around(&visit.device, guests.clone(), now).await?;
+    let cautions = cautions(&visit.device, &mut graph, guests.iter().map(|guest| guest.id.clone()).collect()).await?;
     let place = parts::places_text(&Place::all(&roster));
     let body = html! {
         div.heading {
@@ -112,7 +120,7 @@ pub async fn page(Extension(visit): Visitor, Path(id): Path<RecordId>) -> Outcom
                 @if roster.pending.iter().any(|field| field.starts_with(GUEST)) {
                     a.notice.warning href=(address(&id.into())) { (say!("record.partial")) }
                 }
-                (parts::not_for_paper(table(&roster, &guests, now, true)))
+                (parts::not_for_paper(table(&roster, &guests, &cautions, now, true)))
             }
         }
     };
@@ -124,7 +132,7 @@ fn check_in_form(roster: RecordId, typed: &Typed) -> Markup {
         section.card.sheet {
             h2 { (say!("rosters.check_in_title")) }
             (form::post(&format!("/rosters/{roster}"), typed, html! {
-                (form::inputs(GUEST_INPUTS, typed)) button.primary { (say!("rosters.check_in")) }
+                (form::inputs(GUEST_INPUTS, typed)) (form::withhold_box(typed)) button.primary { (say!("rosters.check_in")) }
             }))
         }
     }
@@ -139,12 +147,18 @@ pub async fn print(Extension(visit): Visitor, Path(id): Path<RecordId>) -> Outco
     let body = html! {
         (list::print_heading(&place, now))
         @if absent > 0 { p.notice.warning { (say!("rosters.print_lacks", count = absent)) } }
-        (table(&roster, &shown, now, false))
+        (table(&roster, &shown, &BTreeMap::new(), now, false))
     };
     Ok(visit.show(Page::new("rosters", place, body)).await)
 }
 
-fn table(roster: &RecordView, guests: &[Entry], now: i64, with_actions: bool) -> Markup {
+fn table(
+    roster: &RecordView,
+    guests: &[Entry],
+    cautions: &BTreeMap<EntryId, Caution>,
+    now: i64,
+    with_actions: bool,
+) -> Markup {
     html! {
         @if guests.is_empty() { p.empty { (say!("rosters.nobody")) } } @else {
             table.card {
@@ -156,13 +170,13 @@ fn table(roster: &RecordView, guests: &[Entry], now: i64, with_actions: bool) ->
                     @let name = guest.id.guest_field().unwrap_or_default();
                     tr {
                         th scope="row" {
-                            a href=(address(&guest.id)) { bdi { (guest.name) } }
-                            @if guest.is_withheld() { " " (parts::withheld()) }
-                            @if guest.disputed { " " (parts::disputed()) }
+                            a href=(address(&guest.id)) { (parts::names(guest)) }
+                            " " (parts::caution(cautions.get(&guest.id)))
+                            @if is_disputed(roster, &name) { " " (parts::disputed()) }
                         }
-                        td { @if let Some(age) = guest.age { (age) } }
+                        td { (guest.ages.to_text()) }
                         td.wide { (term("sex", &guest.sex)) }
-                        td { bdi { (text(&roster.value(&name).unwrap_or(&Value::Null)["bed"])) } }
+                        td { bdi { (parts::either(distinct(roster.values(&name).map(|guest| text(&guest.value["bed"]))))) } }
                         @if with_actions {
                             td.screen-only.end { (form::action(&(address(&guest.id) + "/check-out"), html! {
                                 (hidden("seen", &seen_text(&seen(roster, |field| field == name))))
@@ -180,20 +194,44 @@ fn table(roster: &RecordView, guests: &[Entry], now: i64, with_actions: bool) ->
     }
 }
 
+/// Asks before a guest who seems to be on the roster already is counted twice. `entry` is the one to be written, which
+/// is on the roster only if the form is being sent again.
+async fn second_check_in(visit: &Visit, entry: &EntryId, typed: &Typed) -> Option<Question> {
+    // A device that cannot read the roster can still check a guest in.
+    let (_, guests) = open(visit, entry.record, visit.device.now()).await.ok()?;
+    let (name, age) = (typed.get("name"), typed.get("age").parse::<u32>().ok().into());
+    let has_name = |guest: &Entry| guest.names.iter().any(|theirs| compare(name, theirs) >= Agreement::Likely);
+    let guest = guests.iter().find(|guest| has_name(guest) && guest.could_be(age, typed.get("sex"), 0))?;
+    guests.iter().all(|guest| guest.id != *entry).then(|| Question {
+        text: say!("rosters.second", name = guest.title(), traits = parts::traits(guest.age, &guest.sex)),
+        answers: vec![("yes", say!("rosters.check_in_anyway"))],
+        back: format!("/rosters/{}", entry.record),
+    })
+}
+
 pub async fn check_in(Extension(visit): Visitor, Path(id): Path<RecordId>, Form(typed): Form<Typed>) -> Response {
     let check_in = async {
         let guest: Map<_, _> = typed.fields(GUEST_INPUTS)?.into_iter().collect();
         let field = format!("{GUEST}{}", &typed.key()[..10]);
         let entry = EntryId::of_field(id, &field);
-        let written = visit.device.edit(id, setting(field, guest), Vec::new(), typed.key()).await?;
+        if typed.answer().is_empty()
+            && let Some(question) = second_check_in(&visit, &entry, &typed).await
+        {
+            return Ok(visit.ask("rosters", question, &typed).await);
+        }
+        // The mark is in the same write as the guest, so that no device ever has the one without the other.
+        let mut edit = setting(field, guest);
+        if typed.withholds() {
+            edit.set.insert(entry.mark(WITHHELD), true.into());
+            edit.set.insert(entry.mark(WITHHELD_AS), json!([typed.get("name")]));
+        }
+        let written = visit.device.edit(id, edit, Vec::new(), typed.key()).await?;
         keep_at_hand(&visit, id).await;
-        Ok(visit
-            .wrote(&written, entry, say!("sent.checked_in", name = typed.get("name")), &format!("/rosters/{id}"))
-            .await)
+        let what = say!("sent.checked_in", name = typed.get("name"));
+        Ok(visit.wrote(&written, entry, what, &format!("/rosters/{id}")).await.into_response())
     };
-    visit
-        .or_again(check_in.await, Page::new("rosters", say!("rosters.check_in_title"), check_in_form(id, &typed)))
-        .await
+    let again = Page::new("rosters", say!("rosters.check_in_title"), check_in_form(id, &typed));
+    visit.or_again(check_in.await, again).await
 }
 
 pub async fn check_out(

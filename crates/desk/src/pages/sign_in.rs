@@ -97,7 +97,7 @@ pub async fn submit(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Outc
     };
     let token = match sign_in.await {
         Ok(token) => token,
-        Err(problem) => return Ok(visit.or_again(Err(problem), sign_in_page(&visit, &typed).await?).await),
+        Err(problem) => return Ok(visit.or_again(Err::<(), _>(problem), sign_in_page(&visit, &typed).await?).await),
     };
     let is_ours = |next: &&str| {
         next.starts_with('/')
@@ -106,6 +106,7 @@ pub async fn submit(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Outc
     };
     let mut response = Redirect::to(Some(typed.get("next")).filter(is_ours).unwrap_or("/")).into_response();
     visit.set_cookie(&mut response, "staff", &token);
+    visit.unlock(&mut response);
     Ok(response)
 }
 

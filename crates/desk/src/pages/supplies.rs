@@ -1,64 +1,94 @@
 //! What each shelter has, and receiving it and handing it out.
 
-use axum::response::{Redirect, Response};
+use axum::response::{IntoResponse, Response};
 use axum::{Extension, Form};
-use floodline_api::{Edit, Kind, Place, RecordId, RecordView};
+use floodline_api::{Edit, ITEM, Kind, Place, RecordId, RecordView, SortKey, Window};
+use floodline_names::fold;
 use maud::{Markup, html};
 
-use super::form::{self, Input, PLACE, Shape, Typed, hidden};
+use super::form::{self, CAMP, Input, PLACE, Shape, Typed, hidden};
 use super::frame::Page;
 use super::list::{self, List};
 use super::parts;
+use super::question::Question;
 use super::{Path, address, escaped};
-use crate::fields::{field, is_disputed};
-use crate::guard::Visitor;
+use crate::fields::{accounts, field, is_disputed};
+use crate::guard::{Visit, Visitor};
 use crate::problem::Outcome;
 use crate::words::ago;
 
+const QUANTITY: &str = "quantity";
 const MOST: u32 = 100_000_000;
 const AMOUNT: Input = Input::new("amount", Shape::Number(MOST)).required();
 const INPUTS: &[Input] = &[
     PLACE.labelled("shelter").required(),
-    Input::new("item", Shape::Line).required(),
-    Input::new("quantity", Shape::Number(MOST)).required(),
+    CAMP,
+    Input::new(ITEM, Shape::Line).required(),
+    Input::new(QUANTITY, Shape::Number(MOST)).required(),
     Input::new("unit", Shape::Code),
 ];
 const ROWS: usize = 150;
 
 pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
     let query = visit.query();
-    let mut list = List::read(&visit.device, Kind::Supply, &query, ROWS, |_| true).await?;
-    let place = |supply: &RecordView| Place::of(supply).key();
-    list.records.sort_by_cached_key(|supply| (place(supply), field(supply, "item").to_lowercase()));
+    let list = List::read(&visit.device, Kind::Supply, list::window(&visit), ROWS).await?;
     let body = html! {
         div.heading { h1 { (say!("section.supplies")) } a.button href="#new" { (say!("supplies.new")) } }
         (list::filter(&query, say!("supplies.filter")))
-        @for shelter in list.records.chunk_by(|a, b| place(a) == place(b)) {
-            table.card.supplies {
-                caption { h2 { (parts::place(&Place::of(&shelter[0]))) } }
-                thead { tr {
-                    th { (say!("field.item")) } th.end { (say!("field.quantity")) } th { (say!("list.updated")) } td.screen-only {}
-                } }
-                tbody { @for supply in shelter { (row(supply, &query)) } }
-            }
-        }
-        (list.foot(&query, list.records.is_empty()))
+        (list.head(&query))
+        @for stock in list.rows.chunk_by(|a, b| Place::of(&a.1).key() == Place::of(&b.1).key()) { (table(&list, stock, &query)) }
+        (list.foot(&visit, list.rows.is_empty()))
         (new_supply(&Typed::default()))
     };
     Ok(visit.show(Page::new("supplies", say!("section.supplies"), body)).await)
 }
 
+/// One place's rows. It says so if the place has more stock than these.
+fn table(list: &List, stock: &[(SortKey, RecordView)], query: &Typed) -> Markup {
+    let (key, place) = (&stock[0].0, Place::of(&stock[0].1));
+    let has_earlier = list.previous.as_ref().is_some_and(|last| last.shares_a_place_with(key));
+    let has_later = list.next.as_ref().is_some_and(|(_, next)| next.shares_a_place_with(key));
+    let is_filtered = !fold(query.get("q")).split_whitespace().all(|word| fold(&place.to_string()).contains(word));
+    html! {
+        table.card.supplies {
+            caption {
+                h2 { @if place.is_empty() { (say!("person.place_unknown")) } @else { (parts::place(&place)) } }
+                @if has_earlier { p.aside { (say!("supplies.has_earlier")) } }
+                @if has_later { p.aside { (say!("supplies.has_later")) } }
+                @if is_filtered { p.aside { (say!("supplies.filtered")) } }
+            }
+            thead { tr {
+                th { (say!("field.item")) } th.end { (say!("field.quantity")) } th { (say!("list.updated")) } td.screen-only {}
+            } }
+            tbody { @for (_, supply) in stock { (row(supply, query)) } }
+        }
+    }
+}
+
+/// The lowest of a supply's counts, which differ only in a dispute.
+fn in_stock(supply: &RecordView) -> Option<i64> {
+    supply.values(QUANTITY).filter_map(|count| count.value.as_i64()).min()
+}
+
+/// Every count, with its unit.
+fn stock_text(supply: &RecordView) -> String {
+    [QUANTITY, "unit"].map(|field| parts::either(accounts(supply, field))).join(" ").trim().into()
+}
+
 fn row(supply: &RecordView, query: &Typed) -> Markup {
-    let item = Some(field(supply, "item")).filter(|item| !item.is_empty()).unwrap_or_else(|| say!("record.on_its_way"));
-    let is_overdrawn =
-        supply.value("quantity").and_then(|quantity| quantity.as_i64()).is_some_and(|quantity| quantity < 0);
+    let item = parts::either(accounts(supply, ITEM));
+    let item = if item.is_empty() { say!("record.on_its_way") } else { item };
+    let places = Place::all(supply);
     html! {
         tr {
             th scope="row" {
                 a href=(address(&supply.id.into())) { bdi { (item) } }
                 @if supply.fields.keys().any(|field| is_disputed(supply, field)) { " " (parts::disputed()) }
+                @if places.len() > 1 { " " small { (parts::places(&places)) } }
             }
-            td.end.quantity.overdrawn[is_overdrawn] { strong { (field(supply, "quantity")) } " " bdi { (field(supply, "unit")) } }
+            td.end.quantity.overdrawn[in_stock(supply).is_some_and(|count| count < 0)] {
+                strong { (parts::either(accounts(supply, QUANTITY))) } " " bdi { (parts::either(accounts(supply, "unit"))) }
+            }
             td.when { (ago(supply.age.seconds)) }
             td.screen-only.count { (form::action(&format!("/supplies/{}", supply.id), html! {
                 @for name in ["q", "after"] { (hidden(name, query.get(name))) }
@@ -83,26 +113,74 @@ fn new_supply(typed: &Typed) -> Markup {
     }
 }
 
+/// The page that lists a place's stock.
+fn address_of(place: &Place) -> String {
+    format!("/supplies?q={}", escaped(&format!("{} {}", place.name, place.camp)))
+}
+
+/// An item's name without differences of case, accents, spacing or an English plural.
+fn item_key(item: &str) -> String {
+    fold(item).split(' ').map(|word| word.trim_end_matches('s').trim_end_matches('e')).collect::<Vec<_>>().join(" ")
+}
+
+/// Asks before a place is given a second count of one item, since neither count would then be its stock.
+async fn second_count(visit: &Visit, typed: &Typed, place: &Place) -> Outcome<Option<Question>> {
+    let (device, item) = (&visit.device, item_key(typed.get(ITEM)));
+    let window = Window::new(&format!("{place} {item}"), device.camp());
+    let mut question = None;
+    for (_, supply) in List::read(device, Kind::Supply, window, ROWS).await?.rows {
+        let is_there = Place::all(&supply).iter().any(|its| fold(&its.to_string()) == fold(&place.to_string()));
+        if !is_there || accounts(&supply, ITEM).iter().all(|its| item_key(its) != item) {
+            continue;
+        }
+        if device.has_written(supply.id, typed.key()).await {
+            return Ok(None);
+        }
+        question = Some(Question {
+            text: say!("supplies.second", place = place, item = field(&supply, ITEM), stock = stock_text(&supply)),
+            answers: vec![("yes", say!("supplies.add_anyway"))],
+            back: address_of(place),
+        });
+    }
+    Ok(question)
+}
+
 pub async fn create(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Response {
     let create = async {
-        let written = visit.device.create(Kind::Supply, None, typed.fields(INPUTS)?, typed.key()).await?;
-        let what = say!("sent.received", amount = typed.get("quantity"), item = typed.get("item"));
-        Ok(visit
-            .wrote(&written, written.record.into(), what, &format!("/supplies?q={}", escaped(typed.get("place"))))
-            .await)
+        let (fields, place) = (typed.fields(INPUTS)?, typed.place(visit.device.camp()));
+        // A device that cannot list its stock can still save a new item.
+        if typed.answer().is_empty()
+            && let Ok(Some(question)) = second_count(&visit, &typed, &place).await
+        {
+            return Ok(visit.ask("supplies", question, &typed).await);
+        }
+        let written = visit.device.create(Kind::Supply, None, fields, typed.key()).await?;
+        let what = say!("sent.received", amount = typed.get(QUANTITY), item = typed.get(ITEM));
+        Ok(visit.wrote(&written, written.record.into(), what, &address_of(&place)).await.into_response())
     };
     visit.or_again(create.await, Page::new("supplies", say!("supplies.new"), new_supply(&typed))).await
 }
 
 /// An amount, not a new total, so that what others hand out meanwhile still counts.
-pub async fn count(Extension(visit): Visitor, Path(id): Path<RecordId>, Form(typed): Form<Typed>) -> Outcome<Redirect> {
+pub async fn count(Extension(visit): Visitor, Path(id): Path<RecordId>, Form(typed): Form<Typed>) -> Outcome<Response> {
+    let (device, item) = (&visit.device, typed.get(ITEM));
     let amount = AMOUNT.read(typed.get("amount"))?.and_then(|amount| amount.as_i64()).unwrap_or_default();
-    let (change, what) = match typed.get("way") {
-        "out" => (-amount, say!("sent.handed_out", amount = amount, item = typed.get("item"))),
-        _ => (amount, say!("sent.received", amount = amount, item = typed.get("item"))),
-    };
-    let edit = Edit { add: [("quantity".into(), change)].into(), ..Edit::default() };
-    let written = visit.device.edit(id, edit, Vec::new(), typed.key()).await?;
     let next = format!("/supplies?q={}&after={}", escaped(typed.get("q")), escaped(typed.get("after")));
-    Ok(visit.wrote(&written, id.into(), what, &next).await)
+    let (change, what) = match typed.get("way") {
+        "out" => (-amount, say!("sent.handed_out", amount = amount, item = item)),
+        _ => (amount, say!("sent.received", amount = amount, item = item)),
+    };
+    if change < 0
+        && typed.answer().is_empty()
+        && let Ok(Some(supply)) = device.read(id).await
+        && in_stock(&supply).is_some_and(|count| count < amount)
+        && !device.has_written(id, typed.key()).await
+    {
+        let text = say!("supplies.overdraws", amount = amount, item = item, stock = stock_text(&supply));
+        let question = Question { text, answers: vec![("yes", say!("supplies.hand_out_anyway"))], back: next };
+        return Ok(visit.ask("supplies", question, &typed).await);
+    }
+    let edit = Edit { add: [(QUANTITY.into(), change)].into(), ..Edit::default() };
+    let written = device.edit(id, edit, Vec::new(), typed.key()).await?;
+    Ok(visit.wrote(&written, id.into(), what, &next).await.into_response())
 }

@@ -150,9 +150,12 @@ impl Teller {
                 send_out: true,
                 ..Search::default()
             }))),
-            ("list", [kind]) => {
-                Op::Ask(Box::new(Request::List(List { kind: words::kind(kind)?, after: None, limit: 50 })))
-            }
+            ("list", [kind]) => Op::Ask(Box::new(Request::List(List {
+                kind: words::kind(kind)?,
+                after: None,
+                limit: 50,
+                window: None,
+            }))),
             ("submit", [key]) => {
                 let fields = [("item".to_string(), key.to_string().into())].into();
                 let create = Create { kind: Kind::Supply, about: None, fields, key: Some(format!("form {key}")) };

@@ -1,15 +1,18 @@
 //! The desk, in Chromium, against real processes. These need `chromium` and `chromedriver` on the path.
 
+mod asking;
 mod browser;
 mod care;
 mod exchange;
 mod laptop;
+mod lists;
 mod names;
 mod pfif;
 mod places;
 mod plain;
 mod ports;
 mod protecting;
+mod seen;
 mod sheets;
 mod telling;
 mod valley;

@@ -67,9 +67,12 @@ impl Laptop {
         self.page("/report").send("/report", typed).parse().unwrap()
     }
 
-    /// Logs a sighting from that entry's page.
+    /// Logs a sighting from that entry's page, and insists that it is of that person.
     pub fn sighting_of(&self, entry: impl std::fmt::Display, typed: Values) -> RecordId {
-        self.page(&format!("/sighting?about={entry}")).send("/sighting", typed).parse().unwrap()
+        self.page(&format!("/sighting?about={entry}"))
+            .send("/sighting", &[typed, &[("answer", "same")]].concat())
+            .parse()
+            .unwrap()
     }
 
     /// Has the phone make an edit to a record that has a place or a name, and waits until it has arrived here.
@@ -123,6 +126,14 @@ impl Page<'_> {
         values.extend(typed.iter().map(|&(name, text)| (name.into(), text.into())));
         let request = agent().post(format!("{}{}", self.device.url, attribute(form, "action").unwrap()));
         request.header("authorization", self.device.bearer()).send_form(values).unwrap()
+    }
+
+    /// Sends a form, and gives the question that the desk asks in place of saving it.
+    #[track_caller]
+    pub fn question(&self, mark: &str, typed: Values) -> Self {
+        let page = self.device.answer(self.post(mark, typed));
+        assert_eq!(page.status, 409, "{}", page.text());
+        page
     }
 
     /// Presses "Same person" or "Not them" beside that entry.

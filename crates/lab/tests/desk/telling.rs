@@ -653,7 +653,8 @@ fn a_waiting_family_is_given_as_their_report_now_has_them() {
     let laptop = Laptop::start();
     let report = laptop.report(&[("name", "Ellen Grant"), ("age", "17"), ("contact", "Luis, tent 4")]);
     let corrected = [("name", "Helen Brandt"), ("age", "71"), ("contact", "Luis, at the Library")];
-    laptop.page(&format!("/records/{report}/edit")).send("/edit", &corrected);
+    let question = laptop.page(&format!("/records/{report}/edit")).question("/edit", &corrected);
+    question.send("/edit", &[("answer", "yes")]);
     laptop.create(Kind::Sighting, seen("Helen Brandt", 70, "alive", "Stadium"));
     is_offered(&laptop, "Stadium");
     let (card, banner) = (laptop.page("/waiting").text(), laptop.page("/news").source);

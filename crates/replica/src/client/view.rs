@@ -97,7 +97,7 @@ impl Replica {
             outdated: outdated.is_some(),
             revoked: self.bears_on_revoked(record),
         }
-        .with_camps(|device| self.roll.camp_of(device).map(|camp| self.roll.camp_name(camp)))
+        .with_camps(|device| self.roll.home_camp(device))
     }
 
     /// A record does not say who added each amount, so any of its editors may have, or anybody if it has too many to name.

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use floodline_api::{MAX_LINKS_ASKED, MAX_RESULTS, Scope, Search};
+use floodline_api::{MAX_LINKS_ASKED, Scope, Search};
 use floodline_record::{Record, RecordId};
 
 use super::subscription::{MAX_WATCHED, Subscription};
@@ -93,7 +93,6 @@ impl Replica {
     /// Answers from this device's own index.
     pub(crate) fn answer(&mut self, query: &Query) -> Answer {
         let (disk, scope) = (&*self.cx.disk, self.log.index().scope());
-        let limit = |asked: u32| asked.clamp(1, MAX_RESULTS) as usize;
         match query {
             Query::Keep(record) if self.is_an_edit(*record) => Answer::IsAnEdit,
             Query::Nothing | Query::Keep(_) => Answer::Nothing,
@@ -126,7 +125,7 @@ impl Replica {
                 }
             }
             Query::List(list) => {
-                let (records, next) = self.log.index().list(disk, list.kind, list.after, limit(list.limit));
+                let (records, next) = self.log.index().list(disk, list, |device| self.roll.home_camp(device));
                 shortened(Answer::Page { records, next, scope }, MAX_ANSWER_BYTES)
             }
         }

@@ -5,15 +5,16 @@
 
 mod links;
 mod records;
+mod sorted;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use floodline_api::{Doubt, EntryId, LEFT_AS, MAX_RESULTS, MarkedEntry, Scope, Search};
+use floodline_api::{Doubt, EntryId, LEFT_AS, List, MAX_RESULTS, MarkedEntry, Scope, Search};
 use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
 use floodline_names::{Mention, NameIndex};
-use floodline_record::{DeviceId, Field, GUEST, HEADLINE_FIELDS, Kind, Record, RecordId, Slot, Update};
+use floodline_record::{DeviceId, Field, GUEST, HEADLINE_FIELDS, Record, RecordId, Slot, Update};
 use serde::{Deserialize, Serialize};
 
 use self::links::LinkIndex;
@@ -341,16 +342,21 @@ impl Index {
         (matches, more)
     }
 
-    /// A page of records, and where the next one starts.
+    /// A page of records, and where the next one starts. `home_camp` names the camp in which a device is enrolled.
     pub fn list(
         &self,
         disk: &dyn Disk,
-        kind: Kind,
-        after: Option<RecordId>,
-        limit: usize,
+        list: &List,
+        home_camp: impl Fn(DeviceId) -> Option<String>,
     ) -> (Vec<(RecordId, Record)>, Option<RecordId>) {
-        let (ids, next) = self.records.page(disk, kind, after, limit);
-        (ids.into_iter().filter_map(|id| Some((id, self.showable(disk, id)?))).collect(), next)
+        let limit = list.limit.clamp(1, MAX_RESULTS) as usize;
+        let most = if list.window.is_some() { sorted::MAX_SORTED } else { limit };
+        let (ids, next) = self.records.page(disk, list.kind, list.after, most);
+        let records = ids.into_iter().filter_map(|id| Some((id, self.showable(disk, id)?)));
+        match &list.window {
+            Some(window) => (sorted::first_in(window, records, limit, home_camp), next),
+            None => (records.collect(), next),
+        }
     }
 }
 

@@ -474,7 +474,7 @@ mod tests {
                 let (mut bed, ana) = after_showing_an_edit(role);
                 lose_last_slice_and(&mut bed, tables);
                 assert_eq!(versions(&mut bed, ana), [].into(), "{role:?} without {tables:?}");
-                let list = Request::List(List { kind: Kind::Sighting, after: None, limit: 10 });
+                let list = Request::List(List { kind: Kind::Sighting, after: None, limit: 10, window: None });
                 assert_eq!(bed.try_to_ask(DAMAGED, list), Err(Refusal::CatchingUp));
                 let new = bed.create(DAMAGED, json!({ "name": "Bo Chen" }));
                 assert!(bed.read(DAMAGED, new).is_some());

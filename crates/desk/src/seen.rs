@@ -1,0 +1,98 @@
+//! When a person was seen, where that is not when the sighting was typed in.
+
+use floodline_api::{RecordView, SEEN_AT, Stamp};
+use jiff::civil::{Date, DateTime};
+use jiff::tz::TimeZone;
+use jiff::{Timestamp, ZonedDateTime};
+
+use crate::fields::text;
+
+/// Two devices' clocks are trusted to be less than this far apart. A wrong time zone is the usual mistake.
+pub const CLOCKS_AGREE_WITHIN_S: i64 = 14 * 3600;
+/// A time further than this in the future comes from a wrong clock.
+pub const FUTURE_S: i64 = 600;
+
+/// The first and the last second, since 1970, at which the person may have been seen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Seen {
+    pub from: i64,
+    pub until: i64,
+}
+
+impl Seen {
+    /// Reads a time in RFC 3339, or a local day or time such as `2027-01-05` or `2027-01-05 14:30`.
+    pub fn parse(text: &str) -> Option<Self> {
+        Self::parse_in(text, TimeZone::system())
+    }
+
+    fn parse_in(text: &str, zone: TimeZone) -> Option<Self> {
+        let text = text.trim();
+        let local = |time: DateTime| Some(time.to_zoned_datetime(zone.clone()).ok()?.timestamp().as_second());
+        if !text.contains([' ', 'T', 't']) {
+            let day: Date = text.parse().ok()?;
+            return Some(Self { from: local(day.into())?, until: local(day.tomorrow().ok()?.into())? - 1 });
+        }
+        let from = text.parse().map(Timestamp::as_second).ok().or_else(|| local(text.parse().ok()?))?;
+        // People give times to the minute.
+        Some(Self { from, until: if from % 60 == 0 { from + 59 } else { from } })
+    }
+
+    /// What a record says of when the status that was written at `status` was seen. A time that was given for an earlier
+    /// status says nothing of it. One that cannot be read, or is after its own writing, may stand for any time before.
+    pub fn of(view: &RecordView, status: Stamp) -> Option<Self> {
+        let is_of_status = |given: &Stamp| {
+            given.by == status.by || status.by == view.id || (given.by != view.id && given.at > status.at)
+        };
+        let accounts = view.values(SEEN_AT).filter_map(|value| {
+            let given = view.stamp(SEEN_AT, value).filter(is_of_status)?;
+            let text = Some(text(&value.value)).filter(|text| !text.trim().is_empty())?;
+            let seen = Self::parse(&text).filter(|seen| seen.from <= given.at.saturating_add(CLOCKS_AGREE_WITHIN_S));
+            Some(match seen {
+                Some(Self { from, until }) => Self { from, until: until.min(given.at).max(from) },
+                None => Self { from: i64::MIN, until: given.at },
+            })
+        });
+        accounts.reduce(|a, b| Self { from: a.from.min(b.from), until: a.until.max(b.until) })
+    }
+
+    /// The margin allows for a watch that is a little ahead of the device's clock.
+    pub fn is_in_the_future(self, now: i64) -> bool {
+        self.from > now.saturating_add(FUTURE_S)
+    }
+
+    pub fn is_known(self) -> bool {
+        self.from != i64::MIN
+    }
+
+    /// The value for `SEEN_AT`. A time is stored with its offset, so that it means the same on every device.
+    pub fn stored(text: &str) -> Option<String> {
+        let Self { from, until } = Self::parse(text)?;
+        let is_a_day = until - from > 59;
+        Some(if is_a_day { local(from).date().to_string() } else { local(from).strftime("%FT%T%:z").to_string() })
+    }
+
+    /// The local day, and the local time unless only the day is known.
+    pub fn day_and_time(self) -> (String, String) {
+        let from = local(self.from);
+        let is_a_day = from.time() == jiff::civil::Time::midnight() && self.until - self.from > 59;
+        (from.date().to_string(), if is_a_day { String::new() } else { from.strftime("%H:%M").to_string() })
+    }
+}
+
+fn local(seconds: i64) -> ZonedDateTime {
+    Timestamp::from_second(seconds).unwrap_or_default().to_zoned_datetime(TimeZone::system())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_day_is_all_of_the_local_day_and_an_offset_is_believed() {
+        let read = |text| Seen::parse_in(text, TimeZone::fixed(jiff::tz::offset(6))).map(|it| (it.from, it.until));
+        assert_eq!(read("1970-01-02"), Some((18 * 3600, 42 * 3600 - 1)));
+        assert_eq!(read("1970-01-01 07:00"), Some((3600, 3659)));
+        assert_eq!(read("1970-01-01T07:00:01Z"), Some((7 * 3600 + 1, 7 * 3600 + 1)));
+        assert_eq!(["05/01/27", "Tuesday", "1970-02-30", ""].map(read), [None; 4]);
+    }
+}

@@ -1,0 +1,88 @@
+//! News is ordered by when the person was seen, and not by when it was typed in.
+
+use floodline_api::RecordId;
+use jiff::tz::TimeZone;
+use jiff::{SignedDuration, Timestamp};
+use serde_json::json;
+
+use crate::laptop::Laptop;
+
+fn hours_ago(hours: i64, format: &str) -> String {
+    let then = Timestamp::now() - SignedDuration::from_hours(hours);
+    then.to_zoned_datetime(TimeZone::system()).strftime(format).to_string()
+}
+
+/// A report, and today's news of a death.
+fn drowned(laptop: &Laptop, name: &str) -> RecordId {
+    let report = laptop.report(&[("name", name), ("age", "58")]);
+    laptop.sighting_of(report, &[("name", name), ("status", "dead"), ("place", "The weir")]);
+    report
+}
+
+/// The status at the top of a person's card, unless the card says that the order is not known.
+fn latest(laptop: &Laptop, name: &str) -> String {
+    let source = laptop.page(&format!("/?q={name}")).source;
+    let card = source.split("<article").nth(1).unwrap().split("</article>").next().unwrap();
+    let status = card.split("data-status=\"").nth(1).unwrap().split('"').next().unwrap();
+    if card.contains("not known which") { "either".into() } else { status.into() }
+}
+
+#[test]
+fn an_old_slip_does_not_outrank_todays_news_however_it_is_entered() {
+    let laptop = Laptop::start();
+    let (day, time) = (hours_ago(3, "%F"), hours_ago(3, "%H:%M"));
+    let typed = [("name", "Tomas Keller"), ("status", "alive"), ("place", "Market")];
+    let slip = [&typed[..], &[("seen_day", &day), ("seen_time", &time)]].concat();
+    laptop.sighting_of(drowned(&laptop, "Tomas Keller"), &slip);
+
+    let (report, day) = (drowned(&laptop, "Kwame Mensah").to_string(), hours_ago(96, "%F"));
+    laptop.says(&["sighting", "Kwame Mensah", "--about", &report, "--place", "Market", "--seen-at", &day]);
+    let found = laptop.says(&["search", "Kwame Mensah"]);
+    assert!(found.find("The weir") < found.find("Market") && found.contains(&format!("seen {day}")), "{found}");
+
+    let seen_at = hours_ago(30, "%FT%T%:z");
+    let fields = json!({ "name": "Li Na", "status": "alive", "place": "Market", "seen_at": seen_at });
+    laptop.create_about(drowned(&laptop, "Li Na"), fields);
+    assert_eq!(["Tomas Keller", "Kwame Mensah", "Li Na"].map(|name| latest(&laptop, name)), ["dead"; 3]);
+}
+
+#[test]
+fn slips_are_ordered_by_their_dates_and_a_date_can_be_corrected() {
+    let laptop = Laptop::start();
+    let slip = |about: &str, status, hours| {
+        let day = hours_ago(hours, "%F");
+        laptop.sighting_of(about, &[("name", "Ana Ruiz"), ("status", status), ("place", "Mill"), ("seen_day", &day)])
+    };
+    let injured = slip("", "injured", 72);
+    let alive = slip(&injured.to_string(), "alive", 120);
+    assert_eq!(latest(&laptop, "Ana Ruiz"), "injured");
+    let correct = |day: &str| laptop.page(&format!("/records/{alive}/edit")).send("/edit", &[("seen_day", day)]);
+    correct(&hours_ago(72, "%F"));
+    assert_eq!(latest(&laptop, "Ana Ruiz"), "either");
+    correct("");
+    assert_eq!(latest(&laptop, "Ana Ruiz"), "alive");
+}
+
+#[test]
+fn a_sighting_from_before_a_report_leaves_the_person_missing_unless_it_is_of_a_death() {
+    let laptop = Laptop::start();
+    let day = hours_ago(96, "%F");
+    for (name, status) in [("Ana Ruiz", "alive"), ("Tomas Keller", "dead")] {
+        let report = laptop.report(&[("name", name)]);
+        laptop.sighting_of(report, &[("name", name), ("status", status), ("place", "Mill"), ("seen_day", &day)]);
+        assert_eq!(laptop.lists_as_missing(name), status == "alive");
+    }
+}
+
+#[test]
+fn a_date_that_cannot_be_right_is_refused_or_decides_nothing() {
+    let laptop = Laptop::start();
+    for date in [&*hours_ago(-72, "%F"), "05/01/27"] {
+        let typed = [("name", "Ana Ruiz"), ("status", "alive"), ("place", "Mill"), ("seen_day", date)];
+        assert_eq!(laptop.page("/sighting").post("/sighting", &typed).status(), 422);
+        assert!(!laptop.run(&["sighting", "Ana Ruiz", "--seen-at", date]).status.success());
+    }
+    let fields = json!({ "name": "Li Na", "status": "alive", "place": "Market", "seen_at": "last Tuesday" });
+    laptop.create_about(drowned(&laptop, "Li Na"), fields);
+    assert_eq!(latest(&laptop, "Li Na"), "either");
+}
