@@ -1,6 +1,6 @@
 # A vehicle's large burst is late to its third disk through a repeater on a slow radio
 
-Status: open, tried
+Status: fixed
 
 **How it showed.** Hostile world 141300053, with `--patchy --tiny-disks`, also at `ce75612`. A drone that cannot hear the laptop writes 32 texts of 30 KB at once, on a radio at an eighth of its speed. The last of them miss the 2 minutes. Nothing is lost.
 
@@ -8,4 +8,6 @@ Status: open, tried
 
 **What was tried.** We [took out the copies that crossed for nothing](third-copy-is-late-through-a-repeater.md), which is enough for 19 such texts, but not for 32. Telling the hub the ages needs a change of protocol.
 
-**Test.** `crates/lab/tests/stories/open/megabyte-through-a-repeater-on-a-slow-radio.story` is expected to fail.
+**Fix.** A vehicle now asks the hub of a camp that it stays in to [relay its writes](../writers-own-their-copies.md), as a member does.
+
+**Test.** `crates/lab/tests/stories/mended/megabyte-through-a-repeater-on-a-slow-radio.story` fails without the fix.

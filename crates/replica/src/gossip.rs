@@ -227,6 +227,7 @@ impl Replica {
         outdated.cloned().collect::<Vec<_>>().into_iter().for_each(|notice| self.send(id, Message::Notice(notice)));
         if let Some(peer) = self.links.get_mut(&id).and_then(|link| link.peer.as_mut()) {
             peer.roll_versions = Some(theirs);
+            self.hub.relay.review_soon(&mut self.cx);
         }
         // A peer that heard of a revocation before it heard that it no longer applies might hang up on this device.
         let is_against = |pin: &Pin| matches!(pin.0, Topic::Ruling(ruling) if ruling.against().is_some());

@@ -14,6 +14,7 @@ mod catch_up;
 mod checks;
 mod client;
 mod context;
+mod copies;
 mod custody;
 mod duty;
 mod exchange;
@@ -513,7 +514,7 @@ impl Replica {
             Timer::Lag => self.review_past(),
             Timer::Muster => self.muster(),
             Timer::RollCall => self.end_roll_call(),
-            Timer::Shortfall => self.review_shortfall(),
+            Timer::Copies => self.review_copies(),
             Timer::Appoint => self.appoint(true),
             Timer::Requests => self.expire_requests(),
             Timer::SendOutAgain => self.send_out_again(),
@@ -607,6 +608,8 @@ impl Replica {
         if self.is_full() || self.awaits_the_becalmed() || self.has_trusted_too_long() {
             // It may be counting on one vehicle's receipt, and those shrink too often to be setbacks.
             self.round_up();
+        } else {
+            self.await_other_places();
         }
         self.log.close_slice();
         scrub::scrub(&mut *self.cx.disk);

@@ -17,11 +17,11 @@ use floodline_fleet::Role;
 use rand_chacha::rand_core::RngCore;
 
 use crate::beacon::Beacon;
+use crate::copies::FRESH_FOR;
 use crate::duty::Duty;
 use crate::hearing::Neighbour;
 use crate::hub::PARKED_AFTER;
 use crate::link::LOCAL;
-use crate::member::FRESH_FOR;
 use crate::timers::Timer;
 use crate::{Action, Address, Membership, Millis, Replica};
 

@@ -27,8 +27,8 @@ pub(crate) enum Timer {
     Muster,
     /// Members have had time to answer a ping.
     RollCall,
-    /// A fresh write may need passing round.
-    Shortfall,
+    /// A write may have got its copies, or may need relaying.
+    Copies,
     /// Requests have waited long enough for a neighbour.
     Requests,
     /// Repeat to the hub the searches that have been sent out.

@@ -10,6 +10,7 @@ mod field;
 mod gathering;
 mod hostile_peers;
 mod hosts;
+mod importing;
 mod loans;
 mod measuring;
 mod pass;

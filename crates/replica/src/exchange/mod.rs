@@ -77,7 +77,7 @@ pub(crate) struct Exchange {
     /// What the peer had when it was last asked to rescue the pocket.
     pub pleaded_at: Option<Vector>,
     /// No bulk is sent until then.
-    pub hushed_until: Millis,
+    pub yields_until: Millis,
     /// While the peer follows this log.
     feeding: Option<Feeding>,
     /// The peer follows this log, but has yet to say what it has.
@@ -196,7 +196,7 @@ impl Replica {
             is_hollow: false,
             sealed: Vector::default(),
             pleaded_at: None,
-            hushed_until: Millis(0),
+            yields_until: Millis(0),
             feeding: None,
             awaits_vector: false,
             following: None,
@@ -341,9 +341,6 @@ impl Replica {
             Trade::Sealed(through) if self.upstream == Some(id) => self.seal(&through),
             Trade::Sealed(_) => return Err(Fault::OutOfTurn),
             Trade::Waiting(handed) => self.take_waiting(id, *handed)?,
-            Trade::Hold(handed) => self.stand_in(id, *handed)?,
-            Trade::Held(write, took) => self.note_held(id, write, took),
-            Trade::Hush => self.take_hush(id),
             Trade::Pasts(span, row, need) => self.take_pasts(id, span, &row, need)?,
             Trade::Blocked(writes) => self.answer_blocked(id, writes),
             Trade::Lacking(writes) => exchange.unblocking.take_want(writes),
@@ -354,7 +351,11 @@ impl Replica {
             Trade::Want(wanted) => exchange.loading.take_want(&wanted)?,
             Trade::OfferAfresh => {
                 exchange.loading.start_afresh();
-                self.note_room_at(id);
+                // A vehicle does not say how full it is, but asks for offers afresh when it has made room.
+                if let Some(device) = self.peer(id).filter(|peer| peer.role.is_vehicle()).map(|peer| peer.device) {
+                    self.hub.relay.note_room(id, device);
+                    self.hub.relay.review_soon(&mut self.cx);
+                }
             }
             Trade::Got(load) => self.note_got(id, load),
             Trade::Stale(plea) => self.rescue(id, &plea),
@@ -396,8 +397,8 @@ impl Replica {
             self.invite_put_off(id);
             self.ask_for_rescue(id);
             let exchange = &self.exchanges[&id];
-            if self.cx.now < exchange.hushed_until {
-                self.cx.timers.set(Timer::Offer, exchange.hushed_until);
+            if self.cx.now < exchange.yields_until {
+                self.cx.timers.set(Timer::Offer, exchange.yields_until);
             } else if more
                 || exchange.outgoing.is_some()
                 || exchange.loading.next_wanted().is_some()
@@ -413,7 +414,7 @@ impl Replica {
     /// The next bulk for a link that has room.
     pub(crate) fn next_bulk(&mut self, id: LinkId) -> Option<Message> {
         let exchange = self.exchanges.get(&id).filter(|exchange| exchange.joined && self.has_compared_rolls(id))?;
-        if self.cx.now < exchange.hushed_until {
+        if self.cx.now < exchange.yields_until {
             return None;
         }
         if exchange.outgoing.is_some() {

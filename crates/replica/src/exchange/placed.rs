@@ -27,7 +27,10 @@ impl Replica {
             return Err(Fault::Forged);
         }
         self.note_placed_afar(write, place);
-        self.note_placed_by(link, write);
+        if let Some(device) = self.peer(link).map(|peer| peer.device) {
+            self.hub.relay.note_held(link, device, write, true);
+            self.hub.relay.review_soon(&mut self.cx);
+        }
         self.ask_for_receipts_soon(link);
         Ok(())
     }

@@ -319,7 +319,7 @@ impl Replica {
         feeding.head_start = feeding.head_start.saturating_sub(item.bytes.into());
         if !item.sealed {
             let mut entry: Box<Entry> = crate::rows::Rows::load(&*self.cx.disk, Table::Loose, &key)?;
-            if self.hub.take_stood_in(id, entry.write.update.id) || self.is_in_outbox_of(id, &entry) {
+            if self.hub.take_relayed(id, entry.write.update.id) || self.is_in_outbox_of(id, &entry) {
                 entry.write.body = None;
             }
             return Some(Trade::Entry(entry).into());

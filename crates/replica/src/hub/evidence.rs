@@ -171,6 +171,7 @@ impl Replica {
         let news = receipt.holdings.lots().filter(|&lot| !before.covers(lot)).map(first_new).min();
         receipts.insert(receipt.holder, receipt);
         news.into_iter().for_each(|n| ledger.review_from(Place { stream, n }));
+        self.hub.relay.review_soon(&mut self.cx);
         Ok(())
     }
 
@@ -257,9 +258,12 @@ impl Replica {
     }
 
     /// A writer remembers one place for a write, and its third holder may have it only at another.
-    fn await_other_places(&mut self) {
+    pub(crate) fn await_other_places(&mut self) {
         let unmarked = self.hub.ledger.awaited.iter().filter(|(_, (_, told))| *told == Standing::Saved);
         let unmarked: BTreeMap<_, _> = unmarked.map(|(&(lane, _, writer), &(id, _))| (id, (lane, writer))).collect();
+        if unmarked.is_empty() {
+            return;
+        }
         let mut places: Vec<_> = self.log.repeats().filter(|(_, id)| unmarked.contains_key(id)).collect();
         // First places are slow to find. With enough shelters, every place of a write gets its three holders in the end.
         if self.roll.has_few_shelters() {

@@ -4,10 +4,11 @@ use floodline_record::UpdateId;
 
 use super::waiting::Wait;
 use crate::client::Seen;
+use crate::copies::{Due, Wanted};
 use crate::custody::Standing;
 use crate::fault::Fault;
 use crate::holdings::Lane;
-use crate::link::message::{Age, Awaited, Bond, Fresh, ToMember, Trade};
+use crate::link::message::{Awaited, Bond, ToMember, Trade};
 use crate::log::{Entry, Handed, Slice};
 use crate::room::Use;
 use crate::timers::Timer;
@@ -15,25 +16,30 @@ use crate::vector::Place;
 use crate::{LinkId, Millis, Replica};
 
 impl Replica {
-    pub(super) fn take_write(&mut self, from: LinkId, handed: Handed, age: Option<Age>) -> Result<(), Fault> {
+    pub(super) fn take_write(&mut self, from: LinkId, handed: Handed, due: Option<Due>) -> Result<(), Fault> {
         let id = handed.write.update.id;
         if self.hub.members.get(&from).is_none_or(|member| member.device != id.writer.device) {
             return Err(Fault::Forged);
         }
-        let write = Fresh::of(&handed.write, None);
-        age.into_iter().for_each(|age| self.watch_fresh(from, write, age));
-        self.hub.shortfall.keep(from, &handed);
+        if let Some(due) = due {
+            self.hub.relay.take_request(from, Wanted::of(&handed.write, None), due, self.cx.now);
+            self.hub.relay.take_whole(from, &handed);
+            self.hub.relay.review_soon(&mut self.cx);
+        }
         if !self.take_handed(from, handed)?
             && let Some(member) = self.hub.members.get_mut(&from).filter(|member| !member.refused.contains(&id))
         {
             member.refused.push(id);
         }
-        self.hub.debts.note_sent(write, self.cx.now);
         Ok(())
     }
 
     /// Its writer may have been revoked since, but what another device had accepted from it is kept.
     pub(crate) fn take_waiting(&mut self, from: LinkId, handed: Handed) -> Result<(), Fault> {
+        if self.upstream == Some(from) && self.outbox.get(handed.write.update.id).is_some() {
+            // A second copy of its own write would only take room that another's third copy needs.
+            return Ok(());
+        }
         self.take_handed(from, handed).map(drop)
     }
 
@@ -139,11 +145,11 @@ impl Replica {
 
     /// Tells the writer, if it is here, and whoever handed the write in.
     pub(crate) fn report_placed(&mut self, from: Option<LinkId>, id: UpdateId, lane: Lane, place: Place) {
-        self.hub.shortfall.note_placed(id, place);
         let is_writer =
             |link: &LinkId| self.hub.members.get(link).is_some_and(|member| member.device == id.writer.device);
         let writer = from.filter(is_writer).or_else(|| self.hub.members.keys().copied().find(is_writer));
         if let Some(writer) = writer {
+            self.hub.relay.note_placed(writer, id, place);
             self.tell(writer, ToMember::Taken(id, Some(place)));
             self.hub.ledger.expect(writer, Awaited { id, place, lane, standing: Default::default() });
         }

@@ -18,7 +18,7 @@ use crate::{LinkId, Millis, Replica};
 /// Keepers beyond the usual number, chosen because they go where the hub's other carriers do not.
 const MAX_WALKERS: usize = 4;
 /// A keeper that is behind, and gets no further in this long, has stalled. It is found out within twice that.
-pub(super) const MUSTER_AFTER: Millis = Millis::seconds(15);
+const MUSTER_AFTER: Millis = Millis::seconds(15);
 /// A keeper that has stalled or dropped its link is the last choice for this long.
 const DOUBT: Millis = Millis::minutes(10);
 const ROLL_CALL_EVERY: Millis = Millis::seconds(30);
@@ -47,8 +47,8 @@ impl Muster {
 
 impl Replica {
     pub(crate) fn muster_soon(&mut self) {
-        let could_pass_round = !self.hub.shortfall.is_empty() && !self.exchanges.is_empty();
-        if !self.hub.keepers.is_empty() || could_pass_round {
+        let needs_a_camp = self.me.role.is_vehicle() && self.hub.relay.has_requests() && !self.exchanges.is_empty();
+        if !self.hub.keepers.is_empty() || needs_a_camp {
             self.cx.timers.set(Timer::Muster, self.cx.now + MUSTER_AFTER);
         }
     }
@@ -57,9 +57,9 @@ impl Replica {
         let (mut progress, mut stalled, mut behind) = (BTreeMap::new(), BTreeSet::new(), false);
         let muster = &self.hub.muster;
         for &id in &self.hub.keepers {
-            let Some(Exchange { confirmed, hushed_until, pieces_sent, .. }) = self.exchanges.get(&id) else { continue };
-            // One that has been hushed since the last muster has had no chance.
-            if self.cx.now - MUSTER_AFTER < *hushed_until {
+            let Some(Exchange { confirmed, yields_until, pieces_sent, .. }) = self.exchanges.get(&id) else { continue };
+            // One that has been paused since the last muster has had no chance.
+            if self.cx.now - MUSTER_AFTER < *yields_until {
                 behind = true;
                 continue;
             }
@@ -68,8 +68,7 @@ impl Replica {
             let owes = |n| n > receipted && self.log.is_loose(Place { stream: self.stream, n });
             let has = |frontier: &Vector| confirmed.covers(frontier) && !owes(frontier.get(self.stream));
             // On a crowded radio a parcel can take longer than a muster, and a successor would be slower still.
-            let taking = if self.was_lately_hushed() { *pieces_sent } else { 0 };
-            let got = confirmed.total() + u64::from(receipted) + taking;
+            let got = confirmed.total() + u64::from(receipted) + pieces_sent;
             stalled.extend((muster.progress.get(&id) == Some(&got) && !has(&muster.frontier)).then_some(id));
             behind |= !has(self.log.frontier()) && !stalled.contains(&id);
             progress.insert(id, got);
@@ -85,11 +84,11 @@ impl Replica {
         if has_stalled {
             self.call_the_roll();
         }
-        if self.me.role.is_vehicle() && !self.hub.shortfall.is_empty() {
+        if self.me.role.is_vehicle() && self.hub.relay.has_requests() {
             self.check_on_camps();
         }
-        self.review_shortfall();
-        if behind || !self.hub.shortfall.is_empty() {
+        self.hub.relay.review_soon(&mut self.cx);
+        if behind {
             self.muster_soon();
         }
     }
@@ -126,7 +125,7 @@ impl Replica {
         if self.hub.keepers.iter().any(|&id| self.is_silent(id, PONG_WITHIN)) {
             self.appoint(true);
         }
-        self.review_shortfall();
+        self.hub.relay.review_soon(&mut self.cx);
         self.reconsider();
     }
 

@@ -1,8 +1,7 @@
 //! A hub's work for its camp: placing writes, appointing keepers, relaying receipts, and answering questions.
 
 mod asking_writers;
-mod congestion;
-mod debts;
+mod copying;
 mod evidence;
 mod far_receipts;
 mod forsaking;
@@ -13,7 +12,6 @@ mod last_copies;
 mod own_bodies;
 mod parts;
 mod questions;
-mod shortfall;
 mod subscription;
 mod unshown;
 mod waiting;
@@ -26,21 +24,19 @@ use floodline_fleet::Role;
 use floodline_record::{DeviceId, UpdateId};
 
 use self::asking_writers::AskedOfWriter;
-use self::congestion::Lag;
-pub(crate) use self::congestion::PARKED_AFTER;
-use self::debts::Debts;
+pub(crate) use self::copying::PARKED_AFTER;
 use self::evidence::Ledger;
 use self::far_receipts::FarReceipts;
 pub(crate) use self::forsaking::Forsaken;
 use self::keepers::Muster;
 use self::own_bodies::AwaitedBodies;
 use self::parts::Outgoing;
-use self::shortfall::Shortfall;
 use self::subscription::Subscription;
 pub(crate) use self::unshown::StandIns;
 pub(crate) use self::waiting::Waiting;
 use self::watchers::Watchers;
 use self::written::{Gap, GapQueue};
+use crate::copies::Relay;
 use crate::fault::Fault;
 use crate::holdings::Lot;
 use crate::link::message::{ToHub, ToMember};
@@ -75,10 +71,7 @@ pub(crate) struct Hub {
     /// What devices outside the camp have said that they have.
     pub exported: Vector,
     muster: Muster,
-    shortfall: Shortfall,
-    debts: Debts,
-    /// Until then, the radio is kept for fresh writes.
-    hushed_until: Millis,
+    pub relay: Relay,
     /// The head of this run's stream.
     chain: Chain,
     /// By then a new hub has heard from its members what they hold.
@@ -94,9 +87,8 @@ struct Member {
     laden: bool,
     room: Room,
     walker: bool,
-    lag: Lag,
-    /// The writes that it holds as a stand-in, and whose entries it has yet to be sent.
-    stood_in: BTreeSet<UpdateId>,
+    /// The writes that the relay has sent it, and whose entries it has yet to be sent.
+    relayed: BTreeSet<UpdateId>,
     subscription: Subscription,
     /// Messages that rest on parts of the log, each held back until enough keepers have those parts.
     held_back: VecDeque<(Vector, ToMember)>,
@@ -124,8 +116,7 @@ impl Member {
             laden: false,
             room: Room::default(),
             walker: false,
-            lag: Lag::default(),
-            stood_in: BTreeSet::new(),
+            relayed: BTreeSet::new(),
             subscription: Subscription::None,
             held_back: VecDeque::new(),
             outgoing: Outgoing::default(),
@@ -157,8 +148,8 @@ impl Hub {
     }
 
     /// Whether a member that is about to be sent an entry has its body already.
-    pub fn take_stood_in(&mut self, id: LinkId, write: UpdateId) -> bool {
-        self.members.get_mut(&id).is_some_and(|member| member.stood_in.remove(&write))
+    pub fn take_relayed(&mut self, id: LinkId, write: UpdateId) -> bool {
+        self.members.get_mut(&id).is_some_and(|member| member.relayed.remove(&write))
     }
 
     pub fn is_keeper(&self, id: LinkId) -> bool {
@@ -229,7 +220,8 @@ impl Replica {
     }
 
     pub(crate) fn dismiss_member(&mut self, id: LinkId) {
-        self.hub.shortfall.forget(id);
+        self.hub.relay.forget(id);
+        self.hub.relay.review_soon(&mut self.cx);
         let Some(member) = self.hub.members.remove(&id) else { return };
         self.hub.watchers.forget(id);
         self.hub.holding_back.remove(&id);
@@ -251,11 +243,8 @@ impl Replica {
             return Err(Fault::Overloaded);
         }
         match message {
-            ToHub::Hand(handed, age) => self.take_write(id, *handed, age)?,
+            ToHub::Hand(handed, due) => self.take_write(id, *handed, due)?,
             ToHub::Await(writes) => self.await_writes(id, writes),
-            ToHub::Fresh(write, _) if write.id.writer.device != member.device => return Err(Fault::Forged),
-            ToHub::Fresh(write, age) => self.watch_fresh(id, write, age),
-            ToHub::Again(handed) => self.take_again(id, &handed)?,
             ToHub::Subscribe(subscribe) => self.subscribe(id, subscribe)?,
             ToHub::Watch(record) => self.watch(id, record)?,
             ToHub::WatchNew(record) => self.watch_new(id, record)?,
@@ -271,8 +260,9 @@ impl Replica {
             ToHub::Room(room) => {
                 member.room = room;
                 if !member.is_full() {
-                    self.hub.shortfall.note_room(member.device);
+                    self.hub.relay.note_room(id, member.device);
                 }
+                self.hub.relay.review_soon(&mut self.cx);
                 self.cx.timers.set(Timer::Appoint, self.cx.now);
                 self.reconsider();
             }

@@ -13,7 +13,7 @@ use crate::custody::{COPIES, Standing};
 use crate::duty::Duty;
 use crate::holdings::{Lane, Lot};
 use crate::index::Mentions;
-use crate::link::message::{Awaited, Message, Trade};
+use crate::link::message::{Awaited, Bond, Message, Trade};
 use crate::log::Handed;
 use crate::member::STUCK_AFTER;
 use crate::room::Use;
@@ -22,7 +22,7 @@ use crate::timers::Timer;
 use crate::vector::{Place, Vector};
 use crate::{LinkId, Millis, Replica};
 
-/// The most waiting writes that are passed on when a link opens.
+/// The most waiting writes that are passed on in one contact.
 const MAX_PASSED_BYTES: u64 = 2 << 20;
 /// A write that has waited this long may wait for good, so it spreads to every shelter and vehicle.
 const SPREAD_AFTER: Millis = Millis::hours(24);
@@ -267,8 +267,9 @@ impl Replica {
     }
 
     pub(super) fn pass_waiting_to(&mut self, to: LinkId, writes: Vec<UpdateId>) {
-        let writes = self.waiting.first_few(writes);
-        self.exchanges.entry(to).and_modify(|exchange| exchange.waiting_due.extend(writes));
+        let Some(exchange) = self.exchanges.get_mut(&to) else { return };
+        // A link within a camp lasts, and nothing would pass on the rest later.
+        exchange.waiting_due.extend(if exchange.bond == Bond::Camp { writes } else { self.waiting.first_few(writes) });
     }
 
     /// They go as bulk, so that a fresh write is not queued behind them.
@@ -290,7 +291,8 @@ impl Replica {
             if moved >= self.movable_bytes() {
                 return self.cx.timers.set(Timer::Review, self.cx.now + Millis(1));
             }
-            let handed = self.waiting.load(&*self.cx.disk, id).filter(|it| self.fits(Use::Carry, it.write.bytes()));
+            // The room is needed only until the commit. A device that is full must still be able to give its receipt.
+            let handed = self.waiting.load(&*self.cx.disk, id).filter(|it| self.fits(Use::Notice, it.write.bytes()));
             let Some(Handed { write, .. }) = handed else { continue };
             let bodies = Vec::from_iter(write.body.iter().map(|body| (span.first, lane, id, body)));
             for parcel in Parcel::wrap(span, &bodies) {

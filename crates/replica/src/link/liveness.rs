@@ -5,8 +5,8 @@
 use floodline_record::DeviceId;
 
 use super::message::Message;
+use crate::copies::FRESH_FOR;
 use crate::link::LOCAL;
-use crate::member::FRESH_FOR;
 use crate::timers::Timer;
 use crate::{LinkId, Millis, Replica};
 

@@ -14,17 +14,18 @@ use super::tunnel::Tunnel;
 use crate::board::{Notice, Versions};
 use crate::cargo::is_light;
 use crate::client::{Known, Seen};
+use crate::copies::{Copying, Due};
 use crate::custody::{Receipt, Standing};
 use crate::handover::Handover;
 use crate::holdings::{Lane, Lot};
 use crate::index::Match;
-use crate::log::{Base, Entry, Handed, Omitted, Write};
+use crate::log::{Base, Entry, Handed, Omitted};
 use crate::member::{Edits, Tail};
+use crate::pasts;
 use crate::room::Room;
 use crate::rows::{decode, encode};
 use crate::score::Reach;
 use crate::vector::{Heads, Place, Prefixes, Span, Stream, Vector};
-use crate::{Millis, pasts};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
@@ -47,6 +48,7 @@ pub(crate) enum Message {
     /// In place of a hello: you have been revoked, or the shelter that enrolled you has, so nothing will cross this link.
     TurnedAway,
     Handover(Handover),
+    Copying(Copying),
 }
 
 /// A shorter message gains too little from packing. A longer one has more than a write in it.
@@ -144,12 +146,6 @@ pub(crate) enum Trade {
     /// The hub has sealed up to here, and its keepers should make the same slices.
     Sealed(Vector),
     Waiting(Box<Handed>),
-    /// Hold this fresh write as one that waits, since it is short of copies.
-    Hold(Box<Handed>),
-    /// Whether it is on my disk.
-    Held(UpdateId, bool),
-    /// Send no bulk for a while. Fresh writes need the radio.
-    Hush,
     /// What a slice that I have sent you leaves out.
     Pasts(Span, pasts::Row, pasts::Need),
     /// These writes are in slices that nobody can take.
@@ -283,14 +279,10 @@ impl Offer {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum ToHub {
-    /// With its age, if it is fresh.
-    Hand(Box<Handed>, Option<Age>),
+    /// It may come with a request for its copies, in place of `Copying::Request`.
+    Hand(Box<Handed>, Option<Due>),
     /// Tell me when these earlier writes get further.
     Await(Vec<Awaited>),
-    /// This write may not be on three disks yet. Another hub placed it, or I have older ones to hand in first.
-    Fresh(Fresh, Age),
-    /// The write that you are short of copies of.
-    Again(Box<Handed>),
     Subscribe(Subscribe),
     /// I now keep this record too, and may not have all of it.
     Watch(RecordId),
@@ -323,30 +315,6 @@ pub(crate) struct Awaited {
     pub place: Place,
     pub lane: Lane,
     pub standing: Standing,
-}
-
-/// Both are by the writer's steady clock. Its hub works out how long the message was on its way.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Age {
-    pub made: Millis,
-    pub sent: Millis,
-}
-
-/// A write that has just been made.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Fresh {
-    pub id: UpdateId,
-    pub place: Option<Place>,
-    pub lane: Lane,
-    pub has_body: bool,
-    pub bytes: u32,
-}
-
-impl Fresh {
-    pub fn of(write: &Write, place: Option<Place>) -> Self {
-        let (has_body, bytes) = (write.body.is_some(), write.bytes() as u32);
-        Self { id: write.update.id, place, lane: Lane::of(&write.update), has_body, bytes }
-    }
 }
 
 /// Keep these records up to date for me, from this vector on.
@@ -515,10 +483,6 @@ pub(crate) enum ToMember {
     Taken(UpdateId, Option<Place>),
     /// Hand these in again: I had no room, or I know of nobody who holds them.
     Resend(Vec<UpdateId>),
-    /// Send this write of yours again, if it is fresh, for others to hold until the keepers have it.
-    Short(UpdateId),
-    /// Hand in this fresh write now, ahead of its turn, unless it is on its way.
-    Hurry(UpdateId),
     Evidence(Evidence),
     /// The fingerprint of your subscription, as I have it. Refreshes for any other would corrupt your pocket.
     Subscribed([u8; 8]),
@@ -539,8 +503,6 @@ pub(crate) enum ToMember {
     Bodies(Vec<(RecordId, UpdateId, Body)>),
     /// Give me your receipts for these streams, if you hold any of them.
     WantReceipts(Vec<Stream>),
-    /// Stand-ins have put this fresh write of yours on three disks, so you need not mention it to any hub again.
-    Copied(UpdateId),
     /// I now have bodies of these records that I lacked when you asked for them.
     BodiesCame(Vec<RecordId>),
     /// Writes of mine that the next refresh rests on, and that no other log has. Keep them if you can.
@@ -615,6 +577,12 @@ pub(crate) struct Refresh {
 impl From<Trade> for Message {
     fn from(message: Trade) -> Self {
         Self::Exchange(message)
+    }
+}
+
+impl From<Copying> for Message {
+    fn from(message: Copying) -> Self {
+        Self::Copying(message)
     }
 }
 

@@ -23,6 +23,7 @@ use self::message::{Bond, Hello, Message, Trade};
 pub(crate) use self::tunnel::Tunnels;
 use self::tunnel::{Tunnel, Window};
 use crate::board::Versions;
+use crate::copies::Copying;
 use crate::fault::Fault;
 use crate::hearing::ANSWER_WITHIN;
 use crate::rows::encode;
@@ -264,6 +265,7 @@ impl Replica {
             Message::Handover(_) => Err(Fault::OutOfTurn),
             Message::Tunnel(_) if is_handover => Err(Fault::OutOfTurn),
             Message::Exchange(message) => self.trade(id, message).or_else(|fault| self.skip_item(id, fault)),
+            Message::Copying(message) => self.take_copying(id, message),
             Message::ToHub(message) => self.serve(id, message),
             Message::ToMember(message) if self.upstream == Some(id) => self.heed(message),
             Message::ToMember(_) => Err(Fault::OutOfTurn),
@@ -302,11 +304,12 @@ impl Replica {
                 traffic.handshakes += bytes - scores;
             }
             Message::Notice(_) => traffic.receipts += bytes,
-            Message::Exchange(
-                Trade::Entry(_) | Trade::Waiting(_) | Trade::Hold(_) | Trade::Carried(_) | Trade::Overtaking(_),
-            ) => traffic.bodies += bytes,
+            Message::Exchange(Trade::Entry(_) | Trade::Waiting(_) | Trade::Carried(_) | Trade::Overtaking(_)) => {
+                traffic.bodies += bytes
+            }
             Message::Ping | Message::Pong | Message::Received(_) | Message::TurnedAway => traffic.bookkeeping += bytes,
-            Message::Handover(_) => traffic.bodies += bytes,
+            Message::Handover(_) | Message::Copying(Copying::Hold(..)) => traffic.bodies += bytes,
+            Message::Copying(_) => traffic.lookups += bytes,
             // Its bytes are counted on the link that they make.
             Message::Tunnel(_) => {}
             Message::Exchange(_) | Message::RollVersions(_) | Message::Packed(_) => traffic.bookkeeping += bytes,

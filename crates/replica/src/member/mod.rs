@@ -31,11 +31,11 @@ pub(crate) use self::rescue::{Rescue, with_subjects};
 pub(crate) use self::settled::Settled;
 pub(crate) use self::spares::Spares;
 pub(crate) use self::tail::{Edits, RecentEdits, Tail};
+use crate::copies::Copying;
 use crate::custody::Standing;
 use crate::fault::Fault;
 use crate::link::LOCAL;
-use crate::link::message::{Age, Awaited, Fresh, ToHub, ToMember};
-use crate::log::Handed;
+use crate::link::message::{Awaited, ToHub, ToMember};
 use crate::rows::fingerprint;
 use crate::timers::Timer;
 use crate::vector::{Heads, Place, Vector};
@@ -43,8 +43,6 @@ use crate::{LinkId, Millis, Replica};
 
 /// A member waits this long for its hub before it turns to vehicles itself, which costs a pass far more.
 pub(crate) const STUCK_AFTER: Millis = Millis::hours(12);
-/// A write is due on three disks in this long. Until then, that matters more than sparing the radio.
-pub(crate) const FRESH_FOR: Millis = Millis::minutes(2);
 /// The most writes that are named to a hub at a time, and in one message.
 const MAX_AWAITED: usize = 1 << 16;
 const AWAITED_A_MESSAGE: usize = 1 << 13;
@@ -99,7 +97,7 @@ impl Replica {
         self.recovery.change_hub();
         // Only the hub that remembered those writes can be counted on to bring them.
         self.past.heads = Heads::default();
-        let mut placed = self.outbox.change_hub();
+        let mut placed = self.outbox.change_hub(self.cx.now);
         let Some(hub) = upstream else { return };
         if hub == LOCAL {
             self.admit_self();
@@ -121,7 +119,6 @@ impl Replica {
         }
         self.subscribed = true;
         self.give_latest_receipts();
-        placed.iter().for_each(|write| self.mention_if_fresh(write.id, Some(write.place)));
         // One of its own is awaited already, at the stage that it has really reached.
         placed.extend(self.waiting.awaited().filter(|write| self.outbox.get(write.id).is_none()));
         self.send_awaited(placed);
@@ -152,29 +149,6 @@ impl Replica {
         }
     }
 
-    fn rush_to_hub(&mut self, write: ToHub) {
-        if let Some(hub) = self.upstream {
-            self.send_packed(hub, write);
-        }
-    }
-
-    /// A write of this device's is fresh if it may not be on three disks yet, and is not overdue.
-    fn age_if_fresh(&self, id: UpdateId) -> Option<Age> {
-        let made = self.outbox.get(id).filter(|own| own.standing() == Standing::Saved && !own.is_copied)?.made?;
-        (self.cx.now - made < FRESH_FOR).then_some(Age { made, sent: self.cx.now })
-    }
-
-    fn fresh_write(&self, id: UpdateId) -> Option<(Handed, Age)> {
-        self.age_if_fresh(id).and_then(|age| Some((self.outbox.handed(&*self.cx.disk, id)?, age)))
-    }
-
-    /// The hub must know of every fresh write, even one that it is not being handed.
-    fn mention_if_fresh(&mut self, id: UpdateId, place: Option<Place>) {
-        if let Some((handed, age)) = self.fresh_write(id) {
-            self.tell_hub(ToHub::Fresh(Fresh::of(&handed.write, place), age));
-        }
-    }
-
     /// A ruling may have voided a receipt on its way here, so the hub is told how far the writes have really got.
     pub(crate) fn await_again(&mut self) {
         self.send_awaited(self.outbox.awaited());
@@ -196,12 +170,19 @@ impl Replica {
 
     pub(crate) fn hand_in(&mut self) {
         let Some(hub) = self.upstream.filter(|&hub| hub != LOCAL || self.is_sequencing()) else { return };
-        while let Some(handed) = self.outbox.next_to_hand(&*self.cx.disk) {
-            let age = self.age_if_fresh(handed.write.update.id);
-            self.send(hub, ToHub::Hand(Box::new(handed), age));
+        let mut writes = Vec::new();
+        while let Some((id, due)) = self.outbox.backlog.request_next(self.cx.now) {
+            match (self.outbox.hand_out_of_turn(&*self.cx.disk, id), self.outbox.wanted(id)) {
+                (Some(handed), _) => writes.push((handed, Some(due))),
+                (None, Some(write)) => self.send(hub, Copying::Request(write, due)),
+                (None, None) => self.outbox.backlog.note_answer(id, true),
+            }
+        }
+        writes.extend(std::iter::from_fn(|| self.outbox.next_to_hand(&*self.cx.disk)).map(|handed| (handed, None)));
+        for (handed, due) in writes {
+            self.send_packed(hub, ToHub::Hand(Box::new(handed), due));
             self.expect_hub();
         }
-        self.outbox.newly_held_up().into_iter().for_each(|id| self.mention_if_fresh(id, None));
     }
 
     /// Whether its hub has long had no room for its writes, or has lacked what they need.
@@ -241,17 +222,6 @@ impl Replica {
                 writes.into_iter().for_each(|id| self.outbox.resend(id));
                 self.hand_in();
             }
-            ToMember::Short(id) => {
-                if let Some((handed, _)) = self.fresh_write(id) {
-                    self.rush_to_hub(ToHub::Again(Box::new(handed)));
-                }
-            }
-            ToMember::Hurry(id) => {
-                if let Some(handed) = self.outbox.hand_out_of_turn(&*self.cx.disk, id) {
-                    self.rush_to_hub(ToHub::Hand(Box::new(handed), self.age_if_fresh(id)));
-                }
-            }
-            ToMember::Copied(id) => self.outbox.note_copied(id),
             ToMember::Evidence(evidence) => self.weigh(evidence)?,
             ToMember::Subscribed(echo) if echo != self.subscription => return Err(Fault::Garbled),
             ToMember::Subscribed(_) => {}

@@ -10,6 +10,7 @@ use super::parity::Parity;
 use super::{Settled, Spares, pocket_bytes};
 use crate::Millis;
 use crate::client::Seen;
+use crate::copies::{Backlog, Wanted};
 use crate::custody::Standing;
 use crate::holdings::Lane;
 use crate::link::message::Awaited;
@@ -55,8 +56,8 @@ pub(crate) struct Own {
     /// When it was made, and when it got its place, if that was in this run.
     pub made: Option<Millis>,
     placed: Millis,
-    /// A hub has said that it is on three disks.
-    pub is_copied: bool,
+    has_body: bool,
+    bytes: u32,
 }
 
 impl Own {
@@ -78,6 +79,7 @@ pub(crate) struct Outbox {
     /// Where this run's chain of writes goes on.
     pub chain: Tie,
     pub parity: Parity,
+    pub backlog: Backlog,
     writes: BTreeMap<UpdateId, Own>,
     /// Writes whose bodies may be on two disks only, but whose summaries are known to be on three with all their past.
     pub anchored: Heads,
@@ -93,8 +95,6 @@ pub(crate) struct Outbox {
     unsent: BTreeMap<u64, UpdateId>,
     /// With their bytes.
     unanswered: BTreeMap<UpdateId, u64>,
-    /// The unsent writes below this number have been found to be held up.
-    held_up: u64,
     /// The numbers of the writes that no hub is known to have placed, or that must be placed again.
     unplaced: BTreeSet<u64>,
     /// Settled, and in the view, so their rows can go.
@@ -123,7 +123,7 @@ impl Outbox {
         disk.each(Table::State, MARK, |key, mark: Mark| _ = marks.insert(number_in(key), mark));
         disk.each(Table::Outbox, &[], |key, Handed { write, after, seen, .. }| {
             let number = number_in(key);
-            outbox.remember(number, &write.update, seen, marks.remove(&number).unwrap_or_default(), None);
+            outbox.remember(number, &write, seen, marks.remove(&number).unwrap_or_default(), None);
             let is_beyond = number >= outbox.pen.salvaged && !included.has(write.update.id);
             if !is_beyond && !included.has(write.update.id) {
                 outbox.salvaged.insert(write.update.id, Salvaged { bytes: pocket_bytes(&write.update), after });
@@ -136,16 +136,19 @@ impl Outbox {
         outbox
     }
 
-    fn remember(&mut self, number: u64, update: &Update, seen: Seen, mark: Mark, made: Option<Millis>) {
-        let (record, lane) = (update.record(), Lane::of(update));
-        let own = Own { number, record, lane, at: update.at, mark, seen, made, placed: Millis(0), is_copied: false };
-        self.writes.insert(update.id, own);
+    fn remember(&mut self, number: u64, write: &Write, seen: Seen, mark: Mark, made: Option<Millis>) {
+        let (Wanted { id, lane, has_body, bytes, .. }, update) = (Wanted::of(write, None), &write.update);
+        let (record, at) = (update.record(), update.at);
+        self.writes.insert(id, Own { number, record, lane, at, mark, seen, made, placed: Millis(0), has_body, bytes });
+        if mark.standing == Standing::Saved {
+            self.backlog.add(number, id, bytes.into(), made);
+        }
         self.unplaced.extend((mark.place.is_none() && mark.standing == Standing::Saved).then_some(number));
     }
 
     pub fn add(&mut self, disk: &mut dyn Disk, handed: Handed, now: Millis) {
         let number = self.pen.count;
-        self.remember(number, &handed.write.update, handed.seen.clone(), Mark::default(), Some(now));
+        self.remember(number, &handed.write, handed.seen.clone(), Mark::default(), Some(now));
         self.pen.written.add(handed.write.update.id);
         (self.pen.last, self.pen.count) = (Some(handed.write.update.id), number + 1);
         disk.save(Table::Outbox, &number.to_be_bytes(), &handed);
@@ -351,9 +354,9 @@ impl Outbox {
     }
 
     /// Starts afresh with another hub. Returns the writes that some hub has placed before.
-    pub fn change_hub(&mut self) -> Vec<Awaited> {
+    pub fn change_hub(&mut self, now: Millis) -> Vec<Awaited> {
         self.unanswered.clear();
-        self.held_up = 0;
+        self.backlog.change_hub(now);
         let unplaced =
             self.writes.iter().filter(|(_, own)| own.standing() < Standing::Settled && own.mark.place.is_none());
         self.unsent = unplaced.map(|(&id, own)| (own.number, id)).collect();
@@ -384,20 +387,16 @@ impl Outbox {
         None
     }
 
-    /// The writes that must wait for the hub to answer for earlier ones. Each is returned once for each hub.
-    pub fn newly_held_up(&mut self) -> Vec<UpdateId> {
-        let from = std::mem::replace(&mut self.held_up, self.pen.count);
-        self.unsent.range(from..).map(|(_, &id)| id).collect()
-    }
-
     /// Nothing, if it has been handed in already.
     pub fn hand_out_of_turn(&mut self, disk: &dyn Disk, id: UpdateId) -> Option<Handed> {
         let (number, _) = self.unsent.remove_entry(&self.writes.get(&id)?.number)?;
         Self::row(disk, number).inspect(|handed| _ = self.unanswered.insert(id, handed.write.bytes()))
     }
 
-    pub fn note_copied(&mut self, id: UpdateId) {
-        self.writes.entry(id).and_modify(|own| own.is_copied = true);
+    /// What a hub needs to know of a write in order to count its copies.
+    pub fn wanted(&self, id: UpdateId) -> Option<Wanted> {
+        let &Own { lane, mark: Mark { place, .. }, has_body, bytes, .. } = self.get(id)?;
+        Some(Wanted { id, place, lane, has_body, bytes })
     }
 
     pub fn resend(&mut self, id: UpdateId) {
@@ -423,6 +422,7 @@ impl Outbox {
         let Some(own) = self.writes.get_mut(&id).filter(|own| own.standing() < standing) else { return false };
         self.unplaced.remove(&own.number);
         self.parity.uncover(disk, own.number);
+        self.backlog.remove(own.number);
         let further = std::mem::replace(&mut own.mark.standing, standing).stage() < standing.stage();
         disk.save(Table::State, &mark_key(own.number), &own.mark);
         if standing == Standing::Settled && (included.has(id) || own.number < self.pen.salvaged) {

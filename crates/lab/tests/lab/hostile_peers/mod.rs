@@ -48,7 +48,7 @@ const STORY: &str = "
     heal
 ";
 
-/// A write is marked only once the keepers have it, and in a hush they are sent nothing.
+/// A write is marked only once the keepers have it, and while bulk is paused they are sent nothing.
 const STEADY_WORK: &str = "
     camp north s0 h0 h1 h2 h9
     camp south s1

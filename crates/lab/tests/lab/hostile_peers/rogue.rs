@@ -19,7 +19,8 @@ use super::noise::End;
 const FIRST_OWN_LINK: u64 = 1 << 40;
 /// How a message to a hub begins, and then one that mentions a fresh write.
 const TO_HUB: u8 = 4;
-const FRESH: u8 = 2;
+const COPYING: u8 = 13;
+const REQUEST: u8 = 0;
 const BOAST_EVERY: Millis = Millis::seconds(4);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -244,15 +245,15 @@ impl Rogue {
         }
     }
 
-    /// Each mention expires before the hub would give up waiting for it.
+    /// Asks for copies of urgent writes that are nearly overdue, and that it never made.
     fn boast(&mut self, now: Millis) {
         self.next_boast = now + BOAST_EVERY;
         for outer in self.links.values_mut().filter(|link| link.is_to_hub).filter_map(|link| link.outer.as_mut()) {
             for _ in 0..8 {
                 let id = (self.enrolment.certificate.claims.device, [9_u8; 4], self.rng.r#gen::<u32>());
                 let (place, lane, has_body, bytes) = (None::<()>, 0_u8, true, 30_000_u32);
-                let (made, sent) = (now, now + Millis::seconds(105));
-                let message = postcard::to_stdvec(&(TO_HUB, FRESH, id, place, lane, has_body, bytes, made, sent));
+                let due = (Millis::seconds(105), true);
+                let message = postcard::to_stdvec(&(COPYING, REQUEST, id, place, lane, has_body, bytes, due));
                 outer.send(&postcard::to_stdvec(&message.unwrap()).unwrap());
                 self.haul.tries.fetch_add(1, Relaxed);
             }

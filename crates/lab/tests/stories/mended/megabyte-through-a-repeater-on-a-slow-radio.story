@@ -1,4 +1,3 @@
-# fails: Broken (ThreeDisks)
 # From hostile world 141300053. A drone writes nearly a megabyte at once, on a slow radio and through a repeater.
 radio 30KB
 camp c0 s0

@@ -1,0 +1,232 @@
+//! A writer's queue of its own writes that are not known to be on three disks.
+//!
+//! The writer asks its hub to copy a window of them at a time, and the hub answers each request once. A write leaves
+//! the queue only when it has its copies, so no limit at the hub can make the camp forget one.
+
+use std::collections::BTreeMap;
+
+use floodline_record::UpdateId;
+
+use super::{Due, FRESH_FOR, WINDOW_BYTES, cost};
+use crate::Millis;
+
+/// A burst of this much is bulk, such as an import. It is left to the log, which compresses it in batches. A radio at an
+/// eighth of its speed carries half as much twice in 2 minutes, and at full speed the log needs well under a minute.
+const BULK_BYTES: u64 = 4 << 20;
+/// A pause of this long ends a burst, so the next write does not count as bulk.
+const BURST_GAP: Millis = Millis::seconds(2);
+
+#[derive(Clone, Copy)]
+struct Uncopied {
+    /// Its position in the outbox.
+    number: u64,
+    id: UpdateId,
+    cost: u64,
+    /// Nothing if it was made before this start.
+    made: Option<Millis>,
+    is_bulk: bool,
+}
+
+impl Uncopied {
+    fn age_if_urgent(&self, now: Millis) -> Option<Millis> {
+        self.made.map(|made| now - made).filter(|&age| age < FRESH_FOR && !self.is_bulk)
+    }
+}
+
+/// Writes in the order in which they were made, and those of them that the hub has been asked to copy.
+#[derive(Default)]
+struct Queue {
+    waiting: BTreeMap<u64, Uncopied>,
+    waiting_cost: u64,
+    requested: BTreeMap<UpdateId, Uncopied>,
+    requested_cost: u64,
+}
+
+impl Queue {
+    fn push(&mut self, write: Uncopied) {
+        self.waiting_cost += write.cost;
+        let earlier = self.waiting.insert(write.number, write);
+        assert!(earlier.is_none(), "a write is queued once");
+    }
+
+    fn remove(&mut self, number: u64) -> Option<Uncopied> {
+        self.waiting.remove(&number).inspect(|write| self.waiting_cost -= write.cost)
+    }
+
+    fn pop_if(&mut self, test: impl Fn(&Uncopied) -> bool) -> Option<Uncopied> {
+        let number = self.waiting.values().next().filter(|write| test(write))?.number;
+        self.remove(number)
+    }
+
+    fn request_next(&mut self) -> Option<Uncopied> {
+        let has_room = self.requested_cost < WINDOW_BYTES;
+        let write = self.pop_if(|_| has_room)?;
+        self.requested_cost += write.cost;
+        self.requested.insert(write.id, write);
+        Some(write)
+    }
+
+    fn take_answered(&mut self, id: UpdateId) -> Option<Uncopied> {
+        self.requested.remove(&id).inspect(|write| self.requested_cost -= write.cost)
+    }
+
+    fn withdraw_requests(&mut self) {
+        self.requested_cost = 0;
+        std::mem::take(&mut self.requested).into_values().for_each(|write| self.push(write));
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Backlog {
+    /// Fresh writes have a window of their own, so that they never wait behind bulk or older ones.
+    urgent: Queue,
+    background: Queue,
+    /// The hub could find no more holders for these. They wait until it says that it may.
+    deferred: BTreeMap<u64, Uncopied>,
+    /// When the last write was made, if it was bulk.
+    last_bulk: Option<Millis>,
+    /// When the device joined its present hub.
+    joined: Millis,
+}
+
+impl Backlog {
+    /// `made` is nothing for a write from before this start.
+    pub fn add(&mut self, number: u64, id: UpdateId, bytes: u64, made: Option<Millis>) {
+        let mut write = Uncopied { number, id, cost: cost(bytes), made, is_bulk: false };
+        let Some(now) = made else { return self.background.push(write) };
+        self.demote_overdue(now);
+        write.is_bulk = self.urgent.waiting_cost >= BULK_BYTES || self.last_bulk.is_some_and(|at| now - at < BURST_GAP);
+        self.last_bulk = write.is_bulk.then_some(now);
+        self.urgent.push(write);
+        while let Some(earlier) = self.urgent.pop_if(|_| write.is_bulk) {
+            self.background.push(Uncopied { is_bulk: true, ..earlier });
+        }
+    }
+
+    /// The write is custodied. If the hub has been asked for it, its answer is still needed to open the window.
+    pub fn remove(&mut self, number: u64) {
+        self.urgent.remove(number);
+        self.background.remove(number);
+        self.deferred.remove(&number);
+    }
+
+    /// The next write that the hub should be asked to copy, if a window has room.
+    pub fn request_next(&mut self, now: Millis) -> Option<(UpdateId, Due)> {
+        self.demote_overdue(now);
+        let is_large = self.background.waiting_cost >= BULK_BYTES;
+        let write = self.urgent.request_next().or_else(|| self.background.request_next())?;
+        let due = match write.age_if_urgent(now) {
+            Some(age) => Due { waited: age, is_urgent: true },
+            // The hub steps in only if the log stops making progress.
+            None if write.is_bulk || is_large => Due { waited: Millis(0), is_urgent: false },
+            None => Due { waited: now - self.joined, is_urgent: false },
+        };
+        Some((write.id, due))
+    }
+
+    fn demote_overdue(&mut self, now: Millis) {
+        while let Some(write) = self.urgent.pop_if(|write| write.age_if_urgent(now).is_none()) {
+            self.background.push(write);
+        }
+    }
+
+    pub fn is_requested(&self, id: UpdateId) -> bool {
+        self.urgent.requested.contains_key(&id) || self.background.requested.contains_key(&id)
+    }
+
+    /// The hub has answered a request.
+    pub fn note_answer(&mut self, id: UpdateId, is_copied: bool) {
+        let write = self.urgent.take_answered(id).or_else(|| self.background.take_answered(id));
+        match write {
+            Some(write) if !is_copied => _ = self.deferred.insert(write.number, write),
+            Some(_) => (0..2).for_each(|_| self.retry_oldest()),
+            None => {}
+        }
+    }
+
+    /// The hub may now have holders for the writes that it could not copy. A camp that is nearly full says so often, so
+    /// only one old write is tried at first, and two more for each that is copied.
+    pub fn retry(&mut self, now: Millis) {
+        while let Some(newest) = self.deferred.last_entry().filter(|it| it.get().age_if_urgent(now).is_some()) {
+            self.urgent.push(newest.remove());
+        }
+        self.retry_oldest();
+    }
+
+    fn retry_oldest(&mut self) {
+        if let Some((_, write)) = self.deferred.pop_first() {
+            self.background.push(write);
+        }
+    }
+
+    pub fn change_hub(&mut self, now: Millis) {
+        self.joined = now;
+        self.urgent.withdraw_requests();
+        self.background.withdraw_requests();
+        self.retry(now);
+        std::mem::take(&mut self.deferred).into_values().for_each(|write| self.background.push(write));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn id(seq: u64) -> UpdateId {
+        UpdateId { seq: seq as u32, ..UpdateId::default() }
+    }
+
+    fn with_writes(count: u64, bytes: u64, made: Millis) -> Backlog {
+        let mut backlog = Backlog::default();
+        (0..count).for_each(|number| backlog.add(number, id(number), bytes, Some(made)));
+        backlog
+    }
+
+    fn requests(backlog: &mut Backlog, now: Millis) -> Vec<(u32, bool)> {
+        std::iter::from_fn(|| backlog.request_next(now)).map(|(id, due)| (id.seq, due.is_urgent)).collect()
+    }
+
+    #[test]
+    fn every_write_is_requested_in_order_however_many_there_are_and_however_late() {
+        let (mut backlog, mut now, mut copied) = (with_writes(50_000, 2000, Millis(0)), Millis(0), Vec::new());
+        while let window @ [_, ..] = &requests(&mut backlog, now)[..] {
+            assert!((window.len() as u64 - 1) * cost(2000) < WINDOW_BYTES);
+            window.iter().for_each(|&(seq, _)| backlog.note_answer(id(seq.into()), true));
+            copied.extend(window.iter().map(|&(seq, _)| seq));
+            now = now + Millis::seconds(1);
+        }
+        assert_eq!(copied, Vec::from_iter(0..50_000));
+    }
+
+    #[test]
+    fn a_fresh_write_overtakes_bulk_and_old_writes() {
+        for (count, now) in [(5000, BURST_GAP), (100, FRESH_FOR)] {
+            let mut backlog = with_writes(count, 2000, Millis(0));
+            assert!(requests(&mut backlog, now).iter().all(|&(_, is_urgent)| !is_urgent));
+            backlog.add(count, id(count), 2000, Some(now));
+            assert_eq!(requests(&mut backlog, now), [(count as u32, true)]);
+        }
+    }
+
+    #[test]
+    fn a_write_with_too_few_holders_makes_way_and_is_requested_again_when_there_may_be_more() {
+        let mut backlog = with_writes(2, WINDOW_BYTES, Millis(0));
+        assert_eq!(requests(&mut backlog, Millis(0)), [(0, true)]);
+        backlog.note_answer(id(0), false);
+        assert_eq!(requests(&mut backlog, Millis(0)), [(1, true)]);
+        backlog.note_answer(id(1), false);
+        assert_eq!(requests(&mut backlog, Millis(0)), []);
+        backlog.retry(Millis(0));
+        assert_eq!(requests(&mut backlog, Millis(0)), [(0, true)]);
+    }
+
+    #[test]
+    fn a_new_hub_is_asked_only_for_what_is_not_yet_copied() {
+        let mut backlog = with_writes(3, 100, Millis(0));
+        assert_eq!(requests(&mut backlog, Millis(0)).len(), 3);
+        backlog.note_answer(id(0), true);
+        backlog.note_answer(id(1), false);
+        backlog.change_hub(Millis(5));
+        assert_eq!(requests(&mut backlog, Millis(5)), [(1, true), (2, true)]);
+    }
+}

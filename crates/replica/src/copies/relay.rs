@@ -1,0 +1,373 @@
+//! A hub's part in copying writes: it serves each writer's window of requests, and the writers take turns.
+//!
+//! The log gets a short time to make the copies. After that the relay sends the write, whole, to just enough holders.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use floodline_record::{DeviceId, UpdateId};
+
+use super::{Copying, Due, FRESH_FOR, LONGEST_PAUSE, WINDOW_BYTES, Wanted, cost};
+use crate::context::Context;
+use crate::custody::COPIES;
+use crate::link::LOCAL;
+use crate::log::Handed;
+use crate::timers::Timer;
+use crate::vector::Place;
+use crate::{LinkId, Millis};
+
+/// How long the log gets to copy an urgent write, and any other. A relayed write may cross the radio again with the log.
+const LOG_FIRST: (Millis, Millis) = (Millis::seconds(10), Millis::seconds(30));
+/// An urgent write that is still being relayed at this age shows that the radio is congested.
+const LATE_AFTER: Millis = Millis::seconds(15);
+/// Each late byte that is relayed pauses bulk traffic for the time that it takes at this rate, a sixtieth of a radio's.
+/// So a peer can pause its camp only by sending real writes.
+const PAUSING_BYTES_PER_MS: u64 = 4;
+/// A holder that has not answered in this long is not counted on.
+const ANSWER_WITHIN: Millis = Millis::seconds(20);
+/// More than an honest writer's two windows can have.
+const MAX_REQUESTS_A_WRITER: usize = 2 * (WINDOW_BYTES / cost(0)) as usize + 2;
+/// Twice the writes that a writer hands in before it must hear of their places.
+const MAX_RECENT_PLACES: usize = 64;
+/// The writes that are kept in memory, for all writers. Any other is fetched from its writer when its turn comes.
+const MAX_KEPT_BYTES: u64 = 4 << 20;
+
+/// A device that could take a copy.
+#[derive(Clone, Copy)]
+pub(crate) struct Candidate {
+    pub link: LinkId,
+    pub device: DeviceId,
+    /// It is another camp's hub, and finds holders among its own members for this device's writes.
+    pub can_relay: bool,
+}
+
+struct Request {
+    write: Wanted,
+    /// When it began to wait for its copies.
+    since: Millis,
+    is_urgent: bool,
+    /// As its writer signed it. The log cannot supply that, since sealing drops the signature.
+    whole: Option<Box<Handed>>,
+    is_fetching: bool,
+    /// The devices that have answered, and whether each has the write.
+    answers: BTreeMap<DeviceId, bool>,
+    /// The hubs that have been asked to relay it, each with when, unless it has answered.
+    forwarded: BTreeMap<LinkId, Option<Millis>>,
+}
+
+impl Request {
+    fn due(&self, is_log_paused: bool) -> Millis {
+        match self.is_urgent {
+            true if is_log_paused => self.since,
+            true => self.since + LOG_FIRST.0,
+            false => self.since + LOG_FIRST.1,
+        }
+    }
+
+    /// How far serving it puts its writer back in the order of turns. A write's weight is the square of its age, so the
+    /// writer that is nearest its deadline gets most of the radio, and no writer gets none.
+    fn turn_length(&self, now: Millis) -> u64 {
+        let age = if self.is_urgent { (now - self.since).clamp(LOG_FIRST.0, FRESH_FOR) } else { LOG_FIRST.0 };
+        cost(self.write.bytes.into()) * FRESH_FOR.0.pow(2) / age.0.pow(2)
+    }
+}
+
+#[derive(Default)]
+struct Writer {
+    requests: BTreeMap<UpdateId, Request>,
+    /// The writer with the lowest is served next.
+    turn: u64,
+}
+
+/// What a review found to do.
+#[derive(Default)]
+pub(crate) struct Review {
+    pub messages: Vec<(LinkId, Copying)>,
+    /// The holders that are overdue with an answer that a write is waiting for.
+    pub silent: BTreeSet<LinkId>,
+    pub again_at: Option<Millis>,
+}
+
+impl Review {
+    fn again_by(&mut self, at: Millis) {
+        self.again_at = Some(self.again_at.map_or(at, |sooner| sooner.min(at)));
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Relay {
+    writers: BTreeMap<LinkId, Writer>,
+    /// The turn that was served last. A writer that has been idle starts from here.
+    turn: u64,
+    /// What holders have been sent and have not answered for, with when, and its cost.
+    unanswered: BTreeMap<(LinkId, UpdateId), (Millis, u64)>,
+    kept_bytes: u64,
+    /// The places of each writer's last writes that came with no request. It may ask before it has heard of them.
+    recent_places: BTreeMap<LinkId, VecDeque<(UpdateId, Place)>>,
+    /// The writers that have been told that some write could not get its copies, and the candidates at that time.
+    turned_down: BTreeSet<LinkId>,
+    known_candidates: BTreeSet<LinkId>,
+    paused_until: Millis,
+    next_review: Millis,
+}
+
+impl Relay {
+    pub fn has_requests(&self) -> bool {
+        !self.writers.is_empty()
+    }
+
+    /// Whether no writer is waiting for copies, or for a new candidate.
+    pub fn is_idle(&self) -> bool {
+        !self.has_requests() && self.turned_down.is_empty()
+    }
+
+    /// Call this when requests, holders or candidates may have changed. Reviews are spaced by the work that they take.
+    pub fn review_soon(&self, cx: &mut Context) {
+        if !self.is_idle() {
+            cx.timers.set(Timer::Copies, self.next_review.max(cx.now));
+        }
+    }
+
+    /// Until then, bulk traffic should leave the radio to the relay.
+    pub fn paused_until(&self) -> Millis {
+        self.paused_until
+    }
+
+    /// Requests beyond the writer's windows are ignored, which harms only a writer that breaks the protocol.
+    pub fn take_request(&mut self, from: LinkId, mut write: Wanted, due: Due, now: Millis) {
+        let mut recent = self.recent_places.get(&from).into_iter().flatten();
+        write.place = recent.find(|(id, _)| *id == write.id).map(|&(_, place)| place).or(write.place);
+        let requests = &mut self.writers.entry(from).or_default().requests;
+        if requests.len() < MAX_REQUESTS_A_WRITER {
+            requests.entry(write.id).or_insert(Request {
+                write,
+                since: now - due.waited.min(FRESH_FOR),
+                is_urgent: due.is_urgent,
+                whole: None,
+                is_fetching: false,
+                answers: BTreeMap::new(),
+                forwarded: BTreeMap::new(),
+            });
+        }
+    }
+
+    /// Keeps a requested write, if it was fetched or there is memory to spare. It must be verified before the next review.
+    pub fn take_whole(&mut self, from: LinkId, handed: &Handed) {
+        let request = self.writers.get_mut(&from).and_then(|writer| writer.requests.get_mut(&handed.write.update.id));
+        let Some(request) = request.filter(|request| request.whole.is_none()) else { return };
+        request.write = Wanted::of(&handed.write, request.write.place);
+        // This device's own writes are on its disk.
+        if std::mem::take(&mut request.is_fetching) || (from != LOCAL && self.kept_bytes < MAX_KEPT_BYTES) {
+            self.kept_bytes += u64::from(request.write.bytes);
+            request.whole = Some(Box::new(handed.clone()));
+        }
+    }
+
+    fn request(&mut self, id: UpdateId) -> Option<&mut Request> {
+        self.writers.values_mut().find_map(|writer| writer.requests.get_mut(&id))
+    }
+
+    pub fn note_placed(&mut self, writer: LinkId, id: UpdateId, place: Place) {
+        if let Some(request) = self.writers.get_mut(&writer).and_then(|writer| writer.requests.get_mut(&id)) {
+            request.write.place = Some(place);
+            return;
+        }
+        let recent = self.recent_places.entry(writer).or_default();
+        recent.truncate(MAX_RECENT_PLACES - 1);
+        recent.push_front((id, place));
+    }
+
+    /// A device has said whether it has a write. Returns whether the relay had sent it that write.
+    pub fn note_held(&mut self, from: LinkId, device: DeviceId, id: UpdateId, has_it: bool) -> bool {
+        if let Some(request) = self.request(id) {
+            request.answers.insert(device, has_it);
+        }
+        self.unanswered.remove(&(from, id)).is_some()
+    }
+
+    /// Another hub has answered a request that was forwarded to it.
+    pub fn note_relayed(&mut self, from: LinkId, id: UpdateId, holders: &[DeviceId]) {
+        if let Some(request) = self.request(id)
+            && let Some(pending) = request.forwarded.get_mut(&from)
+        {
+            *pending = None;
+            request.answers.extend(holders.iter().take(COPIES).map(|&holder| (holder, true)));
+        }
+    }
+
+    /// A peer may take now what it refused, or may have found holders.
+    pub fn note_room(&mut self, link: LinkId, device: DeviceId) {
+        self.known_candidates.remove(&link);
+        for request in self.writers.values_mut().flat_map(|writer| writer.requests.values_mut()) {
+            request.answers.retain(|&other, has_it| *has_it || other != device);
+            request.forwarded.retain(|&other, pending| other != link || pending.is_some());
+        }
+    }
+
+    /// Returns whether the writer had such a request.
+    pub fn withdraw(&mut self, link: LinkId, id: UpdateId) -> bool {
+        let Some(writer) = self.writers.get_mut(&link) else { return false };
+        let Some(request) = writer.requests.remove(&id) else { return false };
+        self.kept_bytes -= request.whole.map_or(0, |_| request.write.bytes.into());
+        if writer.requests.is_empty() {
+            self.writers.remove(&link);
+        }
+        true
+    }
+
+    /// A writer that comes back makes its requests again.
+    pub fn forget(&mut self, link: LinkId) {
+        self.unanswered.retain(|&(to, _), _| to != link);
+        self.turned_down.remove(&link);
+        self.recent_places.remove(&link);
+        let requests = self.writers.remove(&link).into_iter().flat_map(|writer| writer.requests.into_values());
+        self.kept_bytes -= requests.filter(|it| it.whole.is_some()).map(|it| u64::from(it.write.bytes)).sum::<u64>();
+    }
+
+    /// Answers the requests that are finished, and sends on those that the log has had time for.
+    /// `candidates` has the best first. `holders` names the devices that have a write by way of the log.
+    pub fn review(
+        &mut self,
+        candidates: &[Candidate],
+        holders: impl Fn(Wanted, bool) -> BTreeSet<DeviceId>,
+        now: Millis,
+    ) -> Review {
+        let mut review = Review::default();
+        let overdue = self.unanswered.iter().filter(|(_, (sent, _))| now - *sent >= ANSWER_WITHIN);
+        let silent: BTreeSet<_> = overdue.map(|(&(to, _), _)| to).collect();
+        let candidates: Vec<_> = candidates.iter().copied().filter(|it| !silent.contains(&it.link)).collect();
+        self.invite_retries(&candidates, &mut review);
+
+        let (mut ready, mut finished, mut count) = (Vec::new(), Vec::new(), 0);
+        for (&link, writer) in &mut self.writers {
+            let mut turn = writer.turn.max(self.turn);
+            let mut requests: Vec<_> = writer.requests.values_mut().collect();
+            requests.sort_by_key(|request| !request.is_urgent);
+            for request in requests {
+                count += 1;
+                let (id, due) = (request.write.id, request.due(now < self.paused_until));
+                let mut holders = holders(request.write, request.is_urgent);
+                holders.extend(request.answers.iter().filter(|(_, has_it)| **has_it).map(|(&device, _)| device));
+                if holders.len() >= COPIES {
+                    finished.push((link, id, holders));
+                    continue;
+                } else if now < due {
+                    review.again_by(due);
+                    continue;
+                }
+                review.silent.clone_from(&silent);
+                let is_sent = |it: &Candidate| self.unanswered.contains_key(&(it.link, id));
+                match next_step(request, link == LOCAL, &holders, &candidates, is_sent, now) {
+                    Step::GiveUp => finished.push((link, id, holders)),
+                    Step::Wait => review.again_by(now + LOG_FIRST.0),
+                    Step::Forward(hub) => {
+                        request.forwarded.insert(hub, Some(now));
+                        let due = Due { waited: now - request.since, is_urgent: request.is_urgent };
+                        review.messages.push((hub, Copying::Request(request.write, due)));
+                        review.again_by(now + ANSWER_WITHIN);
+                    }
+                    Step::Send(to) => {
+                        ready.push((turn, link, id, to));
+                        turn += request.turn_length(now);
+                    }
+                }
+            }
+        }
+        finished.into_iter().for_each(|(link, id, holders)| self.answer(link, id, holders, &mut review));
+        ready.sort_by_key(|&(turn, link, ..)| (turn, link));
+        self.send_in_turn(ready, &silent, now, &mut review);
+        // A review takes a few microseconds for each request.
+        self.next_review = now + Millis(count / 32);
+        review
+    }
+
+    fn invite_retries(&mut self, candidates: &[Candidate], review: &mut Review) {
+        let known = std::mem::replace(&mut self.known_candidates, candidates.iter().map(|it| it.link).collect());
+        if !self.known_candidates.is_subset(&known) {
+            review.messages.extend(std::mem::take(&mut self.turned_down).into_iter().map(|to| (to, Copying::Retry)));
+        }
+    }
+
+    fn answer(&mut self, link: LinkId, id: UpdateId, holders: BTreeSet<DeviceId>, review: &mut Review) {
+        assert!(self.withdraw(link, id), "a request is answered once");
+        if holders.len() < COPIES {
+            self.turned_down.insert(link);
+        }
+        review.messages.push((link, Copying::Done(id, holders.into_iter().take(COPIES).collect())));
+    }
+
+    /// Sends as much as one window has room for, and fetches the writes that are not in memory.
+    fn send_in_turn(
+        &mut self,
+        ready: Vec<(u64, LinkId, UpdateId, Vec<LinkId>)>,
+        silent: &BTreeSet<LinkId>,
+        now: Millis,
+        review: &mut Review,
+    ) {
+        let in_flight = self.unanswered.iter().filter(|((to, _), _)| !silent.contains(to));
+        let mut in_flight: u64 = in_flight.map(|(_, &(_, cost))| cost).sum();
+        for (turn, link, id, holders) in ready {
+            review.again_by(now + LOG_FIRST.0);
+            let writer = self.writers.get_mut(&link).expect("a request that is ready is not finished");
+            let request = writer.requests.get_mut(&id).expect("a request that is ready is not finished");
+            match &request.whole {
+                None if request.is_fetching || self.kept_bytes >= MAX_KEPT_BYTES => {}
+                None => {
+                    request.is_fetching = true;
+                    review.messages.push((link, Copying::Fetch(id)));
+                }
+                Some(_) if in_flight >= WINDOW_BYTES => {}
+                Some(whole) => {
+                    let cost = cost(request.write.bytes.into());
+                    for to in holders {
+                        in_flight += cost;
+                        self.unanswered.insert((to, id), (now, cost));
+                        review.messages.push((to, Copying::Hold(whole.clone(), request.write.place)));
+                    }
+                    (self.turn, writer.turn) = (self.turn.max(turn), turn + request.turn_length(now));
+                    if request.is_urgent && now - request.since >= LATE_AFTER {
+                        let earned = self.paused_until.max(now) + Millis(cost / PAUSING_BYTES_PER_MS);
+                        self.paused_until = earned.min(now + LONGEST_PAUSE);
+                    }
+                }
+            }
+        }
+    }
+}
+
+enum Step {
+    Send(Vec<LinkId>),
+    /// Ask this hub to relay it.
+    Forward(LinkId),
+    Wait,
+    /// Nobody else can take it.
+    GiveUp,
+}
+
+/// What to do for a write that is short of copies. Only a device's own writes are forwarded, so none goes round in a loop.
+fn next_step(
+    request: &Request,
+    is_own: bool,
+    holders: &BTreeSet<DeviceId>,
+    candidates: &[Candidate],
+    is_sent: impl Fn(&Candidate) -> bool,
+    now: Millis,
+) -> Step {
+    let is_relay = |it: &&Candidate| is_own && it.can_relay;
+    let is_new = |it: &&Candidate| !holders.contains(&it.device) && !request.answers.contains_key(&it.device);
+    let others = || candidates.iter().filter(|it| !is_relay(it)).filter(is_new);
+    let missing = COPIES.saturating_sub(holders.len() + others().filter(|it| is_sent(it)).count());
+    let unsent: Vec<_> = others().filter(|it| !is_sent(it)).take(missing).map(|it| it.link).collect();
+    let mut relays = candidates.iter().filter(is_relay).map(|it| (it.link, request.forwarded.get(&it.link)));
+    let is_pending = |asked: Option<&Option<Millis>>, within| matches!(asked, Some(&Some(at)) if now - at < within);
+    if !unsent.is_empty() {
+        Step::Send(unsent)
+    } else if missing == 0 || relays.clone().any(|(_, asked)| is_pending(asked, ANSWER_WITHIN)) {
+        Step::Wait
+    } else if let Some((hub, _)) = relays.clone().find(|(_, asked)| asked.is_none()) {
+        Step::Forward(hub)
+    } else if others().next().is_some() || relays.any(|(_, asked)| matches!(asked, Some(Some(_)))) {
+        Step::Wait
+    } else {
+        Step::GiveUp
+    }
+}

@@ -1,0 +1,209 @@
+//! Connects the writer's backlog and the hub's relay (`copies/`) to this device's links, log and disk.
+
+use std::collections::BTreeSet;
+
+use floodline_record::DeviceId;
+
+use crate::copies::{Candidate, Copying, FRESH_FOR, LONGEST_PAUSE, Wanted};
+use crate::custody::{COPIES, Standing};
+use crate::fault::Fault;
+use crate::holdings::{Lane, Lot};
+use crate::link::message::{Awaited, Bond};
+use crate::link::{LOCAL, Link, PONG_WITHIN, Shared};
+use crate::log::Handed;
+use crate::room::Use;
+use crate::timers::Timer;
+use crate::vector::Place;
+use crate::{LinkId, Millis, Replica};
+
+/// A hub or a vehicle that stays in range for longer than a pass is asked to hold copies.
+const STAYS_AFTER: Millis = Millis::seconds(30);
+/// A vehicle that has been in range for less may be gone before it could catch up, so its link is never paused.
+pub(crate) const PARKED_AFTER: Millis = Millis::seconds(45);
+/// A shorter pause is not worth a message to every peer.
+const SHORTEST_PAUSE: Millis = Millis::seconds(2);
+/// The writes that a member is remembered to hold. This only spares sending their bodies again with the log.
+const MAX_REMEMBERED: usize = 4096;
+
+impl Replica {
+    pub(crate) fn take_copying(&mut self, from: LinkId, message: Copying) -> Result<(), Fault> {
+        let peer = if from == LOCAL {
+            Some((self.me.device, Bond::Camp))
+        } else {
+            self.peer(from).map(|it| (it.device, it.bond))
+        };
+        let (device, bond) =
+            peer.filter(|&(_, bond)| matches!(bond, Bond::Camp | Bond::Far | Bond::Aside)).ok_or(Fault::OutOfTurn)?;
+        let (is_from_hub, is_far) = (self.upstream == Some(from), bond == Bond::Far);
+        match message {
+            Copying::Request(write, _) if write.id.writer.device != device => return Err(Fault::Forged),
+            Copying::Request(write, due) if is_far || self.hub.has_member(from) => {
+                self.hub.relay.take_request(from, write, due, self.cx.now);
+            }
+            Copying::Done(id, holders) if is_from_hub => {
+                let is_custodied = self.outbox.get(id).is_none_or(|own| own.standing() > Standing::Saved);
+                self.outbox.backlog.note_answer(id, is_custodied || holders.len() >= COPIES);
+                self.hand_in();
+            }
+            Copying::Done(id, holders) => self.hub.relay.note_relayed(from, id, &holders),
+            Copying::Retry if is_from_hub => {
+                self.outbox.backlog.retry(self.cx.now);
+                self.hand_in();
+            }
+            Copying::Retry => self.hub.relay.note_room(from, device),
+            Copying::Fetch(id) if is_from_hub || is_far => {
+                let is_requested = self.outbox.backlog.is_requested(id);
+                match self.outbox.handed(&*self.cx.disk, id).filter(|_| is_requested) {
+                    Some(handed) => self.send_packed(from, Copying::Fetched(Box::new(handed))),
+                    None => self.send(from, Copying::Withdrawn(id)),
+                }
+            }
+            Copying::Fetched(handed) => {
+                if from != LOCAL {
+                    // A false one would make the holders drop this hub.
+                    handed.write.verify(&self.roll)?;
+                }
+                self.hub.relay.take_whole(from, &handed);
+            }
+            Copying::Withdrawn(id) => {
+                if self.hub.relay.withdraw(from, id) {
+                    self.send(from, Copying::Done(id, Vec::new()));
+                }
+            }
+            Copying::Hold(handed, place) if is_from_hub || is_far => {
+                let id = handed.write.update.id;
+                let has_it = match place.filter(|_| is_from_hub) {
+                    Some(place) => self.hold_placed(*handed, place)?,
+                    None => self.take_handed(from, *handed)?,
+                };
+                self.send(from, Copying::Held(id, has_it));
+            }
+            Copying::Held(id, has_it) => {
+                if self.hub.relay.note_held(from, device, id, has_it)
+                    && let Some(member) = self.hub.members.get_mut(&from).filter(|_| has_it && from != LOCAL)
+                {
+                    // Those that were sealed before they were sent would stay for good.
+                    if member.relayed.len() >= MAX_REMEMBERED {
+                        member.relayed.clear();
+                    }
+                    member.relayed.insert(id);
+                }
+            }
+            Copying::Pause(span) => {
+                let until = self.cx.now + span.min(LONGEST_PAUSE);
+                self.exchanges.entry(from).and_modify(|exchange| exchange.yields_until = until);
+                // Only its own hub may pause a device's other links.
+                if is_from_hub {
+                    self.pause_bulk(until);
+                }
+            }
+            Copying::Request(..) | Copying::Fetch(_) | Copying::Hold(..) => return Err(Fault::OutOfTurn),
+        }
+        self.hub.relay.review_soon(&mut self.cx);
+        Ok(())
+    }
+
+    /// Keeps a write that has a place already, without giving it another. Returns whether there was room.
+    fn hold_placed(&mut self, handed: Handed, place: Place) -> Result<bool, Fault> {
+        handed.write.verify(&self.roll)?;
+        if self.log.loose_place(handed.write.update.id).is_some() {
+            return Ok(true);
+        }
+        let has_room = self.has_room(Use::Carry, handed.write.bytes());
+        if has_room {
+            self.waiting.put(&mut *self.cx.disk, handed, Some(place));
+        } else {
+            self.refuse_carry();
+        }
+        Ok(has_room)
+    }
+
+    pub(crate) fn review_copies(&mut self) {
+        let (candidates, mut relay) = (self.copy_candidates(), std::mem::take(&mut self.hub.relay));
+        let review = relay.review(&candidates, |write, is_urgent| self.known_holders(write, is_urgent), self.cx.now);
+        self.hub.relay = relay;
+        for (to, message) in review.messages {
+            if let Copying::Hold(handed, place) = &message
+                && let Some(member) = self.hub.members.get_mut(&to)
+            {
+                let (id, lane) = (handed.write.update.id, Lane::of(&handed.write.update));
+                if let Some(place) = *place
+                    && !self.hold.held().covers(Lot { lane, span: place.into() })
+                {
+                    // Another hub placed it. If that one and the writer are lost, this hub must ask for the copy.
+                    self.hub.ledger.expect(to, Awaited { id, place, lane, standing: Standing::Lasting });
+                    self.cx.timers.set(Timer::Roundup, self.cx.now + FRESH_FOR);
+                }
+                // A holder needs the notices, to know when it may let go.
+                member.laden = true;
+                self.start_exchange(to, Shared::default());
+            }
+            self.send_packed(to, message);
+        }
+        self.pause_bulk(self.hub.relay.paused_until());
+        if !review.silent.is_empty() {
+            self.call_the_roll();
+            // The roll call leaves out a keeper that has the whole log, but its repeater may have hung since.
+            let relayed = review.silent.into_iter().filter(|id| self.links.get(id).is_some_and(Link::is_relayed));
+            relayed.collect::<Vec<_>>().into_iter().for_each(|id| self.call_on(id));
+        }
+        let far = self.links.values().filter(|link| link.is_far()).map(|link| link.opened + STAYS_AFTER);
+        let next_to_stay = far.filter(|&at| at > self.cx.now && !self.hub.relay.is_idle());
+        review.again_at.into_iter().chain(next_to_stay).for_each(|at| self.cx.timers.set(Timer::Copies, at));
+        if self.me.role.is_vehicle() && self.hub.relay.has_requests() {
+            self.muster_soon();
+        }
+    }
+
+    /// Who could take a copy, the best first: this device, its members, and then a hub or a vehicle that has stayed.
+    fn copy_candidates(&self) -> Vec<Candidate> {
+        let hub = &self.hub;
+        let mut members: Vec<_> = hub.neighbours().filter(|(_, member)| !member.is_full()).collect();
+        // A keeper that has stalled may be gone, or may only be unable to follow this log.
+        members.sort_by_key(|&(id, it)| {
+            let is_absent = self.roll.is_lost(it.device) || self.is_silent(id, PONG_WITHIN);
+            (is_absent, hub.muster.stalled.contains(&id), !hub.is_keeper(id), !it.laden, it.room)
+        });
+        let has_stayed = |id| self.links.get(id).is_some_and(|link| self.cx.now - link.opened >= STAYS_AFTER);
+        let others = self.exchanges.iter().filter(|&(id, other)| other.bond == Bond::Far && has_stayed(id));
+        let links = members.into_iter().map(|(id, _)| id).chain(others.map(|(&id, _)| id));
+        let peers = links.filter(|&link| self.has_compared_rolls(link)).filter_map(|link| {
+            let peer = self.peer(link)?;
+            Some(Candidate { link, device: peer.device, can_relay: peer.bond == Bond::Far && !peer.role.is_vehicle() })
+        });
+        let own = (!self.is_full()).then_some(Candidate { link: LOCAL, device: self.me.device, can_relay: false });
+        own.into_iter().chain(peers).collect()
+    }
+
+    /// The devices that have a write by way of the log. Notices may be out of date, so an urgent write counts none.
+    fn known_holders(&self, Wanted { id, lane, place, has_body, .. }: Wanted, is_urgent: bool) -> BTreeSet<DeviceId> {
+        let mut holders = BTreeSet::from([id.writer.device]);
+        holders.extend(self.waiting.has_unplaced(id).then_some(self.me.device));
+        let Some(place) = place else { return holders };
+        let lot = Lot { lane, span: place.into() };
+        holders.extend(self.hold.held().covers(lot).then_some(self.me.device));
+        holders.extend(self.members_holding(lot).chain(self.hold.handed_to(lane, place)));
+        if !has_body {
+            let has_it = |id: &&LinkId| self.exchanges.get(id).is_some_and(|keeper| keeper.confirmed.has(lot.span));
+            holders.extend(self.hub.keepers.iter().filter(has_it).map(|id| self.hub.members[id].device));
+        }
+        if !is_urgent {
+            holders.extend(self.board.holders(lot).filter(|&holder| !self.roll.is_lost(holder)));
+        }
+        holders
+    }
+
+    /// Stops the bulk on this device's links, both ways, except with a vehicle that is only passing.
+    fn pause_bulk(&mut self, until: Millis) {
+        let span = until - self.cx.now;
+        if span < SHORTEST_PAUSE {
+            return;
+        }
+        let stays = |id| self.is_on_foot(id) || self.stay(id) >= PARKED_AFTER;
+        let due = self.exchanges.iter().filter(|&(&id, it)| (until - it.yields_until).0 >= span.0 / 2 && stays(id));
+        for id in due.map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.exchanges.entry(id).and_modify(|exchange| exchange.yields_until = until);
+            self.send(id, Copying::Pause(span));
+        }
+    }
+}
