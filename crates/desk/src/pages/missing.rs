@@ -120,7 +120,7 @@ fn table(reports: &[Entry], doubted: &BTreeSet<EntryId>, cautions: &BTreeMap<Ent
                         }
                         td { (report.ages.to_text()) }
                         td.wide { (term("sex", &report.sex)) }
-                        td { (parts::places(&report.places)) }
+                        td.place { (parts::places(&report.places)) }
                         td.wide { (since(report.at, now)) }
                     }
                 } }
