@@ -122,9 +122,15 @@ impl Replica {
     /// Takes in the copies that came with an answer, the most wanted first. They are exact as of the pocket's cut.
     pub(crate) fn borrow(&mut self, answer: u64, copies: Vec<(RecordId, &Record)>) {
         let (mut declined, mut changed, mut share) = (Vec::new(), false, self.cx.disk.capacity() / FIRM.share);
-        for &(id, record) in &copies {
+        // A record that was edited blind comes last. Its copy is kept for good, and may not be shown without its subject.
+        let is_blind = |id| self.pocket.grip(id).is_some_and(|grip| !grip.follows());
+        let (blind, others): (Vec<_>, Vec<_>) = copies.iter().copied().partition(|&(id, _)| is_blind(id));
+        for (id, record) in others.into_iter().chain(blind.into_iter().rev()) {
             let grip = self.pocket.grip(id);
-            if matches!(grip, Some(Grip::Exact | Grip::Lent)) {
+            let lacks_subject = || record.subject().is_some_and(|it| !self.pocket.with_subjects(&*self.cx.disk, it).1);
+            if matches!(grip, Some(Grip::Exact | Grip::Lent))
+                || (grip.is_some_and(|it| !it.follows()) && lacks_subject())
+            {
                 continue;
             }
             let growth = Pocket::growth(&*self.cx.disk, id, record);

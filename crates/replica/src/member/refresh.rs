@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use floodline_record::{RecordId, Update, UpdateId};
 
-use super::{Grip, Pocket, pocket_bytes};
+use super::{Grip, Outbox, Pocket, pocket_bytes};
 use crate::client::NO_REQUEST;
 use crate::fault::Fault;
 use crate::link::LOCAL;
@@ -22,6 +22,24 @@ const LOOK_FOR_ROOM: Millis = Millis::seconds(15);
 const TRY_COPIES_AFTER: Millis = Millis::minutes(10);
 /// However small its disk is, a member takes a message of this length, since it need not keep all that is in it.
 const LONG_MESSAGE_BYTES: u64 = 8 << 20;
+
+/// Takes out of a refresh the copies of records that the device edited blind, and of their subjects, and says whether
+/// there were any. A pocket that stopped for want of room for those could show nothing of its hub's, not even them.
+fn decline_first_copies(refresh: &mut Refresh, pocket: &Pocket, outbox: &Outbox) -> bool {
+    let subjects: BTreeMap<_, _> = refresh.copies.iter().map(|(id, copy)| (*id, copy.subject())).collect();
+    let followed = subjects.keys().copied().filter(|&id| pocket.grip(id).is_some_and(Grip::follows));
+    let mut wanted: Vec<_> = followed.chain(refresh.updates.iter().filter_map(|update| update.subject())).collect();
+    let mut needed = BTreeSet::new();
+    while let Some(id) = wanted.pop() {
+        wanted.extend(subjects.get(&id).copied().flatten().filter(|_| !needed.contains(&id)));
+        needed.insert(id);
+    }
+    let declined: BTreeSet<_> = refresh.copies.extract_if(.., |(id, _)| !needed.contains(id)).map(|it| it.0).collect();
+    // The hub left out the device's own edits to those records, since the copies had them.
+    let own = outbox.beyond().filter(|own| declined.contains(&own.record()) && refresh.heads.has(own.id));
+    refresh.updates.extend(Vec::from_iter(own.cloned().map(Arc::new)));
+    !declined.is_empty()
+}
 
 impl Replica {
     pub(super) fn take_refresh(&mut self, mut refresh: Refresh) -> Result<(), Fault> {
@@ -47,10 +65,14 @@ impl Replica {
         if self.subscribed && is_complete {
             self.decline_own_records_without_room(&mut refresh);
         }
-        let copied: Vec<_> = refresh.copies.iter().map(|&(id, _)| id).collect();
+        let mut copied: Vec<_> = refresh.copies.iter().map(|&(id, _)| id).collect();
         if self.subscribed {
             self.subscribed = is_complete
                 && (self.can_take(&mut refresh) || (self.return_all_loans() && self.can_take(&mut refresh)));
+            if is_complete && !self.subscribed && decline_first_copies(&mut refresh, &self.pocket, &self.outbox) {
+                copied.retain(|id| refresh.copies.iter().any(|(kept, _)| kept == id));
+                self.subscribed = self.can_take(&mut refresh);
+            }
         }
         if self.subscribed {
             if self.brings_only_own_writes(&refresh) {

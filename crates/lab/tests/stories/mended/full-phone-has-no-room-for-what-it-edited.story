@@ -1,5 +1,5 @@
-# fails: Broken (OwnWrites)
 # A phone that is full of its own reports edits a large record beside its laptop, and has no room for the copy.
+# It shows the laptop's, and still lists its edit once it has left.
 camp north s0 h0 h1 h2
 capacity 500KB h2
 wait 1m
@@ -23,6 +23,11 @@ end
 edit h2 r0 status=alive
 wait 1m
 move h2 north
+wait 110s
+expect h2 whole r0
 wait 10m
 read h2 r0
 wait 10s
+move h2
+wait 2m
+expect h2 own-edits r0
