@@ -164,6 +164,9 @@ pub struct RecordView {
     pub age: Age,
     /// Seconds since the latest news from the camp of the version's writer, if there has been any.
     pub news_age_s: Option<u64>,
+    /// The device that this news came from. It may have left that camp.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub news_from: Option<String>,
     /// The neighbour whose copy this is. Missing when it is from this device's own disk.
     pub copy_of: Option<String>,
     /// Each field's values. There are several where writers disagreed, in the same order everywhere.
@@ -348,6 +351,10 @@ pub struct CampNews {
     pub camp: String,
     /// Seconds since the latest news from it was written. Null if none has arrived, or none can be dated.
     pub age_s: Option<u64>,
+    /// The device that this news came from: the camp's laptop, or if it has none, the phone that was its hub. No device
+    /// knows where it is, so the age is the camp's only if that device was there. Missing when `age_s` is null.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub device: Option<String>,
     /// News has arrived from it with a date in the future, so that camp's clock or this device's is wrong.
     #[serde(default)]
     pub clock_suspect: bool,

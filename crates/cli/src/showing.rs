@@ -153,7 +153,9 @@ pub fn reading(reading: &Reading, sent_for: bool) -> String {
         text += &format!("Part of this record has not arrived. {advice}\n");
     }
     text.extend(view.copy_of.iter().map(|neighbour| format!("This is {neighbour}'s copy.\n")));
-    text.extend(view.news_age_s.map(|age| format!("The latest news from its writer's camp is {} old.", span(age))));
+    if let Some((age, device)) = view.news_age_s.zip(view.news_from.as_ref()) {
+        text += &format!("The latest news from its writer's camp is {} old, and came from {device}.", span(age));
+    }
     text
 }
 
@@ -231,8 +233,9 @@ fn coverage(coverage: &Coverage) -> String {
         let awaited = held.waits_for.join(", ");
         text += &format!(" It leaves out news that is held back until earlier news from {awaited} arrives.");
     }
-    if let Some((age, camp)) = coverage.news.iter().filter_map(|news| Some((news.age_s?, &news.camp))).max() {
-        text += &format!(" The oldest news, from {camp}, is {} old.", span(age));
+    let dated = coverage.news.iter().filter_map(|news| Some((news.age_s?, &news.camp, news.device.as_ref()?)));
+    if let Some((age, camp, device)) = dated.max() {
+        text += &format!(" The oldest news, from {device} of {camp}, is {} old.", span(age));
     }
     for news in coverage.news.iter().filter(|news| news.clock_suspect) {
         text += &format!(" Some news from {} cannot be dated, since a clock is wrong.", news.camp);

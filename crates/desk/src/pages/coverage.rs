@@ -45,6 +45,7 @@ pub fn camps(news: &[CampNews]) -> Markup {
                     bdi { (camp.camp) } " " span {
                         @if let Some(age) = camp.age_s { (ago(age)) }
                         @else if !camp.clock_suspect { (say!("coverage.never")) }
+                        @if let Some(device) = &camp.device { " " (say!("coverage.from", device = device)) }
                         @if camp.clock_suspect { " " (say!("coverage.clock_suspect")) }
                     }
                 }

@@ -373,13 +373,21 @@ fn a_camp_with_no_shelter_has_news() {
 
 #[test]
 fn a_second_laptop_that_has_left_its_camp_brings_no_news_from_it() {
-    check_news_after_a_laptop_leaves("s2", "s0");
+    assert!(news_after_a_laptop_leaves("s2", "s0").age_s.is_none_or(|age| age > 3600), "the news is said to be fresh");
 }
 
 #[test]
-#[should_panic(expected = "the news is said to be fresh")]
-fn known_bug_a_first_laptop_that_has_left_its_camp_brings_no_news_from_it() {
-    check_news_after_a_laptop_leaves("s0", "s2");
+fn the_news_of_a_first_laptop_that_has_left_its_camp_is_given_in_its_name() {
+    let news = news_after_a_laptop_leaves("s0", "s2");
+    assert_eq!(news.device.as_deref(), Some("s0"));
+    assert!(news.age_s.is_some_and(|age| (400..=500).contains(&age)), "that is not when s0 last wrote: {news:?}");
+}
+
+#[test]
+fn a_truck_that_nobody_has_read_says_whose_news_it_carries() {
+    let story = format!("{CAMP}\nalone t0\ncreate s0 ana sighting name=Ana_Ruiz\nwait 1m\npass t0 north\nwait 1h");
+    let Ok(Reply::Status(status)) = Played::until(5, &story).ask("t0", Request::Status) else { panic!("no status") };
+    assert_eq!(status.news[0].device.as_deref(), Some("s0"), "{:?}", status.news);
 }
 
 #[test]
@@ -396,14 +404,14 @@ fn known_bug_a_shelters_bookkeeping_does_not_grow_with_its_restarts() {
     assert!(third < second + 100, "the bookkeeping still grows: {first}, {second} and {third} bytes");
 }
 
-fn check_news_after_a_laptop_leaves(leaves: &str, stays: &str) {
+fn news_after_a_laptop_leaves(leaves: &str, stays: &str) -> CampNews {
     let story = format!(
         "camp north s0 s2\ncamp south s1\nwait 1m\nmove {leaves}\nwait 1m\ncreate {stays} ana sighting name=Ana_Ruiz
          wait 1h\nmove {leaves} south\ncreate {leaves} bo sighting name=Bo_Chen\nwait 1h"
     );
     let mut valley = Played::until(70, &story);
     assert!(valley.finds("s1", "Bo Chen") && !valley.finds("s1", "Ana Ruiz"));
-    assert!(valley.news("s1", "north").age_s.is_none_or(|age| age > 3600), "the news is said to be fresh");
+    valley.news("s1", "north")
 }
 
 #[test]

@@ -5,6 +5,7 @@ mod counts;
 mod gathered;
 mod glimpses;
 mod marks;
+mod news;
 mod paging;
 mod pending;
 mod read;

@@ -5,11 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use floodline_api::{
     Age, CampNews, Coverage, Edit, EntryId, GUEST, RecordView, Scope, Stamp, ValueView, VersionView, WITHHELD,
 };
-use floodline_record::{Body, DeviceId, Field, Record, RecordId, Slot, Timestamp, UpdateId, Value, is_note};
+use floodline_record::{Body, Field, Record, RecordId, Slot, Timestamp, UpdateId, Value, is_note};
 
 use super::counts::Counts;
+use super::news::News;
 use crate::Replica;
-use crate::log::{CLOCK_SLACK_S, UNDATED, is_in_the_future};
+use crate::log::{CLOCK_SLACK_S, is_in_the_future};
+use crate::vector::Stream;
 
 /// The coordinator's computer may have been in the wrong time zone when it founded the fleet.
 const FOUNDING_SLACK_S: i64 = 26 * 3600;
@@ -79,6 +81,7 @@ impl Replica {
         let not_before = record.origin.map_or(founded, |origin| origin.at.max(founded));
         let clock_suspect =
             is_in_the_future(written, self.cx.wall) || record.earliest.0 < not_before.0.saturating_sub(CLOCK_SLACK_S);
+        let (news_age_s, news_from) = self.news().latest_near(by.writer.device).unzip();
         RecordView {
             id,
             kind: record.origin.map(|origin| origin.kind),
@@ -86,7 +89,8 @@ impl Replica {
             camp: self.roll.camp_of(id.writer.device).map(|camp| self.roll.camp_name(camp)),
             version: VersionView { updates: record.version.updates, digest: record.version.digest },
             age: Age { seconds: self.age_of(written), clock_suspect },
-            news_age_s: self.news_age(by.writer.device),
+            news_age_s,
+            news_from,
             copy_of,
             fields,
             pending,
@@ -199,41 +203,32 @@ impl Replica {
         self.cx.wall.0.saturating_sub(time.0).max(0) as u64
     }
 
-    /// When each hub's stream was last written to, as of this device's view.
-    fn news(&self) -> impl Iterator<Item = (DeviceId, Timestamp)> + '_ {
-        let written = if self.has_pocket() { &self.pocket.cut.written } else { self.log.written() };
-        written.iter().filter(|(_, at)| **at != Timestamp::default()).map(|(stream, &at)| (stream.0.device, at))
+    /// As of this device's view, and so of what it shows.
+    fn news(&self) -> News<'_> {
+        News::new(
+            &self.roll,
+            self.cx.wall,
+            if self.has_pocket() { &self.pocket.cut.written } else { self.log.written() },
+        )
     }
 
-    /// Nothing if the clock that dated the news is evidently wrong.
-    fn age_of_news(&self, at: Timestamp) -> Option<u64> {
-        (at != UNDATED && !is_in_the_future(at, self.cx.wall)).then(|| self.age_of(at))
-    }
-
-    /// The age of the latest news from that device, or from its camp.
-    fn news_age(&self, writer: DeviceId) -> Option<u64> {
-        let camp = self.roll.camp_of(writer);
-        let is_from = |hub| hub == writer || (camp.is_some() && self.roll.camp_served_by(hub) == camp);
-        self.news().filter(|&(hub, _)| is_from(hub)).filter_map(|(_, at)| self.age_of_news(at)).min()
-    }
-
+    /// What the device has heard, which includes the news that it only carries: its view moves only when it is read.
     pub(super) fn camp_news(&self) -> Vec<CampNews> {
-        let silent = |camp| (camp, CampNews { camp: self.roll.camp_name(camp), age_s: None, clock_suspect: false });
-        let mut camps: BTreeMap<_, _> = self.roll.camps().into_iter().map(silent).collect();
-        for (hub, at) in self.news() {
-            let Some(news) = self.roll.camp_served_by(hub).and_then(|camp| camps.get_mut(&camp)) else { continue };
-            match self.age_of_news(at) {
-                Some(age) => news.age_s = Some(news.age_s.map_or(age, |least| least.min(age))),
-                None => news.clock_suspect = true,
-            }
-        }
-        camps.into_values().collect()
+        let mut written = self.log.written().clone();
+        let is_ahead = |stream: &&Stream| self.pocket.cut.vector.get(**stream) > self.log.vector().get(**stream);
+        written.extend(self.pocket.cut.written.iter().filter(|(stream, _)| is_ahead(stream)));
+        News::new(&self.roll, self.cx.wall, &written).by_camp()
     }
 
     pub(super) fn coverage(&self, scope: Scope, source: Option<String>) -> Coverage {
         let held_back = self.clients.held_back_at_hub.clone().or_else(|| self.held_back());
         let scope = if scope == Scope::AllArrived && self.is_rolled_back() { Scope::Recent } else { scope };
-        Coverage { scope, copy_of: source.filter(|_| scope != Scope::OwnRecords), held_back, news: self.camp_news() }
+        Coverage {
+            scope,
+            copy_of: source.filter(|_| scope != Scope::OwnRecords),
+            held_back,
+            news: self.news().by_camp(),
+        }
     }
 }
 
@@ -241,7 +236,7 @@ impl Replica {
 mod tests {
     use floodline_api::Request;
     use floodline_fleet::Role::{Handheld, Shelter};
-    use floodline_record::{Draft, Target, Writer};
+    use floodline_record::{DeviceId, Draft, Target, Writer};
     use serde_json::json;
 
     use super::*;

@@ -1,0 +1,100 @@
+//! How old the news from each camp is, and which device that age rests on.
+//!
+//! No device knows where it is, so a hub that has left its camp can make that camp's news look fresh. The hub is therefore
+//! always named: "the last word from north-desk is 3 hours old" is true wherever that laptop has gone.
+
+use std::collections::BTreeMap;
+
+use floodline_api::CampNews;
+use floodline_record::{DeviceId, Timestamp};
+
+use crate::log::{UNDATED, is_in_the_future};
+use crate::roll::Roll;
+use crate::vector::Stream;
+
+pub(super) struct News<'a> {
+    roll: &'a Roll,
+    wall: Timestamp,
+    /// When each hub's stream was last written to.
+    written: &'a BTreeMap<Stream, Timestamp>,
+}
+
+impl<'a> News<'a> {
+    pub fn new(roll: &'a Roll, wall: Timestamp, written: &'a BTreeMap<Stream, Timestamp>) -> Self {
+        Self { roll, wall, written }
+    }
+
+    /// Each stream's hub and its age in seconds. There is no age if the clock that dated it is evidently wrong.
+    fn ages(&self) -> impl Iterator<Item = (DeviceId, Option<u64>)> {
+        let age = |at: Timestamp| {
+            (at != UNDATED && !is_in_the_future(at, self.wall)).then(|| self.wall.0.saturating_sub(at.0).max(0) as u64)
+        };
+        let dated = self.written.iter().filter(|(_, at)| **at != Timestamp::default());
+        dated.map(move |(stream, &at)| (stream.0.device, age(at)))
+    }
+
+    /// The age of the latest news from a device or from its camp, and the name of the hub that it came from.
+    pub fn latest_near(&self, writer: DeviceId) -> Option<(u64, String)> {
+        let camp = self.roll.camp_of(writer);
+        let is_near = |hub| hub == writer || (camp.is_some() && self.roll.camp_served_by(hub) == camp);
+        let (age, hub) =
+            self.ages().filter(|&(hub, _)| is_near(hub)).filter_map(|(hub, age)| Some((age?, hub))).min()?;
+        Some((age, self.roll.name(hub)))
+    }
+
+    /// Every camp of the fleet, whether or not it has been heard from.
+    pub fn by_camp(&self) -> Vec<CampNews> {
+        let silent =
+            |camp| CampNews { camp: self.roll.camp_name(camp), age_s: None, device: None, clock_suspect: false };
+        let mut camps: BTreeMap<_, _> = self.roll.camps().into_iter().map(|camp| (camp, silent(camp))).collect();
+        for (hub, age) in self.ages() {
+            let Some(news) = self.roll.camp_served_by(hub).and_then(|camp| camps.get_mut(&camp)) else { continue };
+            match age {
+                Some(age) if news.age_s.is_some_and(|least| least <= age) => {}
+                Some(age) => (news.age_s, news.device) = (Some(age), Some(self.roll.name(hub))),
+                None => news.clock_suspect = true,
+            }
+        }
+        camps.into_values().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_fleet::Role::{Handheld, Shelter};
+    use floodline_fleet::{Applicant, Authority};
+    use floodline_record::Writer;
+
+    use super::*;
+
+    const NOW: Timestamp = Timestamp(1_000_000);
+
+    #[test]
+    fn each_age_names_the_hub_that_it_rests_on() {
+        let fleet = [
+            ("desk", Shelter, "North"),
+            ("ana", Handheld, "North"),
+            ("bo", Handheld, "Isle"),
+            ("che", Handheld, "Isle"),
+        ];
+        let applicants = fleet.into_iter().zip(0..).map(|((name, role, camp), n)| Applicant {
+            name: name.into(),
+            role,
+            camp: Some(camp.into()),
+            seed: [n; 32],
+        });
+        let enrolments = Authority::found("valley", Timestamp(0), [255; 32]).enrol(applicants);
+        let id = |n: usize| enrolments[n].certificate.claims.device;
+        let stream =
+            |(n, age): (usize, i64)| (Stream(Writer { device: id(n), incarnation: 0 }), Timestamp(NOW.0 - age));
+        let (roll, written) =
+            (Roll::new(&enrolments[0], Default::default()), [(0, 900), (1, 5), (2, 600), (3, 60)].map(stream).into());
+        let news = News::new(&roll, NOW, &written);
+
+        let said: BTreeMap<_, _> = news.by_camp().into_iter().map(|it| (it.camp, it.age_s.zip(it.device))).collect();
+        assert_eq!(said["North"], Some((900, "desk".into())), "a phone that is its own hub has left its camp's laptop");
+        assert_eq!(said["Isle"], Some((60, "che".into())));
+        assert_eq!(news.latest_near(id(2)), Some((60, "che".into())));
+        assert_eq!(news.latest_near(id(1)), Some((5, "ana".into())));
+    }
+}
