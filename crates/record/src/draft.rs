@@ -168,15 +168,10 @@ fn replaced(
     let mut replaced = writers(fields.iter().map(|&(_, field)| field));
     let Some(seen) = seen else { return replaced };
     let seen: BTreeSet<_> = seen.iter().copied().collect();
-    // If a value that the writer saw has gone since, a removal may be what took it, and the two then disagree.
-    let has_all_seen = seen.is_subset(&writers(current.fields.values()));
-    let knew_of_removal = |name: &str| match version {
-        Some(version) => version == current.version,
-        // An update with several values is still here when one of them is removed, so only a version can tell for sure.
-        // Other fields are often cleared and filled in again, but an edit to a guest who has left is most likely stale.
-        None => seen.is_empty() || (has_all_seen && !name.starts_with(GUEST)),
-    };
-    let must_be_named = fields.iter().filter(|(name, field)| !(field.is_gone() && knew_of_removal(name)));
+    // An edit from before a removal looks just like one from after it, so only a version can tell them apart. A writer
+    // that saw no value at all cannot be bringing one back.
+    let knew_of_removals = version.map_or(seen.is_empty(), |version| version == current.version);
+    let must_be_named = fields.iter().filter(|(_, field)| !(field.is_gone() && knew_of_removals));
     let must_be_named = writers(must_be_named.map(|&(_, field)| field));
     replaced.retain(|by| seen.contains(by) || !must_be_named.contains(by));
     replaced

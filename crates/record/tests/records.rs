@@ -140,8 +140,7 @@ fn a_stale_edit_disagrees_with_the_removal_of_one_of_several_values() {
 }
 
 #[test]
-#[should_panic(expected = "the removal has been undone")]
-fn known_bug_a_stale_edit_that_names_no_version_disagrees_with_any_removal() {
+fn a_stale_edit_that_names_no_version_disagrees_with_any_removal() {
     assert!(!undoes_the_removal_of("contact", false), "the removal has been undone");
 }
 
