@@ -2,6 +2,7 @@
 //! the lab all speak in these types.
 
 mod entries;
+mod keys;
 mod lists;
 mod places;
 mod reply;
@@ -11,6 +12,7 @@ mod status;
 
 pub use entries::*;
 pub use floodline_record::{ALIAS, BadId, DeviceId, GUEST, Kind, RecordId, UpdateId, check_exact};
+pub use keys::*;
 pub use lists::*;
 pub use places::*;
 pub use reply::*;

@@ -51,6 +51,11 @@ pub enum Refusal {
     Busy,
     #[error("that key was used for a different write, and nothing was written: give each write a key of its own")]
     KeyReused,
+    #[error(
+        "that key is older than any that this device remembers, and nothing was written now: if it was sent before, \
+         check whether that write was made, and use a new key"
+    )]
+    KeyExpired,
 }
 
 impl Refusal {
@@ -66,6 +71,7 @@ impl Refusal {
             Self::NotAShelter => "not_a_shelter",
             Self::Busy => "busy",
             Self::KeyReused => "key_reused",
+            Self::KeyExpired => "key_expired",
         }
     }
 
@@ -79,6 +85,7 @@ impl Refusal {
             Self::NotAShelter,
             Self::Busy,
             Self::KeyReused,
+            Self::KeyExpired,
         ];
         worded.into_iter().chain(fixed).find(|refusal| refusal.code() == code)
     }

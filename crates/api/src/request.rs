@@ -68,7 +68,7 @@ pub struct Create {
     #[schema(value_type = Option<Id>)]
     pub about: Option<RecordId>,
     pub fields: BTreeMap<String, Value>,
-    /// Any text that the client picks. A retry with the same key does not apply twice.
+    /// Any text that the client picks, best after the prefix from `/v1/key`. A retry with the same key does not apply twice.
     #[serde(default)]
     pub key: Option<String>,
 }
@@ -90,10 +90,10 @@ pub struct Edit {
     #[schema(value_type = Option<Vec<Id>>)]
     pub seen: Option<Vec<UpdateId>>,
     /// The `version` of the read that `seen` is from. With it, a field that has been unset since that read stays
-    /// unset beside the new value, as a disagreement. Without it, that is certain only for a guest.
+    /// unset beside the new value, as a disagreement. Without it, so does one that was unset before, unless `seen` is empty.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub version: Option<VersionView>,
-    /// Any text that the client picks. A retry with the same key does not apply twice.
+    /// Any text that the client picks, best after the prefix from `/v1/key`. A retry with the same key does not apply twice.
     pub key: Option<String>,
 }
 

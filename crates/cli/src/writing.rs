@@ -8,7 +8,6 @@ use floodline_api::{
     Create, Edit, EntryId, GUEST, Kind, LEFT_AS, LeftAs, MAX_RESULTS, Reading, RecordId, Refusal, Reply, Request,
     SEEN_AT, Scope, Search, UpdateId, ValueView, check_exact,
 };
-use floodline_client::fresh_key;
 use floodline_desk::{Seen, check_in_note, settlement_notes};
 use serde_json::{Value, json};
 
@@ -212,6 +211,12 @@ impl More {
     }
 }
 
+impl Retry {
+    fn key_or_fresh(self, device: &mut Connection) -> Result<String> {
+        self.key.map_or_else(|| Ok(device.client.fresh_key()?), Ok)
+    }
+}
+
 impl Person {
     fn fields(self) -> Value {
         json!({"name": self.name, "place": self.place, "camp": self.camp, "age": self.age, "sex": self.sex})
@@ -309,7 +314,7 @@ impl Command {
                 // Two desks may check guests in at once, so the field's name cannot be a count. A retry must name the
                 // same field, so it comes from the key, which is this device's alone.
                 let Reply::Status(status) = device.ask(Request::Status)? else { return unexpected() };
-                let key = retry.key.unwrap_or_else(fresh_key);
+                let key = retry.key_or_fresh(device)?;
                 let source = json!([status.device, key, name, age, bed]).to_string();
                 let field = format!("{GUEST}{:.12}", blake3::hash(source.as_bytes()).to_hex());
                 let set = [(field, json!(given(json!({"name": name, "age": age, "bed": bed}))))].into();
@@ -320,7 +325,7 @@ impl Command {
                 // so the key must say which guest it was for.
                 let suffix = format!("-out-{:.8}", blake3::hash(guest.to_lowercase().as_bytes()).to_hex());
                 let may_be_a_retry = retry.key.is_some();
-                let key = Some(format!("{}{suffix}", retry.key.unwrap_or_else(fresh_key).trim_end_matches(&suffix)));
+                let key = Some(format!("{}{suffix}", retry.key_or_fresh(device)?.trim_end_matches(&suffix)));
                 let inquiry = Request::Edit(roster, Edit { key: key.clone(), ..Edit::default() });
                 if may_be_a_retry {
                     match device.ask(inquiry.clone()) {

@@ -8,7 +8,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::io::{ErrorKind, Read};
 use std::time::Duration;
 
-use floodline_api::{Create, Edit, Request, Response, SESSION_HEADER, Session};
+use floodline_api::{Create, Edit, KeyPrefix, Refusal, Request, Response, SESSION_HEADER, Session};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -47,7 +47,7 @@ impl ClientError {
     }
 }
 
-/// A key that no other write has.
+/// Text that no other write has in its key. [`Client::fresh_key`] gives it an order too.
 pub fn fresh_key() -> String {
     // Each `RandomState` has its own keys, which start from the operating system's randomness.
     let [high, low] = [0, 1].map(|half| RandomState::new().hash_one(half));
@@ -60,6 +60,8 @@ pub struct Client {
     url: String,
     token: String,
     pub session: Option<Session>,
+    /// The first prefix is good until the device has forgotten a key, so there is no need to ask for one before then.
+    key_prefix: KeyPrefix,
 }
 
 impl Client {
@@ -67,18 +69,45 @@ impl Client {
     pub fn new(url: &str, token: &str) -> Self {
         let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
         let agent = config.timeout_global(Some(Duration::from_secs(60))).build().into();
-        Self { agent, url: url.trim_end_matches('/').into(), token: token.into(), session: None }
+        Self {
+            agent,
+            url: url.trim_end_matches('/').into(),
+            token: token.into(),
+            session: None,
+            key_prefix: KeyPrefix::new(0),
+        }
+    }
+
+    /// A key that no other write has, and that the device can never take for a new one once it has had it.
+    pub fn fresh_key(&mut self) -> Result<String, ClientError> {
+        let body = self.call(Call { method: "GET", path: "/v1/key".into(), body: Vec::new() })?;
+        failure_in(&body)?;
+        self.key_prefix = serde_json::from_slice(&body)?;
+        Ok(self.key_prefix.key(&fresh_key()))
     }
 
     /// A write is given a key if it has none, and is sent again with that key if its answer is lost.
     pub fn ask(&mut self, request: &Request) -> Result<Response, ClientError> {
-        let mut request = request.clone();
-        let key = match &mut request {
-            Request::Create(Create { key, .. }) | Request::Edit(_, Edit { key, .. }) => {
-                key.get_or_insert_with(fresh_key).clone()
-            }
-            _ => return self.ask_once(&request),
+        let (Request::Create(Create { key, .. }) | Request::Edit(_, Edit { key, .. })) = request else {
+            return self.ask_once(request);
         };
+        if let Some(key) = key {
+            return self.write(request.clone(), key.clone());
+        }
+        match self.write(request.clone(), self.key_prefix.key(&fresh_key()))? {
+            // That was the key's first use, so nothing has been written with it.
+            Response { result: Err(Refusal::KeyExpired), .. } => {
+                let key = self.fresh_key()?;
+                self.write(request.clone(), key)
+            }
+            response => Ok(response),
+        }
+    }
+
+    fn write(&mut self, mut request: Request, key: String) -> Result<Response, ClientError> {
+        if let Request::Create(Create { key: slot, .. }) | Request::Edit(_, Edit { key: slot, .. }) = &mut request {
+            *slot = Some(key.clone());
+        }
         let cause = match self.ask_once(&request) {
             Err(cause) if cause.leaves_doubt() => Box::new(cause),
             settled => return settled,
@@ -175,5 +204,48 @@ impl Client {
             response.body_mut().with_config().limit(MAX_REPLY_BYTES).read_to_vec()
         };
         attempt().map_err(|cause| ClientError::Unreachable { url: self.url.clone(), cause })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::TcpListener;
+
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    /// A device that has forgotten the keys below a count of 7. It answers each write that it takes with its count.
+    fn forgetful_device() -> String {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        std::thread::spawn(move || {
+            for mut stream in listener.incoming().map(|stream| BufReader::new(stream.unwrap())) {
+                let head = Vec::from_iter(stream.by_ref().lines().map(Result::unwrap).take_while(|it| !it.is_empty()));
+                let length = head.iter().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
+                let mut body = vec![0; length.unwrap_or(0)];
+                stream.read_exact(&mut body).unwrap();
+                let sent: Value = serde_json::from_slice(&body).unwrap_or_default();
+                let reply = match sent["key"].as_str().and_then(KeyPrefix::count_in) {
+                    _ if head[0].starts_with("GET /v1/key ") => json!(KeyPrefix::new(9)),
+                    Some(count @ 7..) => {
+                        let id = format!("1-00000000-{count}");
+                        json!({"record": id, "update": id, "replaced": [], "retried": false})
+                    }
+                    _ => json!({"error": "key_expired"}),
+                };
+                write!(stream.get_mut(), "HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{reply}").unwrap();
+            }
+        });
+        url
+    }
+
+    #[test]
+    fn a_client_renews_an_expired_key_only_if_it_has_just_made_that_key() {
+        let mut client = Client::new(&forgetful_device(), "");
+        let mut edit = |key| client.ask(&Request::Edit(Default::default(), Edit { key, ..Edit::default() })).unwrap();
+        assert!(matches!(edit(None).result, Ok(floodline_api::Reply::Written(written)) if written.update.seq == 9));
+        assert_eq!(edit(Some(KeyPrefix::new(3).key("slip"))).result, Err(Refusal::KeyExpired));
     }
 }

@@ -71,6 +71,7 @@ use crate::board::Board;
 use crate::cargo::{Answers, Hold, Wishes};
 use crate::catch_up::CatchUp;
 pub use crate::checks::Checks;
+pub use crate::client::key_prefix;
 use crate::client::{Clients, Loss, Moment, SentFor, Shown, Sights, Tally};
 use crate::context::Context;
 use crate::duty::Duty;

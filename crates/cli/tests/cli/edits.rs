@@ -164,6 +164,12 @@ fn a_hand_out_whose_answer_is_lost_counts_once() {
     to_lose.store(0, Ordering::SeqCst);
     site.shows("desk", &format!("{hand_out} --key {}", complaint["key"]), &["Already saved"]);
     assert_eq!(quantity(&site, &water), 76);
+
+    // The command's keys have an order, and the device has counted the three that it has had.
+    let url = format!("http://{}", site.addresses("desk").api.unwrap());
+    let next = Client::new(&url, &site.folder("desk").token().unwrap()).fresh_key().unwrap();
+    let counts = [complaint["key"].as_str().unwrap(), &next].map(floodline_api::KeyPrefix::count_in);
+    assert_eq!(counts, [Some(0), Some(3)]);
 }
 
 #[test]

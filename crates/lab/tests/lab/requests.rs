@@ -94,12 +94,6 @@ fn a_retry_counts_once_after_its_key_has_left_the_ring() {
 }
 
 #[test]
-#[should_panic(expected = "the first answer has been forgotten")]
-fn known_bug_a_retry_gets_the_first_answer_however_many_writes_came_between() {
-    assert!(late_retry().0.is_ok_and(|written| written.retried), "the first answer has been forgotten");
-}
-
-#[test]
 fn a_wiped_phone_releases_a_report_only_once_it_is_custodied() {
     let story = "camp hill h0 h1 h2 h3\ncamp south s0\nwait 1m\ncreate h3 ana person name=Ana text=~400\nwait 1m
          wipe h3 5s\nwait 20m\nmove s0 hill\nwait 1h";

@@ -3,6 +3,7 @@
 mod connections;
 mod description;
 mod freight;
+mod keys;
 mod metrics;
 mod reply;
 mod request;

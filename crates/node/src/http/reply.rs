@@ -34,9 +34,9 @@ pub struct Problem {
     #[serde(skip)]
     status: StatusCode,
     /// For programs: `invalid`, `too_large`, `full`, `catching_up`, `not_written_here`, `not_custodied`,
-    /// `not_a_shelter`, `not_delegated`, `busy`, `key_reused`, `unauthorized`, `no_such_route`, `disk_full` or
-    /// `unavailable`. After the last two a write may or may not have been made, and should be sent again with
-    /// the same key.
+    /// `not_a_shelter`, `not_delegated`, `busy`, `key_reused`, `key_expired`, `unauthorized`, `no_such_route`,
+    /// `disk_full` or `unavailable`. After the last two a write may or may not have been made, and should be sent again
+    /// with the same key.
     error: &'static str,
     /// For people: what went wrong, and what to do.
     message: String,
@@ -56,7 +56,7 @@ impl Problem {
             Refusal::Full => StatusCode::INSUFFICIENT_STORAGE,
             Refusal::CatchingUp => StatusCode::SERVICE_UNAVAILABLE,
             Refusal::NotWrittenHere => StatusCode::NOT_FOUND,
-            Refusal::NotCustodied | Refusal::KeyReused => StatusCode::CONFLICT,
+            Refusal::NotCustodied | Refusal::KeyReused | Refusal::KeyExpired => StatusCode::CONFLICT,
             Refusal::NotAShelter => StatusCode::FORBIDDEN,
             Refusal::Busy => StatusCode::TOO_MANY_REQUESTS,
         };

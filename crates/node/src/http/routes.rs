@@ -25,6 +25,7 @@ pub fn v1() -> Router<Handle> {
         .route("/records/{id}", get(read).patch(edit))
         .route("/records/{id}/fetch", post(fetch))
         .route("/records/{id}/release", post(release))
+        .route("/key", get(super::keys::key))
         .route("/search", post(search))
         .route("/links", post(links))
         .route("/marks", get(marks))
@@ -46,7 +47,7 @@ pub fn v1() -> Router<Handle> {
 #[derive(OpenApi)]
 #[openapi(
     info(title = "Floodline", description = "One device's view of the valley's records."),
-    paths(create, list, read, edit, fetch, release, search, links, marks, accept_marks, stage, stranded, held_back, carry_on, lost, revoke, invite, status),
+    paths(create, list, read, edit, fetch, release, super::keys::key, search, links, marks, accept_marks, stage, stranded, held_back, carry_on, lost, revoke, invite, status),
     components(schemas(Problem, Id, Entry, KindName)),
     security(("token" = []))
 )]

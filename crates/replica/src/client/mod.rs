@@ -29,6 +29,7 @@ use self::gathered::Gathered;
 use self::glimpses::Glimpses;
 pub(crate) use self::marks::{doubt_drive, raise_doubt, review_drive_doubts, settle_doubt};
 use self::paging::Paging;
+pub use self::retries::key_prefix;
 pub(crate) use self::seen::{Moment, Seen, Sights};
 pub(crate) use self::sent_for::SentFor;
 use self::session::Token;

@@ -1,13 +1,17 @@
 //! The last few thousand writes' keys, so that a retry gets the first answer again, and fingerprints of 16 times as many
 //! earlier ones, so that a late retry is refused and not written twice.
+//!
+//! Older keys are forgotten. One that began with a [`KeyPrefix`] then raises a floor, and any unknown key below that is
+//! refused. Free text has no order, so a forgotten key of that kind passes for a new one.
 
 use std::collections::BTreeSet;
 
-use floodline_api::{Refusal, Written};
+use floodline_api::{KeyPrefix, Refusal, Written};
 use floodline_disk::{Disk, Table};
 use floodline_record::{Draft, RecordId, Target, UpdateId};
+use serde::{Deserialize, Serialize};
 
-use crate::rows::{Rows, fingerprint};
+use crate::rows::{Rows, decode, encode, fingerprint};
 
 /// Tells a retry from a different write that has the same key.
 pub(super) type WriteDigest = [u8; 8];
@@ -27,6 +31,39 @@ type Retired = [u8; 6];
 
 const RETIRED_KEY: &str = "that key was used long ago, and its write was made then: nothing was written now";
 
+/// How many keys have been put in the ring. It is kept with the ring, since a repair restarts the count of writes.
+const COUNT: &[u8] = b"count";
+const ORDER: &[u8] = b"order";
+/// The length of the key of a key's row. In a slot of the ring, the key's floor follows it.
+const ROW_BYTES: usize = 13;
+
+/// The least count in a key's prefix that is sure to be above that key's own. It is 0 for free text.
+fn floor_above(key: &str) -> u64 {
+    KeyPrefix::count_in(key).map_or(0, |count| count + 1)
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Order {
+    /// No key that has been forgotten had this count or a higher one.
+    floor: u64,
+    /// What is added to the ring's count for a new prefix. A key that was made for an earlier disk can be ahead of that
+    /// count, and new keys must come after it.
+    ahead: u64,
+}
+
+impl Order {
+    fn load(disk: &dyn Disk) -> Self {
+        disk.load(Table::Retries, ORDER).unwrap_or_default()
+    }
+}
+
+/// What a new key should begin with. It is above every key that this disk has had.
+pub fn key_prefix(disk: &dyn Disk) -> KeyPrefix {
+    let (count, order) = (disk.load::<u64>(Table::Retries, COUNT).unwrap_or_default(), Order::load(disk));
+    // Damage may have taken the count.
+    KeyPrefix::new(order.floor.max(count + order.ahead))
+}
+
 pub(super) struct Retries;
 
 impl Retries {
@@ -44,12 +81,26 @@ impl Retries {
         Self::retired(disk, &Self::row(key)).is_some_and(|(_, others, fingerprint)| others.contains(&fingerprint))
     }
 
-    fn retire(disk: &mut dyn Disk, row: &[u8]) {
+    /// Moves the key in a slot of the ring to the fingerprints, where it may push out the oldest of its row.
+    fn retire(disk: &mut dyn Disk, slot: &[u8]) {
+        let Some((row, floor)) = slot.split_at_checked(ROW_BYTES) else { return };
         disk.delete(Table::Retries, row);
         let Some((key, mut retired, fingerprint)) = Self::retired(disk, row) else { return };
+        // Each fingerprint's floor is at the same index of this row. Any beyond its end are 0.
+        let floors_key = [b'f', key[1]];
+        let mut floors: Vec<u64> = disk.load(Table::Retries, &floors_key).unwrap_or_default();
         retired.insert(0, fingerprint);
-        retired.truncate((disk.capacity() >> 17).clamp(4, 1024) as usize);
+        floors.insert(0, decode(floor).unwrap_or_default());
+
+        let most = (disk.capacity() >> 17).clamp(4, 1024) as usize;
+        retired.truncate(most);
+        let (forgotten, order) = (floors.drain(most.min(floors.len())..).max().unwrap_or(0), Order::load(disk));
+        if forgotten > order.floor {
+            disk.save(Table::Retries, ORDER, &Order { floor: forgotten, ..order });
+        }
         disk.save(Table::Retries, &key, &retired);
+        floors.truncate(floors.iter().rposition(|&floor| floor > 0).map_or(0, |last| last + 1));
+        disk.save(Table::Retries, &floors_key, &floors);
     }
 
     pub fn earlier(disk: &dyn Disk, key: &str) -> Option<Written> {
@@ -75,21 +126,28 @@ impl Retries {
             }
             _ => match Self::earlier(disk, key) {
                 None if Self::is_retired(disk, key) => Err(Refusal::Invalid(RETIRED_KEY.into())),
+                None if KeyPrefix::count_in(key).is_some_and(|count| count < Order::load(disk).floor) => {
+                    Err(Refusal::KeyExpired)
+                }
                 earlier => Ok(earlier),
             },
         }
     }
 
-    /// The keys are in a ring, whose length suits the disk. Its count is kept with it, since a repair restarts the pen's.
+    /// The keys are in a ring, whose length suits the disk.
     pub fn note(disk: &mut dyn Disk, key: &str, digest: WriteDigest, written: &Written) {
         let length = (disk.capacity() / 8192).clamp(64, 1 << 20);
-        let count: u64 = disk.load(Table::Retries, b"count").unwrap_or_default();
-        disk.save(Table::Retries, b"count", &(count + 1));
+        let count: u64 = disk.load(Table::Retries, COUNT).unwrap_or_default();
+        disk.save(Table::Retries, COUNT, &(count + 1));
+        let (floor, order) = (floor_above(key), Order::load(disk));
+        if floor > count + 1 + order.ahead {
+            disk.save(Table::Retries, ORDER, &Order { ahead: floor - (count + 1), ..order });
+        }
         let slot = [&b"n"[..], &((count % length) as u32).to_be_bytes()].concat();
         if let Some(oldest) = disk.get(Table::Retries, &slot) {
             Self::retire(disk, &oldest);
         }
-        disk.put(Table::Retries, &slot, &Self::row(key));
+        disk.put(Table::Retries, &slot, &[Self::row(key), encode(&floor)].concat());
         disk.save(Table::Retries, &Self::row(key), &(written.record, written.update, &written.replaced, digest));
     }
 }
@@ -100,25 +158,63 @@ mod tests {
 
     use super::*;
 
-    /// Whether a disk of 1 MB, whose ring has 128 places, takes the first of so many keys for a new one.
-    fn forgets_the_first_of(keys: usize) -> bool {
-        let (mut disk, id) = (MemoryDisk::new(1 << 20), UpdateId::default());
-        let written = Written { record: id, update: id, replaced: Vec::new(), retried: false };
-        for key in (0..keys).map(|slip| format!("slip {slip}")) {
-            assert_eq!(Retries::recall(&disk, &key, [1; 8]), Ok(None));
-            Retries::note(&mut disk, &key, [1; 8], &written);
-        }
-        Retries::recall(&disk, "slip 0", [1; 8]) == Ok(None)
+    /// A disk of 1 MB has 128 places in its ring, and room for 2,048 fingerprints.
+    fn small_disk() -> MemoryDisk {
+        MemoryDisk::new(1 << 20)
+    }
+
+    fn write_with(disk: &mut MemoryDisk, key: String) -> String {
+        let id = UpdateId::default();
+        assert_eq!(Retries::recall(disk, &key, [1; 8]), Ok(None), "the new key {key} was not taken");
+        Retries::note(disk, &key, [1; 8], &Written { record: id, update: id, replaced: Vec::new(), retried: false });
+        key
+    }
+
+    fn write_ordered(disk: &mut MemoryDisk, slip: usize) -> String {
+        let key = key_prefix(disk).key(&slip.to_string());
+        write_with(disk, key)
     }
 
     #[test]
     fn a_key_that_has_left_the_ring_is_still_known() {
-        assert!(!forgets_the_first_of(1000));
+        let mut disk = small_disk();
+        (0..1000).for_each(|slip| drop(write_with(&mut disk, format!("slip {slip}"))));
+        assert_eq!(Retries::recall(&disk, "slip 0", [1; 8]), Err(Refusal::Invalid(RETIRED_KEY.into())));
     }
 
     #[test]
-    #[should_panic(expected = "it would be written twice")]
-    fn known_bug_a_key_is_known_however_many_came_after_it() {
-        assert!(!forgets_the_first_of(10_000), "it would be written twice");
+    fn an_ordered_key_never_passes_for_a_new_one_however_many_came_after_it() {
+        let (mut disk, mut keys) = (small_disk(), Vec::new());
+        for slip in 0..5000 {
+            keys.push(write_ordered(&mut disk, slip));
+            write_with(&mut disk, format!("slip {slip}"));
+        }
+        assert_eq!(Retries::recall(&disk, &keys[0], [1; 8]), Err(Refusal::KeyExpired));
+        assert!(keys.iter().all(|key| Retries::recall(&disk, key, [1; 8]) != Ok(None)), "it would be written twice");
+    }
+
+    #[test]
+    fn a_prefix_is_good_for_as_long_as_no_key_as_new_as_it_has_been_forgotten() {
+        let mut disk = small_disk();
+        (0..5000).for_each(|slip| drop(write_ordered(&mut disk, slip)));
+        let form_left_open = key_prefix(&disk).key("form");
+        (0..500).for_each(|slip| drop(write_ordered(&mut disk, slip)));
+        write_with(&mut disk, form_left_open);
+    }
+
+    #[test]
+    fn a_key_that_was_made_for_an_earlier_disk_counts_once_and_holds_up_no_others() {
+        let mut disk = small_disk();
+        let early = write_with(&mut disk, KeyPrefix::new(1_000_000).key("slip"));
+        (0..5000).for_each(|slip| drop(write_ordered(&mut disk, slip)));
+        assert_eq!(Retries::recall(&disk, &early, [1; 8]), Err(Refusal::KeyExpired));
+    }
+
+    #[test]
+    fn a_slot_with_no_floor_retires_its_key() {
+        let mut disk = small_disk();
+        let key = write_with(&mut disk, "slip".into());
+        Retries::retire(&mut disk, &Retries::row(&key));
+        assert!(Retries::is_retired(&disk, &key));
     }
 }
