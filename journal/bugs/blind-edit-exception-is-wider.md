@@ -1,12 +1,14 @@
-# A vehicle, or a phone with no room, can be unable to read its own blind edit
+# A phone whose own records have outgrown its disk cannot read its edit of another
 
 Status: open, tried
 
-**How it showed.** A review of the checker found it. A device that edits a record which it has no copy of may answer "unavailable here". The promise allows that only to a handheld, and only until it has had 2 minutes beside a shelter that has the record. The checker also allowed it to a vehicle, and applied the 2 minutes only to a device whose disk is under half full.
+**How it showed.** A review of the checker found that a full phone said "unavailable here" of a record that it had edited, even beside a shelter. The promise allows that for 2 minutes.
 
-**Cause.** A vehicle keeps only the recent log, so it can lack a record just as a handheld can. A phone that is full of what it may not let go has no room for a large copy.
+**Cause.** The copy came in a refresh that did not fit, and a phone that cannot take a refresh shows nothing newer than its cache.
 
-**Fix.** The checker now holds every device to the 2 minutes, however full it is, and [a parked vehicle asks for its copy](parked-vehicle-never-gets-a-copy.md). In 1,100 worlds with tiny disks, that stricter rule failed no world that the old one passed.
-Two cases are left. The checker still excuses a vehicle that is away from any shelter: showing the lone edit would be an older version, so only refusing the write would meet the rule. And a record can grow beyond any room that a phone could keep for it. Refusing a responder's edit is worse than answering "unavailable here" with that edit listed.
+**Fix.** The phone now [declines such a copy](../edits-with-no-copy.md#a-phone-with-no-room), takes the rest of the refresh, and shows the shelter's copy while it is in range.
+One case is left: others' edits to the phone's own records do not fit either. The shelter's copy may depend on those edits, so showing it would make the phone's own records unreadable,
+which another promise forbids. The edit is kept and listed, and releasing some records ends it.
+The phone could instead drop others' values from its own records, and show those as partial at the new version. That was not built. It puts the limit off without ending it, since a partial record must name each field that it lacks.
 
-**Test.** The stories `vehicle-on-the-road-cannot-read-its-edit` and `full-phone-has-no-room-for-what-it-edited` in `crates/lab/tests/stories/open`.
+**Test.** The story `full-phone-has-no-room-for-what-it-edited` in `crates/lab/tests/stories/mended`. `outgrown-phone-cannot-read-what-it-edited` in `crates/lab/tests/stories/open` is expected to fail.

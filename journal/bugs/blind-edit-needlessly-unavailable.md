@@ -2,6 +2,8 @@
 
 Status: fixed
 
+The horizon that this entry describes has since been [deleted](../edits-with-no-copy.md), and "unavailable here" is the promised answer.
+
 **How it showed.** It is what was left of [the lone edit that was shown as a version](blind-edit-shown-as-version.md), and a review of the checker pointed it out. A phone shows something and has no hub 5 seconds later. It then edits a record that is newer than that, and answers "unavailable here" with its edits listed.
 
 **Cause.** The phone asked its hub which records existed only after it had shown something, and an id says nothing of time.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+The horizon that this entry describes has since been [deleted](../edits-with-no-copy.md): a lone edit is never shown as a version.
+
 **How it showed.** An independent test on plain processes found that a phone which had shown a sighting, and then edited an older record with no copy and no hub, showed its own edit as a partial version. The sighting depended on three earlier updates to that record. A test under load saw the same.
 
 **Cause.** The phone asked only whether it had shown that record itself, and not whether anything that it had shown depended on it. The checker excused this (`only_blind`).

@@ -1,6 +1,6 @@
 # A camp's first laptop, or a group of its phones, takes the camp's name with it
 
-Status: open, tried
+Status: fixed
 
 **How it showed.** If a camp's lowest-numbered laptop travels and writes, that camp's news looks as fresh as its write. So it does
 if a second laptop leaves with one of the camp's
@@ -11,7 +11,7 @@ by reading those fixes.
 **Cause.** No device knows where it is. A laptop that has left its camp hears just what one hears whose camp has left it, or is
 asleep.
 
-**Fix.** Those two fixes cover every case that the roll can tell apart. Believing no device alone would leave a shelter whose desk
-does all the writing silent for ever.
+**Fix.** Each age now names the device that it rests on, in the API, on the command line and on the desk. "The last word from north-desk is 3 hours old" is true wherever that laptop has gone, and staff know where their laptops are.
+The two earlier fixes stay, since they keep a stray device's write from hiding how long the camp itself has been silent.
 
-**Test.** `known_bug_a_first_laptop_that_has_left_its_camp_brings_no_news_from_it` in `crates/lab/tests/lab/requests.rs`.
+**Test.** `the_news_of_a_first_laptop_that_has_left_its_camp_is_given_in_its_name` in `crates/lab/tests/lab/requests.rs`.
