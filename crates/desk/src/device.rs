@@ -8,7 +8,7 @@ use floodline_api::{
     Reading, RecordId, RecordView, Refusal, Reply, Request, Scope, Search, Session, Stage, Status, UpdateId, Window,
     Written,
 };
-use floodline_names::{Agreement, Name, THRESHOLD};
+use floodline_names::{Agreement, LIKELY, Name, THRESHOLD};
 use floodline_node::Handle;
 use serde_json::Value;
 
@@ -139,8 +139,17 @@ impl Device {
 
     /// Every hit that could be of the person with this name, even if they have checked out.
     pub async fn matches(&self, name: &str) -> Outcome<Found> {
+        self.matches_down_to(name, if Name::new(name).is_one_word() { THRESHOLD } else { LOOK_DOWN_TO }).await
+    }
+
+    /// As `matches`, but it stops after a page that ends in different names. It is for searching for thousands of people
+    /// at once, and it may miss a name in a very different form among many near misses.
+    pub async fn best_matches(&self, name: &str) -> Outcome<Found> {
+        self.matches_down_to(name, LIKELY).await
+    }
+
+    async fn matches_down_to(&self, name: &str, floor: f32) -> Outcome<Found> {
         let sought = Name::new(name);
-        let floor = if sought.is_one_word() { THRESHOLD } else { LOOK_DOWN_TO };
         let mut found = self.search_pages(name, floor, true).await?;
         found.hits.retain(|hit| is_worth_offering(&sought, sought.compare(&Name::new(&hit.name))));
         Ok(found)
@@ -208,7 +217,7 @@ impl Device {
         Ok(self.request(Request::AcceptMarks).await?.map(drop)?)
     }
 
-    async fn list(&self, kind: Kind, after: Option<RecordId>) -> Outcome<Listing> {
+    pub async fn list(&self, kind: Kind, after: Option<RecordId>) -> Outcome<Listing> {
         ask!(self, Request::List(List { kind, after, limit: LIST_PAGE, window: None }), Listing)
     }
 

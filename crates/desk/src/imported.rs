@@ -24,6 +24,8 @@ pub const COPY_OF: &str = "pfif/copy";
 pub const EDITION: &str = "pfif/edition";
 /// Stands for the last version of a note that brought other news. The first version has none.
 pub const NEWS: &str = "pfif/news";
+/// On a note that was not in the file that first brought its person.
+pub const CAME_LATER: &str = "pfif/later";
 /// Written with the status of a note that says only that its author has no news yet.
 pub const AS_FILED: &str = "pfif/filed";
 /// The `Digests` of the version that was last imported.
@@ -122,6 +124,8 @@ pub struct Imported {
     pub is_corrected: bool,
     /// Somebody has changed any of what its file said.
     pub is_edited: bool,
+    /// A later file than its person's first brought this note, or other news in it.
+    pub came_later: bool,
     pub copy_of: Option<EntryId>,
     /// A Floodline desk has withdrawn this person, or this note's person, because they proved to be another.
     pub is_merged: bool,
@@ -143,6 +147,7 @@ impl Imported {
             version: Version::of(view),
             is_corrected: !is_as_imported(view, "status") || !is_as_imported(view, "place"),
             is_edited: CORRECTABLE.iter().any(|field| !is_as_imported(view, field)),
+            came_later: [CAME_LATER, NEWS].iter().any(|field| view.fields.contains_key(*field)),
             copy_of: view.value(COPY_OF).and_then(|copy_of| copy_of[0].as_str()?.parse().ok()),
         })
     }
@@ -217,6 +222,11 @@ impl Entry {
     /// Whether it says only what its file said.
     pub fn is_as_imported(&self) -> bool {
         self.imported.as_ref().is_some_and(|imported| !imported.is_corrected)
+    }
+
+    /// Whether it says only what the file that first brought its person said.
+    pub fn is_as_first_imported(&self) -> bool {
+        self.is_as_imported() && self.imported.as_ref().is_some_and(|imported| !imported.came_later)
     }
 
     /// Whether the other entry adds nothing to this one.

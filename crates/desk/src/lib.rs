@@ -54,8 +54,8 @@ pub enum Admission {
 struct Desk {
     handle: Handle,
     admission: Admission,
-    /// Has the standing searches run now.
-    watches_changed: tokio::sync::Notify,
+    /// The standing searches.
+    cards: Arc<watches::Cards>,
     known_marks: KnownMarks,
     /// What addresses stand for. The public's are kept apart, so that they cannot crowd out the staff's.
     staff_stash: Stash,
@@ -74,7 +74,7 @@ pub fn router(handle: Handle, admission: Admission) -> Router {
     let desk = Arc::new(Desk {
         handle,
         admission,
-        watches_changed: Default::default(),
+        cards: Default::default(),
         known_marks: Default::default(),
         staff_stash: Stash::new(),
         kiosk_stash: Stash::new(),

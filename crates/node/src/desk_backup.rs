@@ -17,9 +17,6 @@ const RESTORED: &[u8] = b"\0backup/restored/";
 const SIGN_IN: &[u8] = b"sign-in/";
 const SEARCH: &[u8] = b"watch/";
 const STAFF: &[u8] = b"staff/";
-/// An alert is derived from the standing search with the same id, so it is restored or removed only with that search.
-const ALERT: &[u8] = b"alert/";
-const SHARED: [&[u8]; 2] = [SEARCH, ALERT];
 const PRIVATE: [&[u8]; 2] = [STAFF, b"\0volunteer/"];
 
 type Rows = Vec<(Vec<u8>, Vec<u8>)>;
@@ -46,7 +43,7 @@ impl DeskBackup {
 
     /// Nothing, if the desk has never had such a row.
     pub(crate) fn make(rows: &mut DeskRows) -> Result<Option<Self>, DiskError> {
-        let (shared, private) = (under(rows, &SHARED), under(rows, &PRIVATE));
+        let (shared, private) = (under(rows, &[SEARCH]), under(rows, &PRIVATE));
         let digest = *blake3::hash(&encode(&(&shared, &private))).as_bytes();
         let edition = match edition(rows) {
             None if shared.is_empty() && private.is_empty() => return Ok(None),
@@ -82,25 +79,10 @@ impl DeskBackup {
                 staff += u64::from(key.starts_with(STAFF));
             }
         }
-        self.restore_alerts(rows)?;
         for (key, _) in self.absorbed.iter().filter(|(key, _)| key.starts_with(ABSORBED)) {
             rows.put_reserved(key, &[0])?;
         }
         Ok((searches, staff))
-    }
-
-    /// Gives each standing search that is now as this backup has it the alert that it has there, or none.
-    fn restore_alerts(&self, rows: &mut DeskRows) -> Result<(), DiskError> {
-        let shared: BTreeMap<_, _> = self.shared.iter().map(|(key, value)| (key, value)).collect();
-        for (key, search) in &self.shared {
-            if let Some(alert) = alert_of(key).filter(|_| rows.get(key).as_ref() == Some(search)) {
-                match shared.get(&alert) {
-                    Some(name) => rows.put(&alert, name)?,
-                    None => rows.delete(&alert),
-                }
-            }
-        }
-        Ok(())
     }
 
     fn put(&self, rows: &mut DeskRows, key: &[u8], value: &[u8]) -> Result<(), DiskError> {
@@ -119,10 +101,6 @@ impl DeskBackup {
             let (key, Ok(restored)) = (&note[RESTORED.len()..], postcard::from_bytes::<Edition>(&restored)) else {
                 continue;
             };
-            // An older program noted the alerts that it restored.
-            if key.starts_with(ALERT) {
-                continue;
-            }
             // A backup comes without its private rows if it is another laptop's, or if they may be out of date.
             let is_unknown = self.private.is_empty() && PRIVATE.iter().any(|prefix| key.starts_with(prefix));
             // After a repair, a row may be absent though nobody removed it.
@@ -136,7 +114,7 @@ impl DeskBackup {
             }
             match later {
                 Some(value) => self.put(rows, key, value)?,
-                None => [key, &note].into_iter().chain(alert_of(key).as_deref()).for_each(|key| rows.delete(key)),
+                None => [key, &note].into_iter().for_each(|key| rows.delete(key)),
             }
             if key.starts_with(STAFF) && later != here.as_ref() {
                 // Somebody may have signed in with the old password.
@@ -145,11 +123,6 @@ impl DeskBackup {
         }
         Ok(seen_to)
     }
-}
-
-/// The key of the alert for a standing search. Nothing for any other row.
-fn alert_of(key: &[u8]) -> Option<Vec<u8>> {
-    Some([ALERT, key.strip_prefix(SEARCH)?].concat())
 }
 
 fn edition(rows: &DeskRows) -> Option<Edition> {
@@ -196,33 +169,5 @@ mod tests {
         assert_eq!(new.get(b"sign-in/token"), None);
         let values = keys.map(|key| new.get(key.as_bytes()));
         assert_eq!(values, [Some(b"later".to_vec()), None, Some(b"here".to_vec()), None, None]);
-    }
-
-    #[test]
-    fn an_alert_is_restored_kept_or_removed_with_its_standing_search() {
-        let [mut lost, mut new] = [(); 2].map(|()| MemoryDisk::new(1 << 20));
-        let (lost, new) = (&mut DeskRows(&mut lost), &mut DeskRows(&mut new));
-        let set = |rows: &mut DeskRows, id: &str, watch: &str| {
-            let alert = format!("alert/{id}");
-            rows.put(format!("watch/{id}").as_bytes(), watch.as_bytes()).unwrap();
-            match watch.contains("undecided") {
-                true => rows.put(alert.as_bytes(), b"Ana").unwrap(),
-                false => rows.delete(alert.as_bytes()),
-            }
-        };
-        ["new here", "decided", "stopped"].iter().for_each(|id| set(lost, id, "undecided"));
-        ["decided here", "matched"].iter().for_each(|id| set(lost, id, "no match"));
-        let monday = DeskBackup::make(lost).unwrap().unwrap();
-        ["new here", "decided"].iter().for_each(|id| set(lost, id, "rejected"));
-        ["decided here", "matched"].iter().for_each(|id| set(lost, id, "undecided"));
-        ["watch/stopped", "alert/stopped"].iter().for_each(|key| lost.delete(key.as_bytes()));
-        let tuesday = DeskBackup::make(lost).unwrap().unwrap();
-
-        monday.restore(new).unwrap();
-        set(new, "new here", "two undecided");
-        set(new, "decided here", "rejected");
-        tuesday.restore(new).unwrap();
-        let alerts = under(new, &[b"alert/"]).into_iter().map(|(key, _)| String::from_utf8(key).unwrap());
-        assert_eq!(alerts.collect::<Vec<_>>(), ["alert/matched", "alert/new here"]);
     }
 }

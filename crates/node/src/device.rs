@@ -14,7 +14,7 @@ use tokio::sync::{broadcast, mpsc};
 use crate::handle::{AfterSync, Answer, Errand};
 use crate::recovery::StoreFolder;
 use crate::unsaved::{Unsaved, restore_notices};
-use crate::{Bell, Event, Surroundings};
+use crate::{Bell, Change, Changes, Event, Surroundings};
 
 /// How many clients may wait for the next turn, and so how many one sync can serve.
 pub const MAX_ERRANDS: usize = 256;
@@ -35,6 +35,7 @@ pub struct Device {
     pub clock_ahead: Arc<AtomicI64>,
     pub errands: mpsc::Receiver<Errand>,
     pub events: broadcast::Sender<Event>,
+    pub changes: broadcast::Sender<Changes>,
     /// Reads that one replica did not answer, for the next.
     pub carried_over: Vec<Errand>,
     pub unrepaired: Option<Unrepaired>,
@@ -339,7 +340,10 @@ impl Device {
                     continue;
                 }
                 Action::Staged { update, stage } => drop(self.events.send(Event::Staged { update, stage })),
-                Action::News => drop(self.events.send(Event::News)),
+                Action::News(ref updates) => {
+                    let _ = self.changes.send(Changes::Written(updates.iter().cloned().map(Change::from).collect()));
+                    let _ = self.events.send(Event::News);
+                }
                 _ => {}
             }
             self.surroundings.act(action);

@@ -52,6 +52,7 @@ pub(crate) enum Errand {
 pub struct Handle {
     pub(crate) errands: mpsc::Sender<Errand>,
     pub(crate) events: broadcast::Sender<Event>,
+    pub(crate) changes: broadcast::Sender<crate::Changes>,
     pub(crate) bell: Bell,
     pub(crate) clock_ahead: Arc<AtomicI64>,
     pub(crate) enrolment: Arc<Enrolment>,
@@ -84,6 +85,11 @@ impl Handle {
     /// A subscriber that falls behind is told that it has lagged, which it should take as [`Event::News`].
     pub fn subscribe(&self) -> broadcast::Receiver<Event> {
         self.events.subscribe()
+    }
+
+    /// A follower that is told that it has lagged must read the records again.
+    pub fn follow_changes(&self) -> broadcast::Receiver<crate::Changes> {
+        self.changes.subscribe()
     }
 
     /// Reads and changes the rows that the desk keeps on this device, atomically, and returns once that is synced.

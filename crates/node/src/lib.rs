@@ -5,6 +5,7 @@
 //! waiting, sync once, and act. The other does the waiting on sockets. Clients reach the first through a
 //! [`Handle`], as the HTTP API does, and other devices reach it through its [`Surroundings`].
 
+mod changes;
 mod config;
 mod desk_backup;
 mod desk_rows;
@@ -21,6 +22,7 @@ pub mod stamped;
 mod surroundings;
 mod unsaved;
 
+pub use changes::{Change, Changes};
 pub use config::Config;
 pub use desk_backup::DeskBackup;
 pub use desk_rows::DeskRows;

@@ -126,6 +126,7 @@ impl Setup {
         let handle = Handle {
             errands,
             events: events.clone(),
+            changes: broadcast::Sender::new(MAX_EVENTS),
             bell: bell.clone(),
             enrolment: Arc::new(enrolment.clone()),
             token,
@@ -161,6 +162,7 @@ impl Setup {
             clock_ahead: handle.clock_ahead.clone(),
             errands: errands_to_run,
             events,
+            changes: handle.changes.clone(),
             carried_over: Vec::new(),
             unrepaired,
             is_stopping: false,

@@ -572,8 +572,9 @@ impl Replica {
         if !self.has_room_to_spare() || new.len() > 1 {
             self.cx.timers.set(Timer::MakeRoom, self.cx.now + Millis::seconds(10));
         }
-        if self.cx.actions.last() != Some(&Action::News) {
-            self.cx.actions.push(Action::News);
+        match self.cx.actions.last_mut() {
+            Some(Action::News(updates)) => updates.extend(growth.updates),
+            _ => self.cx.actions.push(Action::News(growth.updates)),
         }
     }
 

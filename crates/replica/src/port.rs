@@ -103,8 +103,8 @@ pub enum Action {
         update: UpdateId,
         stage: Stage,
     },
-    /// The device's log has grown, so a search may find more than before.
-    News,
+    /// A search may find more than before. The list has what the device's log has gained, if that is why.
+    News(Vec<std::sync::Arc<floodline_record::Update>>),
 }
 
 /// How bodies choose their carriers. Devices in the field always use the first. Turn another on, with the lab's

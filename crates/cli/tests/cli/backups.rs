@@ -251,8 +251,9 @@ fn standing_searches_come_back_once_and_pass_to_a_replacement() {
     site.empty("north");
     let taken = site.json("north", "drive take usb");
     assert!(taken["standing_searches"] == 1 && taken["staff"] == 1, "{taken}");
+    crate::site::until("the search is listed", || site.page("north", "/waiting").contains("Ana Ruiz"));
     let page = site.page("north", "/waiting");
-    assert!(page.contains("Ana Ruiz") && site.page("north", "/staff").contains("Marta"));
+    assert!(site.page("north", "/staff").contains("Marta"));
     let stop = page.split('"').find(|text| text.starts_with("/waiting/") && text.ends_with("/stop")).unwrap();
     site.api("north").submit(stop, []).unwrap();
     assert!(site.json("north", "drive take usb")["standing_searches"] == 0, "a stopped search came back");

@@ -16,8 +16,8 @@ use super::{Fate, Import};
 use crate::entry::{EXPIRES, SAME, SOURCE_DATE, has_expired, instant, rfc_3339};
 use crate::fields::{field, is_disputed, seen, text, values_here};
 use crate::imported::{
-    AS_FILED, BORN, COPY_OF, CORRECTABLE, DIGESTS, EDITION, EXPIRY_DIGEST, FOREIGN_REST, LATEST_DATE, NEWS, REVISED,
-    Version, imports_of, is_as_imported,
+    AS_FILED, BORN, CAME_LATER, COPY_OF, CORRECTABLE, DIGESTS, EDITION, EXPIRY_DIGEST, FOREIGN_REST, LATEST_DATE, NEWS,
+    REVISED, Version, imports_of, is_as_imported,
 };
 use crate::problem::{Outcome, Problem};
 use crate::{fingerprint, random_text};
@@ -57,12 +57,14 @@ struct People<'a> {
     import: &'a Import,
     /// In a dry run: the keys of what would have been written, and whether it has expired.
     unwritten: BTreeMap<u128, bool>,
+    /// The people whom this file has added.
+    added: BTreeSet<RecordId>,
     /// The last person that was looked up, since notes usually follow theirs.
     last_subject: Option<(String, Subject)>,
 }
 
 pub async fn import(import: &Import, mut elements: Receiver<Outcome<Element>>) -> Outcome<()> {
-    let mut people = People { import, unwritten: BTreeMap::new(), last_subject: None };
+    let mut people = People { import, unwritten: BTreeMap::new(), added: BTreeSet::new(), last_subject: None };
     let (mut early, mut early_bytes, mut unreadable) = (Vec::new(), 0, None);
     while let Some(element) = elements.recv().await {
         match element {
@@ -447,8 +449,12 @@ impl People<'_> {
             fields
                 .extend([(COPY_OF.into(), vec![source.to_string()].into()), (format!("{SAME}{source}"), true.into())]);
         }
+        if subject.records.first().is_some_and(|person| !self.added.contains(person)) {
+            fields.insert(CAME_LATER.into(), true.into());
+        }
         let kind = if element.is_note { Kind::Sighting } else { Kind::Person };
         let record = device.create(kind, subject.records.first().copied(), fields, random_text()).await?.record;
+        self.added.extend((!element.is_note).then_some(record));
         if device.handle.claims().role.name() != "shelter" {
             device.rows(move |rows| rows.put(&format!("imported/{key}"), &record)).await?;
         }

@@ -10,9 +10,9 @@ use super::icons::icon;
 use super::parts::ticks;
 use crate::guard::{LOCKED, Visit, Visitor};
 use crate::problem::Problem;
+use crate::sent;
 use crate::stash::TOKEN;
 use crate::words::term;
-use crate::{sent, watches};
 
 /// Each is its page's address, icon and wording.
 const SECTIONS: [&str; 11] =
@@ -134,8 +134,6 @@ impl Visit {
 
     /// A page is still worth showing if these cannot be had.
     async fn news(&self, section: &str) -> Markup {
-        let alerts =
-            if section == "waiting" { Vec::new() } else { watches::alerts(&self.device).await.unwrap_or_default() };
         let mut just_sent = None;
         if let Ok(update) = self.query().get("sent").parse() {
             let noted =
@@ -143,16 +141,10 @@ impl Visit {
             just_sent = noted.zip(self.device.stage(update).await.ok());
         }
         html! {
-            div #alerts data-live role="status" {
-                @if let Some(name) = alerts.first() {
-                    a.notice.match href="/waiting" {
-                        (icon("waiting"))
-                        span {
-                            @if alerts.len() == 1 { (say!("waiting.alert", name = name)) }
-                            @else { (say!("waiting.alerts", count = alerts.len())) }
-                        }
-                        span.go { (say!("waiting.look")) }
-                    }
+            // An alert may name a protected person, so a page for paper has none.
+            @if !self.uri.path().ends_with("/print") {
+                div #alerts data-live role="status" {
+                    @if section != "waiting" { (super::waiting::banner(&self.desk.cards)) }
                 }
             }
             div #just-sent data-live role="status" {

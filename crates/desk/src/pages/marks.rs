@@ -14,11 +14,11 @@ use super::{Path, address};
 use crate::device::Device;
 use crate::entry::{Entry, EntryId, FOLLOWS, WITHHELD};
 use crate::fields::{seen, setting};
+use crate::fingerprint;
 use crate::guard::Visitor;
 use crate::news::Person;
 use crate::people::{self, Graph, verdicts_seen};
 use crate::problem::{Outcome, Problem};
-use crate::{fingerprint, watches};
 
 /// A longer name would not travel with the mark's summary.
 const MAX_NAME_CHARS: usize = 120;
@@ -110,7 +110,7 @@ pub async fn reunite(
     let mut edit = setting("status", "reunited");
     edit.set.extend(typed.follows());
     let written = visit.device.edit(id.record, edit, typed.seen(), typed.key()).await?;
-    watches::set_reunited(&visit.device, id.to_string(), true).await?;
+    visit.desk.cards.request_run(&id.to_string());
     Ok(visit.wrote(&written, id.clone(), say!("sent.reunited", name = entry.title()), &address(&id)).await)
 }
 

@@ -64,6 +64,8 @@ pub fn routes() -> Router {
         .route("/waiting", get(waiting::page).post(waiting::start))
         .route("/waiting/{watch}/decide", post(waiting::decide))
         .route("/waiting/{watch}/reconsider", post(waiting::reconsider))
+        .route("/waiting/{watch}/noted", post(waiting::note_ending))
+        .route("/waiting/{watch}/resume", post(waiting::resume))
         .route("/waiting/{watch}/stop", post(waiting::stop))
         .route("/missing", get(missing::page).post(missing::filter))
         .route("/missing/print", get(missing::print))

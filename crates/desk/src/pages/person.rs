@@ -19,7 +19,6 @@ use crate::guard::{Visit, Visitor};
 use crate::news::Person;
 use crate::people::{self, Graph};
 use crate::problem::{Outcome, Problem};
-use crate::watches::{self, Watch};
 
 const SEEN_AS: Input =
     Input::new("status", Shape::Choice(&["alive", "injured", "dead"])).labelled("seen_as").required();
@@ -92,8 +91,7 @@ pub async fn report(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Resp
         let mut fields = new_fields(&typed, REPORT)?;
         fields.insert("status".into(), "missing".into());
         let written = visit.device.create(Kind::Person, None, fields, typed.key()).await?;
-        let watch = Watch { report: Some(written.record), ..waiting::watch(&visit, &typed) };
-        let started = watches::start(&visit.desk, &visit.device, written.record.to_string(), watch).await;
+        let started = waiting::start_for_report(&visit, written.record, typed.get("name")).await;
         started.map_err(|it| Problem::new(it.status, say!("report.filed_without_search", why = it.advice)))?;
         let entry = written.record.into();
         let next = address(&entry);

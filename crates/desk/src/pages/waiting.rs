@@ -1,11 +1,11 @@
 //! Families who are waiting, and the matches that have come for them.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use axum::response::{Redirect, Response};
 use axum::{Extension, Form};
-use floodline_api::RecordView;
+use floodline_api::{RecordId, RecordView};
+use floodline_fleet::Role;
 use maud::{Markup, html};
 
 use super::form::{self, AGE, CONTACT, Input, NAME, SEX, Typed, hidden};
@@ -15,15 +15,16 @@ use super::marks::{reunite_button, verdict_buttons, verdicts_shown};
 use super::parts::{self, entry_line, traits};
 use super::{Path, address, escaped};
 use crate::entry::{Entry, EntryId, Verdict};
-use crate::fields::field;
+use crate::fields::{field, text, values_here};
 use crate::guard::{Visit, Visitor};
 use crate::people::{self, Graph};
 use crate::privacy::{Caution, cautions};
 use crate::problem::Outcome;
-use crate::watches::{self, Match, Watch};
+use crate::watches::{Card, Cards, Ending, Match, Search, Sought, Watch};
 use crate::words::since;
 
 const INPUTS: &[Input] = &[NAME, AGE, SEX, CONTACT.labelled("family")];
+const ENDED: &str = "/waiting?ended=";
 const WATCHES_SHOWN: usize = 40;
 const MATCHES_SHOWN: usize = 4;
 
@@ -32,139 +33,244 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
     if query.0.contains_key("name") {
         return Ok(visit.show(form_page(&query)).await);
     }
-    let now = visit.device.now();
     visit.device.check_session().await?;
-    let mut all = watches::all(&visit.device).await?;
-    all.retain(|(_, watch)| !watch.is_reunited);
-    all.sort_by_key(|(_, watch)| {
-        (watch.undecided() == 0, watch.matches.iter().all(|found| found.verdict != Some(true)), Reverse(watch.since))
-    });
-    let from = query.get("from").parse().unwrap_or(0usize).min(all.len());
-    let (shown, mut cards) = (&all[from..all.len().min(from + WATCHES_SHOWN)], Vec::new());
-    let matches = shown.iter().flat_map(|(_, watch)| {
-        let with = |verdict| watch.matches.iter().filter(move |found| found.verdict == verdict);
-        with(None).take(MATCHES_SHOWN).chain(with(Some(true))).map(|found| found.entry.clone())
-    });
-    let matches: Vec<_> = matches.collect();
-    let cautions = cautions(&visit.device, &mut Graph::new(now), matches).await?;
-    for (id, watch) in shown {
-        cards.push(card(&visit, id, watch.clone(), &cautions, now).await?);
+    let (now, cards, are_open) = (visit.device.now(), &visit.desk.cards, !query.0.contains_key("ended"));
+    let from = query.get("from").parse().unwrap_or(0usize);
+    let (listed, mut families) = (cards.list(are_open, from, WATCHES_SHOWN), Vec::new());
+    for (id, card) in listed.cards {
+        families.extend(Family::read(&visit, id, card, now).await?);
     }
-    let alerts = all.iter().filter(|watch| watch.1.undecided() > 0).count();
+    let matches = families.iter().flat_map(|family| {
+        let confirmed = family.watch.matches.iter().filter(|found| found.verdict == Some(true));
+        family.to_check().take(MATCHES_SHOWN).chain(confirmed).map(|found| found.entry.clone())
+    });
+    let cautions = cautions(&visit.device, &mut Graph::new(now), matches.collect()).await?;
+    let mut shown = Vec::new();
+    for family in &families {
+        shown.push(if family.card.is_open() {
+            open_card(&visit, family, &cautions, now).await?
+        } else {
+            ended_card(family, now)
+        });
+    }
+    let title = if are_open { say!("waiting.title") } else { say!("waiting.ended") };
+    let (alerts, unread_endings) = (cards.alerts(true).count, cards.alerts(false).count);
     let body = html! {
         div.heading {
-            h1 { (say!("waiting.title")) }
-            a.button href="/waiting?name=" { (icon("waiting")) (say!("waiting.add")) }
+            h1 { (title) }
+            @if are_open { a.button href="/waiting?name=" { (icon("waiting")) (say!("waiting.add")) } }
         }
         p #waiting-count .lead data-live role="status" {
-            @if alerts == 0 { (say!("waiting.lead")) } @else { (say!("waiting.to_check", n = alerts)) }
+            @if !are_open { (say!("waiting.ended_lead")) }
+            @else if alerts == 0 { (say!("waiting.lead")) }
+            @else { (say!("waiting.to_check", n = alerts)) }
         }
         div #watches data-live {
-            @if all.is_empty() { p.empty { (say!("waiting.none")) } }
-            @for card in cards { (card) }
-            @if all.len() > from + WATCHES_SHOWN { a.button href={ "?from=" (from + WATCHES_SHOWN) } { (say!("list.next")) } }
+            @if are_open && unread_endings > 0 { (notice(ENDED, say!("waiting.ended_unread", n = unread_endings))) }
+            @if !cards.is_complete() { p.notice.warning { (icon("warning")) (say!("waiting.reading")) } }
+            @else if listed.total == 0 { p.empty { @if are_open { (say!("waiting.none")) } @else { (say!("waiting.ended_none")) } } }
+            @for card in shown { (card) }
+            div.actions {
+                @if listed.total > from.saturating_add(WATCHES_SHOWN) {
+                    a.button href={ "?from=" (from + WATCHES_SHOWN) @if !are_open { "&ended=" } } { (say!("list.next")) }
+                }
+                @if are_open { a.button.quiet href=(ENDED) { (say!("waiting.ended")) } }
+                @else { a.button.quiet href="/waiting" { (say!("waiting.title")) } }
+            }
         }
     };
-    Ok(visit.show(Page::new("waiting", say!("waiting.title"), body).live()).await)
+    Ok(visit.show(Page::new("waiting", title, body).live()).await)
 }
 
-async fn card(
-    visit: &Visit,
-    id: &str,
-    mut watch: Watch,
-    cautions: &BTreeMap<EntryId, Caution>,
-    now: i64,
-) -> Outcome<Markup> {
-    let report = match watch.report {
-        Some(report) => visit.device.read(report).await?,
-        None => None,
-    };
-    let sought = report.as_ref().and_then(|view| Entry::new(view.id.into(), view, now));
-    if let Some((view, report)) = report.as_ref().zip(sought.as_ref()) {
-        watch.follow(view, report);
+/// What every other page of the staff's says, if any family has news.
+pub fn banner(cards: &Cards) -> Markup {
+    let (open, ended) = (cards.alerts(true), cards.alerts(false));
+    html! {
+        @if let Some(Sought { name, .. }) = &open.first {
+            @if open.count == 1 { (notice("/waiting", say!("waiting.alert", name = name))) }
+            @else { (notice("/waiting", say!("waiting.alerts", n = open.count - 1, name = name))) }
+        }
+        @if ended.count > 1 { (notice(ENDED, say!("waiting.ended_unread", n = ended.count))) }
+        @else if let Some(sought) = &ended.first { (notice(ENDED, why_it_ended(sought))) }
     }
-    let watch = &watch;
-    let with = |verdict| watch.matches.iter().filter(move |found| found.verdict == verdict);
-    let rejected = with(Some(false)).count();
-    let is_confirmed = with(Some(true)).next().is_some();
+}
+
+fn notice(address: &str, words: String) -> Markup {
+    html! { a.notice.match href=(address) { (icon("waiting")) span { (words) } span.go { (say!("waiting.look")) } } }
+}
+
+fn why_it_ended(sought: &Sought) -> String {
+    match sought.ending {
+        Some(Ending::Reunited { .. }) => say!("waiting.ended_reunited", name = sought.name),
+        Some(Ending::Expired) => say!("waiting.ended_expired"),
+        None => say!("waiting.ended_stopped"),
+    }
+}
+
+fn search<'a>(visit: &'a Visit, id: &'a str) -> Search<'a> {
+    Search { cards: &visit.desk.cards, device: &visit.device, id }
+}
+
+/// One search, with its report as that is now.
+struct Family {
+    id: String,
+    card: Card,
+    watch: Watch,
+    report: Option<(RecordView, Entry)>,
+}
+
+impl Family {
+    async fn read(visit: &Visit, id: String, mut card: Card, now: i64) -> Outcome<Option<Self>> {
+        let Some(watch) = search(visit, &id).watch().await? else { return Ok(None) };
+        let view = match watch.report {
+            Some(report) => visit.device.read(report).await?,
+            None => None,
+        };
+        let report = view.and_then(|view| Entry::even_if_expired(view.id.into(), &view, now).map(|it| (view, it)));
+        if let Some((view, report)) = &report {
+            card.sought = Sought::of_report(view, report, visit.device.handle.claims().device);
+        }
+        Ok(Some(Self { id, card, watch, report }))
+    }
+
+    fn to_check(&self) -> impl Iterator<Item = &Match> {
+        self.watch.matches.iter().filter(|found| found.needs_attention())
+    }
+
+    fn action(&self, verb: &str, contents: Markup) -> Markup {
+        form::action(&format!("/waiting/{}/{verb}", escaped(&self.id)), contents)
+    }
+
+    /// Who is sought, and who is waiting for them.
+    fn heading(&self, is_withheld: bool, now: i64) -> Markup {
+        let (Watch { age, sex, family, .. }, sought) = (&self.watch, &self.card.sought);
+        let (traits, family) = self.report.as_ref().map_or((traits(*age, sex), family.clone()), |(view, report)| {
+            if report.expired && sought.is_imported {
+                return Default::default();
+            }
+            let contacts = values_here(view, "contact").iter().map(|contact| text(&contact.value));
+            (traits(report.age, &report.sex), contacts.filter(|it| !it.is_empty()).collect::<Vec<_>>().join(" / "))
+        });
+        html! {
+            div.who { h2 { bdi { (sought.name) } } p { (traits) } @if is_withheld { (parts::withheld()) } }
+            p.aside {
+                @if self.watch.report.is_some() && self.report.is_none() { (say!("waiting.report_not_here")) }
+                @else { (say!("waiting.since", when = since(sought.since, now))) }
+                @if sought.is_imported { " " (say!("waiting.imported")) }
+                @if !family.is_empty() { " " strong { (say!("waiting.family", family = family)) } }
+            }
+        }
+    }
+
+    fn report_link(&self) -> Markup {
+        html! {
+            @if let Some((_, report)) = self.report.as_ref().filter(|(_, report)| !report.expired) {
+                a.button.quiet href=(address(&report.id)) { (say!("waiting.open_report")) }
+            }
+        }
+    }
+}
+
+fn ended_card(family: &Family, now: i64) -> Markup {
+    let (sought, report) = (&family.card.sought, family.report.as_ref());
+    let reunited = report.filter(|_| matches!(sought.ending, Some(Ending::Reunited { .. })));
+    html! {
+        article.card.watch.alert[family.card.needs_attention()] {
+            (family.heading(report.is_some_and(|(_, report)| report.is_withheld()), now))
+            section.candidate.confirmed[reunited.is_some()] {
+                p { strong { (why_it_ended(sought)) } }
+                @if let Some((view, report)) = reunited {
+                    (entry_line(report, &report.name, now))
+                    @if let Some(device) = values_here(view, "status").first().and_then(|it| it.device.as_ref()) {
+                        p.aside { (say!("waiting.ended_by", device = device)) }
+                    }
+                }
+            }
+            div.actions {
+                @if family.card.needs_attention() {
+                    (family.action("noted", html! { button.primary { (icon("tick")) (say!("waiting.noted")) } }))
+                } @else if sought.ending.is_none() {
+                    (family.action("resume", html! { button { (say!("waiting.resume")) } }))
+                }
+                (family.report_link())
+            }
+        }
+    }
+}
+
+async fn open_card(visit: &Visit, family: &Family, cautions: &BTreeMap<EntryId, Caution>, now: i64) -> Outcome<Markup> {
+    let Family { watch, card, report, .. } = family;
+    let with = |verdict| watch.matches.iter().filter(move |found| found.verdict == Some(verdict));
+    let (to_check, rejected) = (family.to_check().count(), with(false).count());
     // A search with no report is for the person whom staff have confirmed.
-    let root = sought.as_ref().map(|entry| &entry.id).or(with(Some(true)).next().map(|found| &found.entry));
+    let root = report.as_ref().map(|(_, report)| &report.id).or(with(true).next().map(|found| &found.entry));
     let mut graph = Graph::new(now);
     graph.look_up(&visit.device, root.into_iter().cloned().collect()).await?;
     let person = root.and_then(|id| graph.person(id));
     // Of the matches that are confirmed, the latest news comes first.
-    let mut confirmed: Vec<_> = with(Some(true)).collect();
+    let mut confirmed: Vec<_> = with(true).filter(|found| !found.is_unread).collect();
     confirmed.sort_by_key(|found| {
         let position = person.iter().flat_map(|person| &person.entries).position(|entry| entry.id == found.entry);
         position.unwrap_or(usize::MAX)
     });
     let mut matches = Vec::new();
-    for found in with(None).take(MATCHES_SHOWN).chain(confirmed.into_iter().take(MATCHES_SHOWN)) {
+    for found in family.to_check().take(MATCHES_SHOWN).chain(confirmed.into_iter().take(MATCHES_SHOWN)) {
         let view = visit.device.read(found.entry.record).await?;
-        matches.push(candidate(id, watch, sought.as_ref(), found, view, cautions.get(&found.entry), now));
+        matches.push(candidate(family, found, view, cautions.get(&found.entry), now));
     }
     let is_withheld = person.iter().flat_map(|person| &person.entries).any(Entry::is_withheld);
     Ok(html! {
-        article.card.watch.alert[watch.undecided() > 0] {
-            div.who {
-                h2 { bdi { (watch.name) } }
-                p { (traits(watch.age, &watch.sex)) }
-                @if is_withheld { (parts::withheld()) }
-            }
-            p.aside {
-                (say!("waiting.since", when = since(watch.since, now)))
-                @if !watch.family.is_empty() { " " strong { (say!("waiting.family", family = watch.family)) } }
-            }
+        article.card.watch.alert[to_check > 0] {
+            (family.heading(is_withheld, now))
             @if let Some(person) = &person { (parts::unknown_order(person)) }
             @if matches.is_empty() { p { (say!("waiting.still_looking")) } }
             @for found in matches { (found) }
-            @if watch.undecided() > MATCHES_SHOWN { p { (say!("waiting.further", n = watch.undecided() - MATCHES_SHOWN)) } }
+            @if to_check > MATCHES_SHOWN { p { (say!("waiting.further", n = to_check - MATCHES_SHOWN)) } }
+            // A report's verdicts are undone on its own page.
+            @if watch.report.is_some() && rejected > 0 { p.aside { (say!("waiting.rejected", n = rejected)) } }
             div.actions {
-                @if let Some(report) = &report {
-                    @if let Some(person) = person.as_ref().filter(|_| is_confirmed) { (reunite_button(report, person)) }
-                    a.button.quiet href=(address(&report.id.into())) { (say!("waiting.open_report")) }
+                @if let (Some((view, _)), Some(person), Some(_)) = (report, &person, with(true).next()) {
+                    (reunite_button(view, person))
                 }
-                // A report's verdicts are undone on its own page.
+                (family.report_link())
                 @if watch.report.is_none() && rejected > 0 {
-                    (form::action(&format!("/waiting/{}/reconsider", escaped(id)), html! {
-                        button.quiet { (say!("waiting.reconsider", n = rejected)) }
-                    }))
+                    (family.action("reconsider", html! { button.quiet { (say!("waiting.reconsider", n = rejected)) } }))
                 }
-                (form::action(&format!("/waiting/{}/stop", escaped(id)), html! {
-                    button.quiet data-confirm=(say!("waiting.stop_sure", name = watch.name)) { (say!("waiting.stop")) }
+                (family.action("stop", html! {
+                    button.quiet data-confirm=(say!("waiting.stop_sure", name = card.sought.name)) { (say!("waiting.stop")) }
                 }))
             }
         }
     })
 }
 
-fn candidate(
-    id: &str,
-    watch: &Watch,
-    report: Option<&Entry>,
-    found: &Match,
-    view: Option<RecordView>,
-    caution: Option<&Caution>,
-    now: i64,
-) -> Markup {
+fn candidate(family: &Family, found: &Match, view: Option<RecordView>, caution: Option<&Caution>, now: i64) -> Markup {
     let entry = view.as_ref().and_then(|view| Entry::new(found.entry.clone(), view, now));
-    let pair = report.zip(entry.as_ref());
+    let (watch, name) = (&family.watch, &family.card.sought.name);
+    let pair = family.report.as_ref().map(|(_, report)| report).zip(entry.as_ref());
+    let verdict = pair.and_then(|(report, entry)| report.verdict_on(entry));
+    let is_judged = pair.is_some_and(|(report, entry)| report.links_with(entry).any(|link| link.says_same));
+    // Reading news of a match that has been judged is no new verdict.
+    let is_only_read = found.is_unread && found.verdict.is_some();
     let is_the_report = watch.report.is_some_and(|report| found.entry == report.into());
     html! {
-        section.candidate.confirmed[found.verdict.is_some()] {
+        section.candidate.confirmed[!found.needs_attention()] {
             p.eyebrow {
                 @if is_the_report { (say!("waiting.news")) }
+                @else if found.verdict == Some(false) { (say!("waiting.ruled_out")) }
+                @else if is_only_read { (say!("waiting.changed")) }
                 @else if found.verdict.is_some() { (say!("waiting.confirmed")) }
+                @else if is_judged && verdict == Some(Verdict::Same) { (say!("waiting.confirmed_elsewhere")) }
                 @else { (say!("waiting.possible")) }
             }
-            @if pair.is_some_and(|(report, entry)| report.verdict_on(entry) == Some(Verdict::Disputed)) {
+            @if verdict == Some(Verdict::Disputed) {
                 p.notice.warning { (icon("warning")) (say!("record.verdicts_differ_why")) }
             }
             @match (&entry, &view) {
                 (Some(entry), Some(view)) => {
                     // A roster may not have kept the name of a guest who has left.
                     @let title = match entry.name.is_empty() && entry.id.guest.is_some() {
-                        true => say!("waiting.guest_like", name = watch.name),
+                        true => say!("waiting.guest_like", name = name),
                         false => entry.title(),
                     };
                     div.who {
@@ -176,17 +282,20 @@ fn candidate(
                     @if !view.pending.is_empty() { p.aside { (say!("waiting.details_coming")) } }
                     @else if !field(view, "text").is_empty() { p.prose.excerpt dir="auto" { (field(view, "text")) } }
                 }
-                _ => p { a href=(address(&found.entry)) { (say!("waiting.not_shown", name = watch.name)) } },
+                _ => p { a href=(address(&found.entry)) { (say!("waiting.not_shown", name = name)) } },
             }
-            @if found.verdict.is_none() || watch.report.is_none() {
-                (form::action(&format!("/waiting/{}/decide", escaped(id)), html! {
+            @if found.needs_attention() || watch.report.is_none() {
+                (family.action("decide", html! {
                     (hidden("entry", &found.entry.to_string()))
-                    (hidden("report", &watch.report.map(|report| report.to_string()).unwrap_or_default()))
-                    (hidden("name", &watch.name))
+                    @if let Some(report) = watch.report.filter(|_| !is_only_read) { (hidden("report", &report.to_string())) }
+                    (hidden("name", name))
                     @if let Some(entry) = &entry { (hidden("news", &entry.news())) }
                     @if let Some((report, entry)) = pair { (verdicts_shown(report, entry)) }
                     div.actions {
-                        @if is_the_report { button.primary name="same" value="yes" { (icon("tick")) (say!("waiting.noted")) } }
+                        @if is_the_report || is_only_read {
+                            @let same = if found.verdict == Some(false) { "no" } else { "yes" };
+                            button.primary name="same" value=(same) { (icon("tick")) (say!("waiting.noted")) }
+                        }
                         @else if found.verdict.is_some() { button.quiet name="same" value="no" { (say!("record.unlink")) } }
                         @else { (verdict_buttons()) }
                     }
@@ -207,22 +316,26 @@ fn form_page(typed: &Typed) -> Page {
     Page::new("waiting", say!("waiting.add"), body)
 }
 
-/// A search for whoever a form describes.
-pub fn watch(visit: &Visit, typed: &Typed) -> Watch {
-    Watch {
-        name: typed.get("name").into(),
-        age: typed.get("age").parse().ok(),
-        sex: typed.get("sex").into(),
-        family: typed.get("contact").into(),
-        since: visit.device.now(),
-        ..Watch::default()
-    }
+/// A shelter would find the report by itself, and this only spares the volunteer the wait. Any other device has to note it.
+pub async fn start_for_report(visit: &Visit, report: RecordId, name: &str) -> Outcome<()> {
+    let sought = Sought { name: name.into(), since: visit.device.now(), ..Sought::default() };
+    let is_shelter = visit.device.handle.claims().role == Role::Shelter;
+    let row = (!is_shelter).then(|| Watch { report: Some(report), ..Watch::default() });
+    search(visit, &report.to_string()).start(sought, row).await
 }
 
 pub async fn start(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Response {
     let start = async {
         typed.fields(INPUTS)?;
-        watches::start(&visit.desk, &visit.device, typed.key(), watch(&visit, &typed)).await?;
+        let watch = Watch {
+            name: typed.get("name").into(),
+            age: typed.get("age").parse().ok(),
+            sex: typed.get("sex").into(),
+            family: typed.get("contact").into(),
+            since: visit.device.now(),
+            ..Watch::default()
+        };
+        search(&visit, &typed.key()).start(Sought::of_row(&watch), Some(watch)).await?;
         Ok(Redirect::to("/waiting"))
     };
     visit.or_again(start.await, form_page(&typed)).await
@@ -238,17 +351,26 @@ pub async fn decide(Extension(visit): Visitor, Path(id): Path<String>, Form(type
         let what = if same { say!("sent.linked", name = name) } else { say!("sent.unlinked", name = name) };
         next = visit.wrote(&written, report, what, "/waiting").await;
     }
-    watches::decide(&visit.device, id, entry, Some(same), typed.0.get("news").cloned()).await?;
-    visit.desk.watches_changed.notify_one();
+    search(&visit, &id).decide(entry, same, typed.0.get("news").cloned()).await?;
     Ok(next)
 }
 
 pub async fn reconsider(Extension(visit): Visitor, Path(id): Path<String>) -> Outcome<Redirect> {
-    watches::reconsider(&visit.device, id).await?;
+    search(&visit, &id).reconsider().await?;
     Ok(Redirect::to("/waiting"))
 }
 
 pub async fn stop(Extension(visit): Visitor, Path(id): Path<String>) -> Outcome<Redirect> {
-    watches::stop(&visit.device, id).await?;
+    search(&visit, &id).stop().await?;
     Ok(Redirect::to("/waiting"))
+}
+
+pub async fn resume(Extension(visit): Visitor, Path(id): Path<String>) -> Outcome<Redirect> {
+    search(&visit, &id).resume().await?;
+    Ok(Redirect::to("/waiting"))
+}
+
+pub async fn note_ending(Extension(visit): Visitor, Path(id): Path<String>) -> Outcome<Redirect> {
+    search(&visit, &id).note_ending().await?;
+    Ok(Redirect::to(ENDED))
 }

@@ -16,6 +16,7 @@ mod seen;
 mod sheets;
 mod telling;
 mod valley;
+mod waiting;
 mod writing;
 
 use std::time::{Duration, Instant};

@@ -515,8 +515,13 @@ fn a_family_is_told_of_news_that_answers_another_report_under_another_name() {
         let other = json!({ "name": "Mimi Stone", "name/1": "Mariam Haddad", "age": age, "status": "missing" });
         laptop.create_about(laptop.create(Kind::Person, other), seen("Mimi Stone", age, "alive", place));
     }
-    is_offered(&laptop, "Hill school");
-    assert!(!laptop.page("/waiting").text().contains("Old mill"));
+    // The other two reports have cards of their own.
+    let her_card = || {
+        let page = laptop.page("/waiting").source;
+        page.split("<article").find(|card| card.contains("<h2><bdi>Mariam Haddad")).unwrap().to_owned()
+    };
+    until("the school is offered", || her_card().contains("Hill school"));
+    assert!(!her_card().contains("Old mill"));
 }
 
 #[test]

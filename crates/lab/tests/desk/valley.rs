@@ -94,24 +94,26 @@ fn a_family_is_told_of_a_misspelt_sighting_from_a_far_phone_that_no_longer_exist
     valley.0.control(Control::Destroy { device: "weir-phone-1".into() });
     phone.sees("lost touch with the device");
 
-    desk.sees("Possible match for Katarzyna Wiśniewska");
-    desk.press("Look");
+    // The valley's other reports have cards too.
+    let her_card = "//article[contains(., 'Katarzyna Wiśniewska')]";
+    desk.sees("Could this be the same person?");
+    desk.press("Possible match for");
     desk.sees("Tell: Piotr, bed 12");
     desk.sees(notes);
-    desk.press("Same person");
+    desk.press_within(her_card, "Same person");
     desk.sees("Confirmed a match");
-    desk.press("Weir jetty");
+    desk.press_within(her_card, "Weir jetty");
     desk.sees("Written on weir-phone-1");
     desk.sees(notes);
     desk.sees("Also known about this person");
 
     desk.go(&format!("{shelter}/waiting"));
-    desk.press("Mark as reunited");
+    desk.press_within(her_card, "Mark as reunited");
     desk.sees("Safe in the valley");
     desk.search(&valley.device("millpond-laptop").url, "wisniewska katarzyna");
     desk.sees("1 person Katarzyna Wiśniewska 58 years old Reunited");
     desk.go(&format!("{shelter}/waiting"));
-    desk.sees("Nobody is waiting");
+    until("her search has ended", || !desk.text().contains("Katarzyna Wiśniewska"));
 }
 
 #[test]
@@ -173,7 +175,7 @@ fn the_rest_of_a_record_comes_at_one_tap_or_unasked_for_a_standing_search() {
     desk.press("Keep looking for me");
     desk.sees("Leave a search standing");
     desk.press("Keep looking");
-    desk.sees("There is news for 1 family");
+    desk.sees("POSSIBLE MATCH Zebedee Quill");
     desk.go(&format!("{shelter}/records/{record}"));
     desk.sees(&notes);
 

@@ -97,7 +97,7 @@ impl Switchboard {
             }
             Action::Close(link) => self.close(link).map(Output::Close),
             Action::Staged { update, stage } => Some(Output::Staged { update, stage }),
-            Action::News => Some(Output::News),
+            Action::News(_) => Some(Output::News),
             Action::Respond { .. } => None,
         };
         self.outputs.extend(output);

@@ -200,7 +200,7 @@ impl Surroundings for Field {
                 }
             }
             Action::Close(id) => self.close(id),
-            Action::Respond { .. } | Action::Staged { .. } | Action::News => {}
+            Action::Respond { .. } | Action::Staged { .. } | Action::News(_) => {}
         }
     }
 

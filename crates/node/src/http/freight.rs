@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 
 use super::reply::{Outcome, Problem};
 use super::request::IgnoredBody;
-use crate::{DeskBackup, Event, Handle, Unavailable};
+use crate::{Changes, DeskBackup, Handle, Unavailable};
 
 /// Room for the largest single piece, after a helping of small ones.
 const MAX_BODY_BYTES: usize = 2 << 20;
@@ -81,6 +81,6 @@ async fn unload_desk(State(handle): State<Handle>, body: Bytes) -> Outcome {
     let backup: DeskBackup = unpack(&body)?;
     let added = handle.desk(move |rows| backup.restore(rows)).await?.map_err(Unavailable::Disk)?;
     // This starts the standing searches. Nobody listens on a device that has no desk.
-    let _ = handle.events.send(Event::News);
+    let _ = handle.changes.send(Changes::DeskRestored);
     pack(added)
 }

@@ -206,7 +206,7 @@ impl Replica {
         // A short disk may not keep them for long.
         self.refresh_members(false);
         self.supplement_listings(records);
-        self.cx.actions.push(crate::Action::News);
+        self.cx.actions.push(crate::Action::News(Vec::new()));
     }
 
     /// A contact has begun. Asks shelters for the records that members need and this device lacks, and tells those

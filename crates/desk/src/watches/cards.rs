@@ -1,0 +1,186 @@
+//! What the pages need to list and count the standing searches, kept in memory so that no page reads them all.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use floodline_api::{DeviceId, RecordView};
+use tokio::sync::Notify;
+
+use super::Watch;
+use crate::entry::{EXPIRES, Entry, instant};
+use crate::fields::field;
+
+/// Why a report is no longer searched for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// Staff who marked it so on this very device need not be told.
+    Reunited {
+        is_marked_here: bool,
+    },
+    Expired,
+}
+
+/// Whom a search is for, as its report or its row now says.
+#[derive(Clone, Default)]
+pub struct Sought {
+    pub name: String,
+    pub since: i64,
+    /// Its family is not known to be at this desk, so it gives way to the others.
+    pub is_imported: bool,
+    pub ending: Option<Ending>,
+    pub expires: Option<i64>,
+}
+
+impl Sought {
+    pub fn of_report(view: &RecordView, report: &Entry, me: DeviceId) -> Self {
+        let values = || view.fields.values().flatten();
+        let mut statuses = view.fields.get("status").into_iter().flatten();
+        let is_marked_here = statuses.any(|status| status.by.is_some_and(|by| by.writer.device == me));
+        let reunited = (report.status() == "reunited").then_some(Ending::Reunited { is_marked_here });
+        Self {
+            // Somebody who has expired is named on no page.
+            name: if report.expired { say!("waiting.name_hidden") } else { report.title() },
+            expires: instant(&field(view, EXPIRES)),
+            since: values().map(|value| value.at).min().unwrap_or(report.at),
+            is_imported: report.imported.is_some(),
+            ending: reunited.or(report.expired.then_some(Ending::Expired)),
+        }
+    }
+
+    /// For a search with no report, or one whose report is not on this device now.
+    pub fn of_row(watch: &Watch) -> Self {
+        let name = if watch.name.is_empty() { say!("person.name_unknown") } else { watch.name.clone() };
+        Self { name, since: watch.since, ..Self::default() }
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct Card {
+    pub sought: Sought,
+    is_stopped: bool,
+    is_end_noted: bool,
+    has_news: bool,
+    has_confirmed: bool,
+}
+
+impl Card {
+    pub fn is_open(&self) -> bool {
+        !self.is_stopped && self.sought.ending.is_none()
+    }
+
+    /// Whether staff have something to read or decide.
+    pub fn needs_attention(&self) -> bool {
+        match self.sought.ending {
+            _ if self.is_stopped => false,
+            None => self.has_news,
+            Some(ending) => ending != Ending::Reunited { is_marked_here: true } && !self.is_end_noted,
+        }
+    }
+
+    fn rank(&self) -> impl Ord + use<> {
+        (!self.needs_attention(), self.sought.is_imported, !self.has_confirmed, Reverse(self.sought.since))
+    }
+}
+
+/// One page of the open searches, or of those that have ended.
+pub struct Listed {
+    pub cards: Vec<(String, Card)>,
+    pub total: usize,
+}
+
+/// How many cards need attention, and the first of them.
+#[derive(Default)]
+pub struct Alerts {
+    pub count: usize,
+    pub first: Option<Sought>,
+}
+
+#[derive(Default)]
+pub struct Cards {
+    state: Mutex<State>,
+    /// Wakes the task when a page has asked for a run.
+    pub(super) requested: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    cards: BTreeMap<String, Card>,
+    is_complete: bool,
+    requested: BTreeSet<String>,
+}
+
+impl Cards {
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Those that need attention come first, and then the latest.
+    pub fn list(&self, are_open: bool, from: usize, most: usize) -> Listed {
+        let state = self.state();
+        let mut all: Vec<_> = state.cards.iter().filter(|(_, card)| card.is_open() == are_open).collect();
+        all.sort_by_key(|(_, card)| card.rank());
+        let page = all.iter().skip(from).take(most).map(|&(id, card)| (id.clone(), card.clone()));
+        Listed { cards: page.collect(), total: all.len() }
+    }
+
+    pub fn alerts(&self, are_open: bool) -> Alerts {
+        let state = self.state();
+        let alerting = || state.cards.values().filter(|card| card.is_open() == are_open && card.needs_attention());
+        let first = alerting().min_by_key(|card| card.rank()).map(|card| card.sought.clone());
+        Alerts { count: alerting().count(), first }
+    }
+
+    /// Whether the reports have been read since the device started.
+    pub fn is_complete(&self) -> bool {
+        self.state().is_complete
+    }
+
+    pub(super) fn set_complete(&self) {
+        self.state().is_complete = true;
+    }
+
+    /// Has a search run next, if there is one with this id.
+    pub fn request_run(&self, id: &str) {
+        let mut state = self.state();
+        if state.cards.contains_key(id) {
+            state.requested.insert(id.into());
+            self.requested.notify_one();
+        }
+    }
+
+    pub(super) fn take_requests(&self) -> BTreeSet<String> {
+        std::mem::take(&mut self.state().requested)
+    }
+
+    pub(super) fn ids(&self) -> Vec<String> {
+        self.state().cards.keys().cloned().collect()
+    }
+
+    /// The searches whose reports have reached their expiry in this period, of which no write tells.
+    pub(super) fn expiring(&self, period: std::ops::RangeInclusive<i64>) -> Vec<String> {
+        let is_due = |card: &Card| card.sought.expires.is_some_and(|expiry| period.contains(&expiry));
+        self.state().cards.iter().filter(|(_, card)| is_due(card)).map(|(id, _)| id.clone()).collect()
+    }
+
+    pub(super) fn describe(&self, id: &str, sought: Sought) {
+        self.state().cards.entry(id.into()).or_default().sought = sought;
+    }
+
+    pub(super) fn follow_row(&self, id: &str, watch: Option<&Watch>) {
+        let mut state = self.state();
+        if let Some(watch) = watch {
+            let new = || Card { sought: Sought::of_row(watch), ..Card::default() };
+            let card = state.cards.entry(id.into()).or_insert_with(new);
+            (card.is_stopped, card.is_end_noted) = (watch.is_stopped, watch.is_end_noted);
+            card.has_news = watch.matches.iter().any(|found| found.needs_attention());
+            card.has_confirmed = watch.matches.iter().any(|found| found.verdict == Some(true));
+        } else if let Some(card) = state.cards.get_mut(id) {
+            *card = Card { sought: std::mem::take(&mut card.sought), ..Card::default() };
+        }
+    }
+
+    pub(super) fn remove(&self, id: &str) {
+        self.state().cards.remove(id);
+    }
+}

@@ -1,0 +1,224 @@
+//! Standing searches: which families are waiting at this desk, and what has come for them.
+//!
+//! At a shelter, every open report of its camp is a standing search. Nothing is stored to make it one. A `Watch` row
+//! holds only what this desk alone knows: the matches that it has offered, what staff have read, and the whole of a
+//! search that has no report. A phone or a vehicle has a row for each report that its own form filed.
+//!
+//! `task` follows the device's changes, `schedule` decides which searches those may affect, `search` runs one, and
+//! `cards` holds what the pages list.
+
+mod cards;
+mod schedule;
+mod search;
+mod task;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use floodline_api::RecordId;
+use serde::{Deserialize, Serialize};
+
+pub use self::cards::{Card, Cards, Ending, Sought};
+pub use self::task::stand;
+use crate::device::Device;
+use crate::entry::EntryId;
+use crate::problem::Outcome;
+
+/// A common name has many matches at once, and passes are too short to send for them all.
+const FETCHES_A_ROUND: usize = 10;
+
+/// Followed by the report's id, or for a search with no report by the key of the form that started it.
+const WATCH: &str = "watch/";
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Watch {
+    pub report: Option<RecordId>,
+    /// These five describe a search that has no report.
+    pub name: String,
+    pub age: Option<u32>,
+    pub sex: String,
+    /// Who is waiting, and how to reach them.
+    pub family: String,
+    pub since: i64,
+    /// The latest to arrive first.
+    pub matches: Vec<Match>,
+    /// Staff have stopped the search for this report, at this desk.
+    pub is_stopped: bool,
+    /// Staff have read that the search has ended. It is cleared if the search goes on.
+    #[serde(alias = "is_reunited")]
+    pub is_end_noted: bool,
+    /// The names that have been put to a shelter, or sent out to one, for the news from before it began.
+    pub asked_names: BTreeSet<String>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Match {
+    pub entry: EntryId,
+    pub verdict: Option<bool>,
+    /// What the entry last said.
+    #[serde(default)]
+    pub news: Option<String>,
+    /// It had been confirmed, and has since had other news, or has been ruled out on another page.
+    #[serde(default)]
+    pub is_unread: bool,
+    #[serde(default)]
+    pub record: Sending,
+}
+
+/// How far a match's whole record has got.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub enum Sending {
+    #[default]
+    NotAsked,
+    Asked,
+    Whole,
+}
+
+impl Match {
+    fn new(entry: EntryId) -> Self {
+        Self { entry, verdict: None, news: None, is_unread: false, record: Sending::NotAsked }
+    }
+
+    pub fn needs_attention(&self) -> bool {
+        self.verdict.is_none() || self.is_unread
+    }
+}
+
+impl Watch {
+    /// The matches whose turn it is to be sent for.
+    fn awaited(&self) -> impl Iterator<Item = &Match> {
+        let is_wanted = |found: &&Match| found.record != Sending::Whole && found.verdict != Some(false);
+        self.matches.iter().filter(is_wanted).take(FETCHES_A_ROUND)
+    }
+}
+
+/// One standing search, as the pages and the task change it.
+pub struct Search<'a> {
+    pub cards: &'a Arc<Cards>,
+    pub device: &'a Device,
+    pub id: &'a str,
+}
+
+impl Search<'_> {
+    /// Starting the same one again changes nothing.
+    pub async fn start(&self, sought: Sought, row: Option<Watch>) -> Outcome<()> {
+        self.change(|old| *old = old.take().or(row)).await?;
+        self.cards.describe(self.id, sought);
+        self.cards.request_run(self.id);
+        Ok(())
+    }
+
+    /// A report's search can be started again. One with no report is forgotten.
+    pub async fn stop(&self) -> Outcome<()> {
+        self.edit(|watch| watch.is_stopped = true).await?;
+        if self.change(|watch| _ = watch.take_if(|it| it.report.is_none())).await?.is_none() {
+            self.cards.remove(self.id);
+        }
+        Ok(())
+    }
+
+    pub async fn resume(&self) -> Outcome<()> {
+        self.edit_and_run(|watch| watch.is_stopped = false).await
+    }
+
+    pub async fn note_ending(&self) -> Outcome<()> {
+        self.edit_and_run(|watch| watch.is_end_noted = true).await
+    }
+
+    /// `shown` is the entry's news as the deciding page had it. Any that has come since calls for attention again.
+    pub async fn decide(&self, entry: EntryId, same: bool, shown: Option<String>) -> Outcome<()> {
+        let decide = move |watch: &mut Watch| {
+            for found in watch.matches.iter_mut().filter(|found| found.entry == entry) {
+                (found.verdict, found.is_unread) = (Some(same), false);
+                found.news = shown.clone().or(found.news.take());
+            }
+        };
+        self.edit_and_run(decide).await
+    }
+
+    /// Puts the matches that were rejected before staff again.
+    pub async fn reconsider(&self) -> Outcome<()> {
+        let reconsider = |watch: &mut Watch| {
+            watch.matches.iter_mut().filter(|found| found.verdict == Some(false)).for_each(|it| it.verdict = None);
+        };
+        self.edit_and_run(reconsider).await
+    }
+
+    /// Its row, or the empty one of a report that has needed none yet. Nothing if there is no such search.
+    pub async fn watch(&self) -> Outcome<Option<Watch>> {
+        Ok(self.change(|_| {}).await?.or_else(|| self.blank()))
+    }
+
+    fn blank(&self) -> Option<Watch> {
+        Some(Watch { report: Some(self.id.parse().ok()?), ..Watch::default() })
+    }
+
+    async fn edit_and_run(&self, edit: impl FnOnce(&mut Watch) + Send + 'static) -> Outcome<()> {
+        self.edit(edit).await?;
+        self.cards.request_run(self.id);
+        Ok(())
+    }
+
+    /// A report gets its row from the first edit that changes anything.
+    async fn edit(&self, edit: impl FnOnce(&mut Watch) + Send + 'static) -> Outcome<Option<Watch>> {
+        let blank = self.blank();
+        let change = move |row: &mut Option<Watch>| {
+            let mut watch = row.clone().or(blank.clone());
+            if let Some(watch) = &mut watch {
+                edit(watch);
+            }
+            if row.is_some() || watch != blank {
+                *row = watch;
+            }
+        };
+        self.change(change).await
+    }
+
+    /// Changes the row atomically, and returns it. The card is updated in the same step, so it never goes back.
+    async fn change(&self, change: impl FnOnce(&mut Option<Watch>) + Send + 'static) -> Outcome<Option<Watch>> {
+        let (id, cards) = (self.id.to_owned(), self.cards.clone());
+        let work = self.device.rows(move |rows| {
+            let key = format!("{WATCH}{id}");
+            let before: Option<Watch> = rows.get(&key);
+            let mut watch = before.clone();
+            change(&mut watch);
+            match &watch {
+                _ if watch == before => {}
+                Some(watch) => rows.put(&key, watch)?,
+                None => rows.delete(&key),
+            }
+            cards.follow_row(&id, watch.as_ref());
+            Ok(watch)
+        });
+        work.await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_match_has_its_turn_to_be_sent_for() {
+        let found = |n: usize| {
+            let entry = format!("1-00000001-{}", n + 1).parse().unwrap();
+            Match { verdict: (n == 3).then_some(false), ..Match::new(entry) }
+        };
+        let mut watch = Watch { matches: (0..25).map(found).collect(), ..Watch::default() };
+        let turns = [(); 4].map(|()| {
+            let awaited: Vec<_> = watch.awaited().map(|found| found.entry.clone()).collect();
+            watch.matches.iter_mut().filter(|it| awaited.contains(&it.entry)).for_each(|it| it.record = Sending::Whole);
+            awaited.len()
+        });
+        assert_eq!(turns, [10, 10, 4, 0]);
+    }
+
+    #[test]
+    fn a_row_from_an_earlier_release_keeps_its_verdicts_and_raises_no_new_alert() {
+        let row = r#"{"name": "Ana", "age": null, "sex": "", "report": "1-00000001-1", "family": "", "since": 5,
+            "matches": [{"entry": "1-00000001-2", "verdict": true}], "is_reunited": true}"#;
+        let watch: Watch = serde_json::from_str(row).unwrap();
+        assert!(watch.is_end_noted && watch.matches[0].verdict == Some(true) && !watch.matches[0].needs_attention());
+    }
+}

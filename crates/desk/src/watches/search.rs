@@ -1,0 +1,239 @@
+//! One run of one standing search: it finds what may be news for the family, and adds that to their card.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use floodline_api::{Reading, RecordView, Scope};
+use floodline_fleet::Role;
+
+use super::schedule::{Interests, Urgency};
+use super::{Match, Search, Sending, Sought, Watch};
+use crate::device::Device;
+use crate::entry::{Entry, EntryId, Source, Verdict};
+use crate::people::{Graph, YEARS_OUT_FOR_A_STRANGER};
+use crate::problem::Outcome;
+
+/// Whether this is a shelter, and a device of its camp made the record.
+pub fn is_of_this_camp(device: &Device, view: &RecordView) -> bool {
+    let claims = device.handle.claims();
+    let camp = claims.camp.and_then(|camp| device.handle.fleet().camp_name(camp));
+    claims.role == Role::Shelter && camp.is_some() && view.camp.as_ref() == camp
+}
+
+/// Whether a record is a report of somebody who is missing, or was when it was filed. A report that was imported is
+/// forgotten when its source withdraws it.
+pub fn is_searched_for(view: &RecordView, report: &Entry) -> bool {
+    let was_never_missing =
+        report.label == view.id.to_string() && !report.statuses.is_empty() && !report.says("missing");
+    report.source == Source::Report && !was_never_missing && !(report.expired && report.imported.is_some())
+}
+
+/// What a run has found.
+#[derive(Default)]
+struct Findings {
+    /// The entries to offer, in order.
+    offered: Vec<EntryId>,
+    /// What each entry says now.
+    news: BTreeMap<EntryId, String>,
+    /// What the records say of the matches that had been offered before.
+    verdicts: BTreeMap<EntryId, Verdict>,
+    /// Every entry that was looked at, whether or not it fitted.
+    looked_at: BTreeSet<EntryId>,
+}
+
+impl Findings {
+    fn offer(&mut self, entry: &Entry) {
+        self.news.entry(entry.id.clone()).or_insert_with(|| entry.news());
+        self.offered.push(entry.id.clone());
+    }
+
+    /// Nothing that has been offered leaves the card, and any change to a confirmed match calls for attention.
+    /// `before` is the row as the run began, so that no verdict which staff have given meanwhile is overruled.
+    fn add_to(&self, watch: &mut Watch, before: &[Match]) {
+        let mut known: BTreeSet<_> = watch.matches.iter().map(|found| found.entry.clone()).collect();
+        let arrivals = self.offered.iter().filter(|&entry| known.insert(entry.clone()));
+        watch.matches.splice(0..0, arrivals.cloned().map(Match::new));
+        let before: BTreeMap<_, _> = before.iter().map(|found| (&found.entry, found.verdict)).collect();
+        for found in watch.matches.iter_mut().filter(|it| before.get(&it.entry).is_none_or(|was| *was == it.verdict)) {
+            match (self.verdicts.get(&found.entry), found.verdict) {
+                (Some(Verdict::Different), None) => found.verdict = Some(false),
+                (Some(Verdict::Different), Some(true)) => (found.verdict, found.is_unread) = (Some(false), true),
+                // One that is confirmed on another page, or is in dispute, needs a look here, where the family is.
+                (Some(Verdict::Same), Some(false)) | (Some(Verdict::Disputed), Some(_)) => found.verdict = None,
+                _ => {}
+            }
+            if let Some(news) = self.news.get(&found.entry) {
+                let has_changed = found.news.replace(news.clone()).is_some_and(|earlier| earlier != *news);
+                found.is_unread |= has_changed && found.verdict == Some(true);
+            }
+        }
+    }
+}
+
+fn is_news(entry: &Entry) -> bool {
+    entry.source != Source::Report || entry.statuses.iter().any(|status| status != "missing")
+}
+
+impl Search<'_> {
+    /// Brings the card and the row up to date. The interests have no names unless the search is open.
+    pub(super) async fn run(&self, urgency: Urgency) -> Outcome<Interests> {
+        let (device, row) = (self.device, self.change(|_| {}).await?);
+        let Some(watch) = row.clone().or_else(|| self.blank()) else {
+            self.cards.remove(self.id);
+            return Ok(Interests::default());
+        };
+        let view = match watch.report {
+            Some(report) => device.read(report).await?,
+            None => None,
+        };
+        let report = view.as_ref().and_then(|view| Entry::even_if_expired(view.id.into(), view, device.now()));
+        let mut findings =
+            Findings { looked_at: watch.report.map(EntryId::from).into_iter().collect(), ..Findings::default() };
+        let sought = match view.as_ref().zip(report.as_ref()) {
+            Some((view, report))
+                if row.is_some() || (is_of_this_camp(device, view) && is_searched_for(view, report)) =>
+            {
+                Some(Sought::of_report(view, report, device.handle.claims().device))
+            }
+            _ => row.as_ref().map(Sought::of_row),
+        };
+        let is_imported = sought.as_ref().is_some_and(|sought| sought.is_imported);
+        let is_open = sought.as_ref().is_some_and(|sought| sought.ending.is_none()) && !watch.is_stopped;
+        let is_missing = !is_open || self.follow_links(&watch, report.as_ref(), &mut findings).await?;
+        match sought.filter(|_| is_missing || row.is_some() || !findings.offered.is_empty()) {
+            Some(sought) => self.cards.describe(self.id, sought),
+            None => self.cards.remove(self.id),
+        }
+        let mut names = Vec::new();
+        if is_open && is_missing {
+            names = report.as_ref().map_or_else(|| vec![watch.name.clone()], |report| report.names.clone());
+            names.retain(|name| !name.is_empty());
+            self.send_out(&watch, &names).await?;
+            self.match_names(&names, &watch, report.as_ref(), urgency, &mut findings).await?;
+        }
+        let entries = std::mem::take(&mut findings.looked_at);
+        if is_open && (row.is_some() || !findings.offered.is_empty()) {
+            let update = move |row: &mut Watch| {
+                findings.add_to(row, &watch.matches);
+                row.is_end_noted = false;
+            };
+            self.edit(update).await?;
+        }
+        Ok(Interests { names, entries, is_imported })
+    }
+
+    /// Offers whatever is linked to the report, or to a confirmed match, under any name. It returns false for an
+    /// imported person who had been found by the time that they were imported.
+    async fn follow_links(&self, watch: &Watch, report: Option<&Entry>, findings: &mut Findings) -> Outcome<bool> {
+        let mut graph = Graph::around(self.device, report.into_iter().cloned().collect(), self.device.now()).await?;
+        let confirmed = watch.matches.iter().filter(|found| found.verdict == Some(true));
+        let confirmed: BTreeSet<_> = confirmed.map(|found| found.entry.clone()).collect();
+        graph.look_up(self.device, confirmed.clone()).await?;
+        for found in &watch.matches {
+            let verdict = report.and_then(|report| match graph.get(&found.entry) {
+                Some(entry) => report.verdict_on(entry),
+                // Links that only ever said "Not them" are not followed.
+                None => report.links.get(&found.entry).filter(|link| link.says_different).map(|_| Verdict::Different),
+            });
+            findings.verdicts.extend(verdict.map(|verdict| (found.entry.clone(), verdict)));
+            findings.looked_at.insert(found.entry.clone());
+        }
+
+        let roots = report.map_or_else(|| confirmed.iter().collect(), |report| vec![&report.id]);
+        let people = graph.people(roots.iter().copied());
+        let is_rejected = |entry: &Entry| report.is_some_and(|it| it.verdict_on(entry) == Some(Verdict::Different));
+        // The notes that an imported person came with are their history, and no news.
+        let is_history = |entry: &Entry| report.is_some_and(Entry::is_as_imported) && entry.is_as_first_imported();
+        for id in roots.into_iter().flat_map(|id| graph.possibly(id)) {
+            findings.looked_at.insert(id.clone());
+            let Some(entry) = graph.shown(id) else { continue };
+            findings.news.insert(id.clone(), entry.news());
+            if is_news(entry) && !is_rejected(entry) && !is_history(entry) {
+                findings.offer(entry);
+            }
+        }
+        findings.offered.extend(people.iter().flat_map(|person| graph.absent(person)).cloned());
+        let was_found = |entries: &[Entry]| entries.iter().all(|entry| is_history(entry) && !entry.says("missing"));
+        Ok(!people.first().is_some_and(|person| was_found(person.latest())))
+    }
+
+    /// Offers the entries whose names agree, unless age or sex rules them out.
+    async fn match_names(
+        &self,
+        names: &[String],
+        watch: &Watch,
+        report: Option<&Entry>,
+        urgency: Urgency,
+        findings: &mut Findings,
+    ) -> Outcome<()> {
+        let (device, now) = (self.device, self.device.now());
+        let (ages, sex) = report.map_or((watch.age.into(), &watch.sex), |report| (report.ages, &report.sex));
+        let could_be = |entry: &Entry| match report.and_then(|report| report.verdict_on(entry)) {
+            Some(verdict) => verdict != Verdict::Different,
+            None => entry.could_be(ages, sex, YEARS_OUT_FOR_A_STRANGER),
+        };
+        // Links have been followed already.
+        let is_linked =
+            |entry: &Entry| report.is_some_and(|it| it.id == entry.id) || findings.news.contains_key(&entry.id);
+        let (mut fitting, mut other_reports, mut leads) = (Vec::new(), Vec::new(), Vec::new());
+        for name in names {
+            let found =
+                if urgency == Urgency::Imported { device.best_matches(name).await } else { device.matches(name).await };
+            for hit in found?.hits {
+                let id = EntryId::of_field(hit.record, &hit.field);
+                findings.looked_at.insert(id.clone());
+                match Entry::of_hit(&hit, now).filter(|it| !it.expired && could_be(it) && !is_linked(it)) {
+                    Some(entry) if is_news(&entry) => fitting.push(entry),
+                    Some(entry) => other_reports.push(entry),
+                    // Of a lead only the name is known, and the name fits.
+                    None => leads.extend(hit.summary.is_none().then_some(id)),
+                }
+            }
+        }
+        // Somebody else's report of the person may have been answered under another of their names.
+        let ids: Vec<_> = other_reports.iter().map(|entry| entry.id.clone()).collect();
+        let graph = Graph::around(device, other_reports, now).await?;
+        for entry in graph.people(&ids).into_iter().flat_map(|person| person.entries) {
+            findings.looked_at.insert(entry.id.clone());
+            fitting.extend((is_news(&entry) && could_be(&entry) && !is_linked(&entry)).then_some(entry));
+        }
+        fitting.iter().for_each(|entry| findings.offer(entry));
+        findings.offered.extend(leads);
+        Ok(())
+    }
+
+    /// Away from a shelter, puts each name to one once, for the news from before the search began.
+    async fn send_out(&self, watch: &Watch, names: &[String]) -> Outcome<()> {
+        let is_shelter = self.device.handle.claims().role == Role::Shelter;
+        for name in names.iter().filter(|name| !is_shelter && !watch.asked_names.contains(*name)).cloned() {
+            let found = self.device.search(&name, 1, true).await?;
+            if found.sent_out || found.coverage.scope == Scope::AllArrived {
+                self.edit(move |watch| _ = watch.asked_names.insert(name)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Sends for the records of the matches, the latest first. As each arrives or is rejected, another takes its turn.
+    /// Returns whether all have been sent for.
+    pub(super) async fn send_for_matches(&self) -> Outcome<bool> {
+        let (device, watch, mut steps) = (self.device, self.watch().await?, BTreeMap::new());
+        for found in watch.iter().flat_map(Watch::awaited) {
+            let record = found.entry.record;
+            let is_whole = match found.record {
+                Sending::NotAsked => matches!(device.fetch(record).await?, Reading::Whole(_)),
+                _ => device.read(record).await?.is_some_and(|it| it.kind.is_some() && it.pending.is_empty()),
+            };
+            steps.insert(found.entry.clone(), if is_whole { Sending::Whole } else { Sending::Asked });
+        }
+        if steps.is_empty() {
+            return Ok(true);
+        }
+        let note = move |watch: &mut Watch| {
+            for found in &mut watch.matches {
+                found.record = steps.get(&found.entry).copied().unwrap_or(found.record);
+            }
+        };
+        let matches = self.edit(note).await?.unwrap_or_default().matches;
+        Ok(matches.iter().all(|found| found.record != Sending::NotAsked || found.verdict == Some(false)))
+    }
+}
