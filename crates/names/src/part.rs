@@ -1,7 +1,7 @@
 //! One part of a name, such as a given name or a surname, and how well two parts agree.
 
 use crate::lexicon::{self, Known, Relation};
-use crate::sounds::{Script, consonant_families, distance, is_vowel, sounds};
+use crate::sounds::{Script, consonant_families, distance, is_vowel, sounds_in};
 use crate::spelling::slips;
 
 /// The distance in sound that is allowed for a close match and for a loose one, in tenths for each sound of the words.
@@ -43,7 +43,7 @@ pub(crate) struct Part {
 
 impl Part {
     pub fn new(spelt: Vec<u8>, script: Script, is_joined: bool) -> Self {
-        let sounds = sounds(&spelt);
+        let sounds = sounds_in(&spelt, script);
         let is_a_word = !is_joined && script != Script::Unvowelled && spelt.len() > 1;
         Self {
             families: consonant_families(&sounds),

@@ -53,7 +53,12 @@ const SPELLINGS: [(&[u8], &[u8]); 31] = [
 ];
 
 /// The sounds of a word in lower-case ASCII. A doubled sound counts once.
-pub(crate) fn sounds(mut word: &[u8]) -> Vec<u8> {
+pub(crate) fn sounds(word: &[u8]) -> Vec<u8> {
+    sounds_in(word, Script::Alphabet)
+}
+
+/// Where vowels go unwritten, a doubled consonant may have one between: HDD is Haddad.
+pub(crate) fn sounds_in(mut word: &[u8], script: Script) -> Vec<u8> {
     let mut sounds = Vec::with_capacity(word.len());
     while !word.is_empty() {
         let listed = SPELLINGS.iter().find(|(spelt, _)| spelt[0] == word[0] && word.starts_with(spelt));
@@ -61,7 +66,7 @@ pub(crate) fn sounds(mut word: &[u8]) -> Vec<u8> {
         sounds.extend(heard);
         word = &word[spelt.len()..];
     }
-    sounds.dedup();
+    sounds.dedup_by(|one, other| one == other && (script != Script::Unvowelled || is_vowel(*one)));
     sounds.truncate(MAX_SOUNDS);
     sounds
 }
@@ -132,7 +137,8 @@ fn gap(sound: u8, script: Script, is_plain: bool) -> u32 {
 pub(crate) fn distance(plain: &[u8], other: &[u8], script: Script, limit: u32) -> Option<u32> {
     let (mut row, mut gaps) = ([0; MAX_SOUNDS + 1], [0; MAX_SOUNDS]);
     for (at, &sound) in other.iter().enumerate() {
-        gaps[at] = gap(sound, script, false);
+        let is_doubled = script == Script::Unvowelled && other[..at].ends_with(&[sound]);
+        gaps[at] = if is_doubled { 1 } else { gap(sound, script, false) };
         row[at + 1] = row[at] + gaps[at];
     }
     for &ours in plain {

@@ -65,6 +65,9 @@ fn short_forms_spellings_scripts_and_missing_parts_are_likely() {
             "עמוס כהן|Amos Kohen",
             "عبد الله الحسن|Abdullah Hassan",
             "Faridah|Farida",
+            "مريم حداد|Mariam Haddad",
+            "मोहम्मद रफ़ीक|Mohammad Rafiq",
+            "রহিমা খাতুন|Rahima Khatun",
         ],
     );
 }
