@@ -143,6 +143,37 @@ mod tests {
     }
 
     #[test]
+    fn a_phone_that_has_brought_its_news_to_a_hub_is_not_told_to_stay() {
+        const PHONE: usize = 1;
+        let mut bed = Testbed::new(&[Shelter, Handheld, Shelter]);
+        let news = bed.create(2, json!({ "name": "Ana Ruiz" }));
+        bed.meet(PHONE, 2);
+        bed.devices.pop();
+        bed.gather();
+        bed.wait(Millis::minutes(1));
+        assert!(bed.read(0, news).is_some());
+        assert_eq!(Vec::from_iter(status(&mut bed, PHONE).neighbours.iter().map(|hub| hub.backlog_bytes)), [0]);
+    }
+
+    #[test]
+    fn a_driver_is_not_told_to_stay_for_news_that_the_camp_no_longer_has() {
+        const PHONE: usize = 0;
+        const TRUCK: usize = 1;
+        let mut bed = Testbed::new(&[Handheld, Truck, Shelter]);
+        bed.create(2, json!({ "name": "Ana Ruiz" }));
+        bed.meet(PHONE, 2);
+        bed.devices.pop();
+        let phone = &mut bed.devices[PHONE];
+        let slices: Vec<_> = phone.log.items_from(0).map(|(position, _)| position).collect();
+        phone.log.drop_slices(&mut phone.cx, &slices);
+        bed.gather();
+        bed.wait(Millis::seconds(40));
+        for device in [PHONE, TRUCK] {
+            assert_eq!(Vec::from_iter(status(&mut bed, device).neighbours.iter().map(|it| it.backlog_bytes)), [0]);
+        }
+    }
+
+    #[test]
     fn a_laptop_behind_nat_dials_out_whichever_number_it_has() {
         for (hidden, base) in [(0, 1), (1, 0)] {
             let mut bed = Testbed::new(&[Shelter, Shelter]);

@@ -545,8 +545,14 @@ impl Replica {
         const ENTRY_BYTES: u64 = 18;
         let Some(exchange) = self.exchanges.get(&id) else { return 0 };
         let lead = |a: &Vector, b: &Vector| a.iter().map(|(s, n)| u64::from(n.saturating_sub(b.get(s)))).sum::<u64>();
-        let outbound = exchange.feeding.as_ref().map_or(0, |_| lead(self.log.vector(), &exchange.confirmed));
-        let inbound = exchange.following.as_ref().map_or(0, |_| lead(&exchange.confirmed, self.log.vector()));
+        // A log may count entries that it no longer has, or that follow those. Staying longer will not bring them.
+        let outbound = exchange.feeding.as_ref().map_or(0, |feeding| {
+            let is_through = feeding.is_idle(self.log.version()) && self.log.loose_spans().next().is_none();
+            lead(if is_through { feeding.sent() } else { self.log.vector() }, &exchange.confirmed)
+        });
+        let is_coming = !exchange.peer_drained || exchange.incoming.is_some() || self.is_heard_lately(id);
+        let inbound =
+            if exchange.following.is_some() && is_coming { lead(&exchange.confirmed, self.log.vector()) } else { 0 };
         let entries = (outbound + inbound).max(self.has_yet_to_compare_logs(id).into());
         entries * ENTRY_BYTES + exchange.loading.backlog_bytes()
     }

@@ -47,6 +47,11 @@ impl Feeding {
         &self.sent
     }
 
+    /// Whether the log, at this version, has nothing more that the peer can be sent.
+    pub fn is_idle(&self, log_version: u64) -> bool {
+        self.idle_at == Some(log_version)
+    }
+
     /// Turns to the slices that the peer wants again. Returns whether there are any.
     fn wind_back(&mut self) -> bool {
         if self.again.is_empty() {
@@ -73,6 +78,8 @@ pub(super) struct Following {
     /// What the peer has been told that this device has, and the log's version then.
     told: Vector,
     version: u64,
+    /// What the peer has that it did not get from this device. It waits to be told that this device has that too.
+    brought: Vector,
     may_skip: bool,
     lean: bool,
 }
@@ -94,6 +101,7 @@ impl Replica {
         exchange.following = Some(Following {
             told: vector.clone(),
             version: self.log.version(),
+            brought: exchange.confirmed.beyond(&vector),
             may_skip: at_most.is_some(),
             lean: full,
         });
@@ -226,6 +234,10 @@ impl Replica {
     pub(super) fn note_confirmed(&mut self, id: LinkId, grown: &Vector) -> Result<(), Fault> {
         let exchange = self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?;
         exchange.confirmed.merge(grown);
+        if let Some(following) = &mut exchange.following {
+            let known = exchange.feeding.as_ref().map_or(&following.told, Feeding::sent);
+            following.brought.merge(&grown.beyond(known));
+        }
         if exchange.bond == Bond::Far && self.hub.exported.len() <= MAX_STREAMS {
             self.hub.exported.merge(grown);
         }
@@ -235,13 +247,13 @@ impl Replica {
         if exchange.confirmed.len() > MAX_STREAMS { Err(Fault::Overloaded) } else { Ok(()) }
     }
 
-    /// Tells a peer what has reached the disk. A hub need not, unless its keeper has something that it lacks:
-    /// the keeper must then learn when the hub has had the past of that from elsewhere.
+    /// Tells a peer what has reached the disk. A hub need not, unless its keeper has brought something: the keeper
+    /// must then learn when the hub has that, or has had its past from elsewhere.
     pub(super) fn confirm(&mut self, id: LinkId) {
         let Some(exchange) = self.exchanges.get_mut(&id) else { return };
         let is_hub = exchange.bond == Bond::Camp && self.upstream != Some(id);
-        let listens = || !is_hub || !self.log.vector().covers(&exchange.confirmed);
-        if let Some(following) = exchange.following.as_mut().filter(|f| f.version != self.log.version() && listens()) {
+        let is_due = |it: &&mut Following| it.version != self.log.version() && !(is_hub && it.told.covers(&it.brought));
+        if let Some(following) = exchange.following.as_mut().filter(is_due) {
             let grown = self.log.vector().beyond(&following.told);
             following.told.merge(&grown);
             following.version = self.log.version();
