@@ -42,6 +42,20 @@ impl Fleet {
         self.members.values().filter_map(|certificate| certificate.claims.camp).collect()
     }
 
+    /// Whether this is the number of a camp that was added after the founders, and was numbered by its position.
+    pub fn is_later_position(&self, camp: CampId) -> bool {
+        let mut founders = self.members.range(..=DeviceId(self.founders));
+        camp.0 < FIRST_LATER_CAMP && !founders.any(|(_, founder)| founder.claims.camp == Some(camp))
+    }
+
+    /// Those camps, as far as this list has devices in them, with their names.
+    pub fn later_camps_numbered_by_position(&self) -> BTreeMap<CampId, String> {
+        let later = self.members.values().filter(|it| it.claims.device.0 > self.founders);
+        let camps: BTreeSet<_> = later.filter_map(|it| it.claims.camp).collect();
+        let positional = camps.into_iter().filter(|&camp| self.is_later_position(camp));
+        positional.filter_map(|camp| Some((camp, self.camp_name(camp)?.clone()))).collect()
+    }
+
     pub fn camp_name(&self, camp: CampId) -> Option<&String> {
         self.camps.get(usize::from(camp.0)).or_else(|| self.camps.iter().rfind(|name| later_camp_number(name) == camp))
     }

@@ -34,12 +34,14 @@ pub(crate) enum Topic {
     Anchor,
     /// Its author has been declared lost, and is running all the same. It has no content.
     Found,
+    /// The name of a shelter's camp, if that camp's number does not follow from its name.
+    CampName,
 }
 
 impl Topic {
     /// Whether every device needs it, and ahead of everything else.
     pub fn is_about_the_roll(self) -> bool {
-        self < Self::Asks
+        self < Self::Asks || self == Self::CampName
     }
 }
 
@@ -77,6 +79,7 @@ pub(crate) enum Content {
     Holdings(Holdings),
     Anchor(Anchor),
     Found,
+    CampName(String),
 }
 
 impl Notice {
@@ -102,6 +105,7 @@ impl Notice {
             Topic::Holdings(_) => Content::Holdings(decode(&self.content)?),
             Topic::Anchor => Content::Anchor(decode(&self.content)?),
             Topic::Found => Content::Found,
+            Topic::CampName => Content::CampName(decode(&self.content)?),
         })
     }
 
@@ -122,7 +126,7 @@ impl Notice {
                 (Topic::Ruling(Ruling::Annulled(_)), _) => {
                     decode::<Annulment>(&self.content).is_some_and(|it| it.is_genuine(&roll.fleet.root))
                 }
-                (Topic::Ruling(_), role) => role == Role::Shelter,
+                (Topic::Ruling(_) | Topic::CampName, role) => role == Role::Shelter,
                 (Topic::Enrolled | Topic::Asks | Topic::Holdings(_) | Topic::Anchor | Topic::Found, _) => true,
             };
             if !entitled || self.content.len() > MAX_NOTICE_BYTES {
@@ -202,6 +206,8 @@ impl Board {
             (Content::Holdings(new), Topic::Holdings(volume)) => {
                 self.replace_volume(author, volume, Some(new)) && roll.counts_towards_lasting(author)
             }
+            // Two sites may turn out to be one.
+            (Content::CampName(name), _) => roll.name_camp_of(author, name),
             (Content::Asks(asks), _) => {
                 self.asks.insert(author, asks);
                 false

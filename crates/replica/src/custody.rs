@@ -82,7 +82,11 @@ impl<'a> Holders<'a> {
 
     /// The sites at which a shelter holds it.
     pub fn sites(&self) -> BTreeSet<Site> {
-        self.devices.iter().take_while(|device| device.role == Role::Shelter).map(|device| Site::of(device)).collect()
+        self.devices
+            .iter()
+            .take_while(|device| device.role == Role::Shelter)
+            .map(|device| self.roll.site_of(device))
+            .collect()
     }
 
     /// Whether a shelter or a vehicle has it.
@@ -132,8 +136,10 @@ impl<'a> Holders<'a> {
     /// A few of them that prove as much as all of them do.
     pub fn witnesses(&self) -> BTreeSet<DeviceId> {
         let mut sites = BTreeSet::new();
-        let shelters =
-            self.devices.iter().filter(|device| device.role == Role::Shelter && sites.insert(Site::of(device)));
+        let shelters = self
+            .devices
+            .iter()
+            .filter(|device| device.role == Role::Shelter && sites.insert(self.roll.site_of(device)));
         shelters.take(COPIES).chain(self.devices.iter().take(COPIES)).map(|device| device.device).collect()
     }
 }

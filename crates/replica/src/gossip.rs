@@ -13,7 +13,6 @@ use crate::custody::COPIES;
 use crate::fault::Fault;
 use crate::holdings::Holdings;
 use crate::link::message::Message;
-use crate::roll::Site;
 use crate::room::Use;
 use crate::rulings::Ruling;
 use crate::timers::Timer;
@@ -75,6 +74,10 @@ impl Replica {
             certificates.push(self.enrolment.certificate.clone());
             self.publish(Topic::Enrolled, &self.certificates_with(certificates));
         }
+        let camp = self.me.camp.filter(|_| self.me.role == Role::Shelter);
+        if let Some(name) = camp.and_then(|camp| self.roll.fleet.later_camps_numbered_by_position().remove(&camp)) {
+            self.publish(Topic::CampName, &name);
+        }
     }
 
     /// Shelters that were enrolled after the founders, as far as they bring the number of sites up to three. A founder
@@ -82,8 +85,12 @@ impl Replica {
     fn later_shelters(&self) -> Vec<Certificate> {
         let shelters = self.roll.fleet.members.values().filter(|it| it.claims.role == Role::Shelter);
         let (founders, later): (Vec<_>, Vec<_>) = shelters.partition(|it| self.roll.is_founder(it.claims.device));
-        let mut sites: BTreeSet<_> = founders.iter().map(|it| Site::of(&it.claims)).collect();
-        later.into_iter().filter(|it| sites.len() < COPIES && sites.insert(Site::of(&it.claims))).cloned().collect()
+        let mut sites: BTreeSet<_> = founders.iter().map(|it| self.roll.site_of(&it.claims)).collect();
+        later
+            .into_iter()
+            .filter(|it| sites.len() < COPIES && sites.insert(self.roll.site_of(&it.claims)))
+            .cloned()
+            .collect()
     }
 
     /// Admits a device. Two that have one number also have one place on the board, where only one certificate can
@@ -151,6 +158,7 @@ impl Replica {
                     None => self.publish_above(version, topic, &()),
                 }
             }
+            Content::CampName(name) => self.publish_above(version, topic, &name),
             Content::Found => self.publish_above(version, topic, &()),
             Content::Annulment(annulment) => self.publish_above(version, topic, &annulment),
             Content::Asks(_) => self.publish_above(version, topic, &self.wishes.asks()),

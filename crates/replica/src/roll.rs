@@ -4,7 +4,10 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use floodline_fleet::{CampId, Certificate, Claims, Enrolment, Fleet, PublicKey, Role, Signature, are_alike};
+use floodline_fleet::{
+    CampId, Certificate, Claims, Enrolment, Fleet, PublicKey, Role, Signature, are_alike, is_good_name,
+    later_camp_number,
+};
 use floodline_record::DeviceId;
 
 use crate::Checks;
@@ -29,6 +32,11 @@ pub(crate) struct Roll {
     pub checks: Checks,
     /// The camps of the devices in `fleet`.
     camps: BTreeSet<CampId>,
+    /// The names of the camps that were added later and numbered by position, as release `0d8df1a` did. A copy of the
+    /// fleet's key that has not heard of such a camp gives it a second number, which is drawn from the name.
+    positional_camps: BTreeMap<CampId, String>,
+    /// From each of those second numbers to the camp's first.
+    camp_aliases: BTreeMap<CampId, CampId>,
     /// Devices enrolled after this one.
     later: BTreeMap<DeviceId, Certificate>,
     /// Devices that were given a number that another has, by an old copy of the fleet's key.
@@ -48,6 +56,8 @@ impl Roll {
             fleet: enrolment.fleet.clone(),
             checks,
             camps: enrolment.fleet.camp_numbers(),
+            positional_camps: enrolment.fleet.later_camps_numbered_by_position(),
+            camp_aliases: BTreeMap::new(),
             later: BTreeMap::new(),
             twins: BTreeMap::new(),
             namesakes: BTreeSet::new(),
@@ -126,7 +136,30 @@ impl Roll {
         self.count_sites();
     }
 
+    /// A shelter has announced the name of its camp. Returns whether that is news. Only a camp that can have a second
+    /// number is named in this way, and only once.
+    pub fn name_camp_of(&mut self, shelter: DeviceId, name: String) -> bool {
+        let is_unnamed =
+            |camp: &CampId| self.fleet.is_later_position(*camp) && !self.positional_camps.contains_key(camp);
+        let Some(camp) = self.camp_of(shelter).filter(|camp| is_unnamed(camp) && is_good_name(&name)) else {
+            return false;
+        };
+        self.positional_camps.insert(camp, name);
+        self.count_sites();
+        true
+    }
+
+    fn first_number(&self, camp: CampId) -> CampId {
+        self.camp_aliases.get(&camp).copied().unwrap_or(camp)
+    }
+
+    /// Unlike [`Site::of`], it knows a camp that has two numbers for one site.
+    pub fn site_of(&self, device: &Claims) -> Site {
+        device.camp.map_or(Site::Alone(device.device), |camp| Site::Camp(self.first_number(camp)))
+    }
+
     fn count_sites(&mut self) {
+        self.camp_aliases = self.positional_camps.iter().map(|(&camp, name)| (later_camp_number(name), camp)).collect();
         let everyone = self.certificates().map(|certificate| &certificate.claims);
         let (shelters, others): (Vec<_>, Vec<_>) =
             everyone.filter(|device| !self.is_lost(device.device)).partition(|device| device.role == Role::Shelter);
@@ -137,14 +170,16 @@ impl Roll {
         }
         let latest_first: BTreeSet<_> = shelters.iter().map(|device| (Reverse(device.device), device.camp)).collect();
         centres.extend(latest_first.into_iter().filter_map(|(device, camp)| Some((camp?, Some(device.0)))));
-        (self.shelter_sites, self.centres) = (shelters.into_iter().map(Site::of).collect(), centres);
+        (self.shelter_sites, self.centres) = (shelters.into_iter().map(|it| self.site_of(it)).collect(), centres);
     }
 
     /// The camp that a hub's stream is news from. Where a camp has a shelter, a handheld that numbers its own stream is
     /// out of the shelter's range, and may be anywhere.
     pub fn camp_served_by(&self, hub: DeviceId) -> Option<CampId> {
         let hub = self.get(hub)?;
-        hub.camp.filter(|&camp| hub.role == Role::Shelter || !self.shelter_sites.contains(&Site::Camp(camp)))
+        hub.camp
+            .map(|camp| self.first_number(camp))
+            .filter(|&camp| hub.role == Role::Shelter || !self.shelter_sites.contains(&Site::Camp(camp)))
     }
 
     /// Whether a write in a hub's stream dates that stream's news. No device knows where it is, so a hub is taken to be
@@ -207,11 +242,12 @@ impl Roll {
     /// Every camp that this device knows of, including those that were added after it was enrolled.
     pub fn camps(&self) -> BTreeSet<CampId> {
         let later = self.later.values().filter_map(|certificate| certificate.claims.camp);
-        self.camps.iter().copied().chain(later).collect()
+        self.camps.iter().copied().chain(later).map(|camp| self.first_number(camp)).collect()
     }
 
     pub fn camp_name(&self, camp: CampId) -> String {
-        self.fleet.camp_name(camp).cloned().unwrap_or_else(|| format!("camp {}", camp.0))
+        let name = self.positional_camps.get(&self.first_number(camp)).or_else(|| self.fleet.camp_name(camp));
+        name.cloned().unwrap_or_else(|| format!("camp {}", camp.0))
     }
 
     /// The name of the camp in which a device is enrolled.

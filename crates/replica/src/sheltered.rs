@@ -44,7 +44,7 @@ impl Replica {
         let mut pledged = BTreeMap::<Site, Vector>::new();
         for (&device, holdings) in self.board.holdings().iter().filter(|&(&device, _)| !self.roll.is_lost(device)) {
             if let Some(shelter) = self.roll.get(device).filter(|holder| holder.role == Role::Shelter) {
-                pledged.entry(Site::of(shelter)).or_default().merge(&holdings.ends());
+                pledged.entry(self.roll.site_of(shelter)).or_default().merge(&holdings.ends());
             }
         }
         let logs: Vec<_> = pledged.into_values().map(|places| self.log.with_past(places)).collect();

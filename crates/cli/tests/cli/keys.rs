@@ -59,18 +59,37 @@ fn a_camp_that_an_earlier_release_added_keeps_its_number() {
 }
 
 #[test]
-#[should_panic(expected = "one camp has two numbers")]
-fn known_bug_a_stale_key_gives_an_earlier_releases_camp_its_number() {
-    let site = Site::with(&["north,shelter,North"]);
+fn a_camp_that_a_stale_key_has_given_a_second_number_is_still_one_camp() {
+    let mut site = Site::with(&["north,shelter,North", "south,shelter,South"]);
     let mut earlier: Authority = stamped::read(&site.path("fleet.key"), "fleet key").unwrap();
-    earlier.fleet.founders = 0;
+    // Earlier releases counted up, as is still done for the founders.
+    let founders = std::mem::take(&mut earlier.fleet.founders);
     let applicant = Applicant { name: "east".into(), role: Role::Shelter, camp: Some("East".into()), seed: random() };
-    Folder::create(site.path("devices/east"), &earlier.enrol([applicant]).remove(0), 64_000_000).unwrap();
-    site.run("", "enrol east-1 --camp East");
+    let mut enrolment = earlier.enrol([applicant]).remove(0);
+    enrolment.fleet = Arc::new(Fleet { founders, ..earlier.fleet });
+    Folder::create(site.path("devices/east"), &enrolment, 64_000_000).unwrap();
+    site.run("", "enrol east-1 --role shelter --camp East");
 
-    let fleet = stamped::read::<Authority>(&site.path("fleet.key"), "fleet key").unwrap().fleet;
-    let [first, second] = [earlier.fleet.member_named("east"), fleet.member_named("east-1")].map(|it| it.unwrap().camp);
-    assert_eq!(first, second, "one camp has two numbers");
+    site.tune(&["north", "south", "east", "east-1"], radio());
+    ["north", "east", "east-1"].into_iter().for_each(|shelter| site.serve(shelter));
+    let record = site.sighting("north", "Ana Ruiz");
+    site.run("north", &format!("stage {record} --until custodied --wait 90"));
+    assert_eq!(
+        site.json("north", &format!("stage {record}"))["stage"],
+        "custodied",
+        "two of its three shelters share a camp"
+    );
+    for shelter in ["north", "east", "east-1"] {
+        until("each camp is listed once", || {
+            let status = site.json(shelter, "status");
+            let mut camps: Vec<_> =
+                status["news"].as_array().unwrap().iter().map(|it| it["camp"].to_string()).collect();
+            camps.sort();
+            camps == [r#""East""#, r#""North""#, r#""South""#]
+        });
+    }
+    site.serve("south");
+    site.run("north", &format!("stage {record} --until lasting --wait 90"));
 }
 
 #[test]

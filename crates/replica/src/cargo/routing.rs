@@ -167,7 +167,8 @@ impl Replica {
             return Some(Urgency::Delivery);
         }
         if peer.role == Role::Shelter {
-            let adds_a_site = self.roll.get(peer.device).is_some_and(|shelter| !sites.contains(&Site::of(shelter)));
+            let adds_a_site =
+                self.roll.get(peer.device).is_some_and(|shelter| !sites.contains(&self.roll.site_of(shelter)));
             // It has had no receipt for the last parcels of a pass, but it knows where it left them.
             let has_delivered =
                 Holders::new(&self.roll, manifest.handed_to.iter().copied()).sites().union(sites).count() >= COPIES;
