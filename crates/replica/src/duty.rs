@@ -153,8 +153,11 @@ impl Replica {
         self.try_a_better_hub();
         self.far_dials().into_iter().for_each(|dial| self.dial(dial));
         self.aside_dials().into_iter().for_each(|dial| self.dial(dial));
+        let hears_a_vehicle = self.audible().any(|(_, heard)| heard.beacon.role.is_vehicle());
         let beacon = match self.duty {
-            Duty::Hub if self.join_queue.queued_until(self.cx.now).is_some() && !self.hub.has_members() => None,
+            Duty::Hub if self.join_queue.calls_for_silence(self.cx.now, hears_a_vehicle) && !self.hub.has_members() => {
+                None
+            }
             Duty::Hub | Duty::Carrier => Some(self.beacon()),
             Duty::Searching { .. } | Duty::Member { .. } => self.repeated_beacon(),
         };

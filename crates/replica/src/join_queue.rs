@@ -10,8 +10,8 @@ use crate::Millis;
 /// A hub with no members listens this long before it dials a better one. Beacons are repeated every 400 ms, so it
 /// then knows the best hub in range, and the size of the crowd.
 pub(crate) const LISTEN_FOR: Millis = Millis(500);
-/// Up to this many hubs can all dial at once, even at 250 kbps, and be answered before a dial is given up.
-const MAX_UNQUEUED_HUBS: usize = 8;
+/// This many hubs take 2 seconds to join at 250 kbps, so they can all dial at once and be answered in time.
+const MAX_UNQUEUED_HUBS: usize = 16;
 /// Joining a hub and handing it a write take about 4 KB, which is 130 ms at 250 kbps.
 const TURN: Millis = Millis(150);
 /// A device that has not joined this long after its turn acts as if there were no crowd. It covers a whole greeting.
@@ -56,6 +56,12 @@ impl JoinQueue {
         self.turn.unwrap_or_default()
     }
 
+    /// Whether a hub with no members should send no beacon. Once its turn has come it stays silent only if no vehicle
+    /// is passing, since the hub that it is dialling may be asleep, and the vehicle may be its writes' only way out.
+    pub fn calls_for_silence(&self, now: Millis, hears_a_vehicle: bool) -> bool {
+        self.queued_until(now).is_some() && (now < self.turn() || !hears_a_vehicle)
+    }
+
     /// While this device is in the queue, the time at which it will have left it.
     pub fn queued_until(&self, now: Millis) -> Option<Millis> {
         self.turn.map(|turn| turn + JOIN_WITHIN).filter(|&until| now < until)
@@ -85,6 +91,13 @@ mod tests {
         let mut queue = queue_in(Crowd { hubs: 200, ahead: 100 });
         queue.review(NOW + TURN, Some(Crowd { hubs: 1, ahead: 1 }));
         assert_eq!(queue.turn(), NOW + Millis(100 * TURN.0));
+    }
+
+    #[test]
+    fn a_hub_whose_turn_has_come_lets_a_vehicle_hear_it() {
+        let queue = queue_in(Crowd { hubs: 200, ahead: 100 });
+        assert!(queue.calls_for_silence(NOW, true) && queue.calls_for_silence(queue.turn(), false));
+        assert!(!queue.calls_for_silence(queue.turn(), true));
     }
 
     #[test]
