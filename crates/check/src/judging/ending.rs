@@ -133,7 +133,7 @@ impl<'h> Judge<'h> {
             let absent_shelters = absent.into_iter().filter(|lost| !self.knows_is_lost(shelters[0], *lost)).count();
             let group = Group { cut_off: self.cut_off_from(&members), members, shelters, absent_shelters };
             // Two losses could strand these, and no device has room to mend that. A mark would be a false one.
-            let unmarkable = self.pasts.resting_on(|earlier| {
+            let unmarkable = self.pasts.perhaps_resting_on(self.ledger, |earlier| {
                 let has_it = |member: &DeviceId| self.summary_holders(earlier).any(|holder| holder == *member);
                 // No mark may rest on a revoked device.
                 self.summary_holders(earlier).filter(|holder| !self.is_ruled_out(*holder)).count() <= LOSSES_COVERED

@@ -81,6 +81,18 @@ impl Pasts {
         resting
     }
 
+    /// The same, but a write also rests on all that its device wrote before, even if a new session has ended that past.
+    /// The device may have taken those writes back, and it then counts them among the dependencies of its next.
+    pub fn perhaps_resting_on(&self, ledger: &Ledger, frail: impl Fn(WriteNo) -> bool) -> Vec<bool> {
+        let (mut resting, mut latest) = (vec![false; self.depends_on.len()], vec![None; self.devices.len()]);
+        for (number, direct) in self.depends_on.iter().enumerate() {
+            let previous = latest[index(ledger.entries[number].device)].replace(number);
+            let mut earlier = direct.iter().map(|&(earlier, _)| earlier).chain(previous);
+            resting[number] = earlier.any(|earlier| resting[earlier] || frail(earlier));
+        }
+        resting
+    }
+
     /// What a device had learnt lately, and before each of its earlier writes.
     fn all_learnt<'a>(&'a self, ledger: &Ledger, device: DeviceId, mut lately: &'a [Learnt]) -> Vec<Learnt> {
         let mut all = lately.to_vec();
