@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::anchor::Anchor;
 use crate::fault::Fault;
-use crate::holdings::{Holdings, Lot};
+use crate::holdings::{Census, Holdings, Lot};
 use crate::roll::Roll;
 use crate::rows::{Rows, decode, encode};
 use crate::rulings::{Annulment, Ruled, Ruling, Stamp};
@@ -291,6 +291,11 @@ impl Board {
 
     pub fn holders(&self, lot: Lot) -> impl Iterator<Item = DeviceId> + '_ {
         self.holdings.iter().filter(move |(_, holdings)| holdings.covers(lot)).map(|(&holder, _)| holder)
+    }
+
+    /// For asking the same about many lots.
+    pub fn census(&self) -> Census<'_> {
+        Census::new(&self.holdings)
     }
 
     /// Whether any device but that one has pledged the place, in either lane.

@@ -441,7 +441,9 @@ impl Replica {
         if !self.log.vector().admits(span, &slice.needs) {
             return Ok(Outcome::Early);
         }
-        if !self.has_room(source.allows(Use::Summaries), slice.bytes_on_disk(bytes, self.log.index().is_complete())) {
+        if !self
+            .make_room_for(source.allows(Use::Summaries), slice.bytes_on_disk(bytes, self.log.index().is_complete()))
+        {
             return Ok(Outcome::NoRoom);
         }
         self.check_continuity(bytes);
@@ -456,8 +458,8 @@ impl Replica {
             return Ok(Outcome::Early);
         }
         let has_room = match source {
-            Source::Own => self.has_room(source.allows(Use::Carry), bytes.len() as u64),
-            _ => self.has_room_for(Offer::new(Urgency::Delivery, Load::Parcel(lot), bytes.len() as u32), 0),
+            Source::Own => self.make_room_for(source.allows(Use::Carry), bytes.len() as u64),
+            _ => self.make_room_for_offer(Offer::new(Urgency::Delivery, Load::Parcel(lot), bytes.len() as u32), 0),
         };
         // Making room may have let go of its summaries.
         if !has_room || !self.log.retains(lot.span) {
@@ -476,7 +478,7 @@ impl Replica {
 
     /// A read checks a body against its summary's digest, so a false one is never shown.
     fn unload_body(&mut self, id: UpdateId, bytes: &[u8], source: Source) -> Result<Outcome, Fault> {
-        if !self.has_room(source.allows(Use::Carry), bytes.len() as u64) {
+        if !self.make_room_for(source.allows(Use::Carry), bytes.len() as u64) {
             return Ok(Outcome::NoRoom);
         }
         self.take_answer(Load::Body(id), bytes).map(|()| Outcome::New)

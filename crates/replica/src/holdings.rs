@@ -161,24 +161,25 @@ impl Holdings {
     }
 }
 
-/// Who holds what of one lane of one stream. It answers for many lots far sooner than everyone's holdings do.
+/// Says who holds each of many lots. Taken in order, they cost one look at everyone's holdings for each lane of each
+/// stream, and not one for each lot.
 pub(crate) struct Census<'a> {
-    of: (Lane, Stream),
+    all: &'a BTreeMap<DeviceId, Holdings>,
+    /// The lane and stream that were last asked about, and who holds any of that.
+    of: Option<(Lane, Stream)>,
     holders: Vec<(DeviceId, &'a Ranges)>,
 }
 
 impl<'a> Census<'a> {
-    pub fn around(lot: Lot, all: &'a BTreeMap<DeviceId, Holdings>) -> Self {
-        let ranges = |(&device, holdings): (_, &'a Holdings)| Some((device, holdings.ranges(lot)?));
-        let holders = all.iter().filter_map(ranges).filter(|(_, ranges)| !ranges.0.is_empty());
-        Self { of: (lot.lane, lot.span.stream), holders: holders.collect() }
+    pub fn new(all: &'a BTreeMap<DeviceId, Holdings>) -> Self {
+        Self { all, of: None, holders: Vec::new() }
     }
 
-    pub fn is_around(&self, lot: Lot) -> bool {
-        self.of == (lot.lane, lot.span.stream)
-    }
-
-    pub fn holders(&self, lot: Lot) -> impl Iterator<Item = DeviceId> {
+    pub fn holders(&mut self, lot: Lot) -> impl Iterator<Item = DeviceId> {
+        if self.of.replace((lot.lane, lot.span.stream)) != self.of {
+            let ranges = |(&device, holdings): (_, &'a Holdings)| Some((device, holdings.ranges(lot)?));
+            self.holders = self.all.iter().filter_map(ranges).filter(|(_, ranges)| !ranges.0.is_empty()).collect();
+        }
         self.holders.iter().filter(move |(_, ranges)| ranges.covers(lot.span)).map(|&(device, _)| device)
     }
 }

@@ -107,7 +107,7 @@ impl Replica {
     /// Returns whether there was room.
     pub(crate) fn keep_again(&mut self, slice: &Slice, bytes: &[u8]) -> bool {
         let length = bytes.len() as u64;
-        let fits = self.has_room(Use::Summaries, length) || self.can_backfill_from_reserve(length);
+        let fits = self.make_room_for(Use::Summaries, length) || self.can_backfill_from_reserve(length);
         if fits {
             self.log.put_back(&mut *self.cx.disk, slice, bytes);
             self.review_holes();

@@ -9,6 +9,7 @@ mod anchor;
 pub mod audit;
 mod beacon;
 mod board;
+mod budget;
 mod cargo;
 mod catch_up;
 mod checks;
@@ -160,8 +161,7 @@ pub struct Replica {
     answers: Answers,
     wishes: Wishes,
     room: Room,
-    /// When it last let go of all that it could, and the room that it wanted then.
-    room_made: Option<(Millis, u64)>,
+    last_eviction: Option<room::Eviction>,
     last_seal: Millis,
     last_slice: Millis,
 
@@ -272,7 +272,7 @@ impl Replica {
             room: Room::default(),
             sheltered: None,
             on_three_disks: OnThreeDisks::default(),
-            room_made: None,
+            last_eviction: None,
             last_seal: started,
             last_slice: started,
             unplaced_since: started,

@@ -406,7 +406,7 @@ impl Replica {
         let bytes = self.cx.disk.get(Table::Slices, &key)?;
         if is_needed {
             // It is on the disk already, and takes more room only while it moves.
-            let slice = Slice::reopen(&bytes).filter(|_| self.has_room(Use::Refresh, bytes.len() as u64))?;
+            let slice = Slice::reopen(&bytes).filter(|_| self.make_room_for(Use::Refresh, bytes.len() as u64))?;
             if is_skipped {
                 self.log.put_back(&mut *self.cx.disk, &slice, &bytes);
             } else {

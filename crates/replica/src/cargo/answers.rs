@@ -183,7 +183,7 @@ impl Replica {
         let packed = compress(&Report { vector, records, unanswered });
         let signature = self.enrolment.secret.sign(REPORT, &encode(&(load, &packed)));
         let signed = encode(&SignedReport { shelter: self.me.device, packed, signature });
-        self.has_room(Use::Carry, signed.len() as u64).then(|| {
+        self.make_room_for(Use::Carry, signed.len() as u64).then(|| {
             self.answers.put(&mut *self.cx.disk, load, &signed);
             signed.len() as u32
         })
@@ -219,7 +219,7 @@ impl Replica {
     pub(crate) fn keep_as_answer(&mut self, id: UpdateId, body: &Body) {
         let (load, bytes) = (Load::Body(id), compress(body));
         if self.lacks_answer(load)
-            && self.has_room(Use::Carry, bytes.len() as u64)
+            && self.make_room_for(Use::Carry, bytes.len() as u64)
             && self.take_answer(load, &bytes).is_ok()
         {
             self.cargo_changed();
@@ -311,7 +311,9 @@ impl Replica {
     /// Returns whether it could be brought up to date, which one from below the floor cannot.
     fn adopt_report(&mut self, report: Report) -> bool {
         // In this order, since making room may raise the floor.
-        if !self.has_room(Use::Refresh, 2 * encode(&report).len() as u64) || !report.vector.covers(self.log.floor()) {
+        if !self.make_room_for(Use::Refresh, 2 * encode(&report).len() as u64)
+            || !report.vector.covers(self.log.floor())
+        {
             return false;
         }
         let mut records: BTreeMap<_, _> = report.records.into_iter().collect();

@@ -90,7 +90,7 @@ impl Replica {
         });
         bodies.retain(|(id, _)| current.contains(id));
         let bytes = encode(&Parcel::remains(lot.span, &bodies, self.me.device, &self.enrolment.secret));
-        (known && self.has_room(Use::Spare, bytes.len() as u64)).then(|| {
+        (known && self.make_room_for(Use::Spare, bytes.len() as u64)).then(|| {
             self.hold.stow(&mut *self.cx.disk, lot.remains(), &bytes, &[], Provenance::Spare, self.cx.now);
             self.cargo_changed();
         })

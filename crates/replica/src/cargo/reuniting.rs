@@ -46,7 +46,7 @@ impl Replica {
             let (id, lane) = (update.id, Lane::of(&update));
             let body = astray.remove(&id).or_else(|| self.hold.body(&*self.cx.disk, &self.log, id));
             let Some(body) = body.filter(|body| update.matches(Some(body))) else { continue };
-            if self.hold.held().covers(Lot { lane, span }) || !self.has_room(Use::Carry, body.bytes() as u64) {
+            if self.hold.held().covers(Lot { lane, span }) || !self.make_room_for(Use::Carry, body.bytes() as u64) {
                 continue;
             }
             for parcel in Parcel::wrap(span, &[(span.first, lane, id, &body)]) {

@@ -17,7 +17,7 @@ use super::hold::{Manifest, Provenance};
 use super::remains::is_light;
 use crate::custody::{COPIES, Holders};
 use crate::duty::Duty;
-use crate::holdings::{Census, Holdings, Lane, Lot};
+use crate::holdings::{Holdings, Lane, Lot};
 use crate::link::Peer;
 use crate::link::message::{Bond, Load, Offer, Urgency};
 use crate::roll::Site;
@@ -63,7 +63,7 @@ impl Replica {
         // A drone may have let go before a truck lost its copy, and be destroyed before it can say so.
         let firms_up = peer.role >= Role::Truck && self.roll.has_few_shelters();
         let bridged = self.sites_beyond(peer, &own_reach);
-        let mut census = None::<Census>;
+        let mut census = self.board.census();
         for (&lot, manifest) in self.hold.parcels.iter().filter(|&(&lot, manifest)| is_open(lot, manifest)) {
             let known_lasting = lot.lane == Lane::Remains || (manifest.is_lasting && !firms_up);
             let spreads =
@@ -71,11 +71,7 @@ impl Replica {
             if (known_lasting && !spreads) || theirs.is_some_and(|theirs| theirs.covers(lot)) {
                 continue;
             }
-            let case = (!known_lasting).then(|| {
-                census.take_if(|census| !census.is_around(lot));
-                let census = census.get_or_insert_with(|| Census::around(lot, self.board.holdings()));
-                self.case(lot, manifest, census.holders(lot))
-            });
+            let case = (!known_lasting).then(|| self.case(lot, manifest, census.holders(lot)));
             // Where few camps have a shelter, a camp's second laptop makes up the three.
             let needs_a_shelter = firms_up
                 && peer.role == Role::Shelter
@@ -202,7 +198,9 @@ impl Replica {
             peer.role.is_vehicle() && manifest.handed_to.contains(&peer.device) && !case.holders.is_spread();
         let impatient =
             fallen || has_lost_it || self.cx.now - manifest.moved >= if worth > 0.0 { RESTLESS } else { PATIENCE };
-        let first = native && (has_lost_it || !handed_to().any(|&device| self.may_carry(device)));
+        // Each of a camp's three holders may meet a different vehicle.
+        let is_on_its_way = homeless && !self.me.role.is_vehicle() && case.holders.has_firm();
+        let first = native && (has_lost_it || !(is_on_its_way || handed_to().any(|&device| self.may_carry(device))));
         let chosen = match self.policy {
             Policy::Flood => true,
             Policy::Random => crate::rows::fingerprint(&(luck, case.lot))[0] < 128,
@@ -213,7 +211,8 @@ impl Replica {
                 impatient || (self.me.role != Role::Shelter && worth > own_worth.max(manifest.best_carrier))
             }
         };
-        let outdoes = self.policy == Policy::Score && native && worth > OUTDOES * manifest.best_carrier;
+        let outdoes =
+            self.policy == Policy::Score && native && !is_on_its_way && worth > OUTDOES * manifest.best_carrier;
         chosen.then_some(match (homeless, first) {
             (true, true) => Urgency::Custody,
             _ if first || outdoes => Urgency::Departure,
@@ -237,10 +236,10 @@ impl Replica {
 
     /// What a handheld pledges to the whole valley: only the parcels whose custody may hang on its copy.
     pub(crate) fn stopgaps(&self) -> Holdings {
-        let at_once = self.pledges_for_transit();
+        let (at_once, mut census) = (self.pledges_for_transit(), self.board.census());
         let is_short = |&(&lot, manifest): &(&Lot, &Manifest)| {
             (at_once || self.cx.now - manifest.arrived >= SHORT_AFTER) && {
-                let holders = self.holders_of(lot);
+                let holders = Holders::new(&self.roll, census.holders(lot));
                 (at_once || !holders.sites().is_empty()) && !holders.relieve(Role::Handheld)
             }
         };

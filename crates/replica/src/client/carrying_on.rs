@@ -146,7 +146,7 @@ impl Replica {
         }
         last_copies.sort_by_key(|last| !self.pocket.owns(last.id));
         // The refresh takes its room first.
-        self.loss.is_accepted = bytes == 0 || self.has_room(Use::OwnWrite, bytes as u64 + self.room_for(refresh));
+        self.loss.is_accepted = bytes == 0 || self.make_room_for(Use::OwnWrite, bytes as u64 + self.room_for(refresh));
         self.loss.is_accepted.then(|| Parting { own: refresh.heads.clone(), last_copies })
     }
 
@@ -190,7 +190,7 @@ impl Replica {
         let (mut renamed, written_off) = (BTreeMap::new(), self.outbox.written_off().map(|(_, number)| number));
         for number in written_off.collect::<BTreeSet<_>>() {
             let Some(Handed { write, .. }) = Outbox::row(&*self.cx.disk, number) else { continue };
-            if !self.has_room(Use::Notice, 2 * write.bytes()) {
+            if !self.make_room_for(Use::Notice, 2 * write.bytes()) {
                 return;
             }
             let (original, stranded) = (write.update.id, self.describe(write));

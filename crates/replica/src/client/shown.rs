@@ -169,7 +169,7 @@ impl Replica {
     }
 
     pub(super) fn take_known(&mut self, number: u64, known: &Known) {
-        if self.shown.asked == Some(number) && self.has_room(Use::Notice, encode(known).len() as u64) {
+        if self.shown.asked == Some(number) && self.make_room_for(Use::Notice, encode(known).len() as u64) {
             self.cx.disk.save(Table::State, KNOWN, known);
             self.cx.disk.delete(Table::State, DAMAGED);
         }

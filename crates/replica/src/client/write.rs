@@ -196,7 +196,7 @@ impl Replica {
             && (self.has_no_copy(record) || self.own_copy(record).is_none_or(|copy| copy.origin.is_none()));
         let listing = if is_blind { encode(&write.update).len() } else { 0 };
         let bytes = (encode(&write).len() + long_past + listing) as u64 + pocket_bytes(&write.update) + 512;
-        if !self.has_room(Use::OwnWrite, bytes) {
+        if !self.make_room_for(Use::OwnWrite, bytes) {
             self.tally.refused_writes += 1;
             return Err(Refusal::Full);
         }

@@ -9,6 +9,7 @@ use floodline_fleet::Role;
 
 use super::Exchange;
 use super::pieces::Outgoing;
+use super::turns::LOOK_AGAIN;
 use crate::cargo::{Hold, Provenance};
 use crate::fault::Fault;
 use crate::holdings::{Lane, Lot};
@@ -57,6 +58,8 @@ pub(super) struct Loading {
     refused_with: Option<u64>,
     /// A load was declined only because of those that were still to come.
     has_put_off: bool,
+    /// A load was declined only because other peers had more urgent ones.
+    is_deferred: bool,
     /// The loads that were declined only because another peer was sending them.
     left_to_others: BTreeSet<Load>,
     /// When those that were put off were last invited again.
@@ -116,6 +119,16 @@ impl Loading {
     /// No load is left to cross in either direction.
     pub fn is_through(&self) -> bool {
         self.has_nothing_to_send() && self.has_answered && self.expected.is_empty()
+    }
+
+    /// Whether the peer has yet to make its full offer.
+    pub fn awaits_offer(&self) -> bool {
+        !self.has_answered
+    }
+
+    /// Whether a parcel is coming that no shelter or vehicle has.
+    pub fn expects_custody(&self) -> bool {
+        self.expected.values().any(|offer| offer.urgency == Urgency::Custody)
     }
 
     pub fn is_early(&self) -> bool {
@@ -259,6 +272,8 @@ impl Replica {
         let coming: BTreeSet<_> = self.coming().collect();
         let mut promised: u64 = self.exchanges.values().map(|exchange| exchange.loading.expected_bytes()).sum();
 
+        let must_defer = self.must_defer(id);
+
         let their_offer = self.exchanges.get_mut(&id).and_then(|exchange| exchange.loading.their_offer.take());
         let Some((offers, early)) = their_offer else { return };
         let (mut wanted, mut expected) = (Vec::new(), Vec::new());
@@ -267,11 +282,15 @@ impl Replica {
             if is_spread || !self.lacks(offer.load) {
                 continue;
             }
+            if must_defer && offer.urgency > Urgency::Asked {
+                self.exchanges.entry(id).and_modify(|it| it.loading.is_deferred = true);
+                continue;
+            }
             if coming.contains(&offer.load) {
                 self.exchanges.entry(id).and_modify(|it| _ = it.loading.left_to_others.insert(offer.load));
                 continue;
             }
-            if self.has_room_for(offer, promised) || (promised == 0 && self.would_keep_part(offer.load)) {
+            if self.make_room_for_offer(offer, promised) || (promised == 0 && self.would_keep_part(offer.load)) {
                 promised += u64::from(offer.bytes);
                 wanted.push((index as u16, self.partials.offset(offer.load, offer.bytes)));
                 expected.push((offer.load, offer));
@@ -321,6 +340,13 @@ impl Replica {
 
     pub(super) fn invite_put_off(&mut self, id: LinkId) {
         self.review_left_to_others(id);
+        let loading = &self.exchanges[&id].loading;
+        if loading.is_deferred && (!loading.expected.is_empty() || self.must_defer(id)) {
+            self.cx.timers.set(Timer::Offer, self.cx.now + LOOK_AGAIN);
+        } else if loading.is_deferred {
+            self.exchanges.entry(id).and_modify(|exchange| exchange.loading.is_deferred = false);
+            self.send(id, Trade::OfferAfresh);
+        }
         if self.exchanges[&id].loading.has_put_off && self.coming().next().is_none() {
             self.exchanges.entry(id).and_modify(|Exchange { loading, .. }| {
                 (loading.has_put_off, loading.invited) = (false, Some(self.cx.now));
@@ -421,7 +447,7 @@ impl Replica {
         if !self.lacks(load) {
             return Ok(false);
         }
-        if !self.has_room_for(Offer { bytes: bytes.len() as u32, ..offer }, 0) {
+        if !self.make_room_for_offer(Offer { bytes: bytes.len() as u32, ..offer }, 0) {
             self.keep_part(load, bytes)?;
             self.refuse_load(id, offer);
             return Ok(false);

@@ -54,6 +54,16 @@ const SHELTER_HEARD_WITHIN: Millis = Millis::seconds(20);
 /// The longest that a device listens for a hub before it becomes one (`search_for_hub`), and time to link to it.
 const HUB_FOUND_WITHIN: Millis = Millis::seconds(30);
 
+/// Stuck writes are compressed together up to about this size. A cut contact wastes the batch that was on its way.
+const BATCH_BYTES: u64 = 24 << 10;
+
+/// The writers of a batch learn this soon that it is pledged. Whatever they have not heard that of is placed again.
+const SEAL_BATCHES_AFTER: Millis = Millis::seconds(3);
+
+/// A writer hands over this many stuck writes even to a peer that cannot place them yet. Every peer that is given such a
+/// write keeps it and places it in the end, so a longer backlog waits for one that can.
+const FEW_WRITES: usize = 16;
+
 /// A write that must be handed over whole.
 enum Stuck {
     /// By its number in the outbox.
@@ -111,6 +121,8 @@ pub(crate) struct Exchange {
     wanted_again: Vec<Place>,
     /// Known once the summaries are through.
     stuck: Option<VecDeque<Stuck>>,
+    /// When the peer last sent a batch of its own.
+    last_batch: Option<Millis>,
     unblocking: Unblocking,
     /// Writes that go ahead of a flood of summaries.
     overtakers: VecDeque<Handed>,
@@ -159,7 +171,7 @@ impl Exchange {
 
     fn has_leftovers_due(&self) -> bool {
         let has_stuck = self.stuck.as_ref().is_some_and(|stuck| !stuck.is_empty());
-        (has_stuck || self.unblocking.has_more()) && self.loading.has_nothing_to_send()
+        has_stuck || (self.unblocking.has_more() && self.loading.has_nothing_to_send())
     }
 }
 
@@ -217,6 +229,7 @@ impl Replica {
             cannot_backfill: false,
             wanted_again: Vec::new(),
             stuck: None,
+            last_batch: None,
             unblocking: Unblocking::default(),
             overtakers: VecDeque::new(),
             early_notice_bytes: 0,
@@ -272,7 +285,8 @@ impl Replica {
         self.hub.forget_far_receipts(id);
         let Some(exchange) = self.exchanges.remove(&id) else { return false };
         if exchange.bond == Bond::Far {
-            if exchange.peer_drained {
+            // Another phone that is a hub for a moment, during an election, brings no news.
+            if exchange.peer_drained && self.peer(id).is_some_and(|peer| peer.role > Role::Handheld) {
                 self.hub.last_news = self.cx.now;
             }
             if exchange.peer_drained && exchange.paused.is_none() {
@@ -332,6 +346,11 @@ impl Replica {
                 exchange.peer_drained = true;
                 exchange.loading.look_again();
                 self.ask_for_withheld_news(id);
+                let unshown = self.log.heads().of(self.me.device).beyond(self.view_heads());
+                if !self.outbox.pen.written.covers(&unshown) {
+                    // The records that it wrote on a lost disk get their room before the bodies that are offered next.
+                    self.refresh_members(true);
+                }
                 self.settle_past(id);
                 self.ask_for_receipts_soon(id);
                 self.reconsider();
@@ -341,6 +360,11 @@ impl Replica {
             Trade::Sealed(through) if self.upstream == Some(id) => self.seal(&through),
             Trade::Sealed(_) => return Err(Fault::OutOfTurn),
             Trade::Waiting(handed) => self.take_waiting(id, *handed)?,
+            Trade::Stuck(writes) => {
+                exchange.last_batch = Some(self.cx.now);
+                writes.into_iter().try_for_each(|handed| self.take_waiting(id, handed))?;
+                self.cx.timers.set(Timer::Seal, self.cx.now + SEAL_BATCHES_AFTER);
+            }
             Trade::Pasts(span, row, need) => self.take_pasts(id, span, &row, need)?,
             Trade::Blocked(writes) => self.answer_blocked(id, writes),
             Trade::Lacking(writes) => exchange.unblocking.take_want(writes),
@@ -444,7 +468,7 @@ impl Replica {
         let first = if jumps_the_queue { self.next_load(id) } else { None };
         let backlog = first.or_else(|| self.next_summaries(id)).or_else(|| self.next_notice(id));
         let backlog = backlog.or_else(|| self.say_drained(id)).or_else(|| self.next_pasts(id));
-        backlog.or_else(|| self.next_load(id)).or_else(|| self.next_leftover(id))
+        backlog.or_else(|| self.next_leftover(id)).or_else(|| self.next_load(id))
     }
 
     fn next_pasts(&mut self, id: LinkId) -> Option<Message> {
@@ -472,15 +496,24 @@ impl Replica {
             return;
         }
         let sent = exchange.feeding.as_ref().filter(|_| self.is_sequencing()).map(Feeding::sent);
+        let unsettled = self.outbox.unsettled();
+        let last_placed = unsettled.values().map_while(|&placed| placed).last();
+        let is_on_another_carrier = |(place, when): (Place, Millis)| {
+            let has_it = exchange.confirmed.has(place.into())
+                || exchange.feeding.as_ref().is_none_or(|it| it.sent().has(place.into()));
+            !has_it && self.cx.now - when < STUCK_AFTER
+        };
+        let must_wait =
+            last_placed.is_some_and(is_on_another_carrier) && self.outbox.unplaced().nth(FEW_WRITES).is_some();
         let is_stuck = |placed: Option<(Place, Millis)>| match placed {
             // One that another carrier has only just placed will come round.
             Some((place, _)) if sent.is_none_or(|sent| sent.has(place.into())) || self.log.is_loose(place) => false,
             Some((place, when)) => {
                 self.cx.now - when.max(self.started) >= STUCK_AFTER || !self.board.speaks_of(place, self.me.device)
             }
-            None => self.has_stuck_writes(),
+            None => self.has_stuck_writes() && !must_wait,
         };
-        let stuck = self.outbox.unsettled().into_iter().filter(|&(_, place)| is_stuck(place));
+        let stuck = unsettled.into_iter().filter(|&(_, place)| is_stuck(place));
         let stuck = stuck
             .map(|(number, place)| if place.is_some() { Stuck::Own(number) } else { Stuck::Unplaced(number) })
             .chain(self.stuck_waiting().map(Stuck::Waiting))
@@ -496,17 +529,26 @@ impl Replica {
         answering.any(|link| link.peer.as_ref().is_some_and(|it| it.bond == Bond::Far && it.role == Role::Shelter))
     }
 
-    /// Stuck and blocked writes go to whoever passes, to be placed there. They are uncompressed, and
-    /// parcels that leave make room for them at home, so they go last.
+    /// Stuck and blocked writes go to whoever passes, to be placed there. Stuck ones may be on no other disk, so they go
+    /// ahead of parcels.
     fn next_leftover(&mut self, id: LinkId) -> Option<Message> {
         let exchange = self.exchanges.get_mut(&id).filter(|exchange| exchange.has_leftovers_due())?;
-        let is_due = |stuck: &Stuck| !matches!(*stuck, Stuck::Unplaced(number) if !self.outbox.is_unplaced(number));
-        let handed = match std::iter::from_fn(|| exchange.stuck.as_mut()?.pop_front()).find(is_due) {
-            Some(Stuck::Own(number) | Stuck::Unplaced(number)) => Outbox::row(&*self.cx.disk, number),
-            Some(Stuck::Waiting(write)) => self.waiting.load(&*self.cx.disk, write),
-            None => self.next_blocked(id),
-        };
-        let handed = Box::new(handed?);
+        let (mut batch, mut bytes) = (Vec::new(), 0);
+        while bytes < BATCH_BYTES
+            && let Some(stuck) = exchange.stuck.as_mut().and_then(VecDeque::pop_front)
+        {
+            let handed = match stuck {
+                Stuck::Unplaced(number) if !self.outbox.is_unplaced(number) => None,
+                Stuck::Own(number) | Stuck::Unplaced(number) => Outbox::row(&*self.cx.disk, number),
+                Stuck::Waiting(write) => self.waiting.load(&*self.cx.disk, write),
+            };
+            bytes += handed.as_ref().map_or(0, |handed| handed.write.bytes());
+            batch.extend(handed);
+        }
+        if !batch.is_empty() {
+            return Some(Message::from(Trade::Stuck(batch)).packed());
+        }
+        let handed = Box::new(exchange.has_leftovers_due().then(|| self.next_blocked(id))??);
         Some(if handed.write.lacks_its_body() { Trade::Bare(handed) } else { Trade::Waiting(handed) }.into())
     }
 

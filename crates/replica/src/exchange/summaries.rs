@@ -20,6 +20,8 @@ use crate::{LinkId, Millis, Replica};
 const MAX_STREAMS: usize = 1 << 19;
 /// A small device that has had no slice for this long may skip what its carriers no longer have.
 const SKIP_AFTER: Millis = Millis::hours(48);
+/// A full hub that has had no slice for this long stops waiting for room. News that frees it takes about a day to come.
+const PASS_OVER_AFTER: Millis = Millis::hours(24);
 /// A new keeper is sent about this much, which takes half a minute of the camp's radio.
 const NEW_KEEPER_BYTES: u64 = 8 << 20;
 /// In a contact, this much news goes ahead of the slices that the peer wants again, which may only be for another.
@@ -366,7 +368,8 @@ impl Replica {
             return Ok(false);
         }
         let Some(bytes) = bytes else { return Ok(true) };
-        let fits = if whole { self.has_room(Use::Carry, bytes) } else { self.has_room(Use::Summaries, bytes) };
+        let fits =
+            if whole { self.make_room_for(Use::Carry, bytes) } else { self.make_room_for(Use::Summaries, bytes) };
         if !fits && whole {
             // What members are shown must still reach three disks, if only as summaries.
             self.refuse_carry();
@@ -404,7 +407,8 @@ impl Replica {
         let on_disk = slice.bytes_on_disk(bytes, self.log.index().is_complete());
         // What follows a hole cannot be pledged, so it is not worth the last of the room.
         let is_useless = self.hollow.is_some() && self.is_full();
-        let passing = self.may_pass_over(id) && (is_useless || !self.has_room(Use::Summaries, on_disk));
+        let passing =
+            self.may_pass_over(id, slice.span) && (is_useless || !self.make_room_for(Use::Summaries, on_disk));
         // While the pocket is ahead of the log, it would miss what is passed over. That can come at a later contact.
         let cut = &self.pocket.cut.vector;
         if passing && !self.log.vector().covers(cut) && cut.get(slice.span.stream) < slice.span.first {
@@ -432,10 +436,12 @@ impl Replica {
     }
 
     /// A handheld hub with no room for a slice would leave its camp's pockets stale for good. It may read the slice
-    /// without keeping it, if a firmer device has it.
-    fn may_pass_over(&self, id: LinkId) -> bool {
+    /// without keeping it, if a firmer device has it. Unless the slice is safe elsewhere, that leaves a hole, and nothing
+    /// after a hole can be pledged or passed on. So the hub first waits for room, if shelters will bring it any.
+    fn may_pass_over(&self, id: LinkId, span: Span) -> bool {
         let firmer = self.peer(id).is_some_and(|peer| peer.bond == Bond::Far && peer.role > Role::Handheld);
-        self.me.role == Role::Handheld && firmer
+        let is_stuck = self.roll.has_few_shelters() || self.cx.now - self.last_slice >= PASS_OVER_AFTER;
+        self.me.role == Role::Handheld && firmer && (is_stuck || self.is_safe_elsewhere(span, self.me.role))
     }
 
     pub(super) fn take_base(&mut self, id: LinkId, base: Base, holes: &[Span]) -> Result<(), Fault> {

@@ -2,7 +2,8 @@
 //!
 //! Members that link to it aside from their hub share the one radio, and each has to be brought the same notices.
 //! Were they all served at once, an overloaded camp's passes would go on nothing else. So the vehicle joins the
-//! hub's exchange first, and then theirs, a few at a time.
+//! hub's exchange first, and then theirs, a few at a time. Each sender knows only its own backlog, so the vehicle also
+//! takes what has not left the camp yet, from all of them, before it takes further copies from any.
 
 use super::Exchange;
 use crate::link::message::Bond;
@@ -13,13 +14,29 @@ use crate::{LinkId, Millis, Replica};
 const MAX_SERVED: usize = 3;
 /// After this long one member is served even while the hub is, since it may hold a camp's only copies.
 const LONGEST_WAIT: Millis = Millis::seconds(20);
-const LOOK_AGAIN: Millis = Millis::seconds(1);
+pub(super) const LOOK_AGAIN: Millis = Millis::seconds(1);
 /// A peer that has been silent for this long is not waited for.
 const STALLED: Millis = Millis::seconds(5);
+/// A peer that has sent a batch of writes this lately is taken to have more. One batch takes less on a shared radio.
+const BATCHES_COME_WITHIN: Millis = Millis::seconds(3);
 
 impl Exchange {
-    fn is_busy(&self) -> bool {
-        !self.is_drained() || self.loading.backlog_bytes() > 0 || self.has_leftovers_due()
+    fn is_sending_writes(&self, now: Millis) -> bool {
+        self.last_batch.is_some_and(|then| now - then < BATCHES_COME_WITHIN)
+    }
+
+    fn is_busy(&self, now: Millis) -> bool {
+        !self.is_drained()
+            || self.loading.backlog_bytes() > 0
+            || self.has_leftovers_due()
+            || self.is_sending_writes(now)
+    }
+
+    /// Whether the peer is sending what has not left its camp yet, or is a member that may be about to.
+    fn has_first_copies(&self, now: Millis) -> bool {
+        (self.bond == Bond::Aside && self.loading.awaits_offer())
+            || self.loading.expects_custody()
+            || self.is_sending_writes(now)
     }
 }
 
@@ -37,11 +54,22 @@ impl Replica {
         dialled.any(|(id, _)| self.exchanges.get(id).is_none_or(|hub| !hub.is_drained()))
     }
 
+    /// Whether this vehicle should put off a peer's further copies, for the sake of other peers' first ones.
+    pub(super) fn must_defer(&self, id: LinkId) -> bool {
+        let comes_first = |(&other, it): (&LinkId, &Exchange)| {
+            other != id && (!it.joined || (it.has_first_copies(self.cx.now) && self.is_heard_lately(other)))
+        };
+        self.me.role.is_vehicle() && self.exchanges.iter().any(comes_first)
+    }
+
     /// Joins the exchanges whose turn has come.
     pub(super) fn take_turns(&mut self) {
         while let Some((&id, _)) = self.exchanges.iter().find(|(_, exchange)| !exchange.joined) {
             let is_served = |&(&id, exchange): &(&LinkId, &Exchange)| {
-                exchange.bond == Bond::Aside && exchange.joined && exchange.is_busy() && self.is_heard_lately(id)
+                exchange.bond == Bond::Aside
+                    && exchange.joined
+                    && exchange.is_busy(self.cx.now)
+                    && self.is_heard_lately(id)
             };
             let has_waited = self.links.get(&id).is_some_and(|link| self.cx.now - link.opened >= LONGEST_WAIT);
             if self.exchanges.iter().filter(is_served).count()

@@ -109,7 +109,7 @@ impl Replica {
         if self.log.loose_place(handed.write.update.id).is_some() {
             return Ok(true);
         }
-        let has_room = self.has_room(Use::Carry, handed.write.bytes());
+        let has_room = self.make_room_for(Use::Carry, handed.write.bytes());
         if has_room {
             self.waiting.put(&mut *self.cx.disk, handed, Some(place));
         } else {

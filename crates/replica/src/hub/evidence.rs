@@ -191,8 +191,12 @@ impl Replica {
     /// Whether a handheld hub can do without a parcel: three members have it, and one will take it to a vehicle itself.
     /// This is how a camp that fills up spreads what it holds.
     /// That member may never hear a vehicle, so a hub with room to spare takes a parcel that has been left too long.
+    /// While no vehicle comes it does not, since a further copy could not be let go before the parcel had left the camp.
     pub(crate) fn leaves_to_members(&self, lot: Lot, offer: Offer) -> bool {
-        let is_overdue = || Millis::hours(offer.age.into()) >= STUCK_AFTER && !self.holders_of(lot).has_firm();
+        let is_overdue = || {
+            let has_had_a_pass = self.hub.last_news > Millis(0) && self.cx.now - self.hub.last_news < STUCK_AFTER;
+            has_had_a_pass && Millis::hours(offer.age.into()) >= STUCK_AFTER && !self.holders_of(lot).has_firm()
+        };
         self.me.role == Role::Handheld
             && !(is_overdue() && self.fits(Use::Spare, offer.bytes.into()))
             && self.members_holding(lot).count() >= COPIES
@@ -311,7 +315,7 @@ impl Replica {
     pub(crate) fn round_up(&mut self) {
         self.await_other_places();
         let settling = self.exchanges.values().any(|exchange| exchange.bond == Bond::Camp && !exchange.is_drained());
-        if !self.is_sequencing() || (settling && self.cx.now - self.started < Millis::minutes(2)) {
+        if !self.is_sequencing() || (settling && self.cx.now - self.hub.informed < Millis::minutes(2)) {
             if settling {
                 self.cx.timers.set(Timer::Roundup, self.cx.now + ROUNDUP_DELAY);
             }
@@ -342,6 +346,10 @@ impl Replica {
                 || (self.log.vector().has(lot.span) && self.members_holding(lot).next().is_some());
             let mut will_do = self.is_full() && (self.log.vector().has(lot.span) || holders.has_firm());
             if will_do && !in_camp && holders.sites().is_empty() {
+                will_do = still_trusts(place);
+            }
+            // A vehicle is taking it to further holders, so a second place in the camp would only double its cost.
+            if !will_do && !is_safe && holders.has_firm() && !self.roll.has_few_shelters() {
                 will_do = still_trusts(place);
             }
             // So may all those whose receipts speak of a write whose summary never comes.

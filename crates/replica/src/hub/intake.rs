@@ -54,7 +54,7 @@ impl Replica {
             return Ok(true);
         }
         let known = self.waiting.has_unplaced(id);
-        if !known && !self.has_room(Use::Carry, handed.write.bytes()) {
+        if !known && !self.make_room_for(Use::Carry, handed.write.bytes()) {
             self.refuse_carry();
             return Ok(false);
         }
@@ -95,7 +95,7 @@ impl Replica {
     pub(crate) fn place_waiting(&mut self) {
         loop {
             // The rest waits for the next commit.
-            if self.placed_from_waiting >= self.movable_bytes() {
+            if self.placed_from_waiting >= self.budget().movable_bytes() {
                 return self.cx.timers.set(Timer::Review, self.cx.now + Millis(1));
             }
             let ready = self.waiting.unplaced().find(|(id, wait)| self.can_place(*id, wait));
@@ -110,7 +110,8 @@ impl Replica {
     pub(crate) fn place_bare(&mut self, handed: Handed) -> Result<(), Fault> {
         let (id, bytes) = (handed.write.update.id, handed.write.bytes());
         handed.write.verify_summary(&self.roll)?;
-        if self.log.heads().has(id) || !self.can_place(id, &Wait::of(&handed)) || !self.has_room(Use::Carry, bytes) {
+        if self.log.heads().has(id) || !self.can_place(id, &Wait::of(&handed)) || !self.make_room_for(Use::Carry, bytes)
+        {
             return Ok(());
         }
         let entries = [self.next_entry(handed)];

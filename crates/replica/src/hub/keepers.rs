@@ -181,6 +181,8 @@ impl Replica {
                 !member.laden,
                 is_far_off,
                 member.walker,
+                // A small phone that fills with others' writes soon has no room for its own.
+                std::cmp::Reverse(member.free_mb),
                 member.device,
             )
         });

@@ -86,6 +86,8 @@ struct Member {
     role: Role,
     laden: bool,
     room: Room,
+    /// What was free on its disk when it joined.
+    free_mb: u32,
     walker: bool,
     /// The writes that the relay has sent it, and whose entries it has yet to be sent.
     relayed: BTreeSet<UpdateId>,
@@ -115,6 +117,7 @@ impl Member {
             role,
             laden: false,
             room: Room::default(),
+            free_mb: 0,
             walker: false,
             relayed: BTreeSet::new(),
             subscription: Subscription::None,
@@ -179,14 +182,14 @@ impl Replica {
         self.hub.members.insert(LOCAL, Member::new(self.me.device, self.me.role));
     }
 
-    pub(crate) fn admit_member(&mut self, id: LinkId, laden: bool, room: Room) {
+    pub(crate) fn admit_member(&mut self, id: LinkId, laden: bool, room: Room, free_mb: u32) {
         let Some(peer) = self.peer(id) else { return };
         let (device, role, own, reach) = (peer.device, peer.role, self.scores.reach(self.cx.now), peer.reach.clone());
         let walker = reach.iter().any(|(camp, score)| Some(camp) != self.me.camp && score > own.to(camp));
         // A device that has started again may be heard from before its old link is known to be dead.
         let stale = self.hub.neighbours().find(|(_, member)| member.device == device).map(|(id, _)| id);
         stale.into_iter().for_each(|id| self.hang_up(id));
-        self.hub.members.insert(id, Member { laden, room, walker, ..Member::new(device, role) });
+        self.hub.members.insert(id, Member { laden, room, free_mb, walker, ..Member::new(device, role) });
         self.send(id, ToMember::Remember(self.log.heads().of(device)));
         if walker {
             self.scores.learn(&reach, self.cx.now);

@@ -288,7 +288,7 @@ impl Replica {
         let is_due = |&(_, lot): &(_, Lot)| self.keeper && self.log.retains(lot.span) && !self.hold.held().covers(lot);
         let mut moved = 0;
         for (id, Lot { lane, span }) in self.waiting.placed().filter(is_due).collect::<Vec<_>>() {
-            if moved >= self.movable_bytes() {
+            if moved >= self.budget().movable_bytes() {
                 return self.cx.timers.set(Timer::Review, self.cx.now + Millis(1));
             }
             // The room is needed only until the commit. A device that is full must still be able to give its receipt.

@@ -13,7 +13,7 @@ use floodline_fleet::Role;
 use floodline_record::{Action, Json, Record, RecordId, Slot, Update, is_note};
 use serde::{Deserialize, Serialize};
 
-use crate::room::has_room_to_index;
+use crate::budget::Budget;
 use crate::rows::{Rows, decode, encode, fingerprint};
 
 /// Followed by two entries. Each link has a row in either direction.
@@ -259,7 +259,7 @@ impl LinkIndex {
         }
         for key in std::mem::take(&mut self.unsaved_links) {
             // A small device's index has only what fits, as for records.
-            if self.role == Role::Shelter || has_room_to_index(disk, key.len() as u64) {
+            if self.role == Role::Shelter || Budget::of(disk).has_room_to_index(key.len() as u64) {
                 disk.put(Table::Names, &key, &[0]);
             }
         }

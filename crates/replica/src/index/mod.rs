@@ -21,9 +21,9 @@ use self::links::LinkIndex;
 pub(crate) use self::links::Mentions;
 use self::records::Records;
 use crate::Millis;
+use crate::budget::Budget;
 use crate::client::raise_doubt;
 use crate::log::Log;
-use crate::room::has_room_for_names;
 use crate::rows::encode;
 
 /// With more updates than this in memory, on a shelter and on anything else, a device folds as many as it takes in.
@@ -151,7 +151,7 @@ impl Index {
             self.names.flush(disk);
             self.links.flush(disk);
             // A handheld may read slices that it has no room for, and its older names then make way.
-            if !self.is_complete() && !has_room_for_names(disk) {
+            if !self.is_complete() && !Budget::of(disk).has_room_for_names() {
                 self.names.trim(disk, before);
             }
             self.records.begin_batch(disk, log.vector());

@@ -12,8 +12,8 @@ use floodline_record::{DeviceId, Kind, Origin, Record, RecordId, Update};
 use serde::{Deserialize, Serialize};
 
 use crate::Millis;
+use crate::budget::Budget;
 use crate::log::Log;
-use crate::room::has_room_to_index;
 use crate::rows::{Rows, decode, encode};
 use crate::vector::Vector;
 
@@ -181,7 +181,7 @@ impl Records {
 
     /// A small device's index has only what fits. A row that cannot be brought up to date must go.
     fn save_if_it_fits(&mut self, disk: &mut dyn Disk, id: RecordId, row: &[u8]) {
-        if self.role == Role::Shelter || has_room_to_index(disk, row.len() as u64) {
+        if self.role == Role::Shelter || Budget::of(disk).has_room_to_index(row.len() as u64) {
             return disk.put(Table::Records, &id.to_key(), row);
         }
         self.forget(disk, id, self.early.contains(&id));

@@ -115,6 +115,8 @@ pub(crate) struct Hello {
     /// It has a log, or others' writes.
     pub laden: bool,
     pub room: Room,
+    /// The megabytes that are free on its disk.
+    pub free_mb: u32,
 }
 
 /// Between devices that keep logs.
@@ -146,6 +148,8 @@ pub(crate) enum Trade {
     /// The hub has sealed up to here, and its keepers should make the same slices.
     Sealed(Vector),
     Waiting(Box<Handed>),
+    /// My hub cannot place these writes. Place them, or keep them until you can.
+    Stuck(Vec<Handed>),
     /// What a slice that I have sent you leaves out.
     Pasts(Span, pasts::Row, pasts::Need),
     /// These writes are in slices that nobody can take.

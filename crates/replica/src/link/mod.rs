@@ -304,9 +304,9 @@ impl Replica {
                 traffic.handshakes += bytes - scores;
             }
             Message::Notice(_) => traffic.receipts += bytes,
-            Message::Exchange(Trade::Entry(_) | Trade::Waiting(_) | Trade::Carried(_) | Trade::Overtaking(_)) => {
-                traffic.bodies += bytes
-            }
+            Message::Exchange(
+                Trade::Entry(_) | Trade::Waiting(_) | Trade::Stuck(_) | Trade::Carried(_) | Trade::Overtaking(_),
+            ) => traffic.bodies += bytes,
             Message::Ping | Message::Pong | Message::Received(_) | Message::TurnedAway => traffic.bookkeeping += bytes,
             Message::Handover(_) | Message::Copying(Copying::Hold(..)) => traffic.bodies += bytes,
             Message::Copying(_) => traffic.lookups += bytes,

@@ -136,7 +136,7 @@ impl Replica {
             let growth = Pocket::growth(&*self.cx.disk, id, record);
             // A page of large records is not worth letting anything else go.
             let is_modest = growth <= share || copies.len() <= 2;
-            if self.subscribed && self.has_room(if is_modest { Use::Refresh } else { Use::Spare }, growth) {
+            if self.subscribed && self.make_room_for(if is_modest { Use::Refresh } else { Use::Spare }, growth) {
                 self.pocket.replace(
                     &mut *self.cx.disk,
                     id,

@@ -203,11 +203,12 @@ impl Replica {
 
     pub(super) fn take_written(&mut self, page: WrittenPage) {
         let is_supplement = page.is_supplement();
-        let WrittenPage { records, through, mut has_gap } = page;
+        let WrittenPage { mut records, through, mut has_gap } = page;
         let mut room = 0_u64;
+        records.sort_by_key(|&(id, _)| std::cmp::Reverse(id.seq));
         for (id, bytes) in records {
             let needed = room.saturating_add(self.room_to_take_back(id, bytes));
-            if !self.has_pocket() || self.has_room(Use::OwnWrite, needed) {
+            if !self.has_pocket() || self.make_room_for(Use::OwnWrite, needed) {
                 room = needed;
                 self.take_back_record(id);
             } else if self.can_postpone(id) {
@@ -238,9 +239,9 @@ impl Replica {
         self.recovery.awaits_hub = false;
     }
 
-    /// The copy comes later, and a refresh that does not fit would stop the whole pocket.
+    /// The copy comes later, and is declined then if it has grown too large.
     fn room_to_take_back(&self, id: RecordId, bytes: u64) -> u64 {
-        if self.pocket.grip(id).is_some() { 0 } else { bytes.saturating_mul(2) }
+        if self.pocket.grip(id).is_some() { 0 } else { bytes }
     }
 
     fn can_postpone(&self, id: RecordId) -> bool {
@@ -312,7 +313,7 @@ impl Replica {
         let mut optional: BTreeSet<_> =
             refresh.copies.iter().map(|&(id, _)| id).filter(|&id| is_optional(id)).collect();
         let mut bytes = if optional.is_empty() { 0 } else { self.room_for(refresh) };
-        if optional.is_empty() || self.has_room(Use::Notice, bytes) {
+        if optional.is_empty() || self.make_room_for(Use::Notice, bytes) {
             return;
         }
         let subjects = refresh.copies.iter().map(|(_, copy)| copy.subject());
@@ -393,7 +394,7 @@ impl Replica {
     pub(super) fn take_own_bodies(&mut self, bodies: Vec<(RecordId, UpdateId, Body)>) {
         for (id, by, body) in bodies {
             let is_lacking = self.own_bodies_lacking(id).contains(&(by, body.digest(by)));
-            if is_lacking && self.has_room(Use::OwnWrite, body.bytes() as u64) {
+            if is_lacking && self.make_room_for(Use::OwnWrite, body.bytes() as u64) {
                 Pocket::put_body(&mut *self.cx.disk, id, by, &body);
                 self.recovery.sent_for = self.recovery.sent_for.saturating_sub(1);
                 self.recovery.note_copy(id);

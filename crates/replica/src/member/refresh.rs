@@ -211,7 +211,7 @@ impl Replica {
             self.condense(refresh);
         }
         let bytes = self.room_for(refresh);
-        if !self.has_room(Use::Refresh, bytes) {
+        if !self.make_room_for(Use::Refresh, bytes) {
             self.drop_lasting_strays();
         }
         let fits = self.fits(Use::Refresh, bytes);

@@ -81,7 +81,7 @@ impl Replica {
     /// A settled write leaves the outbox. Its body stays, for as long as its record is kept and shows it.
     pub(crate) fn clear_outbox(&mut self) {
         let mut moved = 0;
-        while moved < self.movable_bytes()
+        while moved < self.budget().movable_bytes()
             && let Some((write, place)) = self.outbox.take_settled(&mut *self.cx.disk)
         {
             moved += write.bytes();

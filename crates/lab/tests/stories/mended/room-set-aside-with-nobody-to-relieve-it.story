@@ -1,4 +1,3 @@
-# fails: Broken (ThreeDisks)
 # h5 is under half full, but its fleet has no shelters or vehicles to take a copy back, so it lends none of the room that its own writes need.
 camp c0 h0
 camp c0 h1

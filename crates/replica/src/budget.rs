@@ -1,0 +1,282 @@
+//! How a device's disk is shared out. These are pure sums: nothing here reads a row, or drops one.
+//!
+//! Everything that takes room is a [`Use`], and each must leave some of the disk free. As the disk fills they are refused
+//! in order: spare copies, then pledged copies, then summaries, and last of all the device's own writes. Free room is
+//! counted as the store counts it, with its overhead.
+
+use floodline_disk::{Disk, Table};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Use {
+    /// A copy that may make things quicker.
+    Spare,
+    /// A body that needs this device, or a row of a small device's index.
+    Carry,
+    Summaries,
+    Notice,
+    /// What slices leave out. It has a small share of its own.
+    Pasts,
+    OwnWrite,
+    /// Bringing the pocket up to date, without which own writes cannot leave the outbox.
+    Refresh,
+}
+
+impl Use {
+    /// The percentage of the disk that must stay free after it.
+    fn leaves(self) -> u64 {
+        match self {
+            Self::Spare => 40,
+            Self::Carry => 24,
+            Self::Summaries => 22,
+            Self::Notice => 8,
+            Self::Pasts | Self::OwnWrite => 3,
+            Self::Refresh => 1,
+        }
+    }
+}
+
+/// How a device stands, as it tells its hub.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Room {
+    /// It would take a spare copy.
+    #[default]
+    Ample,
+    Tight,
+    Full,
+}
+
+/// With less than this percentage free, everything that is safe elsewhere is let go.
+const LOW: u64 = 32;
+/// A device becomes full with less than this percentage free, a little before it has to refuse a pledged copy.
+const FULL_BELOW: u64 = 27;
+/// It stays full until it has this much again, so that its camp does not change keepers with every write.
+const FULL_UNTIL: u64 = 30;
+/// Bodies leave room for a small device's slices to grow to this percentage. A hub that has no room for summaries cannot
+/// keep its camp up to date, or pass on what the camp has written since.
+const LOG_SHARE: u64 = 22;
+/// The most of the room that is set aside for the pocket and the log that also counts against the thresholds above. With
+/// no more than this, a device whose files take half of its capacity is not full. The store keeps an eighth of that capacity.
+const MOST_WITHHELD: u64 = 10;
+/// The most that own writes may be waiting to take in the pocket, unless that room can be lent. With more, a device that
+/// is only half full would have no room for a neighbour's third copy.
+const MOST_PROMISED: u64 = 38;
+/// The percentages that slices and notices may have however full the disk is, or a device that is full of its own writes
+/// would never hear of anything.
+const LEAST_SLICES: u64 = 4;
+const LEAST_NOTICES: u64 = 2;
+
+/// A disk's figures at one moment, in bytes.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Budget {
+    capacity: u64,
+    free: u64,
+    /// What own writes will take in the pocket, once they are in this device's view.
+    promised: u64,
+    /// Others' writes may borrow that room.
+    is_lending: bool,
+    /// The part of [`LOG_SHARE`] that slices have yet to take.
+    for_the_log: u64,
+    /// What the index has in memory, and has yet to store.
+    owed: u64,
+    outbox: u64,
+    pocket: u64,
+    parity: u64,
+    slices: u64,
+    notices: u64,
+}
+
+impl Budget {
+    pub fn of(disk: &dyn Disk) -> Self {
+        Self {
+            capacity: disk.capacity(),
+            free: disk.room(),
+            promised: 0,
+            is_lending: false,
+            for_the_log: 0,
+            owed: 0,
+            outbox: disk.bytes(Table::Outbox),
+            pocket: disk.bytes(Table::Pocket),
+            parity: disk.bytes(Table::Parity),
+            slices: disk.bytes(Table::Slices),
+            notices: disk.bytes(Table::Notices),
+        }
+    }
+
+    /// Sets aside the room that the pocket and the index are going to need.
+    pub fn owing(self, pocket: u64, index: u64) -> Self {
+        Self { promised: pocket, owed: index, ..self }
+    }
+
+    /// Lends the pocket's room to other devices' writes, if `will_get_it_back`. That is asked only when it matters.
+    pub fn lending_if(self, will_get_it_back: impl FnOnce() -> bool) -> Self {
+        Self { is_lending: self.promised > self.share(MOST_WITHHELD) && will_get_it_back(), ..self }
+    }
+
+    /// Sets aside the log's share, for a device that may have to let go of slices.
+    pub fn with_log_share(self) -> Self {
+        Self { for_the_log: self.share(LOG_SHARE).saturating_sub(self.slices), ..self }
+    }
+
+    /// For deciding how many slices to drop, since dropping them only to set their room aside would gain nothing.
+    pub fn without_log_share(self) -> Self {
+        Self { for_the_log: 0, ..self }
+    }
+
+    /// What a body must leave free on top of its threshold.
+    fn set_aside(&self) -> u64 {
+        self.promised.max((self.promised + self.for_the_log).min(self.share(MOST_WITHHELD)))
+    }
+
+    /// That percentage of the disk.
+    pub fn share(&self, percent: u64) -> u64 {
+        self.capacity / 100 * percent
+    }
+
+    /// What other devices' writes must leave free, for a threshold of `percent`.
+    fn left_by_others(&self, percent: u64) -> u64 {
+        let for_the_pocket = self.share(Use::OwnWrite.leaves()) + if self.is_lending { 0 } else { self.promised };
+        for_the_pocket.max(self.share(percent) + self.promised.min(self.share(MOST_WITHHELD)))
+    }
+
+    /// The same for other devices' bodies, which also leave the log its share.
+    fn left_by_bodies(&self, percent: u64) -> u64 {
+        self.left_by_others(percent).max(self.share(percent) + self.set_aside().min(self.share(MOST_WITHHELD)))
+    }
+
+    pub fn fits(&self, what: Use, bytes: u64) -> bool {
+        let least = |used: u64, percent| used.saturating_add(bytes) < self.share(percent);
+        let last_of_the_room = self.left_by_others(Use::OwnWrite.leaves());
+        let (free, kept) = match what {
+            Use::Refresh => (self.free, self.share(what.leaves())),
+            Use::OwnWrite if self.promised > self.share(MOST_PROMISED) && !self.is_lending => return false,
+            // Parity costs them nothing. It lives in what they leave, and is trimmed to that.
+            Use::OwnWrite => (self.free + self.parity, self.share(what.leaves()) + self.promised),
+            Use::Spare => (self.free, self.share(what.leaves()) + self.promised),
+            Use::Carry => (self.free, self.left_by_bodies(what.leaves())),
+            // Most of what summaries leave is for own writes, and some of those may be here already.
+            Use::Summaries if least(self.slices, LEAST_SLICES) => {
+                (self.free, last_of_the_room.max(self.share(what.leaves()).saturating_sub(self.outbox + self.pocket)))
+            }
+            Use::Summaries => {
+                let for_own_writes = self.share(what.leaves()).saturating_sub(self.outbox);
+                (self.free, self.left_by_others(Use::Notice.leaves()).max(for_own_writes))
+            }
+            Use::Notice if least(self.notices, LEAST_NOTICES) => (self.free, last_of_the_room),
+            Use::Notice | Use::Pasts => (self.free, self.left_by_others(what.leaves())),
+        };
+        free >= kept.saturating_add(bytes).saturating_add(self.owed)
+    }
+
+    /// Whether there is room for what is only nice to have.
+    pub fn has_room_to_spare(&self) -> bool {
+        self.free >= self.share(LOW) + self.promised
+    }
+
+    /// Whether taking `bytes` more would leave the device short of full.
+    pub fn stays_below_full(&self, bytes: u64) -> bool {
+        self.free >= self.share(FULL_BELOW) + self.set_aside() + self.owed + bytes
+    }
+
+    /// How the device stands now, if it stood so `before`.
+    pub fn room(&self, before: Room) -> Room {
+        match self.free >= self.left_by_bodies(if before == Room::Full { FULL_UNTIL } else { FULL_BELOW }) {
+            true if self.fits(Use::Spare, 0) => Room::Ample,
+            true => Room::Tight,
+            false => Room::Full,
+        }
+    }
+
+    /// How much would have to go, for the device not to be full and to take a load of `bytes`.
+    pub fn shortfall(&self, bytes: u64) -> u64 {
+        let wanted = self.share(FULL_UNTIL).max(self.share(Use::Carry.leaves()).saturating_add(bytes));
+        wanted.saturating_add(self.set_aside()).saturating_sub(self.free)
+    }
+
+    /// Whether `bytes` more would leave the pocket its room, with the parity that there is.
+    pub fn has_room_beside_parity(&self, bytes: u64) -> bool {
+        self.free >= bytes.saturating_add(self.share(Use::Refresh.leaves()) + self.promised)
+    }
+
+    /// Whether a small device's index may store a record or a link of that size.
+    pub fn has_room_to_index(&self, bytes: u64) -> bool {
+        self.free >= self.share(Use::Carry.leaves()) + bytes
+    }
+
+    pub fn has_room_for_names(&self) -> bool {
+        self.free >= self.share(Use::Notice.leaves())
+    }
+
+    /// How much may move from one table to another in one commit, which needs room for both copies.
+    pub fn movable_bytes(&self) -> u64 {
+        (self.capacity / 32).min(256 << 10)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CAPACITY: u64 = 7_000_000;
+    const PERCENT: u64 = CAPACITY / 100;
+
+    fn with_free(percent: u64) -> Budget {
+        Budget { capacity: CAPACITY, free: percent * PERCENT, slices: 10 * PERCENT, ..Budget::default() }
+    }
+
+    #[test]
+    fn uses_are_refused_in_order_as_the_disk_fills() {
+        let order = [Use::Spare, Use::Carry, Use::Summaries, Use::Notice, Use::OwnWrite, Use::Refresh];
+        for percent in 0..=100 {
+            let fitting = order.map(|what| with_free(percent).fits(what, 1000));
+            assert!(fitting.is_sorted(), "with {percent}% free: {fitting:?}");
+        }
+    }
+
+    #[test]
+    fn a_half_full_device_takes_a_third_copy_whatever_it_has_written() {
+        // Half of the device's cap, of which the store keeps an eighth.
+        let half_full = Budget { free: CAPACITY - CAPACITY * 4 / 7, ..with_free(0) };
+        for promised in (0..=MOST_PROMISED).map(|percent| percent * PERCENT) {
+            let budget = half_full.owing(promised, 0);
+            assert!(budget.fits(Use::Carry, 100 << 10));
+            assert_ne!(budget.room(Room::Full), Room::Full);
+        }
+        assert!(!with_free(60).owing((MOST_PROMISED + 1) * PERCENT, 0).fits(Use::OwnWrite, 1));
+    }
+
+    #[test]
+    fn no_other_devices_write_takes_the_pockets_room_unless_that_is_lent() {
+        for (free, promised) in (0..=100).flat_map(|free| (0..=MOST_PROMISED).map(move |promised| (free, promised))) {
+            let budget = Budget { slices: 0, ..with_free(free) }.owing(promised * PERCENT, 0);
+            let is_taken = [Use::Spare, Use::Carry, Use::Summaries, Use::Notice, Use::Pasts]
+                .into_iter()
+                .any(|what| budget.fits(what, PERCENT));
+            let after = Budget { free: budget.free.saturating_sub(PERCENT), ..budget };
+            assert!(!is_taken || after.fits(Use::Refresh, promised * PERCENT));
+        }
+    }
+
+    #[test]
+    fn bodies_leave_the_log_its_share_until_slices_have_taken_it() {
+        let young = Budget { slices: (LOG_SHARE - 6) * PERCENT, ..with_free(29) }.with_log_share();
+        assert!(!young.fits(Use::Carry, 1) && young.fits(Use::Summaries, 6 * PERCENT));
+        assert!(Budget { slices: LOG_SHARE * PERCENT, ..young }.with_log_share().fits(Use::Carry, PERCENT));
+    }
+
+    #[test]
+    fn a_device_that_is_full_of_its_own_writes_still_takes_a_few_summaries() {
+        let full = Budget { outbox: 90 * PERCENT, ..with_free(6) };
+        assert!(Budget { slices: PERCENT, ..full }.fits(Use::Summaries, PERCENT));
+        assert!(!Budget { slices: LEAST_SLICES * PERCENT, ..full }.fits(Use::Summaries, PERCENT));
+    }
+
+    #[test]
+    fn a_full_device_stays_full_until_it_has_made_the_room_that_it_was_short_of() {
+        let full = with_free(FULL_BELOW - 1);
+        assert_eq!(full.room(Room::Tight), Room::Full);
+        let almost = Budget { free: full.free + full.shortfall(0) - 1, ..full };
+        assert_eq!((almost.room(Room::Full), almost.room(Room::Tight)), (Room::Full, Room::Tight));
+        assert_eq!(Budget { free: almost.free + 1, ..full }.room(Room::Full), Room::Tight);
+    }
+}
