@@ -11,7 +11,7 @@ pub mod schema;
 mod status;
 
 pub use entries::*;
-pub use floodline_record::{ALIAS, BadId, DeviceId, GUEST, Kind, RecordId, UpdateId, check_exact};
+pub use floodline_record::{ALIAS, BadId, DeviceId, GUEST, Kind, MAX_FIELDS, RecordId, UpdateId, check_exact};
 pub use keys::*;
 pub use lists::*;
 pub use places::*;

@@ -1,30 +1,23 @@
 //! The desk's commands: importing, exporting, and who may sign in.
 
-use std::fs::File;
 use std::io::{self, IsTerminal};
 use std::path::{Path, PathBuf};
-use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail, ensure};
 use clap::{Subcommand, ValueEnum};
-use floodline_desk::{Exported, Progress};
+use floodline_desk::Exported;
 use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::Global;
 use crate::connection::Connection;
-use crate::output::{Output, despite_early_reader, print};
+use crate::import::Import;
+use crate::output::{despite_early_reader, print};
 
 #[derive(Subcommand)]
 pub enum Command {
-    /// Import people from PFIF, or rosters or supplies from CSV. Importing a file twice adds nothing
-    Import {
-        subject: Subject,
-        file: PathBuf,
-        /// Say what would be done, and write nothing
-        #[arg(long)]
-        dry_run: bool,
-    },
+    /// Import rosters, supplies or people from CSV or .xlsx, or people from PFIF. Importing a file twice adds nothing
+    Import(Import),
     /// Export people as PFIF 1.4, or rosters or supplies as CSV with HXL hashtags
     Export {
         subject: Subject,
@@ -45,7 +38,7 @@ pub enum Subject {
 }
 
 impl Subject {
-    fn path(self) -> String {
+    pub fn path(self) -> String {
         format!("/exchange/{}", self.to_possible_value().expect("none is hidden").get_name())
     }
 }
@@ -54,7 +47,7 @@ impl Command {
     pub fn run(self, global: &Global) -> Result<()> {
         let open = || Connection::open(global);
         match self {
-            Self::Import { subject, file, dry_run } => import(open()?, subject, &file, dry_run, global.output()),
+            Self::Import(import) => import.run(open()?, global.output()),
             Self::Export { subject, file } => export(open()?, subject, file.as_deref()),
             Self::Staff { name } => {
                 let client = open()?.client;
@@ -80,53 +73,8 @@ pub fn load_wording(data: &Path) -> Result<()> {
     }
 }
 
-fn bar(bar: ProgressBar, template: &str) -> ProgressBar {
+pub fn bar(bar: ProgressBar, template: &str) -> ProgressBar {
     bar.with_style(ProgressStyle::with_template(template).expect("the template is valid"))
-}
-
-fn import(mut connection: Connection, subject: Subject, path: &Path, dry_run: bool, output: Output) -> Result<()> {
-    let mut file = File::open(path).map_err(|error| anyhow!("cannot open {} ({error})", path.display()))?;
-    ensure!(!path.is_dir(), "{} is a folder: name a file", path.display());
-    let bar =
-        bar(ProgressBar::new(file.metadata()?.len()), "{wide_bar} {decimal_bytes} of {decimal_total_bytes}, {msg}");
-    let saved = file.metadata().ok().filter(|file| file.is_file()).and_then(|file| file.modified().ok());
-    let age = saved.map(|saved| saved.elapsed().unwrap_or_default().as_secs().to_string()).unwrap_or_default();
-    let client = &connection.client;
-    let (finished, waiting) = mpsc::channel::<()>();
-    let report = std::thread::scope(|scope| {
-        let bar = &bar;
-        // The bytes sent run far ahead of the rows written, so the device is asked how far it has got.
-        scope.spawn(move || {
-            while waiting.recv_timeout(Duration::from_millis(300)) == Err(RecvTimeoutError::Timeout) {
-                let asked = client.download("/exchange/progress").ok();
-                if let Some(progress) = asked.and_then(|body| serde_json::from_reader::<_, Progress>(body).ok()) {
-                    bar.set_position(progress.bytes_read);
-                    bar.set_message(counts(&progress));
-                }
-            }
-        });
-        let _finished = finished;
-        client.upload(&format!("{}?dry_run={dry_run}&file_age_s={age}", subject.path()), &mut file)
-    });
-    bar.finish_and_clear();
-    let mut progress: Progress = serde_json::from_reader(io::BufReader::new(report?))?;
-    connection.adopt(progress.session.take());
-    output.show(&progress, || {
-        let remarks = progress.remarks.iter().map(|row| format!("remark on line {}: {}\n", row.line, row.reason));
-        let bad = progress.bad_rows.iter().map(|row| format!("line {}: {}\n", row.line, row.reason));
-        let lines: String = remarks.chain(bad).collect();
-        format!("{lines}{}{}", counts(&progress), if dry_run { " (a dry run: nothing was written)" } else { "" })
-    })?;
-    match progress.stopped {
-        Some(why) => bail!(why),
-        None if progress.bad > 0 => bail!("some rows were left out: correct them, and import the file again"),
-        None => Ok(()),
-    }
-}
-
-fn counts(progress: &Progress) -> String {
-    let Progress { added, changed, already_here, expired, bad, .. } = progress;
-    format!("{added} new, {changed} changed, {already_here} already here, {expired} expired, {bad} left out")
 }
 
 /// An export that lacks something is written all the same, and is then reported as a failure.

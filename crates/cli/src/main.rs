@@ -5,6 +5,7 @@ mod desk;
 mod drive;
 mod enrol;
 mod fleet;
+mod import;
 mod logging;
 mod output;
 mod reading;

@@ -111,15 +111,18 @@ async function importFile(form, button) {
   const [file] = form.elements.file.files;
   const bar = form.querySelector("progress");
   const outcome = document.getElementById("outcome");
+  // The plan's choices belong to the form, so they are read before the plan is taken off the page.
+  const query = new URLSearchParams([...new FormData(form)].filter(([name]) => name !== "file"));
+  query.set("dry_run", button.value);
   outcome.replaceChildren();
   Object.assign(bar, { hidden: false, max: file.size || 1, value: 0 });
   const poll = setInterval(async () => {
     const progress = await (await fetch("/exchange/progress")).json();
-    if (progress.running) bar.value = progress.bytes_read;
+    const done = progress.added + progress.changed + progress.already_here + progress.expired + progress.bad;
+    if (progress.running) Object.assign(bar, progress.rows ? { max: progress.rows, value: done } : { value: progress.bytes_read });
   }, 500);
   try {
-    const age = Math.round((Date.now() - file.lastModified) / 1000);
-    const address = `/exchange/${form.elements.subject.value}?dry_run=${button.value}&file_age_s=${age}`;
+    const address = `/exchange/${form.elements.subject.value}?${query}`;
     const response = await ask(address, { method: "POST", body: file, signal: null });
     const page = parse(await response.text());
     if (response.ok) outcome.replaceChildren(...page.body.childNodes);
@@ -129,6 +132,15 @@ async function importFile(form, button) {
     bar.hidden = true;
   }
 }
+
+// A plan is for one file and one set of choices. It goes when the file changes, and is made again when a choice does.
+addEventListener("change", ({ target }) => {
+  if (target.form?.id !== "import") return;
+  const outcome = document.getElementById("outcome");
+  if (!outcome.contains(target)) return outcome.replaceChildren();
+  if (target.name === "sheet") outcome.querySelectorAll("select").forEach((other) => (other.disabled = other !== target));
+  target.form.requestSubmit(target.form.querySelector("button[value=true]"));
+});
 
 addEventListener("submit", async (event) => {
   const form = event.target;

@@ -49,25 +49,25 @@ impl Age {
         Self::parse(&format!("{}-{}", years(last).max(0), years(first)))
     }
 
-    /// Reads such ages as `34`, `34.5`, `30-35`, `34 years` and `18 months`.
+    /// Reads such ages as `34`, `34.5`, `30-35`, `34 years` and `18 months`, in any script's digits.
     fn parse(written: &str) -> Self {
-        let written = written.trim().to_lowercase();
+        let written = floodline_sheets::comparable(written);
         if written.is_empty() {
             return Self::Unknown;
         }
         let (numbers, unit) = written.split_at(written.find(char::is_alphabetic).unwrap_or(written.len()));
         let in_a_year = match unit.trim_end_matches(" old").trim_end_matches('s') {
-            "" | "y" | "yr" | "year" => 1.0,
-            "mo" | "month" => 12.0,
+            "" | "y" | "yo" | "y/o" | "yr" | "year" | "an" | "ano" | "año" => 1.0,
+            "mo" | "mth" | "month" | "moi" | "me" | "mese" => 12.0,
             "wk" | "week" => 52.0,
             "day" => 365.0,
             _ => return Self::Unclear,
         };
         let years = |number: &str| {
-            let years = number.trim().parse::<f64>().ok()? / in_a_year;
+            let years = number.trim().replace(',', ".").parse::<f64>().ok()? / in_a_year;
             (0.0..=f64::from(OLDEST)).contains(&years).then_some(years as u32)
         };
-        let (low, high) = numbers.split_once(['-', '–']).unwrap_or((numbers, numbers));
+        let (low, high) = numbers.split_once('-').unwrap_or((numbers, numbers));
         match (years(low), years(high)) {
             (Some(low), Some(high)) if low <= high => Self::Years(low, high),
             _ => Self::Unclear,
@@ -108,7 +108,7 @@ mod tests {
 
     #[test]
     fn only_what_is_plainly_an_adults_age_is_taken_for_one() {
-        for adult in ["18", "34.0", "30-35", " 34 Years old", "70 yrs"] {
+        for adult in ["18", "34.0", "30-35", " 34 Years old", "70 yrs", "३४", "34 años", "34,5", "30–35"] {
             assert!(!Age::parse(adult).suggests_a_child(), "{adult}");
         }
         for child in ["17", "16-20", "18 months", "20 weeks", "40 days", "2021", "18 mois", "20/52", "-30", "35-3", "?"]

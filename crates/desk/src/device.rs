@@ -111,6 +111,11 @@ impl Device {
         matches!(self.request(inquiry).await, Ok(Ok(_)))
     }
 
+    /// Hands the device these creates and edits at once, so that they share a commit. Each succeeds or fails by itself.
+    pub async fn write_all(&self, writes: Vec<Request>) -> Vec<Outcome<Written>> {
+        futures_util::future::join_all(writes.into_iter().map(|write| async move { ask!(self, write, Written) })).await
+    }
+
     pub async fn read(&self, record: RecordId) -> Outcome<Option<RecordView>> {
         let reading: Outcome<Reading> = ask!(self, Request::Read(record), Reading);
         Ok(reading?.view().cloned())

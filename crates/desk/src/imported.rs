@@ -120,6 +120,8 @@ pub struct Imported {
     pub key: String,
     pub version: Version,
     pub by_shelter: bool,
+    /// It came from PFIF. Otherwise it came from a row of a sheet, and is exported as if it had been entered here.
+    pub is_pfif: bool,
     /// Somebody has changed its status or its place since.
     pub is_corrected: bool,
     /// Somebody has changed any of what its file said.
@@ -143,6 +145,7 @@ impl Imported {
             is_merged: is_withdrawn && !is_retracted,
             is_retracted,
             by_shelter: view.fields.get(IMPORT_KEY)?.iter().all(|value| value.by_shelter),
+            is_pfif: is_pfif(view),
             key: field(view, IMPORT_KEY),
             version: Version::of(view),
             is_corrected: !is_as_imported(view, "status") || !is_as_imported(view, "place"),
@@ -151,6 +154,10 @@ impl Imported {
             copy_of: view.value(COPY_OF).and_then(|copy_of| copy_of[0].as_str()?.parse().ok()),
         })
     }
+}
+
+fn is_pfif(view: &RecordView) -> bool {
+    view.fields.keys().chain(&view.pending).any(|field| field.starts_with("pfif/") && field != IMPORT_KEY)
 }
 
 fn names_an_expiry(digests: &serde_json::Value) -> bool {
@@ -217,6 +224,10 @@ impl Entry {
 
     pub fn is_copy_of(&self, other: &Self) -> bool {
         self.imported.as_ref().is_some_and(|it| it.copy_of.as_ref() == Some(&other.id))
+    }
+
+    pub fn is_from_pfif(&self) -> bool {
+        self.imported.as_ref().is_some_and(|imported| imported.is_pfif)
     }
 
     /// Whether it says only what its file said.

@@ -33,7 +33,7 @@ use axum::middleware::from_fn_with_state;
 use floodline_node::Handle;
 
 pub use entry::{check_in_note, settlement_notes};
-pub use exchange::{BadRow, Exported, Progress};
+pub use exchange::{BadRow, Exported, Layout, Progress};
 pub use seen::Seen;
 pub use words::{BadWording, ENGLISH, translate};
 

@@ -7,8 +7,8 @@ use std::time::Duration;
 use floodline_api::{Reply, Request, Response, Session, Stage, UpdateId};
 use floodline_disk::DiskError;
 use floodline_fleet::{Claims, Enrolment, Fleet};
-use floodline_record::{RecordId, Timestamp};
-use floodline_replica::{AmountSearch, LastAmount, Replica};
+use floodline_record::Timestamp;
+use floodline_replica::Replica;
 use tokio::sync::{broadcast, mpsc, oneshot};
 
 use crate::field::Reachability;
@@ -99,27 +99,6 @@ impl Handle {
         work: impl FnOnce(&mut DeskRows) -> T + Send + 'static,
     ) -> Result<T, Unavailable> {
         self.with_replica(|replica| work(&mut DeskRows(replica.disk()))).await
-    }
-
-    /// Whether this device is known never to have heard of another in its fleet.
-    pub async fn is_alone(&self) -> bool {
-        self.with_replica(|replica| replica.is_alone()).await.unwrap_or(false)
-    }
-
-    /// When an amount was last added to one of the search's records, if this device can tell. The first call reads the
-    /// whole log, in steps between which the device serves others. Later calls read only what is new.
-    pub async fn last_amount(&self, search: &mut AmountSearch, record: RecordId) -> Option<Timestamp> {
-        loop {
-            let mut lent = std::mem::take(search);
-            let step = self.with_replica(move |replica| (replica.last_amount(&mut lent, record), lent));
-            let (found, returned) = step.await.ok()?;
-            *search = returned;
-            match found {
-                LastAmount::Unfinished => {}
-                LastAmount::Unknown => return None,
-                LastAmount::At(time) => return Some(time),
-            }
-        }
     }
 
     /// Returns what `work` does, but only once the disk has been synced after it.

@@ -27,8 +27,8 @@ pub use config::Config;
 pub use desk_backup::DeskBackup;
 pub use desk_rows::DeskRows;
 pub use floodline_replica::{
-    AmountSearch, Annulment, Bookmark, BoxId, Consignment, Enrolled, Freight, Loaded, Readers, Ruled, Source, Undone,
-    Unloaded, WIRE_VERSION,
+    Annulment, Bookmark, BoxId, Consignment, Enrolled, Freight, Loaded, Readers, Ruled, Source, Undone, Unloaded,
+    WIRE_VERSION,
 };
 pub use floodline_store::Syncing;
 pub use folder::{Addresses, Folder, FolderError};

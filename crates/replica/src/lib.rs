@@ -4,7 +4,6 @@
 //! it returns what to do. Only then may it call [`Replica::transmit`] for the links' bytes. So no acknowledgement,
 //! receipt or answer can rest on bytes that a power cut could still take back.
 
-mod amounts;
 mod anchor;
 pub mod audit;
 mod beacon;
@@ -66,7 +65,6 @@ use floodline_record::Writer;
 use rand_chacha::ChaCha20Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
 
-pub use crate::amounts::{AmountSearch, LastAmount};
 use crate::anchor::OnThreeDisks;
 use crate::board::Board;
 use crate::cargo::{Answers, Hold, Wishes};
@@ -495,11 +493,6 @@ impl Replica {
     /// For rows of `Table::Desk`. The next `poll` syncs them.
     pub fn disk(&mut self) -> &mut dyn Disk {
         &mut *self.cx.disk
-    }
-
-    /// Whether this device has never heard of another in its fleet.
-    pub fn is_alone(&self) -> bool {
-        self.roll.certificates().all(|other| other.claims.device == self.enrolment.certificate.claims.device)
     }
 
     fn ring(&mut self, timer: Timer) {

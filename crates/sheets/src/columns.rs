@@ -50,6 +50,8 @@ impl Column {
 pub enum Need {
     /// Every row must have a value.
     Required,
+    /// The same, but if the file does not plainly have it, the column with this name stands in for it.
+    RequiredOr(&'static str),
     /// The file may lack it, but missing it would do harm, so a column that might be it is asked about.
     Important,
     /// A column that only might be it is left unused.
@@ -97,6 +99,10 @@ enum Fit {
 }
 
 impl Column {
+    pub(crate) fn is_required(&self) -> bool {
+        matches!(self.need, Need::Required | Need::RequiredOr(_))
+    }
+
     fn is_neutral(&self, word: &str) -> bool {
         self.qualifiers.contains(&word) || NEUTRAL_WORDS.split(' ').any(|neutral| neutral == word)
     }
@@ -248,7 +254,7 @@ impl Layout {
             if !answer.is_empty() {
                 let at = layout.position_of(answer).ok_or_else(|| Unreadable::NoSuch(answer.clone()))?;
                 layout.take(column, at);
-            } else if column.need == Need::Required {
+            } else if column.is_required() {
                 layout.ask(column, &[]);
             }
         }
@@ -257,6 +263,7 @@ impl Layout {
         let free: Vec<_> = (0..width).filter(is_free).map(|at| (at, Label::new(&named[at].0, &named[at].1))).collect();
         // A file's column can only be the wanted one that it fits best: "first name" is not also a possible "name".
         let best: Vec<_> = free.iter().map(|(_, label)| columns.iter().filter_map(|it| it.fit(label)).min()).collect();
+        let mut tied = Vec::new();
         for column in columns.iter().filter(|column| !answers.columns.contains_key(column.name)) {
             let fits = free.iter().zip(&best).filter_map(|((at, label), best)| {
                 let fit = column.fit(label).filter(|fit| Some(fit) == best.as_ref())?;
@@ -265,19 +272,33 @@ impl Layout {
             let fits: Vec<_> = fits.collect();
             let surest = fits.iter().map(|(fit, _)| *fit).min();
             let candidates: Vec<_> = fits.iter().filter(|(fit, _)| Some(*fit) == surest).map(|(_, at)| *at).collect();
+            tied.extend((candidates.len() > 1 && surest < Some(Fit::Possible)).then_some(column.name));
             match (&candidates[..], column.need) {
                 (&[only], _) if surest < Some(Fit::Possible) => layout.take(column, only),
-                (_, Need::Required) | ([_, ..], Need::Important) => layout.ask(column, &candidates),
+                (_, Need::Required | Need::RequiredOr(_)) | ([_, ..], Need::Important) => {
+                    layout.ask(column, &candidates)
+                }
                 _ => {}
+            }
+        }
+        for column in columns {
+            let Need::RequiredOr(other) = column.need else { continue };
+            let is_lacking = |name| !layout.positions.contains_key(name) && !tied.contains(&name);
+            if let Some(&at) = layout.positions.get(other).filter(|_| is_lacking(column.name)) {
+                layout.positions.insert(column.name, at);
+                layout
+                    .questions
+                    .retain(|it| !matches!(it, Question::Column { column: name, .. } if name == column.name));
             }
         }
         Ok(layout)
     }
 
-    /// The column that an answer names, by its heading or else by its number.
+    /// The column that an answer names, by its number or else by its heading.
     fn position_of(&self, answer: &str) -> Option<usize> {
-        let by_heading = self.headings.iter().position(|heading| comparable(&heading.text) == comparable(answer));
-        by_heading.or_else(|| answer.parse::<usize>().ok()?.checked_sub(1).filter(|&at| at < self.headings.len()))
+        let by_number = answer.parse::<usize>().ok().and_then(|number| number.checked_sub(1));
+        let by_heading = || self.headings.iter().position(|heading| comparable(&heading.text) == comparable(answer));
+        by_number.filter(|&at| at < self.headings.len()).or_else(by_heading)
     }
 
     fn take(&mut self, column: &Column, at: usize) {
@@ -297,7 +318,7 @@ impl Layout {
 
     /// Whether a row among the data is a row of headings, and if so, whether it has the same columns in the same places.
     pub fn repeats_headings(&self, row: &RawRow, columns: &[Column]) -> Option<bool> {
-        let required = columns.iter().filter(|column| column.need == Need::Required);
+        let required = columns.iter().filter(|column| column.is_required());
         let (mut count, mut is_same) = (0, true);
         for (column, at) in required.filter_map(|column| Some((column, *self.positions.get(column.name)?))) {
             let label = Label::new(row.cell(at), "");

@@ -2,7 +2,7 @@
 
 use jiff::ZonedDateTime;
 
-use crate::columns::{Column, Header, Heading, Holds, Layout, MAX_PREAMBLE, Need, Usage, is_hashtag_row};
+use crate::columns::{Column, Header, Heading, Holds, Layout, MAX_PREAMBLE, Usage, is_hashtag_row};
 use crate::count::{DecimalMark, Number};
 use crate::date::{self, DateOrder, Period};
 use crate::sex::{self, Sex};
@@ -154,7 +154,7 @@ impl Sheet {
     }
 
     fn required_cells<'a>(&self, row: &'a RawRow) -> impl Iterator<Item = (&'static str, &'a str)> {
-        let required = self.columns.iter().filter(|column| column.need == Need::Required);
+        let required = self.columns.iter().filter(|column| column.is_required());
         required.filter_map(|column| Some((column.name, row.cell(*self.layout.positions.get(column.name)?))))
     }
 

@@ -10,7 +10,7 @@ use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
-use super::{ROWS_AHEAD, Subject, pfif_out, sheet_out};
+use super::{ROWS_AHEAD, Subject, pfif_out, sheets};
 use crate::Desk;
 use crate::device::{Device, Gaps};
 use crate::problem::{Outcome, Problem};
@@ -108,8 +108,8 @@ pub(crate) async fn export(desk: Arc<Desk>, device: Device, subject: Subject, ti
         let mut download = Download::new(sender);
         let outcome = match subject {
             Subject::People => pfif_out::export(&device, &mut download).await,
-            Subject::Rosters => sheet_out::rosters(&device, &mut download).await,
-            Subject::Supplies => sheet_out::supplies(&device, &mut download).await,
+            Subject::Rosters => sheets::export::rosters(&device, &mut download).await,
+            Subject::Supplies => sheets::export::supplies(&device, &mut download).await,
         };
         if let Err(problem) = outcome {
             download.lacks = vec![say!("exchange.broken_off", reason = problem)];

@@ -1,46 +1,42 @@
-//! Files from and for other systems: PFIF for people, and CSV with HXL hashtags for rosters and supplies.
+//! Files from and for other systems: PFIF for people, and spreadsheets for rosters, supplies and people.
 //!
-//! Both directions stream, so a file of any size fits in a handheld's memory.
+//! Exports and PFIF imports stream, so a file of any size fits in a handheld's memory. A sheet is read whole, because
+//! what one row means can depend on the others.
 
-mod csv;
-mod dates;
 mod digests;
 mod download;
-mod guests_in;
-mod history;
-mod notes;
 mod pfif;
 mod pfif_in;
 mod pfif_out;
-mod sheet;
-mod sheet_out;
-mod supplies_in;
+mod sheets;
 mod upload;
 
 use std::io::{self, BufRead, BufReader};
 use std::sync::{Arc, MutexGuard, PoisonError};
 
-use axum::body::Body;
+use axum::body::{Body, Bytes};
 use axum::http::StatusCode;
-use floodline_api::{Kind, RecordId, RecordView, Session};
-use futures_util::TryStreamExt;
+use floodline_api::Session;
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
 use tokio::sync::mpsc;
 use tokio_util::io::{StreamReader, SyncIoBridge};
 
 pub use self::download::Exported;
 pub(crate) use self::download::{Exports, export};
-pub(crate) use self::history::is_history;
+pub use self::sheets::Layout;
+pub(crate) use self::sheets::{IMPORTED, Options};
 use crate::Desk;
-use crate::age::Age;
 use crate::device::Device;
 use crate::problem::{Outcome, Problem};
 
 /// Beyond this many, bad rows are counted but not listed. The same goes for remarks.
 const MAX_BAD_ROWS: usize = 1000;
-/// A file that seems older than this was saved by a clock that had not been set.
-const MAX_FILE_AGE_S: i64 = 365 * 24 * 60 * 60;
+/// This many new entries are listed, which is enough to see that the columns have been read rightly.
+const MAX_ADDITIONS_LISTED: usize = 20;
+/// How many writes an import hands to the device at once, so that they share a commit. It is a quarter of what the
+/// device takes in one turn, which leaves room for its other clients.
+const BATCH: usize = 64;
 /// How far reading may run ahead of writing.
 const ROWS_AHEAD: usize = 64;
 
@@ -58,8 +54,14 @@ pub struct Progress {
     pub running: bool,
     pub dry_run: bool,
     pub bytes_read: u64,
+    /// How many rows of data a sheet has, once it has been read.
+    #[serde(default)]
+    pub rows: u64,
     pub added: u64,
     pub changed: u64,
+    /// Those of the `changed` whose new value stands beside the old one, for a person to settle.
+    #[serde(default)]
+    pub disputed: u64,
     pub already_here: u64,
     pub expired: u64,
     pub bad: u64,
@@ -67,11 +69,24 @@ pub struct Progress {
     /// What the person should know of rows that were not left out, and of the file's columns.
     #[serde(default)]
     pub remarks: Vec<BadRow>,
+    /// The first few of the rows that are `added`, as they have been understood.
+    #[serde(default)]
+    pub additions: Vec<BadRow>,
+    /// How a sheet was read.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub layout: Option<Layout>,
     /// Why the rest of the file was not read. What came before it is kept, and importing again is safe.
     pub stopped: Option<String>,
     /// Once it has ended: the session that covers its writes.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub session: Option<Session>,
+}
+
+impl Progress {
+    /// How many rows have been dealt with.
+    pub fn rows_done(&self) -> u64 {
+        self.added + self.changed + self.already_here + self.expired + self.bad
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,9 +96,11 @@ pub struct BadRow {
 }
 
 /// What became of a good row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Fate {
     Added,
     Changed,
+    Disputed,
     AlreadyHere,
     Expired,
 }
@@ -103,10 +120,6 @@ struct Import {
     device: Device,
     dry_run: bool,
     now: i64,
-    /// When the file was last saved, by this device's clock, if the client has said.
-    saved_at: Option<i64>,
-    /// Stored with each row of a sheet, so that a later file can be shown to be made from this one.
-    id: String,
 }
 
 impl Import {
@@ -118,53 +131,9 @@ impl Import {
         remark(&self.desk, line, reason);
     }
 
-    /// Says which notes a blank cell has left, in case its sheet has only gained a column and meant to clear them.
-    fn remark_if_not_cleared(&self, row: &sheet::Row, merged: &notes::Merged) {
-        if !merged.not_cleared.is_empty() {
-            self.remark(row.line, say!("exchange.other_notes_kept", notes = merged.not_cleared));
-        }
-    }
-
-    /// A record that is known to exist. Going on without it could write a second one.
-    async fn read(&self, record: RecordId) -> Outcome<RecordView> {
-        self.device.read(record).await?.ok_or_else(Problem::no_answer)
-    }
-
-    /// The record that a row's id names. If this fleet exported the row, the record must be here, since the row would
-    /// otherwise make a second one. Only a lone device's export is all that is left after a lost disk.
-    async fn source_of(&self, row: &sheet::Row, record: RecordId, kind: Kind) -> Outcome<Option<RecordView>> {
-        let view = self.device.read(record).await?.filter(|view| view.kind == Some(kind));
-        let (origin, fleet) = (digests::origin(row.get("version")), pfif::fleet_mark(&self.device));
-        if view.is_none()
-            && origin.starts_with(&fleet)
-            && (origin == fleet || origin != sheet_out::origin(&self.device).await)
-        {
-            return Err(Problem::invalid(say!("exchange.ahead_of_its_record")));
-        }
-        if view.is_some() && digests::is_altered(row.get("version")) {
-            return Err(Problem::invalid(say!("exchange.altered_version")));
-        }
-        Ok(view)
-    }
-
-    /// Keeps what another fleet's export has under `disputed`. A guest who may be a child gets an age that says so.
-    fn with_other_accounts(&self, mut row: sheet::Row) -> sheet::Row {
-        let (origin, accounts) = (digests::origin(row.get("version")), row.get("disputed").to_owned());
-        if accounts.is_empty() || origin.is_empty() || origin.starts_with(&pfif::fleet_mark(&self.device)) {
-            return row;
-        }
-        let others = accounts.split("; ").filter_map(|it| serde_json::from_str::<Value>(it).ok()?.get("age").cloned());
-        let ages: Vec<_> = [row.get("age").into()].into_iter().chain(others).collect();
-        if row.has("age") && Age::of(ages.iter()).suggests_a_child() && !Age::of(ages[..1].iter()).suggests_a_child() {
-            row.set("age", Age::of(ages.iter()).to_text());
-        }
-        row.add_note("disputed", &accounts);
-        self.remark(row.line, say!("exchange.other_accounts"));
-        row
-    }
-
-    fn is_of_this_camp(&self, record: &RecordView) -> bool {
-        sheet_out::is_of_this_camp(&self.device, record)
+    fn list_addition(&self, line: u64, reason: String) {
+        let additions = &mut self.progress().additions;
+        additions.extend((additions.len() < MAX_ADDITIONS_LISTED).then_some(BadRow { line, reason }));
     }
 
     /// A row that is at fault is noted, and the import goes on. Any other problem stops it.
@@ -173,6 +142,7 @@ impl Import {
         match outcome {
             Ok(Fate::Added) => progress.added += 1,
             Ok(Fate::Changed) => progress.changed += 1,
+            Ok(Fate::Disputed) => (progress.changed, progress.disputed) = (progress.changed + 1, progress.disputed + 1),
             Ok(Fate::AlreadyHere) => progress.already_here += 1,
             Ok(Fate::Expired) => progress.expired += 1,
             Err(problem) if problem.status == StatusCode::UNPROCESSABLE_ENTITY => {
@@ -186,12 +156,33 @@ impl Import {
         Ok(())
     }
 
-    /// Parses on another thread.
-    fn rows<T: Send + 'static>(&self, body: Body, parse: Parser<T>) -> mpsc::Receiver<Outcome<T>> {
+    /// Reads a file as PFIF if it is XML, and otherwise as a sheet.
+    async fn read(&self, subject: Subject, options: Options, body: Body) -> Outcome<()> {
         let desk = self.desk.clone();
         let chunks = upload::bounded(body.into_data_stream(), upload::LIMITS);
-        let chunks = chunks.inspect_ok(move |chunk| progress(&desk).bytes_read += chunk.len() as u64);
-        let mut file = BufReader::new(SyncIoBridge::new(StreamReader::new(Box::pin(chunks))));
+        let mut chunks = Box::pin(chunks.inspect_ok(move |chunk| progress(&desk).bytes_read += chunk.len() as u64));
+        let (mut file, mut is_xml) = (Vec::new(), None);
+        while let Some(chunk) = chunks.try_next().await.map_err(|error| Problem::invalid(error.to_string()))? {
+            // A file that is too large is still read to its end, because a browser reads no answer until it has sent it all.
+            if file.len() <= floodline_sheets::MAX_FILE_BYTES {
+                file.extend_from_slice(&chunk);
+            }
+            is_xml = is_xml.or_else(|| chunk.iter().find(|byte| byte.is_ascii_graphic()).map(|&first| first == b'<'));
+            if subject == Subject::People && is_xml == Some(true) {
+                let whole = stream::iter([Ok(file.into())]).chain(chunks);
+                return pfif_in::import(self, self.rows(whole, pfif::parse)).await;
+            }
+        }
+        sheets::import(self, subject, file, options).await
+    }
+
+    /// Parses on another thread.
+    fn rows<T: Send + 'static>(
+        &self,
+        chunks: impl Stream<Item = io::Result<Bytes>> + Unpin + Send + 'static,
+        parse: Parser<T>,
+    ) -> mpsc::Receiver<Outcome<T>> {
+        let mut file = BufReader::new(SyncIoBridge::new(StreamReader::new(chunks)));
         let ((sender, rows), desk) = (mpsc::channel(ROWS_AHEAD), self.desk.clone());
         tokio::task::spawn_blocking(move || {
             let parsed = parse(&mut file, &mut |parsed| match parsed {
@@ -231,12 +222,6 @@ fn remark(desk: &Desk, line: u64, reason: String) {
     }
 }
 
-/// Stands for some names, whatever their case.
-fn label<'a>(parts: impl IntoIterator<Item = &'a str>) -> String {
-    let parts: Vec<_> = parts.into_iter().map(|part| part.trim().to_lowercase()).collect();
-    crate::fingerprint(parts.iter().map(String::as_str))
-}
-
 pub(crate) fn progress(desk: &Desk) -> MutexGuard<'_, Progress> {
     desk.import.lock().unwrap_or_else(PoisonError::into_inner)
 }
@@ -247,7 +232,7 @@ pub(crate) async fn import(
     device: Device,
     subject: Subject,
     dry_run: bool,
-    file_age_s: Option<i64>,
+    options: Options,
     body: Body,
 ) -> Outcome<Progress> {
     let now = device.now();
@@ -255,13 +240,8 @@ pub(crate) async fn import(
         progress if progress.running => return Err(Problem::new(StatusCode::CONFLICT, say!("exchange.one_at_a_time"))),
         mut progress => *progress = Progress { running: true, dry_run, ..Progress::default() },
     }
-    let saved_at = file_age_s.filter(|&age| age <= MAX_FILE_AGE_S).map(|age| now - age.max(0));
-    let import = Import { desk, device, dry_run, now, saved_at, id: crate::random_text()[..8].into() };
-    let outcome = match subject {
-        Subject::People => pfif_in::import(&import, import.rows(body, pfif::parse)).await,
-        Subject::Rosters => guests_in::import(&import, import.rows(body, sheet::parse_guests)).await,
-        Subject::Supplies => supplies_in::import(&import, import.rows(body, sheet::parse_supplies)).await,
-    };
+    let import = Import { desk, device, dry_run, now };
+    let outcome = import.read(subject, options, body).await;
     let mut progress = import.progress();
     progress.stopped = outcome.err().map(|problem| problem.advice);
     progress.bad_rows.sort_by_key(|row| row.line);

@@ -164,6 +164,12 @@ impl Element {
         if self.is_note { NOTE } else { PERSON }.split_whitespace()
     }
 
+    /// The field that has this name, now or in an earlier version of PFIF.
+    pub fn known_as(&self, name: &str) -> Option<&'static str> {
+        let name = RENAMED.iter().find(|old| old.0 == name).map_or(name, |old| old.1);
+        self.known().find(|known| *known == name)
+    }
+
     fn append(&mut self, field: &str, text: Option<&str>) {
         self.bytes += text.map_or(0, str::len);
         match text {

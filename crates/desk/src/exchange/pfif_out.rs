@@ -172,7 +172,7 @@ impl Dossier {
         let mut by_id = BTreeMap::new();
         for head in heads {
             let view = self.view(head);
-            if head.source != Source::Report || head.imported.is_none() {
+            if head.source != Source::Report || !head.is_from_pfif() {
                 by_id.insert(format!("{OUR_DOMAIN}{}", view.id), head);
             } else if let Some(id) = view.value(FOREIGN_ID) {
                 by_id.entry(text(id)).or_insert(head);
@@ -240,7 +240,7 @@ impl Dossier {
     }
 
     fn person(&self, id: &str, head: &Entry) -> Element {
-        let (view, is_foreign) = (self.view(head), head.source == Source::Report && head.imported.is_some());
+        let (view, is_foreign) = (self.view(head), head.source == Source::Report && head.is_from_pfif());
         let mut person = self.begin(head, false, is_foreign);
         person.set("person_record_id", id);
         let date = Version::of(view).date.filter(|_| is_foreign);
@@ -415,7 +415,7 @@ fn has_news(entry: &Entry) -> bool {
 
 /// Whether this is an imported person to whom nobody has given a status.
 fn is_bare(entry: &Entry) -> bool {
-    entry.source == Source::Report && entry.is_as_imported()
+    entry.source == Source::Report && entry.is_from_pfif() && entry.is_as_imported()
 }
 
 /// Each of a field's concurrent values, once.
@@ -436,6 +436,6 @@ fn age(entry: &Entry, view: &RecordView) -> String {
 
 /// A report's place is where the person was last seen, or lived. It is not where they were found.
 fn place(entry: &Entry, view: &RecordView) -> String {
-    let is_home = entry.source == Source::Report && is_as_imported(view, "place");
+    let is_home = entry.source == Source::Report && entry.is_from_pfif() && is_as_imported(view, "place");
     if entry.place_is_stale || is_home { String::new() } else { all(view, "place").join(" / ") }
 }

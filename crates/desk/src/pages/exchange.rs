@@ -1,21 +1,28 @@
 //! Importing and exporting. The command line uses the same addresses.
 
+use std::collections::BTreeMap;
+
 use axum::body::Body;
+use axum::extract::Query;
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
+use floodline_sheets::{Question, Usage};
 use maud::{Markup, html};
+use serde_json::{Map, Value};
 
 use super::Path;
 use super::frame::Page;
 use super::icons::icon;
-use crate::exchange::{self, BadRow, Exported, Progress, Subject};
+use crate::exchange::{self, BadRow, Exported, Layout, Options, Progress, Subject};
 use crate::fingerprint;
 use crate::guard::{Visit, Visitor};
 use crate::problem::{Outcome, Problem};
 use crate::words::term;
 
 const SUBJECTS: [&str; 3] = ["people", "rosters", "supplies"];
+/// The value of a choice that the person has not made.
+const UNANSWERED: &str = "?";
 
 pub async fn page(Extension(visit): Visitor) -> Markup {
     let body = html! {
@@ -35,8 +42,8 @@ pub async fn page(Extension(visit): Visitor) -> Markup {
                         }
                         label.field { span.label { (say!("exchange.file")) } input type="file" name="file" required; }
                         div.actions {
-                            button name="dry_run" value="true" { (say!("exchange.dry_run")) }
-                            button.primary name="dry_run" value="false" { (say!("exchange.import")) }
+                            button.primary name="dry_run" value="true" { (say!("exchange.dry_run")) }
+                            button name="dry_run" value="false" { (say!("exchange.import")) }
                         }
                         progress hidden aria-label=(say!("exchange.progress")) {}
                     }
@@ -59,40 +66,139 @@ pub async fn page(Extension(visit): Visitor) -> Markup {
 }
 
 pub async fn progress(Extension(visit): Visitor) -> Json<Progress> {
-    Json(Progress { bad_rows: Vec::new(), remarks: Vec::new(), ..exchange::progress(&visit.desk).clone() })
+    let (bad_rows, remarks, additions, layout) = Default::default();
+    Json(Progress { bad_rows, remarks, additions, layout, ..exchange::progress(&visit.desk).clone() })
 }
 
 pub async fn import(
     Extension(visit): Visitor,
     Path(subject): Path<Subject>,
+    Query(query): Query<BTreeMap<String, String>>,
     headers: HeaderMap,
     file: Body,
 ) -> Outcome<Response> {
-    let (dry_run, age) = (visit.query().get("dry_run") == "true", visit.query().get("file_age_s").parse().ok());
-    let progress = exchange::import(visit.desk, visit.device, subject, dry_run, age, file).await?;
+    let (dry_run, options) = (visit.query().get("dry_run") == "true", options(query)?);
+    let progress = exchange::import(visit.desk, visit.device, subject, dry_run, options.clone(), file).await?;
     let wants_html = headers.get(header::ACCEPT).is_some_and(|accept| accept == "text/html");
-    Ok(if wants_html { outcome(&progress).into_response() } else { Json(progress).into_response() })
+    Ok(if wants_html { outcome(&progress, subject, &options).into_response() } else { Json(progress).into_response() })
 }
 
-fn outcome(progress: &Progress) -> Markup {
-    let Progress { added, changed, already_here, expired, bad, .. } = *progress;
-    let counts =
-        [("added", added), ("changed", changed), ("already_here", already_here), ("expired", expired), ("bad", bad)];
+/// Each option is a parameter of the query, and a column's is `column.NAME`. Others are passed over.
+fn options(query: BTreeMap<String, String>) -> Outcome<Options> {
+    let (mut options, mut columns) = (Map::new(), Map::new());
+    for (name, value) in query.into_iter().filter(|(_, value)| value != UNANSWERED) {
+        match name.strip_prefix("column.") {
+            Some(column) => columns.insert(column.into(), value.into()),
+            None if name == "replace" => options.insert(name, (value == "true").into()),
+            None => options.insert(name, value.into()),
+        };
+    }
+    options.insert("columns".into(), columns.into());
+    serde_json::from_value(options.into()).map_err(|error| Problem::invalid(say!("problem.refused", reason = error)))
+}
+
+fn outcome(progress: &Progress, subject: Subject, options: &Options) -> Markup {
+    let Progress { added, changed, disputed, already_here, expired, bad, .. } = *progress;
+    let counts = [
+        ("added", added),
+        ("changed", changed - disputed),
+        ("disputed", disputed),
+        ("already_here", already_here),
+        ("expired", expired),
+        ("bad", bad),
+    ];
+    let has_questions = progress.layout.as_ref().is_some_and(|layout| !layout.questions.is_empty());
     html! {
         section.card {
             h2 {
-                @if progress.dry_run { (say!("exchange.checked")) }
+                @if has_questions { (say!("exchange.needs_answers")) }
+                @else if progress.dry_run { (say!("exchange.checked")) }
                 @else if progress.stopped.is_some() { (say!("exchange.stopped")) }
                 @else { (say!("exchange.imported")) }
             }
-            @if let Some(why) = &progress.stopped { p.notice.danger { (why) } }
-            dl.figures {
-                @for (name, count) in counts.into_iter().filter(|count| count.1 > 0 || count.0 == "added") {
-                    div data-count=(name) { dt { (term("fate", name)) } dd { (count) } }
+            @if let Some(why) = &progress.stopped { p.notice.warning[has_questions].danger[!has_questions] { (why) } }
+            @if !has_questions {
+                dl.figures {
+                    @for (name, count) in counts.into_iter().filter(|count| count.1 > 0 || count.0 == "added") {
+                        div data-count=(name) { dt { (term("fate", name)) } dd { (count) } }
+                    }
                 }
             }
             (lines(say!("exchange.reason"), &progress.bad_rows))
             (lines(say!("exchange.remark"), &progress.remarks))
+            (lines(say!("exchange.first_additions"), &progress.additions))
+        }
+        @if let Some(layout) = &progress.layout {
+            section.card.sheet {
+                (choices(layout, subject, options))
+                @if progress.dry_run && !has_questions {
+                    div.actions { button.primary form="import" name="dry_run" value="false" { (say!("exchange.import_as_shown")) } }
+                }
+            }
+        }
+    }
+}
+
+/// How the sheet was read, as more controls of the form. Changing one checks the file again.
+fn choices(layout: &Layout, subject: Subject, options: &Options) -> Markup {
+    let Layout { columns, wanted, answers, questions } = layout;
+    let text = |value: serde_json::Result<Value>| value.ok().and_then(|it| Some(it.as_str()?.to_owned()));
+    let asks = |is_it: fn(&Question) -> bool| questions.iter().any(is_it);
+    let worded = |name: &str, chosen: Option<String>, values: &[&str]| {
+        let values = values.iter().map(|&value| (value.into(), term("import_answer", value)));
+        select(name, &term("import_option", name), chosen, values.collect())
+    };
+    let column = |name: &String| {
+        let is_asked = questions.iter().any(|it| matches!(it, Question::Column { column, .. } if column == name));
+        let at = columns.iter().position(|column| column.usage == Usage::As(name.clone()));
+        let chosen = (!is_asked).then(|| at.map(|at| (at + 1).to_string()).unwrap_or_default());
+        let headings = (1..).zip(columns).map(|(number, column): (usize, _)| (number.to_string(), column.text.clone()));
+        let values = [(String::new(), say!("exchange.no_column"))].into_iter().chain(headings).collect();
+        (is_asked || at.is_some(), select(&format!("column.{name}"), &term("import_column", name), chosen, values))
+    };
+    let (used, unused): (Vec<_>, Vec<_>) = wanted.iter().map(column).partition(|(is_used, _)| *is_used);
+    let others =
+        |usage: Usage| columns.iter().filter(|it| it.usage == usage).map(|it| &*it.text).collect::<Vec<_>>().join(", ");
+    let (notes, metadata) = (others(Usage::Other), others(Usage::FormMetadata));
+    html! {
+        h2 { (say!("exchange.how_it_is_read")) }
+        div.fields.plan {
+            @if let Some(Question::Sheet { names }) = questions.first() {
+                (select("sheet", &term("import_option", "sheet"), None, names.iter().map(|it| (it.clone(), it.clone())).collect()))
+            } @else if let Some(sheet) = &answers.sheet {
+                input type="hidden" form="import" name="sheet" value=(sheet);
+            }
+            @for (_, control) in used { (control) }
+            @if answers.dates.is_some() || asks(|it| matches!(it, Question::Dates { .. })) {
+                (worded("dates", text(serde_json::to_value(answers.dates)), &["day_first", "month_first"]))
+            }
+            @if answers.decimal.is_some() || asks(|it| matches!(it, Question::Decimal { .. })) {
+                (worded("decimal", text(serde_json::to_value(answers.decimal)), &["point", "comma"]))
+            }
+            @if answers.m_is.is_some() || asks(|it| matches!(it, Question::MIs { .. })) {
+                (worded("m_is", text(serde_json::to_value(answers.m_is)), &["male", "female"]))
+            }
+        }
+        @if !notes.is_empty() { p.aside { (say!("exchange.kept_as_notes", columns = notes)) } }
+        @if !metadata.is_empty() { p.aside { (say!("exchange.form_metadata", columns = metadata)) } }
+        details { summary { (say!("exchange.other_columns")) } div.fields.plan { @for (_, control) in unused { (control) } } }
+        @if subject == Subject::People {
+            (worded("status", options.status.clone(), &["missing", "alive", "injured", "dead"]))
+        } @else {
+            (worded("replace", Some(options.replace.to_string()), &["false", "true"]))
+        }
+        @if subject == Subject::Rosters { (worded("namesakes", text(serde_json::to_value(options.namesakes)), &["same", "new"])) }
+    }
+}
+
+fn select(name: &str, label: &str, chosen: Option<String>, values: Vec<(String, String)>) -> Markup {
+    html! {
+        label.field {
+            span.label { (label) }
+            select form="import" name=(name) {
+                @if chosen.is_none() { option value=(UNANSWERED) { (say!("exchange.choose")) } }
+                @for (value, text) in values { option value=(value) selected[chosen.as_ref() == Some(&value)] { (text) } }
+            }
         }
     }
 }

@@ -156,6 +156,7 @@ pub fn field_label(field: &str) -> String {
     match field {
         _ if field.starts_with(GUEST) => term("field", "guest"),
         _ if field.starts_with(floodline_api::ALIAS) => term("field", "alias"),
+        _ if field.starts_with("notes/") || field.contains("/notes/") => term("field", "notes"),
         _ if field.starts_with("of/") => term("field", field.rsplit('/').next().unwrap_or(field)),
         _ => term("field", field),
     }

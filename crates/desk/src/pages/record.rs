@@ -16,7 +16,7 @@ use super::{Path, address, dispute, escaped};
 use crate::entry::{
     CHECKED_OUT, Entry, EntryId, FOLLOWS, KEPT, NOTES, PLACE_FOLLOWS, SAME, SOURCE_DATE, Source, WITHHELD, has_expired,
 };
-use crate::exchange::is_history;
+use crate::exchange::IMPORTED;
 use crate::fields::{field, is_disputed, text};
 use crate::guard::{Visit, Visitor};
 use crate::news::Person;
@@ -126,10 +126,10 @@ fn deeds(visit: &Visit, view: &RecordView, entry: &Entry, person: &Person, marks
 /// Whether a field is for people to read, and belongs to this entry.
 fn is_shown(id: &EntryId, field: &str) -> bool {
     match id.guest_field() {
-        Some(guest) => field == guest || field == "place" || field == id.mark(NOTES),
+        Some(guest) => field == guest || field == "place" || field.starts_with(&id.mark(NOTES)),
         None => {
             ![WITHHELD, WITHHELD_AS, SOURCE_DATE, FOLLOWS, PLACE_FOLLOWS].contains(&field)
-                && !is_history(field)
+                && !field.starts_with(IMPORTED)
                 && ![SAME, RESTORED, KEPT, "of/", "pfif/"].iter().any(|mark| field.starts_with(mark))
         }
     }

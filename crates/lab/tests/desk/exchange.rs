@@ -48,7 +48,7 @@ fn a_pfif_file_is_checked_imported_once_and_hidden_when_it_expires() {
     desk.sees("No match here yet");
     assert!(!laptop.says(&["export", "people"]).contains("person.4"));
 
-    upload("name,age\nAna,3\n", "Import");
+    upload("<html>Ana</html>", "Import");
     desk.sees("This is not a PFIF file");
 }
 

@@ -4,6 +4,7 @@ mod asking;
 mod browser;
 mod care;
 mod exchange;
+mod imports;
 mod laptop;
 mod lists;
 mod names;

@@ -1,0 +1,142 @@
+//! Carries out a plan in batches. A row's values and its mark are in one write, so an import can stop anywhere, and
+//! importing the file again does the rest.
+
+use std::collections::BTreeMap;
+
+use floodline_api::{Create, Edit, EntryId, Kind, MAX_FIELDS, RecordId, Request};
+
+use super::merge::check_out_mark;
+use super::plan::{Decision, Fields, Roster, Write, place_fields};
+use crate::exchange::{BATCH, Fate, Import};
+use crate::problem::{Outcome, Problem};
+
+/// New guests of one roster share writes of about this size, because every write to a roster reads and stores all of it.
+/// It is a quarter of the largest write, so that one still crosses a short contact.
+const PACK_BYTES: usize = 16 << 10;
+/// How many rows are decided at a time. They fill several packs, and the progress that is shown moves by this many.
+const ROWS_A_BATCH: usize = 1024;
+
+/// A write, with the positions in the batch of the rows that it is for.
+struct Job {
+    request: Request,
+    rows: Vec<usize>,
+}
+
+fn edit(record: RecordId, edit: Edit) -> Request {
+    Request::Edit(record, Edit { seen: edit.seen.clone().or(Some(Vec::new())), ..edit })
+}
+
+fn create(kind: Kind, fields: Fields) -> Request {
+    let key = fields.get(floodline_api::IMPORT_KEY).map(crate::fields::text);
+    Request::Create(Create { kind, about: None, fields, key })
+}
+
+pub async fn apply(import: &Import, own_camp: &str, mut plan: impl Iterator<Item = Decision>) -> Outcome<()> {
+    let mut new_rosters = BTreeMap::new();
+    loop {
+        let mut batch: Vec<_> = plan.by_ref().take(ROWS_A_BATCH).collect();
+        if batch.is_empty() {
+            return Ok(());
+        }
+        let mut failures = BTreeMap::new();
+        if !import.dry_run {
+            write(import, own_camp, &mut batch, &mut new_rosters, &mut failures).await;
+        }
+        // The rows that were written are counted even if an earlier one stops the import.
+        let mut stop = Ok(());
+        for (at, Decision { line, fate, remark, .. }) in batch.into_iter().enumerate() {
+            let fate = failures.remove(&at).map_or(fate.map_err(Problem::invalid), Err);
+            match (&fate, remark) {
+                (Ok(Fate::Added), Some(what)) => import.list_addition(line, what),
+                (Ok(_), Some(remark)) => import.remark(line, remark),
+                _ => {}
+            }
+            stop = stop.and(import.tally(line, fate));
+        }
+        stop?;
+        tokio::task::yield_now().await;
+    }
+}
+
+/// Makes the rosters that a batch needs, then its other writes, and then checks out the new guests who have left.
+async fn write(
+    import: &Import,
+    own_camp: &str,
+    batch: &mut [Decision],
+    new_rosters: &mut BTreeMap<Roster, RecordId>,
+    failures: &mut BTreeMap<usize, Problem>,
+) {
+    let (mut jobs, mut guests, mut leavers) = (Vec::new(), BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
+    for (at, decision) in batch.iter_mut().enumerate() {
+        match decision.write.take() {
+            Some(Write::Create(kind, fields)) => jobs.push(Job { request: create(kind, fields), rows: vec![at] }),
+            Some(Write::Edit(record, changes)) => jobs.push(Job { request: edit(record, changes), rows: vec![at] }),
+            Some(Write::CheckIn { roster, field, fields, has_left }) => {
+                guests.entry(roster).or_default().push((at, fields));
+                leavers.extend(has_left.then_some((at, field)));
+            }
+            None => {}
+        }
+    }
+    let unmade = guests.iter().filter_map(|(roster, guests)| match roster {
+        Roster::New { place, camp } if !new_rosters.contains_key(roster) => {
+            let request = create(Kind::Roster, place_fields(place, camp, own_camp));
+            Some(Job { request, rows: guests.iter().map(|(at, _)| *at).collect() })
+        }
+        _ => None,
+    });
+    let made = run(import, unmade.collect(), failures).await;
+    for (roster, guests) in guests {
+        new_rosters.extend(made.get(&guests[0].0).map(|(record, _)| (roster.clone(), *record)));
+        match roster {
+            Roster::Existing(record) => jobs.extend(packs(record, guests)),
+            new => jobs.extend(new_rosters.get(&new).map(|&record| packs(record, guests)).unwrap_or_default()),
+        }
+    }
+    let written = run(import, jobs, failures).await;
+    let check_outs = leavers.into_iter().filter_map(|(at, field)| {
+        let &(roster, check_in) = written.get(&at)?;
+        let set = [(EntryId::of_field(roster, &field).mark(&check_out_mark()), true.into())].into();
+        let request = edit(roster, Edit { set, unset: vec![field], seen: Some(vec![check_in]), ..Edit::default() });
+        Some(Job { request, rows: vec![at] })
+    });
+    run(import, check_outs.collect(), failures).await;
+}
+
+fn packs(roster: RecordId, guests: Vec<(usize, Fields)>) -> Vec<Job> {
+    let (mut packs, mut bytes) = (Vec::<(Fields, Vec<usize>)>::new(), 0);
+    for (at, fields) in guests {
+        let size: usize = fields.iter().map(|(field, value)| field.len() + value.to_string().len()).sum();
+        bytes += size;
+        match packs.last_mut().filter(|(pack, _)| bytes <= PACK_BYTES && pack.len() + fields.len() <= MAX_FIELDS) {
+            Some((pack, rows)) => {
+                pack.extend(fields);
+                rows.push(at);
+            }
+            None => {
+                packs.push((fields, vec![at]));
+                bytes = size;
+            }
+        }
+    }
+    packs.into_iter().map(|(set, rows)| Job { request: edit(roster, Edit { set, ..Edit::default() }), rows }).collect()
+}
+
+/// Gives the record and the update of each row that was written, and notes why any other was not.
+async fn run(
+    import: &Import,
+    jobs: Vec<Job>,
+    failures: &mut BTreeMap<usize, Problem>,
+) -> BTreeMap<usize, (RecordId, floodline_api::UpdateId)> {
+    let (mut written, mut jobs) = (BTreeMap::new(), jobs.into_iter().peekable());
+    while jobs.peek().is_some() {
+        let (requests, rows): (Vec<_>, Vec<_>) = jobs.by_ref().take(BATCH).map(|job| (job.request, job.rows)).unzip();
+        for (outcome, rows) in import.device.write_all(requests).await.into_iter().zip(rows) {
+            match outcome {
+                Ok(done) => written.extend(rows.into_iter().map(|at| (at, (done.record, done.update)))),
+                Err(problem) => failures.extend(rows.into_iter().map(|at| (at, problem.clone()))),
+            }
+        }
+    }
+    written
+}

@@ -1,0 +1,204 @@
+//! The columns that each kind of sheet may have. `docs/sheets.md` lists them.
+
+use floodline_sheets::Need::{Important, Optional, Required, RequiredOr};
+use floodline_sheets::{Column, Holds};
+
+const PLACE: Column = Column {
+    hashtags: &["#loc+name", "#loc+shelter", "#loc+site", "#loc"],
+    synonyms: &["shelter", "site", "location", "warehouse", "lugar", "albergue", "refugio", "lieu", "abri"],
+    qualifiers: &["name", "shelter", "site", "current"],
+    ..Column::new("place", RequiredOr("camp"))
+};
+const CAMP: Column = Column { hashtags: &["#loc+camp"], qualifiers: &["name"], ..Column::new("camp", Optional) };
+const ID: Column = Column {
+    hashtags: &["#meta+id", "#beneficiary+id", "#item+id"],
+    qualifiers: &["guest", "beneficiary", "registration", "item"],
+    ..Column::new("id", Optional)
+};
+const NOTES: Column = Column {
+    hashtags: &["#description+notes"],
+    synonyms: &["note", "remarks", "comments"],
+    ..Column::new("notes", Optional)
+};
+const UPDATED: Column = Column {
+    holds: Holds::Date,
+    hashtags: &["#date+updated"],
+    synonyms: &["as of", "modified"],
+    qualifiers: &["last", "date", "at", "on"],
+    ..Column::new("updated", Optional)
+};
+const DISPUTED: Column = Column { hashtags: &["#status+disputed"], ..Column::new("disputed", Optional) };
+const VERSION: Column = Column { hashtags: &["#meta+version"], ..Column::new("version", Optional) };
+
+const NAME: Column = Column {
+    hashtags: &["#beneficiary+name", "#affected+name", "#beneficiary", "#name"],
+    headings: &["fullname", "guest", "beneficiary", "nombre", "nom", "nome"],
+    qualifiers: &["full", "guest", "beneficiary", "person", "evacuee", "resident", "completo", "complet"],
+    ..Column::new("name", RequiredOr("given name"))
+};
+const GIVEN_NAME: Column = Column {
+    hashtags: &["#beneficiary+first", "#beneficiary+given", "#beneficiary+firstname"],
+    headings: &["first name", "firstname", "forename", "given names", "nombres", "prenom"],
+    qualifiers: &["name", "guest"],
+    ..Column::new("given name", Optional)
+};
+const MIDDLE_NAME: Column =
+    Column { hashtags: &["#beneficiary+middle"], qualifiers: &["name"], ..Column::new("middle name", Optional) };
+const FAMILY_NAME: Column = Column {
+    hashtags: &["#beneficiary+last", "#beneficiary+family", "#beneficiary+surname", "#beneficiary+lastname"],
+    headings: &["last name", "lastname", "surname", "apellido", "apellidos", "sobrenome", "nom famille"],
+    qualifiers: &["name", "guest", "paterno", "primer"],
+    ..Column::new("family name", Important)
+};
+const AGE: Column = Column {
+    hashtags: &["#beneficiary+age", "#affected+age", "#indicator+age", "#age"],
+    headings: &["edad", "idade"],
+    qualifiers: &["years", "year", "yrs", "yr", "anos", "ans", "approx", "estimated", "guest", "child", "num"],
+    ..Column::new("age", Important)
+};
+const MONTHS: Column = Column {
+    hashtags: &["#beneficiary+age+months", "#affected+age+months", "#indicator+age+months", "#age+months"],
+    headings: &["age months", "age month", "age mo", "age mths", "age mois", "edad meses", "idade meses"],
+    qualifiers: &["guest", "child", "num"],
+    ..Column::new("age in months", Important)
+};
+const BORN: Column = Column {
+    holds: Holds::Date,
+    hashtags: &["#date+birth", "#date+dob", "#beneficiary+dob"],
+    headings: &[
+        "date birth",
+        "year birth",
+        "birthdate",
+        "birthday",
+        "dob",
+        "d o b",
+        "fecha nacimiento",
+        "date naissance",
+    ],
+    qualifiers: &["guest", "child", "date", "dd", "mm", "yy", "yyyy"],
+    ..Column::new("born", Important)
+};
+const SEX: Column = Column {
+    holds: Holds::Sex,
+    hashtags: &["#beneficiary+sex", "#affected+sex", "#indicator+sex", "#sex", "#beneficiary+gender"],
+    synonyms: &["gender", "sexo", "sexe", "genero"],
+    qualifiers: &["m", "f", "h", "x", "male", "female", "other", "guest", "child"],
+    ..Column::new("sex", Important)
+};
+const BED: Column = Column {
+    hashtags: &["#loc+bed", "#beneficiary+bed"],
+    synonyms: &["cot", "cama", "lit"],
+    qualifiers: &["no", "number"],
+    ..Column::new("bed", Optional)
+};
+const LEFT: Column = Column {
+    holds: Holds::Date,
+    hashtags: &["#date+departure", "#date+checkout", "#date+left", "#date+exit", "#date+end"],
+    headings: &[
+        "checkout",
+        "check out",
+        "checked out",
+        "departure",
+        "departed",
+        "exit",
+        "discharged",
+        "date out",
+        "salida",
+    ],
+    qualifiers: &["date", "time", "on", "at", "fecha", "shelter"],
+    ..Column::new("left", Important)
+};
+const STATUS: Column = Column {
+    hashtags: &["#status"],
+    synonyms: &["estado", "statut"],
+    qualifiers: &["current"],
+    ..Column::new("status", Optional)
+};
+
+pub const GUESTS: &[Column] = &[
+    PLACE,
+    CAMP,
+    NAME,
+    GIVEN_NAME,
+    MIDDLE_NAME,
+    FAMILY_NAME,
+    AGE,
+    MONTHS,
+    BORN,
+    SEX,
+    BED,
+    LEFT,
+    STATUS,
+    ID,
+    NOTES,
+    UPDATED,
+    DISPUTED,
+    VERSION,
+];
+
+pub const SUPPLIES: &[Column] = &[
+    PLACE,
+    CAMP,
+    Column {
+        hashtags: &["#item+name", "#item"],
+        synonyms: &["supply", "product", "commodity", "articulo", "article"],
+        qualifiers: &["name", "description"],
+        ..Column::new("item", Required)
+    },
+    Column {
+        holds: Holds::Count,
+        hashtags: &["#item+num", "#item+quantity", "#item+stock", "#quantity", "#capacity"],
+        synonyms: &["qty", "count", "amount", "stock", "on hand", "balance", "cantidad", "quantite"],
+        qualifiers: &["stock", "on", "hand", "available", "current", "counted", "remaining", "closing"],
+        ..Column::new("quantity", Required)
+    },
+    Column {
+        hashtags: &["#item+unit"],
+        synonyms: &["uom", "unidad", "unite"],
+        qualifiers: &["measure"],
+        ..Column::new("unit", Optional)
+    },
+    Column {
+        hashtags: &["#date+updated", "#date+counted", "#date+reported", "#date"],
+        synonyms: &["as of", "modified", "date", "count date", "date counted", "stocktake date", "fecha"],
+        ..UPDATED
+    },
+    ID,
+    NOTES,
+    DISPUTED,
+    VERSION,
+];
+
+pub const PEOPLE: &[Column] = &[
+    NAME,
+    GIVEN_NAME,
+    MIDDLE_NAME,
+    FAMILY_NAME,
+    AGE,
+    MONTHS,
+    BORN,
+    SEX,
+    Column { need: Important, ..STATUS },
+    Column { need: Optional, qualifiers: &["name", "last", "seen", "known", "found", "current"], ..PLACE },
+    CAMP,
+    Column {
+        holds: Holds::Date,
+        hashtags: &["#date+seen", "#date"],
+        synonyms: &["date", "found", "fecha"],
+        qualifiers: &["date", "last", "on", "at", "time"],
+        ..Column::new("seen", Optional)
+    },
+    Column {
+        hashtags: &["#contact", "#contact+phone", "#contact+name"],
+        synonyms: &["phone", "reported by"],
+        qualifiers: &["phone", "number", "details"],
+        ..Column::new("contact", Optional)
+    },
+    Column { hashtags: &["#description"], ..Column::new("description", Optional) },
+    NOTES,
+    Column { headings: &["withheld", "confidential"], ..Column::new("do not disclose", Important) },
+];
+
+/// Person Finder's CSV has PFIF's fields as its headings. These two show that a file is one, and the rest are read by name.
+pub const PERSON_FINDER: &[Column] =
+    &[Column::new("person_record_id", Required), Column::new("note_record_id", Optional)];

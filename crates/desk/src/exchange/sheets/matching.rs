@@ -1,0 +1,246 @@
+//! Which guest or supply each row is about.
+//!
+//! A row and an entry can be related in several ways, from sure to doubtful. Every row is offered the surest relation
+//! before any row is offered the next, and no entry has two rows, so the order of the rows matters only between equals.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use floodline_api::{GUEST, Kind};
+use floodline_names::{Agreement, compare};
+use floodline_sheets::comparable;
+
+use super::cells::Cell::{self, *};
+use super::rows::Row;
+use super::stored::{Stored, Twins};
+use super::{Context, Namesakes};
+use crate::fingerprint;
+
+/// Of the rows in one file that have the same name and age, this many are known again by their field's name alone.
+const NAMESAKES_KNOWN_BY_FIELD: usize = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Relation {
+    /// This row of this file has been imported for it.
+    SameRow,
+    SameIdAndName,
+    /// The same name, and the same details.
+    Alike,
+    /// The same name, and no detail that differs, though one side lacks some.
+    Compatible,
+    /// The same id and age, and a name that could be another spelling.
+    Respelt,
+    /// The same name and age, in another bed.
+    Moved,
+    /// The same name, and too little else to tell a namesake from the guest.
+    Doubtful,
+}
+
+use Relation::*;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Match {
+    New,
+    /// The entry at this position.
+    Entry(usize),
+    /// The row fits several entries that differ, of which this is one.
+    OneOfSeveral(usize),
+    LeftOut(String),
+}
+
+/// The names that a new guest's field may have, in the order in which they are tried. They come from the row, so that
+/// two devices which add one row to one roster write one guest.
+pub fn fields_for(row: &Row) -> impl Iterator<Item = String> + use<> {
+    let identity =
+        fingerprint([Place, Name, Age, Id].map(|cell| row.texts[cell].to_lowercase()).iter().map(String::as_str));
+    (0..).map(move |nth: u32| format!("{GUEST}{}", &fingerprint([&*identity, &nth.to_string()])[..10]))
+}
+
+/// Whether the guest's field has its name from this row. The very first imports left no other trace.
+pub fn was_made_from(stored: &Stored, row: &Row) -> bool {
+    let is_own = |own: String| fields_for(row).take(NAMESAKES_KNOWN_BY_FIELD).any(|field| field == own);
+    stored.marks.is_empty() && stored.id.guest_field().is_some_and(is_own)
+}
+
+/// Whether the row is from this fleet's export of this very entry.
+pub fn is_export_of(stored: &Stored, row: &Row) -> bool {
+    row.version.is_some() && row.texts[Id] == stored.texts[Id]
+}
+
+fn is_same(stored: &Stored, row: &Row, cell: Cell) -> bool {
+    let is_as_exported = || row.version.as_ref().is_some_and(|version| version.digests[cell] == row.digests[cell]);
+    stored.has_had(cell, row)
+        || (is_export_of(stored, row) && is_as_exported())
+        || (stored.digests[cell] != 0 && comparable(&stored.texts[cell]) == comparable(&row.texts[cell]))
+        || (matches!(cell, Place | Name | Age | Id) && was_made_from(stored, row))
+}
+
+fn relation(stored: &Stored, row: &Row, context: &Context) -> Option<Relation> {
+    if stored.marks.iter().any(|mark| mark.key == Some(&row.key)) {
+        return Some(SameRow);
+    }
+    let same = |cell| is_same(stored, row, cell);
+    let has_same_id = row.digests[Id] != 0 && same(Id);
+    let has_other_id = row.digests[Id] != 0 && !has_same_id && stored.marks.iter().any(|mark| mark.digests[Id] != 0);
+    let is_own_export = row.version.as_ref().is_some_and(|version| version.fleet == context.fleet);
+    if (has_other_id && context.kind == Kind::Roster) || (is_own_export && !has_same_id) || !same(Place) {
+        return None;
+    }
+    let is_known_to_both = |cell| row.digests[cell] != 0 && stored.digests[cell] != 0;
+    let differs = |cell| is_known_to_both(cell) && !same(cell);
+    let details: &[Cell] = if context.kind == Kind::Supply { &[Unit] } else { &[Age, Sex, Bed] };
+    let relation = match same(Name) {
+        true if has_same_id && !differs(Unit) => SameIdAndName,
+        true if details.iter().all(|&cell| same(cell)) => Alike,
+        true if !details.iter().any(|&cell| differs(cell)) => Compatible,
+        _ if context.kind == Kind::Supply => return None,
+        false
+            if has_same_id
+                && !differs(Age)
+                && compare(&row.texts[Name], &stored.texts[Name]) >= Agreement::Possible =>
+        {
+            Respelt
+        }
+        false => return None,
+        true if differs(Sex) && !(is_known_to_both(Age) && same(Age) && is_known_to_both(Bed) && same(Bed)) => {
+            return None;
+        }
+        // A parent and a child can share a name and a bed, but an age can also be corrected.
+        true if differs(Age) && !(is_known_to_both(Bed) && same(Bed)) => return None,
+        true if is_known_to_both(Age) && !differs(Age) && !differs(Sex) => Moved,
+        true => Doubtful,
+    };
+    // A list that never had a guest before may be from before they left, or may say that they are back.
+    let was_listed = has_same_id || !stored.marks.is_empty() || was_made_from(stored, row);
+    let relation = match stored.left_at().filter(|_| row.left_by.is_none()) {
+        Some(left_at) if row.as_of.is_some_and(|as_of| as_of.first > left_at) && !is_own_export => return None,
+        Some(_) if !was_listed || relation == Moved => Doubtful,
+        _ => relation,
+    };
+    (relation < Moved || context.options.namesakes != Some(Namesakes::New)).then_some(relation)
+}
+
+/// Finds the few entries that a row could be related to.
+struct Index(BTreeMap<String, Vec<usize>>);
+
+impl Index {
+    fn new(stored: &[Stored]) -> Self {
+        let (mut index, mut twins) = (BTreeMap::<_, Vec<_>>::new(), Twins::default());
+        stored.iter().for_each(|it| twins.note(it));
+        for (at, it) in stored.iter().enumerate() {
+            let mut keys = BTreeSet::from([it.texts[Id].clone()]);
+            if !twins.is_redundant(it) {
+                keys.extend([Self::name_key(&it.texts[Place], &it.texts[Name])].into_iter().chain(it.id.guest_field()));
+                for mark in &it.marks {
+                    keys.extend(mark.key.map(String::from));
+                    keys.extend([Name, Id].into_iter().filter_map(|cell| Self::digest_key(&mark.digests, cell)));
+                }
+            }
+            keys.into_iter().for_each(|key| index.entry(key).or_default().push(at));
+        }
+        Self(index)
+    }
+
+    fn name_key(place: &str, name: &str) -> String {
+        format!("{}\n{}", comparable(place), comparable(name))
+    }
+
+    fn digest_key(digests: &super::cells::Digests, cell: Cell) -> Option<String> {
+        (digests[cell] != 0).then(|| format!("{}\t{}", digests[Place], digests[cell]))
+    }
+
+    fn candidates(&self, row: &Row) -> BTreeSet<usize> {
+        if let Some(imported) = self.0.get(&row.key) {
+            return imported.iter().copied().collect();
+        }
+        let keys = [Self::name_key(&row.texts[Place], &row.texts[Name]), row.texts[Id].clone()].into_iter();
+        let keys = keys.chain([Name, Id].into_iter().filter_map(|cell| Self::digest_key(&row.digests, cell)));
+        let keys = keys.chain(fields_for(row).take(NAMESAKES_KNOWN_BY_FIELD));
+        keys.filter_map(|key| self.0.get(&key)).flatten().copied().collect()
+    }
+}
+
+/// Two camps may each have a "School", so a row is about another camp's entry only if it names it, or made it.
+fn is_in_reach(stored: &Stored, row: &Row) -> bool {
+    let is_this_row = |mark: &super::stored::Mark| match mark.key {
+        Some(key) => key == row.key,
+        None => [Id, Place, Name, Age, Bed, Quantity].iter().all(|&cell| mark.digests[cell] == row.digests[cell]),
+    };
+    comparable(&stored.place.camp) == comparable(&row.camp)
+        || row.texts[Id] == stored.texts[Id]
+        || stored.marks.iter().any(is_this_row)
+}
+
+/// One match for each row, whose camps must have been filled in.
+pub fn match_rows(rows: &[Row], stored: &[Stored], context: &Context) -> Vec<Match> {
+    let index = Index::new(stored);
+    let related = |row: &Row| -> Vec<(Relation, usize)> {
+        let candidates = index.candidates(row).into_iter().filter(|&at| is_in_reach(&stored[at], row));
+        candidates.filter_map(|at| Some((relation(&stored[at], row, context)?, at))).collect()
+    };
+    let (mut matches, mut taken) = (vec![None; rows.len()], BTreeMap::<usize, u64>::new());
+    // The rows that wait for each relation, so that a row is looked at again only if it loses an entry to another.
+    let mut waiting: BTreeSet<_> = (0..rows.len()).map(|nth| (SameRow, nth)).collect();
+    while let Some((turn, nth)) = waiting.pop_first() {
+        let mut free = related(&rows[nth]);
+        free.retain(|(_, at)| !taken.contains_key(at));
+        free.sort_by_key(|&(relation, at)| (relation, stored[at].left_at().is_some()));
+        let Some(&(relation, at)) = free.first() else { continue };
+        if relation > turn {
+            waiting.insert((relation, nth));
+            continue;
+        }
+        let entry = &stored[at];
+        let is_a_rival = |&(other_relation, other): &(Relation, usize)| {
+            let differs =
+                [Age, Sex, Bed, Quantity, Unit].iter().any(|&it| stored[other].digests[it] != entry.digests[it]);
+            other_relation == relation && stored[other].left_at().is_some() == entry.left_at().is_some() && differs
+        };
+        matches[nth] = Some(match relation {
+            Doubtful if context.options.namesakes.is_none() && entry.left_at().is_some() => {
+                Match::LeftOut(say!("exchange.may_be_back", name = entry.texts[Name]))
+            }
+            Doubtful if context.options.namesakes.is_none() => {
+                Match::LeftOut(say!("exchange.may_be_a_namesake", guest = super::wording::summary(&entry.texts)))
+            }
+            _ if free.iter().any(is_a_rival) => Match::OneOfSeveral(at),
+            _ => Match::Entry(at),
+        });
+        if !matches!(matches[nth], Some(Match::LeftOut(_))) {
+            taken.insert(at, rows[nth].line);
+        }
+    }
+
+    let (by_id, mut lines): (BTreeMap<_, _>, _) =
+        ((0..stored.len()).map(|at| (&stored[at].texts[Id], at)).collect(), BTreeMap::new());
+    let unnamed = stored.iter().filter(|it| it.texts[Name].is_empty() && it.is_incomplete());
+    let incomplete: BTreeSet<_> = unnamed.map(|it| Index::name_key(&it.texts[Place], &it.place.camp)).collect();
+    let unmatched = |row: &Row, earlier_line: Option<u64>| {
+        let is_supply = context.kind == Kind::Supply;
+        let lost_to = || {
+            related(row)
+                .into_iter()
+                .filter(|it| is_supply || it.0 == SameIdAndName)
+                .find_map(|it| taken.get(&it.1).copied())
+        };
+        let is_own_export = row.version.as_ref().is_some_and(|version| version.fleet == context.fleet);
+        Match::LeftOut(match (earlier_line.or_else(lost_to), by_id.get(&row.texts[Id])) {
+            (Some(line), _) => say!("exchange.listed_twice", line = line),
+            (_, None) if is_own_export && !context.options.replace => say!("exchange.record_has_not_arrived"),
+            (_, Some(&at)) if !taken.contains_key(&at) => say!("exchange.id_of_another", name = stored[at].texts[Name]),
+            _ if is_supply && incomplete.contains(&Index::name_key(&row.texts[Place], &row.camp)) => {
+                say!("exchange.stock_on_its_way")
+            }
+            _ => return Match::New,
+        })
+    };
+    let finish = |(row, found): (&Row, Option<Match>)| {
+        // Namesakes are two guests, but a second row for one item could be a recount or a second pile.
+        let detail =
+            if context.kind == Kind::Supply { Some(Unit) } else { Some(Id).filter(|&id| row.digests[id] != 0) };
+        let key = detail
+            .map(|cell| [&row.camp, &row.texts[Place], &row.texts[Name], &row.texts[cell]].map(|it| comparable(it)));
+        let first_line = key.map(|key| *lines.entry(key).or_insert(row.line));
+        found.unwrap_or_else(|| unmatched(row, first_line.filter(|&line| line != row.line)))
+    };
+    rows.iter().zip(matches).map(finish).collect()
+}

@@ -1,0 +1,177 @@
+//! Rosters, supplies and people as spreadsheets.
+//!
+//! An import reads the file (`rows`), finds the entry that each row is about (`matching`), decides what the row does to
+//! it (`merge` and `plan`), and only then writes (`apply`). All but the last step are pure functions.
+
+mod apply;
+mod cells;
+mod columns;
+pub mod export;
+mod matching;
+mod merge;
+mod people;
+mod plan;
+mod rows;
+mod stored;
+#[cfg(test)]
+mod tests;
+mod wording;
+
+use std::collections::BTreeSet;
+
+use floodline_api::{Kind, RecordView};
+use floodline_sheets::{Answers, Column, Heading, Question, Sheet, comparable};
+use serde::{Deserialize, Serialize};
+
+use self::cells::Cell;
+use self::plan::Decision;
+use self::rows::Rows;
+pub use self::stored::IMPORTED;
+use self::stored::Stored;
+use super::{Fate, Import, ROWS_AHEAD, Subject, pfif, pfif_in};
+use crate::device::Device;
+use crate::problem::{Outcome, Problem};
+
+/// What a person has said about a sheet.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Options {
+    #[serde(flatten)]
+    pub answers: Answers,
+    /// The file is the latest word, so its values replace any that differ. It is off unless a person asks, because an
+    /// old file would then undo later work. See `journal/imports-that-do-not-guess.md`.
+    pub replace: bool,
+    pub namesakes: Option<Namesakes>,
+    /// For people: the status of the rows that give none.
+    pub status: Option<String>,
+}
+
+/// Who a row is, if it has a guest's name and too little else in common with them to be sure.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Namesakes {
+    Same,
+    New,
+}
+
+/// How a sheet was read, for the person to check.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Layout {
+    pub columns: Vec<Heading>,
+    /// The names of all the columns that this kind of sheet may have.
+    pub wanted: Vec<String>,
+    /// The person's answers, and the conventions that the file itself has shown.
+    pub answers: Answers,
+    /// Nothing is written until these have been answered.
+    pub questions: Vec<Question>,
+}
+
+/// What a plan depends on, besides the rows and the records.
+struct Context {
+    /// `Roster` or `Supply`.
+    kind: Kind,
+    options: Options,
+    /// The importing device's camp, and its fleet's mark.
+    camp: String,
+    fleet: String,
+    now: i64,
+}
+
+pub(super) async fn import(import: &Import, subject: Subject, file: Vec<u8>, options: Options) -> Outcome<()> {
+    let (answers, now) = (options.answers.clone(), import.now);
+    let read = tokio::task::spawn_blocking(move || read(&file, subject, &answers, now));
+    let (sheet, columns) = read.await.expect("reading a sheet does not panic")?;
+    describe(import, &sheet, columns)?;
+    let handle = &import.device.handle;
+    let camp = handle.claims().camp.and_then(|camp| handle.fleet().camp_name(camp)).cloned().unwrap_or_default();
+    let kind = match subject {
+        Subject::People if columns[0].name == columns::PERSON_FINDER[0].name => return as_pfif(import, sheet).await,
+        Subject::People => {
+            let keys = people::plan(&sheet, &options, now).filter_map(|it| people::import_key(&it)).collect();
+            let imported = people::already_imported(&import.device, keys).await?;
+            let once = |it: Decision| match people::import_key(&it).is_some_and(|key| imported.contains(&key)) {
+                true => Decision { fate: Ok(Fate::AlreadyHere), remark: None, write: None, ..it },
+                false => it,
+            };
+            return apply::apply(import, &camp, people::plan(&sheet, &options, now).map(once)).await;
+        }
+        Subject::Rosters => Kind::Roster,
+        Subject::Supplies => Kind::Supply,
+    };
+    let context = Context { kind, options, camp, fleet: pfif::fleet_mark(&import.device), now };
+    let rows = rows::read(&sheet, kind, &context.fleet, now);
+    drop(sheet);
+    if let Some(row) = rows.good.iter().find(|row| row.as_of.is_none() && !row.texts[Cell::Updated].is_empty()) {
+        import.remark(row.line, say!("exchange.date_is_unused", date = row.texts[Cell::Updated]));
+    }
+    let records = records_for(&import.device, &rows, &context).await?;
+    // A record's age is as of when it was read, so an earlier time would make its last change seem earlier than it was.
+    let context = Context { now: import.device.now(), ..context };
+    apply::apply(import, &context.camp, plan::plan(rows, &records, &context)).await
+}
+
+fn read(file: &[u8], subject: Subject, answers: &Answers, now: i64) -> Outcome<(Sheet, &'static [Column])> {
+    let now =
+        jiff::ZonedDateTime::new(jiff::Timestamp::from_second(now).unwrap_or_default(), jiff::tz::TimeZone::system());
+    let read = |columns| floodline_sheets::read(file, columns, answers, &now).map(|sheet| (sheet, columns));
+    let sheet = match subject {
+        Subject::Rosters => read(columns::GUESTS),
+        Subject::Supplies => read(columns::SUPPLIES),
+        Subject::People => match read(columns::PERSON_FINDER) {
+            Ok((sheet, columns)) if sheet.has(columns[0].name) => Ok((sheet, columns)),
+            _ => read(columns::PEOPLE),
+        },
+    };
+    sheet.map_err(|cause| Problem::invalid(wording::unreadable(cause)))
+}
+
+/// Reports how the sheet was read. It fails if there are questions.
+fn describe(import: &Import, sheet: &Sheet, columns: &[Column]) -> Outcome<()> {
+    import.progress().layout = Some(Layout {
+        columns: sheet.headings().to_vec(),
+        wanted: columns.iter().map(|column| column.name.into()).collect(),
+        answers: sheet.answers().clone(),
+        questions: sheet.questions().to_vec(),
+    });
+    if !sheet.questions().is_empty() {
+        return Err(Problem::invalid(sheet.questions().iter().map(wording::question).collect::<Vec<_>>().join(" ")));
+    }
+    import.progress().rows = sheet.rows().len() as u64;
+    sheet.lines_that_are_not_data().iter().for_each(|&line| import.remark(line, say!("exchange.not_data")));
+    if !sheet.unread_sheets().is_empty() {
+        import.remark(1, say!("exchange.unread_sheets", names = sheet.unread_sheets().join(", ")));
+    }
+    Ok(())
+}
+
+async fn as_pfif(import: &Import, sheet: Sheet) -> Outcome<()> {
+    let (sender, elements) = tokio::sync::mpsc::channel(ROWS_AHEAD);
+    tokio::task::spawn_blocking(move || {
+        sheet.rows().flat_map(people::elements).all(|it| sender.blocking_send(Ok(it)).is_ok())
+    });
+    pfif_in::import(import, elements).await
+}
+
+/// The records that the rows could be about: those that they name, and those that have or once had one of their places.
+async fn records_for(device: &Device, rows: &Rows, context: &Context) -> Outcome<Vec<RecordView>> {
+    let named: BTreeSet<_> = rows.good.iter().filter_map(|row| Some(row.entry_id()?.record)).collect();
+    let places: BTreeSet<_> = rows.good.iter().map(|row| (&row.texts[Cell::Place], row.digests[Cell::Place])).collect();
+    let (names, digests): (BTreeSet<_>, BTreeSet<_>) =
+        places.into_iter().map(|(name, it)| (comparable(name), it)).unzip();
+    let (mut records, mut all) = (Vec::new(), device.every(context.kind));
+    while let Some(summary) = all.next().await? {
+        let view = device.filled_in(summary, |field| field == "place").await?;
+        let had_a_place = || {
+            let stored = Stored::all_in(&view, context.now);
+            stored.iter().flat_map(|it| &it.marks).any(|mark| digests.contains(&mark.digests[Cell::Place]))
+        };
+        if named.contains(&view.id)
+            || names.contains(&comparable(&crate::fields::field(&view, "place")))
+            || had_a_place()
+        {
+            // A list gives only summaries, which lack long notes.
+            records.push(device.filled_in(view, |_| true).await?);
+        }
+    }
+    Ok(records)
+}

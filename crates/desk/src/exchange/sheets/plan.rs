@@ -1,0 +1,174 @@
+//! The plan of an import: a decision for each row. It is a pure function of the rows and the records, so checking a file
+//! and importing it give the same account.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use floodline_api::{CAMP, Edit, EntryId, Kind, Place, RecordId, RecordView};
+use floodline_sheets::comparable;
+use serde_json::{Map, Value};
+
+use super::cells::{Cell, GUEST_PARTS};
+use super::matching::{Match, fields_for, match_rows};
+use super::merge::{Merged, merge, value_of};
+use super::rows::{Row, Rows};
+use super::stored::{Mark, Stored};
+use super::{Context, wording};
+use crate::entry::has_expired;
+use crate::exchange::Fate;
+
+pub type Fields = BTreeMap<String, Value>;
+
+#[derive(Debug)]
+pub struct Decision {
+    pub line: u64,
+    /// The error says why the row is left out.
+    pub fate: Result<Fate, String>,
+    /// What is added, or what else the person should know.
+    pub remark: Option<String>,
+    pub write: Option<Write>,
+}
+
+#[derive(Debug)]
+pub enum Write {
+    Create(Kind, Fields),
+    Edit(RecordId, Edit),
+    /// A new guest's `field`, among all the `fields` of theirs. One who `has_left` is checked out straight afterwards.
+    CheckIn {
+        roster: Roster,
+        field: String,
+        fields: Fields,
+        has_left: bool,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Roster {
+    Existing(RecordId),
+    /// The first guest to be checked in there makes it.
+    New {
+        place: String,
+        camp: String,
+    },
+}
+
+impl Decision {
+    pub fn left_out(line: u64, reason: String) -> Self {
+        Self { line, fate: Err(reason), remark: None, write: None }
+    }
+}
+
+/// Decisions are made as they are asked for, so that the writes of a large file are never all in memory.
+pub fn plan<'a>(
+    mut rows: Rows,
+    records: &'a [RecordView],
+    context: &'a Context,
+) -> impl Iterator<Item = Decision> + 'a {
+    let records = || records.iter().filter(|view| view.kind == Some(Kind::Supply) || !has_expired(view, context.now));
+    let stored: Vec<_> = records().flat_map(|view| Stored::all_in(view, context.now)).collect();
+
+    // A file that names no camp is this camp's, unless another camp has imported it already.
+    let has_this_file =
+        |it: &&Stored| it.marks.iter().any(|mark| mark.key.is_some_and(|key| key.starts_with(&rows.file)));
+    let camps: BTreeSet<_> = stored.iter().filter(has_this_file).map(|it| &it.place.camp).collect();
+    let camp = camps.first().copied().filter(|_| !camps.contains(&context.camp)).unwrap_or(&context.camp).clone();
+    rows.good.iter_mut().filter(|row| row.camp.is_empty()).for_each(|row| row.camp = camp.clone());
+
+    let key = |place: Place| (comparable(&place.camp), comparable(&place.name));
+    let rosters = records().rev().map(|view| (key(Place::of(view)), Roster::Existing(view.id))).collect();
+    let taken = stored.iter().filter_map(|it| Some((Roster::Existing(it.id.record), it.id.guest_field()?))).collect();
+    let mut planner = Planner { context, note_fields: rows.note_fields, rosters, taken, untried: BTreeMap::new() };
+    let matches = match_rows(&rows.good, &stored, context);
+    let good = rows.good.into_iter().zip(matches).map(move |(row, found)| match found {
+        Match::New => planner.add(&row),
+        Match::Entry(at) => planner.change(&row, &stored[at], true),
+        Match::OneOfSeveral(at) => planner.change(&row, &stored[at], false),
+        Match::LeftOut(reason) => Decision::left_out(row.line, reason),
+    });
+    rows.bad.into_iter().map(|(line, reason)| Decision::left_out(line, reason)).chain(good)
+}
+
+struct Planner<'a> {
+    context: &'a Context,
+    note_fields: Vec<String>,
+    /// By camp and place.
+    rosters: BTreeMap<(String, String), Roster>,
+    /// The guests' fields that are in use.
+    taken: BTreeSet<(Roster, String)>,
+    /// For rows that are alike, by the first of their `fields_for`: those that no earlier one has tried.
+    untried: BTreeMap<(Roster, String), Box<dyn Iterator<Item = String> + Send>>,
+}
+
+/// The fields that say where a new roster or supply is. Its camp is its writer's unless it names another.
+pub fn place_fields(place: &str, camp: &str, own_camp: &str) -> Fields {
+    let camp = (comparable(camp) != comparable(own_camp)).then(|| (CAMP.into(), camp.into()));
+    [("place".into(), place.into())].into_iter().chain(camp).collect()
+}
+
+impl Planner<'_> {
+    fn add(&mut self, row: &Row) -> Decision {
+        let filled =
+            |(cell, name): (Cell, &str)| (!row.texts[cell].is_empty()).then(|| (name.into(), value_of(row, cell)));
+        let marks = row.notes.iter().map(|(field, note)| (field.clone(), note.clone().into())).chain([Mark::of(row)]);
+        let place = &row.texts[Cell::Place];
+        let write = if self.context.kind == Kind::Supply {
+            let own = [(Cell::Name, "item"), (Cell::Quantity, "quantity"), (Cell::Unit, "unit")]
+                .into_iter()
+                .filter_map(filled);
+            Write::Create(
+                Kind::Supply,
+                place_fields(place, &row.camp, &self.context.camp).into_iter().chain(own).chain(marks).collect(),
+            )
+        } else {
+            let new = || Roster::New { place: place.clone(), camp: row.camp.clone() };
+            let roster = self.rosters.entry((comparable(&row.camp), comparable(place))).or_insert_with(new).clone();
+            let field = self.free_field(&roster, row);
+            let id = EntryId::of_field(RecordId::default(), &field);
+            let guest: Map<_, _> = GUEST_PARTS.into_iter().filter_map(filled).collect();
+            let fields =
+                marks.map(|(mark, value)| (id.mark(&mark), value)).chain([(field.clone(), guest.into())]).collect();
+            Write::CheckIn { roster, field, fields, has_left: row.left_by.is_some() }
+        };
+        let place = Place { name: place.clone(), camp: row.camp.clone() };
+        let mut remark = say!("exchange.adds", what = wording::summary(&row.texts), place = place);
+        if row.left_by.is_some() {
+            remark = format!("{remark} ({})", say!("exchange.checks_out"));
+        }
+        Decision { line: row.line, fate: Ok(Fate::Added), remark: Some(remark), write: Some(write) }
+    }
+
+    fn free_field(&mut self, roster: &Roster, row: &Row) -> String {
+        let first = (roster.clone(), fields_for(row).next().expect("the numbers do not run out"));
+        if self.taken.insert(first.clone()) {
+            return first.1;
+        }
+        let untried = self.untried.entry(first).or_insert_with(|| Box::new(fields_for(row)));
+        untried.find(|field| self.taken.insert((roster.clone(), field.clone()))).expect("the numbers do not run out")
+    }
+
+    fn change(&self, row: &Row, stored: &Stored, is_sure: bool) -> Decision {
+        let Merged { mut edit, replaced, disputed, passed_over } = merge(stored, row, &self.note_fields, self.context);
+        let (name, has_news) = (&stored.texts[Cell::Name], !replaced.is_empty() || !disputed.is_empty());
+        let is_absent = stored.id.guest.is_some() && stored.guest().is_none();
+        if has_news && !is_sure {
+            return Decision::left_out(row.line, say!("exchange.fits_several", name = name));
+        } else if has_news && is_absent && row.left_by.is_none() {
+            return Decision::left_out(row.line, say!("exchange.not_on_the_roster"));
+        }
+        let remarks = [
+            (!replaced.is_empty()).then(|| say!("exchange.changes", name = name, changes = replaced.join(", "))),
+            (!disputed.is_empty()).then(|| say!("exchange.disputes", name = name, changes = disputed.join(", "))),
+            (!passed_over.is_empty()).then(|| say!("exchange.old_news", name = name, changes = passed_over.join(", "))),
+            (stored.left_at().is_some() && row.left_by.is_none()).then(|| say!("exchange.stays_checked_out")),
+        ];
+        let remark = remarks.into_iter().flatten().reduce(|all, one| all + " " + &one);
+        let fate = match (disputed.is_empty(), has_news) {
+            (false, _) => Fate::Disputed,
+            (true, true) => Fate::Changed,
+            (true, false) => Fate::AlreadyHere,
+        };
+        // With the version, a hand-out that is made between the plan and the write is not taken to have been counted.
+        edit.version = stored.id.guest.is_none().then_some(stored.view.version);
+        let write = (!edit.set.is_empty() && is_sure).then_some(Write::Edit(stored.id.record, edit));
+        Decision { line: row.line, fate: Ok(fate), remark, write }
+    }
+}

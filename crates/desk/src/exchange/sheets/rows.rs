@@ -1,0 +1,222 @@
+//! What a sheet's rows say of guests and supplies.
+
+use floodline_api::{EntryId, Kind};
+use floodline_sheets::{Flaw, Sex, Sheet, Usage, ascii_digits, comparable, one_line};
+use serde_json::Value;
+
+use super::cells::Cell::*;
+use super::cells::{Cells, Digests, Version, digest};
+use super::wording;
+use crate::entry::NOTES;
+use crate::{age, fingerprint};
+
+/// What a cell under `left` or `status` says of a guest who has gone, or under `left` of one who has not.
+const HAS_LEFT: [&str; 11] = [
+    "yes",
+    "y",
+    "true",
+    "x",
+    "left",
+    "checked out",
+    "checked-out",
+    "departed",
+    "discharged",
+    "transferred",
+    "deceased",
+];
+const HAS_NOT_LEFT: [&str; 11] = ["", "no", "n", "false", "0", "-", "n/a", "na", "none", "here", "still here"];
+/// Leaves room in a field's name for the guest's id.
+const MAX_HEADING_BYTES: usize = 60;
+
+/// When a row was true, by its cell under `updated`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AsOf {
+    /// The first second and the last that the date could mean, which is no later than the import.
+    pub first: i64,
+    pub last: i64,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Row {
+    pub line: u64,
+    /// Names this row of this file, on every device and however the file was saved.
+    pub key: String,
+    /// Empty if the file does not say.
+    pub camp: String,
+    pub texts: Cells<String>,
+    pub digests: Digests,
+    /// Each note that is not blank, after the field that it goes in.
+    pub notes: Vec<(String, String)>,
+    /// Nothing if the date is missing, unreadable or in the future.
+    pub as_of: Option<AsOf>,
+    /// For a row of some fleet's export: its `version`, and its cell under `disputed`.
+    pub version: Option<Version>,
+    pub disputed: String,
+    /// The latest time at which the guest can have left, if the row says that they have.
+    pub left_by: Option<i64>,
+}
+
+#[derive(Debug, Default)]
+pub struct Rows {
+    pub good: Vec<Row>,
+    /// The line of each row that cannot be used, and why.
+    pub bad: Vec<(u64, String)>,
+    /// The field of each column that is kept as a note.
+    pub note_fields: Vec<String>,
+    /// Stands for the file's contents. Every row's key begins with it.
+    pub file: String,
+}
+
+impl Row {
+    /// The entry that the row's id names, if it is one of the desk's ids.
+    pub fn entry_id(&self) -> Option<EntryId> {
+        self.texts[Id].parse().ok()
+    }
+}
+
+/// Each column has a field of its own, so that one sheet's notes never take the place of another's.
+fn note_field(heading: &str) -> String {
+    let heading = comparable(heading).replace('/', " ");
+    match heading.len() {
+        ..=MAX_HEADING_BYTES => format!("{NOTES}/{heading}"),
+        _ => format!("{NOTES}/{}", fingerprint([&*heading])),
+    }
+}
+
+/// `fleet` is this fleet's mark.
+pub fn read(sheet: &Sheet, kind: Kind, fleet: &str, now: i64) -> Rows {
+    let (mut rows, mut hasher) = (Rows::default(), blake3::Hasher::new());
+    let others = sheet.headings().iter().filter(|heading| heading.usage == Usage::Other);
+    rows.note_fields = others.map(|heading| note_field(&heading.text)).collect();
+    rows.note_fields.sort();
+    let no_notes = digest(&rows.note_fields.concat());
+    for row in sheet.rows() {
+        match row.flaw().map_or_else(|| read_row(row, kind, fleet, now), |flaw| Err(wording::flaw(flaw))) {
+            Ok(mut row) => {
+                // Blank cells under one heading do not say the same as blank cells under another.
+                if row.notes.is_empty() && row.version.is_none() {
+                    row.digests[Notes] = no_notes;
+                }
+                // A date counts as the time that it stands for, since spreadsheets write it back in their own way.
+                let mut digests = row.digests.clone();
+                digests[Updated] = row.as_of.map_or(digests[Updated], |as_of| as_of.first as u32);
+                hasher.update(format!("{digests} {} {:?}\n", row.camp, row.version).as_bytes());
+                rows.good.push(row);
+            }
+            Err(reason) => rows.bad.push((row.line(), reason)),
+        }
+    }
+    rows.file = hasher.finalize().to_hex()[..10].into();
+    for (nth, row) in rows.good.iter_mut().enumerate() {
+        row.key = format!("{}.{nth}", rows.file);
+    }
+    rows
+}
+
+fn read_row(from: floodline_sheets::Row, kind: Kind, fleet: &str, now: i64) -> Result<Row, String> {
+    let text = |column| one_line(from.text(column));
+    let mut row =
+        Row { line: from.line(), camp: text("camp"), version: Version::parse(&text("version")), ..Row::default() };
+    (row.texts[Id], row.texts[Place], row.texts[Updated]) = (text("id"), text("place"), text("updated"));
+    let date = from.date("updated").filter(|date| date.first <= now);
+    row.as_of = date.map(|date| AsOf { first: date.first, last: date.last.min(now) });
+    let mut noted: Vec<_> = from.others().map(|(heading, cell)| (heading, one_line(cell))).collect();
+    let mut keep_as_note = |column| noted.push((column, text(column)));
+
+    if kind == Kind::Supply {
+        let count = from.count("quantity").ok_or_else(|| say!("exchange.not_a_count", cell = text("quantity")))?;
+        (row.texts[Name], row.texts[Unit], row.texts[Quantity]) = (text("item"), text("unit"), count.to_string());
+    } else {
+        (row.texts[Name], row.texts[Age], row.texts[Bed]) = (name(from)?, age(from, now), ascii_digits(&text("bed")));
+        row.texts[Sex] = sex(from).into();
+        row.left_by = left_by(from, now)?;
+        ["born", "left", "status"].into_iter().chain(sex(from).is_empty().then_some("sex")).for_each(&mut keep_as_note);
+    }
+    match &row.version {
+        // Another system's sheet may have columns of its own with these headings.
+        None => ["version", "disputed"].into_iter().for_each(keep_as_note),
+        Some(version) if version.fleet == fleet => row.disputed = text("disputed"),
+        Some(_) => {
+            keep_as_note("disputed");
+            row.texts[Age] = age_in_dispute(&row.texts[Age], &text("disputed"));
+        }
+    }
+    row.notes.extend(Some((NOTES.into(), text("notes"))).filter(|(_, note)| !note.is_empty()));
+    for (heading, cell) in noted.into_iter().filter(|(_, cell)| !cell.is_empty()) {
+        let (field, note) = (note_field(heading), format!("{heading}: {cell}"));
+        match row.notes.iter_mut().find(|(other, _)| *other == field) {
+            Some((_, first)) => *first += &format!("; {note}"),
+            None => row.notes.push((field, note)),
+        }
+    }
+    row.texts[Notes] = row.notes.iter().map(|(_, note)| &**note).collect::<Vec<_>>().join("; ");
+    row.digests = row.texts.digests();
+    if kind == Kind::Roster
+        && text("age").is_empty()
+        && let Some(born) = from.date("born")
+    {
+        // The row says the same after the guest's birthday.
+        row.digests[Age] = digest(&born.day.to_string());
+    }
+    Ok(row)
+}
+
+/// A name that may be spread over several columns. A part that the column `name` has already is not repeated.
+pub fn name(row: floodline_sheets::Row) -> Result<String, String> {
+    let whole = format!(" {} ", comparable(row.text("name")).replace(',', " "));
+    let part = |column| Some(row.text(column)).filter(|part| !whole.contains(&format!(" {} ", comparable(part))));
+    let parts = match part("given name") {
+        // The column `name` has the family name, as in "Prénom, Nom".
+        Some(given) if !given.is_empty() => {
+            [Some(given), part("middle name"), Some(row.text("name")), part("family name")]
+        }
+        _ => [None, Some(row.text("name")), part("middle name"), part("family name")],
+    };
+    let name = one_line(&parts.into_iter().flatten().collect::<Vec<_>>().join(" "));
+    if name.contains(char::is_alphanumeric) { Ok(name) } else { Err(wording::flaw(Flaw::Lacks("name"))) }
+}
+
+/// An age as the desk stores it, from years, or else months, or else a date of birth.
+pub fn age(row: floodline_sheets::Row, now: i64) -> String {
+    let plain = |column| {
+        let text = ascii_digits(&one_line(row.text(column)));
+        text.replace(',', ".").parse::<f64>().ok().filter(|it| it.is_finite()).map_or(text, |number| number.to_string())
+    };
+    match (plain("age"), plain("age in months")) {
+        (years, months) if matches!(&*years, "" | "0") && months.parse::<f64>().is_ok() => format!("{months} months"),
+        (years, months) if years.is_empty() && !months.is_empty() => months,
+        (years, _) if years.is_empty() => {
+            let born = row.date("born").map_or_else(|| plain("born"), |born| born.day.to_string());
+            age::Age::born(&born, now).to_text()
+        }
+        (years, _) => years,
+    }
+}
+
+pub fn sex(row: floodline_sheets::Row) -> &'static str {
+    match row.sex("sex") {
+        Some(Sex::Female) => "f",
+        Some(Sex::Male) => "m",
+        Some(Sex::Other) => "x",
+        None => "",
+    }
+}
+
+/// A date in the future is only a plan.
+fn left_by(row: floodline_sheets::Row, now: i64) -> Result<Option<i64>, String> {
+    let [left, status] = ["left", "status"].map(|column| comparable(row.text(column)));
+    match row.date("left") {
+        Some(date) if date.first <= now => Ok(Some(date.last)),
+        _ if HAS_LEFT.contains(&&*left) || left == "1" || HAS_LEFT[4..].contains(&&*status) => Ok(Some(i64::MIN)),
+        None if !HAS_NOT_LEFT.contains(&&*left) => Err(say!("exchange.unclear_check_out", cell = row.text("left"))),
+        _ => Ok(None),
+    }
+}
+
+/// A guest who is a child by another fleet's other account gets an age that says so, which keeps them off the kiosk.
+fn age_in_dispute(age: &str, accounts: &str) -> String {
+    let others = accounts.split("; ").filter_map(|it| serde_json::from_str::<Value>(it).ok()?.get("age").cloned());
+    let ages: Vec<_> = [age.into()].into_iter().chain(others).collect();
+    let (all, own) = (age::Age::of(ages.iter()), age::Age::of(ages[..1].iter()));
+    if all.suggests_a_child() && !own.suggests_a_child() { all.to_text() } else { age.into() }
+}

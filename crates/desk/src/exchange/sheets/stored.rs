@@ -1,0 +1,200 @@
+//! A guest or a supply as the device has it, in the terms of a sheet.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use floodline_api::{EntryId, GUEST, Kind, Place, RecordView, UpdateId, ValueView};
+use floodline_sheets::{normalise, one_line};
+use serde_json::{Map, Value, json};
+
+use super::cells::{Cell, Cells, Digests, GUEST_PARTS, digest};
+use super::rows::{AsOf, Row};
+use crate::entry::{CHECKED_OUT, Entry, NOTES};
+use crate::fields::{field, text, values_here};
+use crate::words::term;
+
+/// Begins the name of each mark that an import leaves on a guest or a supply.
+pub const IMPORTED: &str = "imported";
+
+/// What an import notes of a row, so that the same cells are not taken for news again.
+#[derive(Debug)]
+pub struct Mark<'a> {
+    /// The row's key. Marks that the first importer left have none.
+    pub key: Option<&'a str>,
+    /// The update that wrote the mark, and with it the row's values.
+    pub by: Option<UpdateId>,
+    pub digests: Digests,
+    pub as_of: Option<AsOf>,
+    /// For a row of an export, how many updates its record had there.
+    pub updates: Option<u32>,
+}
+
+impl<'a> Mark<'a> {
+    /// The name and the value of a row's mark. It is a list, because a summary has room for a longer list than text.
+    pub fn of(row: &Row) -> (String, Value) {
+        let (as_of, updates) = (row.as_of, row.version.as_ref().and_then(|version| version.updates));
+        let value = json!([row.digests.to_string(), as_of.map(|it| it.first), as_of.map(|it| it.last), updates]);
+        (format!("{IMPORTED}/{}", row.key), value)
+    }
+
+    fn read(field: &'a str, stored: &ValueView) -> Option<Self> {
+        let digests = Digests::parse(stored.value[0].as_str()?)?;
+        let first = stored.value[1].as_i64().filter(|_| digests[Cell::Updated] != 0);
+        Some(Self {
+            key: field.rsplit('/').next().filter(|key| key.contains('.')),
+            by: stored.by,
+            // The first importer noted only the start of a date, which may have been a whole day.
+            as_of: first.map(|first| AsOf { first, last: stored.value[2].as_i64().unwrap_or(first + 86_399) }),
+            updates: stored.value[3].as_u64().and_then(|updates| updates.try_into().ok()),
+            digests,
+        })
+    }
+}
+
+#[derive(Debug)]
+pub struct Stored<'a> {
+    pub id: EntryId,
+    pub view: &'a RecordView,
+    pub place: Place,
+    /// What an export has for it, but for `Cell::Updated`. For a guest who has left, it is who they were.
+    pub texts: Cells<String>,
+    pub digests: Digests,
+    pub marks: Vec<Mark<'a>>,
+    /// When it last changed, in seconds since 1970.
+    pub changed_at: i64,
+}
+
+/// A guest's value as an object. It may have been written as a name alone.
+pub fn details(value: &Value) -> Map<String, Value> {
+    value.as_object().cloned().unwrap_or_else(|| Map::from_iter([("name".into(), value.clone())]))
+}
+
+/// A value as it would come back from a sheet.
+pub fn cell_text(value: &Value) -> String {
+    one_line(&normalise(&text(value)))
+}
+
+/// The fields whose names begin so.
+fn fields_under(view: &RecordView, prefix: String) -> impl Iterator<Item = (&String, &Vec<ValueView>)> {
+    view.fields.range(prefix.clone()..).take_while(move |(field, _)| field.starts_with(&prefix))
+}
+
+impl<'a> Stored<'a> {
+    /// A supply, or everybody who is or has been on a roster.
+    pub fn all_in(view: &'a RecordView, now: i64) -> Vec<Self> {
+        let fields = view.fields.keys().chain(&view.pending).chain(view.departed.keys());
+        let ids: BTreeSet<_> = match view.kind {
+            Some(Kind::Supply) => [view.id.into()].into(),
+            _ => fields.filter(|it| it.starts_with(GUEST)).map(|field| EntryId::of_field(view.id, field)).collect(),
+        };
+        let place = Place::of(view);
+        ids.into_iter().map(|id| Self::new(id, view, place.clone(), now)).collect()
+    }
+
+    fn new(id: EntryId, view: &'a RecordView, place: Place, now: i64) -> Self {
+        let marks = fields_under(view, id.mark(IMPORTED));
+        let marks =
+            marks.flat_map(|(field, values)| values.iter().filter_map(|value| Mark::read(field, value))).collect();
+        let changed_at = now.saturating_sub_unsigned(view.age.seconds);
+        let mut stored =
+            Self { id, view, place, texts: Cells::default(), digests: Digests::default(), marks, changed_at };
+        let mut notes: Vec<_> =
+            stored.note_fields().flat_map(|field| stored.values(field)).map(|it| cell_text(&it.value)).collect();
+        let mut texts = Cells::<String>::default();
+        if let Some(value) = stored.guest() {
+            let notes_at = stored.note_fields().flat_map(|field| stored.values(field)).map(|note| note.at);
+            stored.changed_at = notes_at.fold(value.at, i64::max);
+            let mut details = details(&value.value);
+            GUEST_PARTS
+                .into_iter()
+                .for_each(|(cell, part)| texts[cell] = cell_text(&details.remove(part).unwrap_or_default()));
+            notes.extend(details.iter().map(|(part, value)| format!("{part}: {}", cell_text(value))));
+        } else if stored.id.guest.is_none() {
+            for (cell, name) in [(Cell::Name, "item"), (Cell::Unit, "unit"), (Cell::Quantity, "quantity")] {
+                texts[cell] = cell_text(&field(view, name).into());
+            }
+        } else if let Some(entry) = Entry::even_if_expired(stored.id.clone(), view, now) {
+            (texts[Cell::Name], texts[Cell::Age], texts[Cell::Sex]) = (entry.name, entry.ages.to_text(), entry.sex);
+        }
+        notes.retain(|note| !note.is_empty());
+        notes.dedup();
+        (texts[Cell::Id], texts[Cell::Notes]) = (stored.id.to_string(), notes.join("; "));
+        texts[Cell::Place] = cell_text(&stored.place.name.clone().into());
+        (stored.digests, stored.texts) = (texts.digests(), texts);
+        stored
+    }
+
+    /// A field's values that have arrived, other than removals.
+    pub fn values(&self, field: &str) -> impl Iterator<Item = &'a ValueView> + Clone + use<'a> {
+        values_here(self.view, field).iter().filter(|value| !value.removed)
+    }
+
+    /// The first of a guest's values, unless they have left or their details have not arrived.
+    pub fn guest(&self) -> Option<&'a ValueView> {
+        self.values(&self.id.guest_field()?).next()
+    }
+
+    pub fn left_at(&self) -> Option<i64> {
+        self.view.departed.get(&self.id.guest_field()?).map(|left| left.at)
+    }
+
+    pub fn note_fields(&self) -> impl Iterator<Item = &'a String> + use<'a> {
+        fields_under(self.view, self.id.mark(NOTES)).map(|(field, _)| field)
+    }
+
+    /// Whether some long value of it, or of its place, has not arrived.
+    pub fn is_incomplete(&self) -> bool {
+        let (notes, guest) = (self.id.mark(NOTES), self.id.guest_field());
+        let is_own = |field: &String| guest.as_ref().is_none_or(|guest| field == guest || field == "place");
+        self.view.pending.iter().any(|field| is_own(field) || field.starts_with(&notes))
+    }
+
+    /// Whether it has this text in that cell, or an import has brought it.
+    pub fn has_had(&self, cell: Cell, row: &Row) -> bool {
+        let is_imported = || self.marks.iter().any(|mark| mark.digests[cell] == row.digests[cell]);
+        self.digests[cell] == row.digests[cell] || self.digests[cell] == digest(&row.texts[cell]) || is_imported()
+    }
+
+    /// The accounts that differ from `texts`, as an export has them under `disputed`.
+    pub fn other_accounts(&self) -> String {
+        let fields =
+            self.id.guest_field().map_or(vec!["item".into(), "quantity".into(), "unit".into()], |guest| vec![guest]);
+        let others = fields.iter().map(String::as_str).chain(["place"]).flat_map(|field| {
+            let values = values_here(self.view, field);
+            values.iter().filter(|value| value.value != values[0].value)
+        });
+        let account = |it: &ValueView| if it.removed { term("status", CHECKED_OUT) } else { cell_text(&it.value) };
+        others.map(account).collect::<Vec<_>>().join("; ")
+    }
+
+    /// The key of the row that made it, if nothing has happened to it since.
+    fn untouched_since(&self) -> Option<&'a str> {
+        let [Mark { key, by, .. }] = self.marks[..] else { return None };
+        let is_untouched = match self.id.guest_field() {
+            None => self.view.version.updates == 1,
+            Some(guest) => {
+                let mut own = fields_under(self.view, self.id.mark("")).flat_map(|(_, values)| values);
+                matches!(values_here(self.view, &guest), [only] if only.by == by) && own.all(|value| value.by == by)
+            }
+        };
+        key.filter(|_| is_untouched)
+    }
+}
+
+/// Devices that import one file while they are apart each make an entry of every row. An entry that nobody has touched
+/// since adds nothing to its twin. Every device keeps the same one: any that has been touched, or else the first.
+#[derive(Default)]
+pub struct Twins(BTreeMap<String, (bool, EntryId)>);
+
+impl Twins {
+    pub fn note(&mut self, stored: &Stored) {
+        let rank = (stored.untouched_since().is_some(), stored.id.clone());
+        for key in stored.marks.iter().filter_map(|mark| mark.key) {
+            let kept = self.0.entry(key.into()).or_insert_with(|| rank.clone());
+            *kept = kept.clone().min(rank.clone());
+        }
+    }
+
+    pub fn is_redundant(&self, stored: &Stored) -> bool {
+        stored.untouched_since().and_then(|key| self.0.get(key)).is_some_and(|(_, kept)| *kept != stored.id)
+    }
+}
