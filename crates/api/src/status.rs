@@ -44,12 +44,13 @@ pub struct Status {
     pub room_bytes: u64,
     /// Bytes on disk, by purpose.
     pub disk: BTreeMap<String, u64>,
-    /// This device's writes that are only saved, and the age of the oldest.
+    /// This device's writes that are only saved, and the age of the oldest. A write that has been written again is left
+    /// out of these counts: the new write is counted instead, on the device that made it.
     pub uncustodied: u64,
     pub oldest_uncustodied_s: Option<u64>,
     /// This device's writes that are not yet lasting.
     pub not_lasting: u64,
-    /// Those of them that follow a write lost to disk damage, whether or not they have been written again.
+    /// Those of them that follow a write lost to disk damage.
     pub stranded: u64,
     /// At least this many of this device's writes were lost to disk damage, and no other device has brought them back.
     #[serde(default)]

@@ -10,6 +10,7 @@ mod paging;
 mod pending;
 mod read;
 mod retries;
+mod rewritten;
 mod seen;
 mod sent_for;
 mod session;
@@ -292,6 +293,11 @@ impl Replica {
 
     fn stage(&self, id: UpdateId) -> Result<Stage, Refusal> {
         match self.outbox.get(id) {
+            Some(own) if own.standing() == Standing::Saved && self.outbox.has_salvaged() => {
+                // A write that this device has written again is as safe as its stand-in.
+                let stand_in = self.stand_in_for(id).filter(|&stand_in| stand_in != id);
+                Ok(stand_in.and_then(|stand_in| self.stage(stand_in).ok()).unwrap_or(Stage::Saved))
+            }
             Some(own) => Ok(own.standing().stage()),
             None if Settled::has(&*self.cx.disk, id) => Ok(Stage::Lasting),
             None => Err(Refusal::NotWrittenHere),
@@ -307,7 +313,9 @@ impl Replica {
         if self.may_have_forgotten_writes_to(record) && !matches!(answer, Answer::Custodied) {
             return Err(Refusal::NotCustodied);
         }
-        if self.outbox.writes().any(|own| own.record == record && own.standing() < Standing::Custodied) {
+        let rewritten = rewritten::numbers(&*self.cx.disk, &self.outbox, self.view_heads(), |id| self.stand_in_for(id));
+        let is_at_risk = |number, standing| standing < Standing::Custodied && !rewritten.contains(&number);
+        if self.outbox.writes().any(|own| own.record == record && is_at_risk(own.number, own.standing())) {
             return Err(Refusal::NotCustodied);
         }
         let uncached = self.outbox.beyond().filter(|update| update.record() == record).last();

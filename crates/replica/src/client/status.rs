@@ -41,7 +41,11 @@ impl Replica {
         Table::ALL
             .into_iter()
             .for_each(|table| *disk.entry(purpose(table).into()).or_default() += self.cx.disk.bytes(table));
-        let short_of = |standing| self.outbox.writes().filter(move |own| own.standing() < standing);
+        let stand_in_for = |id| self.stand_in_for(id);
+        let rewritten = &super::rewritten::numbers(&*self.cx.disk, &self.outbox, self.view_heads(), stand_in_for);
+        let short_of = |standing| {
+            self.outbox.writes().filter(move |own| own.standing() < standing && !rewritten.contains(&own.number))
+        };
         let neighbours = self.links.iter().filter_map(|(&id, link)| {
             link.peer.as_ref().map(|peer| Neighbour {
                 name: self.roll.name(peer.device),
@@ -87,7 +91,7 @@ impl Replica {
             uncustodied: short_of(Standing::Custodied).count() as u64,
             oldest_uncustodied_s: short_of(Standing::Custodied).map(|own| self.age_of(own.at)).max(),
             not_lasting: short_of(Standing::Lasting).count() as u64,
-            stranded: self.stranded_numbers().len() as u64,
+            stranded: self.stranded_numbers().difference(rewritten).count() as u64,
             held_back: self.held_back(),
             lost_writes: self.count_lost(&lost),
             may_have_lost_more: lost.are_uncounted,
