@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use anyhow::Result;
-use floodline_api::{Contact, FailedLink, Fork, LinkFailure, Neighbour, Reply, Request, Status};
+use floodline_api::{CampNews, Contact, FailedLink, Fork, LinkFailure, Neighbour, Reply, Request, Status};
 
 use crate::connection::{Connection, unexpected};
 use crate::output::{Output, count, size, span, table};
@@ -160,13 +160,16 @@ fn contacts(status: &Status) -> String {
 fn news(status: &Status) -> String {
     let mut camps: Vec<_> = status.news.iter().collect();
     camps.sort_by_key(|news| Reverse(news.age_s.unwrap_or(u64::MAX)));
-    let heard = |age: Option<u64>| age.map_or("never".into(), |age| format!("{} ago", span(age)));
+    let heard = |news: &CampNews| match news.age_s.zip(news.device.as_ref()) {
+        Some((age, device)) => format!("{} ago, from {device}", span(age)),
+        None => "never".into(),
+    };
     let title = if status.duty == "carrier" {
         "Last heard from, with those that most need a visit first"
     } else {
         "Last heard from"
     };
-    titled(title, table(camps.iter().map(|news| [news.camp.clone(), heard(news.age_s)])))
+    titled(title, table(camps.iter().map(|news| [news.camp.clone(), heard(news)])))
 }
 
 fn disk(status: &Status) -> String {

@@ -8,7 +8,7 @@ use axum::extract::{ConnectInfo, Request, State};
 use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, Uri, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Redirect, Response};
-use floodline_api::{SESSION_HEADER, Session};
+use floodline_api::{KeyPrefix, SESSION_HEADER, Session};
 use percent_encoding::percent_decode_str;
 
 use crate::device::Device;
@@ -24,6 +24,11 @@ const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; i
 const SEEN: &str = "seen";
 /// The cookie that the script sets when "Lock" is pressed. It outranks a sign-in, which a device that is down cannot end.
 pub const LOCKED: &str = "locked";
+
+tokio::task_local! {
+    /// What the retry keys of the forms on this page begin with.
+    pub static KEY_PREFIX: Option<KeyPrefix>;
+}
 
 /// One request, and who made it.
 #[derive(Clone)]
@@ -145,7 +150,9 @@ pub async fn admit(
     let mut response = match visit.identify(&method, &headers).await {
         Ok(()) => {
             request.extensions_mut().insert(visit.clone());
-            next.run(request).await
+            // The prefix says how many writes there have been, which is not for the public.
+            let prefix = if visit.staff.is_some() { visit.desk.handle.key_prefix().await.ok() } else { None };
+            KEY_PREFIX.scope(prefix, next.run(request)).await
         }
         Err(problem) => problem.into_response(),
     };

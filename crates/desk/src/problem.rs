@@ -52,6 +52,7 @@ impl From<Refusal> for Problem {
             Refusal::Full => Self::new(StatusCode::INSUFFICIENT_STORAGE, say!("problem.full")),
             Refusal::CatchingUp => Self::new(StatusCode::SERVICE_UNAVAILABLE, say!("problem.catching_up")),
             Refusal::Busy => Self::new(StatusCode::SERVICE_UNAVAILABLE, say!("problem.busy")),
+            Refusal::KeyExpired => Self::invalid(say!("problem.form_expired")),
             Refusal::TooLarge(_) => Self::invalid(say!("problem.too_large")),
             other => Self::invalid(say!("problem.refused", reason = other)),
         }

@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 
 use axum::response::{IntoResponse, Redirect, Response};
-use floodline_api::{Place, UpdateId, Written};
+use floodline_api::{KeyPrefix, Place, UpdateId, Written};
 use maud::{Markup, html};
 use serde::Deserialize;
 use serde_json::Value;
 
 use super::frame::Page;
 use crate::entry::{EntryId, FOLLOWS, WITHHELD};
-use crate::guard::Visit;
+use crate::guard::{KEY_PREFIX, Visit};
 use crate::news::Person;
 use crate::problem::{Outcome, Problem};
 use crate::seen::Seen;
@@ -32,8 +32,14 @@ impl Typed {
         self.0.get(name).map_or("", |text| text.trim())
     }
 
-    /// The same for a form that is sent again, so that it is written once, but not if it was changed in between.
+    /// The retry key: the form's fingerprint, after the prefix that the device gave when the form was first shown.
     pub fn key(&self) -> String {
+        KeyPrefix::count_in(self.get("key"))
+            .map_or(self.fingerprint(), |count| KeyPrefix::new(count).key(&self.fingerprint()))
+    }
+
+    /// The same for a form that is sent again, so that it is written once, but not if it was changed in between.
+    pub fn fingerprint(&self) -> String {
         // A form that is shown again has its text trimmed, and an empty choice ticked.
         let filled = self.0.keys().filter(|name| !self.get(name).is_empty() && *name != ANSWER);
         fingerprint(filled.flat_map(|name| [name.as_str(), self.get(name)]))
@@ -222,9 +228,15 @@ pub fn inputs(inputs: &[Input], typed: &Typed) -> Markup {
     html! { div.fields { @for input in inputs { (input.show(typed)) } } }
 }
 
+/// A page that is not for staff has no prefix, and its forms write no records.
+fn fresh_key() -> String {
+    let prefix = KEY_PREFIX.try_with(Clone::clone).ok().flatten();
+    prefix.map_or_else(random_text, |prefix| prefix.key(&random_text()))
+}
+
 /// A form that writes. One that is shown again after a failure keeps its key.
 pub fn post(action: &str, typed: &Typed, contents: Markup) -> Markup {
-    let key = Some(typed.get("key").to_owned()).filter(|key| !key.is_empty()).unwrap_or_else(random_text);
+    let key = Some(typed.get("key").to_owned()).filter(|key| !key.is_empty()).unwrap_or_else(fresh_key);
     html! { form method="post" action=(action) autocomplete="off" { (hidden("key", &key)) (contents) } }
 }
 

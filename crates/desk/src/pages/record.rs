@@ -169,7 +169,9 @@ fn contents(visit: &Visit, id: &EntryId, view: &RecordView, now: i64) -> Markup 
             p.aside {
                 (say!("record.version", when = ago(view.age.seconds), number = view.version.updates))
                 @if let Some(device) = writer.and_then(|value| value.device.as_ref()) { " " (say!("record.written_on", device = device)) }
-                @if let Some(age) = view.news_age_s { " " (say!("record.news_age", when = ago(age))) }
+                @if let Some((age, device)) = view.news_age_s.zip(view.news_from.as_ref()) {
+                    " " (say!("record.news_age", when = ago(age), device = device))
+                }
                 @if let Some(neighbour) = &view.copy_of { " " (say!("coverage.copy_of", device = neighbour)) }
             }
             @if view.age.clock_suspect { p.notice.warning { (icon("warning")) (say!("record.clock_suspect")) } }

@@ -212,7 +212,7 @@ async fn second_check_in(visit: &Visit, entry: &EntryId, typed: &Typed) -> Optio
 pub async fn check_in(Extension(visit): Visitor, Path(id): Path<RecordId>, Form(typed): Form<Typed>) -> Response {
     let check_in = async {
         let guest: Map<_, _> = typed.fields(GUEST_INPUTS)?.into_iter().collect();
-        let field = format!("{GUEST}{}", &typed.key()[..10]);
+        let field = format!("{GUEST}{}", &typed.fingerprint()[..10]);
         let entry = EntryId::of_field(id, &field);
         if typed.answer().is_empty()
             && let Some(question) = second_check_in(&visit, &entry, &typed).await
