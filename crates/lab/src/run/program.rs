@@ -22,6 +22,10 @@ fn find() -> Result<PathBuf, String> {
         let mut build = Command::new(cargo);
         build.args(["build", "--quiet", "--bin", "floodline", "--profile"]);
         build.arg(if profile == "debug" { "dev".as_ref() } else { profile });
+        // With a test among its targets, Cargo chooses the features that the tests were built with, and compiles nothing twice.
+        let test =
+            own.file_stem().and_then(|stem| stem.to_str()?.rsplit_once('-')).filter(|_| own.parent() != Some(folder));
+        build.args(test.iter().flat_map(|(name, _)| ["--test", name]));
         build.current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../.."));
         // Build scripts watch these, and would take the ones set for this program as a reason to run again.
         let is_about_us = |name: &str| name.starts_with("CARGO_PKG_") || name.starts_with("CARGO_MANIFEST_");
