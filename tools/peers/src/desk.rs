@@ -70,6 +70,7 @@ fn view(id: UpdateId, create: &Update) -> RecordView {
         version: VersionView { updates: 1, digest: 0 },
         age: Age { seconds: 0, clock_suspect: false },
         news_age_s: None,
+        news_from: None,
         copy_of: None,
         fields: create.set.iter().map(|(field, value)| (field.clone(), shown(value.clone()))).collect(),
         withheld: Default::default(),
