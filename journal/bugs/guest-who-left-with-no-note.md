@@ -1,11 +1,19 @@
 # A guest who left with no `left-as` is not known as a child, or found from another camp
 
-Status: open, tried
+Status: fixed
 
 **How it showed.** A program unset a guest of 15 through the API, and the kiosk then gave the place of an unlinked sighting that guessed 19. A search that a camp with no laptop sent out did not bring such a guest's name either. It was found by reading the limits of [two](check-out-forgets-a-child.md) [fixes](camp-is-not-told-of-a-departed-guest.md).
 
 **Cause.** A record keeps nothing of a value that has been unset. The desk and the command line write `left-as` for that reason, but other programs need not, and the first releases did not.
 
-**Fix.** In part. Such a guest [counts as a child](check-out-uncovers-a-namesake.md) for the entries that are linked to them. Counting them so for every namesake would hide the place of each adult whom such a program has moved to another roster. A device cannot write the note itself, since a phone may have no copy of the roster, and a write must have just the fields that its client sent.
+**Fix.** The merge keeps each value of a guest that only unsets have replaced, in one of the record's own notes (`record/src/departed.rs`). No client writes `left-as` any more. A shelter restores earlier check-outs from its log, in a migration.
 
-**Test.** `known_bug_a_child_who_left_with_no_note_of_their_age_protects_a_namesake` in `crates/lab/tests/desk/protecting.rs` and `known_bug_a_search_that_is_sent_out_finds_a_guest_who_left_with_no_note_of_their_name` in `crates/replica/src/index/mod.rs` are expected to fail.
+Three other rules were considered, and not built:
+
+- Having the device write the note is still a copy, and a phone may have no roster to copy from.
+- Keeping the replaced value with the latest timestamp is simple, but a slow clock would bring back an age that had been corrected, and one side of a dispute would be lost.
+- Keeping every replaced value makes a roster grow with each change of bed.
+
+**Limits.** Of a guest whose value is long, only the name is kept, so they count as a child. A modified program that names a value before it has arrived can make replicas differ in what they keep of a departed guest. The time of a check-in is still copied into `since` by the desk and the command line, and is lost if another client replaces the guest first.
+
+**Test.** `a_child_who_was_checked_out_through_the_api_protects_a_namesake` in `crates/lab/tests/desk/protecting.rs`, `a_search_that_is_sent_out_finds_a_guest_who_has_left` in `crates/replica/src/index/mod.rs`, and the tests in `departed.rs` in `crates/record/src` and `crates/replica/src/migrations`.

@@ -18,7 +18,8 @@ use crate::{GUEST, RecordId, RecordView, UpdateId, ValueView};
 pub const WITHHELD: &str = "withheld";
 /// A list that holds the name under which an entry was marked, for devices that no longer have its record.
 pub const WITHHELD_AS: &str = "withheld/as";
-/// A guest's mark: who they were when they checked out, as a `LeftAs`.
+/// A guest's mark, which earlier releases wrote at a check-out: who they were, as a `LeftAs`. One that is written after a
+/// check-out corrects what the roster has kept.
 pub const LEFT_AS: &str = "left-as";
 /// Followed by another entry's id: whether that entry is the same person.
 pub const SAME: &str = "same/";
@@ -43,34 +44,13 @@ const OF_GUEST: &str = "of/";
 /// No device writes this much, so no record has this id.
 const NO_RECORD: RecordId = RecordId { writer: Writer { device: DeviceId(0), incarnation: 0 }, seq: u32::MAX };
 
-/// A check-out removes a guest's value. This is what must outlast it, so that they can still be found and protected.
+/// A value of `LEFT_AS`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct LeftAs {
     pub names: Vec<String>,
     pub age: String,
     pub sex: String,
-}
-
-impl LeftAs {
-    /// Nothing unless the roster has the details of the guest in this field. Ages that differ are given as unclear.
-    pub fn of(roster: &RecordView, field: &str) -> Option<Self> {
-        let values: Vec<_> = roster.fields.get(field)?.iter().filter(|it| !it.removed).map(|it| &it.value).collect();
-        let all = |part: &str| -> BTreeSet<String> {
-            // A guest may be written as a name alone.
-            let parts = values.iter().filter_map(|&it| it.get(part).or((part == "name").then_some(it)));
-            parts
-                .filter(|it| !it.is_null())
-                .map(|it| it.as_str().map_or_else(|| it.to_string(), String::from))
-                .collect()
-        };
-        let agreed = |part: &str, otherwise: &str| match &Vec::from_iter(all(part))[..] {
-            [] => String::new(),
-            [only] => only.clone(),
-            _ => otherwise.into(),
-        };
-        Some(Self { names: all("name").into_iter().collect(), age: agreed("age", "?"), sex: agreed("sex", "") })
-    }
 }
 
 /// Written as the record's id, followed for a guest by a dot and the guest's.

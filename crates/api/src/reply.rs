@@ -191,6 +191,9 @@ pub struct RecordView {
     /// The fields of guests who have checked out, each with the update that unset it.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub departed: BTreeMap<String, Stamp>,
+    /// The values that those guests had when they checked out. Of a long value only the name is kept, with an age of "?".
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub left_as: BTreeMap<String, Vec<Value>>,
     /// The updates that stand in for the record's create, if that has been written again.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<Id>)]

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use anyhow::{Result, bail};
 use clap::{Args, Subcommand};
 use floodline_api::{
-    Create, Edit, EntryId, GUEST, Kind, LEFT_AS, LeftAs, MAX_RESULTS, Reading, RecordId, Refusal, Reply, Request,
-    SEEN_AT, Scope, Search, UpdateId, ValueView, check_exact,
+    Create, Edit, EntryId, GUEST, Kind, MAX_RESULTS, Reading, RecordId, Refusal, Reply, Request, SEEN_AT, Scope,
+    Search, UpdateId, ValueView, check_exact,
 };
 use floodline_desk::{Seen, check_in_note, settlement_notes};
 use serde_json::{Value, json};
@@ -339,7 +339,6 @@ impl Command {
                 let Reply::Reading(reading) = device.ask(Request::Read(roster))? else { return unexpected() };
                 let (entry, mut set) = (EntryId::of_field(roster, &field), BTreeMap::new());
                 if let Some(view) = reading.view() {
-                    set.extend(LeftAs::of(view, &field).map(|left_as| (entry.mark(LEFT_AS), json!(left_as))));
                     set.extend(check_in_note(view, &entry).map(|(field, check_in)| (field, json!(check_in))));
                 }
                 Request::Edit(roster, Edit { set, unset: vec![field], key, ..Edit::default() })

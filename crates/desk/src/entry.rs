@@ -10,7 +10,7 @@ use floodline_api::{
 };
 pub use floodline_api::{DATED, EntryId, KEPT, SAME, SOURCE_DATE, WITHHELD};
 use serde::Deserialize;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::age::Age;
 use crate::device::Device;
@@ -115,7 +115,7 @@ pub struct Entry {
     pub left: Option<Stamp>,
     /// A guest was checked out while somebody else changed their details, and nobody has said which is right.
     pub may_have_left: Option<Stamp>,
-    /// A guest was checked out with no `LEFT_AS`, so whatever age the roster had for them is gone.
+    /// A guest was checked out by an earlier release, and this copy of the roster no longer has their age.
     pub has_lost_age: bool,
     /// How other entries refer to this one's present status, in what they `follow`.
     pub label: String,
@@ -273,15 +273,12 @@ impl Entry {
     fn fill_in_guest(&mut self, view: &RecordView, guest: &str) {
         let values = || view.values(guest);
         let is_here = values().next().is_some() || view.pending.iter().any(|field| field == guest);
-        self.names = distinct(values().map(|value| text(value.value.get("name").unwrap_or(&value.value))));
-        self.rival_names = self.names.len().max(1);
         self.statuses = vec![if is_here { "sheltered" } else { CHECKED_OUT }.into()];
-        self.ages = Age::of(values().map(|value| &value.value["age"]));
-        self.sex = undisputed(values().map(|value| sex(text(&value.value["sex"]))));
+        self.fill_in_traits(values().map(|value| &value.value));
         self.disputed |= is_disputed(view, guest);
         self.has_trusted_traits = is_trusted(view, guest);
         if !is_here {
-            self.fill_in_departed(view);
+            self.fill_in_departed(view, guest);
         }
         let removals = view.fields.get(guest).into_iter().flatten().filter(|value| value.removed);
         self.may_have_left = removals.filter_map(|it| Some(Stamp { at: it.at, by: it.by? })).min_by_key(|it| it.at);
@@ -290,17 +287,34 @@ impl Entry {
         }
     }
 
-    /// A guest who was checked out through the API, or by an earlier release, has no `LEFT_AS`.
-    fn fill_in_departed(&mut self, view: &RecordView) {
-        let mark = self.id.mark(LEFT_AS);
-        let left_as: Vec<_> = view.values(&mark).filter_map(|it| LeftAs::deserialize(&it.value).ok()).collect();
+    /// From each concurrent value of a guest, which may be a name alone.
+    fn fill_in_traits<'a>(&mut self, guests: impl Iterator<Item = &'a Value>) {
+        let guests: Vec<_> = guests.collect();
+        self.names = distinct(guests.iter().map(|guest| text(guest.get("name").unwrap_or(guest))));
+        self.rival_names = self.names.len().max(1);
+        self.ages = Age::of(guests.iter().map(|guest| &guest["age"]));
+        self.sex = undisputed(guests.iter().map(|guest| sex(text(&guest["sex"]))));
+    }
+
+    /// A copy of a roster that an earlier release merged has only the `LEFT_AS` marks, and may lack those too.
+    fn fill_in_departed(&mut self, view: &RecordView, guest: &str) {
+        let (kept, mark) = (view.left_as.get(guest), self.id.mark(LEFT_AS));
+        let counts = |note: &&ValueView| kept.is_none() || self.left.is_some_and(|left| note.at >= left.at);
+        let notes = view.values(&mark).filter(counts).filter_map(|note| LeftAs::deserialize(&note.value).ok());
+        let as_guests = |LeftAs { names, age, sex }| {
+            let names = if names.is_empty() { vec![String::new()] } else { names };
+            names.into_iter().map(move |name| json!({ "name": name, "age": age, "sex": sex }))
+        };
+        let noted: Vec<_> = notes.flat_map(as_guests).collect();
+        let guests = kept.filter(|_| noted.is_empty()).unwrap_or(&noted);
+        self.fill_in_traits(guests.iter());
         let marked_as = view.values(&self.id.mark(WITHHELD_AS)).map(|name| text(&name.value[0]));
-        self.names = distinct(left_as.iter().flat_map(|it| it.names.clone()).chain(marked_as));
-        let ages: Vec<_> = left_as.iter().map(|it| it.age.clone().into()).collect();
-        self.ages = if view.pending.contains(&mark) { Age::Unclear } else { Age::of(ages.iter()) };
-        self.has_lost_age = left_as.is_empty();
-        self.sex = undisputed(left_as.into_iter().map(|it| sex(it.sex)));
-        // Whoever checked them out only copied what the roster said, which anybody may have written.
+        self.names = distinct(self.names.iter().cloned().chain(marked_as));
+        if view.pending.contains(&mark) {
+            self.ages = Age::Unclear;
+        }
+        self.has_lost_age = guests.is_empty();
+        // The roster does not say who wrote what it has kept.
         self.has_trusted_traits = false;
     }
 

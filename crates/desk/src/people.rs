@@ -4,11 +4,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{LEFT_AS, LeftAs, MAX_LINKS_ASKED, MAX_LINKS_LISTED, RecordId, RecordView, UpdateId, Written};
+use floodline_api::{MAX_LINKS_ASKED, MAX_LINKS_LISTED, RecordId, RecordView, UpdateId, Written};
 
 use crate::device::Device;
 use crate::entry::{Entry, EntryId, Link, SAME, Source, Verdict, check_in_note};
-use crate::fields::{seen, setting};
+use crate::fields::setting;
 use crate::imported::Imported;
 use crate::news::Person;
 use crate::problem::Outcome;
@@ -297,13 +297,4 @@ pub async fn keep_check_in(device: &Device, entry: &EntryId) -> Outcome<()> {
         device.edit(entry.record, setting(field, serde_json::json!(check_in)), Vec::new(), key).await?;
     }
     Ok(())
-}
-
-/// Notes who a guest is, since a check-out removes their value. Call it just before one.
-pub async fn keep_identity(device: &Device, entry: &EntryId) -> Outcome<()> {
-    let (Some(guest), Some(view)) = (entry.guest_field(), device.read(entry.record).await?) else { return Ok(()) };
-    let Some(left_as) = LeftAs::of(&view, &guest) else { return Ok(()) };
-    let field = entry.mark(LEFT_AS);
-    let seen = seen(&view, |name| name == field);
-    device.edit(entry.record, setting(field, serde_json::json!(left_as)), seen, crate::random_text()).await.map(drop)
 }

@@ -7,6 +7,7 @@ mod claims;
 mod columns;
 mod compact;
 mod compression;
+mod departed;
 mod draft;
 mod id;
 mod json;
@@ -18,6 +19,7 @@ mod update;
 
 pub use again::{AGAIN, Original, add_origin, is_late_marker, late_marker, original_in};
 pub use compression::{deflate, inflate};
+pub use departed::departed_guest;
 pub use draft::{BadWrite, Draft, HEADLINE_FIELDS, MAX_AMOUNT};
 pub use id::{BadId, DeviceId, RecordId, Timestamp, UpdateId, Writer};
 pub use json::{Inexact, check_exact};

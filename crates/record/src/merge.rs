@@ -159,6 +159,7 @@ impl Record {
 
         // A stand-in for a create has a create's say in marks of "do not disclose", so like a create it replaces nothing.
         if !update.replaces.is_empty() && update.origin().is_none() {
+            self.note_departures(update);
             self.drop_replaced(update.rewritten_fields(), &update.replaces, update.twin_id());
             self.note_claim(update);
         }

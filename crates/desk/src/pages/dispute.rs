@@ -12,7 +12,6 @@ use super::{Path, address};
 use crate::entry::{DATED, EntryId, KEPT};
 use crate::fields::{setting, values_here};
 use crate::guard::Visitor;
-use crate::people::keep_identity;
 use crate::problem::{Outcome, Problem};
 use crate::words::since;
 
@@ -71,10 +70,7 @@ pub async fn resolve(
     let (field, keep) = (typed.get("field"), typed.get("keep").parse().ok());
     let kept = values_here(&view, field).iter().find(|value| value.by == keep);
     let edit = match kept.ok_or_else(|| Problem::invalid(say!("record.already_resolved")))? {
-        kept if kept.removed => {
-            keep_identity(&visit.device, &EntryId::of_field(id.record, field)).await?;
-            Edit { unset: vec![field.into()], ..Edit::default() }
-        }
+        kept if kept.removed => Edit { unset: vec![field.into()], ..Edit::default() },
         &ValueView { by: Some(by), ref value, .. } if value.is_i64() => {
             Edit { keep: [(field.into(), by)].into(), ..Edit::default() }
         }

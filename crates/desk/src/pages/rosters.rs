@@ -19,7 +19,7 @@ use super::{Path, address};
 use crate::entry::{Entry, EntryId};
 use crate::fields::{distinct, is_disputed, seen, setting, text};
 use crate::guard::{Visit, Visitor};
-use crate::people::{Graph, keep_check_in, keep_identity};
+use crate::people::{Graph, keep_check_in};
 use crate::privacy::{Caution, Screen, cautions};
 use crate::problem::{Outcome, Problem};
 use crate::words::{ago, since, term};
@@ -240,7 +240,6 @@ pub async fn check_out(
     Form(typed): Form<Typed>,
 ) -> Outcome<Redirect> {
     keep_check_in(&visit.device, &id).await?;
-    keep_identity(&visit.device, &id).await?;
     let edit = Edit { unset: id.guest_field().into_iter().collect(), ..Edit::default() };
     let written = visit.device.edit(id.record, edit, typed.seen(), typed.key()).await?;
     let next = format!("/rosters/{}", id.record);

@@ -337,10 +337,9 @@ fn a_mark_covers_the_name_of_a_guest_who_had_already_left() {
     laptop.edit(report, json!({ "set": { format!("same/{alias}"): true } }));
     assert_hidden(&laptop, "Sara Lind", 30);
 
-    // A check-out through the API keeps no name, so the page asks for it.
     let roster = laptop.create(Kind::Roster, json!({ "place": "Old mill", "guest/1": { "name": "Grace Achebe" } }));
     laptop.edit(roster, json!({ "unset": ["guest/1"] }));
-    laptop.record(format!("{roster}.1")).send("name=\"name\"", &[("withheld", "yes"), ("name", "Grace Achebe")]);
+    laptop.record(format!("{roster}.1")).send("/withhold", &[("withheld", "yes")]);
     assert_hidden(&laptop, "Grace Achebe", 30);
 }
 
@@ -368,11 +367,13 @@ fn a_guest_who_has_left_is_still_a_child() {
 }
 
 #[test]
-fn a_guest_who_left_with_no_note_of_their_age_may_be_a_child() {
+fn a_guest_whose_age_did_not_outlast_their_check_out_may_be_a_child() {
     let laptop = Laptop::start();
-    let guest = stayed(&laptop, "Bo Chen", 15);
-    // As an earlier release left a guest at a check-out.
-    laptop.edit(guest.split('.').next().unwrap().parse().unwrap(), json!({ "unset": ["of/1/left-as"] }));
+    // Only the name of a guest with long notes is in the roster's summary.
+    let details = json!({ "name": "Bo Chen", "age": 15, "needs": "insulin, ".repeat(30) });
+    let roster = laptop.create(Kind::Roster, json!({ "place": "Old mill", "guest/1": details }));
+    laptop.edit(roster, json!({ "unset": ["guest/1"] }));
+    let guest = format!("{roster}.1");
     let guessed = sighted(&laptop, "Bo Chen", 19, REFUGE);
     laptop.edit(guessed, json!({ "set": { format!("same/{guest}"): true } }));
     let told = laptop.kiosk("Bo Chen");
@@ -380,8 +381,7 @@ fn a_guest_who_left_with_no_note_of_their_age_may_be_a_child() {
 }
 
 #[test]
-#[should_panic(expected = "the kiosk gives a child's place")]
-fn known_bug_a_child_who_left_with_no_note_of_their_age_protects_a_namesake() {
+fn a_child_who_was_checked_out_through_the_api_protects_a_namesake() {
     let laptop = Laptop::start();
     let roster = laptop.create(Kind::Roster, json!({ "place": "Gym", "guest/1": { "name": "Bo Chen", "age": 15 } }));
     sighted(&laptop, "Bo Chen", 19, REFUGE);

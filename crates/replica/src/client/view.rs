@@ -75,7 +75,10 @@ impl Replica {
         let gone = record.fields.iter().filter(|(name, field)| name.starts_with(GUEST) && field.is_gone());
         let removal =
             |field: &Field| field.values.iter().map(|it| Stamp { at: it.at.0, by: it.by }).max_by_key(|it| it.at);
-        let departed = gone.filter_map(|(name, field)| Some((name.to_string(), removal(field)?))).collect();
+        let departed: BTreeMap<_, _> =
+            gone.filter_map(|(name, field)| Some((name.to_string(), removal(field)?))).collect();
+        let left_as = departed.keys().map(|name| (name.clone(), record.departed_values(name)));
+        let left_as = left_as.filter(|(_, values)| !values.is_empty()).collect();
         let (written, by) = record.latest;
         let founded = Timestamp(self.roll.fleet.founded.0.saturating_sub(FOUNDING_SLACK_S));
         let not_before = record.origin.map_or(founded, |origin| origin.at.max(founded));
@@ -97,6 +100,7 @@ impl Replica {
             pending_values: BTreeMap::new(),
             withheld,
             departed,
+            left_as,
             created_again: self.created_again(id, record),
             outdated: outdated.is_some(),
             revoked: self.bears_on_revoked(record),

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use floodline_api::{EntryId, IMPORT_KEY, LEFT_AS, LeftAs, MarkedEntry, WITHHELD, WITHHELD_AS, is_explicit_false};
 use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
-use floodline_record::{Action, Json, Record, RecordId, Slot, Update, is_note};
+use floodline_record::{Action, Json, Record, RecordId, Slot, Update, departed_guest, is_note};
 use serde::{Deserialize, Serialize};
 
 use crate::budget::Budget;
@@ -72,6 +72,11 @@ impl Mentions {
                 let json = if let Slot::Short(json) = &value.slot { Some(json) } else { None };
                 mentions.note(id, name, json, creates.contains(&value.by));
             }
+        }
+        for field in record.fields.keys().filter_map(|note| departed_guest(note)) {
+            mentions
+                .names
+                .extend(record.departed_names(field).into_iter().map(|name| (EntryId::of_field(id, field), name)));
         }
         mentions.names.extend(record.names().map(|(field, name)| (EntryId::of_field(id, field), name)));
         mentions

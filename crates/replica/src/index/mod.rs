@@ -14,7 +14,7 @@ use floodline_api::{Doubt, EntryId, LEFT_AS, List, MAX_RESULTS, MarkedEntry, Sco
 use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
 use floodline_names::{Mention, NameIndex};
-use floodline_record::{DeviceId, Field, GUEST, HEADLINE_FIELDS, Record, RecordId, Slot, Update};
+use floodline_record::{DeviceId, Field, GUEST, HEADLINE_FIELDS, Record, RecordId, Slot, Update, departed_guest};
 use serde::{Deserialize, Serialize};
 
 use self::links::LinkIndex;
@@ -362,7 +362,7 @@ impl Index {
 
 /// Whether a search lists this name, which the field has had at some time.
 pub(crate) fn is_listed(record: &Record, field: &str, name: &str, departed: bool) -> bool {
-    // A name that had been corrected was not the guest's. Without the mark, any name may have been their last.
+    // A name that had been corrected was not the guest's. If none was kept, any name may have been their last.
     let left_under_it = || {
         let names = names_at_check_out(record, field);
         names.is_empty() || names.iter().any(|it| it.trim() == name.trim())
@@ -374,7 +374,7 @@ fn has_left(record: &Record, field: &str) -> bool {
     field.starts_with(GUEST) && record.fields.get(field).is_some_and(Field::is_gone)
 }
 
-/// The names in that guest's `LEFT_AS` mark.
+/// The names that the roster has kept for that guest, and those in their `LEFT_AS` mark.
 fn names_at_check_out(record: &Record, field: &str) -> Vec<String> {
     let mark = EntryId::of_field(RecordId::default(), field).mark(LEFT_AS);
     let values = record.fields.get(&*mark).into_iter().flat_map(|field| &field.values);
@@ -382,16 +382,17 @@ fn names_at_check_out(record: &Record, field: &str) -> Vec<String> {
         Slot::Short(json) => links::names_left_under(json),
         _ => Vec::new(),
     });
-    names.collect()
+    names.chain(record.departed_names(field)).collect()
 }
 
 /// The record without the guests other than the one in `field`.
 pub(crate) fn headline(mut record: Record, field: &str) -> Record {
-    record.abridge(|name| name == field || !name.starts_with(GUEST));
+    let is_its_own = |name: &str| departed_guest(name).unwrap_or(name) == field;
+    record.abridge(|name| is_its_own(name) || !departed_guest(name).unwrap_or(name).starts_with(GUEST));
     // Each guest's hit has a copy of the other fields, so those must be bounded. The ones that name this guest stay.
     if let Some(guest) = field.strip_prefix(GUEST).filter(|_| record.fields.len() > MAX_HEADLINE_FIELDS) {
         let of_guest = format!("/{guest}/");
-        record.abridge(|name| name == field || HEADLINE_FIELDS.contains(&name) || name.contains(&of_guest));
+        record.abridge(|name| is_its_own(name) || HEADLINE_FIELDS.contains(&name) || name.contains(&of_guest));
     }
     record
 }
@@ -422,9 +423,8 @@ mod tests {
         (bed, roster)
     }
 
-    fn check_out(bed: &mut Testbed, roster: RecordId, field: &str, name: &str) {
-        let mark = EntryId::of_field(roster, field).mark(LEFT_AS).to_string();
-        bed.edit(DESK, roster, json!({"unset": [field], "set": {mark: {"names": [name]}}}));
+    fn check_out(bed: &mut Testbed, roster: RecordId, field: &str) {
+        bed.edit(DESK, roster, json!({"unset": [field]}));
     }
 
     /// For each of the hub's matches, whether it has its record.
@@ -436,7 +436,7 @@ mod tests {
     #[test]
     fn a_search_that_is_sent_out_finds_a_guest_who_has_left() {
         let (mut bed, roster) = old_roster();
-        check_out(&mut bed, roster, "guest/1", "Yusuf Demirci");
+        check_out(&mut bed, roster, "guest/1");
         bed.meet(HUB, DESK);
         forget_everything(&mut bed);
         assert!(bed.devices[HUB].inquire_after_name("Yusuf Demirci"));
@@ -447,18 +447,6 @@ mod tests {
         let hub = &mut bed.devices[HUB];
         while !hub.log.trim_records(&mut hub.cx, 0, |_| false) {}
         assert!(matches(&bed, "Yusuf Demirci", false).is_empty(), "a guest who has left is listed as present");
-    }
-
-    #[test]
-    #[should_panic(expected = "the answer does not name the guest")]
-    fn known_bug_a_search_that_is_sent_out_finds_a_guest_who_left_with_no_note_of_their_name() {
-        let (mut bed, roster) = old_roster();
-        bed.edit(DESK, roster, json!({"unset": ["guest/1"]}));
-        bed.meet(HUB, DESK);
-        forget_everything(&mut bed);
-        assert!(bed.devices[HUB].inquire_after_name("Yusuf Demirci"));
-        (0..2).for_each(|_| bed.meet(HUB, DESK));
-        assert_eq!(matches(&bed, "Yusuf Demirci", true), [true], "the answer does not name the guest");
     }
 
     #[test]
@@ -474,7 +462,7 @@ mod tests {
             };
             bed.edit(DESK, roster, json!({"set": {"guest/2": {"name": "Wanda Pilecki"}}}));
             step(&mut bed, 0);
-            check_out(&mut bed, roster, "guest/2", "Wanda Pilecki");
+            check_out(&mut bed, roster, "guest/2");
             step(&mut bed, 1);
             assert_eq!(matches(&bed, "Wanda Pilecki", true), [false], "{restarts:04b}");
             assert!(bed.devices[HUB].inquire_after_name("Wanda Pilecki"));
@@ -497,7 +485,7 @@ mod tests {
         let (mut bed, roster) = old_roster();
         bed.edit(DESK, roster, json!({"set": {"guest/2": {"name": "Xiu Zhou"}}}));
         bed.edit(DESK, roster, json!({"set": {"guest/2": {"name": "Wanda Pilecki"}}}));
-        check_out(&mut bed, roster, "guest/2", "Wanda Pilecki");
+        check_out(&mut bed, roster, "guest/2");
         bed.meet(HUB, DESK);
         assert!(matches(&bed, "Wanda Pilecki", false).is_empty() && matches(&bed, "Xiu Zhou", true).is_empty());
         assert_eq!(matches(&bed, "Wanda Pilecki", true), [false], "a guest who has left is not a lead");

@@ -12,6 +12,7 @@
 //!   whose layout changes moves to a new key, and the old key is deleted.
 //! - It guesses nothing. Where old data lacks a fact, it leaves a dispute or a refusal for a person to settle.
 
+mod departed;
 mod horizon;
 mod remerge;
 
@@ -27,6 +28,7 @@ type Step = fn(&mut dyn Disk, &Claims);
 const STEPS: &[Step] = &[
     remerge::remerge_records,
     horizon::drop_horizon,
+    departed::restore_departed_guests,
     // Add new steps above this line.
 ];
 

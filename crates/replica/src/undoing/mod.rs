@@ -208,10 +208,13 @@ impl Replica {
                 wanted.push(value.clone());
                 continue;
             }
-            // The desk notes a guest's details just before it checks her out.
+            // A guest's details outlast her check-out, and only a later note corrects them.
             let note = EntryId::of_field(id, name).mark(LEFT_AS);
             let is_corrected = |by| plan.history.iter().rev().take_while(|it| it.id != value.by).any(|it| it.id == by);
-            let is_noted = record.fields.get(&*note).is_some_and(|it| it.values.iter().any(|it| !is_corrected(it.by)));
+            let is_noted = match record.fields.get(&*note) {
+                Some(note) => note.values.iter().any(|it| !is_corrected(it.by)),
+                None => !record.departed_values(name).is_empty(),
+            };
             undone.by_hand.extend(is_noted.then_some((id, note)));
         }
         if wanted.is_empty() {
@@ -795,11 +798,10 @@ mod tests {
     }
 
     #[test]
-    fn a_thiefs_details_that_were_noted_at_a_check_out_are_listed() {
+    fn a_thiefs_details_that_were_kept_at_a_check_out_are_listed() {
         let guest = |name: &str| json!({"guest/1": {"name": name}});
         let (mut bed, roster) = vandalised(guest("Lina Haddad"), json!({"set": guest("Zed Nobody")}));
         let note = EntryId::of_field(roster, "guest/1").mark(LEFT_AS);
-        bed.edit(DESK, roster, json!({"set": {&note: {"names": ["Zed Nobody"]}}}));
         bed.edit(DESK, roster, json!({"unset": ["guest/1"]}));
         assert_eq!(undo(&mut bed, PHONE).by_hand, [(roster, note.clone())]);
         bed.edit(DESK, roster, json!({"set": {&note: {"names": ["Lina Haddad"]}}}));

@@ -1,0 +1,155 @@
+//! What a roster keeps of a guest who has been checked out.
+//!
+//! A check-out unsets the guest's field, and a record keeps no value that has been replaced. But a guest who has left
+//! must still be found by name, and still be known to be a child. So the merge keeps, in a note, each value of a guest
+//! that only unsets have replaced. The notes depend on which updates the record has, and not on their order.
+
+use std::collections::BTreeSet;
+
+use serde_json::{Value as JsonValue, json};
+
+use crate::update::name_in;
+use crate::{Action, GUEST, Json, Record, Slot, Update};
+
+/// A note is this, and then its parts with a NUL between them: the field, the writer of the value, the update that
+/// unset it, and the value.
+const DEPARTED: &str = "again\0<";
+
+fn prefix(field: &str) -> String {
+    format!("{DEPARTED}{field}\0")
+}
+
+/// The writer, the unset and the value in a note.
+fn parts(note: &str) -> Option<[&str; 3]> {
+    let mut parts = note.strip_prefix(DEPARTED)?.splitn(4, '\0').skip(1);
+    Some([parts.next()?, parts.next()?, parts.next()?])
+}
+
+/// The field of the guest that a note is about, if it is such a note.
+pub fn departed_guest(note: &str) -> Option<&str> {
+    Some(note.strip_prefix(DEPARTED)?.split_once('\0')?.0)
+}
+
+/// A long value is in its update's body, which is let go once it has been replaced. Only its name is in the summary, so
+/// its age is given as one that cannot be read, which clients take for a child's.
+fn kept(slot: &Slot) -> Option<Json> {
+    match slot {
+        Slot::Short(json) => Some(json.clone()),
+        Slot::Long { name, .. } => Some(Json::new(&json!({ "name": name.as_ref().map(Json::parse), "age": "?" }))),
+        Slot::Removed | Slot::Restarted => None,
+    }
+}
+
+impl Record {
+    /// Call it before the values that `update` replaces are dropped.
+    pub(crate) fn note_departures(&mut self, update: &Update) {
+        for change in update.changes.iter().filter(|change| change.field.starts_with(GUEST) && !change.is_amount()) {
+            let (field, prefix) = (&*change.field, prefix(&change.field));
+            // An update and its stand-ins count as one.
+            let own = update.twin_id().to_string();
+            let named = update.replaces.iter().map(|&id| self.twin_id(id).to_string());
+            let named: BTreeSet<_> = named.filter(|id| *id != own).collect();
+            let notes = self.fields_under(&prefix).filter_map(|(note, _)| parts(note));
+            let noted = notes.filter(|[writer, unset, _]| named.contains(*writer) || named.contains(*unset));
+            let mut values: Vec<_> = noted.map(|[writer, _, value]| (writer.to_owned(), value.to_owned())).collect();
+
+            if change.action == Action::Unset {
+                for value in self.fields.get(field).into_iter().flat_map(|field| &field.values) {
+                    let writer = self.twin_id(value.by).to_string();
+                    values
+                        .extend(kept(&value.slot).filter(|_| named.contains(&writer)).map(|it| (writer, it.0.into())));
+                }
+                for (writer, value) in values {
+                    self.note(format!("{prefix}{writer}\0{own}\0{value}").into());
+                }
+            } else {
+                // The guest has been corrected, or is back, or the field is now somebody else's.
+                let is_replaced = |note: &&str| parts(note).is_some_and(|[by, ..]| values.iter().any(|it| it.0 == by));
+                let notes = self.fields_under(&prefix).map(|(note, _)| note);
+                for note in notes.filter(is_replaced).map(str::to_owned).collect::<Vec<_>>() {
+                    self.fields.remove(&*note);
+                }
+            }
+        }
+    }
+
+    fn departed_json(&self, field: &str) -> BTreeSet<Json> {
+        let prefix = prefix(field);
+        self.fields_under(&prefix).filter_map(|(note, _)| Some(Json(parts(note)?[2].into()))).collect()
+    }
+
+    /// The values that a guest had when they were checked out. There are several if those were in dispute.
+    pub fn departed_values(&self, field: &str) -> Vec<JsonValue> {
+        self.departed_json(field).iter().map(Json::parse).collect()
+    }
+
+    /// The names in those values.
+    pub fn departed_names(&self, field: &str) -> Vec<String> {
+        self.departed_json(field).iter().filter_map(|json| name_in(field, json)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::{Change, DeviceId, Target, Timestamp, UpdateId, Writer};
+
+    const FIELD: &str = "guest/1";
+
+    fn id(number: usize) -> UpdateId {
+        UpdateId { writer: Writer { device: DeviceId(number as u32), incarnation: 0 }, seq: 1 }
+    }
+
+    /// Sets the guest to a name, or with none checks them out.
+    fn update(number: usize, name: Option<&str>, replaces: Vec<UpdateId>) -> Update {
+        let action = name.map_or(Action::Unset, |name| Action::Set(Json::new(&json!({ "name": name }))));
+        let changes = vec![Change { field: FIELD.into(), action, absorbed: 0 }];
+        Update { id: id(number), at: Timestamp(0), target: Target::Edit(id(99)), changes, replaces, body: None }
+    }
+
+    #[test]
+    fn a_guest_is_kept_as_they_left_until_the_field_is_used_again() {
+        let mut record = Record::default();
+        let steps =
+            [(Some("Ana"), ""), (Some("Anna"), ""), (None, "Anna"), (None, "Anna"), (Some("Bo"), ""), (None, "Bo")];
+        for (number, (name, expected)) in steps.into_iter().enumerate() {
+            record.apply(&update(number, name, number.checked_sub(1).map(id).into_iter().collect()));
+            assert_eq!(record.departed_names(FIELD).concat(), expected, "after step {number}");
+        }
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { cases: 2000, rng_seed: prop::test_runner::RngSeed::Fixed(1), ..Default::default() })]
+
+        /// Each step replaces the values that stand after some of the earlier steps.
+        #[test]
+        fn every_causal_order_keeps_the_same_guests(
+            steps in prop::collection::vec((any::<bool>(), any::<u8>(), any::<u8>()), 1..8),
+        ) {
+            let (mut updates, mut pasts) = (Vec::<Update>::new(), Vec::<BTreeSet<usize>>::new());
+            let merged = |updates: &[Update], order: &mut dyn Iterator<Item = usize>| {
+                let mut record = Record::default();
+                order.for_each(|number| record.apply(&updates[number]));
+                record
+            };
+            for (number, &(is_set, had, _)) in steps.iter().enumerate() {
+                let picked = (0..number).filter(|earlier| had >> earlier & 1 == 1);
+                let past: BTreeSet<_> = picked.flat_map(|it| pasts[it].iter().copied().chain([it])).collect();
+                let seen = merged(&updates, &mut past.iter().copied()).fields.remove(FIELD).unwrap_or_default();
+                let name = is_set.then(|| number.to_string());
+                updates.push(update(number, name.as_deref(), seen.values.iter().map(|value| value.by).collect()));
+                pasts.push(past);
+            }
+            let mut order = Vec::new();
+            while let Some(next) = (0..steps.len())
+                .filter(|next| !order.contains(next) && pasts[*next].iter().all(|it| order.contains(it)))
+                .min_by_key(|&next| steps[next].2)
+            {
+                order.push(next);
+            }
+            prop_assert_eq!(merged(&updates, &mut order.into_iter()), merged(&updates, &mut (0..steps.len())));
+        }
+    }
+}
