@@ -6,6 +6,7 @@
 #[macro_use]
 mod words;
 
+mod address;
 mod age;
 mod device;
 mod entry;
@@ -24,6 +25,7 @@ mod seen;
 mod sent;
 mod staff;
 mod stash;
+mod visit;
 mod watches;
 
 use std::sync::{Arc, Mutex};

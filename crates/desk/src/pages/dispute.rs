@@ -8,11 +8,11 @@ use maud::{Markup, html};
 use super::form::{self, Typed, hidden, seen_text};
 use super::icons::icon;
 use super::parts::{self, field_label, field_value};
-use super::{Path, address};
+use crate::address::{Path, address};
 use crate::entry::{DATED, EntryId, KEPT};
 use crate::fields::{setting, values_here};
-use crate::guard::Visitor;
 use crate::problem::{Outcome, Problem};
+use crate::visit::Visitor;
 use crate::words::since;
 
 pub fn show(id: &EntryId, view: &RecordView, field: &str, now: i64) -> Markup {

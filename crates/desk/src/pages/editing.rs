@@ -14,13 +14,14 @@ use super::form::{
 use super::frame::Page;
 use super::icons::icon;
 use super::question::{Question, contradictions};
-use super::{Path, address, dispute, parts, rosters};
+use super::{dispute, parts, rosters};
+use crate::address::{Path, address};
 use crate::device::Device;
 use crate::entry::{CHECKED_OUT, Entry, EntryId, FOLLOWS, PLACE_FOLLOWS, Source};
 use crate::fields::{is_disputed, seen, setting, text, values_here, writers_of};
-use crate::guard::Visitor;
 use crate::people::{Graph, keep_check_in};
 use crate::problem::{Outcome, Problem};
+use crate::visit::Visitor;
 
 const STATUS: Input = Input::new("status", Shape::Choice(&["missing", "alive", "injured", "dead", "reunited"]));
 

@@ -11,13 +11,13 @@ use floodline_sheets::{Question, Usage};
 use maud::{Markup, html};
 use serde_json::{Map, Value};
 
-use super::Path;
 use super::frame::Page;
 use super::icons::icon;
+use crate::address::Path;
 use crate::exchange::{self, BadRow, Exported, Layout, Options, Progress, Subject};
 use crate::fingerprint;
-use crate::guard::{Visit, Visitor};
 use crate::problem::{Outcome, Problem};
+use crate::visit::{Visit, Visitor};
 use crate::words::term;
 
 const SUBJECTS: [&str; 3] = ["people", "rosters", "supplies"];

@@ -13,14 +13,15 @@ use super::form::{self, Typed, hidden};
 use super::frame::Page;
 use super::icons::icon;
 use super::parts::{self, entry_line, traits};
-use super::{address, coverage, kiosk};
+use super::{coverage, kiosk};
+use crate::address::address;
 use crate::entry::{CHECKED_OUT, Entry, EntryId};
-use crate::guard::{Visit, Visitor};
 use crate::news::Person;
 use crate::people::Graph;
 use crate::privacy::{Caution, cautions};
 use crate::problem::{Outcome, Problem};
 use crate::stash::TOKEN;
+use crate::visit::{Visit, Visitor};
 use crate::words::term;
 
 const HITS: u32 = 60;
@@ -124,20 +125,10 @@ pub async fn submit(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Outc
     Ok(Redirect::to(&visit.address_with("/", &["q", "age", "sex", "place"].map(|name| (name, typed.get(name))))))
 }
 
-pub fn search_field(name: &str) -> Markup {
-    html! {
-        div.search {
-            input type="search" name="q" value=(name) aria-label=(say!("find.label")) placeholder=(say!("find.label"))
-                dir="auto" spellcheck="false" enterkeyhint="search" maxlength="120" required autofocus[name.is_empty()];
-            button.primary { (icon("find")) span { (say!("find.search")) } }
-        }
-    }
-}
-
 fn search_box(query: &Typed, is_filtered: bool) -> Markup {
     html! {
         form role="search" method="post" action="/" autocomplete="off" {
-            (search_field(query.get("q")))
+            (form::search_field(query.get("q")))
             details.narrow open[is_filtered] {
                 summary { (say!("find.narrow")) }
                 div.fields {

@@ -2,20 +2,19 @@
 
 use std::collections::BTreeMap;
 
-use axum::response::{IntoResponse, Redirect, Response};
-use floodline_api::{KeyPrefix, Place, UpdateId, Written};
+use floodline_api::{KeyPrefix, Place, UpdateId};
 use maud::{Markup, html};
 use serde::Deserialize;
 use serde_json::Value;
 
-use super::frame::Page;
-use crate::entry::{EntryId, FOLLOWS, WITHHELD};
-use crate::guard::{KEY_PREFIX, Visit};
+use super::icons::icon;
+use crate::entry::{FOLLOWS, WITHHELD};
 use crate::news::Person;
 use crate::problem::{Outcome, Problem};
 use crate::seen::Seen;
+use crate::visit::KEY_PREFIX;
 use crate::words::term;
-use crate::{fingerprint, random_text, sent};
+use crate::{fingerprint, random_text};
 
 /// A longer name or place would not travel with its summary.
 const MAX_LINE: usize = 120;
@@ -257,18 +256,12 @@ pub fn follows_text(person: &Person) -> String {
     Value::from(person.labels()).to_string()
 }
 
-impl Visit {
-    /// Notes a write, and goes on to a page that shows its ticks.
-    pub async fn wrote(&self, written: &Written, entry: EntryId, what: String, next: &str) -> Redirect {
-        sent::note(&self.device, written, entry, what, self.staff.clone().unwrap_or_default()).await;
-        Redirect::to(&format!("{next}{}sent={}", if next.contains('?') { '&' } else { '?' }, written.update))
-    }
-
-    /// After a failure, shows the form again with what was typed.
-    pub async fn or_again(&self, outcome: Outcome<impl IntoResponse>, form: Page) -> Response {
-        match outcome {
-            Ok(response) => response.into_response(),
-            Err(problem) => (problem.status, self.show_with(form, Some(&problem)).await).into_response(),
+pub fn search_field(name: &str) -> Markup {
+    html! {
+        div.search {
+            input type="search" name="q" value=(name) aria-label=(say!("find.label")) placeholder=(say!("find.label"))
+                dir="auto" spellcheck="false" enterkeyhint="search" maxlength="120" required autofocus[name.is_empty()];
+            button.primary { (icon("find")) span { (say!("find.search")) } }
         }
     }
 }

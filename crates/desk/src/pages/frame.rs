@@ -2,16 +2,20 @@
 
 use axum::Extension;
 use axum::extract::Query;
-use axum::response::{IntoResponse, Response};
+use axum::response::{IntoResponse, Redirect, Response};
+use floodline_api::Written;
 use maud::{DOCTYPE, Markup, html};
 
+use super::banner::banner;
 use super::form::Typed;
 use super::icons::icon;
 use super::parts::ticks;
-use crate::guard::{LOCKED, Visit, Visitor};
-use crate::problem::Problem;
+use crate::address::escaped;
+use crate::entry::EntryId;
+use crate::problem::{Outcome, Problem};
 use crate::sent;
 use crate::stash::TOKEN;
+use crate::visit::{LOCKED, Visit, Visitor};
 use crate::words::term;
 
 /// Each is its page's address, icon and wording.
@@ -64,7 +68,7 @@ impl Visit {
         let is_staff = self.staff.is_some();
         let refresh = match is_live {
             true => self.uri.to_string(),
-            false => format!("/news?section={section}&sent={}", super::escaped(self.query().get("sent"))),
+            false => format!("/news?section={section}&sent={}", escaped(self.query().get("sent"))),
         };
         let news = if is_staff {
             self.news(section).await
@@ -116,6 +120,20 @@ impl Visit {
         }
     }
 
+    /// Notes a write, and goes on to a page that shows its ticks.
+    pub async fn wrote(&self, written: &Written, entry: EntryId, what: String, next: &str) -> Redirect {
+        sent::note(&self.device, written, entry, what, self.staff.clone().unwrap_or_default()).await;
+        Redirect::to(&format!("{next}{}sent={}", if next.contains('?') { '&' } else { '?' }, written.update))
+    }
+
+    /// After a failure, shows the form again with what was typed.
+    pub async fn or_again(&self, outcome: Outcome<impl IntoResponse>, form: Page) -> Response {
+        match outcome {
+            Ok(response) => response.into_response(),
+            Err(problem) => (problem.status, self.show_with(form, Some(&problem)).await).into_response(),
+        }
+    }
+
     pub async fn problem_page(&self, problem: Problem) -> Response {
         let body = html! {
             h1 { (say!("problem.title")) }
@@ -144,7 +162,7 @@ impl Visit {
             // An alert may name a protected person, so a page for paper has none.
             @if !self.uri.path().ends_with("/print") {
                 div #alerts data-live role="status" {
-                    @if section != "waiting" { (super::waiting::banner(&self.desk.cards)) }
+                    @if section != "waiting" { (banner(&self.desk.cards)) }
                 }
             }
             div #just-sent data-live role="status" {

@@ -5,14 +5,14 @@ use axum::response::Redirect;
 use maud::{Markup, html};
 
 use super::coverage;
-use super::find::search_field;
+use super::form::search_field;
 use super::frame::Page;
 use super::icons::icon;
 use super::parts::{self, status};
-use crate::guard::Visit;
 use crate::privacy::{PublicNews, PublicPerson, PublicResults, kiosk_search};
 use crate::problem::{Outcome, Problem};
 use crate::stash::TOKEN;
+use crate::visit::Visit;
 use crate::words::since;
 
 fn admit(visit: &Visit) -> Outcome<()> {

@@ -7,11 +7,12 @@ use maud::{Markup, html};
 
 use super::form::Typed;
 use super::icons::icon;
-use super::{coverage, escaped, parts};
+use super::{coverage, parts};
+use crate::address::escaped;
 use crate::device::Device;
-use crate::guard::Visit;
 use crate::problem::{Outcome, Problem};
 use crate::stash::TOKEN;
+use crate::visit::Visit;
 
 /// One page of the records of a kind that contain what was typed in the filter.
 pub struct List {

@@ -10,15 +10,15 @@ use serde_json::json;
 
 use super::form::{self, Typed, follows_text, hidden, seen_text};
 use super::icons::icon;
-use super::{Path, address};
+use crate::address::{Path, address};
 use crate::device::Device;
 use crate::entry::{Entry, EntryId, FOLLOWS, WITHHELD};
 use crate::fields::{seen, setting};
 use crate::fingerprint;
-use crate::guard::Visitor;
 use crate::news::Person;
 use crate::people::{self, Graph, verdicts_seen};
 use crate::problem::{Outcome, Problem};
+use crate::visit::Visitor;
 
 /// A longer name would not travel with the mark's summary.
 const MAX_NAME_CHARS: usize = 120;

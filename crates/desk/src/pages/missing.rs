@@ -7,17 +7,17 @@ use axum::{Extension, Form};
 use floodline_api::{Kind, MAX_RESULTS};
 use maud::{Markup, html};
 
-use super::address;
 use super::form::Typed;
 use super::frame::Page;
 use super::icons::icon;
 use super::list::{self, List};
 use super::parts;
+use crate::address::address;
 use crate::entry::{DISPUTED, Entry, EntryId};
-use crate::guard::{Visit, Visitor};
 use crate::people::Graph;
 use crate::privacy::{Caution, Screen, cautions};
 use crate::problem::Outcome;
+use crate::visit::{Visit, Visitor};
 use crate::words::{since, term};
 
 const ROWS: usize = 200;

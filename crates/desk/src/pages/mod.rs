@@ -1,5 +1,6 @@
 //! The pages, and who may reach each.
 
+mod banner;
 mod coverage;
 mod dispute;
 mod editing;
@@ -27,21 +28,13 @@ mod waiting;
 
 use axum::Router;
 use axum::extract::DefaultBodyLimit;
-use axum::extract::FromRequestParts;
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::from_fn;
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
-use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
-use crate::entry::EntryId;
-use crate::guard::staff_only;
 use crate::problem::Problem;
-
-/// Axum's extractor, but a mistyped address gets a page.
-#[derive(FromRequestParts)]
-#[from_request(via(axum::extract::Path), rejection(Problem))]
-pub struct Path<T>(T);
+use crate::visit::staff_only;
 
 /// The most that somebody who has not signed in can make the device hold, for each connection.
 const MAX_PUBLIC_FORM_BYTES: usize = 16 << 10;
@@ -114,14 +107,4 @@ pub fn assets() -> Router {
         };
         router.route(path, get(serve))
     })
-}
-
-/// Text as one part of an address.
-pub fn escaped(text: &str) -> String {
-    const RESERVED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_');
-    utf8_percent_encode(text, RESERVED).to_string()
-}
-
-fn address(entry: &EntryId) -> String {
-    format!("/records/{}", escaped(&entry.to_string()))
 }

@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use maud::{Markup, html};
 
-use super::address;
 use super::form::{self, hidden};
 use super::icons::icon;
 use super::marks::{verdict_buttons, verdicts_shown};
 use super::parts::{self, entry_line, traits};
+use crate::address::address;
 use crate::device::Device;
 use crate::entry::{CHECKED_OUT, Entry, EntryId, Verdict};
 use crate::news::Person;

@@ -4,8 +4,8 @@ use floodline_api::{GUEST, Place, Stage};
 use maud::{Markup, html};
 use serde_json::Value;
 
-use super::address;
 use super::icons::icon;
+use crate::address::address;
 use crate::entry::{DISPUTED, Entry, Source};
 use crate::fields::text;
 use crate::news::Person;

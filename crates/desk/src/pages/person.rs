@@ -13,12 +13,13 @@ use super::frame::Page;
 use super::icons::icon;
 use super::parts::traits;
 use super::question::{Question, contradictions};
-use super::{address, waiting};
+use super::waiting;
+use crate::address::address;
 use crate::entry::{EntryId, FOLLOWS, SAME, WITHHELD};
-use crate::guard::{Visit, Visitor};
 use crate::news::Person;
 use crate::people::{self, Graph};
 use crate::problem::{Outcome, Problem};
+use crate::visit::{Visit, Visitor};
 
 const SEEN_AS: Input =
     Input::new("status", Shape::Choice(&["alive", "injured", "dead"])).labelled("seen_as").required();

@@ -10,8 +10,8 @@ use super::frame::Page;
 use super::icons::icon;
 use super::parts::traits;
 use crate::entry::Entry;
-use crate::guard::Visit;
 use crate::people::YEARS_OUT_FOR_A_STRANGER;
+use crate::visit::Visit;
 
 pub struct Question {
     pub text: String,

@@ -6,24 +6,25 @@ use floodline_api::{CAMP, GUEST, Kind, PLACE, Place, RESTORED, RecordView, SEEN_
 use maud::{Markup, html};
 use serde_json::Value;
 
+use super::dispute;
 use super::form::{self, hidden, seen_text};
 use super::frame::Page;
 use super::icons::icon;
 use super::marks::{marked, reunite_button};
 use super::others::Others;
 use super::parts::{self, field_label, field_value, traits};
-use super::{Path, address, dispute, escaped};
+use crate::address::{Path, address, escaped};
 use crate::entry::{
     CHECKED_OUT, Entry, EntryId, FOLLOWS, KEPT, NOTES, PLACE_FOLLOWS, SAME, SOURCE_DATE, Source, WITHHELD, has_expired,
 };
 use crate::exchange::IMPORTED;
 use crate::fields::{field, is_disputed, text};
-use crate::guard::{Visit, Visitor};
 use crate::news::Person;
 use crate::people::Graph;
 use crate::privacy::Caution;
 use crate::problem::Outcome;
 use crate::seen::Seen;
+use crate::visit::{Visit, Visitor};
 use crate::words::ago;
 
 pub async fn page(Extension(visit): Visitor, Path(id): Path<EntryId>) -> Outcome<Markup> {

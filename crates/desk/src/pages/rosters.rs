@@ -15,13 +15,13 @@ use super::icons::icon;
 use super::list::{self, List};
 use super::parts;
 use super::question::Question;
-use super::{Path, address};
+use crate::address::{Path, address};
 use crate::entry::{Entry, EntryId};
 use crate::fields::{distinct, is_disputed, seen, setting, text};
-use crate::guard::{Visit, Visitor};
 use crate::people::{Graph, keep_check_in};
 use crate::privacy::{Caution, Screen, cautions};
 use crate::problem::{Outcome, Problem};
+use crate::visit::{Visit, Visitor};
 use crate::words::{ago, since, term};
 
 pub const GUEST_INPUTS: &[Input] = &[NAME, AGE, Input::new("bed", Shape::Code), SEX];

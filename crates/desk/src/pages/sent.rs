@@ -4,11 +4,11 @@ use axum::Extension;
 use floodline_api::Stage;
 use maud::{Markup, html};
 
-use super::address;
 use super::frame::Page;
 use super::parts::ticks;
-use crate::guard::Visitor;
+use crate::address::address;
 use crate::problem::Outcome;
+use crate::visit::Visitor;
 use crate::words::since;
 
 pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {

@@ -7,9 +7,9 @@ use maud::{Markup, html};
 
 use super::form::{self, Input, Shape, Typed, hidden};
 use super::frame::Page;
-use crate::guard::{Visit, Visitor};
 use crate::problem::{Outcome, Problem};
 use crate::staff::{self, MIN_PASSWORD};
+use crate::visit::{Visit, Visitor};
 
 /// Stands in for a sign-in's token in a browser that has been left to the public.
 const KIOSK: &str = "kiosk";

@@ -7,9 +7,9 @@ use maud::{Markup, html};
 use super::form::{self, Typed};
 use super::frame::Page;
 use super::sign_in::{credentials, password};
-use crate::guard::Visitor;
 use crate::problem::Outcome;
 use crate::staff;
+use crate::visit::Visitor;
 
 const OWN_PASSWORD: &str = "own_password";
 

@@ -9,8 +9,8 @@ use super::coverage::camps;
 use super::form;
 use super::frame::Page;
 use super::icons::icon;
-use crate::guard::Visitor;
 use crate::problem::Outcome;
+use crate::visit::Visitor;
 use crate::words::{ago, bytes, doubt, duration, term};
 
 /// A camp can have 200 phones in range.

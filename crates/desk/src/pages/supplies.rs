@@ -11,10 +11,10 @@ use super::frame::Page;
 use super::list::{self, List};
 use super::parts;
 use super::question::Question;
-use super::{Path, address, escaped};
+use crate::address::{Path, address, escaped};
 use crate::fields::{accounts, field, is_disputed};
-use crate::guard::{Visit, Visitor};
 use crate::problem::Outcome;
+use crate::visit::{Visit, Visitor};
 use crate::words::ago;
 
 const QUANTITY: &str = "quantity";

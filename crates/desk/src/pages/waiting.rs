@@ -8,23 +8,23 @@ use floodline_api::{RecordId, RecordView};
 use floodline_fleet::Role;
 use maud::{Markup, html};
 
+use super::banner::{ENDED, notice, why_it_ended};
 use super::form::{self, AGE, CONTACT, Input, NAME, SEX, Typed, hidden};
 use super::frame::Page;
 use super::icons::icon;
 use super::marks::{reunite_button, verdict_buttons, verdicts_shown};
 use super::parts::{self, entry_line, traits};
-use super::{Path, address, escaped};
+use crate::address::{Path, address, escaped};
 use crate::entry::{Entry, EntryId, Verdict};
 use crate::fields::{field, text, values_here};
-use crate::guard::{Visit, Visitor};
 use crate::people::{self, Graph};
 use crate::privacy::{Caution, cautions};
 use crate::problem::Outcome;
-use crate::watches::{Card, Cards, Ending, Match, Search, Sought, Watch};
+use crate::visit::{Visit, Visitor};
+use crate::watches::{Card, Ending, Match, Search, Sought, Watch};
 use crate::words::since;
 
 const INPUTS: &[Input] = &[NAME, AGE, SEX, CONTACT.labelled("family")];
-const ENDED: &str = "/waiting?ended=";
 const WATCHES_SHOWN: usize = 40;
 const MATCHES_SHOWN: usize = 4;
 
@@ -80,31 +80,6 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
         }
     };
     Ok(visit.show(Page::new("waiting", title, body).live()).await)
-}
-
-/// What every other page of the staff's says, if any family has news.
-pub fn banner(cards: &Cards) -> Markup {
-    let (open, ended) = (cards.alerts(true), cards.alerts(false));
-    html! {
-        @if let Some(Sought { name, .. }) = &open.first {
-            @if open.count == 1 { (notice("/waiting", say!("waiting.alert", name = name))) }
-            @else { (notice("/waiting", say!("waiting.alerts", n = open.count - 1, name = name))) }
-        }
-        @if ended.count > 1 { (notice(ENDED, say!("waiting.ended_unread", n = ended.count))) }
-        @else if let Some(sought) = &ended.first { (notice(ENDED, why_it_ended(sought))) }
-    }
-}
-
-fn notice(address: &str, words: String) -> Markup {
-    html! { a.notice.match href=(address) { (icon("waiting")) span { (words) } span.go { (say!("waiting.look")) } } }
-}
-
-fn why_it_ended(sought: &Sought) -> String {
-    match sought.ending {
-        Some(Ending::Reunited { .. }) => say!("waiting.ended_reunited", name = sought.name),
-        Some(Ending::Expired) => say!("waiting.ended_expired"),
-        None => say!("waiting.ended_stopped"),
-    }
 }
 
 fn search<'a>(visit: &'a Visit, id: &'a str) -> Search<'a> {

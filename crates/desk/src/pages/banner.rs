@@ -1,0 +1,34 @@
+//! The notices that tell staff, on any page, that a waiting family has news.
+
+use maud::{Markup, html};
+
+use super::icons::icon;
+use crate::watches::{Cards, Ending, Sought};
+
+/// The page of searches that have ended.
+pub const ENDED: &str = "/waiting?ended=";
+
+/// What every other page of the staff's says, if any family has news.
+pub fn banner(cards: &Cards) -> Markup {
+    let (open, ended) = (cards.alerts(true), cards.alerts(false));
+    html! {
+        @if let Some(Sought { name, .. }) = &open.first {
+            @if open.count == 1 { (notice("/waiting", say!("waiting.alert", name = name))) }
+            @else { (notice("/waiting", say!("waiting.alerts", n = open.count - 1, name = name))) }
+        }
+        @if ended.count > 1 { (notice(ENDED, say!("waiting.ended_unread", n = ended.count))) }
+        @else if let Some(sought) = &ended.first { (notice(ENDED, why_it_ended(sought))) }
+    }
+}
+
+pub fn notice(address: &str, words: String) -> Markup {
+    html! { a.notice.match href=(address) { (icon("waiting")) span { (words) } span.go { (say!("waiting.look")) } } }
+}
+
+pub fn why_it_ended(sought: &Sought) -> String {
+    match sought.ending {
+        Some(Ending::Reunited { .. }) => say!("waiting.ended_reunited", name = sought.name),
+        Some(Ending::Expired) => say!("waiting.ended_expired"),
+        None => say!("waiting.ended_stopped"),
+    }
+}

@@ -1,0 +1,91 @@
+//! One request to the desk: who made it, and their cookies.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use axum::Extension;
+use axum::extract::Request;
+use axum::http::{HeaderMap, Method, StatusCode, Uri, header};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Redirect, Response};
+use floodline_api::KeyPrefix;
+use percent_encoding::percent_decode_str;
+
+use crate::address::escaped;
+use crate::device::Device;
+use crate::problem::Problem;
+use crate::{Admission, Desk, fingerprint};
+
+/// The cookie that holds the session of a browser's staff.
+pub const SEEN: &str = "seen";
+/// The cookie that the script sets when "Lock" is pressed. It outranks a sign-in, which a device that is down cannot end.
+pub const LOCKED: &str = "locked";
+
+tokio::task_local! {
+    /// What the retry keys of the forms on this page begin with.
+    pub static KEY_PREFIX: Option<KeyPrefix>;
+}
+
+/// One request, and who made it.
+#[derive(Clone)]
+pub struct Visit {
+    pub desk: Arc<Desk>,
+    pub device: Device,
+    /// Missing for the public.
+    pub staff: Option<String>,
+    pub token: Option<String>,
+    pub address: IpAddr,
+    /// From a browser on the device itself.
+    pub is_local: bool,
+    /// The browser knows this device by a name that no web site can have.
+    pub has_own_name: bool,
+    pub uri: Uri,
+}
+
+pub type Visitor = Extension<Visit>;
+
+impl Visit {
+    /// Browsers send a host's cookies to all of its ports, so each device's have names of their own.
+    pub fn cookie_name(&self, purpose: &str) -> String {
+        let identity = format!("{:?}", self.desk.handle.claims().link_key);
+        format!("floodline-{purpose}-{}", &fingerprint([&*identity])[..8])
+    }
+
+    pub fn cookie(&self, headers: &HeaderMap, purpose: &str) -> Option<String> {
+        let name = self.cookie_name(purpose);
+        let all = headers
+            .get_all(header::COOKIE)
+            .iter()
+            .filter_map(|line| line.to_str().ok())
+            .flat_map(|line| line.split(';'));
+        let value = all.filter_map(|cookie| cookie.trim().split_once('=')).find(|cookie| cookie.0 == name)?.1;
+        Some(percent_decode_str(value).decode_utf8_lossy().into_owned()).filter(|value| !value.is_empty())
+    }
+
+    /// A sign-in lasts until the browser is closed. What staff have seen must outlast that, since a restore closes it.
+    pub fn set_cookie(&self, response: &mut Response, purpose: &str, value: &str) {
+        let (name, age) = (self.cookie_name(purpose), if purpose == SEEN { "; Max-Age=31536000" } else { "" });
+        let cookie = format!("{name}={}; Path=/; HttpOnly; SameSite=Lax{age}", escaped(value));
+        response.headers_mut().append(header::SET_COOKIE, cookie.parse().expect("it has been escaped"));
+    }
+
+    /// It is deleted and not emptied, because a script cannot overwrite a cookie that `set_cookie` has set.
+    pub fn unlock(&self, response: &mut Response) {
+        let cookie = format!("{}=; Path=/; Max-Age=0", self.cookie_name(LOCKED));
+        response.headers_mut().append(header::SET_COOKIE, cookie.parse().expect("a cookie's name is plain text"));
+    }
+
+    pub fn is_demonstration(&self) -> bool {
+        self.desk.admission == Admission::Demonstration && self.is_local
+    }
+}
+
+pub async fn staff_only(Extension(visit): Visitor, request: Request, next: Next) -> Response {
+    match visit.staff {
+        Some(_) => next.run(request).await,
+        None if request.method() == Method::GET => {
+            Redirect::to(&format!("/sign-in?next={}", escaped(&visit.uri.to_string()))).into_response()
+        }
+        None => Problem::new(StatusCode::UNAUTHORIZED, say!("problem.signed_out")).into_response(),
+    }
+}
