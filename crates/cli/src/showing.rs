@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use floodline_api::{
-    Coverage, Edit, Found, Hit, Kind, Listing, PendingValues, Reading, RecordView, Scope, Stage, UpdateId, ValueView,
+    Coverage, Edit, EntryId, Found, Hit, Kind, Listing, PendingValues, Reading, RecordView, Scope, Stage, UpdateId,
+    ValueView, WITHHELD,
 };
 use floodline_desk::Seen;
 use floodline_names::LIKELY;
@@ -76,6 +77,11 @@ fn brief(view: &RecordView, field: &str) -> String {
         return "(read the record for this)".into();
     }
     view.fields.get(field).into_iter().flatten().map(value).collect::<Vec<_>>().join(" or ")
+}
+
+/// Warns of an entry that is itself marked. Only the desk works out who else a mark covers.
+fn with_mark(status: String, view: &RecordView, entry: &EntryId) -> String {
+    if view.withheld.contains_key(&entry.mark(WITHHELD)) { status + ", DO NOT DISCLOSE" } else { status }
 }
 
 pub fn changes(edit: &Edit) -> String {
@@ -174,6 +180,7 @@ pub fn found(found: &Found) -> String {
             None if view.kind == Some(Kind::Roster) => ("on a roster".into(), String::new()),
             None => (brief(view, "status"), brief(view, "age")),
         };
+        let status = with_mark(status, view, &EntryId::of_field(hit.record, &hit.field));
         [
             name,
             status,
@@ -211,7 +218,7 @@ pub fn listing(listing: &Listing) -> String {
         let (what, state) = match view.kind {
             Some(Kind::Roster) => (String::new(), count(view.guests() as u64, "guest")),
             Some(Kind::Supply) => (brief(view, "item"), brief(view, "quantity")),
-            _ => (brief(view, "name"), brief(view, "status")),
+            _ => (brief(view, "name"), with_mark(brief(view, "status"), view, &view.id.into())),
         };
         [what, state, brief(view, "place"), when(view), view.id.to_string()]
     };

@@ -205,6 +205,7 @@ pub async fn kiosk_search(device: &Device, name: &str, now: i64) -> Outcome<Publ
 
 fn public_news(person: &Person, around: &Around) -> PublicNews {
     let is_doubtful = person.latest().iter().any(|entry| entry.disputed || entry.status() == "unknown")
+        || person.latest().iter().any(|entry| !entry.span().is_known())
         || person.entries.iter().any(|entry| entry.revoked);
     let only_missing = person.entries.iter().all(|entry| entry.status() == "missing");
     match (person.status(), person.age()) {

@@ -100,5 +100,8 @@ fn every_list_warns_of_a_protected_person_and_a_check_in_can_set_the_mark() {
     let warns = |path: &str, name| row(&laptop, path, name).contains("data-status=\"withheld\"");
     assert!(warns(&roster, "Kathy Walsh") && warns(&roster, "Ana Ruiz") && !warns(&roster, "Helen Brandt"));
     assert!(warns("/missing", "Ana Ruiz") && warns("/missing", "Katherine Walsh"));
+    for command in [["search", "Ana Ruiz"], ["list", "person"]] {
+        assert_eq!(laptop.says(&command).matches("DO NOT DISCLOSE").count(), 1, "{command:?}");
+    }
     assert!(!laptop.kiosk("Ana Ruiz").contains("Gym") && laptop.kiosk("Helen Brandt").contains("Gym"));
 }

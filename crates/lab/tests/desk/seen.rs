@@ -1,6 +1,6 @@
 //! News is ordered by when the person was seen, and not by when it was typed in.
 
-use floodline_api::RecordId;
+use floodline_api::{Kind, RecordId};
 use jiff::tz::TimeZone;
 use jiff::{SignedDuration, Timestamp};
 use serde_json::json;
@@ -85,4 +85,7 @@ fn a_date_that_cannot_be_right_is_refused_or_decides_nothing() {
     let fields = json!({ "name": "Li Na", "status": "alive", "place": "Market", "seen_at": "last Tuesday" });
     laptop.create_about(drowned(&laptop, "Li Na"), fields);
     assert_eq!(latest(&laptop, "Li Na"), "either");
+    let undated = json!({ "name": "Bo Chen", "age": 40, "status": "alive", "place": "Mill", "seen_at": "last week" });
+    laptop.create(Kind::Sighting, undated);
+    assert!(laptop.kiosk("Bo Chen").contains("Bo Chen Ask at the desk"));
 }
