@@ -10,4 +10,4 @@ Status: fixed
 
 **Cost.** About 9 bytes in each amount between an unset and the next stocktake, each of which also depends on the record as its writer had it. The first start reads every record once, and if any has an unset field, the log too.
 
-**Test.** `a_count_that_came_to_zero_before_the_upgrade_is_mended_from_the_log` and `a_phone_that_has_let_the_amounts_go_keeps_its_copy_until_a_shelter_sends_another` in `crates/replica/src/upgrade.rs`, and `a_count_that_came_to_zero_before_the_upgrade_reads_as_it_does_elsewhere` in `crates/record/tests/records.rs`.
+**Test.** `a_count_that_came_to_zero_before_the_upgrade_is_mended_from_the_log` and `a_phone_that_has_let_the_amounts_go_keeps_its_copy_until_a_shelter_sends_another` in `crates/replica/src/migrations/remerge.rs`, and `a_count_that_came_to_zero_before_the_upgrade_reads_as_it_does_elsewhere` in `crates/record/tests/records.rs`.

@@ -8,4 +8,4 @@ Status: fixed
 
 **Fix.** The stored record still has the marker. The [first start after the upgrade](count-of-zero-before-the-upgrade.md) takes the origin from it, and so does any later edit. A pocket asks for a new copy, since it needs the record's subject too.
 
-**Test.** `a_record_that_was_written_again_before_the_upgrade_gets_its_kind` in `crates/replica/src/upgrade.rs`, and `a_stand_in_for_a_create_that_an_earlier_release_merged_gives_its_record_a_kind` in `crates/record/src/again.rs`.
+**Test.** `a_record_that_was_written_again_before_the_upgrade_gets_its_kind` in `crates/replica/src/migrations/remerge.rs`, and `a_stand_in_for_a_create_that_an_earlier_release_merged_gives_its_record_a_kind` in `crates/record/src/again.rs`.

@@ -254,6 +254,20 @@ impl Record {
         !change.is_amount() && (self.has_amounts_in(&change.field) || (is_supply && is_count))
     }
 
+    /// The fields that hold a number, or nothing, and are not known to have had amounts.
+    pub fn numbers_with_no_amounts(&self) -> impl Iterator<Item = &str> {
+        let may_be_count = |name: &str| !crate::is_note(name) && !name.starts_with(crate::GUEST);
+        let numbers = self.fields.iter().filter(move |(name, field)| may_be_count(name) && field.total().is_some());
+        numbers.map(|(name, _)| &**name).filter(|name| !self.has_amounts_in(name))
+    }
+
+    /// Notes that a field has had amounts, for a record that an earlier release stored without such notes.
+    pub fn note_amounts_in(&mut self, name: &str) {
+        if self.fields.contains_key(name) {
+            self.add(name, 0);
+        }
+    }
+
     /// The fields in which an amount of `original` followed a removal that stands here, or a stand-in for one that does.
     /// A marker cannot name a removal, so a stand-in for `original` adds zero to each.
     pub fn counts_restarted_by<'a>(&'a self, original: &'a Update) -> impl Iterator<Item = &'a str> {
@@ -457,8 +471,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the stocktake would absorb none of them")]
-    fn known_bug_a_stocktake_on_a_roster_is_not_written_again_without_amounts_that_cancelled_before_the_upgrade() {
+    fn a_stocktake_on_a_roster_is_not_written_again_without_amounts_that_cancelled_before_the_upgrade() {
         let count = |n| Draft { set: [("quantity".into(), json!(n))].into(), ..Draft::default() };
         let create = update(1, Target::Create { kind: Kind::Roster, about: None }, count(100));
         let [here, missing, concurrent] = [(2, 10), (3, -10), (4, -10)].map(|(device, amount)| {
@@ -471,6 +484,8 @@ mod tests {
         let mut stored = merged([&create, &here, &concurrent]);
         assert_eq!(stored.check_amounts_absorbed_by(&stocktake, had, had).ok(), None);
         stored.fields.retain(|name, _| !crate::is_note(name));
+        assert_eq!(Vec::from_iter(stored.numbers_with_no_amounts()), ["quantity"]);
+        stored.note_amounts_in("quantity");
         let may_write = stored.check_amounts_absorbed_by(&stocktake, had, had).is_ok();
         assert!(!may_write, "the stocktake would absorb none of them");
     }

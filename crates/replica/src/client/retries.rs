@@ -108,13 +108,6 @@ impl Retries {
         Some(Written { record, update, replaced, retried: true })
     }
 
-    /// As `earlier`, if the key was used under the first release, which kept no digests.
-    pub fn under_first_release(disk: &dyn Disk, key: &str) -> Option<Written> {
-        let with_digest =
-            disk.load::<(RecordId, UpdateId, Vec<UpdateId>, WriteDigest)>(Table::Retries, &Self::row(key));
-        Self::earlier(disk, key).filter(|_| with_digest.is_none())
-    }
-
     /// The first answer to this write, if the key has been used. A row from before digests were kept matches any write.
     pub fn recall(disk: &dyn Disk, key: &str, digest: WriteDigest) -> Result<Option<Written>, Refusal> {
         match disk.load::<(RecordId, UpdateId, Vec<UpdateId>, WriteDigest)>(Table::Retries, &Self::row(key)) {

@@ -7,13 +7,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use floodline_api::{Create, Edit, Refusal, Stranded, StrandedWrite};
 use floodline_record::{
     BadWrite, Body, Draft, Original, Record, RecordId, Target, Update, UpdateId, add_origin, is_late_marker,
-    late_marker, original_in,
+    original_in,
 };
 
 use super::retries::Retries;
 use super::rewritten::stand_in_within;
 use crate::Replica;
-use crate::link::message::Answer;
 use crate::log::{Handed, Write};
 use crate::member::Outbox;
 
@@ -55,25 +54,6 @@ impl Replica {
         })
     }
 
-    /// The first release wrote stranded writes again with no markers, so only this device knows of those stand-ins. It
-    /// tells the shelters, which hold the originals back and would have them written a third time.
-    pub(crate) fn mark_old_stand_ins(&mut self) {
-        for number in self.stranded_numbers() {
-            let Some(Write { update, .. }) = Outbox::row(&*self.cx.disk, number).map(|row| row.write) else { continue };
-            let Some(old) = Retries::under_first_release(&*self.cx.disk, &retry_key(update.id)) else { continue };
-            // If later damage has taken the stand-in, a shelter's ruling is needed after all.
-            let has_survived = self.view_heads().has(old.update) || self.outbox.get(old.update).is_some();
-            if has_survived && self.stand_ins.get(update.id).is_none() {
-                let edit = Edit { set: [late_marker(&update, old.update)].into(), ..Edit::default() };
-                match self.edit(old.record, edit, &Answer::Nothing) {
-                    Ok(_) => self.stand_ins.note(&mut *self.cx.disk, update.id, old.update),
-                    // The next start tries again.
-                    Err(refusal) => tracing::warn!(write = %update.id, %refusal, "could not mark it as written again"),
-                }
-            }
-        }
-    }
-
     /// A marker lets a write fall with another, so a client may set one only by sending the `again` of a write that is
     /// stranded or held back here.
     pub(crate) fn check_markers(&self, record: RecordId, edit: &Edit) -> Result<(), Refusal> {
@@ -98,8 +78,11 @@ impl Replica {
         let Some(first) = named.first() else { return Ok(()) };
         // The original may have been shown since the first try. A key that was used for another write is refused later.
         let is_retry = key.is_some_and(|key| Retries::earlier(&*self.cx.disk, key).is_some());
-        if is_retry || named.iter().filter_map(|&id| self.stranded_or_held_back(id)).any(is_copy_of) {
+        if is_retry {
             return Ok(());
+        }
+        if named.iter().filter_map(|&id| self.stranded_or_held_back(id)).any(is_copy_of) {
+            return named.iter().try_for_each(|&id| crate::migrations::check_not_written_again(&*self.cx.disk, id));
         }
         Err(Refusal::Invalid(format!(
             "the field again/{first} is only for an unchanged copy of a write that is stranded or held back here: \
@@ -249,6 +232,7 @@ mod tests {
 
     use super::*;
     use crate::Millis;
+    use crate::link::message::Answer;
     use crate::rows::Rows;
     use crate::testbed::Testbed;
 
@@ -293,6 +277,7 @@ mod tests {
         }
         settle(&mut bed);
         assert_eq!(quantity(&mut bed, rice), json!(70));
+        bed.devices.iter_mut().for_each(|device| crate::migrations::mark_outdated(&mut *device.cx.disk));
         (bed, rice, ana)
     }
 
@@ -325,8 +310,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "it says so again")]
-    fn known_bug_a_repair_does_not_repeat_a_late_marker() {
+    fn a_repair_does_not_repeat_a_late_marker() {
         let (mut bed, ..) = written_again_with_no_markers();
         bed.restart(PHONE, false);
         let last = bed.devices[PHONE].outbox.pen.last;
@@ -335,10 +319,11 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "it was written a third time")]
-    fn known_bug_a_ruling_before_the_writer_is_upgraded_counts_once() {
-        let (mut bed, rice, _) = written_again_with_no_markers();
+    fn a_ruling_before_the_writer_is_upgraded_counts_once() {
+        let (mut bed, rice, ana) = written_again_with_no_markers();
+        bed.restart(DESK, false);
         rule_on_held_back(&mut bed);
         assert_eq!(quantity(&mut bed, rice), json!(70), "it was written a third time");
+        assert_eq!(bed.read(DESK, ana), None, "the sighting is listed twice");
     }
 }

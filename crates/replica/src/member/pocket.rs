@@ -33,14 +33,12 @@ pub(crate) enum Grip {
     Blind,
     /// Exact, but only here because it was shown.
     Lent,
-    /// Only on disks from earlier releases, and treated as `Blind`.
-    Early,
 }
 
 impl Grip {
     /// Whether others' edits are applied. They may depend on parts of the record that the copy lacks.
     pub fn follows(self) -> bool {
-        !matches!(self, Self::Blind | Self::Early)
+        self != Self::Blind
     }
 
     /// A copy that does not follow lacks others' amounts, but the device's own stocktake says what they came to.

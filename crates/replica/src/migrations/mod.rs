@@ -13,12 +13,16 @@
 //! - It guesses nothing. Where old data lacks a fact, it leaves a dispute or a refusal for a person to settle.
 
 mod departed;
+mod cancelled_amounts;
+mod early_grip;
 mod horizon;
 mod remerge;
+mod unmarked_stand_ins;
 
 use floodline_disk::{Disk, Table};
 use floodline_fleet::Claims;
 
+pub(crate) use self::unmarked_stand_ins::check_not_written_again;
 use crate::rows::Rows;
 
 /// Converts the rows of the device with these claims.
@@ -26,9 +30,12 @@ type Step = fn(&mut dyn Disk, &Claims);
 
 /// In the order in which they run. Once a step has been released, it is never removed or moved.
 const STEPS: &[Step] = &[
+    early_grip::make_early_copies_blind,
+    unmarked_stand_ins::find_unmarked_stand_ins,
     remerge::remerge_records,
     horizon::drop_horizon,
     departed::restore_departed_guests,
+    cancelled_amounts::note_cancelled_amounts,
     // Add new steps above this line.
 ];
 
@@ -43,6 +50,12 @@ pub(crate) fn run(disk: &mut dyn Disk, me: &Claims) {
 /// Marks a disk that this release has filled, so that no step reads through it.
 pub(crate) fn mark_current(disk: &mut dyn Disk) {
     disk.save(Table::State, STEPS_RUN, &STEPS.len());
+}
+
+/// Has the next start run every step, as if an earlier release had written the disk.
+#[cfg(test)]
+pub(crate) fn mark_outdated(disk: &mut dyn Disk) {
+    disk.delete(Table::State, STEPS_RUN);
 }
 
 fn run_steps(disk: &mut dyn Disk, me: &Claims, steps: &[Step]) {
@@ -62,7 +75,7 @@ mod tests {
 
     use super::*;
 
-    fn phone() -> Claims {
+    pub(super) fn phone() -> Claims {
         let applicant = Applicant { name: "phone".into(), role: Role::Handheld, camp: None, seed: [1; 32] };
         Authority::found("valley", Default::default(), [2; 32]).enrol([applicant]).remove(0).certificate.claims
     }

@@ -154,7 +154,7 @@ mod tests {
         if let Some((grip, record)) = pocket.grip(id).zip(pocket.get(&**disk, id)) {
             pocket.replace(&mut **disk, id, grip, &as_before(record));
         }
-        disk.delete(Table::State, super::super::STEPS_RUN);
+        crate::migrations::mark_outdated(&mut **disk);
         disk.commit().unwrap();
         bed.restart(device, false);
         bed.wait(Millis::minutes(1));
