@@ -10,4 +10,4 @@ Status: fixed
 
 **Cost.** The records with a stranded edit say "catching up" for longer. Other records are not affected.
 
-**Test.** `a_handheld_with_no_news_does_not_end_the_wait_for_a_stranded_hand_out` and `a_member_of_a_camp_with_no_laptop_waits_for_a_stranded_hand_out_until_a_vehicle_passes` in `crates/replica/src/salvage/rollback.rs`.
+**Test.** `a_handheld_with_no_news_does_not_end_the_wait_for_a_stranded_hand_out` and `a_member_of_a_camp_with_no_laptop_waits_for_a_stranded_hand_out_until_a_vehicle_passes` in `crates/replica/src/salvage/wait/tests.rs`.

@@ -10,4 +10,4 @@ Status: fixed
 
 **Cost.** One small row, which is written once each time that the device starts to write alone. If a write is really gone, but the device had a neighbour after making it, earlier records are now withheld for those 12 hours or until `carry-on`. That is also so if the damage took the new row, or if the write was made before the upgrade.
 
-**Test.** `an_empty_truck_does_not_end_a_shelters_wait_for_its_own_edit_that_a_handheld_has` and `a_phone_at_another_camp_waits_for_its_own_edit_that_has_left_it_but_not_for_a_write_that_never_did` in `crates/replica/src/salvage/rollback.rs`.
+**Test.** `an_empty_truck_does_not_end_a_shelters_wait_for_its_own_edit_that_a_handheld_has` and `a_phone_at_another_camp_waits_for_its_own_edit_that_has_left_it_but_not_for_a_write_that_never_did` in `crates/replica/src/salvage/wait/tests.rs`.

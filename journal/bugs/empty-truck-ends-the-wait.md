@@ -10,4 +10,4 @@ Status: fixed
 
 **Cost.** If the update is gone for good, the shelter shows no earlier record for those 12 hours, unless it is told to carry on.
 
-**Test.** `a_truck_that_lacks_what_a_shelter_showed_does_not_end_the_wait` in `crates/replica/src/salvage/rollback.rs`.
+**Test.** `a_truck_that_lacks_what_a_shelter_showed_does_not_end_the_wait` in `crates/replica/src/salvage/wait/tests.rs`.

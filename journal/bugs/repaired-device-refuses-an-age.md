@@ -13,5 +13,5 @@ A wrong value is worse than a clear refusal, so we took that exception out again
 
 **Cost.** None.
 
-**Test.** In `crates/replica/src/salvage/rollback.rs`, `known_bug_a_repaired_device_takes_an_edit_that_sets_a_number_which_is_no_count` is expected to fail. `a_repaired_device_clears_text_but_no_field_that_may_be_a_count`
+**Test.** In `crates/replica/src/salvage/wait/tests.rs`, `known_bug_a_repaired_device_takes_an_edit_that_sets_a_number_which_is_no_count` is expected to fail. `a_repaired_device_clears_text_but_no_field_that_may_be_a_count`
 holds the part that is fixed, and `a_repaired_device_sets_no_age_that_a_lost_amount_would_be_added_to` fails with the exception.

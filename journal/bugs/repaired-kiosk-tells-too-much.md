@@ -10,4 +10,4 @@ Status: fixed
 
 **Cost.** The kiosk stays closed for as long as the shelter waits. If staff open it meanwhile, it gives no places.
 
-**Test.** `a_shelter_doubts_its_marks_for_as_long_as_it_waits` in `crates/replica/src/salvage/rollback.rs`, and `a_laptop_that_withholds_earlier_records_after_a_repair_does_not_rule_out_a_child_among_them` in `crates/lab/tests/desk/protecting.rs`.
+**Test.** `a_shelter_doubts_its_marks_for_as_long_as_it_waits` in `crates/replica/src/salvage/wait/tests.rs`, and `a_laptop_that_withholds_earlier_records_after_a_repair_does_not_rule_out_a_child_among_them` in `crates/lab/tests/desk/protecting.rs`.

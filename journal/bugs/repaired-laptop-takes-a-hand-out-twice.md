@@ -10,4 +10,4 @@ Status: fixed
 
 **Cost.** Such an edit waits for the device to catch up, or for `carry-on`. Hand-outs and other edits do not.
 
-**Test.** `a_stocktake_waits_for_a_hand_out_that_damage_has_taken` and `a_stocktake_waits_for_a_stranded_hand_out` in `crates/replica/src/salvage/rollback.rs`.
+**Test.** `a_stocktake_waits_for_a_hand_out_that_damage_has_taken` and `a_stocktake_waits_for_a_stranded_hand_out` in `crates/replica/src/salvage/wait/tests.rs`.

@@ -8,4 +8,4 @@ Status: fixed
 
 **Fix.** The lost write is part of [what the device must have again](repaired-keeper-shows-an-older-version.md) before it shows a record from before the repair.
 
-**Test.** `a_phone_beside_its_hub_shows_no_older_count_while_it_gets_a_lost_write_back` in `crates/replica/src/salvage/rollback.rs`.
+**Test.** `a_phone_beside_its_hub_shows_no_older_count_while_it_gets_a_lost_write_back` in `crates/replica/src/salvage/wait/tests.rs`.

@@ -11,4 +11,4 @@ and says "catching up" beside a shelter that lacks that, for up to 12 hours of r
 
 **Cost.** If it is gone for good, the phone shows no earlier record for those 12 hours, unless it is told to carry on. The writes of a new session do not wait for what was shown before the repair, as on a wiped phone, so that no new write is held back for what the damage took.
 
-**Test.** `a_phone_that_has_come_to_a_shelter_which_lacks_what_it_showed_waits_for_as_long_as_a_vehicle_takes` in `crates/replica/src/salvage/rollback.rs`, and `a_phone_does_without_its_cut_and_its_pen_too_if_it_has_their_copies` in `crates/replica/src/member/damage.rs`.
+**Test.** `a_phone_that_has_come_to_a_shelter_which_lacks_what_it_showed_waits_for_as_long_as_a_vehicle_takes` in `crates/replica/src/salvage/wait/tests.rs`, and `a_phone_does_without_its_cut_and_its_pen_too_if_it_has_their_copies` in `crates/replica/src/member/damage.rs`.

@@ -8,4 +8,4 @@ Status: fixed
 
 **Fix.** A search that has such a hit answers "catching up", as a list does.
 
-**Test.** `a_search_gives_no_name_from_a_record_that_may_be_older` in `crates/replica/src/salvage/rollback.rs`.
+**Test.** `a_search_gives_no_name_from_a_record_that_may_be_older` in `crates/replica/src/salvage/wait/tests.rs`.

@@ -8,4 +8,4 @@ Status: fixed
 
 **Fix.** A shelter leaves those hits out if it has a better one. Its answer already says that it does not cover every record. If the best hit is an earlier record, it still refuses.
 
-**Test.** `a_search_finds_a_new_record_beside_an_earlier_one_with_a_like_name` in `crates/replica/src/salvage/rollback.rs`.
+**Test.** `a_search_finds_a_new_record_beside_an_earlier_one_with_a_like_name` in `crates/replica/src/salvage/wait/tests.rs`.

@@ -11,4 +11,4 @@ Status: fixed
 **Cost.** One more row until the wait ends. Lists still wait, since they cannot leave records out, and so does a search whose best hit is an earlier record. A handheld or a vehicle cannot name all that it has shown, so it still withholds others' new records. Reports from a phone whose clock is slow wait until that clock has passed the time of the repair.
 An earlier record can pass for a new one only if the damage took its create, the shelter has no note of that create by id, and its writer's clock was fast enough to date it after the repair. That is a further way in which [the wait can end too soon](repaired-device-stops-waiting.md).
 
-**Test.** `a_shelter_that_has_lost_a_write_of_its_own_shows_the_reports_that_are_made_afterwards` and `an_earlier_record_does_not_pass_for_a_new_one_when_it_comes_back_or_its_writers_clock_is_fast` in `crates/replica/src/salvage/rollback.rs`.
+**Test.** `a_shelter_that_has_lost_a_write_of_its_own_shows_the_reports_that_are_made_afterwards` and `an_earlier_record_does_not_pass_for_a_new_one_when_it_comes_back_or_its_writers_clock_is_fast` in `crates/replica/src/salvage/wait/tests.rs`.

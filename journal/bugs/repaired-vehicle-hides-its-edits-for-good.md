@@ -8,4 +8,4 @@ Status: fixed
 
 **Fix.** The row also goes when the log has caught up with a shelter's or a vehicle's.
 
-**Test.** `a_repaired_vehicle_that_has_caught_up_shows_its_edit_of_a_record_that_has_yet_to_reach_it` in `crates/replica/src/salvage/rollback.rs`.
+**Test.** `a_repaired_vehicle_that_has_caught_up_shows_its_edit_of_a_record_that_has_yet_to_reach_it` in `crates/replica/src/salvage/wait/tests.rs`.

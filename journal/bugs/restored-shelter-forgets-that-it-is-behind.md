@@ -10,4 +10,4 @@ Status: fixed
 
 **Cost.** One row while the shelter waits. A restart no longer ends the wait.
 
-**Test.** `a_restart_does_not_end_a_restored_shelters_wait_and_a_person_can` in `crates/replica/src/salvage/rollback.rs`.
+**Test.** `a_restart_does_not_end_a_restored_shelters_wait_and_a_person_can` in `crates/replica/src/salvage/wait/tests.rs`.

@@ -10,4 +10,4 @@ Status: fixed
 
 **Cost.** Such a stocktake waits for that command. One that was made before the upgrade is not protected, so count again after writing again.
 
-**Test.** `a_stranded_hand_out_is_not_taken_off_a_later_stocktake` and `a_stranded_amount_that_cannot_be_written_again_does_not_block_stocktakes` in `crates/replica/src/salvage/rollback.rs`.
+**Test.** `a_stranded_hand_out_is_not_taken_off_a_later_stocktake` and `a_stranded_amount_that_cannot_be_written_again_does_not_block_stocktakes` in `crates/replica/src/salvage/wait/tests.rs`.

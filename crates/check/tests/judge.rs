@@ -415,3 +415,19 @@ fn a_session_goes_on_after_damage_only_if_the_device_still_shows_the_write_that_
         assert_eq!(tale.broken().contains(&Clause::OwnWrites), !(is_damage && shows_it));
     }
 }
+
+#[test]
+fn a_new_session_may_be_refused_in_the_end_only_after_damage_that_took_the_last_copy_of_a_write() {
+    for (fate, is_on_another_disk) in [(Fate::Salvaged, false), (Fate::Salvaged, true), (Fate::DiskLost, false)] {
+        let mut tale = Tale::new();
+        let north = || What::Befell(Fate::Moved(Some("north".into())));
+        [SHELTER, ANA].into_iter().for_each(|device| tale.tell(device, north()));
+        let write = tale.write(ANA, None);
+        is_on_another_disk.then(|| tale.store(SHELTER, write));
+        let is_excused = fate == Fate::Salvaged && !is_on_another_disk;
+        tale.tell(ANA, What::Befell(fate));
+        tale.tell(SHELTER, What::Closing);
+        tale.tell(ANA, What::RefusedAsCatchingUp { with_session: false });
+        assert_eq!(tale.broken().contains(&Clause::Running), !is_excused);
+    }
+}

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use floodline_api::DeviceId;
+use floodline_api::{DeviceId, Refusal, Request};
 use floodline_check::{Device, Fate, History, Recorder};
 use floodline_disk::DiskError;
 use floodline_record::Timestamp;
@@ -31,6 +31,8 @@ pub struct Witness {
     hours_between_censuses: i64,
     /// Devices whose disks the scenario has damaged.
     damaged: Vec<AtomicBool>,
+    /// Devices that have said that they are catching up, since the closing requests began.
+    has_refused: Vec<AtomicBool>,
 }
 
 fn since_start(at: Time) -> Duration {
@@ -56,6 +58,7 @@ impl Witness {
             sees_commits: host.reports_commits(),
             hours_between_censuses: (scenario.heading.end.as_hours() as i64 / CENSUSES).max(1),
             damaged: scenario.devices.iter().map(|_| AtomicBool::new(false)).collect(),
+            has_refused: scenario.devices.iter().map(|_| AtomicBool::new(false)).collect(),
         })
     }
 
@@ -79,7 +82,29 @@ impl Witness {
         for device in self.names.iter().cloned() {
             valley.add_event(Event { t: valley.now(), device, op: Op::Search { name: "nobody".into() } })?;
         }
-        let mut next = vec![valley.now() + Time::minutes(2); self.names.len()];
+        self.has_refused.iter().for_each(|flag| flag.store(false, Relaxed));
+        let end = self.ask_in_turn(valley, Time::minutes(2), requests.iter().cloned())?;
+        valley.run_until(end)?;
+
+        // A repaired device waits for what it had shown until a person tells it to carry on. The checker has judged its
+        // refusals by now, and goes on to judge what it shows afterwards.
+        let waits = |index: usize| self.damaged[index].load(Relaxed) && self.has_refused[index].load(Relaxed);
+        let waiting: Vec<_> = (0..self.names.len()).filter(|&it| waits(it)).map(|it| DeviceId(it as u32 + 1)).collect();
+        self.ask_in_turn(valley, Time(0), waiting.iter().map(|&device| (device, Request::CarryOn)))?;
+        let again = requests.into_iter().filter(|(device, _)| waiting.contains(device));
+        let end = self.ask_in_turn(valley, Time::minutes(2), again)?;
+        // Every host of a split valley must make this call.
+        valley.run_until(if waiting.is_empty() { valley.now() } else { end })
+    }
+
+    /// Schedules each device's requests, the first of them `after` from now. Returns when all will have been answered.
+    fn ask_in_turn(
+        &self,
+        valley: &mut Valley,
+        after: Time,
+        requests: impl Iterator<Item = (DeviceId, Request)>,
+    ) -> Result<Time, LabError> {
+        let mut next = vec![valley.now() + after; self.names.len()];
         for (device, request) in requests {
             let index = device.0 as usize - 1;
             next[index] = next[index] + CLOSING_PACE;
@@ -89,7 +114,7 @@ impl Witness {
                 op: Op::Ask(Box::new(request)),
             })?;
         }
-        valley.run_until(next.into_iter().max().unwrap_or_default() + Time::seconds(10))
+        Ok(next.into_iter().max().unwrap_or_default() + Time::seconds(10))
     }
 
     /// A device's breakdown ends the run, and is part of its history.
@@ -126,7 +151,11 @@ impl Observer for Witness {
             Happening::Request { ticket, request, session, .. } => {
                 recorder.asked(at, device, ticket.0, request, session.is_some())
             }
-            Happening::Response { ticket, response } => recorder.answered(at, device, ticket.0, response),
+            Happening::Response { ticket, response } => {
+                let is_refusal = response.result == Err(Refusal::CatchingUp);
+                self.has_refused[device.0 as usize - 1].fetch_or(is_refusal, Relaxed);
+                recorder.answered(at, device, ticket.0, response)
+            }
             Happening::Staged { update, stage } => recorder.reached(at, device, update, stage),
             Happening::Fault { kind, span } => self.fates(device, kind, span).into_iter().for_each(befell),
             Happening::DiskFailed(error) => {

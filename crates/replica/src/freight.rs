@@ -189,7 +189,7 @@ impl Replica {
     /// Some of what this device holds. Use it only after the next `poll` has succeeded.
     pub fn load(&mut self, from: Bookmark) -> Loaded {
         if !self.is_read_only {
-            self.note_not_alone();
+            crate::salvage::AloneSince::end(&mut *self.cx.disk);
         }
         let (mut freight, mut bytes, mut next) = (Vec::new(), 0, Some(from.0));
         while let Some(at) = next.take_if(|_| bytes < LOAD_BYTES) {

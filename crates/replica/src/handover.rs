@@ -29,6 +29,7 @@ use crate::holdings::Lot;
 use crate::link::message::{Bond, Message};
 use crate::log::{Handed, Position};
 use crate::member::Outbox;
+use crate::salvage::View;
 use crate::timers::Timer;
 use crate::vector::{Span, Vector};
 use crate::{LinkId, Millis, Replica};
@@ -110,7 +111,10 @@ impl Replica {
     pub(crate) fn take_handover(&mut self, id: LinkId, message: Handover) -> Result<(), Fault> {
         let receiver = self.peer(id).map(|peer| peer.role).ok_or(Fault::OutOfTurn)?;
         match (message, self.is_read_only) {
-            (Handover::Vector(theirs), true) => self.offer_next(id, self.items_for(receiver, theirs)),
+            (Handover::Vector(theirs), true) => {
+                self.repair_wait.begin_preview(View::new(&self.log, &self.pocket, self.has_pocket()), &theirs);
+                self.offer_next(id, self.items_for(receiver, theirs));
+            }
             (Handover::Want(wanted), true) => self.give(id, &wanted)?,
             (Handover::Offer(items), false) if items.len() <= MAX_OFFERED => {
                 let wanted = items.into_iter().map(|item| self.lacks_item(item)).collect();
@@ -118,8 +122,8 @@ impl Replica {
             }
             (Handover::Piece(piece), false) => self.unload_handed_over(&piece),
             (Handover::Vector(theirs), false) => self.give_preview(id, theirs),
-            (Handover::Piece(piece), true) if self.preview.is_some() => {
-                self.slice_in(&piece).iter().for_each(|slice| self.look_at(slice));
+            (Handover::Piece(piece), true) => {
+                self.slice_in(&piece).iter().for_each(|slice| self.repair_wait.look_at(slice, &self.log));
             }
             (Handover::Offer(items), true) if items.is_empty() => self.hang_up(id),
             _ => return Err(Fault::OutOfTurn),
@@ -174,7 +178,7 @@ impl Replica {
         if queue.is_empty() {
             // The answer to an empty offer shows that all the pieces before it have arrived.
             self.handovers.finished.extend(self.peer(id).map(|peer| (peer.device, self.cx.now)));
-            match self.preview_from() {
+            match self.repair_wait.preview_from() {
                 Some(vector) => self.send(id, Message::Handover(Handover::Vector(vector))),
                 None => self.hang_up(id),
             }

@@ -95,7 +95,7 @@ use crate::roll::Roll;
 use crate::room::Room;
 use crate::rows::Rows;
 pub use crate::rulings::{Annulment, Enrolled, Readers, Ruled, is_key_of_a_ruling};
-use crate::salvage::{Preview, Rollback, Strays, Watermark};
+use crate::salvage::{RepairWait, Strays};
 pub use crate::salvage::{is_another_devices, salvage, tables_to_salvage};
 use crate::score::Scores;
 use crate::timers::{Timer, Timers};
@@ -148,9 +148,7 @@ pub struct Replica {
     /// Bytes, since the last commit.
     placed_from_waiting: u64,
     strays: Strays,
-    rollback: Option<Rollback>,
-    preview: Option<Preview>,
-    watermark: Option<Watermark>,
+    repair_wait: RepairWait,
     pasts: Pasts,
     stand_ins: StandIns,
     forsaken: Forsaken,
@@ -256,9 +254,7 @@ impl Replica {
             hold: Hold::open(&*disk, &log),
             waiting: Waiting::open(&*disk),
             placed_from_waiting: 0,
-            rollback: Rollback::open(&*disk),
-            preview: None,
-            watermark: Watermark::open(&*disk),
+            repair_wait: RepairWait::open(&*disk),
             pasts: Pasts::open(&*disk),
             stand_ins: StandIns::open(&*disk),
             forsaken: Forsaken::open(&*disk),
@@ -338,6 +334,7 @@ impl Replica {
         }
         Pocket::save_first_cut(&mut *self.cx.disk);
         Spares::renew(&mut *self.cx.disk);
+        self.resume_past(false);
         let uncounted = self.cx.disk.load(Table::State, UNCOUNTED).unwrap_or(SAVE_CLOCK_EVERY);
         self.shown.note_start(&mut *self.cx.disk, self.cx.now, uncounted);
         self.recovery.note_start(&mut *self.cx.disk, self.cx.now, uncounted);

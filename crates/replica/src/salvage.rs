@@ -4,8 +4,11 @@
 //! the log has all that it needs: at once up to the first gap, and the rest when others have refilled it.
 //! Nobody else may have the camp's latest writes, so those are handed in again if the gap stays.
 
+mod evidence;
 mod preview;
-mod rollback;
+mod unshared;
+mod wait;
+mod withholding;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,8 +19,9 @@ use floodline_record::{DeviceId, Record, RecordId, UpdateId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub(crate) use self::preview::Preview;
-pub(crate) use self::rollback::{Rollback, Watermark};
+use self::evidence::Evidence;
+pub(crate) use self::unshared::AloneSince;
+pub(crate) use self::wait::{Awaited, RepairWait, View, name_lost_positions};
 use crate::board::{Board, Notice};
 use crate::cargo::{Hold, Parcel, Provenance};
 use crate::client::{Sights, raise_doubt};
@@ -86,8 +90,13 @@ pub fn salvage(disk: &mut dyn Disk, me: &Claims, damage: &Damage) {
     LostWrites::note(disk, damage);
     let damaged: BTreeSet<_> = Table::ALL.into_iter().filter(|&table| !damage.has_spared(disk, table)).collect();
     let has_lost = |tables: &[Table]| tables.iter().any(|table| damaged.contains(table));
-    let pocket = Pocket::open(disk, DeviceId::default());
     let has_lost_log = has_lost(&LOG) || has_lost(&[Table::State]);
+    if has_lost_log {
+        // The migrations must not read an index that disagrees with its log.
+        clear_derived_tables(disk);
+    }
+    crate::migrations::run(disk, me);
+    let pocket = Pocket::open(disk, DeviceId::default());
     // A shelter's view is its log, and a vehicle's pocket follows its own log only. A handheld's outbox can make up for
     // its log, or its log for its outbox, but a write that both have lost must not stay in the view. Without its state,
     // it can name what it has shown only by places, which must then be intact.
@@ -99,13 +108,14 @@ pub fn salvage(disk: &mut dyn Disk, me: &Claims, damage: &Damage) {
         && (!has_lost_log || me.role == Role::Handheld);
 
     if !keeps_view {
-        Rollback::note(disk, me, damage, &damaged);
+        let evidence = Evidence::gather(disk, me, damage, &damaged);
+        RepairWait::begin(disk, evidence);
     }
     if has_lost_log || !keeps_view {
         place_keyless(disk);
         let prefixes: &[&[u8]] = if keeps_view { &LOG_ROWS } else { &[&[]] };
         prefixes.iter().for_each(|prefix| disk.clear(Table::State, prefix));
-        Table::ALL.into_iter().filter(|table| !table.outlives_a_repair()).for_each(|table| disk.clear(table, &[]));
+        clear_derived_tables(disk);
         Board::salvage(disk);
         seal_loose(disk);
         Strays::set_aside(disk);
@@ -125,6 +135,10 @@ pub fn salvage(disk: &mut dyn Disk, me: &Claims, damage: &Damage) {
     if has_lost(&[Table::State, Table::Outbox, Table::PocketBodies]) {
         pocket.records().for_each(|record| Recovery::default().add(disk, record));
     }
+}
+
+fn clear_derived_tables(disk: &mut dyn Disk) {
+    Table::ALL.into_iter().filter(|table| !table.outlives_a_repair()).for_each(|table| disk.clear(table, &[]));
 }
 
 /// Nothing says what the pocket's records are as of, or what the device has shown and written since.
@@ -306,10 +320,10 @@ impl Replica {
     }
 
     pub(crate) fn review_strays(&mut self) {
-        if self.strays.is_empty() {
-            self.note_log_rebuilt();
-        } else {
+        if !self.strays.is_empty() {
             self.cx.timers.set(Timer::Reclaim, self.cx.now + Millis(1));
+        } else if !self.has_pocket() {
+            self.repair_wait.note_log_rebuilt(&mut *self.cx.disk, &self.log, self.cx.wall);
         }
     }
 
@@ -319,8 +333,8 @@ impl Replica {
         for position in self.strays.slices.keys().copied().collect::<Vec<_>>() {
             bytes += if bytes < BATCH_BYTES { self.reclaim_slice(position).unwrap_or(0) } else { 0 };
         }
-        if bytes == 0 {
-            self.note_log_rebuilt();
+        if bytes == 0 && !self.has_pocket() {
+            self.repair_wait.note_log_rebuilt(&mut *self.cx.disk, &self.log, self.cx.wall);
         }
         let strays = self.strays.parcels.clone();
         for &lot in &strays {

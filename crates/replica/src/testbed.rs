@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use floodline_api::{Create, Edit, Kind, RecordView, Refusal, Reply, Request, Written};
+use floodline_api::{Create, Edit, Kind, RecordView, Refusal, Reply, Request, Response, Session, Written};
 use floodline_disk::{Damage, Disk, MemoryDisk, Table};
 use floodline_fleet::{Applicant, Authority, Role};
 use floodline_record::{RecordId, Timestamp};
@@ -164,11 +164,15 @@ impl Testbed {
     }
 
     pub fn try_to_ask(&mut self, device: usize, request: Request) -> Result<Reply, Refusal> {
-        self.devices[device].request(request, None);
+        self.ask_in_session(device, request, None).result
+    }
+
+    pub fn ask_in_session(&mut self, device: usize, request: Request, session: Option<&Session>) -> Response {
+        self.devices[device].request(request, session);
         loop {
             for action in self.step() {
                 if let Action::Respond { response, .. } = action {
-                    return response.result;
+                    return response;
                 }
             }
         }

@@ -105,7 +105,9 @@ impl<'h> Judge<'h> {
         };
         // Once it has answered, the token is one of this disk's own.
         let has_old_token = with_session && self.standing(device).amnesiac;
-        let hopeless = has_old_token && self.closing.is_some() && self.standing(device).forgotten.iter().any(is_gone);
+        // A repaired device remembers what it had shown, as a token does, so a new session does not help.
+        let remembers = has_old_token || self.standing(device).is_salvaged;
+        let hopeless = remembers && self.closing.is_some() && self.standing(device).forgotten.iter().any(is_gone);
         let overdue =
             !hopeless && self.shelters.iter().any(|shelter| *shelter != device && self.are_connected(device, *shelter));
         let lost_at = self.standing(device).disk_lost_at;

@@ -103,7 +103,7 @@ fn add_lost_origin(set: &mut BTreeMap<String, serde_json::Value>, id: RecordId, 
 impl Replica {
     pub(super) fn carry_on(&mut self) -> Result<Reply, Refusal> {
         if self.waits_after_repair() && self.loss.places.is_empty() {
-            self.end_rollback();
+            self.repair_wait.end(&mut *self.cx.disk);
             if self.is_catching_up() {
                 self.give_up_past();
             }

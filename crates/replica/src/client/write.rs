@@ -14,6 +14,7 @@ use crate::log::{Handed, Tie, Write};
 use crate::member::{Grip, Outbox, blind_edits, pocket_bytes};
 use crate::room::Use;
 use crate::rows::encode;
+use crate::salvage::{AloneSince, name_lost_positions};
 use crate::vector::Vector;
 
 /// A hub cannot use up a device's numbers by claiming that it has written more than this.
@@ -222,10 +223,15 @@ impl Replica {
         // It may have written things that only its view remembers.
         let earlier = self.view_heads().of(self.me.device);
         self.note_seen(&Vector::default(), Some(earlier.lasts()));
-        let (needs, seen) = (self.view_frontier().clone(), self.replace_seen(Seen::default()));
+        let (mut needs, seen) = (self.view_frontier().clone(), self.replace_seen(Seen::default()));
+        if self.has_pocket() && self.is_rolled_back() {
+            name_lost_positions(&mut needs, &seen, self.stream);
+        }
         let handed = Handed { write, needs, witnesses, seen, after: self.outbox.pen.last };
         self.start_waiting();
-        self.note_if_alone();
+        if self.links.values().all(|link| link.peer.is_none()) {
+            AloneSince::begin(&mut *self.cx.disk, self.outbox.pen.last);
+        }
         self.outbox.add(&mut *self.cx.disk, handed, self.cx.now);
         self.trim_parity(0);
         self.hand_in();

@@ -113,7 +113,7 @@ impl Replica {
         let ((device, role), mut shared) = (link.certified.ok_or(Fault::OutOfTurn)?, std::mem::take(&mut link.shared));
         link.peer = Some(Peer { device, role, bond, reach: Reach::default(), roll_versions: None });
         let is_joining = link.is_joining();
-        self.note_not_alone();
+        crate::salvage::AloneSince::end(&mut *self.cx.disk);
         match shared.roll.take() {
             Some(roll) => self.compare_rolls(id, roll),
             None => {

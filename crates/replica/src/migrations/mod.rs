@@ -12,11 +12,12 @@
 //!   whose layout changes moves to a new key, and the old key is deleted.
 //! - It guesses nothing. Where old data lacks a fact, it leaves a dispute or a refusal for a person to settle.
 
-mod departed;
 mod cancelled_amounts;
+mod departed;
 mod early_grip;
 mod horizon;
 mod remerge;
+mod repair_wait;
 mod unmarked_stand_ins;
 
 use floodline_disk::{Disk, Table};
@@ -35,6 +36,7 @@ const STEPS: &[Step] = &[
     remerge::remerge_records,
     horizon::drop_horizon,
     departed::restore_departed_guests,
+    repair_wait::convert_repair_wait,
     cancelled_amounts::note_cancelled_amounts,
     // Add new steps above this line.
 ];

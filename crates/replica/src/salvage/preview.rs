@@ -8,16 +8,17 @@ use std::collections::BTreeSet;
 
 use floodline_record::RecordId;
 
-use crate::Replica;
 use crate::client::Seen;
-use crate::log::Slice;
+use crate::log::{Log, Slice};
 use crate::vector::{Heads, Vector};
 
 /// It stops asking once it has noted this many, which take a few megabytes.
 const MAX_RECORDS: usize = 100_000;
 
 /// The log as it would be with the slices that have been looked at.
-pub(crate) struct Preview {
+pub(super) struct Preview {
+    /// All that the device may have shown.
+    past: Seen,
     vector: Vector,
     heads: Heads,
     /// The records that those slices would change.
@@ -25,36 +26,32 @@ pub(crate) struct Preview {
 }
 
 impl Preview {
-    fn has(&self, past: &Seen) -> bool {
-        past.is_within(&self.heads, |base| self.vector.covers(base))
+    pub fn new(log: &Log, past: Seen) -> Self {
+        Self { past, vector: log.vector().clone(), heads: log.heads().clone(), records: BTreeSet::new() }
     }
 
-    /// Whether the log has every update to this record that is in `past`.
-    pub(super) fn spares(&self, record: RecordId, past: &Seen) -> bool {
-        !self.records.contains(&record) && self.has(past)
+    fn is_complete(&self) -> bool {
+        self.past.is_within(&self.heads, |base| self.vector.covers(base))
     }
-}
 
-impl Replica {
+    /// Whether the log has every update to this record that the device may have shown.
+    pub fn spares(&self, record: RecordId) -> bool {
+        !self.records.contains(&record) && self.is_complete()
+    }
+
     /// The vector beyond which it needs to look at slices, if it does.
-    pub(crate) fn preview_from(&mut self) -> Option<Vector> {
-        let past = self.past_to_restore().filter(|_| self.is_read_only && !self.has_pocket())?.clone();
-        let preview = self.preview.get_or_insert_with(|| Preview {
-            vector: self.log.vector().clone(),
-            heads: self.log.heads().clone(),
-            records: BTreeSet::new(),
-        });
-        (!preview.has(&past) && preview.records.len() < MAX_RECORDS).then(|| preview.vector.clone())
+    pub fn next(&self) -> Option<&Vector> {
+        (!self.is_complete() && self.records.len() < MAX_RECORDS).then_some(&self.vector)
     }
 
     /// A slice counts only after all that it depends on, and only while there is something left to look for.
-    pub(crate) fn look_at(&mut self, slice: &Slice) {
-        let is_next = self.preview_from().is_some_and(|vector| vector.admits(slice.span, &slice.needs));
-        let Some(preview) = self.preview.as_mut().filter(|_| is_next) else { return };
-        preview.vector.raise(slice.span.stream, slice.span.last);
-        for update in slice.updates.iter().filter(|update| !self.log.heads().has(update.id)) {
-            preview.heads.add(update.id);
-            preview.records.insert(update.record());
+    pub fn look_at(&mut self, slice: &Slice, log: &Log) {
+        if self.next().is_some_and(|vector| vector.admits(slice.span, &slice.needs)) {
+            self.vector.raise(slice.span.stream, slice.span.last);
+            for update in slice.updates.iter().filter(|update| !log.heads().has(update.id)) {
+                self.heads.add(update.id);
+                self.records.insert(update.record());
+            }
         }
     }
 }

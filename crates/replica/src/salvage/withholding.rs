@@ -1,0 +1,134 @@
+//! What a device withholds and refuses while it waits after a repair, and the events that end the wait.
+
+use floodline_api::{Found, Refusal};
+use floodline_fleet::Role;
+use floodline_record::{Draft, RecordId, original_in};
+
+use super::wait::View;
+use crate::client::{NO_REQUEST, Seen};
+use crate::index::MAX_ABOUT_DEPTH;
+use crate::link::LOCAL;
+use crate::link::message::{Query, ToHub};
+use crate::vector::Vector;
+use crate::{LinkId, Replica};
+
+impl Replica {
+    /// Whether the view may lack an update that the device showed before a repair.
+    pub(crate) fn is_rolled_back(&self) -> bool {
+        self.repair_wait.is_behind(View::new(&self.log, &self.pocket, self.has_pocket()))
+    }
+
+    /// Whether `Request::CarryOn` would end a wait that a repair or a restore began. Even a read-only replica can do that.
+    pub fn waits_after_repair(&self) -> bool {
+        self.repair_wait.past().is_some() || self.is_catching_up()
+    }
+
+    /// A hub that is a handheld may never have all that the device had shown.
+    pub(crate) fn awaits_a_vehicle_after_repair(&self) -> bool {
+        self.has_pocket() && self.repair_wait.needs_carrier() && self.withholds_after_repair()
+    }
+
+    /// Whether some records are not shown because of a repair.
+    pub(crate) fn withholds_after_repair(&self) -> bool {
+        self.is_rolled_back() || self.awaits_own_write()
+    }
+
+    /// Whether the view lacks one of its own intact writes, and no shelter or vehicle has yet been asked for what that
+    /// depends on.
+    fn awaits_own_write(&self) -> bool {
+        self.repair_wait.needs_carrier()
+            && self.outbox.salvaged_unshown().any(|write| self.stand_in_for(write).is_none())
+    }
+
+    /// Whether a copy of this record, or of one that it is about, may be older than the device showed it before a repair.
+    pub(crate) fn may_be_rolled_back(&self, id: RecordId) -> bool {
+        let wait = &self.repair_wait;
+        let is_newer = || match id.writer.device == self.me.device {
+            // A repair starts the list of the device's writes afresh.
+            true => self.outbox.pen.written.has(id),
+            false => wait.is_newer(id, || Some(self.own_copy(id)?.origin?.at), self.cx.wall),
+        };
+        if wait.past().is_none() || is_newer() {
+            return false;
+        }
+        let lacks_own_write = |id| self.outbox.salvaged_to(id).any(|write| self.stand_in_for(write).is_none());
+        let records = || std::iter::successors(Some(id), |&id| self.own_copy(id)?.subject()).take(MAX_ABOUT_DEPTH + 1);
+        (self.is_rolled_back() && !records().all(|id| wait.is_spared(id)))
+            || (wait.needs_carrier() && records().any(lacks_own_write))
+    }
+
+    /// Even a name with no summary may be one that the device has shown corrected. A shelter that has been rolled back
+    /// does not claim to cover every record, so it can leave such hits out, as long as the best one is not among them.
+    pub(crate) fn without_older_hits(&self, mut found: Found) -> Result<Found, Refusal> {
+        let older: Vec<_> = found.hits.extract_if(.., |hit| self.may_be_rolled_back(hit.record)).collect();
+        let Some(best_older) = older.iter().map(|hit| hit.score).max_by(|a, b| a.total_cmp(b)) else {
+            return Ok(found);
+        };
+        let has_better = found.hits.iter().any(|hit| hit.score > best_older);
+        if has_better && !self.has_pocket() && self.is_rolled_back() { Ok(found) } else { Err(Refusal::CatchingUp) }
+    }
+
+    /// A stocktake takes the place of the amounts in the device's copy, so one that the copy has lost would be taken off
+    /// again. A write that is being written again says for itself which amounts it had.
+    pub(crate) fn may_recount_wrongly(&self, id: RecordId, draft: &Draft) -> bool {
+        self.may_be_rolled_back(id)
+            && !self.loss.is_accepted()
+            && draft.may_recount(&self.own_copy(id).unwrap_or_default())
+            && draft.set.keys().all(|field| original_in(field).is_none())
+    }
+
+    /// The pocket has taken a refresh from this link: its hub's, or a passing vehicle's.
+    pub(crate) fn note_refreshed_after_repair(&mut self, from: LinkId) {
+        if from != LOCAL {
+            self.note_neighbour_after_repair(from, Seen::default());
+            if let Some(past) = self.repair_wait.past().cloned() {
+                self.tell_hub(ToHub::Query(NO_REQUEST, Query::Vouch(past)));
+            }
+        }
+    }
+
+    /// The log has all that this peer's has.
+    pub(crate) fn note_caught_up_after_repair(&mut self, peer: LinkId) {
+        if self.repair_wait.past().is_some() {
+            // Slices that were behind a gap may still be on their way back into the log.
+            let within_reach = Seen::everything_in(&self.strays.reach_from(self.log.vector()));
+            self.note_neighbour_after_repair(peer, within_reach);
+        }
+    }
+
+    fn note_neighbour_after_repair(&mut self, neighbour: LinkId, within_reach: Seen) {
+        let is_carrier = self.peer(neighbour).is_some_and(|peer| peer.role != Role::Handheld);
+        let view = View::new(&self.log, &self.pocket, self.has_pocket());
+        self.repair_wait.note_neighbour(&mut *self.cx.disk, within_reach, is_carrier, self.me.device, view);
+        self.review_rollback();
+    }
+
+    /// The view has moved on, and may have all that was shown.
+    pub(crate) fn review_rollback(&mut self) {
+        if self.repair_wait.past().is_some() && !self.is_rolled_back() {
+            self.note_past_restored();
+        }
+    }
+
+    /// The view has all that was shown. Records with a stranded edit may still wait.
+    pub(crate) fn note_past_restored(&mut self) {
+        self.resume_past(true);
+        if self.awaits_own_write() {
+            self.repair_wait.await_only_own_writes(&mut *self.cx.disk);
+        } else {
+            self.repair_wait.end(&mut *self.cx.disk);
+        }
+    }
+
+    /// Makes later writes depend on the updates that were shown before the repair. The device's own count only once the
+    /// view has them again, because the damage may have taken their last copies. Positions are left out, since they are
+    /// lost more easily than updates. A shelter's writes follow its whole log anyway.
+    pub(crate) fn resume_past(&mut self, is_restored: bool) {
+        let Some(past) = self.repair_wait.past().filter(|_| self.has_pocket()) else { return };
+        let updates = past.updates.lasts().filter(|id| is_restored || id.writer.device != self.me.device);
+        let updates: Vec<_> = updates.collect();
+        if !updates.is_empty() {
+            self.note_seen(&Vector::default(), Some(updates));
+        }
+    }
+}
