@@ -20,6 +20,12 @@ pub fn show(coverage: &Coverage) -> Markup {
     }
 }
 
+/// A phone is often named after its volunteer, and the public has no use for where each device is.
+pub fn show_to_the_public(mut coverage: Coverage) -> Markup {
+    coverage.news.iter_mut().for_each(|camp| camp.device = None);
+    show(&coverage)
+}
+
 pub fn held_back(held: Option<&HeldBack>) -> Markup {
     html! {
         @if let Some(held) = held { p.notice { (say!("coverage.held_back", devices = held.waits_for.join(", "))) } }
@@ -45,9 +51,9 @@ pub fn camps(news: &[CampNews]) -> Markup {
                     bdi { (camp.camp) } " " span {
                         @if let Some(age) = camp.age_s { (ago(age)) }
                         @else if !camp.clock_suspect { (say!("coverage.never")) }
-                        @if let Some(device) = &camp.device { " " (say!("coverage.from", device = device)) }
                         @if camp.clock_suspect { " " (say!("coverage.clock_suspect")) }
                     }
+                    @if let Some(device) = &camp.device { " " small { (say!("coverage.from", device = device)) } }
                 }
             }
         }

@@ -21,4 +21,6 @@ fn pages_and_commands_name_the_laptop_that_a_camps_news_came_from() {
     ] {
         assert!(text.contains(&from), "{text}");
     }
+    let kiosk = north.kiosk("Nobody");
+    assert!(kiosk.contains("South") && !kiosk.contains(&from), "{kiosk}");
 }
