@@ -125,3 +125,20 @@ fn a_drive_of_format_7_is_taken_whole() {
 fn a_drive_of_format_9_is_taken_whole() {
     check_drive(9);
 }
+
+/// The damage is more than can be mended in place, and takes no row.
+#[test]
+fn an_old_folder_that_needs_a_repair_at_its_first_start_opens_whole() {
+    for format in [7, 9] {
+        let mut fleet = Upgraded::from(format);
+        let path = fleet.site.path("devices/desk/store.db");
+        let mut bytes = fs::read(&path).unwrap();
+        bytes.last_chunk_mut::<2>().unwrap().iter_mut().for_each(|byte| *byte ^= 0xff);
+        fs::write(path, bytes).unwrap();
+        fleet.site.refuses("desk", "verify", "damaged");
+        fleet.site.run("desk", "verify --repair");
+        fleet.site.serve("desk");
+        until("it has rebuilt its index", || fleet.site.json("desk", "status")["catching_up"] == false);
+        fleet.assert_shows("desk", "desk");
+    }
+}
