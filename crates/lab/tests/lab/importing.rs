@@ -4,7 +4,7 @@
 
 use std::fmt::Write;
 
-use floodline_api::{Reading, Reply, Request};
+use floodline_api::{Reading, Reply, Request, Search};
 use floodline_lab::{Simulator, Story, Time, Valley};
 
 const CAMPS: &str = "camp north s0 h0 h1 h2 h3 h4 h5\ncamp south s1\ncamp east s2\nwait 1m\n";
@@ -12,9 +12,11 @@ const CAMPS: &str = "camp north s0 h0 h1 h2 h3 h4 h5\ncamp south s1\ncamp east s
 /// 18,000 reports of 2 KB in 36 seconds, with `between` after each 2,000. Its `$` counts from 0 to 8.
 fn import(laptop: &str, between: &str) -> String {
     let mut story = String::new();
-    for batch in 0..9 {
-        _ = writeln!(story, "repeat 2000\ncreate {laptop} row{batch}.$ person age=30 text=~2000\nwait 2ms\nend");
-        _ = writeln!(story, "{}", between.replace('$', &batch.to_string()));
+    for part in 0..9 {
+        for batch in 0..20 {
+            _ = writeln!(story, "repeat 100\ncreate {laptop} row{part}.{batch}.$ person text=~2000\nend\nwait 200ms");
+        }
+        _ = writeln!(story, "{}", between.replace('$', &part.to_string()));
     }
     story
 }
@@ -58,4 +60,24 @@ fn so_do_sightings_that_it_brings_back_to_the_camp_during_an_import() {
 fn so_do_sightings_that_it_logs_just_before_a_restart() {
     let logs = format!("repeat 9\n{SIGHTING}\nend\nwait 1s\ncrash h4 1s\n");
     assert_sightings_survive(&format!("{CAMPS}{}{logs}", import("s0", "")), 97);
+}
+
+const GIVEN: [&str; 6] = ["Ana", "Kofi", "Mei", "Omar", "Ivana", "Tomas"];
+const FAMILY: [&str; 10] = ["Ruiz", "Mensah", "Lin", "Haddad", "Horvat", "Berg", "Achebe", "Santos", "Novak", "Patel"];
+
+/// A phone keeps what it has shown, so each search is for another sighting.
+#[test]
+fn a_phone_finds_what_the_camp_had_throughout_an_import_and_while_its_bodies_are_copied() {
+    let name = |number: i64| format!("{} {}", GIVEN[number as usize % 6], FAMILY[number as usize / 6]);
+    let sight = |number| format!("create h4 seen{number} sighting name={}\n", name(number).replace(' ', "_"));
+    let earlier = (0..60).map(sight).collect::<String>() + "wait 10s\n";
+    let mut valley = play(&format!("{CAMPS}{earlier}{}wait 10m", import("s0", "")), Time::seconds(70));
+    let missed = (0..60).filter(|&number| {
+        valley.run_until(Time::seconds(71 + 5 * number)).unwrap();
+        let sighting = valley.record(&format!("seen{number}")).unwrap();
+        let search = Search { name: name(number), limit: 1, ..Search::default() };
+        let reply = ask(&mut valley, "h5", Request::Search(search));
+        !matches!(reply, Some(Reply::Found(found)) if found.hits.iter().any(|hit| hit.record == sighting))
+    });
+    assert_eq!(Vec::from_iter(missed), [0; 0], "these searches found nothing");
 }

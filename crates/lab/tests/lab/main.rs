@@ -13,6 +13,7 @@ mod hosts;
 mod importing;
 mod loans;
 mod measuring;
+mod overload;
 mod pass;
 mod promises;
 mod radio;

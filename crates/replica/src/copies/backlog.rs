@@ -13,6 +13,8 @@ use crate::Millis;
 /// A burst of this much is bulk, such as an import. It is left to the log, which compresses it in batches. A radio at an
 /// eighth of its speed carries half as much twice in 2 minutes, and at full speed the log needs well under a minute.
 const BULK_BYTES: u64 = 4 << 20;
+/// A fresh write may have to wait on the link behind this much of older ones. While fresh ones queue, no more are sent.
+const BACKGROUND_WINDOW_BYTES: u64 = 16 << 10;
 /// A pause of this long ends a burst, so the next write does not count as bulk.
 const BURST_GAP: Millis = Millis::seconds(2);
 
@@ -25,6 +27,8 @@ struct Uncopied {
     /// Nothing if it was made before this start.
     made: Option<Millis>,
     is_bulk: bool,
+    /// A hub has found too few holders for it, as when the device was alone.
+    was_deferred: bool,
 }
 
 impl Uncopied {
@@ -58,8 +62,8 @@ impl Queue {
         self.remove(number)
     }
 
-    fn request_next(&mut self) -> Option<Uncopied> {
-        let has_room = self.requested_cost < WINDOW_BYTES;
+    fn request_next(&mut self, window: u64) -> Option<Uncopied> {
+        let has_room = self.requested_cost < window;
         let write = self.pop_if(|_| has_room)?;
         self.requested_cost += write.cost;
         self.requested.insert(write.id, write);
@@ -83,7 +87,7 @@ pub(crate) struct Backlog {
     background: Queue,
     /// The hub could find no more holders for these. They wait until it says that it may.
     deferred: BTreeMap<u64, Uncopied>,
-    /// When the last write was made, if it was bulk.
+    /// When the last bulk write was made.
     last_bulk: Option<Millis>,
     /// When the device joined its present hub.
     joined: Millis,
@@ -92,14 +96,21 @@ pub(crate) struct Backlog {
 impl Backlog {
     /// `made` is nothing for a write from before this start.
     pub fn add(&mut self, number: u64, id: UpdateId, bytes: u64, made: Option<Millis>) {
-        let mut write = Uncopied { number, id, cost: cost(bytes), made, is_bulk: false };
+        let write = Uncopied { number, id, cost: cost(bytes), made, is_bulk: false, was_deferred: false };
         let Some(now) = made else { return self.background.push(write) };
         self.demote_overdue(now);
-        write.is_bulk = self.urgent.waiting_cost >= BULK_BYTES || self.last_bulk.is_some_and(|at| now - at < BURST_GAP);
-        self.last_bulk = write.is_bulk.then_some(now);
+        let continues_bulk = self.last_bulk.is_some_and(|at| now - at < BURST_GAP) && self.background.waiting_cost > 0;
         self.urgent.push(write);
-        while let Some(earlier) = self.urgent.pop_if(|_| write.is_bulk) {
-            self.background.push(Uncopied { is_bulk: true, ..earlier });
+        if continues_bulk || self.urgent.waiting_cost >= BULK_BYTES {
+            self.demote_burst();
+        }
+    }
+
+    /// Leaves all the fresh writes that are waiting to the log. They then keep their order behind the earlier ones.
+    fn demote_burst(&mut self) {
+        while let Some(write) = self.urgent.pop_if(|_| true) {
+            self.last_bulk = write.made;
+            self.background.push(Uncopied { is_bulk: true, ..write });
         }
     }
 
@@ -114,19 +125,27 @@ impl Backlog {
     pub fn request_next(&mut self, now: Millis) -> Option<(UpdateId, Due)> {
         self.demote_overdue(now);
         let is_large = self.background.waiting_cost >= BULK_BYTES;
-        let write = self.urgent.request_next().or_else(|| self.background.request_next())?;
-        let due = match write.age_if_urgent(now) {
-            Some(age) => Due { waited: age, is_urgent: true },
+        let spare = if self.urgent.requested_cost < WINDOW_BYTES { BACKGROUND_WINDOW_BYTES } else { 0 };
+        let write = self.urgent.request_next(WINDOW_BYTES).or_else(|| self.background.request_next(spare))?;
+        let (waited, is_urgent) = match write.age_if_urgent(now) {
+            // The log of a hub that the device has only just joined has had no chance to copy it.
+            Some(age) if write.was_deferred => (age.min(now - self.joined), true),
+            Some(age) => (age, true),
             // The hub steps in only if the log stops making progress.
-            None if write.is_bulk || is_large => Due { waited: Millis(0), is_urgent: false },
-            None => Due { waited: now - self.joined, is_urgent: false },
+            None if write.is_bulk || is_large => (Millis(0), false),
+            None => (now - self.joined, false),
         };
-        Some((write.id, due))
+        Some((write.id, Due { waited, is_urgent, is_coming: false }))
     }
 
     fn demote_overdue(&mut self, now: Millis) {
         while let Some(write) = self.urgent.pop_if(|write| write.age_if_urgent(now).is_none()) {
             self.background.push(write);
+            if write.made >= Some(self.joined) {
+                // It has waited its 2 minutes at this hub, so the radio cannot carry this burst in time. If the rest
+                // went ahead of it, the hub would have to hold them back.
+                self.demote_burst();
+            }
         }
     }
 
@@ -138,7 +157,9 @@ impl Backlog {
     pub fn note_answer(&mut self, id: UpdateId, is_copied: bool) {
         let write = self.urgent.take_answered(id).or_else(|| self.background.take_answered(id));
         match write {
-            Some(write) if !is_copied => _ = self.deferred.insert(write.number, write),
+            Some(write) if !is_copied => {
+                _ = self.deferred.insert(write.number, Uncopied { was_deferred: true, ..write })
+            }
             Some(_) => (0..2).for_each(|_| self.retry_oldest()),
             None => {}
         }
@@ -206,6 +227,15 @@ mod tests {
             backlog.add(count, id(count), 2000, Some(now));
             assert_eq!(requests(&mut backlog, now), [(count as u32, true)]);
         }
+    }
+
+    #[test]
+    fn a_burst_that_the_radio_cannot_carry_in_time_keeps_its_order() {
+        let mut backlog = Backlog::default();
+        (0..100).for_each(|second| backlog.add(second, id(second), WINDOW_BYTES, Some(Millis::seconds(second))));
+        assert_eq!(requests(&mut backlog, FRESH_FOR), [(0, false)]);
+        backlog.note_answer(id(0), true);
+        assert_eq!(requests(&mut backlog, FRESH_FOR), [(1, false)]);
     }
 
     #[test]

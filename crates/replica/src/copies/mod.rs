@@ -25,8 +25,8 @@ use crate::vector::Place;
 
 /// A write is due on three disks in this long. Until then, that matters more than sparing the radio.
 pub(crate) const FRESH_FOR: Millis = Millis::minutes(2);
-/// The longest that one message can pause bulk traffic for.
-pub(crate) const LONGEST_PAUSE: Millis = Millis::seconds(10);
+/// The longest that one message can pause bulk traffic for. On a crowded radio, one write can take half as long.
+pub(crate) const LONGEST_PAUSE: Millis = Millis::seconds(30);
 /// About this much may be unanswered between a writer and its hub, and between the hub and all holders. It fills the radio
 /// at a round trip of a quarter of a second, and is two seconds of a radio at an eighth of its speed.
 const WINDOW_BYTES: u64 = 64 << 10;
@@ -53,7 +53,7 @@ pub(crate) enum Copying {
     Hold(Box<Handed>, Option<Place>),
     /// Whether it is on the holder's disk.
     Held(UpdateId, bool),
-    /// Send no bulk for this long. Late writes need the radio.
+    /// Send no bulk for this long. Late writes need the radio. Zero ends a pause.
     Pause(Millis),
 }
 
@@ -80,4 +80,6 @@ pub(crate) struct Due {
     pub waited: Millis,
     /// It is fresh, and no part of a bulk load.
     pub is_urgent: bool,
+    /// The write follows in `ToHub::Hand`. The request goes ahead, since on a crowded radio that can take many seconds.
+    pub is_coming: bool,
 }

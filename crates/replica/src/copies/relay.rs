@@ -19,9 +19,12 @@ use crate::{LinkId, Millis};
 const LOG_FIRST: (Millis, Millis) = (Millis::seconds(10), Millis::seconds(30));
 /// An urgent write that is still being relayed at this age shows that the radio is congested.
 const LATE_AFTER: Millis = Millis::seconds(15);
-/// Each late byte that is relayed pauses bulk traffic for the time that it takes at this rate, a sixtieth of a radio's.
-/// So a peer can pause its camp only by sending real writes.
-const PAUSING_BYTES_PER_MS: u64 = 4;
+/// Each late byte that is relayed pauses bulk traffic for the time that it takes at this rate, which is a fifteenth
+/// of the slowest radio's. So a peer can pause its camp only by sending real writes.
+const PAUSING_BYTES_PER_MS: u64 = 2;
+/// A pause ends early once there has been no urgent request for this long. A writer may be between two windows, or
+/// restarting, and once bulk has resumed its next request would be slow to arrive.
+const RESUME_AFTER: Millis = Millis::seconds(10);
 /// A holder that has not answered in this long is not counted on.
 const ANSWER_WITHIN: Millis = Millis::seconds(20);
 /// More than an honest writer's two windows can have.
@@ -47,7 +50,8 @@ struct Request {
     is_urgent: bool,
     /// As its writer signed it. The log cannot supply that, since sealing drops the signature.
     whole: Option<Box<Handed>>,
-    is_fetching: bool,
+    /// Its writer is sending it.
+    is_coming: bool,
     /// The devices that have answered, and whether each has the write.
     answers: BTreeMap<DeviceId, bool>,
     /// The hubs that have been asked to relay it, each with when, unless it has answered.
@@ -61,6 +65,14 @@ impl Request {
             true => self.since + LOG_FIRST.0,
             false => self.since + LOG_FIRST.1,
         }
+    }
+
+    /// When the pause of bulk traffic ends, now that this write has crossed the radio.
+    fn extend_pause(&self, until: Millis, now: Millis) -> Millis {
+        if !self.is_urgent || now - self.since < LATE_AFTER {
+            return until;
+        }
+        (until.max(now) + Millis(cost(self.write.bytes.into()) / PAUSING_BYTES_PER_MS)).min(now + LONGEST_PAUSE)
     }
 
     /// How far serving it puts its writer back in the order of turns. A write's weight is the square of its age, so the
@@ -84,6 +96,8 @@ pub(crate) struct Review {
     pub messages: Vec<(LinkId, Copying)>,
     /// The holders that are overdue with an answer that a write is waiting for.
     pub silent: BTreeSet<LinkId>,
+    /// Bulk traffic should leave the radio to the relay for this long from now. Zero ends a pause.
+    pub pause: Option<Millis>,
     pub again_at: Option<Millis>,
 }
 
@@ -107,6 +121,7 @@ pub(crate) struct Relay {
     turned_down: BTreeSet<LinkId>,
     known_candidates: BTreeSet<LinkId>,
     paused_until: Millis,
+    last_urgent: Millis,
     next_review: Millis,
 }
 
@@ -127,11 +142,6 @@ impl Relay {
         }
     }
 
-    /// Until then, bulk traffic should leave the radio to the relay.
-    pub fn paused_until(&self) -> Millis {
-        self.paused_until
-    }
-
     /// Requests beyond the writer's windows are ignored, which harms only a writer that breaks the protocol.
     pub fn take_request(&mut self, from: LinkId, mut write: Wanted, due: Due, now: Millis) {
         let mut recent = self.recent_places.get(&from).into_iter().flatten();
@@ -143,22 +153,24 @@ impl Relay {
                 since: now - due.waited.min(FRESH_FOR),
                 is_urgent: due.is_urgent,
                 whole: None,
-                is_fetching: false,
+                is_coming: due.is_coming,
                 answers: BTreeMap::new(),
                 forwarded: BTreeMap::new(),
             });
         }
     }
 
-    /// Keeps a requested write, if it was fetched or there is memory to spare. It must be verified before the next review.
-    pub fn take_whole(&mut self, from: LinkId, handed: &Handed) {
+    /// Keeps a write that has been requested, if there is memory to spare. It must be verified before the next review.
+    pub fn take_whole(&mut self, from: LinkId, handed: &Handed, now: Millis) {
         let request = self.writers.get_mut(&from).and_then(|writer| writer.requests.get_mut(&handed.write.update.id));
         let Some(request) = request.filter(|request| request.whole.is_none()) else { return };
-        request.write = Wanted::of(&handed.write, request.write.place);
-        // This device's own writes are on its disk.
-        if std::mem::take(&mut request.is_fetching) || (from != LOCAL && self.kept_bytes < MAX_KEPT_BYTES) {
+        (request.write, request.is_coming) = (Wanted::of(&handed.write, request.write.place), false);
+        if self.kept_bytes < MAX_KEPT_BYTES {
             self.kept_bytes += u64::from(request.write.bytes);
             request.whole = Some(Box::new(handed.clone()));
+        }
+        if from != LOCAL {
+            self.paused_until = request.extend_pause(self.paused_until, now);
         }
     }
 
@@ -244,6 +256,9 @@ impl Relay {
             requests.sort_by_key(|request| !request.is_urgent);
             for request in requests {
                 count += 1;
+                if request.is_urgent {
+                    self.last_urgent = now;
+                }
                 let (id, due) = (request.write.id, request.due(now < self.paused_until));
                 let mut holders = holders(request.write, request.is_urgent);
                 holders.extend(request.answers.iter().filter(|(_, has_it)| **has_it).map(|(&device, _)| device));
@@ -261,7 +276,7 @@ impl Relay {
                     Step::Wait => review.again_by(now + LOG_FIRST.0),
                     Step::Forward(hub) => {
                         request.forwarded.insert(hub, Some(now));
-                        let due = Due { waited: now - request.since, is_urgent: request.is_urgent };
+                        let due = Due { waited: now - request.since, is_urgent: request.is_urgent, is_coming: false };
                         review.messages.push((hub, Copying::Request(request.write, due)));
                         review.again_by(now + ANSWER_WITHIN);
                     }
@@ -275,9 +290,20 @@ impl Relay {
         finished.into_iter().for_each(|(link, id, holders)| self.answer(link, id, holders, &mut review));
         ready.sort_by_key(|&(turn, link, ..)| (turn, link));
         self.send_in_turn(ready, &silent, now, &mut review);
+        self.review_pause(now, &mut review);
         // A review takes a few microseconds for each request.
         self.next_review = now + Millis(count / 32);
         review
+    }
+
+    fn review_pause(&mut self, now: Millis, review: &mut Review) {
+        if now < self.paused_until {
+            if now - self.last_urgent >= RESUME_AFTER {
+                self.paused_until = now;
+            }
+            review.pause = Some(self.paused_until - now);
+            review.again_by((self.last_urgent + RESUME_AFTER).max(now + Millis::seconds(1)));
+        }
     }
 
     fn invite_retries(&mut self, candidates: &[Candidate], review: &mut Review) {
@@ -310,9 +336,9 @@ impl Relay {
             let writer = self.writers.get_mut(&link).expect("a request that is ready is not finished");
             let request = writer.requests.get_mut(&id).expect("a request that is ready is not finished");
             match &request.whole {
-                None if request.is_fetching || self.kept_bytes >= MAX_KEPT_BYTES => {}
+                None if request.is_coming || self.kept_bytes >= MAX_KEPT_BYTES => {}
                 None => {
-                    request.is_fetching = true;
+                    request.is_coming = true;
                     review.messages.push((link, Copying::Fetch(id)));
                 }
                 Some(_) if in_flight >= WINDOW_BYTES => {}
@@ -324,10 +350,7 @@ impl Relay {
                         review.messages.push((to, Copying::Hold(whole.clone(), request.write.place)));
                     }
                     (self.turn, writer.turn) = (self.turn.max(turn), turn + request.turn_length(now));
-                    if request.is_urgent && now - request.since >= LATE_AFTER {
-                        let earned = self.paused_until.max(now) + Millis(cost / PAUSING_BYTES_PER_MS);
-                        self.paused_until = earned.min(now + LONGEST_PAUSE);
-                    }
+                    self.paused_until = request.extend_pause(self.paused_until, now);
                 }
             }
         }
@@ -369,5 +392,104 @@ fn next_step(
         Step::Wait
     } else {
         Step::GiveUp
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_record::{Target, Timestamp, Update};
+
+    use super::*;
+    use crate::log::Write;
+
+    const HUB: DeviceId = DeviceId(100);
+    const HOLDER: Candidate = Candidate { link: LinkId(101), device: DeviceId(101), can_relay: false };
+    const NOW: Millis = Millis::minutes(10);
+
+    /// Each writer's link has the number of its device.
+    fn write(device: u32, seq: u32) -> Handed {
+        let id = UpdateId { writer: floodline_record::Writer { device: DeviceId(device), incarnation: 0 }, seq };
+        let target = Target::Edit(UpdateId::default());
+        let update = Update { id, at: Timestamp(0), target, changes: vec![], replaces: vec![], body: None };
+        let (needs, witnesses, seen) = Default::default();
+        let write = Write::sign(&[0; 32].into(), Default::default(), update, None);
+        Handed { write, needs, witnesses, seen, after: None }
+    }
+
+    fn request(relay: &mut Relay, handed: &Handed, seconds_old: u64) {
+        let due = Due { waited: Millis::seconds(seconds_old), is_urgent: true, is_coming: true };
+        let link = LinkId(handed.write.update.id.writer.device.0.into());
+        relay.take_request(link, Wanted::of(&handed.write, None), due, NOW);
+    }
+
+    fn hand_in(relay: &mut Relay, device: u32, count: u32, seconds_old: u64) {
+        for handed in (0..count).map(|seq| write(device, seq)) {
+            request(relay, &handed, seconds_old);
+            relay.take_whole(LinkId(device.into()), &handed, NOW);
+        }
+    }
+
+    fn review(relay: &mut Relay, candidates: &[Candidate], now: Millis) -> Review {
+        relay.review(candidates, |write, _| [write.id.writer.device, HUB].into(), now)
+    }
+
+    fn sent(review: &Review) -> Vec<UpdateId> {
+        let id = |(_, message): &(_, Copying)| match message {
+            Copying::Hold(handed, _) => Some(handed.write.update.id),
+            _ => None,
+        };
+        review.messages.iter().filter_map(id).collect()
+    }
+
+    #[test]
+    fn a_write_is_left_to_the_log_at_first_and_then_sent_to_one_holder_and_answered() {
+        let (mut relay, other) = (Relay::default(), Candidate { link: LinkId(102), device: DeviceId(102), ..HOLDER });
+        hand_in(&mut relay, 1, 1, 0);
+        let first = review(&mut relay, &[HOLDER, other], NOW);
+        assert_eq!((first.messages.len(), first.again_at), (0, Some(NOW + LOG_FIRST.0)));
+        let [id] = sent(&review(&mut relay, &[HOLDER, other], NOW + LOG_FIRST.0))[..] else { panic!("one copy") };
+        assert!(relay.note_held(HOLDER.link, HOLDER.device, id, true));
+        let last = review(&mut relay, &[HOLDER, other], NOW + LOG_FIRST.0);
+        assert!(matches!(&last.messages[..], [(LinkId(1), Copying::Done(_, holders))] if holders.len() == COPIES));
+        assert!(relay.is_idle() && relay.kept_bytes == 0);
+    }
+
+    #[test]
+    fn the_oldest_writes_get_most_of_a_window_and_every_writer_gets_some() {
+        let mut relay = Relay::default();
+        hand_in(&mut relay, 1, 250, 100);
+        hand_in(&mut relay, 2, 250, 20);
+        let sent = sent(&review(&mut relay, &[HOLDER], NOW));
+        let younger = sent.iter().filter(|id| id.writer.device == DeviceId(2)).count();
+        assert!(sent.len() < 250 && (1..sent.len() / 10).contains(&younger), "{younger} of {}", sent.len());
+    }
+
+    #[test]
+    fn requests_for_writes_that_never_come_pause_nothing_and_displace_nobody() {
+        let mut relay = Relay::default();
+        hand_in(&mut relay, 2, 1, 10);
+        (0..2000).for_each(|seq| request(&mut relay, &write(1, seq), 100));
+        let review = review(&mut relay, &[HOLDER], NOW);
+        assert_eq!((sent(&review), review.pause), (vec![write(2, 0).write.update.id], None));
+        assert_eq!(relay.writers[&LinkId(1)].requests.len(), MAX_REQUESTS_A_WRITER);
+    }
+
+    #[test]
+    fn a_writer_that_was_turned_down_is_told_when_a_candidate_comes() {
+        let mut relay = Relay::default();
+        hand_in(&mut relay, 1, 1, 10);
+        let answers = review(&mut relay, &[], NOW).messages;
+        assert!(matches!(&answers[..], [(LinkId(1), Copying::Done(_, holders))] if holders.len() < COPIES));
+        assert!(review(&mut relay, &[], NOW).messages.is_empty());
+        assert!(matches!(review(&mut relay, &[HOLDER], NOW).messages[..], [(LinkId(1), Copying::Retry)]));
+    }
+
+    #[test]
+    fn a_holder_that_does_not_answer_is_replaced() {
+        let (mut relay, other) = (Relay::default(), Candidate { link: LinkId(102), device: DeviceId(102), ..HOLDER });
+        hand_in(&mut relay, 1, 1, 10);
+        assert_eq!(review(&mut relay, &[HOLDER, other], NOW).messages[0].0, HOLDER.link);
+        let later = review(&mut relay, &[HOLDER, other], NOW + ANSWER_WITHIN);
+        assert_eq!((later.messages[0].0, later.silent), (other.link, [HOLDER.link].into()));
     }
 }

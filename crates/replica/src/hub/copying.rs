@@ -6,6 +6,7 @@ use floodline_record::DeviceId;
 
 use crate::copies::{Candidate, Copying, FRESH_FOR, LONGEST_PAUSE, Wanted};
 use crate::custody::{COPIES, Standing};
+use crate::exchange::Exchange;
 use crate::fault::Fault;
 use crate::holdings::{Lane, Lot};
 use crate::link::message::{Awaited, Bond};
@@ -21,8 +22,8 @@ const STAYS_AFTER: Millis = Millis::seconds(30);
 /// A vehicle that has been in range for less may be gone before it could catch up, so its link is never paused.
 pub(crate) const PARKED_AFTER: Millis = Millis::seconds(45);
 /// A shorter pause is not worth a message to every peer.
-const SHORTEST_PAUSE: Millis = Millis::seconds(2);
-/// The writes that a member is remembered to hold. This only spares sending their bodies again with the log.
+const SHORTEST_PAUSE: Millis = Millis::seconds(5);
+/// The writes that a member is remembered to hold. This only spares sending them again.
 const MAX_REMEMBERED: usize = 4096;
 
 impl Replica {
@@ -63,7 +64,7 @@ impl Replica {
                     // A false one would make the holders drop this hub.
                     handed.write.verify(&self.roll)?;
                 }
-                self.hub.relay.take_whole(from, &handed);
+                self.hub.relay.take_whole(from, &handed, self.cx.now);
             }
             Copying::Withdrawn(id) => {
                 if self.hub.relay.withdraw(from, id) {
@@ -90,11 +91,11 @@ impl Replica {
                 }
             }
             Copying::Pause(span) => {
-                let until = self.cx.now + span.min(LONGEST_PAUSE);
-                self.exchanges.entry(from).and_modify(|exchange| exchange.yields_until = until);
+                let span = span.min(LONGEST_PAUSE);
+                self.exchanges.entry(from).and_modify(|exchange| exchange.yields_until = self.cx.now + span);
                 // Only its own hub may pause a device's other links.
                 if is_from_hub {
-                    self.pause_bulk(until);
+                    self.pause_bulk(span);
                 }
             }
             Copying::Request(..) | Copying::Fetch(_) | Copying::Hold(..) => return Err(Fault::OutOfTurn),
@@ -140,7 +141,7 @@ impl Replica {
             }
             self.send_packed(to, message);
         }
-        self.pause_bulk(self.hub.relay.paused_until());
+        review.pause.into_iter().for_each(|span| self.pause_bulk(span));
         if !review.silent.is_empty() {
             self.call_the_roll();
             // The roll call leaves out a keeper that has the whole log, but its repeater may have hung since.
@@ -179,6 +180,7 @@ impl Replica {
     fn known_holders(&self, Wanted { id, lane, place, has_body, .. }: Wanted, is_urgent: bool) -> BTreeSet<DeviceId> {
         let mut holders = BTreeSet::from([id.writer.device]);
         holders.extend(self.waiting.has_unplaced(id).then_some(self.me.device));
+        holders.extend(self.hub.neighbours().filter(|(_, it)| it.relayed.contains(&id)).map(|(_, it)| it.device));
         let Some(place) = place else { return holders };
         let lot = Lot { lane, span: place.into() };
         holders.extend(self.hold.held().covers(lot).then_some(self.me.device));
@@ -194,13 +196,14 @@ impl Replica {
     }
 
     /// Stops the bulk on this device's links, both ways, except with a vehicle that is only passing.
-    fn pause_bulk(&mut self, until: Millis) {
-        let span = until - self.cx.now;
-        if span < SHORTEST_PAUSE {
-            return;
-        }
+    fn pause_bulk(&mut self, span: Millis) {
+        let (now, until) = (self.cx.now, self.cx.now + span);
+        let is_news = |exchange: &Exchange| match span {
+            Millis(0) => now < exchange.yields_until,
+            _ => span >= SHORTEST_PAUSE && (until - exchange.yields_until).0 >= span.0 / 2,
+        };
         let stays = |id| self.is_on_foot(id) || self.stay(id) >= PARKED_AFTER;
-        let due = self.exchanges.iter().filter(|&(&id, it)| (until - it.yields_until).0 >= span.0 / 2 && stays(id));
+        let due = self.exchanges.iter().filter(|&(&id, exchange)| is_news(exchange) && stays(id));
         for id in due.map(|(&id, _)| id).collect::<Vec<_>>() {
             self.exchanges.entry(id).and_modify(|exchange| exchange.yields_until = until);
             self.send(id, Copying::Pause(span));

@@ -5,10 +5,15 @@ use std::collections::VecDeque;
 use floodline_fleet::Role;
 
 use crate::custody::COPIES;
+use crate::growth::LEAN_SEAL;
 use crate::link::LOCAL;
 use crate::link::message::ToMember;
+use crate::timers::Timer;
 use crate::vector::Vector;
 use crate::{LinkId, Replica};
+
+/// A keeper with a larger backlog has bodies to take, or is some thirty entries behind.
+const BUSY_BYTES: u64 = 512;
 
 impl Replica {
     /// Sends a member something that rests on the log as it is now.
@@ -19,8 +24,13 @@ impl Replica {
         if id == LOCAL {
             self.send(id, message);
         } else if let Some(member) = self.hub.members.get_mut(&id) {
+            let is_awaited = matches!(message, ToMember::Answer(_));
             member.held_back.push_back((self.log.frontier().clone(), message));
             self.hub.holding_back.insert(id);
+            if is_awaited && self.hub.keepers.iter().any(|&keeper| self.backlog_bytes(keeper) > BUSY_BYTES) {
+                // A client is waiting. Loose entries go with their bodies and after older ones, but slices go first.
+                self.cx.timers.set(Timer::Seal, self.last_seal + LEAN_SEAL);
+            }
         }
     }
 

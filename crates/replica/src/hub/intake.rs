@@ -4,7 +4,6 @@ use floodline_record::UpdateId;
 
 use super::waiting::Wait;
 use crate::client::Seen;
-use crate::copies::{Due, Wanted};
 use crate::custody::Standing;
 use crate::fault::Fault;
 use crate::holdings::Lane;
@@ -16,16 +15,13 @@ use crate::vector::Place;
 use crate::{LinkId, Millis, Replica};
 
 impl Replica {
-    pub(super) fn take_write(&mut self, from: LinkId, handed: Handed, due: Option<Due>) -> Result<(), Fault> {
+    pub(super) fn take_write(&mut self, from: LinkId, handed: Handed) -> Result<(), Fault> {
         let id = handed.write.update.id;
         if self.hub.members.get(&from).is_none_or(|member| member.device != id.writer.device) {
             return Err(Fault::Forged);
         }
-        if let Some(due) = due {
-            self.hub.relay.take_request(from, Wanted::of(&handed.write, None), due, self.cx.now);
-            self.hub.relay.take_whole(from, &handed);
-            self.hub.relay.review_soon(&mut self.cx);
-        }
+        self.hub.relay.take_whole(from, &handed, self.cx.now);
+        self.hub.relay.review_soon(&mut self.cx);
         if !self.take_handed(from, handed)?
             && let Some(member) = self.hub.members.get_mut(&from).filter(|member| !member.refused.contains(&id))
         {

@@ -246,7 +246,7 @@ impl Replica {
             return Err(Fault::Overloaded);
         }
         match message {
-            ToHub::Hand(handed, due) => self.take_write(id, *handed, due)?,
+            ToHub::Hand(handed) => self.take_write(id, *handed)?,
             ToHub::Await(writes) => self.await_writes(id, writes),
             ToHub::Subscribe(subscribe) => self.subscribe(id, subscribe)?,
             ToHub::Watch(record) => self.watch(id, record)?,

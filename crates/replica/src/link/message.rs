@@ -14,7 +14,7 @@ use super::tunnel::Tunnel;
 use crate::board::{Notice, Versions};
 use crate::cargo::is_light;
 use crate::client::{Known, Seen};
-use crate::copies::{Copying, Due};
+use crate::copies::Copying;
 use crate::custody::{Receipt, Standing};
 use crate::handover::Handover;
 use crate::holdings::{Lane, Lot};
@@ -283,8 +283,7 @@ impl Offer {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum ToHub {
-    /// It may come with a request for its copies, in place of `Copying::Request`.
-    Hand(Box<Handed>, Option<Due>),
+    Hand(Box<Handed>),
     /// Tell me when these earlier writes get further.
     Await(Vec<Awaited>),
     Subscribe(Subscribe),

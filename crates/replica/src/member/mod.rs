@@ -31,7 +31,7 @@ pub(crate) use self::rescue::{Rescue, with_subjects};
 pub(crate) use self::settled::Settled;
 pub(crate) use self::spares::Spares;
 pub(crate) use self::tail::{Edits, RecentEdits, Tail};
-use crate::copies::Copying;
+use crate::copies::{Copying, Due};
 use crate::custody::Standing;
 use crate::fault::Fault;
 use crate::link::LOCAL;
@@ -172,15 +172,17 @@ impl Replica {
         let Some(hub) = self.upstream.filter(|&hub| hub != LOCAL || self.is_sequencing()) else { return };
         let mut writes = Vec::new();
         while let Some((id, due)) = self.outbox.backlog.request_next(self.cx.now) {
-            match (self.outbox.hand_out_of_turn(&*self.cx.disk, id), self.outbox.wanted(id)) {
-                (Some(handed), _) => writes.push((handed, Some(due))),
-                (None, Some(write)) => self.send(hub, Copying::Request(write, due)),
-                (None, None) => self.outbox.backlog.note_answer(id, true),
-            }
+            let Some(write) = self.outbox.wanted(id) else {
+                self.outbox.backlog.note_answer(id, true);
+                continue;
+            };
+            let unsent = self.outbox.hand_out_of_turn(&*self.cx.disk, id);
+            self.send(hub, Copying::Request(write, Due { is_coming: unsent.is_some(), ..due }));
+            writes.extend(unsent);
         }
-        writes.extend(std::iter::from_fn(|| self.outbox.next_to_hand(&*self.cx.disk)).map(|handed| (handed, None)));
-        for (handed, due) in writes {
-            self.send_packed(hub, ToHub::Hand(Box::new(handed), due));
+        writes.extend(std::iter::from_fn(|| self.outbox.next_to_hand(&*self.cx.disk)));
+        for handed in writes {
+            self.send_packed(hub, ToHub::Hand(Box::new(handed)));
             self.expect_hub();
         }
     }

@@ -252,7 +252,7 @@ impl Rogue {
             for _ in 0..8 {
                 let id = (self.enrolment.certificate.claims.device, [9_u8; 4], self.rng.r#gen::<u32>());
                 let (place, lane, has_body, bytes) = (None::<()>, 0_u8, true, 30_000_u32);
-                let due = (Millis::seconds(105), true);
+                let due = (Millis::seconds(105), true, false);
                 let message = postcard::to_stdvec(&(COPYING, REQUEST, id, place, lane, has_body, bytes, due));
                 outer.send(&postcard::to_stdvec(&message.unwrap()).unwrap());
                 self.haul.tries.fetch_add(1, Relaxed);
