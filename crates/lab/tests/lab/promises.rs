@@ -246,28 +246,18 @@ fn a_hub_takes_a_parcel_from_members_that_never_hear_a_vehicle() {
 
 #[test]
 fn writes_are_marked_among_few_shelters_and_full_phones() {
-    for seed in [90_078_516, 93_037_591, 98_016_734] {
+    for seed in [90_078_516, 93_037_591, 97_044_874, 98_016_734] {
         assert_ends_well(&hostile::world(seed, Draw::default()), &Simulator);
     }
 }
 
-/// Whether it does depends on the keys, so the world is played with several. No other clause may break with any.
+/// It once failed with most keys, so the world is played with several.
 #[test]
-#[should_panic(expected = "the restored phone is still catching up")]
-fn known_bug_a_full_lone_phone_is_still_catching_up_two_days_after_a_restore() {
-    let endings: Vec<_> = (97_044_874..97_044_882)
-        .into_par_iter()
-        .map(|seed| {
-            let world = hostile::world(97_044_874, Draw::default()).replace("seed 97044874", &format!("seed {seed}"));
-            world.parse::<Story>().unwrap().play(&Simulator).unwrap()
-        })
-        .filter(|ending| !ending.is_happy())
-        .collect();
-    for ending in &endings {
-        assert!(ending.verdict.violated().all(|(clause, _)| clause == Clause::Running), "{ending}");
-        assert!(ending.to_string().contains("h0   is still catching up at the end"), "{ending}");
-    }
-    assert!(endings.is_empty(), "the restored phone is still catching up");
+fn a_full_lone_phone_catches_up_after_a_restore() {
+    (97_044_875..97_044_882).into_par_iter().for_each(|seed| {
+        let world = hostile::world(97_044_874, Draw::default()).replace("seed 97044874", &format!("seed {seed}"));
+        assert_ends_well(&world, &Simulator);
+    });
 }
 
 #[test]
