@@ -1,11 +1,7 @@
-# An export that a fast clock dated before the upgrade holds up later ones
+**Cause.** Exports were ordered by when they were made, and by the time of the person's last change, which was capped at the exporter's present time. Both fell when the clock was put right. We first concluded that no fix could tell this from a shelter that had gone back to a backup. That overlooked the records, which still have the wrong time.
 
-Status: open, tried
+**Fix.** An export's version is the latest timestamp among all the updates to the person's records, uncapped, and then the number of those updates. Neither can fall while updates are only added, whatever the clocks do. After a restore the number falls, but the first new write has a later time. The stored time of the last export is deleted.
 
-**How it showed.** A shelter whose clock was two hours fast exported a person under an earlier release. It was upgraded, its clock was put right, and the person moved. Another fleet left the next export's entry out, by name. It was found by reading the limit of [the fix for later exports](export-after-a-clock-is-put-right.md).
+**Cost.** A write that is dated in the future holds that person's version there, so only the number orders their exports until that time has passed. A shelter that also goes back to a backup meanwhile is then taken for older, until it has made up the number.
 
-**Cause.** That release did not store the time of an export. The two files are then just those of a shelter that exports, goes back to a backup, changes the person and exports again, taken in the wrong order.
-
-**Fix.** None can be right for both. The exporter has no trace of the earlier time, and the importer cannot tell a fast exporter from its own slow clock. An export that is made once the wrong time has passed is taken.
-
-**Test.** `known_bug_an_export_after_the_upgrade_follows_one_that_a_fast_clock_dated_before_it` in `crates/lab/tests/desk/sheets.rs` is expected to fail.
+**Test.** `an_export_after_the_upgrade_follows_one_that_a_fast_clock_dated_before_it` in `crates/lab/tests/desk/sheets.rs`, and `a_later_export_counts_after_a_fast_clock_is_put_right_though_the_store_remembers_no_export` in `crates/lab/tests/desk/pfif.rs`.

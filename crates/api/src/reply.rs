@@ -237,6 +237,9 @@ pub struct VersionView {
 pub struct Age {
     /// Since the latest timestamp among the version's updates.
     pub seconds: u64,
+    /// That timestamp, in seconds since 1970. It never falls as updates are added, and it may be in the future.
+    #[serde(default)]
+    pub at: i64,
     /// A writer's clock, or this device's, is evidently wrong.
     pub clock_suspect: bool,
 }

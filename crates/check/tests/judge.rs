@@ -92,7 +92,7 @@ impl Tale {
                 updates: version.len() as u32,
                 digest: version.iter().map(share).fold(0, u32::wrapping_add),
             },
-            age: Age { seconds: (self.now() - self.writes[version[version.len() - 1]].1) as u64, clock_suspect: false },
+            age: Age { seconds: (self.now() - self.writes[version[version.len() - 1]].1) as u64, ..Age::default() },
             news_age_s: None,
             copy_of: None,
             fields: vec![("status".into(), values.iter().map(shown).collect())],

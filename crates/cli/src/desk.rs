@@ -92,8 +92,11 @@ fn export(mut connection: Connection, subject: Subject, path: Option<&Path>) -> 
     let outcome = connection.client.download(&format!("/exchange/exported{ticket}"));
     let outcome =
         outcome.map_err(|error| anyhow!("cannot tell whether the export is whole ({error}): export again"))?;
-    let Exported { lacks, session } = serde_json::from_reader(io::BufReader::new(outcome))?;
+    let Exported { lacks, session, withheld } = serde_json::from_reader(io::BufReader::new(outcome))?;
     connection.adopt(session);
+    if withheld > 0 {
+        eprintln!("Left out because of \"do not disclose\": {withheld}. The file is not a head count.");
+    }
     ensure!(lacks.is_empty(), "{}", lacks.join("\n"));
     Ok(())
 }

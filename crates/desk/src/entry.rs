@@ -14,9 +14,9 @@ use serde_json::{Value, json};
 
 use crate::age::Age;
 use crate::device::Device;
-use crate::fields::{distinct, is_disputed, text, values_here};
+use crate::fields::{distinct, is_disputed, text};
 use crate::imported::{
-    AS_FILED, BORN, FOREIGN_REST, Imported, NEWS, as_last_imported, has_inherited_expiry, imports_of,
+    AS_FILED, BORN, FOREIGN_REST, Imported, NEWS, as_last_imported, has_copied_expiry, imports_of,
     is_from_a_superseded_import,
 };
 use crate::problem::{Outcome, Problem};
@@ -410,7 +410,8 @@ impl Entry {
     pub async fn open(device: &Device, id: &EntryId) -> Outcome<(RecordView, Self)> {
         let view = device.read(id.record).await?.ok_or_else(Problem::not_here)?;
         let entry = Self::new(id.clone(), &view, device.now()).ok_or_else(Problem::not_here)?;
-        Ok((view, entry))
+        let shown = crate::people::without_hidden_notes(device, vec![entry]).await?.pop();
+        Ok((view, shown.ok_or_else(Problem::not_here)?))
     }
 
     /// A sighting may have no name, and neither has a record whose create is still on its way.
@@ -459,7 +460,14 @@ impl Entry {
 
     /// What this entry's record and the other's say of the two.
     pub fn links_with<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a Link> + Clone {
-        [self.links.get(&other.id), other.links.get(&self.id)].into_iter().flatten()
+        // An imported note names a duplicate of its person by their key, since they may be imported after it.
+        let by_key = |from: &'a Self, to: &Self| {
+            let key = to.imported.as_ref().filter(|_| from.imported.is_some())?;
+            from.links.get(&EntryId::imported_as(&key.key))
+        };
+        [self.links.get(&other.id), other.links.get(&self.id), by_key(self, other), by_key(other, self)]
+            .into_iter()
+            .flatten()
     }
 
     /// Whether these two are the same person, if anybody has said.
@@ -536,12 +544,8 @@ pub fn has_expired(view: &RecordView, now: i64) -> bool {
         date.by_shelter || date.stands_for.or(first_writer(view, EXPIRES, date)).is_some_and(is_creators)
     };
     let has_passed = |date: &ValueView| instant(&text(&date.value)).is_some_and(|at| at <= now);
-    // An imported note has a copy of its person's expiry. If the copies differ, that of the person decides.
-    let is_put_off = |other: &ValueView| other.by_shelter && !has_passed(other);
-    if has_inherited_expiry(view) && values_here(view, EXPIRES).iter().any(is_put_off) {
-        return false;
-    }
-    view.values(EXPIRES).filter(counts).any(|date| has_passed(date) && !is_from_a_superseded_import(view, date))
+    !has_copied_expiry(view)
+        && view.values(EXPIRES).filter(counts).any(|date| has_passed(date) && !is_from_a_superseded_import(view, date))
 }
 
 #[cfg(test)]

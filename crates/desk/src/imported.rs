@@ -7,10 +7,9 @@
 use std::borrow::Cow;
 use std::cmp::{Ordering, Reverse};
 
-use floodline_api::{DeviceId, EntryId, IMPORT_KEY, Kind, RESTORED, RecordView, UpdateId, ValueView, VersionView};
+use floodline_api::{EntryId, IMPORT_KEY, Kind, RESTORED, RecordView, UpdateId, ValueView};
 use serde::{Deserialize, Serialize};
 
-use crate::device::Device;
 use crate::entry::{EXPIRES, Entry, SOURCE_DATE, first_writer, instant};
 use crate::fields::{field, seen};
 
@@ -24,12 +23,14 @@ pub const COPY_OF: &str = "pfif/copy";
 pub const EDITION: &str = "pfif/edition";
 /// Stands for the last version of a note that brought other news. The first version has none.
 pub const NEWS: &str = "pfif/news";
-/// On a note that was not in the file that first brought its person.
+/// On each note: whether it came in a later file than the one that first brought its person.
 pub const CAME_LATER: &str = "pfif/later";
 /// Written with the status of a note that says only that its author has no news yet.
 pub const AS_FILED: &str = "pfif/filed";
 /// The `Digests` of the version that was last imported.
 pub const DIGESTS: &str = "pfif/digests";
+/// For a note: its person's foreign id.
+pub const FOREIGN_PERSON: &str = "pfif/person";
 /// A person's `date_of_birth`, which stands for their age if they have none.
 pub const BORN: &str = "pfif/born";
 /// The fields that the desk has no use for, as one object, so that an export gives them back.
@@ -38,34 +39,14 @@ pub const FOREIGN_REST: &str = "pfif/rest";
 /// change. One more digest stands for all the rest.
 pub const CORRECTABLE: [&str; 9] = ["name", "age", "sex", "place", "status", "description", "text", "contact", EXPIRES];
 /// The position of an entry's own expiry among its digests.
-pub const EXPIRY_DIGEST: usize = 8;
+const EXPIRY_DIGEST: usize = 8;
 
-/// Orders the exports of one shelter without the clocks of the records' writers.
+/// Orders two exports of one fleet whose latest writes have the same time.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Edition {
     pub fleet: u64,
-    pub device: DeviceId,
-    /// When it was exported, by a clock that never runs backwards on one disk.
-    #[serde(default)]
-    pub at: i64,
-    /// How many updates the person's records had there. It falls only if the shelter loses some with its disk.
+    /// How many updates the person's records had. It falls only if a shelter loses some with its disk.
     pub updates: u64,
-}
-
-impl Edition {
-    /// The `at` for an export of `subject`. It stays the same while a given `version` does, and so does the file.
-    /// A full disk must not stop an export, which then goes by the plain clock.
-    pub async fn time(device: &Device, subject: &str, version: Option<VersionView>) -> i64 {
-        let (row, now) = (format!("exported/{subject}"), device.now());
-        let time = device.rows(move |rows| {
-            let (last, of): (i64, Option<VersionView>) = rows.get(&row).unwrap_or((now, None));
-            if version.is_some() && version == of {
-                return Ok(last);
-            }
-            rows.put(&row, &(now.max(last), version)).map(|()| now.max(last))
-        });
-        time.await.unwrap_or(now)
-    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -91,16 +72,12 @@ impl Version {
     }
 
     /// A note's date is that of its news, which a correction or a verdict does not change. So `revised` comes first.
+    /// Neither that nor the count of updates can fall while a fleet only adds to what it has, whatever its clocks do.
     pub fn compare(self, other: Self) -> Ordering {
-        if let Some((ours, theirs)) = self.editions(other).filter(|(ours, theirs)| ours.device == theirs.device) {
-            let order = ours.updates.cmp(&theirs.updates);
-            // A later export with fewer updates is from an older disk, whose count says nothing of what it has since had.
-            if order.is_ne() && order != theirs.at.cmp(&ours.at) {
-                return order;
-            }
-        }
+        let by_updates =
+            self.editions(other).map_or(Ordering::Equal, |(ours, theirs)| ours.updates.cmp(&theirs.updates));
         match (self.revised, other.revised) {
-            (Some(ours), Some(theirs)) => ours.cmp(&theirs),
+            (Some(ours), Some(theirs)) => ours.cmp(&theirs).then(by_updates),
             _ => (self.date, self.revised).cmp(&(other.date, other.revised)),
         }
     }
@@ -128,8 +105,10 @@ pub struct Imported {
     pub is_edited: bool,
     /// A later file than its person's first brought this note, or other news in it.
     pub came_later: bool,
+    /// For a note: the key of the person whom its file put it under, unless their id is too long to be here.
+    pub person_key: Option<String>,
     pub copy_of: Option<EntryId>,
-    /// A Floodline desk has withdrawn this person, or this note's person, because they proved to be another.
+    /// A Floodline desk has withdrawn this person, because they proved to be another.
     pub is_merged: bool,
     /// A Floodline desk has withdrawn this note, because it proved to be about somebody else.
     pub is_retracted: bool,
@@ -142,7 +121,7 @@ impl Imported {
         let has_own_expiry = view.value(DIGESTS).is_some_and(names_an_expiry);
         let is_retracted = is_withdrawn && view.kind == Some(Kind::Sighting) && has_own_expiry;
         Some(Self {
-            is_merged: is_withdrawn && !is_retracted,
+            is_merged: is_withdrawn && view.kind != Some(Kind::Sighting),
             is_retracted,
             by_shelter: view.fields.get(IMPORT_KEY)?.iter().all(|value| value.by_shelter),
             is_pfif: is_pfif(view),
@@ -150,7 +129,8 @@ impl Imported {
             version: Version::of(view),
             is_corrected: !is_as_imported(view, "status") || !is_as_imported(view, "place"),
             is_edited: CORRECTABLE.iter().any(|field| !is_as_imported(view, field)),
-            came_later: [CAME_LATER, NEWS].iter().any(|field| view.fields.contains_key(*field)),
+            came_later: view.fields.contains_key(NEWS) || view.value(CAME_LATER).is_some_and(|it| *it == true),
+            person_key: view.value(FOREIGN_PERSON).and_then(|id| Some(import_key(false, id.as_str()?))),
             copy_of: view.value(COPY_OF).and_then(|copy_of| copy_of[0].as_str()?.parse().ok()),
         })
     }
@@ -165,10 +145,15 @@ fn names_an_expiry(digests: &serde_json::Value) -> bool {
     digests.split('.').nth(EXPIRY_DIGEST).is_some_and(|digest| !digest.is_empty())
 }
 
-/// Whether this is an imported note that had no expiry of its own in its file.
-pub fn has_inherited_expiry(view: &RecordView) -> bool {
-    let is_inherited = |all: &Vec<ValueView>| !all.iter().any(|digests| names_an_expiry(&digests.value));
-    view.kind == Some(Kind::Sighting) && view.about.is_some() && view.fields.get(DIGESTS).is_some_and(is_inherited)
+/// Whether any expiry on this record is a copy of its person's, which releases before `CAME_LATER` put on imported notes.
+pub fn has_copied_expiry(view: &RecordView) -> bool {
+    let is_copied = |all: &Vec<ValueView>| !all.iter().any(|digests| names_an_expiry(&digests.value));
+    view.about.is_some() && !view.fields.contains_key(CAME_LATER) && view.fields.get(DIGESTS).is_some_and(is_copied)
+}
+
+/// The `IMPORT_KEY` of the person or the note with this id.
+pub fn import_key(is_note: bool, id: &str) -> String {
+    crate::fingerprint([if is_note { "note" } else { "person" }, id])
 }
 
 /// Whether an import wrote this value while a shelter that had not heard of it imported a later version.

@@ -90,7 +90,10 @@ impl Graph {
 
     fn own_links(&self, id: &EntryId) -> BTreeSet<EntryId> {
         let links = self.get(id).into_iter().flat_map(|entry| &entry.links);
-        links.filter(|(_, link)| link.is_answer || link.says_same).map(|(other, _)| other.clone()).collect()
+        links
+            .filter(|(other, link)| (link.is_answer || link.says_same) && !other.is_a_key())
+            .map(|(other, _)| other.clone())
+            .collect()
     }
 
     /// `ids` are in order, so the guests of one roster take one read.
@@ -117,7 +120,8 @@ impl Graph {
     /// Nothing if it has expired, or is a note about somebody who has.
     pub fn shown(&self, id: &EntryId) -> Option<&Entry> {
         let entry = self.get(id).filter(|entry| !self.has_expired(entry))?;
-        let Some(subject) = self.subject(entry).filter(|subject| self.has_expired(subject)) else { return Some(entry) };
+        let mut subjects = self.subject(entry).into_iter().chain(self.filed_under(entry));
+        let Some(subject) = subjects.find(|subject| self.has_expired(subject)) else { return Some(entry) };
         // An export that withdraws an entry after a verdict does not withdraw what staff here have logged about it.
         let is_own_news =
             !entry.is_as_imported() && self.is_withdrawn_as(subject, |it| it.is_merged || it.is_retracted);
@@ -133,6 +137,16 @@ impl Graph {
     /// The entry that this one was logged in answer to, unless a verdict has overruled that.
     fn subject(&self, entry: &Entry) -> Option<&Entry> {
         self.get(&entry.about?.into()).filter(|subject| entry.verdict_on(subject) == Some(Verdict::Same))
+    }
+
+    /// The person whom an imported note's file puts it under. It expires with them, whatever staff make of it.
+    fn filed_under(&self, note: &Entry) -> Option<&Entry> {
+        let key = note.imported.as_ref()?.person_key.as_ref()?;
+        let is_its_person = |other: &&Entry| other.imported.as_ref().is_some_and(|it| it.key == *key);
+        self.neighbours(&note.id)
+            .filter_map(|id| self.get(id))
+            .filter(is_its_person)
+            .max_by_key(|it| it.imported.as_ref().map(|it| it.version.time()))
     }
 
     fn has_expired(&self, entry: &Entry) -> bool {
@@ -236,7 +250,11 @@ impl Graph {
         let links = person.entries.iter().flat_map(|entry| entry.links.iter().map(move |link| (entry, link)));
         let is_absent = |(entry, (id, link)): &(&Entry, (&EntryId, &Link))| {
             let is_its_original = entry.imported.as_ref().is_some_and(|it| it.copy_of.as_ref() == Some(*id));
-            link.says_same && !link.says_different && !is_its_original && self.get(id).is_none_or(|it| it.lacks_create)
+            link.says_same
+                && !link.says_different
+                && !is_its_original
+                && !id.is_a_key()
+                && self.get(id).is_none_or(|it| it.lacks_create)
         };
         links.filter(is_absent).map(|(_, (id, _))| id).collect()
     }
@@ -254,6 +272,15 @@ impl Graph {
         }
         people
     }
+}
+
+/// Leaves out the imported notes whose people have expired, which the notes' own records do not tell.
+pub async fn without_hidden_notes(device: &Device, mut entries: Vec<Entry>) -> Outcome<Vec<Entry>> {
+    let is_a_note = |entry: &Entry| entry.imported.is_some() && entry.about.is_some();
+    let graph =
+        Graph::around(device, entries.iter().filter(|it| is_a_note(it)).cloned().collect(), device.now()).await?;
+    entries.retain(|entry| !is_a_note(entry) || graph.shown(&entry.id).is_some());
+    Ok(entries)
 }
 
 /// The updates behind the verdicts on two entries, for a form that shows those verdicts.

@@ -33,6 +33,7 @@ pub struct Screen {
     held_back: BTreeSet<EntryId>,
     /// Each name that a listed entry has had.
     names: Lookalikes<EntryId>,
+    withheld_count: u64,
 }
 
 impl Screen {
@@ -46,7 +47,7 @@ impl Screen {
     async fn refresh(&mut self, device: &Device) -> Outcome<()> {
         let source = device.marks().await?.map_err(Problem::may_lack_marks)?;
         if source != self.source {
-            *self = Self::new(source);
+            *self = Self { withheld_count: self.withheld_count, ..Self::new(source) };
         }
         Ok(())
     }
@@ -59,7 +60,7 @@ impl Screen {
         }
         let listed = all().map(|marked| marked.entry.clone()).collect();
         let held_back = source.held_back.iter().map(|marked| marked.entry.clone()).collect();
-        Self { listed, held_back, names, source }
+        Self { listed, held_back, names, source, withheld_count: 0 }
     }
 
     /// Those of the entries that may go on paper or into a file, with the graph that tells whose they are.
@@ -68,8 +69,23 @@ impl Screen {
         let mut graph = Graph::around(device, entries.clone(), now).await?;
         let withheld =
             self.withheld(device, &mut graph, entries.iter().map(|entry| entry.id.clone()).collect()).await?;
-        entries.retain(|entry| !withheld.contains(&entry.id) && graph.shown(&entry.id).is_some());
+        entries.retain(|entry| graph.shown(&entry.id).is_some());
+        self.withheld_count += entries.extract_if(.., |entry| withheld.contains(&entry.id)).count() as u64;
         Ok((entries, graph))
+    }
+
+    /// How many entries `public` has left out because of a mark.
+    pub fn withheld_count(&self) -> u64 {
+        self.withheld_count
+    }
+
+    /// The entries that are or were marked, or linked to a mark, and that have had a name like this entry's.
+    pub fn marks_like(&mut self, entry: &Entry) -> BTreeSet<EntryId> {
+        let mut bearers = BTreeSet::new();
+        for name in &entry.names {
+            bearers.extend(self.names.of(name).into_iter().map(|(bearer, _)| bearer.clone()));
+        }
+        bearers
     }
 
     /// Those of these entries, which are in the graph, that a mark covers.
@@ -78,13 +94,7 @@ impl Screen {
         self.refresh(device).await?;
         let mut alike = BTreeMap::<EntryId, BTreeSet<EntryId>>::new();
         for entry in ids.iter().flat_map(|id| graph.possibly(id)).filter_map(|id| graph.get(id)) {
-            alike.entry(entry.id.clone()).or_insert_with(|| {
-                let mut bearers = BTreeSet::new();
-                for name in &entry.names {
-                    bearers.extend(self.names.of(name).into_iter().map(|(bearer, _)| bearer.clone()));
-                }
-                bearers
-            });
+            alike.entry(entry.id.clone()).or_insert_with(|| self.marks_like(entry));
         }
         graph.look_up(device, alike.values().flatten().cloned().collect()).await?;
         if graph.cut_short {

@@ -24,6 +24,9 @@ const MAX_NAMED: usize = 5;
 pub struct Exported {
     /// Sentences, which the file ends with too.
     pub lacks: Vec<String>,
+    /// How many people or guests were left out because of "do not disclose". The file does not say.
+    #[serde(default)]
+    pub withheld: u64,
     pub session: Option<Session>,
 }
 
@@ -54,11 +57,12 @@ pub(super) struct Download {
     beginning: String,
     lacking: BTreeMap<Lack, (u64, BTreeSet<RecordId>)>,
     lacks: Vec<String>,
+    withheld: u64,
 }
 
 impl Download {
     fn new(pieces: mpsc::Sender<Outcome<String>>) -> Self {
-        Self { pieces, beginning: String::new(), lacking: BTreeMap::new(), lacks: Vec::new() }
+        Self { pieces, beginning: String::new(), lacking: BTreeMap::new(), lacks: Vec::new(), withheld: 0 }
     }
 
     pub fn begin_with(&mut self, text: String) {
@@ -76,6 +80,10 @@ impl Download {
         if named.len() < MAX_NAMED {
             named.insert(record);
         }
+    }
+
+    pub fn withheld(&mut self, count: u64) {
+        self.withheld += count;
     }
 
     pub fn may_lack_records(&mut self, why: String) {
@@ -116,7 +124,10 @@ pub(crate) async fn export(desk: Arc<Desk>, device: Device, subject: Subject, ti
             let _ = download.pieces.send(Err(problem)).await;
         }
         let mut exports = desk.exports.all();
-        exports.push_front((ticket, Exported { lacks: download.lacks, session: device.session().clone() }));
+        exports.push_front((
+            ticket,
+            Exported { lacks: download.lacks, withheld: download.withheld, session: device.session().clone() },
+        ));
         exports.truncate(MAX_REMEMBERED);
     });
     let first = pieces.recv().await.ok_or_else(Problem::no_answer)??;

@@ -8,6 +8,7 @@ mod download;
 mod pfif;
 mod pfif_in;
 mod pfif_out;
+mod pfif_schema;
 mod sheets;
 mod upload;
 

@@ -25,8 +25,6 @@ pub const OUR_DOMAIN: &str = "floodline.invalid/";
 pub const ON: &str = ".on.";
 /// The record's field for a foreign id. Its fingerprint, which is short enough to travel in a summary, is `IMPORT_KEY`.
 pub const FOREIGN_ID: &str = "pfif/id";
-/// For a note: its person's foreign id.
-pub const FOREIGN_PERSON: &str = "pfif/person";
 
 /// Each element's fields, in the standard's order.
 const PERSON: &str = "person_record_id entry_date expiry_date author_name author_email author_phone source_name \
@@ -35,7 +33,8 @@ const PERSON: &str = "person_record_id entry_date expiry_date author_name author
 const NOTE: &str = "note_record_id person_record_id linked_person_record_id entry_date author_name author_email \
     author_phone source_date author_made_contact status email_of_found_person phone_of_found_person \
     last_known_location text photo_url";
-const RENAMED: [(&str, &str); 4] = [
+const RENAMED: [(&str, &str); 5] = [
+    ("home_zip", "home_postal_code"),
     ("first_name", "given_name"),
     ("last_name", "family_name"),
     ("other", "description"),
@@ -70,6 +69,10 @@ const MAX_DEPTH: usize = 32;
 const MAX_TAG_BYTES: usize = 4096;
 const MAX_UNKNOWN_FIELDS: usize = 50;
 const INSTRUCTION: &str = "floodline";
+
+pub fn is_a_status(theirs: &str) -> bool {
+    our_status(theirs) != "unknown"
+}
 
 pub fn our_status(theirs: &str) -> &'static str {
     STATUSES.iter().find(|status| status.0 == theirs).map_or("unknown", |status| status.1)
@@ -134,12 +137,17 @@ pub struct Extra {
     /// A person whom nobody has reported missing.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_only_seen: bool,
+    /// The true values of the fields that the schema does not allow as they are.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub unfit: BTreeMap<String, String>,
 }
 
 #[derive(Clone, Debug, Default)]
 pub struct Element {
     pub line: u64,
     pub is_note: bool,
+    /// It is being exported only to withdraw a person, and has nothing but an id and dates.
+    pub is_placeholder: bool,
     pub fields: BTreeMap<String, String>,
     pub extra: Extra,
     /// Roughly what it takes in memory, if it was parsed.
@@ -178,12 +186,16 @@ impl Element {
         }
     }
 
-    pub fn to_xml(&self) -> String {
+    pub fn into_xml(mut self) -> String {
+        self.fields.values_mut().for_each(|text| text.retain(|letter| is_allowed_in_xml(&letter)));
+        self.conform();
         let tag = if self.is_note { "note" } else { "person" };
         let mut xml = format!("  <pfif:{tag}>\n");
         for field in self.known().filter(|field| !self.get(field).is_empty()) {
-            let text: String = self.get(field).chars().filter(is_allowed_in_xml).collect();
-            xml += &format!("    <pfif:{field}>{}</pfif:{field}>\n", escape(text));
+            xml += &format!("    <pfif:{field}>{}</pfif:{field}>\n", escape(self.get(field)));
+        }
+        if self.is_placeholder {
+            xml += "    <pfif:full_name/>\n";
         }
         let extra = serde_json::to_string(&self.extra).expect("it is plain data");
         let extra: String =
@@ -204,7 +216,8 @@ struct Open {
 impl Open {
     /// Closes the innermost element, and gives those that are ready. A person comes before the notes inside them.
     fn close(&mut self) -> Vec<Element> {
-        let Some(closed) = self.elements.pop() else { return Vec::new() };
+        let Some(mut closed) = self.elements.pop() else { return Vec::new() };
+        closed.restore_unfit();
         let (mut ready, id) = match self.elements.last() {
             Some(person) => {
                 self.nested_bytes += closed.bytes + OVERHEAD_BYTES * (1 + closed.fields.len());
@@ -373,6 +386,6 @@ mod tests {
     fn what_pfif_has_no_field_for_reads_back_whatever_it_holds() {
         let mut note = Element { is_note: true, ..Element::default() };
         note.extra.seen_as.insert("name".into(), "?></pfif:note>".into());
-        assert_eq!(elements(&note.to_xml()).unwrap()[0].extra.seen_as, note.extra.seen_as);
+        assert_eq!(elements(&note.clone().into_xml()).unwrap()[0].extra.seen_as, note.extra.seen_as);
     }
 }

@@ -1,26 +1,28 @@
 //! A PFIF person becomes a report, and each note a sighting about it.
 //!
-//! Each element is one write, so an import can be interrupted anywhere. Its record is found again by the key of its
+//! Each element is a write of its own, so an import can be interrupted anywhere. The writes go in batches. A record is found again by the key of its
 //! id, which every device indexes. Shelters that import one file before they meet each make a record. Those twins are
 //! shown as one person, and a later version goes to all of them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{ALIAS, Edit, EntryId, IMPORT_KEY, Kind, RecordId, RecordView, ValueView};
+use floodline_api::{ALIAS, Create, Edit, EntryId, IMPORT_KEY, Kind, RecordId, RecordView, Request, ValueView};
+use floodline_fleet::Role;
+use floodline_names::{Agreement, compare};
 use serde_json::Value;
 use tokio::sync::mpsc::Receiver;
 
 use super::digests::{Digests, digest};
-use super::pfif::{Element, FOREIGN_ID, FOREIGN_PERSON, SEXES, fleet_mark, our_status, source_of, their_status};
-use super::{Fate, Import};
+use super::pfif::{Element, FOREIGN_ID, SEXES, fleet_mark, our_status, source_of, their_status};
+use super::{BATCH, Fate, Import};
 use crate::entry::{EXPIRES, SAME, SOURCE_DATE, has_expired, instant, rfc_3339};
 use crate::fields::{field, is_disputed, seen, text, values_here};
+use crate::fingerprint;
 use crate::imported::{
-    AS_FILED, BORN, CAME_LATER, COPY_OF, CORRECTABLE, DIGESTS, EDITION, EXPIRY_DIGEST, FOREIGN_REST, LATEST_DATE, NEWS,
-    REVISED, Version, imports_of, is_as_imported,
+    AS_FILED, BORN, CAME_LATER, COPY_OF, CORRECTABLE, DIGESTS, EDITION, FOREIGN_PERSON, FOREIGN_REST, LATEST_DATE,
+    NEWS, REVISED, Version, import_key, imports_of, is_as_imported,
 };
 use crate::problem::{Outcome, Problem};
-use crate::{fingerprint, random_text};
 
 /// How much may wait, in notes on a person who comes later in the file.
 const MAX_EARLY_BYTES: usize = 16 << 20;
@@ -29,8 +31,8 @@ const MAX_ALIASES: usize = 8;
 const PLACE: usize = 3;
 const STATUS: usize = 4;
 type Cells = Digests<{ CORRECTABLE.len() + 1 }>;
-/// What a note takes from its person.
-const INHERITED: [&str; 4] = ["name", "age", "sex", EXPIRES];
+/// What a note takes from its person, so that a search finds it. Its expiry is theirs too, but that is looked up when it is read.
+const INHERITED: [&str; 3] = ["name", "age", "sex"];
 
 type Fields = BTreeMap<String, Value>;
 
@@ -40,6 +42,7 @@ struct Subject {
     /// The first is the one that a new note is about. A dry run has none for a new person.
     records: Vec<RecordId>,
     inherited: Fields,
+    has_expired: bool,
 }
 
 /// One version of a person or a note, as a record would hold it.
@@ -59,30 +62,47 @@ struct People<'a> {
     unwritten: BTreeMap<u128, bool>,
     /// The people whom this file has added.
     added: BTreeSet<RecordId>,
-    /// The last person that was looked up, since notes usually follow theirs.
-    last_subject: Option<(String, Subject)>,
+    batch: Vec<Planned>,
+}
+
+/// What an element needs written, and what that makes of it.
+struct Planned {
+    line: u64,
+    key: String,
+    fate: Fate,
+    writes: Vec<Request>,
 }
 
 pub async fn import(import: &Import, mut elements: Receiver<Outcome<Element>>) -> Outcome<()> {
-    let mut people = People { import, unwritten: BTreeMap::new(), added: BTreeSet::new(), last_subject: None };
-    let (mut early, mut early_bytes, mut unreadable) = (Vec::new(), 0, None);
-    while let Some(element) = elements.recv().await {
-        match element {
-            Err(problem) => unreadable = Some(problem),
-            Ok(note) if note.is_note => {
-                if early_bytes < MAX_EARLY_BYTES && matches!(people.find_subject(&note).await, Ok(false)) {
+    let mut people = People { import, unwritten: BTreeMap::new(), added: BTreeSet::new(), batch: Vec::new() };
+    let (mut early, mut early_bytes, mut unreadable, mut arrived) = (Vec::new(), 0, None, Vec::new());
+    while elements.recv_many(&mut arrived, BATCH).await > 0 {
+        let mut notes = Vec::new();
+        for element in arrived.drain(..) {
+            match element {
+                Err(problem) => unreadable = Some(problem),
+                Ok(note) if note.is_note => notes.push(note),
+                Ok(person) => people.take(person, None).await?,
+            }
+        }
+        // A note refers to its person's record, so the people are written first.
+        people.flush().await?;
+        for note in notes {
+            match people.subject_of(&note).await {
+                Ok(None) if early_bytes < MAX_EARLY_BYTES => {
                     early_bytes += note.bytes;
                     early.push(note);
-                } else {
-                    import.tally(note.line, people.note(&note).await)?;
                 }
+                subject => people.take(note, Some(subject)).await?,
             }
-            Ok(person) => import.tally(person.line, people.person(&person).await)?,
         }
+        people.flush().await?;
     }
     for note in early {
-        import.tally(note.line, people.note(&note).await)?;
+        let subject = people.subject_of(&note).await;
+        people.take(note, Some(subject)).await?;
     }
+    people.flush().await?;
     unreadable.map_or(Ok(()), Err)
 }
 
@@ -113,7 +133,7 @@ impl<'a> Incoming<'a> {
         let cell = |at: usize| CORRECTABLE.get(at).map_or(others.clone(), |name| get(&fields, name));
         let digests = Cells::of(std::array::from_fn(cell));
 
-        let key = key(element.is_note, id);
+        let key = import_key(element.is_note, id);
         let version = Version {
             date: instant(&get(&fields, SOURCE_DATE)),
             revised: element.extra.revised,
@@ -186,6 +206,7 @@ impl<'a> Incoming<'a> {
         let is_optional = |name: &&String| {
             name.starts_with(ALIAS)
                 || is_merger(name)
+                || name.strip_prefix(SAME).and_then(|id| id.parse().ok()).is_some_and(|id: EntryId| id.is_a_key())
                 || [REVISED, EDITION, AS_FILED, BORN, SOURCE_DATE].contains(&name.as_str())
         };
         let optional = view.fields.keys().chain(&view.pending).filter(is_optional).map(String::as_str);
@@ -237,13 +258,66 @@ impl<'a> Incoming<'a> {
 }
 
 impl People<'_> {
-    async fn person(&mut self, person: &Element) -> Outcome<Fate> {
-        self.last_subject = None;
-        let parts = format!("{} {}", person.get("given_name"), person.get("family_name"));
-        let names =
-            person.get("full_name").lines().chain([&*parts].into_iter().filter(|_| person.get("full_name").is_empty()));
-        let mut names = names.chain(person.get("alternate_names").lines()).map(str::trim).filter(|it| !it.is_empty());
-        let mut fields = Fields::new();
+    /// Adds an element to the batch. A note comes with its `subject`.
+    async fn take(&mut self, mut element: Element, subject: Option<Outcome<Option<Subject>>>) -> Outcome<()> {
+        element.respell();
+        let key = import_key(
+            element.is_note,
+            element.get(if element.is_note { "note_record_id" } else { "person_record_id" }),
+        );
+        // It may depend on something in the batch.
+        if self.batch.len() >= BATCH || element.extra.merged_into.is_some() || self.batch.iter().any(|it| it.key == key)
+        {
+            self.flush().await?;
+        }
+        let planned = match subject {
+            None => self.person(&element).await,
+            Some(Ok(subject)) => self.note(&element, subject).await,
+            Some(Err(problem)) => Err(problem),
+        };
+        match planned {
+            Ok((fate, writes)) => self.batch.push(Planned { line: element.line, key, fate, writes }),
+            Err(problem) => self.import.tally(element.line, Err(problem))?,
+        }
+        Ok(())
+    }
+
+    /// Writes the batch, unless this is a dry run, and counts each element once it is saved.
+    async fn flush(&mut self) -> Outcome<()> {
+        let (Import { device, dry_run, .. }, batch) = (self.import, std::mem::take(&mut self.batch));
+        let writes = batch.iter().flat_map(|planned| planned.writes.clone()).filter(|_| !dry_run).collect();
+        let (mut outcomes, mut made, mut stop) = (device.write_all(writes).await.into_iter(), Vec::new(), Ok(()));
+        for Planned { line, key, fate, writes } in batch {
+            let mut outcome = Ok(fate);
+            for (write, written) in writes.iter().zip(outcomes.by_ref()) {
+                match (write, written) {
+                    (Request::Create(create), Ok(written)) => {
+                        self.added.extend((create.kind == Kind::Person).then_some(written.record));
+                        made.push((format!("imported/{key}"), written.record));
+                    }
+                    (_, written) => outcome = outcome.and(written.map(|_| fate)),
+                }
+            }
+            stop = stop.and(self.import.tally(line, outcome));
+        }
+        if device.handle.claims().role != Role::Shelter && !made.is_empty() {
+            device.rows(move |rows| made.iter().try_for_each(|(row, record)| rows.put(row, record))).await?;
+        }
+        stop
+    }
+
+    async fn person(&mut self, person: &Element) -> Outcome<(Fate, Vec<Request>)> {
+        let lines = |field| person.get(field).lines().map(str::trim).filter(|name| !name.is_empty());
+        let parts = [person.get("given_name"), person.get("family_name")].join(" ");
+        let mut names: Vec<_> = lines("full_name").chain(lines("alternate_names")).collect();
+        // One part alone would match everybody who has it.
+        let are_both_given = parts.trim() == parts;
+        if lines("full_name").next().is_none() && !parts.trim().is_empty() {
+            names.insert(0, parts.trim());
+        } else if are_both_given && names.iter().all(|name| compare(name, &parts) < Agreement::Likely) {
+            names.push(&parts);
+        }
+        let (mut names, mut fields) = (names.into_iter(), Fields::new());
         put(&mut fields, "name", names.next().unwrap_or_default());
         for (nth, alias) in (2..).zip(names.by_ref().take(MAX_ALIASES)) {
             put(&mut fields, &format!("{ALIAS}{nth}"), alias);
@@ -270,16 +344,20 @@ impl People<'_> {
         self.write(incoming, &Subject::default()).await
     }
 
-    async fn note(&mut self, note: &Element) -> Outcome<Fate> {
+    async fn note(&mut self, note: &Element, subject: Option<Subject>) -> Outcome<(Fate, Vec<Request>)> {
         let (extra, mut fields) = (&note.extra, Fields::new());
         // The exact status counts only while the standard one is what was exported with it.
         let is_in_step =
             |exact: &&String| [false, true].iter().any(|&it| their_status(exact, it) == note.get("status"));
-        put(
-            &mut fields,
-            "status",
-            extra.status.as_ref().filter(is_in_step).map_or(our_status(note.get("status")), |it| it),
-        );
+        let status = match note.get("status") {
+            // PFIF 1.1 has no status, and says only whether the author has been in touch with the person.
+            "" if note.get("author_made_contact") == "true" && extra.revised.is_none() => "alive",
+            theirs => extra.status.as_ref().filter(is_in_step).map_or(our_status(theirs), |it| it),
+        };
+        if status == "unknown" && !note.get("status").is_empty() {
+            self.import.remark(note.line, say!("exchange.unknown_status", status = note.get("status")));
+        }
+        put(&mut fields, "status", status);
         put(&mut fields, "place", note.get("last_known_location"));
         let prose = note.get("text");
         let heading = extra.heading.as_deref().unwrap_or_default();
@@ -291,44 +369,34 @@ impl People<'_> {
         if extra.is_retracted {
             put(&mut fields, EXPIRES, &rfc_3339(0));
         }
-        let incoming =
+        let mut incoming =
             Incoming::new(note, fields, &["person_record_id", "text", "last_known_location"], self.import.now)?;
-        if !self.find_subject(note).await? {
-            return Err(Problem::invalid(say!("exchange.no_person")));
+        let subject = subject.ok_or_else(|| Problem::invalid(say!("exchange.no_person")))?;
+        // The note's author says that these two people are one. Staff can overrule that, as for any answer.
+        let linked = note.get("linked_person_record_id");
+        if !linked.is_empty() && linked != note.get("person_record_id") {
+            let own = self.own_record(linked).await?.map(|own| own.id.into());
+            let other = own.unwrap_or_else(|| EntryId::imported_as(&import_key(false, linked)));
+            incoming.fields.insert(format!("{SAME}{other}"), true.into());
         }
-        let (id, subject) = self.last_subject.take().expect("it has just been found");
-        let fate = self.write(incoming, &subject).await;
-        self.last_subject = Some((id, subject));
-        fate
+        self.write(incoming, &subject).await
     }
 
-    /// Makes a note's person the `last_subject`, if they are known. They are as stored, which may be later than in the file.
-    async fn find_subject(&mut self, note: &Element) -> Outcome<bool> {
+    /// A note's person, if they are known. They are as stored, which may be later than in the file.
+    async fn subject_of(&self, note: &Element) -> Outcome<Option<Subject>> {
         let id = note.get("person_record_id");
-        if self.last_subject.as_ref().is_some_and(|(last, _)| last == id) {
-            return Ok(true);
-        }
-        let (key, views) = (key(false, id), self.records_of(id).await?);
-        let mut subject = Subject { records: views.iter().map(|view| view.id).collect(), ..Subject::default() };
-        if let Some(view) = views.iter().max_by_key(|view| Version::of(view).time()) {
-            subject
-                .inherited
-                .extend(INHERITED.iter().filter_map(|&name| Some((name.into(), view.value(name)?.clone()))));
-        }
-        match self.unwritten.get(&number(&key)) {
-            Some(true) => put(&mut subject.inherited, EXPIRES, &rfc_3339(0)),
-            Some(false) => _ = subject.inherited.remove(EXPIRES),
-            None if views.is_empty() => return Ok(false),
-            None => {}
-        }
-        self.last_subject = Some((id.into(), subject));
-        Ok(true)
+        let (views, unwritten) = (self.records_of(id).await?, self.unwritten.get(&number(&import_key(false, id))));
+        let latest = views.iter().max_by_key(|view| Version::of(view).time());
+        let inherited = INHERITED.iter().filter_map(|&name| Some((name.into(), latest?.value(name)?.clone())));
+        let has_expired = unwritten.copied().or(latest.map(|view| has_expired(view, self.import.now)));
+        let records = views.iter().map(|view| view.id).collect();
+        Ok(has_expired.map(|has_expired| Subject { records, inherited: inherited.collect(), has_expired }))
     }
 
     async fn records_of(&self, person: &str) -> Outcome<Vec<RecordView>> {
         match self.own_record(person).await? {
             Some(own) => Ok(vec![own]),
-            None => self.imported(&key(false, person)).await,
+            None => self.imported(&import_key(false, person)).await,
         }
     }
 
@@ -347,7 +415,10 @@ impl People<'_> {
         if links.cut_short {
             return Err(Problem::no_answer());
         }
-        let made_here: Option<RecordId> = device.rows(move |rows| Ok(rows.get(&row))).await?;
+        let made_here: Option<RecordId> = match device.handle.claims().role {
+            Role::Shelter => None,
+            _ => device.rows(move |rows| Ok(rows.get(&row))).await?,
+        };
         let (indexed, mut views): (BTreeSet<_>, _) =
             (links.pairs.iter().map(|pair| pair.1.record).collect(), Vec::new());
         for &record in &indexed {
@@ -360,46 +431,51 @@ impl People<'_> {
         Ok(views)
     }
 
-    async fn write(&mut self, incoming: Incoming<'_>, subject: &Subject) -> Outcome<Fate> {
+    async fn write(&mut self, incoming: Incoming<'_>, subject: &Subject) -> Outcome<(Fate, Vec<Request>)> {
         let Import { device, dry_run, now, .. } = self.import;
         if let Some(own) = self.own_record(incoming.id).await? {
-            return Ok(self.leave_alone(&incoming, &own));
+            return Ok((self.leave_alone(&incoming, &own), Vec::new()));
         }
-        let views = self.imported(&incoming.key).await?;
-        let Some(first) = views.first() else { return self.add(incoming, subject).await };
+        let (views, is_ours) =
+            (self.imported(&incoming.key).await?, incoming.element.extra.fleet == Some(fleet_mark(device)));
+        // This fleet's own placeholder may stand for a mark, which can be lifted. So it withdraws only a stand-in.
+        let is_a_copy = views.first().is_some_and(|first| first.fields.contains_key(COPY_OF));
+        if is_ours && incoming.has_expired && !incoming.element.is_note && !is_a_copy {
+            return Ok((Fate::Expired, Vec::new()));
+        }
+        let Some(first) = views.first() else { return self.add(incoming, subject, is_ours) };
         // What this fleet has made of an import reaches this device as the records themselves.
-        let is_ours = incoming.element.extra.fleet == Some(fleet_mark(device));
-        if is_ours && (incoming.element.is_note || incoming.version.date <= Version::of(first).date) {
-            return Ok(self.leave_alone(&incoming, first));
+        if is_ours
+            && (incoming.element.is_note || (incoming.version.date <= Version::of(first).date && !incoming.has_expired))
+        {
+            return Ok((self.leave_alone(&incoming, first), Vec::new()));
         }
         if views.iter().all(|view| incoming.may_be_later_than(view)) {
             return Err(Problem::invalid(say!("exchange.may_be_older")));
         }
-        let mut fate = if incoming.has_expired { Fate::Expired } else { Fate::AlreadyHere };
+        let (mut fate, mut writes) = (if incoming.has_expired { Fate::Expired } else { Fate::AlreadyHere }, Vec::new());
         for view in &views {
             let Some((edit, differs)) = incoming.update(view, subject) else { continue };
             if differs {
                 fate = Fate::Changed;
             }
             let claims = device.handle.claims();
-            if incoming.has_expired
-                && !has_expired(view, *now)
-                && claims.role.name() != "shelter"
-                && claims.device != view.id.writer.device
-            {
+            let has_a_say = claims.role == Role::Shelter || claims.device == view.id.writer.device;
+            if incoming.has_expired && !has_expired(view, *now) && !has_a_say {
                 return Err(Problem::invalid(say!("exchange.needs_a_shelter")));
             }
             if *dry_run {
                 self.unwritten.insert(number(&incoming.key), incoming.has_expired);
-                continue;
+            } else if !incoming.element.is_note {
+                writes.extend(self.pass_to_notes(view, &edit, &incoming).await?);
             }
-            if !incoming.element.is_note {
-                self.pass_to_notes(view, &edit, &incoming).await?;
-            }
-            let seen = [imports_of(view), seen(view, |name| [EXPIRES, NEWS].contains(&name))].concat();
-            device.edit(view.id, edit, seen, random_text()).await?;
+            writes.push(edit_of(
+                view,
+                edit,
+                [imports_of(view), seen(view, |name| [EXPIRES, NEWS].contains(&name))].concat(),
+            ));
         }
-        Ok(fate)
+        Ok((fate, writes))
     }
 
     /// A file never changes a record that it was exported from. It may only be older, but it may have been edited.
@@ -418,12 +494,10 @@ impl People<'_> {
         Fate::AlreadyHere
     }
 
-    async fn add(&mut self, incoming: Incoming<'_>, subject: &Subject) -> Outcome<Fate> {
-        let Import { device, dry_run, now, .. } = self.import;
+    fn add(&mut self, incoming: Incoming<'_>, subject: &Subject, is_ours: bool) -> Outcome<(Fate, Vec<Request>)> {
         let Incoming { element, id, key, mut fields, has_expired, .. } = incoming;
-        let person_has_expired = instant(&get(&subject.inherited, EXPIRES)).is_some_and(|expiry| expiry <= *now);
-        if element.is_note && person_has_expired && !element.extra.is_retracted {
-            return Ok(Fate::Expired);
+        if subject.has_expired && !element.extra.is_retracted {
+            return Ok((Fate::Expired, Vec::new()));
         }
         // A retracted note is stored as it is, and hidden, so that an older file cannot bring back what it said.
         if has_expired && !element.is_note {
@@ -436,50 +510,39 @@ impl People<'_> {
             return Err(lacks("full_name"));
         }
         let fate = if has_expired { Fate::Expired } else { Fate::Added };
-        if *dry_run {
+        if self.import.dry_run {
             let is_repeated = self.unwritten.insert(number(&key), has_expired).is_some();
-            return Ok(if is_repeated && !has_expired { Fate::AlreadyHere } else { fate });
+            return Ok((if is_repeated && !has_expired { Fate::AlreadyHere } else { fate }, Vec::new()));
         }
-        for (name, value) in subject.inherited.iter().filter(|_| !person_has_expired) {
+        for (name, value) in subject.inherited.iter().filter(|_| !subject.has_expired) {
             fields.entry(name.clone()).or_insert_with(|| value.clone());
         }
         // This fleet's own export has come ahead of the record itself.
-        let is_ours = !element.extra.is_relayed && element.extra.fleet == Some(fleet_mark(device));
-        if let Some(source) = source_of(id).filter(|_| is_ours && !has_expired) {
+        if let Some(source) = source_of(id).filter(|_| is_ours && !element.extra.is_relayed && !has_expired) {
             fields
                 .extend([(COPY_OF.into(), vec![source.to_string()].into()), (format!("{SAME}{source}"), true.into())]);
         }
-        if subject.records.first().is_some_and(|person| !self.added.contains(person)) {
-            fields.insert(CAME_LATER.into(), true.into());
-        }
-        let kind = if element.is_note { Kind::Sighting } else { Kind::Person };
-        let record = device.create(kind, subject.records.first().copied(), fields, random_text()).await?.record;
-        self.added.extend((!element.is_note).then_some(record));
-        if device.handle.claims().role.name() != "shelter" {
-            device.rows(move |rows| rows.put(&format!("imported/{key}"), &record)).await?;
-        }
-        Ok(fate)
+        let (kind, about) =
+            (if element.is_note { Kind::Sighting } else { Kind::Person }, subject.records.first().copied());
+        fields.extend(about.map(|person| (CAME_LATER.into(), (!self.added.contains(&person)).into())));
+        Ok((fate, vec![Request::Create(Create { kind, about, fields, key: None })]))
     }
 
-    /// A note bears its person's name, so it must change and expire with them, whether or not it is in this file.
-    async fn pass_to_notes(&self, person: &RecordView, edit: &Edit, incoming: &Incoming<'_>) -> Outcome<()> {
+    /// A note bears its person's name, so it must change with them, whether or not it is in this file.
+    async fn pass_to_notes(&self, person: &RecordView, edit: &Edit, incoming: &Incoming<'_>) -> Outcome<Vec<Request>> {
         let is_changed = |&name: &&str| {
-            let is_written = name == EXPIRES || edit.set.contains_key(name) || edit.unset.iter().any(|it| it == name);
+            let is_written = edit.set.contains_key(name) || edit.unset.iter().any(|it| it == name);
             is_written && (person.value(name) != edit.set.get(name) || is_disputed(person, name))
         };
         let changed: Vec<_> = INHERITED.into_iter().filter(is_changed).collect();
+        let mut writes = Vec::new();
         if changed.is_empty() {
-            return Ok(());
+            return Ok(writes);
         }
         let (device, base) = (&self.import.device, Cells::all_in(person, DIGESTS).next());
         let is_inherited = |note: &RecordView, name: &str| {
             let is_the_same = note.value(name) == person.value(name);
             let position = CORRECTABLE.iter().position(|it| *it == name);
-            if name == EXPIRES {
-                // A note's digests are of what it said itself, and only a retraction has an expiry of its own.
-                let is_retracted = |own: Cells| !own.0[EXPIRY_DIGEST].is_empty();
-                return is_the_same && !Cells::all_in(note, DIGESTS).any(is_retracted);
-            }
             let in_the_file = base.as_ref().zip(position);
             let is_as_in_the_file = in_the_file.is_some_and(|(base, at)| base.0[at] == digest(&field(note, name)));
             // A desk's export issues each note again, and says whether it has a name of its own.
@@ -507,14 +570,14 @@ impl People<'_> {
                     None => passed.unset.push(name.into()),
                 }
             }
-            device.edit(note.id, passed, seen(&note, |name| names.contains(&name)), random_text()).await?;
+            writes.push(edit_of(&note, passed, seen(&note, |name| names.contains(&name))));
         }
-        Ok(())
+        Ok(writes)
     }
 }
 
-fn key(is_note: bool, id: &str) -> String {
-    fingerprint([if is_note { "note" } else { "person" }, id])
+fn edit_of(view: &RecordView, edit: Edit, seen: Vec<floodline_api::UpdateId>) -> Request {
+    Request::Edit(view.id, Edit { seen: Some(seen), version: Some(view.version), ..edit })
 }
 
 fn number(key: &str) -> u128 {

@@ -3,54 +3,83 @@
 //!
 //! A reader of PFIF goes by the dates of notes, so the latest news is dated last, and accounts whose order is not known
 //! share a date. An id is made of an entry and the person that it is filed under, and never changes. What a verdict
-//! has undone is withdrawn under the id that it had, since it may have been exported before.
+//! has undone is withdrawn under the id that it had, since it may have been exported before. So is anybody who has
+//! expired or is withheld, by a placeholder that has only their id.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{ALIAS, IMPORT_KEY, Kind, RecordId, RecordView};
+use floodline_api::{ALIAS, IMPORT_KEY, Kind, RecordId, RecordView, ValueView};
 use floodline_fleet::Role;
 
 use super::download::{Download, Lack};
 use super::pfif::{
-    Element, FOOT, FOREIGN_ID, FOREIGN_PERSON, HEAD, MAY_HAVE_LEFT, ON, OUR_DOMAIN, SEXES, fleet_mark, our_status,
-    their_status,
+    Element, FOOT, FOREIGN_ID, HEAD, MAY_HAVE_LEFT, ON, OUR_DOMAIN, SEXES, fleet_mark, our_status, their_status,
 };
 use crate::age::Age;
 use crate::device::Device;
-use crate::entry::{CHECKED_OUT, DISPUTED, EXPIRES, Entry, OR, Source, rfc_3339};
+use crate::entry::{CHECKED_OUT, DISPUTED, EXPIRES, Entry, OR, Source, instant, rfc_3339};
 use crate::fields::{field, text};
 use crate::fingerprint;
-use crate::imported::{Edition, FOREIGN_REST, Version, imports_of, is_as_imported};
+use crate::imported::{Edition, FOREIGN_PERSON, FOREIGN_REST, Version, imports_of, is_as_imported};
 use crate::news::Person;
 use crate::people::Graph;
 use crate::privacy::Screen;
 use crate::problem::{Outcome, Problem};
 use crate::words::term;
 
+/// A placeholder's expiry, which is in the past by any clock. The second before it is for those who have been merged.
+const LONG_AGO: i64 = 1;
+
 pub async fn export(device: &Device, download: &mut Download) -> Outcome<()> {
     let (now, mut screen, mut gaps) = (device.now(), Screen::open(device).await?, Vec::new());
-    // Links can change while this runs, so it keeps track of what it has written.
-    let mut written = BTreeSet::<RecordId>::new();
-    let exported_at = Edition::time(device, "people", None).await;
+    // Links can change while this runs, so it keeps track of what it has written, and of whom it has counted.
+    let (mut written, mut withheld, mut withdrawn) = (BTreeSet::<RecordId>::new(), BTreeSet::new(), BTreeSet::new());
     download.begin_with(HEAD.into());
     for kind in [Kind::Person, Kind::Sighting] {
         let mut records = device.every(kind);
         while let Some(page) = records.next_page(|_| false).await? {
             let unwritten = page.values().filter(|view| !written.contains(&view.id));
-            let entries = unwritten.filter_map(|view| Entry::new(view.id.into(), view, now)).collect();
-            let (entries, mut graph) = screen.public(device, entries, now).await?;
+            let entries: Vec<_> =
+                unwritten.filter_map(|view| Entry::even_if_expired(view.id.into(), view, now)).collect();
+            let (public, mut graph) = screen.public(device, entries.clone(), now).await?;
+            let public: BTreeSet<_> = public.into_iter().map(|entry| entry.id).collect();
             for entry in entries {
-                if let Some(person) = graph.person(&entry.id).filter(|_| !written.contains(&entry.id.record)) {
-                    let dossier = Dossier::gather(device, &mut graph, &page, person, now, exported_at).await?;
-                    let elements = dossier.elements(&written, download);
+                let (mut person, mut elements) = (graph.person(&entry.id), Vec::new());
+                if written.contains(&entry.id.record) {
+                    continue;
+                } else if let Some(person) = person.take_if(|_| public.contains(&entry.id)) {
+                    let dossier = Dossier::gather(device, &mut graph, &mut screen, &page, person, now).await?;
+                    elements = dossier.elements(&written, download);
                     written.extend(dossier.person.entries.iter().map(|entry| entry.id.record));
-                    download.write(elements.iter().map(Element::to_xml).collect()).await?;
+                } else {
+                    if let Some(person) = person.filter(|_| !withheld.contains(&entry.id)) {
+                        withheld.extend(person.entries.into_iter().map(|entry| entry.id));
+                        download.withheld(1);
+                    }
+                    if may_have_gone_out_as_a_person(&graph, &entry) {
+                        let alone = Person::new(vec![entry], now);
+                        let dossier = Dossier::gather(device, &mut graph, &mut screen, &page, alone, now).await?;
+                        let is_new = |it: &Element| withdrawn.insert(it.get("person_record_id").to_owned());
+                        elements.extend(dossier.placeholder(download).filter(is_new));
+                    }
+                }
+                if !elements.is_empty() {
+                    download.write(elements.into_iter().map(Element::into_xml).collect()).await?;
                 }
             }
         }
         gaps.push(records.gaps);
     }
     download.end(&gaps, |lack| format!("  <!-- {} -->\n", lack.replace("--", "- -")), FOOT).await
+}
+
+/// Whether an entry that is left out needs a placeholder. An answer has only ever been a note, unless it has been judged.
+/// An import that has expired gives way to another of the same id that has not.
+fn may_have_gone_out_as_a_person(graph: &Graph, entry: &Entry) -> bool {
+    let is_only_a_note = entry.about.is_some() && entry.links.values().all(|link| !link.says_different);
+    let mut others = graph.neighbours(&entry.id).filter_map(|id| graph.shown(id));
+    let gives_way = graph.shown(&entry.id).is_none() && others.any(|it| it.is_twin_of(entry) || entry.is_copy_of(it));
+    (entry.source == Source::Report || !is_only_a_note) && !gives_way
 }
 
 /// All that goes into one person's elements.
@@ -71,10 +100,10 @@ impl Dossier {
     async fn gather(
         device: &Device,
         graph: &mut Graph,
+        screen: &mut Screen,
         page: &BTreeMap<RecordId, RecordView>,
         mut person: Person,
         now: i64,
-        exported_at: i64,
     ) -> Outcome<Self> {
         let own: BTreeSet<_> = person.entries.iter().map(|entry| entry.id.clone()).collect();
         let (mut ever, mut next) = (own.clone(), own.clone());
@@ -84,8 +113,14 @@ impl Dossier {
             next = others.filter(|id| ever.insert((*id).clone())).cloned().collect();
         }
         let former: Vec<_> = ever.difference(&own).filter_map(|id| graph.get(id).cloned()).collect();
+        // A mark on a namesake withdraws this person, and lifting it brings them back, so each makes a later version.
+        let marks: BTreeSet<_> = person.entries.iter().flat_map(|entry| screen.marks_like(entry)).collect();
+        let marks = marks.iter().flat_map(|id| graph.possibly(id)).filter(|id| !ever.contains(id));
+        let marks: Vec<_> = marks.filter_map(|id| graph.get(id).cloned()).collect();
         let mut views = BTreeMap::new();
-        for record in ever.iter().map(|id| id.record).collect::<BTreeSet<_>>() {
+        for record in
+            ever.iter().chain(marks.iter().map(|entry| &entry.id)).map(|id| id.record).collect::<BTreeSet<_>>()
+        {
             let view = match page.get(&record) {
                 Some(summary) => device.filled_in(summary.clone(), |_| true).await?,
                 None => device.read(record).await?.ok_or_else(Problem::no_answer)?,
@@ -96,13 +131,11 @@ impl Dossier {
         let (fleet, claims) = (fleet_mark(device), device.handle.claims());
         let edition = (claims.role == Role::Shelter).then(|| Edition {
             fleet: u64::from_str_radix(&fleet, 16).expect("a fleet's mark is 12 hex digits"),
-            device: claims.device,
-            at: exported_at,
             updates: views.values().map(|view| u64::from(view.version.updates)).sum(),
         });
         let mut dossier = Self { person, former, views, latest_at: 0, revised: 0, edition, fleet, now };
 
-        let all = dossier.person.entries.iter().chain(&dossier.former);
+        let all = dossier.person.entries.iter().chain(&dossier.former).chain(&marks);
         dossier.revised = all.map(|entry| dossier.revised_at(entry)).max().unwrap_or_default();
         let is_rejected = |entry: &&Entry| graph.neighbours(&entry.id).any(|other| own.contains(other));
         let earlier = dossier.noted().filter(|entry| !dossier.is_latest(entry));
@@ -117,20 +150,20 @@ impl Dossier {
         &self.views[&entry.id.record]
     }
 
-    /// When an entry was last changed, here or before it was imported. Importing it is no change, unless it had no date.
+    /// When an entry's record was last changed, here or before it was imported. Importing it is no change, unless it had
+    /// no date. A wrong clock can put this in the future, where it must stay, or else it would fall when that is put right.
     fn revised_at(&self, entry: &Entry) -> i64 {
-        let (view, marks, guest) = (self.view(entry), entry.id.mark(""), entry.id.guest_field());
-        let is_own = |field: &String| field == "place" || field.starts_with(&marks) || Some(field) == guest.as_ref();
-        let imports =
-            if Version::of(view).time().is_some() && entry.imported.is_some() { imports_of(view) } else { Vec::new() };
-        let values = view.fields.iter().filter(|(field, _)| is_own(field)).flat_map(|(_, values)| values);
-        let local = values.filter(|value| value.by.is_none_or(|by| !imports.contains(&by))).map(|value| value.at);
-        local
-            .chain(entry.left.map(|left| left.at))
-            .chain(Version::of(view).time())
-            .max()
-            .unwrap_or_default()
-            .min(self.now)
+        let (view, imports) = (self.view(entry), imports_of(self.view(entry)));
+        let Some(version) = Version::of(view).time().filter(|_| entry.imported.is_some()) else { return view.age.at };
+        let values = view.fields.values().flatten();
+        let (imported, local): (Vec<_>, Vec<_>) = values.partition(|it| it.by.is_some_and(|by| imports.contains(&by)));
+        let since = Some(view.age.at).filter(|latest| imported.iter().all(|value| value.at < *latest));
+        local.iter().map(|value| value.at).chain(since).fold(version, i64::max)
+    }
+
+    /// As a `source_date`, which is never in the future.
+    fn date(&self, time: i64) -> String {
+        rfc_3339(time.min(self.now))
     }
 
     /// When an entry got its status, or a later place.
@@ -140,7 +173,8 @@ impl Dossier {
             .fields
             .get("place")
             .filter(|_| entry.source != Source::Guest && !entry.is_as_filed && !is_as_imported(view, "place"));
-        places.into_iter().flatten().map(|place| place.at).fold(entry.at, i64::max).min(self.now)
+        let is_later = |place: &&ValueView| view.values("status").all(|status| status.by != place.by);
+        places.into_iter().flatten().filter(is_later).map(|place| place.at).fold(entry.at, i64::max).min(self.now)
     }
 
     fn is_latest(&self, entry: &Entry) -> bool {
@@ -169,19 +203,35 @@ impl Dossier {
             let sightings = self.distinct().filter(|entry| entry.source == Source::Sighting);
             heads.extend(sightings.min_by_key(|entry| (self.is_an_answer(entry), &entry.id)));
         }
-        let mut by_id = BTreeMap::new();
-        for head in heads {
-            let view = self.view(head);
-            if head.source != Source::Report || !head.is_from_pfif() {
-                by_id.insert(format!("{OUR_DOMAIN}{}", view.id), head);
-            } else if let Some(id) = view.value(FOREIGN_ID) {
-                by_id.entry(text(id)).or_insert(head);
-            } else {
-                // Under an id of ours, another system would take them for a second person.
-                download.lacks(Lack::People, view.id);
-            }
+        heads.into_iter().rev().filter_map(|head| Some((self.id_of(head, download)?, head))).collect()
+    }
+
+    /// Nothing if a foreign id has not arrived. Under an id of ours, another system would take them for a second person.
+    fn id_of(&self, head: &Entry, download: &mut Download) -> Option<String> {
+        if head.source != Source::Report || !head.is_from_pfif() {
+            return Some(format!("{OUR_DOMAIN}{}", head.id));
         }
-        by_id
+        let id = self.view(head).value(FOREIGN_ID).map(text);
+        if id.is_none() {
+            download.lacks(Lack::People, head.id.record);
+        }
+        id
+    }
+
+    /// Withdraws the dossier's one entry. It looks the same whether they are withheld or their source has deleted them.
+    fn placeholder(&self, download: &mut Download) -> Option<Element> {
+        let entry = &self.person.entries[0];
+        let is_merged = entry.imported.as_ref().is_some_and(|it| it.is_merged);
+        Some(self.withdrawn(entry, self.id_of(entry, download)?, if is_merged { 0 } else { LONG_AGO }))
+    }
+
+    fn withdrawn(&self, entry: &Entry, id: String, expiry: i64) -> Element {
+        let mut person = Element { is_placeholder: true, ..self.begin(entry, false, false) };
+        person.set("person_record_id", id);
+        person.set("source_date", self.date(self.revised));
+        person.set("expiry_date", rfc_3339(expiry));
+        person.extra.is_only_seen = entry.source == Source::Sighting;
+        person
     }
 
     fn elements(&self, written: &BTreeSet<RecordId>, download: &mut Download) -> Vec<Element> {
@@ -204,7 +254,10 @@ impl Dossier {
             let is_judged = entry.links.values().any(|link| link.says_same);
             let is_head = heads.values().any(|head| head.id == entry.id);
             if entry.source == Source::Sighting && !is_head && (is_judged || !self.is_an_answer(entry)) {
-                elements.push(self.withdrawal(entry, heads.keys().next()));
+                // It may have been exported as a person, before it was linked to one.
+                let mut withdrawal = self.withdrawn(entry, format!("{OUR_DOMAIN}{}", entry.id), 0);
+                withdrawal.extra.merged_into = heads.keys().next().cloned();
+                elements.push(withdrawal);
             }
         }
         elements
@@ -244,8 +297,12 @@ impl Dossier {
         let mut person = self.begin(head, false, is_foreign);
         person.set("person_record_id", id);
         let date = Version::of(view).date.filter(|_| is_foreign);
-        person.set("source_date", rfc_3339(date.unwrap_or_else(|| self.revised_at(head))));
-        person.set("expiry_date", field(view, EXPIRES));
+        person.set("source_date", date.map_or_else(|| self.date(self.revised_at(head)), rfc_3339));
+        // An expiry that has passed was written by a device that had no say in it.
+        person.set(
+            "expiry_date",
+            instant(&field(view, EXPIRES)).filter(|&at| at > self.now).map(rfc_3339).unwrap_or_default(),
+        );
 
         let mut names = all(view, "name");
         if names.is_empty() {
@@ -276,17 +333,6 @@ impl Dossier {
         person
     }
 
-    /// For a sighting that may have been exported as a person, before it was linked to one.
-    fn withdrawal(&self, entry: &Entry, merged_into: Option<&String>) -> Element {
-        let mut person = self.begin(entry, false, false);
-        person.extra.merged_into = merged_into.cloned();
-        person.set("person_record_id", format!("{OUR_DOMAIN}{}", entry.id));
-        person.set("source_date", rfc_3339(self.revised));
-        person.set("expiry_date", rfc_3339(0));
-        person.extra.is_only_seen = true;
-        person
-    }
-
     /// A note's ids, with what was put aside if it goes out under the id that it came in with.
     fn begin_note(&self, entry: &Entry, person: &str, head: &Entry) -> (Element, bool) {
         let view = self.view(entry);
@@ -310,7 +356,7 @@ impl Dossier {
     fn note(&self, entry: &Entry, person: &str, head: &Entry) -> Element {
         let (view, is_latest) = (self.view(entry), self.is_latest(entry));
         let (mut note, is_foreign) = self.begin_note(entry, person, head);
-        note.set("source_date", rfc_3339(if is_latest { self.latest_at } else { entry.at.min(self.now) }));
+        note.set("source_date", if is_latest { rfc_3339(self.latest_at) } else { self.date(entry.at) });
         note.extra.is_as_filed = entry.is_as_filed;
         note.set("last_known_location", place(entry, view));
 
@@ -381,7 +427,7 @@ impl Dossier {
     fn retraction(&self, entry: &Entry, person: &str, head: &Entry) -> Element {
         let (mut note, _) = self.begin_note(entry, person, head);
         note.fields.retain(|field, _| field.ends_with("_record_id") || field == "entry_date");
-        note.set("source_date", rfc_3339(self.revised));
+        note.set("source_date", self.date(self.revised));
         note.set("author_name", say!("product"));
         note.set("text", say!("exchange.retracted"));
         note.extra.is_retracted = true;
@@ -437,5 +483,9 @@ fn age(entry: &Entry, view: &RecordView) -> String {
 /// A report's place is where the person was last seen, or lived. It is not where they were found.
 fn place(entry: &Entry, view: &RecordView) -> String {
     let is_home = entry.source == Source::Report && entry.is_from_pfif() && is_as_imported(view, "place");
-    if entry.place_is_stale || is_home { String::new() } else { all(view, "place").join(" / ") }
+    if entry.place_is_stale || is_home {
+        String::new()
+    } else {
+        Vec::from_iter(entry.places.iter().map(ToString::to_string)).join(" / ")
+    }
 }

@@ -56,7 +56,9 @@ pub async fn page(Extension(visit): Visitor) -> Markup {
                     a.button href={ "/exchange/" (subject) } download { (icon("download")) (term("subject", subject)) }
                 } }
                 div #exported data-live {
-                    @for lack in visit.desk.exports.get(&ticket(&visit)).unwrap_or_default().lacks { p.notice.warning { (lack) } }
+                    @let Exported { lacks, withheld, .. } = visit.desk.exports.get(&ticket(&visit)).unwrap_or_default();
+                    @for lack in lacks { p.notice.warning { (lack) } }
+                    @if withheld > 0 { p.notice { (say!("exchange.withheld", n = withheld)) } }
                 }
                 p.aside { (say!("exchange.export_care")) }
             }

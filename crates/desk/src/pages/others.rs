@@ -38,7 +38,7 @@ impl Others {
         let mut linked: Vec<_> = graph.possibly(&entry.id).into_iter().chain(graph.neighbours(&entry.id)).collect();
         linked.retain(|id| !entry.links.contains_key(id));
         let mut candidates: Vec<_> = linked.into_iter().filter_map(|id| graph.shown(id).cloned()).collect();
-        for id in entry.links.keys() {
+        for id in entry.links.keys().filter(|id| !id.is_a_key()) {
             candidates.extend(Entry::read(device, id, now).await?);
         }
         let mut hits = device.candidates(&entry.name).await?;
@@ -49,6 +49,7 @@ impl Others {
             !other.expired && (could_be || entry.verdict_on(other).is_some())
         }));
 
+        let candidates = crate::people::without_hidden_notes(device, candidates).await?;
         let mut placed: BTreeSet<_> = person.entries.iter().map(|entry| entry.id.clone()).collect();
         let mut others =
             Self { person, maybe: Vec::new(), rejected: Vec::new(), disputed: Vec::new(), cautions: BTreeMap::new() };

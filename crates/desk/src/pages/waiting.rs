@@ -191,7 +191,9 @@ async fn open_card(visit: &Visit, family: &Family, cautions: &BTreeMap<EntryId, 
     let mut matches = Vec::new();
     for found in family.to_check().take(MATCHES_SHOWN).chain(confirmed.into_iter().take(MATCHES_SHOWN)) {
         let view = visit.device.read(found.entry.record).await?;
-        matches.push(candidate(family, found, view, cautions.get(&found.entry), now));
+        let entry = view.as_ref().and_then(|view| Entry::new(found.entry.clone(), view, now));
+        let entry = people::without_hidden_notes(&visit.device, entry.into_iter().collect()).await?.pop();
+        matches.push(candidate(family, found, view.zip(entry), cautions.get(&found.entry), now));
     }
     let is_withheld = person.iter().flat_map(|person| &person.entries).any(Entry::is_withheld);
     Ok(html! {
@@ -219,8 +221,14 @@ async fn open_card(visit: &Visit, family: &Family, cautions: &BTreeMap<EntryId, 
     })
 }
 
-fn candidate(family: &Family, found: &Match, view: Option<RecordView>, caution: Option<&Caution>, now: i64) -> Markup {
-    let entry = view.as_ref().and_then(|view| Entry::new(found.entry.clone(), view, now));
+fn candidate(
+    family: &Family,
+    found: &Match,
+    shown: Option<(RecordView, Entry)>,
+    caution: Option<&Caution>,
+    now: i64,
+) -> Markup {
+    let (view, entry) = shown.unzip();
     let (watch, name) = (&family.watch, &family.card.sought.name);
     let pair = family.report.as_ref().map(|(_, report)| report).zip(entry.as_ref());
     let verdict = pair.and_then(|(report, entry)| report.verdict_on(entry));

@@ -9,7 +9,7 @@ use super::schedule::{Interests, Urgency};
 use super::{Match, Search, Sending, Sought, Watch};
 use crate::device::Device;
 use crate::entry::{Entry, EntryId, Source, Verdict};
-use crate::people::{Graph, YEARS_OUT_FOR_A_STRANGER};
+use crate::people::{Graph, YEARS_OUT_FOR_A_STRANGER, without_hidden_notes};
 use crate::problem::Outcome;
 
 /// Whether this is a shelter, and a device of its camp made the record.
@@ -171,9 +171,11 @@ impl Search<'_> {
             Some(verdict) => verdict != Verdict::Different,
             None => entry.could_be(ages, sex, YEARS_OUT_FOR_A_STRANGER),
         };
-        // Links have been followed already.
-        let is_linked =
-            |entry: &Entry| report.is_some_and(|it| it.id == entry.id) || findings.news.contains_key(&entry.id);
+        // Links have been followed already. One that has come since then will bring another run.
+        let is_linked = |entry: &Entry| {
+            findings.news.contains_key(&entry.id)
+                || report.is_some_and(|it| it.id == entry.id || it.verdict_on(entry) == Some(Verdict::Same))
+        };
         let (mut fitting, mut other_reports, mut leads) = (Vec::new(), Vec::new(), Vec::new());
         for name in names {
             let found =
@@ -196,7 +198,7 @@ impl Search<'_> {
             findings.looked_at.insert(entry.id.clone());
             fitting.extend((is_news(&entry) && could_be(&entry) && !is_linked(&entry)).then_some(entry));
         }
-        fitting.iter().for_each(|entry| findings.offer(entry));
+        without_hidden_notes(device, fitting).await?.iter().for_each(|entry| findings.offer(entry));
         findings.offered.extend(leads);
         Ok(())
     }

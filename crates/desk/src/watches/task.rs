@@ -24,6 +24,8 @@ const ASK_ANYWAY: Duration = Duration::from_secs(20);
 const READ_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// The searches take at most one part in this many of the device's time.
 const SHARE_OF_TIME: u32 = 4;
+/// A run that was slow has mostly waited for other work, and news must not then wait three times as long again.
+const MAX_REST: Duration = Duration::from_secs(1);
 /// Changes are matched for this long at a time, so that runs and pages are not held up.
 const MATCHING_STEP: Duration = Duration::from_millis(10);
 /// With more changes waiting than this, which is about 50 MB of them, they are dropped and every search runs instead.
@@ -137,7 +139,7 @@ impl Task {
                 }
             };
             self.unfinished.extend((!is_finished).then_some(id));
-            self.rests_until = Instant::now() + (began.elapsed() * (SHARE_OF_TIME - 1)).min(ASK_ANYWAY);
+            self.rests_until = Instant::now() + (began.elapsed() * (SHARE_OF_TIME - 1)).min(MAX_REST);
         }
     }
 

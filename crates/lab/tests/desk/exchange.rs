@@ -46,7 +46,7 @@ fn a_pfif_file_is_checked_imported_once_and_hidden_when_it_expires() {
     desk.sees("Changed 1");
     desk.search(&laptop.url, "Kwame Mensah");
     desk.sees("No match here yet");
-    assert!(!laptop.says(&["export", "people"]).contains("person.4"));
+    assert!(!crate::pfif::tells_of(&laptop.says(&["export", "people"]), "person.4"));
 
     upload("<html>Ana</html>", "Import");
     desk.sees("This is not a PFIF file");

@@ -57,3 +57,19 @@ fn a_family_is_told_of_a_name_in_another_form_among_many_with_that_surname() {
     }
     assert!(!laptop.page("/waiting").text().contains("Arena"));
 }
+
+#[test]
+fn an_export_counts_those_that_it_withholds_and_the_file_does_not() {
+    let laptop = Laptop::start();
+    laptop.fill_with_namesakes("Fatima Khan", 50);
+    let report = laptop.create(Kind::Person, json!({ "name": "Fatima Khan", "status": "missing", "withheld": true }));
+    laptop.create_about(report, json!({ "name": "Fatima Khan", "status": "alive" }));
+    log_sighting(&laptop, "Fatema Khan", "Stadium");
+    log_sighting(&laptop, "Karim Khan", "Stadium");
+    for (subject, count) in [("rosters", 50), ("people", 2)] {
+        let output = laptop.run(&["export", subject]);
+        let [file, said] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+        assert!(output.status.success() && said.contains(&format!("disclose\": {count}.")), "{said}");
+        assert!(!file.contains("disclose") && !file.contains("Fatima"), "{file}");
+    }
+}

@@ -49,6 +49,16 @@ fn export(laptop: &Laptop) -> String {
     laptop.says(&["export", "people"])
 }
 
+/// Whether any element with this id has more than a placeholder may: an id, dates, and an empty name.
+pub fn tells_of(export: &str, id: &str) -> bool {
+    let allowed = ["person>", "person_record_id>", "entry_date>", "expiry_date>", "source_date>", "full_name/>"];
+    let is_bare =
+        |element: &str| element.split("<pfif:").skip(1).all(|tag| allowed.iter().any(|it| tag.starts_with(it)));
+    export
+        .split("\n  </pfif:")
+        .any(|element| element.contains(id) && !is_bare(element.rsplit("1.4\">").next().unwrap()))
+}
+
 fn record_of(laptop: &Laptop, name: &str, kind: &str) -> RecordId {
     let found: Value = serde_json::from_str(&laptop.says(&["search", name, "--json"])).unwrap();
     let hit = found["hits"].as_array().unwrap().iter().find(|hit| hit["summary"]["kind"] == kind).unwrap();
@@ -241,12 +251,14 @@ fn news(laptop: &Laptop, name: &str) -> (bool, String) {
             card.split("class=\"entry\"").filter(|entry| entry.contains("Reported") && !entry.contains("Not known"));
         reports.any(|report| report.contains(name) || (is_headed && !report.contains("<small>")))
     };
-    let card = page.split("<article").skip(1).find(is_theirs).unwrap_or_else(|| panic!("{page}"));
-    let card = card.split("</article>").next().unwrap();
+    let card = page.split("<article").skip(1).map(|card| card.split("</article>").next().unwrap());
+    let card = card.into_iter().find(is_theirs).unwrap_or_else(|| panic!("{page}"));
     let between = |text: &str, start, end| Some(text.split_once(start)?.1.split_once(end)?.0.to_owned());
     let latest = card.split("class=\"entry\"").nth(1).unwrap();
     let status = between(latest, "data-status=\"", "\"").unwrap_or_default().replace("sheltered", "alive");
     let place = between(latest, "<bdi>", "<").filter(|place| place.starts_with("Camp")).unwrap_or_default();
+    // Another fleet has the camp as part of the place's name.
+    let place = place.trim_end_matches(" (North)");
     (
         laptop.lists_as_missing(name),
         if card.contains("notice") { "accounts differ".into() } else { format!("{status} {place}") },
@@ -406,7 +418,7 @@ fn a_verdict_at_the_source_keeps_the_importers_own_news_with_its_person() {
     load_file(&there, &export(&here));
     next_second();
     let found: Value = serde_json::from_str(&there.says(&["search", "Ana Ruiz", "--json"])).unwrap();
-    let is_at_the_bridge = |hit: &&Value| hit["summary"]["fields"]["place"][0]["value"] == "The bridge";
+    let is_at_the_bridge = |hit: &&Value| hit["summary"]["fields"]["place"][0]["value"] == "The bridge (North)";
     let note = found["hits"].as_array().unwrap().iter().find(is_at_the_bridge).unwrap();
     there.sighting_of(note["record"].as_str().unwrap(), AT_THE_HOSPITAL);
     for (same, is_missing) in [(true, false), (false, true)] {
@@ -560,8 +572,7 @@ fn the_later_of_two_versions_that_two_shelters_imported_apart_decides_the_expiry
 }
 
 #[test]
-#[should_panic(expected = "her note is still hidden")]
-fn known_bug_a_person_whose_expiry_another_shelter_has_lifted_keeps_her_notes() {
+fn a_person_whose_expiry_another_shelter_has_lifted_keeps_her_notes() {
     let version = |day: u32, more: &[(&str, &str)]| {
         let fields = [&[("full_name", "Ana Ruiz"), ("age", "34")], more].concat();
         [person("a", day, &fields), note("n", "a", 2, "believed_alive", "Mill")]
@@ -573,4 +584,156 @@ fn known_bug_a_person_whose_expiry_another_shelter_has_lifted_keeps_her_notes() 
     let files = [version(3, &[("expiry_date", "2020-01-01T00:00:00Z")]), version(4, &[("sex", "female")])];
     Laptop::apart([&mut north, &mut south], |it| _ = load(it, &files[0]), |it| _ = load(it, &files[1]));
     assert!(north.kiosk("Ana Ruiz").contains("Mill"), "her note is still hidden");
+}
+
+#[test]
+fn an_expired_persons_notes_are_hidden_on_every_page_and_are_not_written_to() {
+    let laptop = Laptop::start();
+    load(&laptop, &[adult("p", 1, "Ana Ruiz"), note("n", "p", 2, "believed_alive", "Refuge")]);
+    let seen = first(&laptop, "sighting");
+    load(&laptop, &[withdrawal("p", 5)]);
+    let report = laptop.report(&[("name", "Ana Ruiz"), ("age", "34")]);
+    laptop.create(Kind::Sighting, json!({ "name": "Ana Ruiz", "status": "alive", "place": "Stadium" }));
+    until("the search has run", || laptop.page("/waiting").text().contains("Stadium"));
+    let paths = ["/waiting".into(), "/?q=Ana Ruiz".into(), format!("/records/{report}"), format!("/records/{seen}")];
+    for path in paths.into_iter().chain([format!("/records/{seen}/edit")]) {
+        assert!(!laptop.page(&path).source.contains("Refuge"), "{path}");
+    }
+    assert!(laptop.values(seen, "expires").is_empty());
+}
+
+#[test]
+fn a_link_joins_two_people_whichever_file_comes_first_until_it_is_taken_back() {
+    let link = |day, to: &str| {
+        element("note", day, &[("note_record_id", "x/l"), ("person_record_id", "x/1"), ("linked_person_record_id", to)])
+    };
+    let sought = [adult("x/1", 1, "Margaret Olsen"), link(3, "x/2")];
+    let found = [adult("x/2", 1, "Peggy Brandt"), note("x/n", "x/2", 2, "believed_alive", "Ferry hall")];
+    for files in [[&sought, &found], [&found, &sought]] {
+        let laptop = Laptop::start();
+        files.iter().for_each(|file| _ = load(&laptop, *file));
+        let her_page = || laptop.record(record_of(&laptop, "Margaret Olsen", "person")).text();
+        assert!(!laptop.lists_as_missing("Margaret") && her_page().contains("Ferry hall"), "{}", her_page());
+        assert_eq!(load(&laptop, &sought), json!([0, 0, 2]));
+        assert!(export(&laptop).contains("<pfif:linked_person_record_id>x/2<"));
+        load(&laptop, &[link(4, "")]);
+        assert!(
+            laptop.lists_as_missing("Margaret") && !laptop.page("/?q=Margaret Olsen").text().contains("Ferry hall")
+        );
+    }
+}
+
+#[test]
+fn name_parts_and_older_statuses_are_read_and_an_unknown_status_is_remarked_on() {
+    let laptop = Laptop::start();
+    let says =
+        |id: &str, field, text| element("note", 2, &[("note_record_id", id), ("person_record_id", id), (field, text)]);
+    let file = [
+        person(
+            "a",
+            1,
+            &[("full_name", "森川 春樹"), ("given_name", "Haruki"), ("family_name", "Morikawa"), ("sex", "M")],
+        ),
+        person("b", 1, &[("first_name", "OWEN"), ("last_name", "PRICE")]),
+        says("b", "found", "True"),
+        adult("c", 1, "Ana Ruiz"),
+        says("c", "status", "Believed Alive"),
+        adult("d", 1, "Helen Brandt"),
+        says("d", "status", "on the ward"),
+    ];
+    let said =
+        laptop.says(&["import", "people", &laptop.file("people.xml", &format!("<pfif>{}</pfif>", file.concat()))]);
+    assert!(said.contains("on the ward"), "{said}");
+    assert!(laptop.kiosk("Haruki Morikawa").contains("森川 春樹"));
+    assert_eq!(laptop.values(first(&laptop, "person"), "sex"), ["m"]);
+    assert_eq!(["OWEN", "Ana", "Helen"].map(|name| laptop.lists_as_missing(name)), [false, false, true]);
+    assert_eq!(load(&laptop, &file), json!([0, 0, 7]));
+}
+
+#[test]
+fn a_mark_withdraws_a_person_from_an_importer_until_it_is_lifted_in_whichever_order_the_files_come() {
+    for is_imported in [false, true] {
+        let (here, there) = (Laptop::start(), Laptop::start());
+        if is_imported {
+            load(&here, &[adult("x/1", 1, "Kathy Walsh"), note("x/n", "x/1", 2, "believed_alive", "Refuge")]);
+        } else {
+            here.create(
+                Kind::Sighting,
+                json!({ "name": "Kathy Walsh", "age": 34, "status": "alive", "place": "Refuge" }),
+            );
+        }
+        let is_shown_after = |laptop: &Laptop, file: &str| {
+            load_file(laptop, file);
+            laptop.kiosk("Kathy Walsh").contains("Refuge")
+        };
+        let before = export(&here);
+        assert!(is_shown_after(&there, &before));
+        let mark =
+            here.create(Kind::Person, json!({ "name": "Katherine Walsh", "status": "missing", "withheld": true }));
+        let marked = export(&here);
+        assert!(["Walsh", "Refuge", "pfif:age", "withheld"].iter().all(|text| !marked.contains(text)), "{marked}");
+        assert!(!is_shown_after(&there, &marked) && !is_shown_after(&there, &before));
+
+        // A fleet's own placeholders do not outlast its mark.
+        load_file(&here, &marked);
+        here.edit(mark, json!({ "set": { "withheld": false } }));
+        assert!(here.kiosk("Kathy Walsh").contains("Refuge"));
+        assert!(is_shown_after(&there, &export(&here)) && is_shown_after(&there, &marked));
+    }
+}
+
+#[test]
+fn a_deletion_at_the_source_is_passed_on() {
+    let (here, there) = (Laptop::start(), Laptop::start());
+    load(&here, &[adult("x/1", 1, "Nora Quist"), note("x/n", "x/1", 2, "believed_alive", "Refuge")]);
+    load_file(&there, &export(&here));
+    load(&here, &[withdrawal("x/1", 5)]);
+    let exported = export(&here);
+    assert!(exported.contains("<pfif:full_name/>") && !exported.contains("Nora"), "{exported}");
+    load_file(&there, &exported);
+    assert!(there.kiosk("Nora Quist").contains("No match"));
+}
+
+#[test]
+fn an_export_is_valid_whatever_was_written_and_another_desk_reads_the_same_back() {
+    let (here, there) = (Laptop::start(), Laptop::start());
+    let odd =
+        json!({ "name": "Bo Chen", "age": "fortyish", "status": "missing", "expires": "2090-06-01T00:00:00+05:30" });
+    here.create(Kind::Person, odd);
+    here.create(Kind::Sighting, json!({ "status": "alive", "place": "Clinic", "seen_at": "2024-03-01T10:00:00Z" }));
+    let exported = export(&here);
+    let expected = [
+        "<pfif:description>age: fortyish<",
+        "<pfif:expiry_date>2090-05-31T18:30:00Z<",
+        "<pfif:last_known_location>Clinic (North)<",
+        "<pfif:source_date>2024-03-01T10:00:00Z<",
+    ];
+    assert!(expected.iter().all(|text| exported.contains(text)) && !exported.contains("<pfif:age>"), "{exported}");
+    assert_eq!(exported.matches("<pfif:full_name>").count(), 2);
+    load_file(&there, &exported);
+    let bo = record_of(&there, "Bo Chen", "person");
+    assert_eq!(json!(["age", "description"].map(|field| there.values(bo, field))), json!([["fortyish"], []]));
+}
+
+#[test]
+fn a_later_export_counts_after_a_fast_clock_is_put_right_though_the_store_remembers_no_export() {
+    for kind in [Kind::Sighting, Kind::Person] {
+        let (mut here, there) = (Laptop::start(), Laptop::start());
+        let entry = here.create(kind, json!({ "name": "Li Na", "age": 50, "status": "missing" }));
+        here.set_clock_ahead(7200);
+        here.edit(entry, json!({ "set": { "status": "alive", "place": "Mill" } }));
+        here.copy_store(false);
+        here.start_again();
+        let first = export(&here);
+        load_file(&there, &first);
+        here.copy_store(true);
+        here.set_clock_ahead(0);
+        here.says(&["--new-session", "search", "Li"]);
+        here.edit(entry, json!({ "set": { "status": "alive", "place": "Bakery" } }));
+        for file in [export(&here), first] {
+            load_file(&there, &file);
+            let told = there.page("/?q=Li Na").text();
+            assert!(told.contains("Bakery") && !told.contains("Mill"), "{told}");
+        }
+    }
 }

@@ -33,7 +33,7 @@ fn leaks(laptop: &Laptop, name: &str, age: u32) -> [bool; 4] {
         laptop.kiosk(name).contains(REFUGE),
         laptop.page(&format!("/rosters/{roster}/print")).text().contains(name),
         laptop.says(&["export", "rosters"]).contains(&format!("{roster}.1")),
-        laptop.says(&["export", "people"]).contains(&format!("{sighting}<")),
+        crate::pfif::tells_of(&laptop.says(&["export", "people"]), &format!("{sighting}<")),
     ]
 }
 

@@ -341,8 +341,7 @@ fn an_export_from_before_a_shelter_met_any_device_does_not_double_its_records() 
 }
 
 #[test]
-#[should_panic(expected = "the later export has been left out")]
-fn known_bug_an_export_after_the_upgrade_follows_one_that_a_fast_clock_dated_before_it() {
+fn an_export_after_the_upgrade_follows_one_that_a_fast_clock_dated_before_it() {
     let (mut here, there) = (Laptop::start(), Laptop::start());
     here.set_clock_ahead(7200);
     let person = here.create(Kind::Sighting, json!({ "name": "Li Na", "age": 50, "status": "alive", "place": "Mill" }));

@@ -165,7 +165,7 @@ impl Replica {
             let update = blind_edits::summary(disk, id, by).or_else(in_outbox)?;
             Some(edit_in(&update, update.body.and_then(|digest| self.own_body(id, by, digest))))
         };
-        let age = |at| Age { seconds: self.age_of(at), clock_suspect: self.is_misdated(at) };
+        let age = |at| Age { seconds: self.age_of(at), at: at.0, clock_suspect: self.is_misdated(at) };
         writes.into_iter().map(|(update, at)| OwnWrite { update, age: age(at), edit: edit(update) }).collect()
     }
 

@@ -91,7 +91,7 @@ impl Replica {
             about: record.origin.and_then(|origin| origin.about).map(|about| about.record),
             camp: self.roll.camp_of(id.writer.device).map(|camp| self.roll.camp_name(camp)),
             version: VersionView { updates: record.version.updates, digest: record.version.digest },
-            age: Age { seconds: self.age_of(written), clock_suspect },
+            age: Age { seconds: self.age_of(written), at: written.0, clock_suspect },
             news_age_s,
             news_from,
             copy_of,

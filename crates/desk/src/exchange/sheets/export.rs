@@ -85,6 +85,7 @@ pub async fn rosters(device: &Device, download: &mut Download) -> Outcome<()> {
             }
         }
     }
+    download.withheld(screen.withheld_count());
     download.end(&[rosters.gaps], |lack| csv_line([lack]), "").await
 }
 
