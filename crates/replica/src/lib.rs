@@ -71,7 +71,7 @@ use crate::cargo::{Answers, Hold, Wishes};
 use crate::catch_up::CatchUp;
 pub use crate::checks::Checks;
 pub use crate::client::key_prefix;
-use crate::client::{Clients, Loss, Moment, SentFor, Shown, Sights, Tally};
+use crate::client::{Clients, History, Loss, Moment, SentFor, Tally};
 use crate::context::Context;
 use crate::duty::Duty;
 use crate::exchange::{Backfill, Exchange, Partials};
@@ -171,8 +171,7 @@ pub struct Replica {
     last_handed: Millis,
     pocket: Pocket,
     releases: PendingReleases,
-    shown: Shown,
-    sights: Sights,
+    history: History,
     clients: Clients,
     sent_for: SentFor,
     past: CatchUp,
@@ -250,7 +249,7 @@ impl Replica {
             clock_saved: started,
             outbox: Outbox::open(&*disk, included),
             board: Board::open(&*disk, &mut roll),
-            sights: Sights::open(&*disk, (me.role == floodline_fleet::Role::Shelter).then_some(&*log)),
+            history: History::open(&*disk, (me.role == floodline_fleet::Role::Shelter).then_some(&*log)),
             hold: Hold::open(&*disk, &log),
             waiting: Waiting::open(&*disk),
             placed_from_waiting: 0,
@@ -272,7 +271,6 @@ impl Replica {
             unplaced_since: started,
             has_long_outbox: false,
             releases: PendingReleases::open(&*disk),
-            shown: Shown::open(&*disk),
             clients: Clients::default(),
             sent_for: SentFor::open(&*disk),
             past: CatchUp::open(&*disk, started),
@@ -330,13 +328,13 @@ impl Replica {
             return;
         }
         if !self.has_pocket() {
-            self.save_sights();
+            self.recorder().save();
         }
         Pocket::save_first_cut(&mut *self.cx.disk);
         Spares::renew(&mut *self.cx.disk);
         self.resume_past(false);
         let uncounted = self.cx.disk.load(Table::State, UNCOUNTED).unwrap_or(SAVE_CLOCK_EVERY);
-        self.shown.note_start(&mut *self.cx.disk, self.cx.now, uncounted);
+        self.recorder().note_start(uncounted);
         self.recovery.note_start(&mut *self.cx.disk, self.cx.now, uncounted);
         self.count_short_run();
         self.outbox.cover_unplaced(&mut *self.cx.disk);
@@ -362,7 +360,7 @@ impl Replica {
     /// forgotten. So that a short run costs little, the clock is saved each time that the run's length has doubled.
     fn count_short_run(&mut self) {
         let next = (self.cx.now - self.started).max(Millis::seconds(1));
-        if next < SAVE_CLOCK_EVERY && (self.is_recovering() || self.shown.is_in_doubt(self.cx.now)) {
+        if next < SAVE_CLOCK_EVERY && (self.is_recovering() || self.history.is_in_doubt(self.cx.now)) {
             self.cx.disk.save(Table::State, UNCOUNTED, &next);
             self.cx.timers.set(Timer::CountRun, self.cx.now + next);
         } else if self.cx.disk.get(Table::State, UNCOUNTED).is_some() {
@@ -471,7 +469,10 @@ impl Replica {
         if self.cx.now - self.clock_saved >= SAVE_CLOCK_EVERY {
             self.save_clock();
         }
-        self.save_long_past();
+        if let Some(bytes) = self.history.long_past_due() {
+            let has_room = self.fits(room::Use::Notice, bytes);
+            self.recorder().save_long_past(has_room);
+        }
         self.cx.disk.commit()?;
         self.placed_from_waiting = 0;
         let sendable = self.take_sendable();

@@ -24,7 +24,7 @@ pub(crate) use self::unshared::AloneSince;
 pub(crate) use self::wait::{Awaited, RepairWait, View, name_lost_positions};
 use crate::board::{Board, Notice};
 use crate::cargo::{Hold, Parcel, Provenance};
-use crate::client::{Sights, raise_doubt};
+use crate::client::{History, raise_doubt};
 use crate::custody::Standing;
 use crate::fault::Fault;
 use crate::holdings::{Holdings, Lot};
@@ -144,7 +144,7 @@ fn clear_derived_tables(disk: &mut dyn Disk) {
 /// Nothing says what the pocket's records are as of, or what the device has shown and written since.
 fn empty_pocket(disk: &mut dyn Disk, mut own_records: BTreeSet<RecordId>) {
     [Table::Pocket, Table::PocketJournal, Table::PocketBodies].into_iter().for_each(|table| disk.clear(table, &[]));
-    Sights::void(disk);
+    History::void(disk);
 
     // The next hub is asked for copies of these.
     own_records.extend(Outbox::salvage(disk));

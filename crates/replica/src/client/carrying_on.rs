@@ -18,7 +18,7 @@ use crate::log::Handed;
 use crate::member::{LostEdits, Outbox};
 use crate::room::Use;
 use crate::rows::encode;
-use crate::vector::{Heads, Span};
+use crate::vector::{Heads, Span, Vector};
 
 /// The places in the pocket that its hub has given up on.
 #[derive(Default)]
@@ -30,6 +30,15 @@ pub(crate) struct Loss {
 impl Loss {
     pub fn is_accepted(&self) -> bool {
         self.is_accepted
+    }
+
+    /// All that a pocket with this vector has, but for what was lost.
+    pub fn surviving(&self, pocket: &Vector) -> Seen {
+        let mut base = pocket.clone();
+        for lost in self.places.iter().filter(|lost| pocket.get(lost.stream) <= lost.last) {
+            base.lower(lost.stream, lost.first.saturating_sub(1));
+        }
+        Seen { base, updates: Heads::default() }
     }
 }
 
@@ -117,15 +126,6 @@ impl Replica {
         Ok(Reply::Done)
     }
 
-    /// All that the pocket has, but for what was lost.
-    pub(super) fn surviving_past(&self) -> Seen {
-        let mut base = self.pocket.cut.vector.clone();
-        for lost in self.loss.places.iter().filter(|lost| self.pocket.cut.vector.get(lost.stream) <= lost.last) {
-            base.lower(lost.stream, lost.first.saturating_sub(1));
-        }
-        Seen { base, updates: Heads::default() }
-    }
-
     /// Nothing if there is no room to write the last values again. The person is then asked again.
     pub(crate) fn prepare_to_part(&mut self, refresh: &Refresh) -> Option<Parting> {
         let (device, included) = (self.me.device, self.pocket.cut.heads.clone());
@@ -153,7 +153,8 @@ impl Replica {
     pub(crate) fn part_with_lost(&mut self, Parting { own, last_copies }: Parting) {
         self.loss = Loss::default();
         self.clients.glimpses = Default::default();
-        self.rest_past_on_view();
+        self.outbox.give_up_pasts(&mut *self.cx.disk);
+        self.recorder().rest_on_view();
         // Its own writes may be among the lost.
         self.pocket.cut.heads = own.clone();
         let device = self.me.device;

@@ -97,7 +97,7 @@ impl Replica {
             }
         }
         for glimpse in glimpses {
-            self.shown.add(&mut *self.cx.disk, glimpse.id);
+            self.recorder().note_unkept(glimpse.id);
             self.clients.glimpses.add(glimpse);
         }
     }

@@ -4,6 +4,7 @@ mod carrying_on;
 mod counts;
 mod gathered;
 mod glimpses;
+mod history;
 mod marks;
 mod news;
 mod paging;
@@ -15,6 +16,7 @@ mod seen;
 mod sent_for;
 mod session;
 mod shown;
+mod sights;
 mod status;
 mod stranded;
 mod view;
@@ -28,18 +30,22 @@ use floodline_record::{RecordId, UpdateId};
 pub(crate) use self::carrying_on::Loss;
 use self::gathered::Gathered;
 use self::glimpses::Glimpses;
+pub(crate) use self::history::History;
+use self::history::{Recorder, Viewpoint};
 pub(crate) use self::marks::{doubt_drive, raise_doubt, review_drive_doubts, settle_doubt};
 use self::paging::Paging;
 pub use self::retries::key_prefix;
-pub(crate) use self::seen::{Moment, Seen, Sights};
+pub(crate) use self::seen::Seen;
 pub(crate) use self::sent_for::SentFor;
 use self::session::Token;
-pub(crate) use self::shown::{Known, Shown};
+pub(crate) use self::shown::Known;
+pub(crate) use self::sights::Moment;
 pub(crate) use self::status::Tally;
 use crate::custody::Standing;
 use crate::link::LOCAL;
 use crate::link::message::{Answer, Query, ToHub};
 use crate::member::{Pocket, Settled};
+use crate::room::Use;
 use crate::rows::encode;
 use crate::timers::Timer;
 
@@ -76,6 +82,33 @@ struct Pending {
 }
 
 impl Replica {
+    /// For noting what the device shows, as of its present view.
+    pub(crate) fn recorder(&mut self) -> Recorder<'_> {
+        let from = Viewpoint {
+            frontier: self.view_frontier().clone(),
+            written: &self.outbox.pen.written,
+            pocket: self.has_pocket().then_some(&self.pocket),
+            run: (!self.is_read_only).then_some(self.writer),
+            now: self.cx.now,
+        };
+        self.history.recorder(&mut *self.cx.disk, from)
+    }
+
+    /// The disk takes writes again after it was read-only. If what was shown meanwhile `is_recorded`, it is all in
+    /// this commit. Otherwise later writes depend on all that could have been shown.
+    pub fn resume_writing(&mut self, is_recorded: bool) {
+        self.recorder().resume_writing(is_recorded);
+    }
+
+    /// A client goes on from an earlier disk, or the hub has writes that one made. The view has all that the client
+    /// was shown there, and all that those writes depend on, so the hub's log has too.
+    pub(crate) fn note_forgotten_records(&mut self, request: u64) {
+        if self.has_pocket() {
+            self.recorder().note_lost_disk(request);
+            self.tell_hub(ToHub::Query(request, Query::Known));
+        }
+    }
+
     pub(crate) fn take_request(&mut self, request: Request, session: Option<&Session>) -> Ticket {
         self.clients.last_ticket += 1;
         let number = self.clients.last_ticket;
@@ -205,7 +238,10 @@ impl Replica {
         }
         self.clients.vouched_for |= self.upstream != Some(LOCAL);
         if let Answer::Known(known) = &answer {
-            return self.take_known(number, known);
+            if self.history.has_asked(number) && self.make_room_for(Use::Notice, encode(known).len() as u64) {
+                self.recorder().take_known(known);
+            }
+            return;
         }
         if let Answer::Vouched = answer {
             if number == NO_REQUEST && self.subscribed {
@@ -328,7 +364,7 @@ impl Replica {
             // Its summary must stay visible for as long as that record is.
             Pocket::drop_bodies(&mut *self.cx.disk, record);
         } else if self.pocket.owns(record) {
-            self.shown.add(&mut *self.cx.disk, record);
+            self.recorder().note_unkept(record);
             self.give_up(record);
         } else if self.own_copy(record).is_none() && !self.has_known(record) {
             return Err(Refusal::Invalid(format!("this device keeps no record {record}: check the id")));
@@ -339,6 +375,6 @@ impl Replica {
 
     /// Whether this device made or has shown the record, so that releasing it a second time is no mistake.
     fn has_known(&self, record: RecordId) -> bool {
-        self.outbox.pen.written.has(record) || self.shown.may_have(&*self.cx.disk, record)
+        self.outbox.pen.written.has(record) || self.history.may_have_shown(&*self.cx.disk, record)
     }
 }

@@ -96,7 +96,10 @@ impl Replica {
             return Err(Refusal::CatchingUp);
         }
         let Some((record, copy_of)) = copy else {
-            return match self.is_catching_up_on(id) {
+            // As to a record that a lost disk wrote or may have shown, the device may still be behind its clients.
+            let has_edits = || self.own_copy(id).is_some_and(|copy| copy.version.updates > 0);
+            let awaits_copy = self.history.awaits_copy(&*self.cx.disk, &self.pocket, id, self.cx.now);
+            return match awaits_copy && (self.recovery.awaits(id) || has_edits()) {
                 true => Err(Refusal::CatchingUp),
                 false => {
                     Ok(Reading::UnavailableHere { own_edits: self.own_edits(id), own_writes: self.own_writes(id) })
@@ -135,7 +138,7 @@ impl Replica {
         let bodies = record.bodies().into_iter().filter_map(|(by, digest)| Some((by, self.own_body(id, by, digest)?)));
         let edits = self.as_edit(&record, &bodies.collect());
         if let Some(shown) = self.own_part(self.own_copy(id)) {
-            self.note_record_seen(id, &shown);
+            self.recorder().note_version(id, &shown);
         }
         Some(edits)
     }

@@ -8,7 +8,7 @@ use floodline_record::{DeviceId, UpdateId};
 use serde::{Deserialize, Serialize};
 
 use super::counts::Counts;
-use super::seen::AND_MORE;
+use super::sights::AND_MORE;
 use super::{Moment, Seen};
 use crate::catch_up::CampLogs;
 use crate::holdings::Holdings;
@@ -76,7 +76,7 @@ impl Token {
 
 impl Replica {
     pub(super) fn token(&self) -> Token {
-        let (seen, frontier) = (&self.sights.seen, self.view_frontier());
+        let (seen, frontier) = (self.history.seen(), self.view_frontier());
         let is_exact = seen.updates.len() <= MAX_TOKEN_WRITERS
             || (!self.has_pocket() && encode(&(frontier, seen)).len() <= MAX_COOKIE_PAST_BYTES);
         Token {
@@ -84,11 +84,11 @@ impl Replica {
             frontier: frontier.clone(),
             seen: if is_exact { seen.clone() } else { Seen::everything_in(frontier) },
             moment: self
-                .sights
+                .history
                 .moment()
                 .map(|(run, count)| (run, count | if self.is_read_only { AND_MORE } else { 0 })),
             last_write: self.outbox.pen.last,
-            shown: self.shown.count,
+            shown: self.history.records_shown(),
             is_authentic: true,
             awaits_recovery: false,
         }
@@ -115,7 +115,7 @@ impl Replica {
     /// Another device's token says nothing.
     fn has_lived_through(&self, token: &Token) -> bool {
         token.device != self.me.device
-            || token.moment.is_some_and(|moment| self.sights.includes(&*self.cx.disk, moment))
+            || token.moment.is_some_and(|moment| self.history.has_lived_through(&*self.cx.disk, moment))
     }
 
     /// Whether the disk has recorded all that the client was shown.
@@ -130,8 +130,10 @@ impl Replica {
             return;
         }
         let forgot_write = self.forgotten_write(token).is_some();
-        let forgot_moment = token.moment.is_some_and(|moment| !self.sights.includes(&*self.cx.disk, moment));
-        if token.device == self.me.device && (forgot_write || forgot_moment || token.shown > self.shown.count) {
+        let forgot_moment = token.moment.is_some_and(|moment| !self.history.has_lived_through(&*self.cx.disk, moment));
+        if token.device == self.me.device
+            && (forgot_write || forgot_moment || token.shown > self.history.records_shown())
+        {
             self.note_forgotten_records(request);
         }
         if !self.has_recorded(token) {
@@ -140,7 +142,7 @@ impl Replica {
                 Counts::forget(&mut *self.cx.disk);
             }
             let updates = token.seen.updates.lasts();
-            self.note_seen(&token.seen.base, Some(updates.chain(token.last_write)));
+            self.recorder().note_past(&token.seen.base, Some(updates.chain(token.last_write)));
         }
     }
 
@@ -149,7 +151,7 @@ impl Replica {
         let is_proven = self.has_recorded(token)
             || token.seen == Seen::default()
             || self.view_vector().covers(&token.frontier)
-            || (!self.has_pocket() && self.has_all(&token.seen));
+            || (!self.has_pocket() && token.seen.is_in(&self.log));
         (!is_proven).then(|| token.seen.clone())
     }
 

@@ -6,15 +6,10 @@ use floodline_disk::{Disk, Table};
 use floodline_record::{DeviceId, RecordId};
 use serde::{Deserialize, Serialize};
 
-use super::NO_REQUEST;
-use super::counts::Counts;
-use crate::link::message::{Query, ToHub};
 use crate::log::Log;
-use crate::member::Grip;
-use crate::room::Use;
-use crate::rows::{Rows, encode, fingerprint};
+use crate::rows::{Rows, fingerprint};
 use crate::vector::Prefixes;
-use crate::{Millis, Replica, SAVE_CLOCK_EVERY};
+use crate::{Millis, SAVE_CLOCK_EVERY};
 
 const SHOWN: &[u8] = b"shown ";
 const SHOWN_COUNT: &[u8] = b"shown";
@@ -48,8 +43,8 @@ impl Known {
 /// Every record that this device has ever shown without keeping it, as fingerprints in 256 rows.
 /// A row that is full counts as having all of its records, which errs towards one dependency too many.
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Shown {
-    pub count: u32,
+pub(super) struct Shown {
+    count: u32,
     /// An earlier disk had rows that this one lacks, so any record that was known then may have been shown.
     incomplete: bool,
     /// The query whose answer will say which those were.
@@ -84,7 +79,7 @@ impl Shown {
         disk.put(Table::State, DAMAGED, &[0]);
     }
 
-    fn doubt(&mut self, disk: &mut dyn Disk, now: Millis) {
+    pub fn doubt(&mut self, disk: &mut dyn Disk, now: Millis) {
         (self.doubted, self.uncounted) = (now, Millis(0));
         disk.save(Table::State, SHOWN_COUNT, self);
         [UNCOUNTED, RESTARTS].into_iter().for_each(|key| disk.delete(Table::State, key));
@@ -107,7 +102,7 @@ impl Shown {
         })
     }
 
-    pub fn has(disk: &dyn Disk, id: RecordId) -> bool {
+    fn has(disk: &dyn Disk, id: RecordId) -> bool {
         Self::row_without(disk, id).is_none()
     }
 
@@ -127,52 +122,40 @@ impl Shown {
             disk.save(Table::State, SHOWN_COUNT, self);
         }
     }
-}
 
-impl Replica {
-    /// A client goes on from an earlier disk, or the hub has writes that one made. The view has all that the client
-    /// was shown there, and all that those writes depend on, so the hub's log has too.
-    pub(crate) fn note_forgotten_records(&mut self, request: u64) {
-        if self.has_pocket() {
-            (self.shown.incomplete, self.shown.asked) = (true, Some(request));
-            self.shown.doubt(&mut *self.cx.disk, self.cx.now);
-            self.cx.disk.delete(Table::State, KNOWN);
-            Counts::forget(&mut *self.cx.disk);
-            self.tell_hub(ToHub::Query(request, Query::Known));
+    pub fn count(&self) -> u32 {
+        self.count
+    }
+
+    /// Whether only a disk that the device has lost could say what it has shown of this record.
+    pub fn has_forgotten(&self, disk: &dyn Disk, id: RecordId) -> bool {
+        self.may_have_lost(disk, id) && !Self::has(disk, id)
+    }
+
+    /// An earlier disk had rows that this one lacks. The answer to `query` will say which records were known then.
+    pub fn note_lost_disk(&mut self, disk: &mut dyn Disk, now: Millis, query: u64) {
+        (self.incomplete, self.asked) = (true, Some(query));
+        self.doubt(disk, now);
+        disk.delete(Table::State, KNOWN);
+    }
+
+    /// Whether damage took some rows, and no hub has yet said which records were known. If so, `query` is to ask that.
+    pub fn asks_after_damage(&mut self, disk: &dyn Disk, query: u64) -> bool {
+        let is_damaged = disk.get(Table::State, DAMAGED).is_some();
+        if is_damaged {
+            self.asked = Some(query);
         }
+        is_damaged
     }
 
-    /// A hub answers only if its log has all that the pocket has, and so all that the device has shown.
-    pub(crate) fn ask_what_was_known(&mut self) {
-        if self.cx.disk.get(Table::State, DAMAGED).is_some() {
-            self.shown.asked = Some(NO_REQUEST);
-            self.tell_hub(ToHub::Query(NO_REQUEST, Query::Known));
-        }
+    pub fn has_asked(&self, query: u64) -> bool {
+        self.asked == Some(query)
     }
 
-    /// It has no copy of a record that it has edited, and only a disk that it has lost could say what it has shown of it.
-    fn has_forgotten(&self, id: RecordId) -> bool {
-        let disk = &*self.cx.disk;
-        self.pocket.grip(id) == Some(Grip::Blind) && self.shown.may_have(disk, id) && !Shown::has(disk, id)
-    }
-
-    pub(crate) fn note_if_forgotten(&mut self, id: RecordId) {
-        if self.has_forgotten(id) {
-            self.shown.doubt(&mut *self.cx.disk, self.cx.now);
-        }
-    }
-
-    /// As to that record, it may still be behind its clients.
-    pub(super) fn is_catching_up_on(&self, id: RecordId) -> bool {
-        let has_edits = || self.own_copy(id).is_some_and(|copy| copy.version.updates > 0);
-        self.shown.is_in_doubt(self.cx.now) && self.has_forgotten(id) && (self.recovery.awaits(id) || has_edits())
-    }
-
-    pub(super) fn take_known(&mut self, number: u64, known: &Known) {
-        if self.shown.asked == Some(number) && self.make_room_for(Use::Notice, encode(known).len() as u64) {
-            self.cx.disk.save(Table::State, KNOWN, known);
-            self.cx.disk.delete(Table::State, DAMAGED);
-        }
+    pub fn take_known(&self, disk: &mut dyn Disk, known: &Known) {
+        assert!(self.asked.is_some(), "nobody asked which records were known");
+        disk.save(Table::State, KNOWN, known);
+        disk.delete(Table::State, DAMAGED);
     }
 }
 
@@ -182,6 +165,8 @@ mod tests {
     use floodline_record::UpdateId;
 
     use super::*;
+    use crate::client::NO_REQUEST;
+    use crate::member::Grip;
     use crate::testbed::Testbed;
 
     #[test]
@@ -196,6 +181,6 @@ mod tests {
             bed.restart(0, false);
         }
         let phone = &bed.devices[0];
-        assert_eq!((phone.shown.is_in_doubt(phone.cx.now), phone.is_recovering()), (true, true));
+        assert_eq!((phone.history.is_in_doubt(phone.cx.now), phone.is_recovering()), (true, true));
     }
 }

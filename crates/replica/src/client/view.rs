@@ -48,7 +48,7 @@ impl Replica {
         bodies: &BTreeMap<UpdateId, Body>,
         copy_of: Option<String>,
     ) -> RecordView {
-        self.note_record_seen(id, record);
+        self.recorder().note_version(id, record);
         if self.has_pocket() {
             Counts::note_shown(&mut *self.cx.disk, id, record);
         }

@@ -4,7 +4,6 @@ use floodline_api::{Create, Edit, Refusal, VersionView, Written};
 use floodline_record::{About, BadWrite, Draft, Record, RecordId, Target, Update, UpdateId, Version, Writer};
 use rand_chacha::rand_core::RngCore;
 
-use super::Seen;
 use super::counts::Counts;
 use super::retries::{Retries, digest_of};
 use super::view::add_twins;
@@ -15,7 +14,6 @@ use crate::member::{Grip, Outbox, blind_edits, pocket_bytes};
 use crate::room::Use;
 use crate::rows::encode;
 use crate::salvage::{AloneSince, name_lost_positions};
-use crate::vector::Vector;
 
 /// A hub cannot use up a device's numbers by claiming that it has written more than this.
 const MAX_LEARNT_SEQ: u32 = 1 << 31;
@@ -28,7 +26,7 @@ impl Replica {
     ) -> Result<Written, Refusal> {
         let about = about.map(|record| {
             let has_it = self.own_copy(record).is_some_and(|copy| copy.origin.is_some());
-            About { record, seen: has_it || self.shown.may_have(&*self.cx.disk, record) }
+            About { record, seen: has_it || self.history.may_have_shown(&*self.cx.disk, record) }
         });
         self.write(Target::Create { kind, about }, Draft { set: fields, ..Draft::default() }, key, answer)
     }
@@ -88,7 +86,7 @@ impl Replica {
     /// Those of `seen` that are certainly in this device's past. An edit must be applied after all that it replaces,
     /// or replicas would differ, so any other value has to stay beside the new one.
     fn surely_shown(&self, seen: &[UpdateId]) -> Vec<UpdateId> {
-        let past = self.whole_past().updates;
+        let past = self.history.whole_past(&self.outbox, &self.pocket, &self.loss).updates;
         seen.iter().copied().filter(|&id| past.has(id) || self.clients.glimpses.have_shown(id)).collect()
     }
 
@@ -110,13 +108,13 @@ impl Replica {
     /// An edit depends on what it takes the place of, and not on the rest of a copy that may never have been shown.
     fn note_edited(&mut self, update: &Update, copy: &Record) {
         if update.changes.iter().any(|change| change.absorbed != 0) {
-            self.note_record_seen(update.record(), copy);
+            self.recorder().note_version(update.record(), copy);
         } else {
-            self.note_seen(&Vector::default(), Some(update.replaces.iter().copied()));
+            self.recorder().note_updates(Some(update.replaces.iter().copied()));
         }
         if copy.origin.is_some() && update.changes.iter().any(|it| it.absorbed == 0 && copy.may_have_amounts_for(it)) {
             // A stocktake may have absorbed amounts that cancel out. A ruling on it must be able to tell which.
-            self.note_seen(&Vector::default(), copy.last_edits().map(|edits| edits.iter().copied()));
+            self.recorder().note_updates(copy.last_edits().map(|edits| edits.iter().copied()));
         }
     }
 
@@ -171,7 +169,8 @@ impl Replica {
             }
             Target::Create { about, .. } => {
                 let founder = |id| self.own_copy(id).and_then(|subject| subject.founder(id)).unwrap_or(id);
-                self.note_seen(&Vector::default(), Some(about.filter(|it| it.seen).map(|it| founder(it.record))));
+                let subject = about.filter(|it| it.seen).map(|it| founder(it.record));
+                self.recorder().note_updates(Some(subject));
                 Record::default()
             }
         };
@@ -189,7 +188,7 @@ impl Replica {
         let write = Write::sign(&self.enrolment.secret, chain, update, body);
         rests_on.into_iter().for_each(|record| self.renew_loan(record));
         self.return_overdue_loans();
-        let long_past = if self.sights.seen.is_long() { encode(&self.sights.seen).len() } else { 0 };
+        let long_past = if self.history.seen().is_long() { encode(self.history.seen()).len() } else { 0 };
         let record = write.update.record();
         // A hub's copy of a record that it has never heard of is exact, and is still no more than this device's edits.
         let is_blind = self.has_pocket()
@@ -209,7 +208,7 @@ impl Replica {
             self.pocket.keep(&mut *self.cx.disk, record, grip, &Record::default());
             self.tell_hub(if record == id { ToHub::WatchNew(record) } else { ToHub::Watch(record) });
         }
-        self.note_if_forgotten(record);
+        self.recorder().note_kept(record);
         if is_blind {
             blind_edits::add(&mut *self.cx.disk, &write.update);
         }
@@ -222,8 +221,8 @@ impl Replica {
         let witnesses = if self.has_pocket() { self.pocket.cut.witnesses.clone() } else { vec![self.me.device] };
         // It may have written things that only its view remembers.
         let earlier = self.view_heads().of(self.me.device);
-        self.note_seen(&Vector::default(), Some(earlier.lasts()));
-        let (mut needs, seen) = (self.view_frontier().clone(), self.replace_seen(Seen::default()));
+        self.recorder().note_updates(Some(earlier.lasts()));
+        let (mut needs, seen) = (self.view_frontier().clone(), self.recorder().take_for_write());
         if self.has_pocket() && self.is_rolled_back() {
             name_lost_positions(&mut needs, &seen, self.stream);
         }

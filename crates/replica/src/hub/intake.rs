@@ -80,7 +80,7 @@ impl Replica {
         let (Wait { needs, seen, after, is_first, replaces, .. }, heads) = (wait, self.log.heads());
         let in_turn = (*is_first || heads.get(id.writer) >= id.seq - 1) && after.is_none_or(|after| heads.has(after));
         in_turn
-            && (self.log.vector().covers(needs) || self.has_all(seen))
+            && (self.log.vector().covers(needs) || seen.is_in(&self.log))
             && replaces.iter().all(|&replaced| self.log.writers().may_have(replaced))
     }
 

@@ -36,7 +36,7 @@ impl Replica {
         }
         match query {
             Query::Keep(record) if !self.is_an_edit(*record) => self.watch(id, *record)?,
-            Query::Vouch(seen) if !self.has_all(seen) => return Ok(()),
+            Query::Vouch(seen) if !seen.is_in(&self.log) => return Ok(()),
             _ => {}
         }
         self.refresh(id);

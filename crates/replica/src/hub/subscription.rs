@@ -108,7 +108,7 @@ impl Replica {
         let stays_behind = self.me.role.is_vehicle() && self.is_full();
         let is_due = (has_waited && !stays_behind && !self.log.vector().is_empty()) || self.meets(&subscribe.vector);
         let is_ready = is_due && self.is_sequencing() && !self.is_catching_up();
-        self.includes(subscribe) || (is_ready && subscribe.past.as_ref().is_some_and(|past| self.has_all(past)))
+        self.includes(subscribe) || (is_ready && subscribe.past.as_ref().is_some_and(|past| past.is_in(&self.log)))
     }
 
     fn try_subscription(&mut self, id: LinkId, mut subscribe: Subscribe) {

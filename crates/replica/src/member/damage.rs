@@ -30,8 +30,7 @@ impl Replica {
         self.pocket.fold(&mut *self.cx.disk, |id| id.writer.device == device && !included.has(id));
 
         if has_lost_state {
-            self.assume_all_was_shown();
-            self.shown.note_damage(&mut *self.cx.disk, self.cx.now);
+            self.recorder().note_damage();
             // A copy whose loan is lost would get no more refreshes.
             let loans = BTreeSet::from_iter(self.pocket.loans.latest_first());
             let orphans = self.pocket.with_loans().filter(|id| !self.pocket.owns(*id) && !loans.contains(id)).collect();
@@ -41,7 +40,7 @@ impl Replica {
         let is_lost = |id: &RecordId| self.pocket.grip(*id).is_none();
         let loans: Vec<_> = self.pocket.loans.latest_first().into_iter().filter(is_lost).collect();
         let own: BTreeSet<_> = self.outbox.writes().map(|own| own.record).filter(is_lost).collect();
-        loans.iter().for_each(|&id| self.shown.add(&mut *self.cx.disk, id));
+        loans.iter().for_each(|&id| self.recorder().note_unkept(id));
         self.return_loans(loans);
         // Only a hub can name the records whose writes have all left the outbox.
         self.recovery.list_again(&mut *self.cx.disk, &self.outbox.pen.written);
@@ -73,7 +72,7 @@ impl Replica {
 
     fn await_copy(&mut self, id: RecordId) {
         self.pocket.regrip(&mut *self.cx.disk, id, Grip::Blind);
-        self.shown.add(&mut *self.cx.disk, id);
+        self.recorder().note_unkept(id);
     }
 }
 
@@ -198,14 +197,14 @@ mod tests {
         // It no longer knows that it has shown this record, and must still not show its own edit as the whole of it.
         bed.edit(PHONE, theirs, json!({ "set": { "status": "safe" } }));
         assert!(bed.devices[PHONE].pocket.grip(theirs) == Some(Grip::Blind));
-        assert!(bed.devices[PHONE].shown.may_have(&*bed.devices[PHONE].cx.disk, theirs));
+        assert!(bed.devices[PHONE].history.may_have_shown(&*bed.devices[PHONE].cx.disk, theirs));
 
         bed.gather();
         bed.wait(Millis::minutes(2));
         assert_eq!(shown(&mut bed, SHELTER, &all), [true; 3]);
         assert_eq!(bed.read(PHONE, theirs).unwrap().version.updates, 2);
         let later = bed.create(SHELTER, json!({ "name": "Ife Okoro" }));
-        assert!(!bed.devices[PHONE].shown.may_have(&*bed.devices[PHONE].cx.disk, later));
+        assert!(!bed.devices[PHONE].history.may_have_shown(&*bed.devices[PHONE].cx.disk, later));
     }
 
     /// The phone has placed its last writes itself, so the damage takes their only places.

@@ -31,11 +31,12 @@ pub(crate) use self::rescue::{Rescue, with_subjects};
 pub(crate) use self::settled::Settled;
 pub(crate) use self::spares::Spares;
 pub(crate) use self::tail::{Edits, RecentEdits, Tail};
+use crate::client::NO_REQUEST;
 use crate::copies::{Copying, Due};
 use crate::custody::Standing;
 use crate::fault::Fault;
 use crate::link::LOCAL;
-use crate::link::message::{Awaited, ToHub, ToMember};
+use crate::link::message::{Awaited, Query, ToHub, ToMember};
 use crate::rows::fingerprint;
 use crate::timers::Timer;
 use crate::vector::{Heads, Place, Vector};
@@ -105,7 +106,8 @@ impl Replica {
         if self.has_pocket() {
             self.pocket.loans.change_hub();
             let mut subscription = self.pocket.subscription();
-            (subscription.past, self.subscribed_at) = (Some(self.whole_past()), self.sights.moment());
+            (subscription.past, self.subscribed_at) =
+                (Some(self.history.whole_past(&self.outbox, &self.pocket, &self.loss)), self.history.moment());
             subscription.beyond = self.writes_beyond_cut();
             let is_emptied = self.outbox.has_salvaged() && self.pocket.cut.vector.is_empty();
             if !self.subscribed || self.refused_refresh.is_some() || is_emptied {
@@ -125,7 +127,10 @@ impl Replica {
         self.hand_in();
         self.take_back_postponed();
         self.recover();
-        self.ask_what_was_known();
+        // A hub answers only if its log has all that the pocket has, and so all that the device has shown.
+        if self.recorder().asks_after_damage(NO_REQUEST) {
+            self.tell_hub(ToHub::Query(NO_REQUEST, Query::Known));
+        }
         self.ask_again();
     }
 

@@ -285,9 +285,9 @@ impl Replica {
         } else if self.has_pocket() {
             self.pocket.keep(&mut *self.cx.disk, id, Grip::Blind, &Record::default());
             if self.recovery.unlisted.lasts().next().is_some() {
-                self.shown.add(&mut *self.cx.disk, id);
+                self.recorder().note_unkept(id);
             }
-            self.note_if_forgotten(id);
+            self.recorder().note_kept(id);
             self.tell_hub(ToHub::Watch(id));
         }
     }

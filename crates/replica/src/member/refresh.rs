@@ -53,7 +53,7 @@ impl Replica {
         let goes_back = refresh.afresh && self.loss.is_accepted();
         let parting = goes_back.then(|| self.prepare_to_part(&refresh)).flatten();
         // It may have shown more of its pocket meanwhile than the hub has.
-        if (refresh.afresh && self.subscribed_at != self.sights.moment()) || (goes_back && parting.is_none()) {
+        if (refresh.afresh && self.subscribed_at != self.history.moment()) || (goes_back && parting.is_none()) {
             self.subscribed = false;
             self.cx.timers.set(Timer::Resubscribe, self.cx.now);
             return Ok(());
@@ -91,7 +91,7 @@ impl Replica {
             self.pocket.refresh(&mut *self.cx.disk, refresh);
             for (id, before) in touched {
                 if !self.own_bodies(id).is_superset(&before) {
-                    self.pin_record(id);
+                    self.recorder().pin(id);
                 }
             }
             for id in begun {

@@ -116,7 +116,7 @@ impl Replica {
         Subscribe {
             exact,
             inexact,
-            past: Some(self.whole_past()),
+            past: Some(self.history.whole_past(&self.outbox, &self.pocket, &self.loss)),
             beyond: self.writes_beyond_cut(),
             ..self.pocket.subscription()
         }
@@ -125,7 +125,7 @@ impl Replica {
     pub(crate) fn take_rescue(&mut self, from: LinkId, refresh: Refresh) -> Result<(), Fault> {
         // If the pocket has changed meanwhile, or more has been shown, the next contact will do.
         if self.rescue.asked.take() == Some((from, fingerprint(&self.pocket_to_rescue()))) && self.subscribed {
-            self.subscribed_at = self.sights.moment();
+            self.subscribed_at = self.history.moment();
             self.take_refresh(refresh)?;
             if self.subscribed {
                 self.note_refreshed_after_repair(from);
@@ -172,7 +172,7 @@ impl Replica {
 
     /// The log has at least all that the device has shown, and sends a copy of every record.
     fn start_afresh(&mut self, device: DeviceId, pocket: &Subscribe, recent: &Base) -> Option<Refresh> {
-        if !self.includes(pocket) && !self.has_all(pocket.past.as_ref()?) {
+        if !self.includes(pocket) && !pocket.past.as_ref()?.is_in(&self.log) {
             return None;
         }
         let mut found = self.remake(pocket.records().chain(pocket.lent.iter().copied()).collect(), recent);

@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 
 use super::unshared::{AloneSince, last_recoverable};
 use crate::board::{Content, Notice};
-use crate::client::{Seen, Sights};
+use crate::client::{History, Seen};
 use crate::log::{Entry, Handed, Sealed};
 use crate::member::{Outbox, Pocket, Settled};
 use crate::rows::{Rows, decode};
@@ -53,7 +53,7 @@ fn has_trace_of_others(disk: &dyn Disk, me: DeviceId) -> bool {
     let pocket = Pocket::open(disk, me);
     let has_anothers_edit = |copy: Record| copy.last_edits().is_none_or(|edits| edits.iter().copied().any(is_anothers));
     has_anothers(&Seen::everything_in(&pocket.cut.vector))
-        || has_anothers(&Sights::open(disk, None).seen)
+        || has_anothers(History::open(disk, None).seen())
         || Settled::lasts(disk).lasts().next().is_some()
         || any_row(disk, Table::Notices, |notice: Notice| notice.pin.1 != me)
         || any_row(disk, Table::Slices, |slice: Sealed| slice.span.stream.0.device != me)
@@ -115,7 +115,7 @@ fn part_of_past_shown(disk: &dyn Disk, me: &Claims) -> Seen {
 
 /// `included` has the device's own writes that its pocket includes.
 fn noted_as_shown(disk: &dyn Disk, included: &Heads) -> Seen {
-    let (mut past, outbox) = (Sights::open(disk, None).seen, Outbox::open(disk, included));
+    let (mut past, outbox) = (History::open(disk, None).seen().clone(), Outbox::open(disk, included));
     outbox.pasts().for_each(|more| past.merge(more));
     past.updates.merge(&included.beyond(&outbox.pen.written));
     past

@@ -195,7 +195,7 @@ fn phone_with_a_write_that_follows_anothers() -> (Device, Written) {
     let (mut phone, _) = Device::new(Role::Handheld);
     // It has been shown another device's update, which its next write depends on.
     let writer = floodline_record::Writer { device: DeviceId(2), incarnation: 7 };
-    phone.replica.note_seen(&Vector::default(), Some([UpdateId { writer, seq: 1 }]));
+    phone.replica.recorder().note_updates(Some([UpdateId { writer, seq: 1 }]));
     phone.replica.pocket.cut.frontier.raise(Stream(writer), 1);
     let written = phone.write(sighting("Ana Ruiz"));
     (phone, written)
@@ -399,14 +399,14 @@ fn respond(replica: &mut Replica, request: Request, session: Option<&Session>) -
 fn a_session_that_read_from_a_full_drive_still_reveals_an_older_disk() {
     let (mut phone, _) = Device::new(Role::Handheld);
     let (backup, other) = (phone.disk.image(), floodline_record::Writer { device: DeviceId(2), incarnation: 7 });
-    phone.replica.replace_seen(crate::client::Seen::default());
+    phone.replica.recorder().take_for_write();
     phone.wait(0);
     let session = respond(&mut phone.read_only(), Request::Status, None).session;
 
     let mut phone = Device::on(phone.enrolment, backup, 4);
     phone.replica.attach(None);
     respond(&mut phone.replica, Request::Status, Some(&session));
-    assert!(phone.replica.shown.may_have(&phone.disk, UpdateId { writer: other, seq: 1 }));
+    assert!(phone.replica.history.may_have_shown(&phone.disk, UpdateId { writer: other, seq: 1 }));
 }
 
 #[test]
@@ -433,8 +433,8 @@ fn a_session_that_read_from_a_full_drive_is_not_taken_for_one_of_a_lost_disk() {
     phone.replica.pocket.keep(&mut phone.disk, loan, Grip::Lent, &Record::default());
     phone.wait(0);
     let mut full = phone.read_only();
-    full.shown.add(&mut *full.cx.disk, loan);
-    full.replace_seen(crate::client::Seen::default());
+    full.recorder().note_unkept(loan);
+    full.recorder().take_for_write();
     let session = respond(&mut full, Request::Status, None).session;
 
     let mut phone = Device::on(phone.enrolment, phone.disk, 4);
@@ -457,6 +457,6 @@ fn a_write_depends_on_the_whole_view_once_that_is_assumed_to_have_been_shown() {
     };
     assert_eq!(depends_on(&mut phone, "Ana Ruiz"), 0);
     phone.replica.pocket.cut.frontier.raise(anothers, 5);
-    phone.replica.assume_all_was_shown();
+    phone.replica.recorder().assume_all_was_shown();
     assert_eq!(depends_on(&mut phone, "Bo Chen"), 5);
 }

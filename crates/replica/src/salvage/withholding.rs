@@ -9,7 +9,6 @@ use crate::client::{NO_REQUEST, Seen};
 use crate::index::MAX_ABOUT_DEPTH;
 use crate::link::LOCAL;
 use crate::link::message::{Query, ToHub};
-use crate::vector::Vector;
 use crate::{LinkId, Replica};
 
 impl Replica {
@@ -128,7 +127,7 @@ impl Replica {
         let updates = past.updates.lasts().filter(|id| is_restored || id.writer.device != self.me.device);
         let updates: Vec<_> = updates.collect();
         if !updates.is_empty() {
-            self.note_seen(&Vector::default(), Some(updates));
+            self.recorder().note_updates(Some(updates));
         }
     }
 }
