@@ -87,3 +87,14 @@ has no moves, no tight disks and at least four shelters, so it is no substitute 
   when every other device is full; an answer to a token that names a write which no longer exists; the subject of
   a writer's own record, when it was already unavailable. On real processes, a neighbour's room was judged from a
   census that was hours old.
+
+## Sweeps of new hostile worlds, up to `d0c3401`
+
+At `b73c6dc`, **3 of 100,000 hostile worlds that had never been played break a clause** (`floodline-lab hostile --from 98000000 --seeds 100000`, about 8 hours of one core). All three have handhelds of under 2 MB, and none loses a write or gives a wrong answer:
+in two a write stays on two disks for over 2 minutes, and in one a write is never marked. The 100,000 before them, at `4636e6e`, broke five. Two of those were faults of order, and are mended.
+Since then, 13,880 new worlds of nine kinds (from seed 128000000, with and without `--patchy`, `--tiny-disks`, `--aftermath` and the rest) were played on `83838f7` and on nine later builds, while fixes went in. Fifteen failed, all of them `--patchy`, and none lost a write.
+In eight [a full drone showed a stale record](bugs/full-vehicle-shows-a-stale-record.md), in two [a vehicle could not read what it had edited](bugs/vehicle-cannot-read-what-it-edited.md), in four a third copy was late, and in one a shelter got no news.
+Each has passed on a later build. No sweep of 100,000 has been played since `b73c6dc`.
+A further 21,584 new worlds (from seed 120000000, of ten kinds) were played on `98ac347` and five later builds. Eleven failed, and none lost a write or showed a wrong value. Six are fixed, of which the worst were [a drone that dropped a pledged copy](bugs/repaired-drone-drops-what-it-pledged.md) and [a full phone that kept stopping](bugs/own-text-takes-the-room-of-parity.md).
+In three [a third copy was late](bugs/third-copy-is-late-through-a-repeater.md), which is fixed too. Two were faults of the checker, and pass now. In 121000204, with `--patchy --tiny-disks`, it had not counted a value that a drone replaced as part of that drone's past.
+**Most large sweeps have found a new bug, so there are probably more.** The only one that broke nothing was of the seeds on which we had found bugs (`--from 1000000`, at `4a0a1fe`).
